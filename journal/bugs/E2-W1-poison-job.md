@@ -24,9 +24,11 @@
   it has room again, it gives up all of those at its next start. A member that gives a job up says so in the log, which refuses the job once t+1 of a sitting committee have: too few are then left, and one of them is honest.
 - **Test.** `network/memory.rs`, whose `no_job_ends_a_node_twice` replaces the expected failure, and three in `rules/schedule.rs` and `rules/holds.rs`.
   With four nodes killed whenever they passed 250 MB, a wide question killed each five or six times in 100 s before. Now it killed one node once, and was refused after 7 s.
+  Each other test of `memory.rs` was seen to fail: with nodes that never look at their memory, that keep all sums in memory, that change a sum on its way to disk, and that give up no job for its messages.
+  The first now waits until the memory is back before it asks for a count, which a second reader checked. Two nodes held 88 MB, where 56 is short, for 7 s after the refusal, so the count had passed only because a node gives up no second job for 8 s.
 - **Cost.** A new entry, `Inability`, and a new reason for refusal. `memory_gb` in `config.toml`. A light job that ran beside the culprit when t+1 nodes died is refused with it.
   One honest member that gives a job up counts among the t, so with t liars it has the job refused. Only Linux tells a node its memory.
-  The heaviest job need not be the one that takes the memory, and is then refused 8 s before it.
+  The heaviest job need not be the one that takes the memory, and is then refused 8 s before it. On a slow machine, a job that is asked seconds after such a refusal may be refused too.
   A kill that comes with no warning, as when other programs fill a container that the node shares, is not the job's doing, and only leads to the pauses above.
 - **Second reader.** On nodes of 0.6 GB, one driver's upload of 100,000 trips had a count refused. What uploads explain is now left out. They found no way for t liars alone to have a job refused.
   The tests on processes then showed that a job which its home gave up while opening a round held its lane for an hour. Too few are then left to open it, so the wait is now 30 s, in which they can post what they already have.
