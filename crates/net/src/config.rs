@@ -60,7 +60,7 @@ pub struct Config {
     pub connect: Duration,
     /// How long a link stays open unused.
     pub idle: Duration,
-    /// How long 64 kB may take to cross a link before the link counts as dead. A node's lives on while any late bytes cross.
+    /// How long 64 kB may take to cross a link before the link counts as dead.
     pub stall: Duration,
     /// How long a frame waits for memory before it is shed.
     pub patience: Duration,

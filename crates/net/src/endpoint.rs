@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_committee::{PublicKey, SigningKey};
 use tokio::net::TcpListener;
+use tokio::time::{Instant, timeout_at};
 
 use crate::frame::Kind;
 use crate::host::Nobody;
@@ -18,6 +19,8 @@ use crate::outbox::Outgoing;
 use crate::shared::Shared;
 use crate::simulator::{self, Arrivals};
 use crate::{CallError, Config, Host, Peer, Topic, inbound, lock};
+
+const GLANCE: Duration = Duration::from_secs(1);
 
 /// Totals since the endpoint started. Bytes include frame headers, and not those of TLS and TCP.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -138,7 +141,17 @@ impl Endpoint {
         patience: Duration,
         work: impl Future<Output = T>,
     ) -> Option<T> {
-        self.shared.lags.while_moving(peer, patience, work).await
+        let (mut work, mut since) = (std::pin::pin!(work), Instant::now());
+        loop {
+            // Short lags are soon forgotten.
+            if let Ok(done) = timeout_at((since + patience).min(Instant::now() + GLANCE), &mut work).await {
+                return Some(done);
+            }
+            since = since.max(self.shared.lags.noted(peer).unwrap_or(since));
+            if since.elapsed() >= patience {
+                return None;
+            }
+        }
     }
 
     /// Sends a request and waits for its reply, for as long as the link lives. Dropping the future cancels the call.

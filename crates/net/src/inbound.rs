@@ -78,7 +78,7 @@ async fn serve(shared: Arc<Shared>, peer: Party, stream: impl AsyncRead + AsyncW
     let server =
         Server { shared: shared.clone(), peer, outbox: outbox.clone(), tasks: JoinSet::new(), calls: HashMap::new() };
     tokio::select! {
-        ended = outbox.drain(&mut write, &peer.key, &shared, || false) => ended,
+        ended = outbox.drain(&mut write, &shared, || false) => ended,
         ended = server.run(Reader::new(read, peer, &shared).telling(&outbox)) => ended,
     }
 }

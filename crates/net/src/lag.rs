@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ledgerline_committee::PublicKey;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use crate::lock;
 
@@ -26,7 +26,6 @@ const HALF_LIFE: Duration = Duration::from_secs(5);
 const FORESIGHT: u32 = 8;
 /// Two clocks part by less than one in so many.
 const DRIFT: u32 = 2000;
-const GLANCE: Duration = Duration::from_secs(1);
 
 /// The worst lag of late, and when that was.
 #[derive(Clone, Copy)]
@@ -66,27 +65,7 @@ impl Lags {
         peaks.iter().map(|(&peer, peak)| (peer, peak.at(now))).collect()
     }
 
-    /// See [`Endpoint::while_moving`](crate::Endpoint::while_moving).
-    pub async fn while_moving<T>(
-        &self,
-        peer: &PublicKey,
-        patience: Duration,
-        work: impl Future<Output = T>,
-    ) -> Option<T> {
-        let (mut work, mut since) = (std::pin::pin!(work), Instant::now());
-        loop {
-            // Short lags are soon forgotten.
-            if let Ok(done) = timeout_at((since + patience).min(Instant::now() + GLANCE), &mut work).await {
-                return Some(done);
-            }
-            since = since.max(self.noted(peer).unwrap_or(since));
-            if since.elapsed() >= patience {
-                return None;
-            }
-        }
-    }
-
-    fn noted(&self, peer: &PublicKey) -> Option<Instant> {
+    pub fn noted(&self, peer: &PublicKey) -> Option<Instant> {
         lock(&self.0).get(peer).map(|peak| peak.1)
     }
 }

@@ -116,7 +116,7 @@ impl Link {
         let stream = timeout(shared.config.connect, dial()).await;
         let (read, mut write) = tokio::io::split(stream.map_err(|_| CallError::Unreachable(io::ErrorKind::TimedOut))??);
         tokio::select! {
-            ended = self.outbox.drain(&mut write, &peer.key, shared, || lock(&self.calls).waiting.is_empty()) => ended,
+            ended = self.outbox.drain(&mut write, shared, || lock(&self.calls).waiting.is_empty()) => ended,
             ended = self.take_replies(Reader::new(read, Party { key: peer.key, address: peer.address.ip() }, shared)) => ended,
         }
         .map_err(|_| CallError::Closed)

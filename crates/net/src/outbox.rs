@@ -6,7 +6,6 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::{Buf, Bytes};
-use ledgerline_committee::PublicKey;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -140,11 +139,9 @@ impl Outbox {
     pub async fn drain(
         &self,
         stream: &mut (impl AsyncWrite + Unpin),
-        peer: &PublicKey,
         shared: &Shared,
         may_close: impl Fn() -> bool,
     ) -> io::Result<()> {
-        let (lags, stall, stalled) = (&shared.lags, shared.config.stall, io::ErrorKind::TimedOut);
         loop {
             // The buffer lives for one burst, so an idle link has none.
             let mut wire = Vec::new();
@@ -157,11 +154,11 @@ impl Outbox {
                     pace.admit(wire.len()).await;
                 }
                 shared.sent.fetch_add(wire.len() as u64, Relaxed);
-                lags.while_moving(peer, stall, stream.write_all(&wire)).await.ok_or(stalled)??;
+                timeout(shared.config.stall, stream.write_all(&wire)).await??;
                 wire.clear();
             }
             drop(wire);
-            lags.while_moving(peer, stall, stream.flush()).await.ok_or(stalled)??;
+            timeout(shared.config.stall, stream.flush()).await??;
             if timeout(shared.config.idle, self.filled.notified()).await.is_err() && may_close() && self.is_empty() {
                 return Ok(());
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::Standing;
 use crate::frame::{CHUNK, Header, Kind, LANES};
@@ -108,9 +108,7 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
             None => self.begin(header, standing()),
         };
         let length = frame.missing.min(CHUNK);
-        let (lags, peer) = (&self.shared.lags, self.peer.key);
-        let filled = lags.while_moving(&peer, config.stall + config.patience, self.fill(&mut frame, length)).await;
-        filled.ok_or(io::ErrorKind::TimedOut)??;
+        timeout(config.stall + config.patience, self.fill(&mut frame, length)).await??;
         self.shared.received.fetch_add((Header::SIZE + length) as u64, Relaxed);
         frame.missing -= length;
         if frame.missing == 0 {
@@ -187,16 +185,11 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use ledgerline_committee::SigningKey;
     use ledgerline_sharing::{Prg, Seed};
-    use tokio::io::{AsyncWriteExt, duplex};
-    use tokio::time::sleep;
 
     use super::*;
-    use crate::host::Nobody;
-    use crate::{Config, Endpoint};
+    use crate::Endpoint;
 
     fn endpoint() -> Endpoint {
         Endpoint::client(&SigningKey::new(&Seed([0; 32])))
@@ -219,36 +212,6 @@ mod tests {
         let mut reader = Reader::new(wire.as_slice(), party(&endpoint), &endpoint.shared);
         assert!(reader.chunk(|| Standing::Node).await.unwrap().is_none());
         assert_eq!(reader.unfinished[2].take().unwrap().body.unwrap().bytes.capacity(), CHUNK);
-    }
-
-    /// Whether a chunk crosses a link on which it takes over twice as long as a chunk may.
-    async fn crosses_slowly(standing: Standing) -> bool {
-        let config = Config { stall: Duration::from_secs(1), patience: Duration::ZERO, ..Config::default() };
-        let endpoint = Endpoint::new(&SigningKey::new(&Seed([0; 32])), config, Arc::new(Nobody));
-        let ((mut sender, mut near), (mut far, receiver)) = (duplex(1024), duplex(1024));
-        let line = async {
-            let mut bytes = [0; 1024];
-            loop {
-                sleep(Duration::from_millis(35)).await;
-                let length = near.read(&mut bytes).await.unwrap();
-                far.write_all(&bytes[..length]).await.unwrap();
-            }
-        };
-        let (outbox, party) = (Outbox::default(), party(&endpoint));
-        outbox.push(Outgoing::new(Kind::Message, 0, vec![7; CHUNK].into()));
-        let mut reader = Reader::new(receiver, party, &endpoint.shared);
-        // In this order, bytes have crossed before anybody looks at the time, however long this thread was kept waiting.
-        tokio::select! {
-            biased;
-            () = line => false,
-            frame = reader.chunk(|| standing) => frame.is_ok(),
-            _ = outbox.drain(&mut sender, &party.key, &endpoint.shared, || false) => false,
-        }
-    }
-
-    #[tokio::test]
-    async fn a_nodes_link_lives_while_its_bytes_move_and_a_strangers_does_not() {
-        assert_eq!((crosses_slowly(Standing::Node).await, crosses_slowly(Standing::Stranger).await), (true, false));
     }
 
     #[tokio::test]
