@@ -10,16 +10,26 @@ And for each leader that called, every receiver fetched the batches' papers anew
 **Fix.** A leader calls all its fellows, also those who missed a probe, and gives way before it conducts if one that outranks it has called meanwhile. That is charged to the other like any wait, so a liar gains it four times.
 While links lag, a leader that misses a probe is still waited for. The word of 2t+1 members that an errand is on its way, a new entry, counts as an advance of the handoff. The papers are fetched once for all leaders.
 
-**Afterwards** all nine seeds ended, in 207 to 401 s and with 23 to 38 MB, of which the idle network sends about 1 MB a minute.
+**A fourth cause** was found later, when two seeds of twelve still did not end at 250. A dealer's first parcels hold up its answer to a probe, before anybody knows that its links lag. While a job runs, that counts as a broken link.
+The conductor remembered it, and began again minutes later, when it next waited for that member. Errands now go by their timeouts and by links that really break, as they do when no job runs.
 
-**What is left.** One of the nine took over twice the bytes. It had one convoy, whose one part took twice the usual time. The likely cause is that a timeout runs out before the links are known to lag, and the attempt is made again.
-On a later build all nine were under twice. At 150 kbit/s five of nine had not ended after ten minutes, and each of those had more attempts than tasks.
-Fetching the papers only after the last part was tried, and undone: with no traffic to warn them the clocks were slower still to learn of the lag, and four of the first nine seeds failed.
+**Afterwards** 36 seeds of 36 ended at 250, in 186 to 397 s and with 22 to 43 MB where wide lines take 19. Three took over twice that. The idle network sends about 1 MB a minute.
 
-**Tests.** In `lab/tests/world.rs`, `a_rescue_ends_on_narrow_lines` has its bound on the bytes back, and `an_analyst_waits_for_a_slow_rescue_and_blames_no_liars` demands the end again. The expected failure is now at 150 kbit/s, since at 250 it would fail only by luck. For the same reason nothing bounds the bytes there.
+**What is left.** At 150 kbit/s five of nine still had not ended after ten minutes. No lag is known until the first bytes have come, and most of a timeout has gone by then. So members complain of parcels that are on their way,
+which are sent again, and a conductor takes a slow dealer for a laggard. At 60 the same befalls every seed, and the analyst's probes too, so that it gives up and says wrongly that the holders are gone.
+
+**Tried and left out,** each on six or nine seeds at 150:
+
+- Fetching the papers only after the last part. With no traffic to warn them the clocks were slower still to learn of the lag.
+- Taking a loss back when its node is heard again. Two seeds did not end and in a third the analyst gave up, and it would blur a broken link with a silence.
+- Never giving an attempt up for a laggard. Three of six did not end, though hardly an attempt was made twice.
+- Keeping a node's link for as long as any bytes move. Links do die there, of taking over 30 s for 64 kB. But no more rescues ended, and a liar's frames would have had no bound.
+
+**Tests.** In `lab/tests/world.rs`, `a_rescue_ends_on_narrow_lines` bounds the bytes at 500 kbit/s. At 250, `an_analyst_waits_for_a_slow_rescue_and_blames_no_liars` demands that six seeds end, that four of them take under twice the bytes,
+and that their mean does. Seed 5 did not end before the fourth fix. The expected failures are at 60 kbit/s, where six seeds of six failed alike, and at 150, where any of 24 will do.
 The ledger has `a_quorums_word_of_headway_puts_a_redraw_off_but_not_for_ever`.
 
 **Cost.** A new entry, and a field in the state. Liars who lead parts and never sign can now keep a handoff that needs them from being drawn again until it has crawled for two epochs and half an hour. Before, that took them a batch every four minutes.
-An errand waits a fifth of a second longer for a member that hangs.
+An errand waits a fifth of a second longer for a member that hangs. One that hangs in the middle of a part while a job runs costs it four timeouts, up to 24 s, where it had cost one second.
 
-**Second reader.** Tried replays of that entry, and two leaders who both give way, by reading, and ran top-ups under a `misleader`.
+**Second reader.** Tried replays of that entry, and two leaders who both give way, by reading, and ran top-ups under a `misleader`. After the fourth fix, ran stallers and dawdlers, and fresh seeds at 150, of which two in three did not end.

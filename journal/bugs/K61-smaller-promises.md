@@ -20,6 +20,23 @@ Such a job may be somewhat heavier than it was charged for. The test is `a_job_i
 
 **Partly fixed: `disk_gb` and `monthly_gb` were no hard caps.** A node at its limit on disk refused uploads, and still took new sharings. It now refuses those too, as one with a full disk does,
 so a committee that cannot replace it has one holder fewer. The log still grows. The test is `a_node_that_nobody_can_replace_takes_no_shares_beyond_its_limit`, in `network/volunteering.rs`.
-Traffic is left as it was, with a test in `open_bugs` there. No node can stop others from sending to it, and one that stopped at its limit could be switched off by any stranger, with its shares.
+The test fails without the check.
 
-**Planted.** The test of the limit on disk fails without the check.
+## `monthly_gb`
+
+**How it showed.** A node that had handed everything over went on following the log and answering anybody, so its traffic had no bound.
+
+**Cause.** The limit only made it ask to be relieved.
+
+**Fix.** Once it has been relieved, it closes its port, its links and its gateway, and serves only its status page. It starts afresh with the next month. By then it could have been switched off anyway, so no share depends on it.
+
+**Tried and left out: stopping at the limit whatever it holds.** With two such nodes among four and limits of 20 MB, one outsider's flood of 20 s silenced both, and no job was answered. With the fix as it is, the next job was.
+
+**No more is possible** for a node that nobody can replace. Whoever can reach its port makes it receive bytes, and send some to find out who is there, as often as they like. So only a closed port bounds them, and a stranger decides when the limit is reached.
+A separate allowance for strangers moves that to a driver's uploads, an analyst's jobs or a lying fellow's calls. Each would stop a committee with t+1 such members for the month, against P48. Only the handoff before the rest is safe.
+
+**Tests,** in `network/volunteering.rs`: `a_node_that_is_short_of_traffic_hands_over_and_then_uses_no_more`, and the expected failure for the node that nobody can replace. The return at a month's end was run by hand, with a shifted clock.
+
+**Cost.** A stranger who could make such a node stand aside can now also close its gateway for the month. A node that has rested for over a day comes back as a newcomer (K46).
+
+**Second reader.** Read it for a stale state at the start, for draws that are under way, and for the month's end.
