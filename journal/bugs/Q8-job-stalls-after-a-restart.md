@@ -17,7 +17,7 @@
 A conductor that passes its turn asks for a tick at the end of its pause. The simulator of one task keeps only the latest deadline, as a node does.
 
 **Test.** `a_named_member_that_was_left_out_gets_a_result_of_its_own` in `attacks/conductors.rs`, and `and_it_chooses_again_as_soon_as_its_pause_is_over` in `attacks/holdings.rs`. Both fail without the fix.
-In `world --scenario stragglers`, one member restarts amid each job and another then stays away. A job never ended in 11 of 24 seeds, all among the 15 with a mended member. Now none takes 20 s.
+In `world --scenario stragglers`, one member restarts amid each job and another then stays away. A job never ended in 11 of 24 seeds, all among the 15 with a mended member. Now none takes 20 s, and none of 130 other seeds takes 25.
 `liars-2` then passed with its own seed. It had passed before too, so that says little.
 
 **Cost.** A named liar can again have finished tasks done over, within the ration that every conductor has.
