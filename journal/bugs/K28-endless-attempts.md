@@ -14,7 +14,7 @@ Each `Join` of an errand made a new worker, with a new ration. Senders and recei
 They end at multiples of their length on the council's clock, or members whose counts differ might never be ready together. Nobody can tell a liar from an honest leader on a bad link, so a liar keeps one pass a minute.
 
 **Tests.** `attacks/conductors.rs`. For errands, `starts.rs`, and `a_leader_cannot_have_one_part_begun_again_and_again` in `network/misleading.rs`. That was expected to fail, and waited two minutes for 200 starts;
-it now counts how many of 200 are taken, and fails without the ration. The test of a flooding conductor's memory now lets time pass between its 1,000 attempts, so that they are still made. In that of parked attempts, the liars make as many of their 40 as they are allowed.
+it now tries for half a minute, and 200 times at least, and allows under 50. It fails without the ration. The test of a flooding conductor's memory now lets time pass between its 1,000 attempts, so that they are still made. In that of parked attempts, the liars make as many of their 40 as they are allowed.
 
 **Cost.** A passed turn is taken up to n/8 timeouts later. A conductor that restarts after many failures may wait 32 timeouts for an answer. A leader that has failed for five minutes or more may wait a fifth as long again, and 64 s at most.
 

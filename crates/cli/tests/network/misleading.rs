@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use ledgerline_client::errands::{Approve, Errand, Join, Rummage};
@@ -570,7 +570,7 @@ fn a_leader_can_salvage_a_batch_from_its_own_sharings_alone() {
     assert_eq!(totals(&network), before, "the answer has changed");
 }
 
-/// Each gives the leader a new worker, which will deal for its next few plans. Sixty would take it a quarter of an hour.
+/// Each gives the leader a new worker, which will deal for its next few plans. Fifty would take it longer than the deadline.
 #[test]
 fn a_leader_cannot_have_one_part_begun_again_and_again() {
     let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
@@ -581,9 +581,12 @@ fn a_leader_cannot_have_one_part_begun_again_and_again() {
         while !liar.begin(&errand).await {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        for _ in 0..200 {
+        // So long that two starts a second would show.
+        let until = Instant::now() + Duration::from_secs(30);
+        for _ in (0..).take_while(|&tries| tries < 200 || Instant::now() < until) {
             begun += u32::from(liar.begin(&errand).await);
+            tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        assert!(begun < 60, "a part is begun as often as its leader likes: {begun} times");
+        assert!(begun < 50, "a part is begun as often as its leader likes: {begun} times");
     }));
 }

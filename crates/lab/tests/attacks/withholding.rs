@@ -3,8 +3,11 @@
 use std::sync::mpsc;
 
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
+use hpke::kem::X25519HkdfSha256;
+use hpke::{Kem, Serializable};
 use ledgerline_committee::Signature;
 use ledgerline_committee::message::{Message, Word};
+use ledgerline_committee::note::Signed;
 use ledgerline_lab::sim::{Cast, TIMEOUT};
 use ledgerline_sharing::{Digest, Shares};
 
@@ -46,24 +49,34 @@ fn a_garbling_dealer_gains_nothing_by_drawing_the_rejection_early() {
     dispute.costs_the_liar_its_place(&plan);
 }
 
-/// The victim gets the note under one signature and no parcel, and the witness gets both under another.
+/// The victim gets the note under one signature and no parcel, and the witness gets both under another. A note has two: its epoch key's,
+/// and the warrant for that key.
 #[test]
 fn a_second_signature_on_one_note_does_not_keep_its_parcel_from_a_member() {
-    let mut dispute = Dispute::new();
-    let (task, victim) = (dispute.stage.sim.cast.task.clone(), dispute.victim);
-    let mut key = ExpandedSecretKey::from(&SEED.derive(&("signing key", dispute.liar)).0);
-    key.hash_prefix = [1; 32];
-    dispute.stage.rewrite(dispute.liar, move |to, word| match word {
-        Word::Note { mut note, parcel: Some(_) } if to == victim => {
-            let digest = Digest::of("key of notes", &note.header().key);
-            let signed = raw_sign::<ed25519_dalek::Sha512>(&key, &digest.0, &(&key).into());
-            let first = std::mem::replace(&mut note.signed.warrant, Signature(signed.to_bytes()));
-            assert!(note.is_genuine(&task) && note.signed.warrant != first);
-            Some(Word::Note { note, parcel: None })
-        }
-        word => Some(word),
-    });
-    dispute.costs_no_attempt();
+    for is_warrant in [false, true] {
+        let mut dispute = Dispute::new();
+        let (task, victim) = (dispute.stage.sim.cast.task.clone(), dispute.victim);
+        let epoch = X25519HkdfSha256::derive_keypair(&SEED.derive(&("epoch key", dispute.liar)).0).0.to_bytes();
+        let mut key = match is_warrant {
+            true => ExpandedSecretKey::from(&SEED.derive(&("signing key", dispute.liar)).0),
+            false => ExpandedSecretKey::from_slice(&epoch.repeat(2)).unwrap(),
+        };
+        key.hash_prefix = [1; 32];
+        dispute.stage.rewrite(dispute.liar, move |to, word| match word {
+            Word::Note { mut note, parcel: Some(_) } if to == victim => {
+                let (first, Signed { header, signature, warrant }) = (note.signed, &mut note.signed);
+                let (digest, signature) = match is_warrant {
+                    true => (Digest::of("key of notes", &header.key), warrant),
+                    false => (Digest::of("note", header), signature),
+                };
+                *signature = Signature(raw_sign::<ed25519_dalek::Sha512>(&key, &digest.0, &(&key).into()).to_bytes());
+                assert!(note.is_genuine(&task) && note.signed != first);
+                Some(Word::Note { note, parcel: None })
+            }
+            word => Some(word),
+        });
+        dispute.costs_no_attempt();
+    }
 }
 
 /// The liar withholds a late parcel, and brings the victim a complaint about each earlier step, one before each timeout.
