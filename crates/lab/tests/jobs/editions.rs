@@ -80,3 +80,15 @@ fn a_level_that_has_only_old_trips_is_thin_and_not_empty() {
     let Ok(Answer::Fit(absorbed)) = fit([3, 0], "tip_cents ~ wait_s | city") else { panic!("it is refused") };
     assert_eq!(absorbed.n, 81);
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// D14, against P35. Lima has six drivers, of whom two are new.
+    #[test]
+    #[should_panic(expected = "a city with drivers enough is withheld")]
+    fn only_a_cell_with_too_few_drivers_is_withheld() {
+        let shown = rows(&world([3, 2], true), "SELECT city, median(hourly_pay) FROM trips GROUP BY city").rows;
+        assert_eq!(shown.len(), 2, "a city with drivers enough is withheld");
+    }
+}

@@ -335,3 +335,54 @@ fn without_reviewers_or_without_a_gap_there_are_no_editions_and_no_tests() {
         }
     }
 }
+
+/// D14. These are the letter of the promises, which editions give up for P9.
+mod open_bugs {
+    use super::*;
+
+    /// P33.
+    #[test]
+    #[should_panic(expected = "an approved question cannot be asked again of its version")]
+    fn any_question_can_name_an_old_version() {
+        let mut log = founded();
+        let job = log.ask_with_approval();
+        let version = log.admitted(job).unwrap().position;
+        log.apply(&Entry::Outcome(log.attest(FIRST, QUORUM, outcome(&log, job)))).unwrap();
+        let again = log.try_to_ask(0, Review, Some(version));
+        assert!(again.is_ok(), "an approved question cannot be asked again of its version");
+    }
+
+    /// P37. Drivers enough for a new version have come.
+    #[test]
+    #[should_panic(expected = "an approved job waits for an edition")]
+    fn the_last_signature_makes_an_approved_jobs_version() {
+        let mut log = founded();
+        log.ask(0, Rates);
+        log.contribute(8..20);
+        let job = log.ask_with_approval();
+        assert!(log.admitted(job).is_some(), "an approved job waits for an edition");
+    }
+
+    /// P37 and P39.
+    #[test]
+    #[should_panic(expected = "a question about rates is held")]
+    fn rates_are_admitted_at_once() {
+        let mut log = founded();
+        log.ask(0, Rates);
+        log.contribute(8..20);
+        let job = log.ask(1, Rates);
+        assert!(log.admitted(job).is_some(), "a question about rates is held");
+    }
+
+    /// P39.
+    #[test]
+    #[should_panic(expected = "a question that fails the sums test is refused")]
+    fn sums_that_cannot_run_unreviewed_go_to_review() {
+        let mut log = founded();
+        let job = log.ask(0, Sums);
+        log.conclude(false);
+        log.let_pass(2);
+        let stage = log.state.jobs().get(&job).map(|job| job.stage);
+        assert_eq!(stage, Some(Stage::Held), "a question that fails the sums test is refused");
+    }
+}
