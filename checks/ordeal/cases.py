@@ -6,6 +6,7 @@ Each case returns whether its promise held, and what it saw. They need root, `ip
 """
 
 import json
+import os
 import random
 import shutil
 import signal
@@ -14,6 +15,7 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 from checker.network import clock_ahead
@@ -219,6 +221,69 @@ def lost_batches(run, rng):
         with run.down(rng.sample(run.nodes, 6)):
             time.sleep(2)
     return lacks[0] > 0 and lacks[1:] == [0, 0], f"a census lacks {lacks[0]} trips after the loss, and {lacks[1:]} after each sending"
+
+
+@contextmanager
+def calendar(run, rng):
+    """Restarts the nodes. Yields what puts every process's clock so many hours ahead at once, the clients' too."""
+    offset, before = run.root / "offset", dict(os.environ)
+
+    def leap(hours):
+        offset.with_suffix(".new").write_text(f"+{hours * 3600:.0f}")
+        offset.with_suffix(".new").replace(offset)
+
+    leap(0)
+    os.environ.update(clock_ahead(0), FAKETIME_TIMESTAMP_FILE=str(offset), FAKETIME_CACHE_DURATION="1")
+    del os.environ["FAKETIME"]
+    try:
+        with run.down(run.nodes):
+            pass
+        contribute(run, rng, 1, 1)  # After an outage the council waits for the committees.
+        yield leap
+    finally:
+        os.environ.clear()
+        os.environ.update(before)
+
+
+def await_epoch(run, leap, hours):
+    epoch = need(run.demand("P17", "the log moves", lambda _: run.look()), "no status")["epoch"]
+    leap(hours)
+    need(run.demand("P12", "an epoch begins", lambda _: (run.look() or {}).get("epoch", 0) > epoch), "no epoch began")
+
+
+@case(nodes=5)
+def lone_withdrawal(run, rng):
+    """P26: a withdrawal that no other joins takes effect after a month, and not before."""
+    with calendar(run, rng) as leap:
+        [(name, *_)], seen = contribute(run, rng, 1, 50), []
+        need(run.client("exclude", run.devices[0], "withdraw", "--driver-id", name)["code"] == 0, "the withdrawal failed")
+        for days in (29.5, 30.5):
+            await_epoch(run, leap, 24 * days)
+            count, excluded = missing(run, rng)
+            seen.append((count, [it["reason"] for it in excluded]))
+    return seen == [(0, []), (50, ["withdrawn"])], f"a census lacks and lists {seen[0]} after 29 days, and {seen[1]} after 30"
+
+
+@case(nodes=12)
+def overdue_job(run, rng):
+    """P16, P44: a job that cannot go on is refused after four hours, and not before. It stays refused, and its lane is free."""
+    with calendar(run, rng) as leap:
+        need(run.demand("P19", "every partition has n holders", run.is_whole), "a partition is short")
+        paused = members(run)[:3]
+        [it.signal(signal.SIGSTOP) for it in paused]
+        out = run.ask(MEDIANS, run.analysts[0], "--detach")
+        job = need(event(out, "admitted"), out["errors"])["job"]
+        state = lambda: next((it["state"] for it in run.listing()["lines"] if it["job"] == job), None)  # noqa: E731
+        need(run.demand("P17", "the job runs", lambda _: state() == "running"), "the job never began")
+        leap(3.9)
+        time.sleep(15)
+        early = state()
+        leap(4.1)
+        run.demand("P44", "the job is refused", lambda _: state() == "refused")
+        [it.signal(signal.SIGCONT) for it in paused]
+        need(run.demand("P19", "every partition has n holders", run.is_whole), "a partition is short")
+        codes = run.ask(MEDIANS, run.analysts[0], timeout=PATIENCE)["code"], run.collect(job)["code"]
+    return (early, codes) == ("running", (0, 3)), f"it is {early} after 3.9 hours. Later a new job and its `result` exit with {codes}"
 
 
 def holds(name):

@@ -64,7 +64,7 @@ fn lose_council(network: &Cooperative) {
 }
 
 /// Copies some nodes' blocks and books, and returns what puts the copies back, as disks that only pretend to sync might.
-pub fn back_up_logs(network: &Cooperative, indices: [usize; 4]) -> impl FnOnce() + use<> {
+pub fn back_up_logs<const N: usize>(network: &Cooperative, indices: [usize; N]) -> impl FnOnce() + use<N> {
     let paths = indices.map(|index| (network.data(index).join("log"), network.dir().join(format!("log-{index}"))));
     network.signal(Signal::STOP, &indices);
     for (log, copy) in &paths {

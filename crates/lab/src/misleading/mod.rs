@@ -31,6 +31,7 @@ use tokio::time::timeout;
 pub use self::delayer::Delayer;
 pub use self::impostor::{Asked, Impostor};
 pub use self::laggard::Laggard;
+pub use self::ploys::Late;
 pub use self::slighter::Slighter;
 pub use self::squatter::Squatter;
 
@@ -103,10 +104,22 @@ impl Misleader {
 
     /// Collects the signatures of those who give them, and adds its own.
     pub async fn attest(&self, errand: &Errand, loads: Vec<Load>, passed_over: Seats) -> Option<Attested<Resharing>> {
+        self.attest_without(errand, loads, passed_over, Seats::default()).await
+    }
+
+    /// The same, but it does not wait for those who are `unasked`.
+    async fn attest_without(
+        &self,
+        errand: &Errand,
+        loads: Vec<Load>,
+        passed_over: Seats,
+        unasked: Seats,
+    ) -> Option<Attested<Resharing>> {
         let (partition, tenure, committee) = (self.partition, errand.to, self.committee(errand.to)?);
         let made_ms = self.node.replica().current().tip.moment.time_ms;
         let statement = Resharing { partition, tenure, made_ms, loads, passed_over, sponsor: self.sponsor };
-        let replies = self.ask(&committee, (0..committee.n()).collect(), Countersign(statement.clone())).await;
+        let asked = Seats::from_iter(0..committee.n()).without(unasked);
+        let replies = self.ask(&committee, asked, Countersign(statement.clone())).await;
         let signatures = replies.into_iter().filter_map(|(seat, signature)| Some((seat as u8, signature?))).collect();
         self.cosign(Attested { statement, signatures })
     }

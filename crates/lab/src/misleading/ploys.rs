@@ -4,15 +4,45 @@ use std::time::Duration;
 
 use ledgerline_client::errands::{Errand, Join};
 use ledgerline_ledger::{Attested, Entry, Load, Position, Ranges, Resharing, Seats};
+use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Misleader, PATIENCE, load};
+use super::{Misleader, PATIENCE, Part, load};
 
 /// How long a hog keeps the floor for each batch. A leader has wasted its turn only after 35 s.
 const HOLD: Duration = Duration::from_secs(15);
 const BEAT: Duration = Duration::from_millis(500);
 
+/// The result of a part, which some receivers have and have not been told to keep.
+pub struct Late(Part, Seats, Digest);
+
 impl Misleader {
+    /// Carries an errand of one part, and has all but the `late` keep it.
+    pub async fn carry_late(&mut self, errand: &Errand, late: Seats) -> Option<(Load, Late)> {
+        let mut part = self.join(errand, 0, late).await?;
+        let name = self.conduct(&mut part).await?;
+        self.adopt(&part, part.receivers.without(late), 0, name).await;
+        Some((load(errand, &[name]), Late(part, late, name)))
+    }
+
+    /// Has them keep it after all. Returns whether they do.
+    pub async fn deliver(&self, Late(part, late, name): Late) -> bool {
+        self.adopt(&part, late, 0, name).await == late
+    }
+
+    /// Takes a load to the log without some holders, as soon as the others have found them silent.
+    pub async fn pass_over(&self, errand: &Errand, load: Load, silent: Seats) -> Option<()> {
+        let (quorum, began) = (self.committee(errand.to)?.quorum(), Instant::now());
+        while began.elapsed() < PATIENCE {
+            let attested = self.attest_without(errand, vec![load.clone()], silent, silent).await?;
+            if attested.signatures.len() >= quorum && self.submit(attested).await.is_ok() {
+                return Some(());
+            }
+            sleep(BEAT).await;
+        }
+        None
+    }
+
     /// Has part `repeated` carried twice, and offers the second result as the next part, under either number. If that is
     /// refused it goes on as it should, so it ends with a load either way. Returns that, and how many parts it has.
     pub async fn stutter(&mut self, errand: &Errand, repeated: u32) -> Option<(Load, usize)> {

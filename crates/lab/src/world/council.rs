@@ -12,7 +12,7 @@ use ledgerline_council::{
     Block, Blocks, CertifiedBlock, Endorsement, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Notary,
     Rejected, Stage, leader,
 };
-use ledgerline_ledger::{Network, Snapshot};
+use ledgerline_ledger::{Entry, Item, Network, Snapshot};
 use ledgerline_net::BoxFuture;
 use ledgerline_node::Engine;
 use ledgerline_sharing::Digest;
@@ -35,8 +35,18 @@ pub struct Council {
     log: Mutex<Log>,
 }
 
+/// What the log does for a while, as it might with a liar and the network against it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mischief {
+    /// Only the founder on this machine gets its blocks through, and it puts nothing in them.
+    Usurper(usize),
+    /// No committee's Seat or Release gets in.
+    NoHandovers,
+}
+
 #[derive(Default)]
 struct Log {
+    mischief: Option<Mischief>,
     /// Each with the time at which it is final.
     blocks: Vec<(Duration, CertifiedBlock)>,
     /// By machine. The founders are the first machines.
@@ -63,6 +73,10 @@ impl Council {
         self.replica.current()
     }
 
+    pub fn misbehave(&self, mischief: Option<Mischief>) {
+        lock(&self.log).mischief = mischief;
+    }
+
     /// Seats the node on a machine afresh, if it is a member.
     pub fn seat(self: &Arc<Self>, machine: usize, next_height: u64) -> Option<(Arc<dyn Engine>, Blocks)> {
         self.replica.network().charter().council.get(machine)?;
@@ -83,9 +97,12 @@ impl Council {
         let since_last = parent.map_or(HEARTBEAT, |parent| Duration::from_millis(now_ms() - parent.time_ms));
         // A block takes a proposal and two rounds of votes. The next proposal can go out after the first.
         if present.len() >= self.quorum() && since_last >= round_trip {
-            let entries = log.fill(&present);
+            let (entries, leaders) = match log.mischief {
+                Some(Mischief::Usurper(machine)) => (Vec::new(), vec![machine]),
+                _ => (log.fill(&present), present.clone()),
+            };
             if !entries.is_empty() || since_last >= HEARTBEAT {
-                let block = self.block(parent, entries, &present);
+                let block = self.block(parent, entries, &leaders);
                 self.replica.publish(self.replica.step(&block));
                 log.blocks.push((now() + round_trip * 3 / 2, self.notary.certify(block)));
             }
@@ -133,7 +150,8 @@ impl Log {
         let (mut entries, mut bytes, mut weight) = (Vec::new(), 0, 0);
         for (_, seat) in self.seats.iter_mut().filter(|(machine, _)| members.contains(machine)) {
             seat.waiting.retain(|entry| {
-                if self.ordered.contains_key(entry) {
+                let is_handover = || matches!(borsh::from_slice(entry), Ok(Item::Entry(Entry::Handover(_))));
+                if self.ordered.contains_key(entry) || (self.mischief == Some(Mischief::NoHandovers) && is_handover()) {
                     return false;
                 }
                 (bytes, weight) = (bytes + entry.len(), weight + wire::weight(entry));

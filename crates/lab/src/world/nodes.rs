@@ -69,7 +69,8 @@ impl Nodes {
             let (round_trip, mbit_s) = scenario.lines[index];
             let machine = kernel::with(|kernel| kernel.add(Line::new(round_trip, mbit_s)));
             folder.configure(&Config { council_ports: None, ..Config::at(links::address(machine)) })?;
-            let group = &founders.groups[index % founders.groups.len()];
+            let is_sybil = index + scenario.sybils >= scenario.lines.len();
+            let group = &founders.groups[if is_sybil { 0 } else { index % founders.groups.len() }];
             folder.enlist(&network, &Signed::new(&network, group, Vouch { key: id, role: Role::Node }))?;
             let (path, lies) = (folder.path().to_owned(), scenario.liars.get(&index).copied());
             all.push(Volunteer {

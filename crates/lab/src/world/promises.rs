@@ -25,6 +25,8 @@ pub enum Violation {
     HonestNamed(usize),
     #[error("node {0} was caught lying, or lied provably on a calm network, and was never named")]
     NotNamed(usize),
+    #[error("seats were given unfairly: {0}")]
+    Unfair(&'static str),
     #[error("no progress on a healed network: {0}")]
     Stuck(String),
     #[error("{0}")]
