@@ -8,7 +8,7 @@
 
 **Fix.** A voter goes by the latest time that f+1 leaders' proposals have shown, up to ten seconds ahead of its own clock.
 
-**Test.** `a_slow_clock_is_put_right_by_more_leaders_than_may_lie_and_by_no_fewer`, in `council/src/clocks.rs`. No test of the project runs a node on a wrong clock.
+**Test.** `a_slow_clock_is_put_right_by_more_leaders_than_may_lie_and_by_no_fewer`, in `council/src/clocks.rs`. The checker's `slow-clock` runs a node on one.
 
 **Cost.** None.
 

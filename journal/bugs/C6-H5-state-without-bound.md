@@ -21,7 +21,7 @@ replaced by the looser test of the pace. It is back as it was, and `a_version_is
 For the pieces: `network/log.rs`, `a_state_that_one_group_has_swollen_travels_in_pieces_and_the_group_is_expelled`, and one in `node/src/log/tail.rs`.
 
 **Cost.** The formats of the state, of an update and of an exported answer change. A group that has used 4,096 keys must be admitted anew, under another key. An analyst can have 125 questions of the
-greatest length open, or ask about 16,000 jobs in an hour. A node may keep 128 MB of snapshots and 32 MB of blocks for slow followers. A decree is still pushed to nodes in one frame, though they can also fetch it in pieces.
+greatest length open, or ask about 16,000 jobs in an hour. A node may keep 128 MB of snapshots and 32 MB of blocks for slow followers.
 
 A node that is named, and then absent until it is forgotten, cannot join again under that key.
 

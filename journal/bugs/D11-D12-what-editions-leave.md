@@ -35,3 +35,5 @@ So it stopped just the two attacks that it was made for, and gave any driver a v
 | D12 | a secret threshold from 10 to 14, drawn afresh for each edition | The pseudonym was placed after 76 editions instead of 12, and the city was withheld four times in five when it had ten drivers. |
 
 **Tests.** `checks/tests/open_bugs/test_d11_d12.py`, which are expected to fail.
+
+**Cost.** None, since nothing was changed.

@@ -10,7 +10,7 @@
   cannot tell the kernel from a power cut, so it does not stay out after the first. A request already had a task of its own.
 - **Test.** `web/test/poison.test.ts`, `network/poison.rs`, and the test in `jobs/wariness.rs`.
 - **Cost.** A small file is rewritten whenever a round begins or ends. A node that is restarted twice in one round for any reason sits that job out
-  for a while. A job in which more than t members panic holds its place until it is cancelled or overdue.
+  for a while. One in which more than t members panic is refused, as below.
   A job cannot be cancelled for an hour once its home has begun to open a round, so one that strikes just then lasts that long.
 - **Second reader.** Found that a first pause of 30 s would soon hold a job up when nodes are killed again and again by chance. It is now 2 s.
   A run under faults then found that deaths during a pause counted too, so a loop of seven chance crashes froze all jobs for a minute more. They no longer do

@@ -14,5 +14,7 @@ which is the rescue. The promises allow the delay. Committees of 22 make it six 
 
 **Test.** `lab/tests/world.rs`: `a_rescue_ends_on_narrow_lines` for the end, and one in `open_bugs` for the wait.
 
+**Cost.** H4's.
+
 **A second reader of the proof** found it too strong as written. The bound is for secrecy without assumptions, and the system already relies on encryption, with which 2t parties can multiply. But t of those holders may stay silent, and the other t know nothing,
 so no protocol can promise an answer. One that hoped for their help would send more for each product than the rescue sends once for each share. So some wait is unavoidable, and no such protocol would shorten it.

@@ -4,7 +4,7 @@
 
 **K23.** A driver with a logbook in each of 512 cities made an attempt of 200,000 rows. That is [H2](H2-W2a-many-logbooks.md), whose fix closes a driver's slots a few at a time. Its tests have fewer cities.
 
-**How K22 showed.** At full size two committees reached 2 GB. That run has not been traced or repeated. [H1](H1-kept-sums.md), H2 and [W2b](W2b-second-pass.md) were three causes.
+**How it showed.** In K22, at full size two committees reached 2 GB. That run has not been traced or repeated. [H1](H1-kept-sums.md), H2 and [W2b](W2b-second-pass.md) were three causes.
 
 **Cause.** The bound on a job counts one result of each task. But any conductor can have a task done again, and a member keeps two of each conductor's results, since it cannot tell a liar's from one that a fellow needs.
 That is up to 27 times the bound with 13 members, for each job and each seat. And nothing looked at the node as a whole.

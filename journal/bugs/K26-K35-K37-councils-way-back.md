@@ -1,6 +1,8 @@
 # K26, K35, K37. Three ways in which a council did not mend itself
 
-**Status:** fixed. All three were known from reading.
+**Status:** fixed
+
+**How they showed.** All three were known from reading.
 
 ## K26. The engine panicked on a read that failed
 

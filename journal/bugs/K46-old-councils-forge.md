@@ -37,6 +37,7 @@ In `rules/council.rs`, `a_liar_cannot_spoil_the_signature_on_the_next_terms_key`
 
 **Second reading.** It found no way round the chain, and ran seven councillors with a liar, kills and old disks through six terms. A member with a fast clock would never have signed for the next key,
 so that with f liars the term could not end. It now signs without waiting for a fresh block. That has no test.
+A reader of that mend tried a member that replays an old log. Its seat follows its state, so it signs for a succession only with that term's share, but for a moment after a jump. A later key's word for an earlier term counts with no follower that has passed it.
 The bulletin in a decree's pedigree is checked by the lasting key alone, so a past council can spoil it, for readers whom it could mislead anyway.
 
 **Cost.** A resharing, its records and a repair are twice as large, and a rotation takes a block more. With all members on three busy cores, a rotation of 13 took about 4 s where it had taken 3.5.

@@ -2,6 +2,10 @@
 
 **Status:** no fix is possible while withdrawals and exclusions stay, as they are meant to. Every answer lists them, and `ledger/tests/rules/exclusions.rs` holds the rules.
 
+**How they show.** By reading: each is in the rules, and is set out below.
+
+**Cause.** P26 to P28 let trips be taken back and erased, and P2, P3 and P33 were written as if none ever were.
+
 **K56. One driver's withdrawal ends all older versions since its first upload, for everybody.** Such a version holds that driver's trips, and P5 wants any new question on it answered exactly. If that could still be done,
 the nodes would still hold the trips: a column's sum over all trips, less that over all but those of one second, is one trip's, and both are such questions. P28 wants them erased. Answering without them would change the version, against P25 and P33,
 and its difference from an earlier answer would be that one driver's, against P9. So it can only be refused. No other version is, and answers that were published stay. A driver who withdraws again ends only versions that hold its later uploads.
@@ -19,3 +23,5 @@ so the nodes could work all of them out for every edition before each erasure, a
 K59's proofs hold. They rest on P26 and P27, and not on what a system could do without those.
 
 **Tests.** `open_bugs` in `ledger/tests/rules/exclusions.rs`, which are expected to fail.
+
+**Cost.** None, since nothing was changed.

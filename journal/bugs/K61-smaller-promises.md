@@ -22,4 +22,4 @@ Such a job may be somewhat heavier than it was charged for. The test is `a_job_i
 so a committee that cannot replace it has one holder fewer. The log still grows. The test is `a_node_that_nobody_can_replace_takes_no_shares_beyond_its_limit`, in `network/volunteering.rs`.
 Traffic is left as it was, with a test in `open_bugs` there. No node can stop others from sending to it, and one that stopped at its limit could be switched off by any stranger, with its shares.
 
-**Planted.** The test of the limit on disk fails without the check.
+**Planted.** The test of the limit on disk fails without the check. The two tests of a long file's delivery never end if a broken link sends a member back to the first piece, or if a member that has forgotten is not sent back.

@@ -9,6 +9,8 @@ The test offered each upload once. With every sync of a seat's folder slowed by 
 
 **Fix.** Every test of `network/hostile.rs` now waits until each desk refuses a forgery. The offers and the assertions are as they were, and it passes with the slow syncs.
 
+**Test.** `of_sixteen_uploads_that_reach_each_member_in_another_order_a_quorum_takes_the_same_one`.
+
 **Cost.** None.
 
 **Second reader.** Found the test as strict: only a wait is added.

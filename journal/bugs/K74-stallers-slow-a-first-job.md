@@ -27,3 +27,8 @@ Three more were built, and run on the first job of `attacks/laggards.rs`, with f
 Shorter timeouts help most, and stand for the best that any estimate of the latency could do. They would have honest members struck on a busy machine. Fewer marks alone also brought the stallers back in later jobs.
 
 **Test.** `attacks/laggards.rs`, in `open_bugs`.
+
+**The test of a restarted member,** K74's other half, retried until a baton came in time. It now restarts the member once, after the others have summed the round, and that member must be handed every chunk.
+That would pass a baton that always came late, so `a_restarted_member_is_handed_every_chunk_before_it_sums_any` in `world.rs` does the same in virtual time, and allows it a second. It fails on a baton that is held back.
+
+**Cost.** None, since nothing was kept.

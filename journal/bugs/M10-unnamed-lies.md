@@ -20,8 +20,8 @@ note counted as silence, and a member could not show what it had decrypted.
 The four arguments that some lies cannot be named were checked, and are in [the protocol](../../docs/protocol.md#lies-that-nobody-can-be-named-for), with two more: what
 is unsigned, which covers gateways, and a view that nobody shares. The argument about rescues holds only where no 2t+1 senders agree, which led to the comparison above.
 
-**Tests.** `attacks/unnamed.rs`, and the silent liars of `attacks/{kings,transfers,rescues}.rs`. Against framing, `a_bad_{note,handover}_cannot_be_forged`. Against leaks,
-`a_sender_shows_a_piece_only_to_…`, `a_witness_cannot_have_a_slow_members_parcel_sent_…`, and `tests/privacy`. On processes, the `garbler` and the `scribbler` of `network/liars.rs`.
+**Tests.** `attacks/unnamed.rs`, and the silent liars of `attacks/{kings,transfers,rescues}.rs`. Against framing, `a_bad_note_cannot_be_forged` and `a_bad_handover_cannot_be_forged`. Against leaks,
+`a_witness_cannot_have_a_slow_members_parcel_sent_…`, and `tests/privacy`. On processes, the `garbler` and the `scribbler` of `network/liars.rs`.
 
 At first a rescue from t+1 senders that named one of them was no longer inconclusive, so its leader went on with the same few until the errand ran out of time.
 `with_four_honest_members_and_two_liars_…` showed that, and `a_rescue_from_the_fewest_senders_is_inconclusive_…` holds the fix.

@@ -11,8 +11,8 @@ would not do: a member of the home sees the outcome first, and can tell the anal
 that round's milestone or the outcome, the job cannot be cancelled or refused, and its deadline is an hour away at least. A job that ends between
 rounds leaves its last milestone in the public history. Clients take outcomes only from the log, and members no longer hand them out.
 
-Two things still end a job in the middle of a round: an hour in which its home posts nothing, and the groups' giving up batches of its
-version as lost, after which no sum could be made again. Neither is within reach of an analyst and t members.
+Three things still end a job in the middle of a round: an hour in which its home posts nothing; 30 s of that once t+1 of the home have [given it up](E2-W1-poison-job.md#memory-and-jobs-that-nobody-can-do); and the groups' giving up
+batches of its version as lost, after which no sum could be made again. None is within reach of an analyst and t members, unless an honest member is out of the job too.
 
 **Test.** `no_member_has_seen_the_answer_of_a_job_that_is_cancelled` in `scheduling.rs`, which reads the members' own logs, and the ledger's four tests
 of openings in `schedule.rs` and `exclusions.rs`.
@@ -21,3 +21,5 @@ of openings in `schedule.rs` and `exclusions.rs`.
 an erasure may wait for one more handoff. The log has a new entry, a vote a new field, and the records of early ends another.
 
 **Second reader.** Found that a revoked job could go on, by giving notice of each round before the last one's milestone. The log now refuses that.
+Another read the wait of 30 s. t liars cannot start it, and neither can the word of another committee, or of an earlier tenure. But one honest member that has given up for its memory is enough: the other 2t cannot open
+without the liars, who see the round and then give up too. The job still has one fate, its question was admitted, and its version counts as opened. No longer wait would get the round from them.

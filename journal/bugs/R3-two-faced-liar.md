@@ -8,7 +8,7 @@
 
 **Fix.** When the draw would give a quorum, it shows that dealing to its victim alone. The check is as it was.
 
-**Test.** `lab/src/liar/tap.rs`, `a_two_faced_liar_shows_its_second_face_to_some_and_never_to_a_quorum`. `make check-liars-1` has not been run again.
+**Test.** `lab/src/liar/tap.rs`, `a_two_faced_liar_shows_its_second_face_to_some_and_never_to_a_quorum`. `make check-liars-1` has passed since.
 
 **Cost.** None.
 

@@ -5,12 +5,15 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 
 ## Open
 
+- [K66. No one commit has passed every long check](K66-unrun-checks.md)
 - [K74. Stallers slow the first job by more than three times](K74-stallers-slow-a-first-job.md)
+- [Q8. A job stood still on an idle network, after one member's restarts](Q8-job-stalls-after-a-restart.md)
 
 ## Partly fixed
 
 - [D7, D11, D12. An odd trip among regular ones, a large upload's average pay, and the city of a city's tenth driver](D11-D12-what-editions-leave.md)
 - [D13. Trips that were lost and sent again counted as new](D13-lost-trips-count-as-new.md)
+- [D14. Editions break the letter of P33, P35, P37 and P39](D14-editions-break-four-promises.md)
 - [H1. One standard question takes every node past 4 GB](H1-kept-sums.md)
 - [H8. One committee without its quorum stops every job until its partition has moved](H8-jobs-wait-for-a-rescue.md)
 - [H10. On very narrow links a rescue is carried more than once](H10-rescue-carried-twice.md)
@@ -26,7 +29,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K56, K59. Exclusions narrow the first two promises](K56-K59-exclusions.md)
 - [K61. Smaller broken promises](K61-smaller-promises.md)
 - [K64. The test of floods failed once](K64-flood-test.md)
-- [K65 to K69, K71 to K76, K78. Tests that prove less than they seem to](K65-K78-gaps-in-the-tests.md)
 - [K78. The packages had never been built](K78-packages.md)
 - [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
 - [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
@@ -100,8 +102,13 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K60. One vacancy waited for the next epoch](K60-single-vacancy.md)
 - [K61. No node serves the evidence behind a jury's verdict](K61-evidence-of-juries.md)
 - [K63. The test of sixteen uploads failed now and then](K63-offers-before-the-desk.md)
+- [K65. 35 slow tests were in no make target](K65-ignored-tests.md)
+- [K67, K68. No fault test had the default rules, and many faults were in none](K67-K68-faults-that-no-check-had.md)
 - [K69. No test shows that a job draws on stock](K69-stock-is-drawn-on.md)
 - [K71. The trials ask less of a lie through kings than of a dealt one](K71-audit-of-kings.md)
+- [K72. The forecast's tests had been loosened](K72-forecast-tests-loosened.md)
+- [K73. Two fixes of syncing had no test that failed without them](K73-syncs-without-a-test.md)
+- [K75. Fixes and rules that had no test, or none on real nodes](K75-rules-without-a-test.md)
 - [K76. The random trials miss planted bugs](K76-trials-miss-planted-bugs.md)
 - [K77. The equivocator's test waited on chance](K77-equivocator-shut-out.md)
 - [L1. One lying member rewrote saved trips (also M1)](L1-M1-repeated-part.md)

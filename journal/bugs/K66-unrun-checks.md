@@ -1,0 +1,13 @@
+# K66. No one commit has passed every long check
+
+**Status:** open
+
+**How it showed.** By reading the record. Many parts of `make check`, the hour and the planted bugs had not run on recent code.
+
+**Cause.** Together they take many hours, and the code changed meanwhile. Some parts also fail, for bugs that are open.
+
+**What was tried.** Parts were run after each set of fixes. [docs/reliability.md](../../docs/reliability.md#every-part-of-make-check) has each one's last run.
+
+**Test.** `checks/tests/open_bugs/test_k66.py` reads that table, and is expected to fail.
+
+**Cost.** None to the system.
