@@ -21,5 +21,4 @@ of openings in `schedule.rs` and `exclusions.rs`.
 an erasure may wait for one more handoff. The log has a new entry, a vote a new field, and the records of early ends another.
 
 **Second reader.** Found that a revoked job could go on, by giving notice of each round before the last one's milestone. The log now refuses that.
-Another read the wait of 30 s. t liars cannot start it, and neither can the word of another committee, or of an earlier tenure. But one honest member that has given up for its memory is enough: the other 2t cannot open
-without the liars, who see the round and then give up too. The job still has one fate, its question was admitted, and its version counts as opened. No longer wait would get the round from them.
+Another read the wait of 30 s. t liars cannot start it, and neither can the word of another committee, or of an earlier tenure. With one honest member that has given up they can, which is [Q9](Q9-liars-alone-see-a-round.md).

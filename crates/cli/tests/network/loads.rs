@@ -52,15 +52,16 @@ async fn signed(liar: &mut Misleader, batches: Ranges, passed_over: Seats) -> At
     }
 }
 
-/// Waits until the log takes the victim for a holder, and it has some sharings of the first two batches in its store.
+/// Waits until the log takes every honest member for a holder, so that no top-up is to come, and the victim has some sharings of the first two batches in its store.
 async fn holds(liar: &Misleader, seat: usize, wanted: &[(u64, Digest)]) {
     let (node, call) = (liar.node(), Rummage { partition: FIRST, tenure: 0, batches: (0..2).into() });
     loop {
         let partition = node.replica().current().state.partition(FIRST).unwrap().clone();
-        let (follower, is_holder) = (node.follower(), partition.holders().contains(seat));
+        let holders = partition.holders().with(partition.committee.seat_of(&node.id()).unwrap());
+        let follower = node.follower();
         let victim = follower.peer(&partition.committee.members[seat].id).unwrap();
         match wire::call(follower.endpoint(), victim, call.clone(), DEADLINE).await {
-            Ok(held) if is_holder && wanted.iter().all(|it| held.contains(it)) => return,
+            Ok(held) if holders.count() == 7 && wanted.iter().all(|it| held.contains(it)) => return,
             _ => sleep(PAUSE).await,
         }
     }
@@ -139,10 +140,9 @@ fn a_load_that_arrives_late_covers_no_newer_sharing_even_after_a_restart_from_an
     assert_ne!(both[0], both[1]);
     runtime.block_on(in_time("the member holds both", holds(&liar, seat, &both)));
 
-    network.kill(&[VICTIM]);
+    network.kill(&[VICTIM, 1]);
     put_back();
     network.local("start", &VICTIM.to_string()).ok();
-    network.kill(&[1]);
     books.check(&network);
     runtime.block_on(in_time("the member still holds both", holds(&liar, seat, &both)));
 }

@@ -570,7 +570,7 @@ fn a_leader_can_salvage_a_batch_from_its_own_sharings_alone() {
     assert_eq!(totals(&network), before, "the answer has changed");
 }
 
-/// Each gives the leader a new worker, which will deal for its next few plans. Fifty would take it longer than the deadline.
+/// Each gives the leader a new worker, which will deal for its next few plans. However slow the machine, the pauses let only 47 begin within the deadline.
 #[test]
 fn a_leader_cannot_have_one_part_begun_again_and_again() {
     let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
