@@ -7,7 +7,8 @@ Then they give the job up too, and 30 s later the log refuses it. They know an o
 
 **Cause.** An opening needs 2t+1 shares that agree, and a member that has given a job up does not come back to it. The [short wait](E2-W1-poison-job.md#memory-and-jobs-that-nobody-can-do) is there so that a job which nobody can do frees its lane.
 
-**What was tried.** The wait was an hour at first. That held the lane, and gets no round from the liars unless another committee sits meanwhile.
+**What was tried.** The wait was an hour at first. That was built and run, and held the lane for the hour. It gets no round from the liars, since 2t honest shares cannot be told from t honest and t false ones.
+Having the member take the job up again, or the home drawn anew, has not been built.
 
 **Test.** `open_bugs` in `rules/schedule.rs`.
 

@@ -28,7 +28,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K55, K57. More lies that go unnamed](K55-K57-lies-that-cost-nothing.md)
 - [K56, K59. Exclusions narrow the first two promises](K56-K59-exclusions.md)
 - [K61. Smaller broken promises](K61-smaller-promises.md)
-- [K64. The test of floods failed once](K64-flood-test.md)
 - [K78. The packages had never been built](K78-packages.md)
 - [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
 - [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
@@ -102,6 +101,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K60. One vacancy waited for the next epoch](K60-single-vacancy.md)
 - [K61. No node serves the evidence behind a jury's verdict](K61-evidence-of-juries.md)
 - [K63. The test of sixteen uploads failed now and then](K63-offers-before-the-desk.md)
+- [K64. The test of floods failed once](K64-flood-test.md)
 - [K65. 35 slow tests were in no make target](K65-ignored-tests.md)
 - [K67, K68. No fault test had the default rules, and many faults were in none](K67-K68-faults-that-no-check-had.md)
 - [K69. No test shows that a job draws on stock](K69-stock-is-drawn-on.md)
