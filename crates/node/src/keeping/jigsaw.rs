@@ -1,7 +1,7 @@
 //! Putting batches together from heirs that each have a part of the range, since blocks that a decree dropped had split it.
 //!
 //! The leader takes them in the order of their ranges, by one salvage after another in the same lane. Every row has its own seal,
-//! and every part comes with a sharing of the same key. So the rows of all, with the key of the last, are a sharing of the whole.
+//! and every part comes with a sharing of the same key. So the rows of all, with the key of one that has any, are a sharing of the whole.
 
 use std::mem::take;
 

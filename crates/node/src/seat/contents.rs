@@ -62,6 +62,21 @@ impl Shape {
         repeat_n(rows, trips.columns).flatten().chain(repeat_n(headers, logbooks.columns).flatten()).chain(repeat(true))
     }
 
+    /// Puts a `part` of some batches in its places among the elements of the `whole`, given each batch's runs as for [`Self::mark`].
+    ///
+    /// A part that has none of a batch's runs has no papers either, and may be of another batch of that number. So its key is not taken.
+    pub(super) fn scatter(self, batches: &[Vec<(usize, bool)>], part: &[Fp], whole: &mut [Fp]) {
+        let (runs, key) = (batches.concat(), SealKey::stored_len(self.width));
+        let has_key = |runs: &Vec<(usize, bool)>| repeat_n(runs.is_empty() || runs.iter().any(|run| run.1), key);
+        let is_taken = repeat_n(true, whole.len() - key * batches.len()).chain(batches.iter().flat_map(has_key));
+        let places = whole.iter_mut().zip(is_taken).zip(self.mark(&runs)).filter(|it| it.1);
+        for (((place, is_taken), _), &element) in places.zip(part) {
+            if is_taken {
+                *place = element;
+            }
+        }
+    }
+
     /// How many sealed rows a header makes.
     pub fn strips(&self) -> usize {
         self.cities.div_ceil(self.width)
@@ -140,6 +155,28 @@ mod tests {
     use ledgerline_sharing::{Prg, Seed};
 
     use super::*;
+
+    /// The upper half is from a rival decree's log, which gave the first batch's number to another.
+    #[test]
+    fn a_half_that_has_nothing_of_a_batch_does_not_give_it_its_key() {
+        let shape = Shape { width: 3, cities: 2, rows: 0, logbooks: 0 };
+        let is_lower = [vec![(2, true)], vec![(1, true), (3, false)], vec![(1, false)], Vec::new()];
+        let mut coins = Prg::new(&Seed([1; 32]));
+        let (key, rows) = (SealKey::stored_len(shape.width), Shape { rows: 7, logbooks: 4, ..shape }.stored_len());
+        let truth = coins.elements(rows + 3 * key);
+        let mut whole = Shares::zeros(truth.len());
+        for half in [true, false] {
+            let runs = is_lower.clone().map(|runs| Vec::from_iter(runs.into_iter().map(|it| (it.0, it.1 == half))));
+            let marked = runs.concat();
+            let mut part = Vec::from_iter(truth.iter().zip(shape.mark(&marked)).filter(|it| it.1).map(|it| *it.0));
+            if !half {
+                let first_key = part.len() - 4 * key;
+                part[first_key..][..key].copy_from_slice(&coins.elements(key));
+            }
+            shape.scatter(&runs, &part, &mut whole);
+        }
+        assert!(whole[..] == truth[..], "a batch has another's key");
+    }
 
     #[test]
     fn uploads_lie_end_to_end_in_the_stored_form() {

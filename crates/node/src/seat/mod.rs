@@ -337,10 +337,8 @@ impl Seat {
 
     /// Puts the elements that some batches have in a range, and their keys, in their places among those of the `whole`.
     pub(crate) fn scatter(&self, batches: &[Saved], range: Span, elements: &[Fp], whole: &mut [Fp]) {
-        let runs =
-            Vec::from_iter(batches.iter().flat_map(|it| it.runs.iter()).map(|run| (run.1, range.covers(&run.0))));
-        let places = whole.iter_mut().zip(Shape::new(&self.format, []).mark(&runs)).filter(|it| it.1);
-        places.zip(elements).for_each(|((place, _), &element)| *place = element);
+        let runs = |saved: &Saved| saved.runs.iter().map(|run| (run.1, range.covers(&run.0))).collect();
+        Shape::new(&self.format, []).scatter(&Vec::from_iter(batches.iter().map(runs)), elements, whole);
     }
 
     /// Has the store scrubbed soon, because a read has failed.
