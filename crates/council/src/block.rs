@@ -104,9 +104,14 @@ impl Room {
         Self { bytes: MAX_BLOCK_BYTES, entries: MAX_BLOCK_ENTRIES }
     }
 
-    /// Takes the room for `entry`, which counts as `weight` entries, if it fits.
+    /// Whether there is room for `entry`, which counts as `weight` entries.
+    pub fn fits(&self, entry: &[u8], weight: usize) -> bool {
+        weight <= self.entries && entry.len() <= self.bytes.min(MAX_ENTRY_BYTES)
+    }
+
+    /// Takes that room, if there is.
     pub fn take(&mut self, entry: &[u8], weight: usize) -> bool {
-        let fits = weight <= self.entries && entry.len() <= self.bytes.min(MAX_ENTRY_BYTES);
+        let fits = self.fits(entry, weight);
         if fits {
             self.bytes -= entry.len();
             self.entries -= weight;

@@ -15,7 +15,7 @@ use commonware_cryptography::{Digested, Digestible, blake3};
 use futures::StreamExt;
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::block::Room;
 use crate::clocks::{Clocks, own_ms};
@@ -32,6 +32,8 @@ const MAX_LATE_MS: u64 = 10_000;
 const PUT_BACK_MS: u64 = 30_000;
 /// How many blocks that are not final yet a proposer searches, so as not to repeat their entries.
 const MAX_UNSETTLED: u64 = 8;
+/// How soon a proposer looks again for entries that wait for their queue's allowance.
+const RETRY: Duration = Duration::from_millis(200);
 
 pub type Finalization = types::Finalization<Scheme, blake3::Digest>;
 pub type Marshal = marshal::core::Mailbox<Scheme, Standard<Link>>;
@@ -218,7 +220,7 @@ impl Application<Context> for Rules {
         let (Some(block), Some(parent)) = (ancestry.next().await, ancestry.next().await) else { return false };
         let (Block { header, entries }, parent) = (block.inner().block(), parent.inner().block.header);
         let fits = header.round == term::number_of(turn.round) && may_follow(parent.stage, header.stage, entries.len());
-        let fits = fits && self.pool.has_room_for(entries);
+        let fits = fits && self.pool.has_room_for(entries) && self.pool.charge(header.round, entries);
         self.clocks.hear(turn.leader, header.time_ms, parent.time_ms);
         let Some(wait) = timely(header.time_ms, parent.time_ms, self.clocks.now_ms()).filter(|_| fits) else {
             return false;
@@ -249,7 +251,7 @@ impl Rules {
         loop {
             let grown = self.pool.grown.notified();
             match self.pool.fill(proposed) {
-                entries if entries.is_empty() => grown.await,
+                entries if entries.is_empty() => _ = timeout(RETRY, grown).await,
                 entries => return entries,
             }
         }
@@ -311,7 +313,7 @@ mod tests {
     }
 
     /// For how many of one leader's blocks in a row, from block 100 on, a member votes at once. Its node has been sent block 1.
-    fn votes_for(blocks: u64, entries: usize, settled: u64) -> usize {
+    fn votes_for(blocks: u64, entries: &[Bytes], settled: u64) -> usize {
         let ((_settler, settled), (_feed, sent)) = (watch::channel(settled), watch::channel(1));
         let mut rules = Rules {
             pool: Pool::new(1, 0).into(),
@@ -331,7 +333,7 @@ mod tests {
                     Opening { height: height - 1, time_ms: own_ms() - 1, digest: Digest::default() }.stand_in();
                 let time_ms = parent.time_ms + 1;
                 let header = Header { height, round: height, parent: parent.digest(), time_ms, ..parent };
-                let blocks = [Link::new(0, header, vec!["entry".into(); entries]), Link::new(0, parent, Vec::new())];
+                let blocks = [Link::new(0, header, entries.into()), Link::new(0, parent, Vec::new())];
                 let (round, parent) = (term::round_of(height), (term::round_of(height - 1).view(), blocks[1].digest()));
                 let turn = (context.child("turn"), types::Context { round, leader: leader.clone(), parent });
                 rules.verify(turn, marshal::ancestry::from_iter(blocks.map(Link::digested))).now_or_never()
@@ -345,19 +347,20 @@ mod tests {
     /// Only a later block can make those final, and every honest leader would propose entries.
     #[test]
     fn blocks_that_are_not_final_yet_are_no_backlog() {
-        assert_eq!([1, 25, 26].map(|settled| votes_for(1, 1, settled)), [1, 1, 0]);
+        assert_eq!([1, 25, 26].map(|settled| votes_for(1, &["entry".into()], settled)), [1, 1, 0]);
     }
 
-    mod open_bugs {
-        use super::*;
+    /// The members' own nodes keep up, and those without a seat may not.
+    #[test]
+    fn one_leader_cannot_have_every_node_check_signatures_as_fast_as_the_members_can() {
+        let signatures = votes_for(50, &vec!["entry".into(); MAX_BLOCK_ENTRIES], 1) * MAX_BLOCK_ENTRIES;
+        assert!((1..100_000).contains(&signatures), "{signatures} signatures to check at once");
+    }
 
-        /// R2. The members' own nodes keep up, and those without a seat may not.
-        #[test]
-        #[should_panic(expected = "signatures to check at once")]
-        fn one_leader_cannot_have_every_node_check_signatures_as_fast_as_the_members_can() {
-            let signatures = votes_for(50, MAX_BLOCK_ENTRIES, 1) * MAX_BLOCK_ENTRIES;
-            assert!(signatures < 100_000, "{signatures} signatures to check at once");
-        }
+    #[test]
+    fn nor_can_it_have_them_fetch_bytes_as_fast() {
+        let blocks = votes_for(50, &vec![vec![0; MAX_ENTRY_BYTES].into(); 2], 1);
+        assert!((1..25).contains(&blocks), "{blocks} full blocks to fetch at once");
     }
 
     #[test]

@@ -12,6 +12,7 @@
 //! Commonware's simplex, with its marshal to store and fetch blocks. No other crate names Commonware, and none of its
 //! types appears in this one's interface.
 
+mod allowance;
 mod archives;
 mod ballots;
 mod beacon;

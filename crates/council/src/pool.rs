@@ -8,14 +8,15 @@ use bytes::Bytes;
 use ledgerline_sharing::Digest;
 use tokio::sync::Notify;
 
+use crate::allowance::{Allowance, cost};
 use crate::block::Room;
-use crate::{MAX_BLOCK_BYTES, MAX_ENTRY_BYTES};
+use crate::{MAX_BLOCK_BYTES, MAX_ENTRY_BYTES, term};
 
 const QUOTA: usize = 4 * MAX_BLOCK_BYTES;
 /// What an entry counts against a quota beyond its length, for each unit of its weight.
 const OVERHEAD: usize = 256;
-/// How much of its quota another member may use in a second, in the long run. Nobody here can tell rubbish, so without this
-/// a liar would fill every honest leader's blocks. What an honest member has beyond it waits for that member's own turn.
+/// How much of its quota another member may use in a second, in the long run. What an honest member has beyond it waits for that
+/// member's own turn.
 const RATE: f64 = (256 << 10) as f64;
 /// An entry that comes this soon after its block is a straggling copy. One that comes later is meant.
 const STRAGGLE: Duration = Duration::from_secs(2);
@@ -59,12 +60,22 @@ struct State {
     settled: VecDeque<(Instant, Digest)>,
 }
 
-#[derive(Default)]
 struct Queue {
     entries: VecDeque<Waiting>,
     used: usize,
     /// When all that it has taken is paid for, at the rate.
     paid: Option<Instant>,
+    /// Its part of this member's blocks.
+    part: Allowance,
+    /// For the blocks that its member leads.
+    lead: Allowance,
+}
+
+impl Queue {
+    fn new(seats: usize) -> Self {
+        let (part, lead) = (Allowance::of_queue(seats), Allowance::of_leader(seats));
+        Self { entries: VecDeque::new(), used: 0, paid: None, part, lead }
+    }
 }
 
 struct Waiting {
@@ -77,7 +88,7 @@ struct Waiting {
 impl Pool {
     /// The pool of the member in seat `mine`, of `seats`.
     pub fn new(seats: usize, mine: usize) -> Self {
-        let queues = (0..seats).map(|_| Queue::default()).collect();
+        let queues = (0..seats).map(|_| Queue::new(seats)).collect();
         Self { mine, weigh: |_| 1, state: Mutex::new(State { queues, ..State::default() }), grown: Notify::new() }
     }
 
@@ -90,6 +101,14 @@ impl Pool {
     pub fn has_room_for(&self, entries: &[Bytes]) -> bool {
         let mut room = Room::of_block();
         entries.iter().all(|entry| room.take(entry, (self.weigh)(entry)))
+    }
+
+    /// Charges the leader of `round` for these, unless an honest one could not have proposed so much by now.
+    pub fn charge(&self, round: u64, entries: &[Bytes]) -> bool {
+        let cost = entries.iter().map(|entry| cost(entry, (self.weigh)(entry))).sum();
+        let queues = &mut self.state().queues;
+        let leader = term::seat_of_leader(round, queues.len());
+        queues[leader].lead.take(cost, Instant::now())
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -127,18 +146,23 @@ impl Pool {
         Ok(())
     }
 
-    /// Fills a block, leaving out `proposed`. The queues take turns, from this member's own on, oldest entries first.
+    /// Fills a block, leaving out `proposed`. The queues take turns, from this member's own on, oldest entries first, each
+    /// while its [allowance](crate::allowance) lasts.
     pub fn fill(&self, proposed: &HashSet<Digest>) -> Vec<Bytes> {
-        let state = self.state();
-        let mut turns: VecDeque<_> = state.queues.iter().map(|queue| queue.entries.iter()).collect();
+        let (mut state, now) = (self.state(), Instant::now());
+        let mut turns: VecDeque<_> = state.queues.iter_mut().map(|it| (it.entries.iter(), &mut it.part)).collect();
         turns.rotate_left(self.mine);
         let (mut room, mut entries, mut taken) = (Room::of_block(), Vec::new(), HashSet::new());
-        while let Some(mut queue) = turns.pop_front() {
-            if let Some(next) = queue.find(|waiting| !proposed.contains(&waiting.name) && taken.insert(waiting.name))
-                && room.take(&next.entry, next.weight)
+        while let Some((mut queue, part)) = turns.pop_front() {
+            if let Some(next) =
+                queue.find(|waiting| !proposed.contains(&waiting.name) && !taken.contains(&waiting.name))
+                && room.fits(&next.entry, next.weight)
+                && part.take(cost(&next.entry, next.weight), now)
             {
+                room.take(&next.entry, next.weight);
+                taken.insert(next.name);
                 entries.push(next.entry.clone());
-                turns.push_back(queue);
+                turns.push_back((queue, part));
             }
         }
         entries
@@ -264,7 +288,31 @@ mod tests {
             carried += entries.iter().map(Bytes::len).sum::<usize>();
             pool.settle(&Vec::from_iter(entries.iter().map(|entry| name(entry))));
         }
-        assert!((QUOTA / 2..=QUOTA + (began.elapsed().as_secs_f64() * RATE) as usize).contains(&carried));
+        let trickle = (began.elapsed().as_secs_f64() * RATE / 4.0) as usize;
+        assert!((MAX_BLOCK_BYTES..=MAX_BLOCK_BYTES + trickle).contains(&carried));
+    }
+
+    /// They can send each leader other entries, so what one leader takes of theirs spares no other.
+    #[test]
+    fn liars_who_have_used_up_their_parts_hold_back_no_entry_however_large_or_many() {
+        let pool = Pool::new(31, 0).weighing(|entry| if entry.len() == 9 { 128 } else { 1 });
+        let drain = || {
+            let blocks = std::iter::repeat_with(|| {
+                let block = pool.fill(&HashSet::new());
+                pool.settle(&Vec::from_iter(block.iter().map(|entry| name(entry))));
+                block
+            });
+            blocks.take_while(|block| !block.is_empty()).collect::<Vec<_>>()
+        };
+        let large = Bytes::from(vec![7; MAX_ENTRY_BYTES]);
+        for liar in 1..=10u8 {
+            (0..200u64).for_each(|i| pool.add(liar.into(), &[&[liar][..], &i.to_le_bytes()].concat()).unwrap());
+        }
+        assert!(drain().concat().len() < 1000, "the liars' entries are not rationed");
+        pool.add(30, &large).unwrap();
+        (0..800u32).for_each(|answer| pool.add(29, &answer.to_le_bytes()).unwrap());
+        let block = &drain()[0];
+        assert!(block.contains(&large) && block.iter().filter(|entry| entry.len() == 4).count() == 800);
     }
 
     #[test]
