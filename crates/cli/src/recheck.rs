@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use ledgerline_client::wire::{self, Exhibit};
 use ledgerline_client::{Client, files};
 use ledgerline_committee::{PublicKey, Verdict};
-use ledgerline_ledger::{Accusation, Event, Finding, Named, Network};
+use ledgerline_ledger::{Accusation, Event, Finding, Named};
 use serde_json::json;
 
 use crate::home::anonymous;
@@ -39,9 +39,9 @@ impl Command {
             return Err(Failure::Refused("the log has no accusation behind this verdict".into()).into());
         };
 
-        let finding @ Finding { culprit, offence, evidence } = self.check(home.network(), named, &accusation)?;
+        let finding @ Finding { culprit, offence, evidence } = self.check(&client, named, &accusation)?;
         let jurors = match &accusation {
-            Accusation::Proved(_) | Accusation::TwoBallots(_) => Vec::new(),
+            Accusation::Proved(_) | Accusation::TwoBallots(_) | Accusation::Breach(_) => Vec::new(),
             Accusation::Sworn { jurors, .. } => jurors.keys().copied().collect(),
         };
         let fetching = options.within(PATIENCE, "no juror has shown the evidence", is_shown(&client, &jurors, finding));
@@ -62,8 +62,10 @@ impl Command {
         Ok(())
     }
 
-    fn check(&self, network: &Network, named: &Named, accusation: &Accusation) -> Result<Finding, Failure> {
-        let finding = accusation.check(network).map_err(|rejection| Failure::Refused(rejection.to_string()))?;
+    fn check(&self, client: &Client, named: &Named, accusation: &Accusation) -> Result<Finding, Failure> {
+        let (network, beacon) = (client.network(), client.replica().beacon());
+        let finding =
+            accusation.check(network, &beacon).map_err(|rejection| Failure::Refused(rejection.to_string()))?;
         if (finding.culprit, finding.offence) != (named.node, named.offence) {
             return Err(Failure::Refused("the accusation is of another node or offence".into()));
         }

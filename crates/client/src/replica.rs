@@ -91,6 +91,10 @@ impl Beacon for CouncilBeacon {
     fn endorsed(&self, key: [u8; 96], digest: &Digest, endorsement: &[u8; 48]) -> bool {
         GroupKey(key).endorsed(digest, endorsement)
     }
+
+    fn fits(&self, claim: &[u8]) -> bool {
+        ledgerline_council::fits(claim)
+    }
 }
 
 /// The state after the last block that is known to be final. It has many readers, and must have one writer at a time.
@@ -135,6 +139,11 @@ impl Replica {
     /// The council's lasting key.
     pub fn council_key(&self) -> GroupKey {
         GroupKey(self.current().state.council().key(&self.network))
+    }
+
+    /// What checks the proofs of the sitting term.
+    pub fn beacon(&self) -> impl Beacon + use<> {
+        CouncilBeacon(self.term_key(&self.current().state))
     }
 
     fn term_key(&self, state: &State) -> GroupKey {

@@ -31,6 +31,10 @@ pub enum Offence {
     FalseComplaint,
     /// It signed a note that does not have the shape of its step.
     BadNote,
+    /// On the council, it proposed bytes that are no entry, or an entry with a forged signature.
+    Rubbish,
+    /// On the council, it gave a wrong piece of a fellow's lost share.
+    WrongRepair,
 }
 
 impl fmt::Display for Offence {
@@ -43,6 +47,8 @@ impl fmt::Display for Offence {
             Self::TwoFaced => "two-faced",
             Self::FalseComplaint => "false-complaint",
             Self::BadNote => "bad-note",
+            Self::Rubbish => "rubbish",
+            Self::WrongRepair => "wrong-repair",
         })
     }
 }

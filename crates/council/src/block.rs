@@ -72,7 +72,7 @@ impl Header {
 pub struct Block {
     /// Where the block stands, and what it holds.
     pub header: Header,
-    /// The council never looks inside these: they may be nonsense, or repeat earlier ones.
+    /// The council never looks inside these: unless its [referee](crate::Referee) can tell, they may be nonsense, or repeat earlier ones.
     #[borsh(deserialize_with = "read_entries")]
     pub entries: Vec<Bytes>,
 }

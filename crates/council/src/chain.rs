@@ -13,15 +13,17 @@ use commonware_consensus::types::Height;
 use commonware_consensus::{Application, BoundedBlock, Heightable, marshal};
 use commonware_cryptography::{Digested, Digestible, blake3};
 use futures::StreamExt;
+use ledgerline_committee::Signature;
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::block::Room;
 use crate::clocks::{Clocks, own_ms};
-use crate::config::Peer;
+use crate::config::{Peer, key_of};
 use crate::keys::Scheme;
 use crate::pool::{self, Pool};
+use crate::referee::{UNSIGNED, Work};
 use crate::runtime::Context;
 use crate::{Block, Conduct, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Opening, Stage, term};
 
@@ -74,12 +76,18 @@ pub struct Link {
     block: Block,
     /// The height of the term's opening, from which the engine counts.
     base: u64,
+    /// The leader's signature on the entries. It serves only as evidence, so a copy that lacks it is as good a block.
+    warrant: Signature,
 }
 
 impl Link {
     /// The block that `header` becomes once it commits to `entries`.
     fn new(base: u64, header: Header, entries: Vec<Bytes>) -> Self {
-        Self { block: Block { header: Header { entries: Header::commit(&entries), ..header }, entries }, base }
+        Self {
+            block: Block { header: Header { entries: Header::commit(&entries), ..header }, entries },
+            base,
+            warrant: UNSIGNED,
+        }
     }
 
     /// What the term starts from, which every member knows and none delivers.
@@ -109,13 +117,14 @@ impl Link {
 impl Write for Link {
     fn write(&self, buf: &mut impl BufMut) {
         self.prefix().write(buf);
+        self.warrant.0.write(buf);
         self.block.entries.write(buf);
     }
 }
 
 impl EncodeSize for Link {
     fn encode_size(&self) -> usize {
-        self.prefix().encode_size() + self.block.entries.encode_size()
+        self.prefix().encode_size() + self.warrant.0.len() + self.block.entries.encode_size()
     }
 }
 
@@ -129,14 +138,15 @@ impl Read for Link {
             return Err(Error::Invalid("Link", "from before the term"));
         }
         let header = Header { height, round, parent: Digest(parent), time_ms, stage, entries: Digest::default() };
-        Ok(Self::new(base, header, Entries::read(buf)?.0))
+        let warrant = Signature(ReadExt::read(buf)?);
+        Ok(Self { warrant, ..Self::new(base, header, Entries::read(buf)?.0) })
     }
 }
 
 impl BoundedBlock for Link {
     fn max_encode_size(_: &u64) -> usize {
-        // The prefix, then varints of at most three bytes for the count and for each length.
-        57 + 3 * (1 + MAX_BLOCK_ENTRIES) + MAX_BLOCK_BYTES
+        // The prefix and the warrant, then varints of at most three bytes for the count and for each length.
+        57 + 64 + 3 * (1 + MAX_BLOCK_ENTRIES) + MAX_BLOCK_BYTES
     }
 }
 
@@ -212,7 +222,8 @@ impl Application<Context> for Rules {
         if !self.conduct.proposing(&mut block) {
             return std::future::pending().await;
         }
-        Some(Link::new(base, block.header, block.entries).digested())
+        let warrant = self.pool.referee.warrant(Work::Block(&block.entries));
+        Some(Link { warrant, ..Link::new(base, block.header, block.entries) }.digested())
     }
 
     /// The engine drops the waits in here when the view times out.
@@ -221,6 +232,7 @@ impl Application<Context> for Rules {
         let (Block { header, entries }, parent) = (block.inner().block(), parent.inner().block.header);
         let fits = header.round == term::number_of(turn.round) && may_follow(parent.stage, header.stage, entries.len());
         let fits = fits && self.pool.has_room_for(entries) && self.pool.charge(header.round, entries);
+        let fits = fits && self.is_clean(&turn.leader, block.inner());
         self.clocks.hear(turn.leader, header.time_ms, parent.time_ms);
         let Some(wait) = timely(header.time_ms, parent.time_ms, self.clocks.now_ms()).filter(|_| fits) else {
             return false;
@@ -239,6 +251,13 @@ impl Application<Context> for Rules {
 }
 
 impl Rules {
+    /// Whether a block has no rubbish. If it has, the referee is told.
+    fn is_clean(&self, leader: &Peer, Link { block: Block { entries, .. }, warrant, .. }: &Link) -> bool {
+        let Some(rubbish) = entries.iter().find(|entry| self.pool.is_rubbish(entry)) else { return true };
+        self.pool.referee.report(key_of(leader), Work::Block(entries), *warrant, rubbish);
+        false
+    }
+
     /// Waits until the term may end. False means that the member is stopping.
     async fn closed(&self) -> bool {
         self.closing.clone().wait_for(|closing| *closing).await.is_ok()

@@ -11,6 +11,9 @@ pub trait Conduct: Send + Sync {
         true
     }
 
+    /// The member is about to sign for a `term` of a fellow's lost share, and to send it.
+    fn helping(&self, _term: &mut [u8]) {}
+
     /// What its [ballots](ledgerline_committee::Ballot) say from this start to the next. A member that used one twice could be named.
     fn incarnation(&self) -> Digest {
         Digest::of("incarnation", &Seed::fresh().0)

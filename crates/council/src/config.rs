@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use commonware_codec::{Copying, DecodeExt};
+use commonware_codec::{Copying, DecodeExt, EncodeFixed};
 use commonware_cryptography::{Signer, ed25519};
 use commonware_p2p::Address;
 use commonware_utils::ordered::{Map, Quorum, Set};
@@ -18,6 +18,7 @@ use tokio::sync::watch;
 
 use crate::CertifiedBlock;
 use crate::conduct::{Conduct, Faithful};
+use crate::referee::{Lenient, Referee};
 
 /// A seat on the council.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +68,8 @@ pub struct Config {
     pub kept: NonZeroU64,
     /// A member that resumes from its journal waits until this is known.
     pub outside: watch::Receiver<Outside>,
+    /// What it leaves out, and whom it tells of bad work.
+    pub referee: Arc<dyn Referee>,
     /// How it leads.
     pub conduct: Arc<dyn Conduct>,
 }
@@ -89,6 +92,7 @@ impl Config {
             kept: NZU64!(16_384),
             backlog: u64::MAX,
             outside: watch::channel(Outside::Reaches(None)).1,
+            referee: Arc::new(Lenient),
             conduct: Arc::new(Faithful),
         }
     }
@@ -131,6 +135,10 @@ pub(crate) type Peer = ed25519::PublicKey;
 
 pub(crate) fn peer(key: &PublicKey) -> Option<Peer> {
     Peer::decode(Copying(&key.0)).ok()
+}
+
+pub(crate) fn key_of(peer: &Peer) -> PublicKey {
+    PublicKey(peer.encode_fixed())
 }
 
 pub(crate) fn peers(keys: &[PublicKey]) -> Result<Set<Peer>, Error> {

@@ -72,7 +72,8 @@ impl Convened {
         if stored.as_ref().is_some_and(|(stored, _)| keys::group_key(&stored.lasting.outcome) != group) {
             return Err(Error::OtherCouncil);
         }
-        let pool = Arc::new(Pool::new(seats.all().len(), seats.mine.into()).weighing(config.weigh));
+        let pool = Pool::new(seats.all().len(), seats.mine.into()).weighing(config.weigh);
+        let pool = Arc::new(pool.refereed(config.referee.clone()));
         let token = rejoin::token();
         if stored.as_ref().is_none_or(|(_, journal)| *journal != Journal::New) && seats.quorum() < seats.all().len() {
             // Before any other entry, so that whoever sees one of those in a block knows that the member can vote.

@@ -110,7 +110,7 @@ impl Engine {
 
         let (keys, journal) = match stored {
             Some(stored) => stored,
-            None => (repair::recover(inquirer.clone(), seats, group).await, Journal::Lost),
+            None => (repair::recover(inquirer.clone(), seats, group, &*config.referee).await, Journal::Lost),
         };
         let scheme = keys.term.scheme().ok_or(Error::OtherCouncil)?;
         _ = self.endorser.means.set((keys.clone(), endorsements.0));
@@ -130,7 +130,12 @@ impl Engine {
             section: config.kept,
         };
         let (marshal, past) = storage.start(&context, &mut tasks).await?;
-        let informant = Informant { keys: keys.clone(), position: position.clone(), marshal: marshal.clone() };
+        let informant = Informant {
+            config: config.clone(),
+            keys: keys.clone(),
+            position: position.clone(),
+            marshal: marshal.clone(),
+        };
         tasks.push(spawn(&context, "questions", informant.serve(questions.1, answers.0)));
         let (sending, sent) = watch::channel(from_height - 1);
         let (skipping, skipped) = watch::channel(0);

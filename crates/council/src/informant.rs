@@ -16,13 +16,14 @@ use crate::inquiry::{Question, Ticket, encode};
 use crate::keys::Keyring;
 use crate::mesh::{Receiver, Sender};
 use crate::rejoin::Position;
-use crate::repair;
+use crate::{Config, repair};
 
 /// A piece costs a curve multiplication for each helper. An honest asker wants one no more often than this.
 const PIECE_GAP: Duration = Duration::from_millis(400);
 
 /// What a member answers from.
 pub struct Informant {
+    pub config: Config,
     pub keys: Keyring,
     pub position: Position,
     pub marshal: Marshal,
@@ -45,7 +46,8 @@ impl Informant {
         let answer = match question {
             Question::Outcome => (self.keys.lasting.outcome.clone(), self.keys.term.outcome.clone()).encode(),
             Question::Piece { helpers } => {
-                let [lasting, term] = self.keys.both().map(|keys| repair::piece(keys, asker, &helpers));
+                let [lasting, term] =
+                    self.keys.both().map(|keys| repair::warranted(&self.config, keys, asker, &helpers));
                 (lasting?, term?).encode()
             }
             Question::Position => {

@@ -1,7 +1,7 @@
 //! Entries that wait for a block. Each member has a queue and a quota of its own, so none can crowd out another.
 
 use std::collections::{HashMap, HashSet, VecDeque};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 
 use crate::allowance::{Allowance, cost};
 use crate::block::Room;
+use crate::referee::{Lenient, Referee};
 use crate::{MAX_BLOCK_BYTES, MAX_ENTRY_BYTES, term};
 
 const QUOTA: usize = 4 * MAX_BLOCK_BYTES;
@@ -30,6 +31,9 @@ pub enum Rejected {
     /// It can never be taken.
     #[error("the entry is longer than {MAX_ENTRY_BYTES} bytes")]
     TooLarge,
+    /// Nor can this.
+    #[error("the entry is malformed or forged")]
+    Rubbish,
     /// Try again later, or through another member.
     #[error("too many entries are waiting for the council")]
     Full,
@@ -45,6 +49,7 @@ pub fn name(entry: &[u8]) -> Digest {
 pub struct Pool {
     mine: usize,
     weigh: fn(&[u8]) -> usize,
+    pub referee: Arc<dyn Referee>,
     state: Mutex<State>,
     /// Wakes all who wait whenever an entry is added.
     pub grown: Notify,
@@ -89,12 +94,25 @@ impl Pool {
     /// The pool of the member in seat `mine`, of `seats`.
     pub fn new(seats: usize, mine: usize) -> Self {
         let queues = (0..seats).map(|_| Queue::new(seats)).collect();
-        Self { mine, weigh: |_| 1, state: Mutex::new(State { queues, ..State::default() }), grown: Notify::new() }
+        let state = Mutex::new(State { queues, ..State::default() });
+        Self { mine, weigh: |_| 1, referee: Arc::new(Lenient), state, grown: Notify::new() }
     }
 
     /// The same, for entries that do not all weigh one.
     pub fn weighing(self, weigh: fn(&[u8]) -> usize) -> Self {
         Self { weigh, ..self }
+    }
+
+    /// The same, for entries that may be rubbish. None of that gets in, so this member never proposes any.
+    pub fn refereed(self, referee: Arc<dyn Referee>) -> Self {
+        Self { referee, ..self }
+    }
+
+    /// Whether an entry is rubbish. One that waits here is not judged again.
+    pub fn is_rubbish(&self, entry: &[u8]) -> bool {
+        let name = name(entry);
+        let is_waiting = self.state().waiting.contains_key(&name);
+        !is_waiting && self.referee.is_rubbish(entry)
     }
 
     /// Whether an honest leader could have put all these in one block.
@@ -125,11 +143,15 @@ impl Pool {
             return Err(Rejected::TooLarge);
         }
         let (name, weight) = (name(entry), (self.weigh)(entry));
+        if self.state().is_done(&name) {
+            return Ok(());
+        } else if self.is_rubbish(entry) {
+            return Err(Rejected::Rubbish);
+        }
         let charge = entry.len() + weight * OVERHEAD;
         let mut state = self.state();
-        state.forget_settled();
         let is_queued = |(since, seats): &(Instant, Vec<usize>)| since.elapsed() < STUCK || seats.contains(&seat);
-        if state.done.contains(&name) || state.waiting.get(&name).is_some_and(is_queued) {
+        if state.is_done(&name) || state.waiting.get(&name).is_some_and(is_queued) {
             return Ok(());
         }
         let queue = &mut state.queues[seat];
@@ -216,6 +238,11 @@ impl Pool {
 }
 
 impl State {
+    fn is_done(&mut self, name: &Digest) -> bool {
+        self.forget_settled();
+        self.done.contains(name)
+    }
+
     fn forget_settled(&mut self) {
         while let Some(&(at, name)) = self.settled.front()
             && (self.settled.len() > MAX_SETTLED || at.elapsed() > STRAGGLE)
@@ -268,6 +295,22 @@ mod tests {
         let block = pool.fill(&HashSet::new());
         assert!(block.len() == 64 && block.contains(&Bytes::from("modest")));
         assert!(pool.has_room_for(&block) && !pool.has_room_for(&dear));
+    }
+
+    #[test]
+    fn rubbish_is_never_proposed_whoever_sends_it_and_even_if_a_final_block_held_it() {
+        struct Strict;
+        impl Referee for Strict {
+            fn is_rubbish(&self, entry: &[u8]) -> bool {
+                entry == b"rubbish"
+            }
+        }
+        let pool = Pool::new(4, 0).refereed(Arc::new(Strict));
+        assert_eq!([0, 1].map(|seat| pool.add(seat, b"rubbish")), [Err(Rejected::Rubbish); 2]);
+        pool.settle(&[name(b"rubbish")]);
+        _ = (pool.submit(b"rubbish"), pool.submit(b"good"));
+        assert_eq!(pool.fill(&HashSet::new()), ["good"]);
+        assert!(pool.is_rubbish(b"rubbish"));
     }
 
     #[test]

@@ -8,34 +8,39 @@
 //!
 //! Each helper also shows its masks times G. A wrong term then either does not fit the helper's own masks, or comes with a mask
 //! that differs from its partner's. So each attempt that fails rules out a liar, or a pair with a liar in it, and the asker comes
-//! to a quorum that works if there is one.
+//! to a quorum that works if there is one. A helper signs that its term fits its masks, which is evidence if it does not.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use commonware_codec::{Decode, Encode, RangeCfg};
+use commonware_codec::{Copying, Decode, Encode, RangeCfg};
 use commonware_cryptography::bls12381::primitives::group::{G2, Private, Scalar, ScalarReadCfg, Share};
 use commonware_math::algebra::{Additive, CryptoGroup, Field};
 use commonware_utils::Participant;
 use commonware_utils::ordered::Quorum;
+use ledgerline_committee::Signature;
 use ledgerline_sharing::Digest;
 
-use crate::GroupKey;
-use crate::config::{Peer, Seats};
+use crate::config::{Peer, Seats, key_of};
 use crate::inquiry::{Inquirer, Question};
 use crate::keys::{self, Keyring, Keys, Outcome};
+use crate::{Config, GroupKey, Referee, Work};
 
 const ROLL_CALL: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(3);
+const SCALAR_BYTES: usize = 32;
 
 /// A helper's masked term, and each of its masks times G, in the order of the other helpers.
 pub type Piece = (Scalar, Vec<G2>);
+
+/// With the helper's signature on its [claim].
+type Warranted = (Piece, [u8; 64]);
 
 /// Pairs of seats that are not to be asked together, since one of the two has lied or was silent. They may be the same seat.
 type Disputes = BTreeSet<(u32, u32)>;
 
 /// Asks until a quorum of the other members has given this one its shares.
-pub async fn recover(mut inquirer: Inquirer, seats: &Seats, group: &GroupKey) -> Keyring {
+pub async fn recover(mut inquirer: Inquirer, seats: &Seats, group: &GroupKey, referee: &dyn Referee) -> Keyring {
     let mut disputes = Disputes::new();
     loop {
         let Some((outcomes, present)) = roll_call(&mut inquirer, seats, group).await else { continue };
@@ -46,7 +51,16 @@ pub async fn recover(mut inquirer: Inquirer, seats: &Seats, group: &GroupKey) ->
         };
         let pieces = gather(&mut inquirer, seats, &helpers).await;
         let repair = |key: usize| {
-            let share = combine(&outcomes[key], seats.mine, &helpers, &pieces[key]);
+            let bare = pieces[key].iter().map(|(&helper, (piece, _))| (helper, piece.clone())).collect();
+            let share = combine(&outcomes[key], seats.mine, &helpers, &bare).inspect_err(|_| {
+                for (&helper, (piece, warrant)) in &pieces[key] {
+                    let claim = claim(&outcomes[key], seats.mine.get(), helper, &helpers, piece);
+                    if let Some(claim) = claim.filter(|claim| !fits(claim)) {
+                        let culprit = key_of(&seats.all()[helper as usize]);
+                        referee.report(culprit, Work::Piece(&claim), Signature(*warrant), &[]);
+                    }
+                }
+            });
             share.map(|share| Keys { outcome: outcomes[key].clone(), share })
         };
         match repair(0).and_then(|lasting| Ok(Keyring { lasting, term: repair(1)? })) {
@@ -82,15 +96,15 @@ fn pick(present: Vec<u32>, quorum: usize, disputes: &Disputes) -> Option<Vec<u32
     without(one).or_else(|| without(other))
 }
 
-async fn gather(inquirer: &mut Inquirer, seats: &Seats, helpers: &[u32]) -> [BTreeMap<u32, Piece>; 2] {
+async fn gather(inquirer: &mut Inquirer, seats: &Seats, helpers: &[u32]) -> [BTreeMap<u32, Warranted>; 2] {
     let mut answers = inquirer.ask(&Question::Piece { helpers: helpers.into() }, PATIENCE);
-    let limits = || (ScalarReadCfg::AllowZero, (RangeCfg::exact(helpers.len() - 1), ()));
+    let limits = || ((ScalarReadCfg::AllowZero, (RangeCfg::exact(helpers.len() - 1), ())), ());
     let mut pieces = [BTreeMap::new(), BTreeMap::new()];
     while pieces[0].len() < helpers.len()
         && let Some((peer, piece)) = answers.next().await
     {
         if let Some(seat) = seats.all().index(&peer).map(|it| it.get()).filter(|seat| helpers.contains(seat))
-            && let Ok((lasting, term)) = <(Piece, Piece)>::decode_cfg(piece, &(limits(), limits()))
+            && let Ok((lasting, term)) = <(Warranted, Warranted)>::decode_cfg(piece, &(limits(), limits()))
         {
             pieces[0].insert(seat, lasting);
             pieces[1].insert(seat, term);
@@ -108,20 +122,42 @@ fn combine(
 ) -> Result<Share, Disputes> {
     let mut masks = BTreeMap::new();
     let mut disputes = Disputes::from_iter(helpers.iter().map(|&helper| (helper, helper)));
-    for (&helper, (term, its_masks)) in pieces {
-        let Ok(public) = outcome.public().partial_public(Participant::new(helper)) else { continue };
-        let mut expected = public * &weight(asker.get(), helper, helpers);
+    for (&helper, piece @ (_, its_masks)) in pieces {
         for (&other, &mask) in helpers.iter().filter(|&&other| other != helper).zip(its_masks) {
-            expected += &if helper < other { mask } else { -mask };
             let pair = (helper.min(other), helper.max(other));
             disputes.extend(masks.insert(pair, mask).filter(|known| *known != mask).map(|_| pair));
         }
-        if expected == G2::generator() * term {
+        if claim(outcome, asker.get(), helper, helpers, piece).is_some_and(|claim| fits(&claim)) {
             disputes.remove(&(helper, helper));
         }
     }
     let sum = pieces.values().fold(Scalar::zero(), |sum, (term, _)| sum + term);
     if disputes.is_empty() { Ok(Share::new(asker, Private::new(sum))) } else { Err(disputes) }
+}
+
+/// A piece's term, and then what that should be times G, by its helper's public share and its masks.
+fn claim(outcome: &Outcome, asker: u32, helper: u32, helpers: &[u32], (term, masks): &Piece) -> Option<Vec<u8>> {
+    let mut point = outcome.public().partial_public(Participant::new(helper)).ok()? * &weight(asker, helper, helpers);
+    for (&other, &mask) in helpers.iter().filter(|&&other| other != helper).zip(masks) {
+        point += &if helper < other { mask } else { -mask };
+    }
+    Some([term.encode(), point.encode()].concat())
+}
+
+/// Whether the term of a lost share that `claim` starts with, times G, is the point that follows.
+pub fn fits(claim: &[u8]) -> bool {
+    let Some((term, point)) = claim.split_at_checked(SCALAR_BYTES) else { return false };
+    let term = Scalar::decode_cfg(Copying(term), &ScalarReadCfg::AllowZero);
+    term.is_ok_and(|term| (G2::generator() * &term).encode() == point)
+}
+
+/// This member's [piece], signed. One whose own share has rotted gives none, and so cannot be named for it.
+pub fn warranted(config: &Config, keys: &Keys, asker: &Peer, helpers: &[u32]) -> Option<Warranted> {
+    let (piece, asker) = (piece(keys, asker, helpers)?, keys.outcome.players().index(asker)?.get());
+    let mut claim = claim(&keys.outcome, asker, keys.share.index.get(), helpers, &piece).filter(|it| fits(it))?;
+    config.conduct.helping(&mut claim[..SCALAR_BYTES]);
+    let term = Scalar::decode_cfg(Copying(&claim[..SCALAR_BYTES]), &ScalarReadCfg::AllowZero).ok()?;
+    Some(((term, piece.1), config.referee.warrant(Work::Piece(&claim)).0))
 }
 
 /// The Lagrange weight of one of the helpers at the asker's point.
@@ -196,6 +232,15 @@ mod tests {
             combine(&keys[0].outcome, keys[asker].share.index, &helpers, &pieces).map_err(|it| disputes.extend(it)).ok()
         });
         assert!(share == Some(keys[asker].share.clone()));
+    }
+
+    #[test]
+    fn a_helper_whose_share_has_rotted_signs_for_no_piece() {
+        let (members, mut keys) = council(4);
+        let config = Config::new("".into(), ledgerline_sharing::Seed([0; 32]), ([127, 0, 0, 1], 1).into(), Vec::new());
+        assert!(warranted(&config, &keys[0], &members[3], &[0, 1, 2]).is_some());
+        keys[0].share = Share::new(keys[0].share.index, Private::new(Scalar::from_u64(7)));
+        assert!(warranted(&config, &keys[0], &members[3], &[0, 1, 2]).is_none());
     }
 
     #[test]

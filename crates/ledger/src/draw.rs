@@ -15,6 +15,9 @@ pub trait Beacon {
 
     /// Whether a quorum that has held `key` has signed `digest`.
     fn endorsed(&self, key: [u8; 96], digest: &Digest, endorsement: &[u8; 48]) -> bool;
+
+    /// Whether a term of a lost share fits the point that follows it in `claim`.
+    fn fits(&self, claim: &[u8]) -> bool;
 }
 
 /// The beacon's value for one round. It proves itself, so anybody may post it.

@@ -78,7 +78,7 @@ impl Item {
         };
         let signatures = match entry {
             Entry::Node { .. } => 2 + Reached::SIGNERS,
-            Entry::Draw(_) | Entry::Bequest(_) | Entry::Verdict(Accusation::Proved(_)) => HEAVY,
+            Entry::Draw(_) | Entry::Bequest(_) | Entry::Verdict(Accusation::Proved(_) | Accusation::Breach(_)) => HEAVY,
             Entry::Council(motion) if matches!(motion.statement.speech, Speech::Succeeded(_)) => HEAVY,
             Entry::Verdict(Accusation::Sworn { jurors, .. }) => jurors.len(),
             Entry::Batch(batch) => batch.signatures.len(),

@@ -1,6 +1,6 @@
 //! The log's entries, and the state that they add up to. Nothing here does I/O or reads a clock.
 //!
-//! The council orders bytes and judges none of them. Every node and client feeds those bytes to [`State::apply`] and
+//! The council orders bytes, and leaves out only [rubbish](is_rubbish). Every node and client feeds those bytes to [`State::apply`] and
 //! arrives at the same [`State`]. An entry that is invalid or repeated changes nothing and yields a [`Rejection`]; every
 //! other entry takes the next [`Position`].
 //!
@@ -48,6 +48,7 @@ mod turnout;
 mod verdict;
 mod version;
 mod volumes;
+mod warrant;
 
 pub use batch::{Batch, Extent, Holding, Load, Resharing, Upload};
 pub use bulletin::{Bulletin, CertifiedBulletin, Sitting};
@@ -87,3 +88,4 @@ pub use turnout::Turnout;
 pub use verdict::{Accusation, Finding, Named};
 pub use version::Version;
 pub use volumes::Volumes;
+pub use warrant::{Breach, Warrant, is_rubbish};

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, Evidence, Offence, PublicKey, Signature, TwoBallots, Verdict};
 use ledgerline_sharing::Digest;
 
-use crate::{Moment, Network, Position, Rejection, State, Statement};
+use crate::{Beacon, Breach, Moment, Network, Position, Rejection, State, Statement};
 
 /// Why the log should name a node.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -24,6 +24,8 @@ pub enum Accusation {
     },
     /// One incarnation of a council member has voted twice.
     TwoBallots(Arc<TwoBallots>),
+    /// A council member has signed for work that is plainly bad.
+    Breach(Arc<Breach>),
 }
 
 /// What some evidence shows.
@@ -65,7 +67,7 @@ impl Accusation {
     }
 
     /// Checks all that needs no state: the evidence, or else that each signature is genuine.
-    pub fn check(&self, network: &Network) -> Result<Finding, Rejection> {
+    pub fn check(&self, network: &Network, beacon: &impl Beacon) -> Result<Finding, Rejection> {
         match self {
             Self::Proved(verdict) if !Self::is_short(verdict) => Err(Rejection::TooLarge),
             Self::Proved(verdict) => Finding::of(network, verdict).ok_or(Rejection::NotProved),
@@ -75,6 +77,10 @@ impl Accusation {
                 evidence: Digest::of("evidence", both),
             }),
             Self::TwoBallots(_) => Err(Rejection::NotProved),
+            Self::Breach(breach) => {
+                let (culprit, offence) = breach.check(network, beacon).ok_or(Rejection::NotProved)?;
+                Ok(Finding { culprit, offence, evidence: Digest::of("evidence", breach) })
+            }
             Self::Sworn { finding, jurors } => {
                 let (given, needed) = (jurors.len(), network.parameters().committee_size as usize / 3 + 1);
                 if given < needed {
@@ -88,23 +94,29 @@ impl Accusation {
     }
 
     /// The cheap checks come first, since strangers can make a gateway do this.
-    pub(crate) fn judge(&self, network: &Network, state: &State) -> Result<(PublicKey, Offence), Rejection> {
+    pub(crate) fn judge(
+        &self,
+        network: &Network,
+        beacon: &impl Beacon,
+        state: &State,
+    ) -> Result<(PublicKey, Offence), Rejection> {
         let accused = match self {
             Self::Proved(verdict) => verdict.task.member(verdict.culprit).map(|member| member.id),
             Self::Sworn { finding, .. } => Some(finding.culprit),
             Self::TwoBallots(both) => Some(both.voter()),
+            Self::Breach(breach) => Some(breach.warrant.signer),
         };
         let accused = accused.filter(|id| state.roster().node(id).is_some()).ok_or(Rejection::NotProved)?;
         match self {
             Self::Proved(verdict) if !state.hears(verdict) => return Err(Rejection::Outdated),
             Self::TwoBallots(both) if !state.council().is_about(network, both) => return Err(Rejection::Outdated),
-            Self::Proved(_) | Self::TwoBallots(_) => {}
+            Self::Proved(_) | Self::TwoBallots(_) | Self::Breach(_) => {}
             Self::Sworn { jurors, .. } => {
                 let jury = state.jury(&accused)?;
                 jurors.keys().try_for_each(|juror| jury.seat_of(juror).map(drop).ok_or(Rejection::NotAMember))?;
             }
         }
-        self.check(network).map(|finding| (finding.culprit, finding.offence))
+        self.check(network, beacon).map(|finding| (finding.culprit, finding.offence))
     }
 
     fn digest(&self) -> Digest {

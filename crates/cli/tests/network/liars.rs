@@ -151,7 +151,7 @@ through_handoffs! {
     true: wrong_product, wrong_proof, wrong_transfer, wrong_opening, bad_parcel, two_faced, false_accuser,
         needle "--every 20000", last_word, colluder, garbler, scribbler;
     false: loaded_dice, grudging, withholder, staller, mute, tyrant, babbler, forgetful, braggart, dawdler, forger,
-        stale_gateway, false_home, twin, usurper, shirker, equivocator, censor, bad_proposer, idler, stuffer;
+        stale_gateway, false_home, twin, usurper, shirker, equivocator, censor, bad_proposer, idler, stuffer, sly_stuffer;
 }
 
 /// A member of the old committee and of the new, lying as told, while a large batch and some small ones are handed over.

@@ -25,7 +25,9 @@ fn withstands(kind: &str, confessed: &str, times: usize) {
     books.check(&network);
     assert_eq!(network.running(), [0, 2, 3]);
     let is_true = |verdict: &Value| {
-        kind == "equivocator" && verdict["node"] == network.nodes()[LIAR]["id"] && verdict["offence"] == "two-faced"
+        let is_its = [("equivocator", "two-faced"), ("stuffer", "rubbish")]
+            .contains(&(kind, verdict["offence"].as_str().unwrap()));
+        is_its && verdict["node"] == network.nodes()[LIAR]["id"]
     };
     assert!(network.run(&["verdicts"]).ok().iter().all(is_true), "a forgery counted");
 }
@@ -54,6 +56,39 @@ fn a_leader_that_never_proposes_stops_nothing() {
 #[test]
 fn blocks_and_pools_full_of_forgeries_stop_nothing() {
     withstands("stuffer", "abused its turn", 3);
+}
+
+#[test]
+fn nor_do_forgeries_that_no_member_can_tell() {
+    withstands("sly-stuffer", "abused its turn", 3);
+}
+
+/// The liar alone is named, on evidence that anybody can check, and a spare node takes its seat.
+fn is_named(kind: &str, offence: &str, provoke: impl Fn(&Cooperative)) {
+    let (network, mut books) = (Cooperative::up(&format!("--nodes 5 --committee 4 {UNGUARDED}")), Books::default());
+    network.corrupt(LIAR, kind);
+    provoke(&network);
+    let (liar, verdicts) = (network.nodes()[LIAR]["id"].clone(), || network.run(&["verdicts"]).ok());
+    eventually("the liar is named", || !verdicts().is_empty());
+    network.run(&["recheck", &verdicts()[0]["position"].to_string()]).ok();
+    eventually("it has lost its seat", || !network.status()["council"].as_array().unwrap().contains(&liar));
+    books.load(&network, 100);
+    books.check(&network);
+    assert!(matches!(&verdicts()[..], [only] if only["node"] == liar && only["offence"] == offence));
+}
+
+#[test]
+fn a_leader_that_fills_its_block_with_rubbish_is_named() {
+    is_named("stuffer", "rubbish", |_| {});
+}
+
+#[test]
+fn a_member_that_spoils_the_repair_of_a_share_is_named() {
+    is_named("spoiler", "wrong-repair", |network| {
+        network.kill(&[2]);
+        fs::remove_dir_all(network.data(2).join("council")).unwrap();
+        network.restart();
+    });
 }
 
 #[test]

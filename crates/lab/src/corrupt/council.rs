@@ -10,8 +10,11 @@ use std::{fs, io};
 use anyhow::Context;
 use clap::ValueEnum;
 use ledgerline_client::{lock, wire};
-use ledgerline_council::{Block, Conduct, Config, Convened, Council, Faithful, MAX_BLOCK_ENTRIES, Opening, Stage};
-use ledgerline_ledger::Item;
+use ledgerline_committee::Signature;
+use ledgerline_council::{
+    Block, Conduct, Config, Convened, Council, Faithful, MAX_BLOCK_ENTRIES, Opening, Referee, Stage, Work,
+};
+use ledgerline_ledger::{Entry, Item};
 use ledgerline_node::Node;
 use ledgerline_sharing::{Digest, Prg, Seed};
 use serde::{Deserialize, Serialize};
@@ -37,6 +40,19 @@ pub enum Treason {
     Idler,
     /// On the council, fills its blocks and everybody's pools with forged entries.
     Stuffer,
+    /// The same, with forgeries that only the log's state gives away.
+    SlyStuffer,
+    /// On the council, gives wrong pieces to a member that has lost its share.
+    Spoiler,
+}
+
+/// Takes anything, and signs for it as an honest member would.
+struct Bribed(Arc<dyn Referee>);
+
+impl Referee for Bribed {
+    fn warrant(&self, work: Work) -> Signature {
+        self.0.warrant(work)
+    }
 }
 
 pub struct Traitor {
@@ -60,6 +76,9 @@ impl Traitor {
 
     pub fn convening(self: &Arc<Self>, config: &mut Config) {
         config.conduct = self.clone();
+        if self.treason == Treason::Stuffer {
+            config.referee = Arc::new(Bribed(config.referee.clone()));
+        }
         if self.treason != Treason::Equivocator {
             return;
         }
@@ -99,7 +118,7 @@ impl Traitor {
 
     /// Keeps a stuffer's queue full at every member.
     pub async fn stuff_pools(self: Arc<Self>) {
-        if self.treason != Treason::Stuffer {
+        if !matches!(self.treason, Treason::Stuffer | Treason::SlyStuffer) {
             return;
         }
         loop {
@@ -111,7 +130,9 @@ impl Traitor {
     }
 
     fn forgeries(&self, count: usize) -> impl Iterator<Item = bytes::Bytes> {
+        let is_sly = self.treason == Treason::SlyStuffer;
         forgeries(self.node.network(), &self.node.replica().current())
+            .filter(move |entry| !is_sly || matches!(entry, Entry::Batch(_)))
             .take(count)
             .map(|entry| wire::encode(&Item::Entry(entry)))
     }
@@ -143,6 +164,12 @@ impl Conduct for Traitor {
         if self.treason == Treason::Equivocator { self.incarnation } else { Faithful.incarnation() }
     }
 
+    fn helping(&self, term: &mut [u8]) {
+        if let (Treason::Spoiler, Some(last)) = (self.treason, term.last_mut()) {
+            *last ^= 1;
+        }
+    }
+
     fn proposing(&self, Block { header, entries }: &mut Block) -> bool {
         match self.treason {
             Treason::Equivocator => {
@@ -168,8 +195,9 @@ impl Conduct for Traitor {
                 _ => header.stage = Stage::Last,
             },
             Treason::Idler => {}
-            Treason::Stuffer if header.stage == Stage::Void => {}
-            Treason::Stuffer => {
+            Treason::Spoiler => return true,
+            Treason::Stuffer | Treason::SlyStuffer if header.stage == Stage::Void => {}
+            Treason::Stuffer | Treason::SlyStuffer => {
                 // With any more, nobody would vote for the block.
                 let mut weight = 0;
                 let fits = |entry: &bytes::Bytes| {

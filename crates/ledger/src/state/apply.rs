@@ -53,7 +53,7 @@ impl State {
             Entry::Resharing(resharing) => self.reshare(network, now, resharing),
             Entry::Job(request) => self.ask(network, now, request),
             Entry::Outcome(outcome) => self.answer(network, now, outcome),
-            Entry::Verdict(accusation) => self.name(network, accusation),
+            Entry::Verdict(accusation) => self.name(network, beacon, accusation),
             Entry::Chime(chime) => self.strike(network, now, *chime),
             Entry::Alarm(alarm) => self.raise(network, now, alarm),
             Entry::Handover(handover) => self.hand_over(network, now, handover),
@@ -328,8 +328,8 @@ impl State {
         self.publish(end)
     }
 
-    fn name(&mut self, network: &Network, accusation: &Accusation) -> Result<Filing, Rejection> {
-        let (node, offence) = accusation.judge(network, self)?;
+    fn name(&mut self, network: &Network, beacon: &impl Beacon, accusation: &Accusation) -> Result<Filing, Rejection> {
+        let (node, offence) = accusation.judge(network, beacon, self)?;
         if self.verdicts.iter().any(|named| (named.node, named.offence) == (node, offence)) {
             return Err(Rejection::Repeated);
         }

@@ -244,3 +244,60 @@ fn nothing_that_an_honest_member_signs_gets_it_named() {
     assert_eq!(log.apply(&accuse(restarted)), Err(Rejection::NotProved));
     log.apply(&accuse(cast_by(1, [first, rival]))).unwrap();
 }
+
+fn breach(log: &Log, signer: u32, warrant: Warrant, entry: &[u8]) -> Entry {
+    let warrant = Signed::new(&log.network, &key("node", signer), warrant);
+    Entry::Verdict(Accusation::Breach(Breach::new(warrant, entry).into()))
+}
+
+/// A record in a rotation, of some length.
+fn dealt(network: &Network, length: usize) -> Vec<u8> {
+    let motion = Motion { term: 1, speech: Speech::Dealt(vec![7; length]) };
+    borsh::to_vec(&Item::Entry(Entry::Council(Signed::new(network, &key("node", 2), motion)))).unwrap()
+}
+
+#[test]
+fn a_leader_that_signs_for_rubbish_of_any_length_is_named_on_short_evidence() {
+    let good = dealt(&Log::founded(8, 0).network, 10);
+    let mut forged = good.clone();
+    *forged.last_mut().unwrap() ^= 1;
+    let padded = [&good[..], &[0; 1 << 19]].concat();
+    for rubbish in [vec![u8::MAX; 1 << 20], vec![u8::MAX; 34], Vec::new(), forged, padded, good[..40].into()] {
+        let mut log = Log::founded(8, 0);
+        let block = [vec![good.clone(); 4095], vec![rubbish.clone()]].concat();
+        let accusation = breach(&log, 1, Warrant::of_block(&log.network, &block), &rubbish);
+        let bytes = borsh::to_vec(&Item::Entry(accusation.clone())).unwrap();
+        assert!(bytes.len() < 200 << 10 && !is_rubbish(&log.network, &bytes));
+        log.apply(&accusation).unwrap();
+        let named = log.state.verdicts()[0];
+        assert_eq!((named.node, named.offence.to_string()), (key("node", 1).public(), "rubbish".into()));
+        assert_eq!(log.apply(&accusation), Err(Rejection::Repeated));
+    }
+}
+
+#[test]
+fn no_warrant_of_an_honest_members_gets_it_named_in_any_era() {
+    let mut log = Log::founded(8, 0);
+    for era in [Era(0), Era(5)] {
+        let network = log.network.in_era(era);
+        let around_the_head = (65_400..65_560).chain([10, 1_000_000]).map(|length| dealt(&network, length));
+        let block = Vec::from_iter(around_the_head.chain([vec![u8::MAX; 33]]));
+        let warrant = Warrant::of_block(&network, &block);
+        for entry in &block {
+            assert!(!is_rubbish(&network, entry));
+            for shown in [&entry[..], &entry[..entry.len() - 1], &entry[..20], &[&entry[..], &[0]].concat(), b"rubbish"]
+            {
+                assert_eq!(log.apply(&breach(&log, 1, warrant.clone(), shown)), Err(Rejection::NotProved));
+            }
+        }
+        // In any other era, the short entry is a forgery.
+        let Warrant::Block { heads, .. } = warrant.clone() else { unreachable!() };
+        let (short, statement) = (dealt(&network, 10), Warrant::Block { era: Era(6), heads });
+        let moved = Signed { statement: statement.clone(), ..Signed::new(&network, &key("node", 1), warrant) };
+        let framed = Entry::Verdict(Accusation::Breach(Breach::new(moved, &short).into()));
+        assert_eq!(log.apply(&framed), Err(Rejection::NotProved));
+        log.apply(&breach(&log, 4 + era.0.min(1) as u32, statement, &short)).unwrap();
+    }
+    assert_eq!(log.apply(&breach(&log, 1, Warrant::Piece(b"fits".into()), b"rubbish")), Err(Rejection::NotProved));
+    log.apply(&breach(&log, 1, Warrant::Piece(b"does not".into()), &[])).unwrap();
+}

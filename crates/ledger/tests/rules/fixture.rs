@@ -50,6 +50,10 @@ impl Beacon for Plain {
     fn endorsed(&self, key: [u8; 96], digest: &Digest, endorsement: &[u8; 48]) -> bool {
         sign(key, digest) == *endorsement
     }
+
+    fn fits(&self, claim: &[u8]) -> bool {
+        claim == b"fits"
+    }
 }
 
 /// Stands in for a threshold signature.

@@ -237,7 +237,11 @@ fn no_entry_panics_or_leaves_a_state_that_cannot_travel() {
             };
             let Some(entry) = entry else { continue };
             let entry = if walk.below(8) == 0 { walk.damaged(entry) } else { entry };
-            counted.extend(walk.log.apply(&entry).ok().map(|_| borsh::to_vec(&entry).unwrap()[0]));
+            if walk.log.apply(&entry).is_ok() {
+                counted.extend([borsh::to_vec(&entry).unwrap()[0]]);
+                let bytes = borsh::to_vec(&Item::Entry(entry)).unwrap();
+                assert!(!is_rubbish(&walk.log.network, &bytes), "the council would have left out an entry that counts");
+            }
         }
     }
     assert!(counted.len() >= 20, "only these kinds of entry ever counted: {counted:?}");

@@ -11,6 +11,7 @@ use ledgerline_ledger::{Council, Entry, Motion, Readiness, Rotation, Signed, Sna
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::referee::referee;
 use super::{settings, sitting_members};
 use crate::{Node, NodeError, blocking, lock};
 
@@ -119,6 +120,7 @@ impl Duty {
         let readiness =
             Readiness { sharing: inheritance.sharing(), key: inheritance.key().0, exposed: inheritance.exposed() };
         if readiness.exposed.is_empty() {
+            next.referee = referee(node, &self.current.state);
             node.tap.convening(&mut next);
             let mut convened = blocking(move || Convened::inherit(next, key, inheritance)).await?;
             convened.linked().await;

@@ -6,6 +6,7 @@
 mod bearings;
 mod duties;
 mod engine;
+mod referee;
 mod seats;
 
 use std::path::PathBuf;
@@ -31,6 +32,7 @@ pub(crate) struct Chamber {
     /// This node as a nominee, by term: while it reads its letters, and then once it has its share.
     successor: Arc<tokio::sync::Mutex<Option<(u32, Successor)>>>,
     incoming: Mutex<Option<(u32, Convened)>>,
+    breaches: referee::Breaches,
     /// Beats when the seat delivers a fresh block, and when the council's members change.
     pub pulse: watch::Sender<()>,
 }

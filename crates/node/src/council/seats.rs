@@ -9,14 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::{files, is_fresh};
-use ledgerline_committee::{PublicKey, TwoBallots};
+use ledgerline_committee::PublicKey;
 use ledgerline_council::{Blocks, Config, Convened, Council, Error, GroupKey, Opening, Outside};
-use ledgerline_ledger::{LastBlock, Rotation, Snapshot};
+use ledgerline_ledger::{Entry, LastBlock, Rotation, Snapshot};
 use ledgerline_net::Peer;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+use super::referee::referee;
 use super::{bearings, draft_path, duties, settings, sitting_members, terms_on_disk};
 use crate::{Node, NodeError, blocking, lock};
 
@@ -33,6 +34,8 @@ pub async fn run(node: Arc<Node>) -> Result<(), NodeError> {
         feed(node, 0, blocks).await;
         return Err(Error::Crashed.into());
     }
+    let mut accusing = JoinSet::new();
+    accusing.spawn(accuse(node.clone(), node.chamber.breaches.subscribe()));
     let (mut states, mut secured) = (node.replica().watch(), node.log.secured.subscribe());
     let (mut usher, mut pledged) = (Usher::default(), node.log.pledged.subscribe());
     loop {
@@ -148,6 +151,7 @@ impl Usher {
         config.outside = outside;
         self.bearings.shutdown().await;
         self.bearings.spawn(bearings::take(node.clone(), tell));
+        config.referee = referee(node, &current.state);
         node.tap.convening(&mut config);
         Ok(Convened::resume(config, GroupKey(council.key(node.network())))?)
     }
@@ -281,12 +285,12 @@ async fn feed(node: Arc<Node>, term: u32, mut blocks: Blocks) {
     }
 }
 
-/// Takes each member that a seat catches voting twice to the log, even after that seat's term.
-async fn accuse(node: Arc<Node>, mut caught: watch::Receiver<BTreeMap<PublicKey, TwoBallots>>) {
+/// Takes each member that a seat catches to the log, even after that seat's term.
+async fn accuse(node: Arc<Node>, mut caught: watch::Receiver<BTreeMap<PublicKey, impl Clone + Into<Entry>>>) {
     while caught.changed().await.is_ok() {
         let evidence = caught.borrow_and_update().clone();
-        for both in evidence.into_values() {
-            _ = node.submit(&both.into()).await;
+        for proof in evidence.into_values() {
+            _ = node.submit(&proof.into()).await;
         }
     }
 }

@@ -1,0 +1,125 @@
+//! Evidence against a member of the council whose own work is plainly bad.
+//!
+//! A member signs a [`Warrant`] for each block that it proposes, and for each piece that it gives of a lost share. It first makes the very test
+//! by which that work would be judged, and the test reads nothing but what is signed. So no disk, clock, state or quorum can make an honest one guilty.
+
+use std::io::{self, Read};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::{Offence, PublicKey};
+use ledgerline_sharing::Digest;
+
+use crate::{Accusation, Beacon, Entry, Era, Exclusion, Item, Network, Signed, Statement};
+
+/// An entry is judged by so many of its first bytes, so that evidence is always short.
+const HEAD: usize = 64 << 10;
+/// An item never starts with `u8::MAX`. Members use such entries, up to this long, to ask for a block or to find their place in the log.
+const LONGEST_BLANK: usize = 33;
+
+/// What a member of the council answers for.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Warrant {
+    /// None of these is [rubbish](is_rubbish).
+    Block {
+        /// In which their signatures count.
+        era: Era,
+        /// The hashes of the entries' heads.
+        heads: Vec<Digest>,
+    },
+    /// This term of a lost share [fits](Beacon::fits) the public point beside it.
+    Piece(Vec<u8>),
+}
+
+impl Statement for Warrant {
+    const DOMAIN: &'static str = "warrant";
+}
+
+impl Warrant {
+    /// For a block in the network's era.
+    pub fn of_block(network: &Network, entries: &[impl AsRef<[u8]>]) -> Self {
+        Self::Block { era: network.era, heads: entries.iter().map(|entry| name(head(entry.as_ref()))).collect() }
+    }
+}
+
+/// A warrant that is said to be false.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Breach {
+    /// With the culprit's signature.
+    pub warrant: Signed<Warrant>,
+    /// For a block, the head of an entry that is rubbish.
+    pub head: Vec<u8>,
+}
+
+impl Breach {
+    /// Holds a block's warrant against one of its entries, or a piece's against none.
+    pub fn new(warrant: Signed<Warrant>, entry: &[u8]) -> Self {
+        Self { warrant, head: head(entry).into() }
+    }
+
+    /// Who has done what, if the evidence holds.
+    pub fn check(&self, network: &Network, beacon: &impl Beacon) -> Option<(PublicKey, Offence)> {
+        self.warrant.verify(network).ok()?;
+        let offence = match &self.warrant.statement {
+            Warrant::Block { era, heads } => {
+                let is_false = heads.contains(&name(&self.head)) && is_rubbish(&network.in_era(*era), &self.head);
+                is_false.then_some(Offence::Rubbish)
+            }
+            Warrant::Piece(claim) => (!beacon.fits(claim)).then_some(Offence::WrongRepair),
+        };
+        Some((self.warrant.signer, offence?))
+    }
+}
+
+fn head(entry: &[u8]) -> &[u8] {
+    &entry[..entry.len().min(HEAD)]
+}
+
+fn name(head: &[u8]) -> Digest {
+    Digest::of("head of an entry", head)
+}
+
+/// Whether an entry's head shows that no state of the network's era could take it: it is no item, or its first signature is forged.
+pub fn is_rubbish(network: &Network, entry: &[u8]) -> bool {
+    if entry.first() == Some(&u8::MAX) && entry.len() <= LONGEST_BLANK {
+        return false;
+    }
+    let mut reader = Reader { rest: head(entry), ran_out: false };
+    match Item::deserialize_reader(&mut reader) {
+        Ok(item) => !reader.rest.is_empty() || matches!(item, Item::Entry(entry) if is_forged(network, &entry)),
+        Err(_) => !(reader.ran_out && entry.len() >= HEAD),
+    }
+}
+
+/// Only the state says whose a seat's signature should be.
+fn is_forged(network: &Network, entry: &Entry) -> bool {
+    match entry {
+        Entry::Node { vouch, .. } | Entry::Analyst(vouch) => vouch.verify(network).is_err(),
+        Entry::Holding(signed) => signed.verify(network).is_err(),
+        Entry::Job(signed) => signed.verify(network).is_err(),
+        Entry::Alarm(signed) => signed.verify(network).is_err(),
+        Entry::Council(signed) => signed.verify(network).is_err(),
+        Entry::Cancel(signed) => signed.verify(network).is_err(),
+        Entry::Approval(signed) => signed.verify(network).is_err(),
+        Entry::Resignation(signed) => signed.verify(network).is_err(),
+        Entry::Headway(signed) => signed.verify(network).is_err(),
+        Entry::Inability(signed) => signed.verify(network).is_err(),
+        Entry::Exclusion(Exclusion::ByDriver(signed)) => signed.verify(network).is_err(),
+        Entry::Verdict(Accusation::Sworn { finding, jurors }) => jurors
+            .first_key_value()
+            .is_some_and(|(juror, signature)| !juror.signed(&finding.digest(network), signature)),
+        _ => false,
+    }
+}
+
+/// Tells an item that goes on beyond the head from one that is malformed.
+struct Reader<'a> {
+    rest: &'a [u8],
+    ran_out: bool,
+}
+
+impl Read for Reader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.ran_out |= self.rest.is_empty() && !buffer.is_empty();
+        self.rest.read(buffer)
+    }
+}

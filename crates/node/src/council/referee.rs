@@ -1,0 +1,56 @@
+//! What this node's seat takes for rubbish, and how it signs for its work and takes others' to the log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_committee::{PublicKey, Signature, SigningKey};
+use ledgerline_council::Work;
+use ledgerline_ledger::{Accusation, Beacon, Breach, Entry, Network, Signed, State, Warrant, is_rubbish};
+use tokio::sync::watch;
+
+use crate::Node;
+
+/// True evidence, one piece for each culprit.
+pub(super) type Breaches = watch::Sender<BTreeMap<PublicKey, Entry>>;
+
+struct Referee<B> {
+    network: Network,
+    beacon: B,
+    key: SigningKey,
+    breaches: Breaches,
+}
+
+/// For a term in the era of `state`.
+pub(super) fn referee(node: &Node, state: &State) -> Arc<dyn ledgerline_council::Referee> {
+    let (network, beacon) = (node.network().in_era(state.era()), node.replica().beacon());
+    Arc::new(Referee { network, beacon, key: node.keys.signing.clone(), breaches: node.chamber.breaches.clone() })
+}
+
+impl<B> Referee<B> {
+    fn statement(&self, work: Work) -> Warrant {
+        match work {
+            Work::Block(entries) => Warrant::of_block(&self.network, entries),
+            Work::Piece(claim) => Warrant::Piece(claim.into()),
+        }
+    }
+}
+
+impl<B: Beacon + Send + Sync> ledgerline_council::Referee for Referee<B> {
+    fn is_rubbish(&self, entry: &[u8]) -> bool {
+        is_rubbish(&self.network, entry)
+    }
+
+    fn warrant(&self, work: Work) -> Signature {
+        Signed::new(&self.network, &self.key, self.statement(work)).signature
+    }
+
+    fn report(&self, signer: PublicKey, work: Work, signature: Signature, entry: &[u8]) {
+        let breach = Breach::new(Signed { statement: self.statement(work), signer, signature }, entry);
+        if !self.breaches.borrow().contains_key(&signer)
+            && let Some((node, offence)) = breach.check(&self.network, &self.beacon)
+        {
+            tracing::warn!(%node, %offence, "a member of the council has signed for bad work");
+            self.breaches.send_modify(|all| _ = all.insert(node, Entry::Verdict(Accusation::Breach(breach.into()))));
+        }
+    }
+}
