@@ -69,7 +69,7 @@ liars-1 := soak --rounds 1 --faults $(addprefix corrupt-,wrong-product wrong-tra
 liars-2 := soak --rounds 1 --faults $(addprefix corrupt-,wrong-proof wrong-opening bad-parcel \
 	scribbler braggart dawdler tyrant loaded-dice withholder forger false-home twin)
 liars-3 := soak --rounds 1 --nodes 14 --faults flood $(addprefix corrupt-,needle last-word colluder usurper shirker \
-	equivocator censor bad-proposer idler stuffer)
+	equivocator censor bad-proposer idler stuffer sly-stuffer)
 PROVABLE := wrong-product wrong-proof wrong-transfer wrong-opening bad-parcel two-faced false-accuser
 liars-epochs := soak --rounds 1 --epoch 20s --nodes 16 --faults $(addprefix corrupt-,$(PROVABLE) staller braggart withholder)
 liars-crashes := soak --rounds 1 --committee 7 --nodes 30 --epoch 30s \

@@ -10,7 +10,7 @@ from ..questions import Query
 from .crashes import kill_while_recovering, killed
 
 # These lie only on the council.
-COUNCILLORS = ["equivocator", "censor", "bad-proposer", "idler", "stuffer"]
+COUNCILLORS = ["equivocator", "censor", "bad-proposer", "idler", "stuffer", "sly-stuffer"]
 # A needle lies in one value of a million unless told otherwise, and a soak's jobs are small.
 OPTIONS = {"needle": ["--every=20000"]}
 # For each kind of `ledgerline-lab corrupt`, what the log may name it for. It must be named for one of those, if any.
@@ -29,7 +29,8 @@ OFFENCES = {
     "last-word": ["wrong-opening"],
     "colluder": ["wrong-opening", "wrong-transfer"],
     "equivocator": ["two-faced"],
-    **dict.fromkeys(["usurper", "shirker", "censor", "bad-proposer", "idler", "stuffer"], []),
+    "stuffer": ["rubbish"],
+    **dict.fromkeys(["usurper", "shirker", "censor", "bad-proposer", "idler", "sly-stuffer"], []),
     **dict.fromkeys(["forgetful", "braggart", "staller", "dawdler", "mute", "tyrant", "babbler", "loaded-dice"], []),
     **dict.fromkeys(["grudging", "withholder", "forger", "stale-gateway", "false-home", "twin"], []),
 }
