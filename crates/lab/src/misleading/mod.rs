@@ -4,6 +4,7 @@
 //! and it reads the name of each result off their last step.
 
 mod delayer;
+mod hasty;
 mod impostor;
 mod laggard;
 mod ploys;
@@ -29,6 +30,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 pub use self::delayer::Delayer;
+pub use self::hasty::Hasty;
 pub use self::impostor::{Asked, Impostor};
 pub use self::laggard::Laggard;
 pub use self::slighter::Slighter;
@@ -241,7 +243,11 @@ impl Misleader {
 
 /// What an errand has brought, if its parts have these names.
 fn load(errand: &Errand, names: &[Digest]) -> Load {
-    Load { from: errand.from, batches: errand.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
+    Load {
+        from: vec![errand.from],
+        batches: errand.batches.clone(),
+        transcripts: Digest::of("parts of an errand", &names),
+    }
 }
 
 /// Runs a node in this process, and waits until its tap has been `started`. Drop the runtime before the network.

@@ -47,6 +47,7 @@ impl State {
             }
             Entry::Batch(batch) => self.save(network, now, batch),
             Entry::Holding(claim) => self.claim(network, now, claim),
+            Entry::Descent(descent) => self.descend(network, beacon, descent).map(|()| None),
             Entry::Bequest(bequest) => self.bequeath(network, beacon, now, bequest).map(|()| None),
             Entry::Resignation(resignation) => self.resign(network, resignation),
             Entry::Headway(headway) => self.note_headway(network, now, headway),
@@ -125,6 +126,7 @@ impl State {
         match &resolved.resolution {
             Resolution::AddCities(names) => Arc::make_mut(&mut self.cities).add(network, at, names)?,
             Resolution::AcceptTurnout { after, nodes } => self.musters.quorum.lower(*after, *nodes)?,
+            Resolution::AcceptTerm { era, key } => self.accept_term(*era, *key)?,
             _ => Arc::make_mut(&mut self.roster).resolve(resolved),
         }
         Arc::make_mut(&mut self.jobs).stop(|job| (!self.roster.is_analyst(&job.analyst)).then_some(Abort::Revoked));
