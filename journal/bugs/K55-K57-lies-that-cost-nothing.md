@@ -1,22 +1,31 @@
 # K55, K57. More lies that go unnamed
 
-**Status:** no fix is possible against a liar that picks its rubbish. Naming one that does not has not been built.
+**Status:** partly fixed. A councillor that signs for rubbish or for a wrong piece is named. No fix is possible against one that takes care.
 
-A leader can fill its blocks with 2 MB of rubbish. A councillor who proposes rubbish or spoils the repair of a share is only worked around.
-The harm is bounded ([R2](R2-stuffed-blocks.md), [K35](K26-K35-K37-councils-way-back.md)). The rest of the two entries is C6, C9 and M10.
+**How it showed.** By reading, and with the lab's `stuffer`. A leader could fill its blocks with 2 MB of rubbish, or a member spoil the repair of a share, and each was only worked around (P8).
+The rest of the two entries is C6, C9 and M10.
 
-**No rule names every leader who proposes rubbish.** Today an honest leader passes on other members' entries unread, so any block at all can be an honest one's. Suppose that it checked signatures, or that each entry bore its submitter's.
-The liar then proposes old entries again. An honest member whose node or link is slow submits the same, and the blocks are alike. Suppose even that every entry had to count on the state before its block.
-The liar then proposes questions of 16 kB and their cancellations, from an analyst of its own, or marks, which anybody may send. An honest leader that is sent those must propose them (P15).
-In each case a rule that names the liar names an honest leader in the other run, and followers download as much as they do now.
+**Cause.** Honest leaders passed on other members' entries unread, so any block could be an honest one's. Pieces of a share bore no signature.
 
-**What could be named** is a leader that proposes bytes which are no entry, or a false signature, if honest ones checked first. A verdict needs evidence that anybody can check (P46), here the entry and the leader's signature on it. That does not fit
-an entry when the rubbish is as long as one, so blocks would have to commit to pieces of entries, and every member would check each signature twice. A liar would lose nothing, so this was not built.
+**Fix.** One test says whether an entry is *rubbish*: its first 64 kB are no item, or its first signature is forged (`ledger/src/warrant.rs`). It reads no state. Members pool none, and vote for no block that has any.
+A leader signs a *warrant* for its block, with the era and the hash of each entry's head. That and one head are the evidence, which is under 200 kB however long the rubbish.
+A helper likewise signs that its term of a lost share fits the point that the asker will work out. Each signer first makes the very test by which it would be judged, so no disk, clock, decree or quorum can make it guilty.
+A helper whose own share has rotted gives no piece.
 
-**Nor can a spoilt repair be named.** Pieces travel on links whose keys both ends hold, so the asker could have made up any that it shows. If pieces were signed, a liar would send its wrong piece with a wrong signature,
-and the asker would know as much as now, and could prove as little. Nor does a wrong piece gain anything over silence, which also costs the asker one attempt.
+**Tests.** In `network/traitors.rs`, `a_leader_that_fills_its_block_with_rubbish_is_named` and `a_member_that_spoils_the_repair_of_a_share_is_named`. In `rules/council.rs`,
+`a_leader_that_signs_for_rubbish_of_any_length_is_named_on_short_evidence` and `no_warrant_of_an_honest_members_gets_it_named_in_any_era`. `rules/walk.rs` holds that no entry which counts is rubbish.
+`a_helper_whose_share_has_rotted_signs_for_no_piece` is in `council/src/repair.rs`. The test that a stuffer stops nothing now allows the one true verdict, and runs with a `sly-stuffer` too. The checker demands the stuffer's name.
 
-**Test.** `client/tests/blocks.rs`, `open_bugs::a_leader_that_fills_its_block_with_rubbish_is_named`.
+**Cost.** A member checks one signature of most entries twice, and a leader signs each block. The council's own copy of a block has 64 bytes more, and so has each piece. There is a new accusation, and two new offences.
+A liar can have each member check one signature for each message that it sends, a thousand a second at most. Evidence is kept in memory only, by every member that saw the block.
+
+**Second reading.** It found no way to frame a member, and no entry that counts and is left out. It ran stale and rival decrees with old entries in flight, and both censuses were exact. It read the verdicts after one, and there were none.
+
+**What cannot be fixed.** A liar can leave its warrant off. Its block is then refused, or its piece passed over, which is silence, and whoever says that it was rubbish could have made that up.
+Or it proposes old entries again. An honest member whose node or link is slow submits the same, and the blocks are alike. So it is with forged signatures of a committee's seats, which only the state gives away, and an honest leader's may be behind.
+Suppose even that every entry had to count on the state before its block. The liar then proposes questions of 16 kB and their cancellations, from an analyst of its own, or marks, which anybody may send. An honest leader that is sent those must propose them (P15).
+In each case a rule that names the liar names an honest leader in the other run. A wrong piece can likewise come with a wrong mask, so that either of two helpers may be the liar.
+The harm is bounded ([R2](R2-stuffed-blocks.md), [K35](K26-K35-K37-councils-way-back.md)). The expected failure is `open_bugs::a_leader_that_fills_its_block_with_idle_marks_is_named`, in `client/tests/blocks.rs`.
 
 **A lying gateway cannot be named.** Its replies carry others' signatures and none of its own, so a forged one looks the same as one that its caller made up. If gateways signed
 their replies, a liar would leave the signature off, which is silence, and lose nothing: a forgery is refused either way. The page tells its own user which gateway lied.
