@@ -1,20 +1,28 @@
 # R2. Stuffed blocks could leave starved nodes behind without bound
 
-**Status:** partly fixed
+**Status:** fixed
 
-**How it showed.** The lab's `stuffer` made blocks of forgeries faster than 14 nodes on two cores could check them, and uploads took over 180 s.
+**How it showed.** The lab's `stuffer` made blocks of forgeries faster than 14 nodes on two cores could check them, and uploads took over 180 s. After the first fix `make check-liars-3` still failed on three cores:
+nodes without a seat jumped to a snapshot 156 times, and a census took over 180 s. Nothing was lost.
 
-**Cause.** The engine never waited for its node.
+**Cause.** The engine never waited for its node, and nothing bounded how often one leader's blocks were full.
 
-**Fix.** A member votes for no entries while more than 24 final blocks wait for its node. So the log goes at the pace of a quorum's nodes.
+**Fix.** A member votes for no entries while more than 24 final blocks wait for its node. That helps only the members. So each leader also has a ration of 500 signatures a second, where 512 bytes count as one,
+and nobody votes for more (`council/src/allowance.rs`). The leader splits it evenly between the members' queues, so liars can use up only their own parts, and any entry fits a part.
+Blatant forgeries now [stay out of the log](K55-K57-lies-that-cost-nothing.md), and get their leader named. That alone would not do, since old entries cost as much to check.
 
-**Test.** `council/tests/council.rs`, `the_log_takes_no_more_entries_while_its_members_nodes_are_far_behind`. The slow `liars::through_handoffs::stuffer`, with 7 nodes and two stuffers on two cores, now passes in three minutes.
+One ration for all of a leader's queues was tried first. It left bytes free, and two liars who send each leader other entries could have kept every honest leader's ration spent.
 
-**Cost.** While more than f members' nodes are that far behind, entries wait. A node without a seat that is slower than all those can still fall behind, and then jumps to a snapshot.
+**Tests.** In `council/src/chain.rs`, `one_leader_cannot_have_every_node_check_signatures_as_fast_as_the_members_can` was expected to fail, and `nor_can_it_have_them_fetch_bytes_as_fast` is new.
+So are `liars_who_have_used_up_their_parts_hold_back_no_entry_however_large_or_many` in `pool.rs`, and `a_voter_allows_all_that_an_honest_leader_can_propose`. The test that another member's rubbish only trickles now allows a quarter as much.
+For the backlog, `the_log_takes_no_more_entries_while_its_members_nodes_are_far_behind` in `council/tests/council.rs`.
+With the ration and nothing else, `liars-3` passed on three cores with the seed that had failed. It now has a `sly-stuffer` too, whose forgeries no member can tell.
 
-**Second reading.** The first fix counted blocks that were not final, so 24 of those in a row would have stopped the log for good. Found by reading.
+**Cost.** The log takes 500 signatures or 256 kB a second from each member, and as much for each leader that is up: 2,000 with a council of four, and 6,500 with 13. Each member can first spend a full block with each leader.
+The hoped-for 50,000 uploads an hour take about 200 a second even if each is a batch, and a roll call of 800 nodes fits one member's savings with one leader.
+While more than f members' nodes are 24 blocks behind, entries wait.
 
-The backlog at first counted blocks that were not final, and 24 of those in a row would have stopped the log for good. `blocks_that_are_not_final_yet_are_no_backlog`, in `council/src/chain.rs`, fails on that rule.
+The ration is a bound, and no cure for a narrow line. Each liar can still waste its own, and two thirds as much through honest leaders: for ten among 31, about 8,000 signatures or 4 MB a second. A node that cannot keep up with that jumps to a snapshot.
 
-**What is left.** With one stuffer on a council of four, and 14 nodes on three cores, nodes without a seat jumped to a snapshot 156 times, and a census took over 180 s. Nothing was lost.
-The log goes at the members' pace, and nothing bounds how often one leader's blocks are full: `open_bugs` in `council/src/chain.rs`.
+**Second reading.** The backlog at first counted blocks that were not final, and 24 of those in a row would have stopped the log for good. `blocks_that_are_not_final_yet_are_no_backlog`, in `council/src/chain.rs`, fails on that rule.
+The reader of the ration found no way to stall the log or to keep an entry out, and worked out the figure for ten liars.

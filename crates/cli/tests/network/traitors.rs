@@ -65,7 +65,9 @@ fn nor_do_forgeries_that_no_member_can_tell() {
 
 /// The liar alone is named, on evidence that anybody can check, and a spare node takes its seat.
 fn is_named(kind: &str, offence: &str, provoke: impl Fn(&Cooperative)) {
-    let (network, mut books) = (Cooperative::up(&format!("--nodes 5 --committee 4 {UNGUARDED}")), Books::default());
+    // A member that was found absent would get a new share with the next term, and need no repair.
+    let options = format!("--nodes 5 --committee 4 --grace 10m {UNGUARDED}");
+    let (network, mut books) = (Cooperative::up(&options), Books::default());
     network.corrupt(LIAR, kind);
     provoke(&network);
     let (liar, verdicts) = (network.nodes()[LIAR]["id"].clone(), || network.run(&["verdicts"]).ok());
