@@ -241,7 +241,7 @@ mod tests {
         let seats = Seats::new(&Config::new(folder.path().into(), identity, address, members)).unwrap();
         // It is too long for the write buffer, from which it would else be read.
         let entries = vec![bytes::Bytes::from(vec![7; 200_000])];
-        let link = Link::decode_cfg(((1u64, 1u64, [0u8; 32], 1u64, 0u8), entries).encode(), &0).unwrap();
+        let link = Link::decode_cfg(((1u64, 1u64, [0u8; 32], 1u64, 0u8), [0u8; 64], entries).encode(), &0).unwrap();
         let outcome = runtime::run(folder.path(), async |context| {
             let mut mesh = Mesh::new(&context, &seats, address, b"test");
             let storage = Storage {
