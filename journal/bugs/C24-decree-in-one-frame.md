@@ -9,7 +9,7 @@ A node that heard the old council's blocks would then have stayed with it. A sma
 
 **Fix.** The message has only the era. A node that is in an earlier one asks the sender, as any follower does.
 
-**Tests.** `decrees::a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_it` needs the message. `decrees::a_decree_whose_state_is_longer_than_a_frame_is_proclaimed` has one node tell three of a state of 65 MB. It fails if nothing is sent, and if the state goes in one frame.
+**Tests.** `decrees::a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_it` needs the message. `decrees::a_decree_whose_state_is_longer_than_a_frame_is_proclaimed` has one node tell three of a state of 65 MB. It fails if nothing is sent, and if the state goes in one frame. It takes 1 GB for some seconds.
 
 **Cost.** One more round trip. The message has a new format.
 

@@ -13,3 +13,5 @@ with its own rows and the other's key. Its answers would be right, but its seals
 **Test.** `a_half_that_has_nothing_of_a_batch_does_not_give_it_its_key` in `node/src/seat/contents.rs`.
 
 **Cost.** None.
+
+**Second reading.** It read the fix, and found nothing.

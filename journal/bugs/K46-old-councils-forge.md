@@ -31,6 +31,7 @@ of the groups signs `accept-term` for the key that its holders log. That signatu
 
 It costs a new entry and a new resolution, a pairing and a block for each dropped term, about 80 kB in each seat's deed, and in that rare case a second act of the groups. The day is 288 terms, so short epochs shorten it.
 In `rules/heirs.rs`, `a_council_whose_term_had_ended_…` and `…_a_day_later` were both expected to fail. See also the two tests after them, and `heirs::trips_whose_deeds_cannot_show_their_descent_…` on processes. Each fails with its rule taken out.
+A second reader ran rivals' terms, the founders' signatures on a key of their own, and twenty days without the groups, and found no way in. It could not refute the proof that follows.
 
 **The council that was cut cannot be stopped** (`open_bugs` in `rules/heirs.rs`). A committee that did not pledge may stay out of reach for any time after the decree. Until it hears, its last state is of the term that was cut or a later one, and it must
 obey that council and hand over when told to (P17). So a quorum of that term draws its accomplices, and the committee gives them the partition, signs whatever the design has it sign, and erases its shares. The accomplices then have all that true heirs would have,

@@ -11,7 +11,7 @@ Notes were still signed with the key that names the node, so the taken seat coul
 A rescue must still hear a sender that has lost its epoch key. So there a sender keeps to its first key, no fingerprints are compared if that is not its epoch key, and the log takes no load from a released committee.
 
 A load that is put together from [several heirs](C1-C2-C3-K1-decree-drops-trips.md) at first named only the last, so the log took it though an earlier one had been released. It now names them all
-(`the_log_takes_no_load_that_is_put_together_…` in `rules/heirs.rs`, which was expected to fail).
+(`the_log_takes_no_load_that_is_put_together_…` in `rules/heirs.rs`, which was expected to fail). On processes, lying leaders who named only the last heir got no signatures.
 
 **What cannot be fixed.** Every node may lose power at once, and must come back unattended with its shares (P2). So all that it takes to read them is on the disks, and the key can lie nowhere else.
 A disk that has left runs no code, and t+1 such disks are the same bytes that a rescue must be able to read.
