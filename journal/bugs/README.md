@@ -30,7 +30,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K61. Smaller broken promises](K61-smaller-promises.md)
 - [K78. The packages had never been built](K78-packages.md)
 - [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
-- [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
 
 ## Fixed
 
@@ -56,6 +55,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [C22. After the clocks were put back, jobs that had ended took no room](C22-room-by-the-wrong-clock.md)
 - [C23. Two rival decrees from one block gave out the same positions](C23-rival-decrees-share-positions.md)
 - [C24. A decree could not be proclaimed once the state was longer than a frame](C24-decree-in-one-frame.md)
+- [C25. An heir from a rival decree's log could give a batch another's seal key](C25-empty-half-gives-a-wrong-key.md)
 - [D1. Answers could be subtracted down to one trip (with D2, D3, D5, D6, D7, D9, D10 and K41 to K45)](D1-editions.md)
 - [D4. The reviewers' brief said that a question published a count, and it published a trip](D4-brief-omits.md)
 - [D8, PB3. A question about sums was admitted on a version that lacked acknowledged trips](D8-PB3-admitted-late.md)
@@ -147,6 +147,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [Q7. A council that was lost just after the first draw left no pedigree](Q7-decree-before-the-first-checkpoint.md)
 - [Q8. A job stood still on an idle network, after one member's restarts](Q8-job-stalls-after-a-restart.md)
 - [R1. A driver's count of cities could not be compared](R1-distinct-cities.md)
+- [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
 - [R3. The lab's two-faced liar was sometimes named for a wrong transfer](R3-two-faced-liar.md)
 - [R4. A late call can cost a member its place in an attempt](R4-overtaken-call.md)
 - [S1. A power cut just after a split lost both halves](S1-power-cut-after-split.md)
