@@ -316,6 +316,19 @@ fn a_job_that_is_given_up_while_it_is_being_opened_waits_for_what_came_out_but_o
 mod open_bugs {
     use super::*;
 
+    /// Q9. Seat 0 is honest, and has given the job up. Seat 1 lies, and has the others' shares of the round.
+    #[test]
+    #[should_panic(expected = "liars have seen an answer that the log will never have")]
+    fn a_job_that_is_being_opened_is_not_refused_on_the_word_of_t_liars_and_one_honest_member() {
+        let mut log = Log::founded(4, 0);
+        let job = ask(&mut log, 0, 1).unwrap();
+        give_up(&mut log, job, 0).unwrap();
+        log.apply(&Entry::Opening(log.attest(FIRST, &[2, 3], Opening { job, round: 0 }))).unwrap();
+        give_up(&mut log, job, 1).unwrap();
+        log.now.time_ms += 180_000;
+        assert_eq!(abort_all(&mut log), [], "liars have seen an answer that the log will never have");
+    }
+
     /// Q1. Each job takes ten seconds, and none fails.
     #[test]
     #[should_panic(expected = "it was admitted, and still waits for its turn")]
