@@ -20,7 +20,8 @@ Such a job may be somewhat heavier than it was charged for. The test is `a_job_i
 
 **Partly fixed: `disk_gb` and `monthly_gb` were no hard caps.** A node at its limit on disk refused uploads, and still took new sharings. It now refuses those too, as one with a full disk does,
 so a committee that cannot replace it has one holder fewer. The log still grows. The test is `a_node_that_nobody_can_replace_takes_no_shares_beyond_its_limit`, in `network/volunteering.rs`.
-The test fails without the check.
+
+**Planted.** The test of the limit on disk fails without the check. The two tests of a long file's delivery never end if a broken link sends a member back to the first piece, or if a member that has forgotten is not sent back.
 
 ## `monthly_gb`
 

@@ -72,7 +72,7 @@ impl Header {
 pub struct Block {
     /// Where the block stands, and what it holds.
     pub header: Header,
-    /// The council never looks inside these: they may be nonsense, or repeat earlier ones.
+    /// The council never looks inside these: unless its [referee](crate::Referee) can tell, they may be nonsense, or repeat earlier ones.
     #[borsh(deserialize_with = "read_entries")]
     pub entries: Vec<Bytes>,
 }
@@ -104,9 +104,14 @@ impl Room {
         Self { bytes: MAX_BLOCK_BYTES, entries: MAX_BLOCK_ENTRIES }
     }
 
-    /// Takes the room for `entry`, which counts as `weight` entries, if it fits.
+    /// Whether there is room for `entry`, which counts as `weight` entries.
+    pub fn fits(&self, entry: &[u8], weight: usize) -> bool {
+        weight <= self.entries && entry.len() <= self.bytes.min(MAX_ENTRY_BYTES)
+    }
+
+    /// Takes that room, if there is.
     pub fn take(&mut self, entry: &[u8], weight: usize) -> bool {
-        let fits = weight <= self.entries && entry.len() <= self.bytes.min(MAX_ENTRY_BYTES);
+        let fits = self.fits(entry, weight);
         if fits {
             self.bytes -= entry.len();
             self.entries -= weight;

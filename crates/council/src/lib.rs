@@ -12,6 +12,7 @@
 //! Commonware's simplex, with its marshal to store and fetch blocks. No other crate names Commonware, and none of its
 //! types appears in this one's interface.
 
+mod allowance;
 mod archives;
 mod ballots;
 mod beacon;
@@ -41,6 +42,7 @@ mod past;
 mod pool;
 mod porter;
 mod pruning;
+mod referee;
 mod rejoin;
 mod repair;
 mod resharing;
@@ -60,5 +62,7 @@ pub use founding::{found, founded};
 pub use keys::erase;
 pub use notary::Notary;
 pub use pool::Rejected;
+pub use referee::{Referee, Work};
+pub use repair::fits;
 pub use resharing::{Inheritance, Letter, Predecessor, Successor};
 pub use term::{Opening, leader};
