@@ -38,7 +38,7 @@ Somebody who wrote none of them read every change to an existing test between 8b
 | The rules' fixture has real epoch keys, and a stand-in for the signature on a succession. | Yes. All nodes had one key in each muster before too, and no assertion has gone. |
 | The decoders' corpus must have eight kinds of evidence, where it had five. The wire's snapshot lost two words with the inquest. | Stricter. That is every kind of word and of evidence that there is. |
 | Two tests of lies that are made up for no longer assert that the gap was closed. | Yes. They demand an end at which every balance is zero, which says the same. |
-| The saturated simulation does not ask why a driver waits. | It is a new test, and the one that it copies still asks. Members who are behind the log are truly "catching up", as the driver is told. |
+| The saturated simulation did not ask why a driver waits. | **No.** That check had failed, for [L19](L19-holders-who-are-behind.md). It is back. |
 
-The others follow new fields and names, or demand more. The bytes of a rescue at 250 kbit/s are [H10](H10-rescue-carried-twice.md)'s.
+The others follow new fields and names, or demand more. The bytes of a rescue at 250 kbit/s have [a bound](H10-rescue-carried-twice.md) again, on the mean of six seeds.
 The simulator's `growth` had taken a withdrawal to cover its driver's later uploads too, and then had only drivers withdraw who sent no more. Its check now counts later uploads, and those drivers come back.
