@@ -11,8 +11,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
 
 use super::State;
+use crate::deed::Seated;
 use crate::{
-    Beacon, Bequest, Custody, Deed, Moment, Network, Partition, PartitionId, Position, Rejection, Restart, Statement,
+    Beacon, Bequest, Custody, Deed, Descent, Era, Moment, Network, Partition, PartitionId, Position, Rejection,
+    Restart, Statement,
 };
 
 /// What the state keeps of a decree that did without some committees. It lasts while any from before it is left.
@@ -21,8 +23,8 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Search {
     restart: Restart,
-    /// The key of the council that it replaced.
-    key: [u8; 96],
+    /// The key of the term that it cut, and those that have since been shown to [descend](Descent), or that the groups have accepted.
+    terms: BTreeSet<[u8; 96]>,
     /// Each partition's last tenure that it kept.
     drawn: Vec<u64>,
     /// And how many of its batches. An heir's later ones are others, though a half may have no papers to show that.
@@ -32,19 +34,17 @@ pub(super) struct Search {
 }
 
 impl Search {
+    /// Over a hundred days' terms. The groups can accept more.
+    const MOST_TERMS: usize = 1 << 15;
+
     fn has_dropped(&self, partition: PartitionId, tenure: u64) -> bool {
         tenure < self.restart.resumed().0 && self.drawn.get(partition.0 as usize).is_none_or(|&kept| tenure > kept)
     }
 
-    /// The key of the council whose blocks it dropped: the one that it replaced, or that of a rival which it outranks.
-    fn key_of(&self, network: &Network, state: &State, bequest: &Bequest) -> Option<[u8; 96]> {
-        match &bequest.decree {
-            Some((rival, signatures)) if rival.restart.era > self.restart.ended => {
-                let is_signed = || rival.is_signed(network, state.roster().groups(), signatures);
-                (rival.restart.era < self.restart.era && is_signed()).then_some(rival.key)
-            }
-            _ => Some(self.key),
-        }
+    /// Whether a rival that this decree outranks began with a key.
+    fn outranks(&self, network: &Network, state: &State, key: [u8; 96], (rival, signatures): &Seated) -> bool {
+        let is_rival = self.restart.ended < rival.restart.era && rival.restart.era < self.restart.era;
+        is_rival && rival.key == key && rival.is_signed(network, state.roster().groups(), signatures)
     }
 }
 
@@ -69,7 +69,7 @@ impl State {
         if !restart.unpledged.is_empty() {
             searches.push(Search {
                 restart: restart.clone(),
-                key: self.council.key(network),
+                terms: [self.council.term_key(network)].into(),
                 drawn: self.partitions().map(|it| it.succession.drawn).collect(),
                 batches: self.partitions().map(|it| it.extent.batches).collect(),
                 shown: BTreeSet::new(),
@@ -106,7 +106,39 @@ impl State {
         self.partition(partition).map_or_else(is_dropped, |it| it.is_released(tenure))
     }
 
-    /// The old council's key counts for this alone, and only while the log knows of too few holders.
+    /// Whether a key is that of a term with blocks that a decree dropped. The lasting key never counts, since every earlier term had it.
+    fn trusts(&self, network: &Network, key: [u8; 96], seated: &Option<Seated>) -> bool {
+        let is_rivals = |search: &Search| seated.as_ref().is_some_and(|it| search.outranks(network, self, key, it));
+        self.searches().any(|search| search.terms.contains(&key) || is_rivals(search))
+    }
+
+    fn trust(&mut self, key: [u8; 96]) -> Result<(), Rejection> {
+        let last = Arc::make_mut(&mut self.searches).last_mut().ok_or(Rejection::Outdated)?;
+        last.terms.insert(key).then_some(()).ok_or(Rejection::Repeated)
+    }
+
+    pub(super) fn descend(&mut self, network: &Network, beacon: &impl Beacon, it: &Descent) -> Result<(), Rejection> {
+        if !self.trusts(network, it.by, &it.decree) {
+            return Err(Rejection::Outdated);
+        } else if self.trusts(network, it.succession.key, &None) {
+            return Err(Rejection::Repeated);
+        } else if self.searches().map(|search| search.terms.len()).sum::<usize>() >= Search::MOST_TERMS {
+            return Err(Rejection::TooLarge);
+        } else if self.partitions().all(|partition| partition.in_doubt(&self.roster).is_empty()) {
+            return Err(Rejection::NotLost);
+        } else if !beacon.endorsed(it.by, &it.succession.digest(network), &it.signature) {
+            return Err(Rejection::BadSignature);
+        }
+        self.trust(it.succession.key)
+    }
+
+    /// A state remembers a day's successions, so a deed from later in the dropped blocks cannot show its descent. It waits for this.
+    pub(super) fn accept_term(&mut self, era: Era, key: [u8; 96]) -> Result<(), Rejection> {
+        (era == self.era() && self.seeks_heirs()).then_some(()).ok_or(Rejection::Outdated)?;
+        self.trust(key)
+    }
+
+    /// The old council's keys count for this alone, and only while the log knows of too few holders.
     pub(super) fn bequeath(
         &mut self,
         network: &Network,
@@ -127,9 +159,9 @@ impl State {
         } else if partition.in_doubt(&self.roster).is_empty() {
             return Err(Rejection::NotLost);
         }
-        let signed = bequest.checkpoint().zip(search.key_of(network, self, bequest));
-        signed
-            .filter(|(checkpoint, key)| beacon.endorsed(*key, &checkpoint.digest(network), &bequest.endorsement))
+        let checkpoint = bequest.checkpoint().filter(|_| self.trusts(network, bequest.term_key, &bequest.decree));
+        checkpoint
+            .filter(|checkpoint| beacon.endorsed(bequest.term_key, &checkpoint.digest(network), &bequest.endorsement))
             .ok_or(Rejection::BadSignature)?;
 
         let (id, kept) = (partition.id, search.restart.position);
