@@ -31,6 +31,7 @@ of the groups signs `accept-term` for the key that its holders log. That signatu
 
 It costs a new entry and a new resolution, a pairing and a block for each dropped term, about 80 kB in each seat's deed, and in that rare case a second act of the groups. The day is 288 terms, so short epochs shorten it.
 In `rules/heirs.rs`, `a_council_whose_term_had_ended_…` and `…_a_day_later` were both expected to fail. See also the two tests after them, and `heirs::trips_whose_deeds_cannot_show_their_descent_…` on processes. Each fails with its rule taken out.
+A second reader ran rivals' terms, the founders' signatures on a key of their own, and twenty days without the groups, and found no way in. It could not refute the proof that follows.
 
 **The council that was cut cannot be stopped** (`open_bugs` in `rules/heirs.rs`). A committee that did not pledge may stay out of reach for any time after the decree. Until it hears, its last state is of the term that was cut or a later one, and it must
 obey that council and hand over when told to (P17). So a quorum of that term draws its accomplices, and the committee gives them the partition, signs whatever the design has it sign, and erases its shares. The accomplices then have all that true heirs would have,
@@ -48,6 +49,7 @@ In `rules/council.rs`, `a_liar_cannot_spoil_the_signature_on_the_next_terms_key`
 
 **Second reading.** It found no way round the chain, and ran seven councillors with a liar, kills and old disks through six terms. A member with a fast clock would never have signed for the next key,
 so that with f liars the term could not end. It now signs without waiting for a fresh block (`council::members_to_whom_no_block_looks_fresh_…`).
+A reader of that mend tried a member that replays an old log. Its seat follows its state, so it signs for a succession only with that term's share, but for a moment after a jump. A later key's word for an earlier term counts with no follower that has passed it.
 The bulletin in a decree's pedigree is checked by the lasting key alone, so a past council can spoil it, for readers whom it could mislead anyway.
 
 **Cost.** A resharing, its records and a repair are twice as large, and a rotation takes a block more. With all members on three busy cores, a rotation of 13 took about 4 s where it had taken 3.5.

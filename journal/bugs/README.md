@@ -5,12 +5,15 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 
 ## Open
 
+- [K66. No one commit has passed every long check](K66-unrun-checks.md)
 - [K74. Stallers slow the first job by more than three times](K74-stallers-slow-a-first-job.md)
+- [Q9. Liars can see a round of a job that is then refused](Q9-liars-alone-see-a-round.md)
 
 ## Partly fixed
 
 - [D7, D11, D12. An odd trip among regular ones, a large upload's average pay, and the city of a city's tenth driver](D11-D12-what-editions-leave.md)
 - [D13. Trips that were lost and sent again counted as new](D13-lost-trips-count-as-new.md)
+- [D14. Editions break the letter of P33, P35, P37 and P39](D14-editions-break-four-promises.md)
 - [H1. One standard question takes every node past 4 GB](H1-kept-sums.md)
 - [H8. One committee without its quorum stops every job until its partition has moved](H8-jobs-wait-for-a-rescue.md)
 - [H10. On very narrow links a rescue is carried more than once](H10-rescue-carried-twice.md)
@@ -25,11 +28,8 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K55, K57. More lies that go unnamed](K55-K57-lies-that-cost-nothing.md)
 - [K56, K59. Exclusions narrow the first two promises](K56-K59-exclusions.md)
 - [K61. Smaller broken promises](K61-smaller-promises.md)
-- [K64. The test of floods failed once](K64-flood-test.md)
-- [K65 to K69, K71 to K76, K78. Tests that prove less than they seem to](K65-K78-gaps-in-the-tests.md)
 - [K78. The packages had never been built](K78-packages.md)
 - [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
-- [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
 
 ## Fixed
 
@@ -55,6 +55,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [C22. After the clocks were put back, jobs that had ended took no room](C22-room-by-the-wrong-clock.md)
 - [C23. Two rival decrees from one block gave out the same positions](C23-rival-decrees-share-positions.md)
 - [C24. A decree could not be proclaimed once the state was longer than a frame](C24-decree-in-one-frame.md)
+- [C25. An heir from a rival decree's log could give a batch another's seal key](C25-empty-half-gives-a-wrong-key.md)
 - [D1. Answers could be subtracted down to one trip (with D2, D3, D5, D6, D7, D9, D10 and K41 to K45)](D1-editions.md)
 - [D4. The reviewers' brief said that a question published a count, and it published a trip](D4-brief-omits.md)
 - [D8, PB3. A question about sums was admitted on a version that lacked acknowledged trips](D8-PB3-admitted-late.md)
@@ -100,8 +101,14 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K60. One vacancy waited for the next epoch](K60-single-vacancy.md)
 - [K61. No node serves the evidence behind a jury's verdict](K61-evidence-of-juries.md)
 - [K63. The test of sixteen uploads failed now and then](K63-offers-before-the-desk.md)
+- [K64. The test of floods failed once](K64-flood-test.md)
+- [K65. 35 slow tests were in no make target](K65-ignored-tests.md)
+- [K67, K68. No fault test had the default rules, and many faults were in none](K67-K68-faults-that-no-check-had.md)
 - [K69. No test shows that a job draws on stock](K69-stock-is-drawn-on.md)
 - [K71. The trials ask less of a lie through kings than of a dealt one](K71-audit-of-kings.md)
+- [K72. The forecast's tests had been loosened](K72-forecast-tests-loosened.md)
+- [K73. Two fixes of syncing had no test that failed without them](K73-syncs-without-a-test.md)
+- [K75. Fixes and rules that had no test, or none on real nodes](K75-rules-without-a-test.md)
 - [K76. The random trials miss planted bugs](K76-trials-miss-planted-bugs.md)
 - [K77. The equivocator's test waited on chance](K77-equivocator-shut-out.md)
 - [L1. One lying member rewrote saved trips (also M1)](L1-M1-repeated-part.md)
@@ -138,7 +145,9 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [Q5. The pages' soak could not end](Q5-pages-soak-cannot-end.md)
 - [Q6. One group's analysts could take nearly all the turns](Q6-one-group-takes-all-turns.md)
 - [Q7. A council that was lost just after the first draw left no pedigree](Q7-decree-before-the-first-checkpoint.md)
+- [Q8. A job stood still on an idle network, after one member's restarts](Q8-job-stalls-after-a-restart.md)
 - [R1. A driver's count of cities could not be compared](R1-distinct-cities.md)
+- [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
 - [R3. The lab's two-faced liar was sometimes named for a wrong transfer](R3-two-faced-liar.md)
 - [R4. A late call can cost a member its place in an attempt](R4-overtaken-call.md)
 - [S1. A power cut just after a split lost both halves](S1-power-cut-after-split.md)
