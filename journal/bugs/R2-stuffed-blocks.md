@@ -11,11 +11,14 @@ nodes without a seat jumped to a snapshot 156 times, and a census took over 180 
 and nobody votes for more (`council/src/allowance.rs`). The leader splits it evenly between the members' queues, so liars can use up only their own parts, and any entry fits a part.
 Blatant forgeries now [stay out of the log](K55-K57-lies-that-cost-nothing.md), and get their leader named. That alone would not do, since old entries cost as much to check.
 
+The ration made a member's queue easier to fill from outside: eight colluders on committees could have kept each full with long claims of what they hold. That was found by reading.
+Relays now charge a claim by 512 bytes, and not by 4 kB, so it takes about sixty. A claim of over 128 kB takes its signer's whole burst, so against a partition of 100,000 batches ten would still do.
+
 One ration for all of a leader's queues was tried first. It left bytes free, and two liars who send each leader other entries could have kept every honest leader's ration spent.
 
 **Tests.** In `council/src/chain.rs`, `one_leader_cannot_have_every_node_check_signatures_as_fast_as_the_members_can` was expected to fail, and `nor_can_it_have_them_fetch_bytes_as_fast` is new.
 So are `liars_who_have_used_up_their_parts_hold_back_no_entry_however_large_or_many` in `pool.rs`, and `a_voter_allows_all_that_an_honest_leader_can_propose`. The test that another member's rubbish only trickles now allows a quarter as much.
-For the backlog, `the_log_takes_no_more_entries_while_its_members_nodes_are_far_behind` in `council/tests/council.rs`.
+For claims, `long_claims_cost_a_member_what_they_cost_the_council_and_the_longest_still_passes` in `node/src/relay.rs`. For the backlog, `the_log_takes_no_more_entries_while_its_members_nodes_are_far_behind` in `council/tests/council.rs`.
 With the ration and nothing else, `liars-3` passed on three cores with the seed that had failed. It now has a `sly-stuffer` too, whose forgeries no member can tell.
 
 **Cost.** The log takes 500 signatures or 256 kB a second from each member, and as much for each leader that is up: 2,000 with a council of four, and 6,500 with 13. Each member can first spend a full block with each leader.

@@ -21,6 +21,8 @@ const RATE: NonZeroU32 = NonZeroU32::new(8).unwrap();
 const BURST: NonZeroU32 = NonZeroU32::new(256).unwrap();
 /// An entry counts once, and once more for each so many bytes.
 const BYTES: usize = 4 << 10;
+/// The same for a claim, as the council's rations count it. Nothing else bounds how many of those a member makes.
+const BYTES_OF_A_CLAIM: usize = 512;
 /// A node seldom joins, moves or leaves, so that counts as this many entries.
 const CONTACT: NonZeroU32 = NonZeroU32::new(32).unwrap();
 
@@ -97,7 +99,8 @@ impl Rations {
             let group = listed.map_or(vouch.signer, |node| node.group);
             return answers || (charge(contact.signer, CONTACT) && self.groups.check_key(&group).is_ok());
         }
-        let cost = NonZeroU32::MIN.saturating_add((borsh::object_length(entry).unwrap_or(0) / BYTES) as u32);
+        let bytes = if matches!(entry, Entry::Holding(_)) { BYTES_OF_A_CLAIM } else { BYTES };
+        let cost = NonZeroU32::MIN.saturating_add((borsh::object_length(entry).unwrap_or(0) / bytes) as u32).min(BURST);
         sole_signer(entry).is_none_or(|signer| charge(signer, cost))
     }
 }
@@ -120,7 +123,8 @@ fn sole_signer(entry: &Entry) -> Option<PublicKey> {
 mod tests {
     use ledgerline_committee::{EpochKey, SigningKey};
     use ledgerline_ledger::{
-        Charter, Contact, CouncilSeat, Dialled, Network, Parameters, Reached, Role, Signed, Statement, Vouch,
+        Charter, Contact, CouncilSeat, Dialled, Holding, Network, Parameters, PartitionId, Position, Reached, Role,
+        Signed, Statement, Vouch,
     };
     use ledgerline_query::Schema;
     use ledgerline_sharing::Digest;
@@ -182,6 +186,21 @@ mod tests {
         let [first, second] = [1, 2].map(|serial| contact(replica.network(), 4, 10, serial));
         let passed = passed(&replica, &[vec![first; 300], vec![second]].concat());
         assert_eq!(Vec::from_iter((0..=300).filter(|&index| passed[index])), [0, 300]);
+    }
+
+    /// A member of the council gets 256 kB a second into the log, and honest entries wait behind these.
+    #[test]
+    fn long_claims_cost_a_member_what_they_cost_the_council_and_the_longest_still_passes() {
+        let (replica, rations) = (replica(), Rations::new());
+        let claim = |signer, batches| {
+            let missing = (0..batches).step_by(2).collect();
+            let holding = Holding { partition: PartitionId(0), tenure: 0, as_of: Position(0), batches, missing };
+            Entry::Holding(Signed::new(replica.network(), &key(signer), holding))
+        };
+        let (long, state) = (claim(0, 480), State::default());
+        let passed = (0..256).filter(|_| rations.allow(&state, &long)).count();
+        assert!((1..128).contains(&passed), "{passed} claims of 4 kB were passed on at once");
+        assert!(rations.allow(&state, &claim(1, 100_000)));
     }
 
     #[test]
