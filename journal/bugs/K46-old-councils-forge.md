@@ -53,6 +53,6 @@ A reader of that mend tried a member that replays an old log. Its seat follows i
 The bulletin in a decree's pedigree is checked by the lasting key alone, so a past council can spoil it, for readers whom it could mislead anyway.
 
 **Cost.** A resharing, its records and a repair are twice as large, and a rotation takes a block more. With all members on three busy cores, a rotation of 13 took about 4 s where it had taken 3.5.
-One of 31 ran out of time once or twice before it got through, and took 50 to 90 s where it had taken 13. A snapshot takes two pairings to check, and a jump one more for each term. The state has 51 kB more,
+One of 31 ran out of time once or twice before it got through, and took 50 to 90 s where it had taken 13. With 200 nodes on saturated cores, a council of 31 rotated five times in ten minutes, each at its second or third attempt: terms of 60 s lasted 100 to 150, and blocks went on. A snapshot takes two pairings to check, and a jump one more for each term. The state has 51 kB more,
 and up to 3 MB if terms are cut short all day. A node checks the blocks before a term's end twice when later ones come with them. The formats of the state, snapshots, exported answers, motions, letters and the share's file change.
 If a follower's clock is over three hours slow, or the log's jumps ahead, one that has missed over 288 terms may have to wait until its state is a day old.
