@@ -1,6 +1,8 @@
 # K61. Smaller broken promises
 
-**Status:** partly fixed
+**Status:** partly fixed. For `monthly_gb` at a node that nobody can replace, no fix is possible
+
+All were known from reading. Each has its cause, its test and its cost beside it.
 
 **Fixed: a page saved a long file in uploads of 64 trips,** against P30. One that was stopped after three had 192 of its 600 trips saved. A gateway takes no call as long as the command's pieces, so a page's
 uploads had a single one. A manifest can now ask for short pieces, and a page sends a file as one upload of those, going on from each member's last piece when the link drops.

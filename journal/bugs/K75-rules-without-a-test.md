@@ -6,7 +6,9 @@
 
 **Cause.** Each needs an order of events, or a length of time, that a small network does not meet by itself.
 
-**Fix and tests.** Each now runs on whole nodes. None showed a bug in the system.
+**Fix.** Each now runs on whole nodes. None showed a bug in the system.
+
+**Tests.**
 
 | The rule | Its test | It fails if |
 | --- | --- | --- |

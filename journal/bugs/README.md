@@ -20,7 +20,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K2. The log stops when f+1 council disks are lost, and a member that was wiped with them could not pledge](K2-council-disks.md)
 - [K17. A driver can invent trips](K17-invented-trips.md)
 - [K20, K24. Some jobs cannot outlast their handoffs](K20-K24-jobs-and-handoffs.md)
-- [K31, K32, K33, K40. Bulk loads and storms do not always settle](K31-K32-K33-K40-storms.md)
 - [K36. Draws and handoffs could be stopped within the rules](K36-obstruction.md)
 - [K46. A quorum of any past council could forge the log for ever](K46-old-councils-forge.md)
 - [K49, K52. Old shares outlast their tenure](K49-K52-old-shares.md)
@@ -30,6 +29,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K61. Smaller broken promises](K61-smaller-promises.md)
 - [K78. The packages had never been built](K78-packages.md)
 - [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
+- [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
 
 ## Fixed
 
@@ -94,6 +94,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K28. A lying conductor can start failing attempts without end](K28-endless-attempts.md)
 - [K29. Thin sharings in several slots stall a job](K29-thin-sharings.md)
 - [K30. Hostile drivers can stop others from saving](K30-hostile-drivers.md)
+- [K31, K32, K33, K40. Bulk loads and storms do not always settle](K31-K32-K33-K40-storms.md)
 - [K34. Threads grow towards 512 a node](K34-threads.md)
 - [K39. A member without room for a second copy tried a split for ever](K39-split-without-room.md)
 - [K53. Soundness falls with the committee's size](K53-large-committees.md)
@@ -128,6 +129,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [L16, K38. A node could not be restored from `identity.key`](L16-K38-restore-from-identity.md)
 - [L17. A petition to give up lost batches could be kept, and used in a later outage](L17-kept-back-petition.md)
 - [L18. With no node to spare and one named, a resigned seat was not repaired](L18-no-repair-beside-a-named-node.md)
+- [L19. A client says that nobody holds a partition, when its holders are only behind the log](L19-holders-who-are-behind.md)
 - [M3. Late parcels kept honest members without shares](M3-late-parcels.md)
 - [M5. One liar outside the crew stops every job, by convicting itself again and again](M5-follower-convicts-itself.md)
 - [M6. t liars steer the choice of inputs into a dead end](M6-dead-end-of-inputs.md)
@@ -147,7 +149,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [Q7. A council that was lost just after the first draw left no pedigree](Q7-decree-before-the-first-checkpoint.md)
 - [Q8. A job stood still on an idle network, after one member's restarts](Q8-job-stalls-after-a-restart.md)
 - [R1. A driver's count of cities could not be compared](R1-distinct-cities.md)
-- [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
 - [R3. The lab's two-faced liar was sometimes named for a wrong transfer](R3-two-faced-liar.md)
 - [R4. A late call can cost a member its place in an attempt](R4-overtaken-call.md)
 - [S1. A power cut just after a split lost both halves](S1-power-cut-after-split.md)
