@@ -12,6 +12,9 @@
 - There was no systemd to start the unit. `systemd-analyze verify` passes it, so its sandbox is untried.
 - The wheel was installed in a new environment, and ran the researcher's guide and the notebook.
 
+On a1db701, from a new clone with its libraries already compiled, `make demo` and `make package` ran again. So did the README's commands, the driver's and the researcher's, and the volunteer's for founding, joining and petitions.
+Those with `sudo`, `systemctl` or `docker` did not, nor did `exclude`, `accept-turnout` or `accept-term`.
+
 **What is left.** The container has not been built. There was no Docker engine at either try: the command could not connect to one. Its file was read: `.dockerignore` lets in all that the build reads, both stages are of one Debian release,
 and the guide's options give the node its folder and its ports.
 
