@@ -139,6 +139,9 @@ async fn trips_whose_deeds_cannot_show_their_descent_count_once_the_groups_accep
     let logs = || FOUNDERS.map(|index| fs::read_to_string(network.log(index)).unwrap()).concat();
     eventually("the holders ask", || keys.iter().all(|key| logs().contains(&format!("group accept-term {key}"))));
     assert!(!logs().contains("showed the deed"));
+    // An analyst whose time runs out now must not be told that these trips could be given up.
+    let stranded = connect(&network).await.stranded().await;
+    assert!(stranded.is_none(), "trips that their heirs hold are taken for lost: {stranded:?}");
     // The first key may be enough, and the others then come too late.
     for (key, group) in keys.iter().flat_map(|key| (0..3).map(move |group| (key, group))) {
         let [own, petition] = [format!("keys/group-{group}.key"), key.clone()].map(|it| network.dir().join(it));

@@ -105,7 +105,7 @@ impl Client {
     /// Finds a partition whose trips have so few holders that answer that they cannot even be rescued.
     pub async fn stranded(&self) -> Option<Holdup> {
         let current = self.replica().current();
-        for partitions in Vec::from_iter(current.state.partitions()).chunks(AT_ONCE) {
+        for partitions in Vec::from_iter(current.state.partitions().filter(|it| is_known(it))).chunks(AT_ONCE) {
             let counts = join_all(partitions.iter().map(|it| self.count_holders(it, it.committee.t() + 1))).await;
             if let Some((stranded, is_sure)) = counts.into_iter().flatten().max_by_key(|count| count.1) {
                 return is_sure.then_some(stranded);
@@ -116,8 +116,7 @@ impl Client {
 
     /// Waits until some trips have been out of reach for so long that a job should be refused. A shorter outage only delays it.
     pub async fn outage(&self) -> Holdup {
-        // After a decree, members may have sharings that the log has never named.
-        let is_known = |id| self.replica().current().state.partition(id).is_ok_and(|it| it.decreed_after().is_none());
+        let is_known = |id| self.replica().current().state.partition(id).is_ok_and(is_known);
         let patience = async |id| if is_known(id) { sleep(OUTAGE).await } else { self.fruitless(id).await };
         tokio::select! {
             stranded = self.lasting(patience, |it| it.t() + 1) => stranded,
@@ -203,6 +202,11 @@ impl Client {
     async fn probe(&self, id: PublicKey, patience: Duration) -> Option<Health> {
         wire::call(self.follower().endpoint(), self.follower().peer(&id)?, Probe, patience).await.ok()
     }
+}
+
+/// Whether the log knows who has a partition's trips. After a decree, members may have sharings that it has never named.
+fn is_known(partition: &Partition) -> bool {
+    partition.decreed_after().is_none()
 }
 
 /// The batches of a partition that no committee has `needed` holders of, among those `present`.
