@@ -56,6 +56,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [C23. Two rival decrees from one block gave out the same positions](C23-rival-decrees-share-positions.md)
 - [C24. A decree could not be proclaimed once the state was longer than a frame](C24-decree-in-one-frame.md)
 - [C25. An heir from a rival decree's log could give a batch another's seal key](C25-empty-half-gives-a-wrong-key.md)
+- [C26. After a decree, an analyst whose time ran out was told that trips could be given up](C26-lost-too-soon.md)
 - [D1. Answers could be subtracted down to one trip (with D2, D3, D5, D6, D7, D9, D10 and K41 to K45)](D1-editions.md)
 - [D4. The reviewers' brief said that a question published a count, and it published a trip](D4-brief-omits.md)
 - [D8, PB3. A question about sums was admitted on a version that lacked acknowledged trips](D8-PB3-admitted-late.md)
