@@ -13,3 +13,5 @@ They were on their way. Groups that took the hint would have given up acknowledg
 
 **Cost.** Trips that are really lost before their partition's first handoff after a decree take two minutes to be called so, whatever the timeout.
 That later refusal has the same words, also while heirs wait for [`accept-term`](K46-old-councils-forge.md), which only their nodes' logs ask for.
+
+**Second reading.** By reading, it found no test or promise that needs the old refusal. A client that has not yet heard of the decree can still give it.
