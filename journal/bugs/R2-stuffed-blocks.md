@@ -1,6 +1,6 @@
 # R2. Stuffed blocks could leave starved nodes behind without bound
 
-**Status:** fixed for lying leaders. The ration leaves the queues open to many colluding nodes, which has only been worked out, and has no test
+**Status:** fixed for lying leaders. The ration leaves the queues open to many colluding nodes, which one queue shows, and has not been staged on a network
 
 **How it showed.** The lab's `stuffer` made blocks of forgeries faster than 14 nodes on two cores could check them, and uploads took over 180 s. After the first fix `make check-liars-3` still failed on three cores:
 nodes without a seat jumped to a snapshot 156 times, and a census took over 180 s. Nothing was lost.
@@ -13,6 +13,8 @@ Blatant forgeries now [stay out of the log](K55-K57-lies-that-cost-nothing.md), 
 
 The ration made a member's queue easier to fill from outside: eight colluders on committees could have kept each full with long claims of what they hold. That was found by reading.
 Relays now charge a claim by 512 bytes, and not by 4 kB, so it takes about sixty. A claim of over 128 kB takes its signer's whole burst, so against a partition of 100,000 batches ten would still do.
+`open_bugs::sixty_colluders_cannot_hold_an_entry_back_in_an_honest_members_queue`, in `council/src/pool.rs`, is expected to fail, and passes without the ration. The ration stays, since without it one liar was enough.
+Queues that take turns by signer might mend it, and were not tried.
 
 One ration for all of a leader's queues was tried first. It left bytes free, and two liars who send each leader other entries could have kept every honest leader's ration spent.
 

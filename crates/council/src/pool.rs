@@ -376,4 +376,23 @@ mod tests {
         std::thread::sleep(Duration::from_millis(1));
         assert_eq!(pool.overdue(Duration::ZERO), ["mine"]);
     }
+
+    mod open_bugs {
+        use super::*;
+
+        /// R2. Each signer sends the burst that a relay allows it, and all of that would fit four blocks.
+        #[test]
+        #[should_panic(expected = "the honest entry waits behind the colluders'")]
+        fn sixty_colluders_cannot_hold_an_entry_back_in_an_honest_members_queue() {
+            let pool = Pool::new(31, 0);
+            (0..60 * 256u64).for_each(|claim| pool.submit(&claim.to_le_bytes()).unwrap());
+            pool.submit(b"honest").unwrap();
+            let is_proposed = (0..4).any(|_| {
+                let block = pool.fill(&HashSet::new());
+                pool.settle(&Vec::from_iter(block.iter().map(|entry| name(entry))));
+                block.contains(&Bytes::from("honest"))
+            });
+            assert!(is_proposed, "the honest entry waits behind the colluders'");
+        }
+    }
 }
