@@ -12,6 +12,7 @@ use ledgerline_sharing::Seed;
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::books::await_full_strength;
 use crate::harness::{Cooperative, eventually, in_time};
 use crate::trips::{Row, UNGUARDED, rows_of, totals};
 
@@ -189,6 +190,8 @@ fn a_wiped_member_signs_at_once_and_knows_what_was_sent_before() {
     let rows = network.synthesize(1000, 1);
     let halves: Vec<_> = rows.iter().step_by(2).cloned().collect();
     let lines = sorted(network.load(&halves).ok());
+    // A receipt shows three holders. If the two that go were among them, one would be left, and no rescue possible.
+    await_full_strength(&network);
     network.kill(&[0]);
     network.wipe(0);
     network.restart();
