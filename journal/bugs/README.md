@@ -149,6 +149,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [Q6. One group's analysts could take nearly all the turns](Q6-one-group-takes-all-turns.md)
 - [Q7. A council that was lost just after the first draw left no pedigree](Q7-decree-before-the-first-checkpoint.md)
 - [Q8. A job stood still on an idle network, after one member's restarts](Q8-job-stalls-after-a-restart.md)
+- [Q10. The test of a wiped member failed by chance](Q10-wiped-before-the-fourth-holder.md)
 - [R1. A driver's count of cities could not be compared](R1-distinct-cities.md)
 - [R3. The lab's two-faced liar was sometimes named for a wrong transfer](R3-two-faced-liar.md)
 - [R4. A late call can cost a member its place in an attempt](R4-overtaken-call.md)
