@@ -2,6 +2,8 @@
 
 **Status:** fixed, but for a rest of C1 where no fix is possible
 
+**Found by.** The review of the council at db05a7c (C1, C2, C3). The project had already admitted K1.
+
 **How it showed.** 1,003 trips had receipts, and after a decree `count(*)` gave 1,000 with nothing excluded (C1). Holders that were a few empty blocks beyond a decree
 never followed it, and the documented cure deleted their shares (C2). An old council that came back went on beside the new, and gave receipts (C3).
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the council at db05a7c.
+
 **How it showed.** Seven founders were switched off as soon as each one's log said that it had handed over. All seven disks still had a share.
 
 **Cause.** A node said so once the next term sat. It erases its share seconds later, when a snapshot of that term is on its disk.

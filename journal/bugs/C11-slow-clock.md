@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the council at db05a7c.
+
 **How it showed.** On a council of four with one member dead, no epoch ended in 180 s, and the dead member kept its seat.
 
 **Cause.** The slow member waited for the others' blocks to be timely, which outlasted the round. Only its own passed, and every wait needs f+1 leaders.

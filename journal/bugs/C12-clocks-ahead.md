@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the council at db05a7c.
+
 **How it showed.** Three of four members ran a day ahead for ten seconds. Then there were no blocks, and `status` gave no warning.
 
 **Cause.** A block must be later than its parent, and voters waited for that time.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the council at db05a7c.
+
 **How it showed.** One new member dropped out, and the groups drafted again. Those who stayed exited with "the folder belongs to another council".
 
 **Cause.** Both drafts had the same term, and so the same folder for their shares.

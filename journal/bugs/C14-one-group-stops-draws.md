@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the council at db05a7c.
+
 **How it showed.** Four groups had slowly gone from 120 nodes to 40, under ten partitions. The fifth answered one muster with 50 nodes and fell silent. No draw followed in twenty epochs.
 
 **Cause.** `State::seatable` counts a group up to its cap in every partition, and partitions never merge. The quorum falls only at a draw that is made.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the council at db05a7c.
+
 **How it showed.** Behind as many forged endorsements as the council has seats, the true one was passed over, and nobody offers one twice.
 
 **Cause.** `Candidates::endorse` read only so many of a block's endorsements.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the council at db05a7c.
+
 **How it showed.** A node was forgotten and came back. Its old contact, copied from the log, was taken, and it was no longer a candidate.
 
 **Cause.** It counts its serials from 1 again, and the roster compared only serials.

@@ -2,6 +2,8 @@
 
 **Status:** fixed, but for decrees without a pedigree, where no fix is possible
 
+**Found by.** The review of the council at db05a7c (C17). The project had already admitted K16.
+
 **How it showed.** By reading. Groups that once were a majority could decree a key of their own and put any state under it. A replaced council's key was good for ever.
 
 **Cause.** `verify` started from the charter alone, and took any decree that was valid from there.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Somebody who attacked the fixes to keeping and decrees, and had written none of them.
+
 **How it showed.** Three of four members held a trip, and one of those lost its shares. The other two signed for its top-up, and one of them stopped before the block came.
 The council was then lost, while the holder who had the block was down. The other three pledged, one of them from an old disk, which a liar could as well have feigned.
 Afterwards one holder had the old sharing, and the other only the new. Questions were refused, and the trip could only be given up as lost. Two honest holders had kept their disks throughout.

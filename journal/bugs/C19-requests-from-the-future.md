@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of C12's fix.
+
 **How it showed.** It was found by reading the fix of [C12](C12-clocks-ahead.md). A quorum's clocks are a day ahead for over an hour, in which more than 256 jobs end whose analysts' clocks are as far ahead.
 The clocks are put right, and every request is refused as expired for a day. One such job also kept all later ones in the state until its date.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Somebody who read the code. Who it was is not on record.
+
 **How it showed.** It was found by reading. If the last block had tomorrow's date, `recover` said until then that the council made a block 0 s ago, and so was not lost.
 
 **Cause.** A block's age was this machine's clock less its date, and never under zero. `recover` wants ten seconds of it, and a node three before it pledges.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Somebody who attacked salvages, pledges and ballots, and had written none of that code.
+
 **How it showed.** By reading, and then on processes. A node pledged itself to one decree, and then to a later one with a later start. It followed the old log that far, and said that it
 had those blocks on disk. If the later decree failed, it went on with the old log altogether. But its first pledge was still valid. With one liar in a committee of four, the groups could
 have 2t+1 pledges to the first decree, and a driver 2t+1 words for a batch that it drops.

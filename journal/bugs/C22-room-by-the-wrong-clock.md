@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Two readers of the fixes of C6 and C12.
+
 **How it showed.** Two readers found it, where the fixes of [C6](C6-H5-state-without-bound.md) and [C12](C12-clocks-ahead.md) meet. After the council's clocks had been over an hour ahead,
 an analyst could ask and cancel without limit, and the state remembered each job for an hour.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Somebody who attacked the fixes to decrees and had written none of them, by reading.
+
 **How it showed.** By reading, from the question whether a page could go stale after two such decrees. It cannot, since it has one council's key. But both logs went on from the same billion.
 A version that was named in the first was then taken for the second's at that position, with other trips.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Somebody who attacked the fixes to decrees and had written none of them, by reading.
+
 **How it showed.** By reading. The new council sent its whole snapshot to each node in one message, and no link takes one of over 64 MB. Sixteen groups' room for jobs is as much.
 A node that heard the old council's blocks would then have stayed with it. A smaller state was sent again every two seconds, however slow the link.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Somebody who attacked the later fixes to decrees, by reading.
+
 **How it showed.** By reading, and then in a unit test. It was not staged on processes. Let a decree start from an earlier block than the one that outranks it, and let both logs that are dropped have split the partition.
 The rival has given some kept batch's number to another batch. If neither of the two has a driver in the upper half, the rival's upper heir passes for a holder of the kept one. The batch would be put together
 with its own rows and the other's key. Its answers would be right, but its seals would fail when it next had to be rescued.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Somebody who attacked the later fixes to decrees, with lying leaders.
+
 **How it showed.** Lying leaders slowed a salvage from two heirs, and a question's 180 s ran out with 4 of 40 batches to come. The command refused the job, and spoke of the groups excluding those trips as lost.
 They were on their way. Groups that took the hint would have given up acknowledged trips.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed, but for short branches, where no fix is possible in a bounded state
 
+**Found by.** The review of the council at db05a7c.
+
 **How it showed.** A relay sent the empty stand-in in place of a term's last block. The node took it, dropped that block's entries and never saw the term end.
 Followers also went on with the blocks of another branch, at the right height.
 

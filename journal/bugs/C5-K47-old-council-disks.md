@@ -2,6 +2,8 @@
 
 **Status:** fixed wherever an honest member that can be heard knows that the disk is old. For the rest no fix is possible.
 
+**Found by.** The review of the council at db05a7c (C5). The project had already admitted K47.
+
 **How it showed.** Two of four were put back from backups, and started with a third that had been off. They made a second branch, with 46 of 69 acknowledged uploads.
 After the first fix, a member with an old disk still voted anew beyond the last receipt as soon as one liar said that it was starting too.
 

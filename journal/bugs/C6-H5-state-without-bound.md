@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the council (C6) and the review of crashes and hangs (H5), at db05a7c.
+
 **How it showed.** Its analysts' held questions of 16 kB took the state past 64 MB. No client could then start, not even the one that expels a group.
 Withdrawn vouches, cancelled jobs and an expelled group's nodes also stayed in the state for good.
 

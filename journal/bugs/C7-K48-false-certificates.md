@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the council at db05a7c (C7). The project had already admitted K48.
+
 **How it showed.** 30 genuine blocks, some with 30 MB of rubbish for a certificate, left a node with 303 MB in `log/blocks`, which it could not serve.
 
 **Cause.** Only the last certificate of a run of blocks was checked. The others were kept and passed on as they came.

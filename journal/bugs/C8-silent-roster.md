@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the council at db05a7c.
+
 **How it showed.** One group listed 1,000 nodes at a silent port. With all five real nodes up, `status` timed out five times of five.
 
 **Cause.** A follower tries the whole roster in a random order, two at a time, with a patience that doubles.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the council at db05a7c.
+
 **How it showed.** An honest member's engine logged that it had caught the lab's `equivocator`. Two epochs later there was no verdict, and the liar still sat.
 
 **Cause.** The engine's reports of conflicting votes were dropped. They would prove nothing to outsiders anyway, since a quorum can forge any member's.

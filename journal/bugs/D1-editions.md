@@ -3,6 +3,8 @@
 **Status:** fixed, but D7 only partly: an odd amount can no longer be placed, and tips and bonuses need review, but an odd duration or surge among round ones can still be read
 (an expected failure, in `checks/tests/open_bugs/test_d11_d12.py`). What is left of K41, K43 and K45 needs nine accomplices in a cell, which [no exact system can stop](../../docs/privacy.md#what-no-exact-system-can-hide).
 
+**Found by.** The review of disclosure at db05a7c. The project had already admitted K41 to K45.
+
 **How it showed.** Under the default rules, one analyst with no accomplice did each of these. The test is the attack of that name in `checks/prying/differences.py`.
 
 | Id | What was read | Test |

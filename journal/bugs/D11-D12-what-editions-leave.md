@@ -2,6 +2,8 @@
 
 **Status:** no fix is possible, while answers are exact and go on being given. A fix for each was also tried, and failed.
 
+**Found by.** The review of disclosure at db05a7c. D11 and D12 came from its attack on the design of editions.
+
 **How they show.** Each takes one analyst and no accomplice.
 - D7. Among durations in whole minutes, two sums give the one that is not. Where pay follows a rate card on all trips but one, the sums of products give that trip's distance, duration and pay. Nothing says whose it is.
 - D11. A newcomer sends 4,000 trips among sixty other drivers, and two standard totals give its average pay within 1%.

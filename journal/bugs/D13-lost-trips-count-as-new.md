@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. No fix is possible for a partition that has lost its records too, short of never counting its drivers again.
 
+**Found by.** Not on record.
+
 **How it showed.** Under the default rules an analyst asked for three totals. Three of four members then lost their shares, a newcomer saved one trip, the groups gave the earlier batches up, and
 their twenty drivers sent the same files again, as their guide tells them to. The same question then differed from the first by the newcomer's pay, distance and time, exactly. The guarantee had assumed this away.
 

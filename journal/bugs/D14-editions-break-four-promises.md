@@ -2,6 +2,8 @@
 
 **Status:** no fix is possible that keeps P9 and P3
 
+**Found by.** Not on record.
+
 **How it shows.** Under the default rules an approved question cannot be asked again of its version (P33). A city of many drivers is withheld if under ten of them are new (P35). An approved job waits for an edition, and
 so does one about rates, for up to an hour and a half (P37, P39). One about sums that fails its test is refused, where it went to review (P39). No answer is wrong.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of disclosure at db05a7c.
+
 **How it showed.** `SELECT count(*) FROM trips ORDER BY CASE WHEN false THEN median(...) ELSE 1 END` was described as a count, and its public record held one trip's
 amounts. `y ~ x - I(nullif(platform, 'lyft'))` "took every trip", and left Lyft's out. Eight cancelled copies of a question pushed its answered twin off the list of similar ones.
 

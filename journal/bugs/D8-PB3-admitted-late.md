@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of disclosure (D8) and the check of the promises (PB3), at db05a7c.
+
 **How it showed.** Receipts were in hand while `jobs` still listed the question as held. It was then admitted at an earlier version, and its count lacked those trips. On a live pool that was nearly every regression.
 
 **Cause.** The log admitted the job when its sums test passed, at the version on which the test had begun. The checker held a version only to the receipts from before the job was *asked*, and its networks had no reviewers.

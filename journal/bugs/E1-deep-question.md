@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of gateways, importers and pages at db05a7c.
+
 - **How it showed.** A stranger asked the cost of `SELECT foo(1::int[][]...+1+1...) FROM trips`, and 13 of 13 nodes overflowed their stacks.
 - **Cause.** The parser builds chains in loops, beyond its limit on recursion, and the binder printed the tree before it checked any depth.
 - **Fix.** `sql/depth.rs` measures every parsed tree, of whatever kinds of node, and refuses one over 448 levels before anything else walks it. The

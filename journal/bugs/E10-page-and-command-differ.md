@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of gateways, importers and pages at db05a7c.
+
 **How it showed.** The page read a zip with a flipped bit, and dropped all rows after `"great" tipper`. 0.9949999999999999 was 99 cents to
 one and 100 to the other.
 

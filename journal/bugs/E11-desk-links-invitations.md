@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of gateways, importers and pages at db05a7c.
+
 **How it showed.** Sorting `enrolled/` by modification time tied 40 of 40 pseudonyms to their invitations.
 
 **Cause.** An invitation's file was renamed to the pseudonym, and kept its times and its inode.

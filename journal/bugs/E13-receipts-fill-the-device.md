@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of gateways, importers and pages at db05a7c.
+
 **How it showed.** By reading. Each receipt kept the tags of its whole file, so some 30 weekly exports passed a browser's 5 MB. The page then said that a receipt was kept when it was not.
 
 **Cause.** A receipt held the testimony from which the page had learnt the tags.

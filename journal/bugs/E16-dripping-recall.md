@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of gateways, importers and pages at db05a7c.
+
 **How it showed.** By reading. A member that gave one upload every two seconds was never left.
 
 **Cause.** The patience was for each call, and not for the member.

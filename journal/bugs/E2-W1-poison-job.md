@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of gateways, importers and pages (E2) and the review of answers (W1), at db05a7c.
+
 - **How it showed.** The question of [E1](E1-deep-question.md), signed as a harmless one, killed every node, and again after each restart. The log
   could not run, so nothing could cancel it.
 - **Cause.** Every node plans what the log has admitted, and any panic in a role ended the node.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of gateways, importers and pages at db05a7c.
+
 **How it showed.** A stranger kept 240 requests for testimony open at two gateways, most of them searches for a text of 1 MB.
 Loads and jobs timed out, and the gateways reached 2.7 GB. With costly questions at one gateway, 12 of 20 requests at another failed.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of gateways, importers and pages at db05a7c (E4). The project had already admitted K10 and K11.
+
 **How it showed.** A driver who got $30 had $40 or $60 in the pool after a second file: one with a late tip, one that began a ride
 later, one that completed a shared ride or a run of deliveries, or the same file in another time zone. So did one week in two kinds of file.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of gateways, importers and pages (E5) and the review of keeping (L13), at db05a7c.
+
 **How it showed.** A driver withdrew three uploads on the page. Their partition later lost every batch, and the groups gave those up.
 The driver sent 5 trips from the same phone, and the pool counted 20.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of gateways, importers and pages at db05a7c.
+
 **How it showed.** Of 200 trips, 128 were saved and withdrawn. The sending went on, and ended with a receipt for 200.
 
 **Cause.** The page asked only about uploads that it had not seen.

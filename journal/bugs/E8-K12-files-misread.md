@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of gateways, importers and pages at db05a7c (E8). The project had already admitted K12.
+
 **How it showed.** UTC was taken for the wall clock, a ride from 12:50 to 1:10 for twelve hours, zloty and francs for dollars, 15% for a tip
 of $15, the drive to the pickup for the trip, and 4.800 metres for five. An open quote hid 18 of 20 rows from `load`.
 

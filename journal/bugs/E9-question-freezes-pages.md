@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of gateways, importers and pages at db05a7c.
+
 **How it showed.** Three questions with a crafted comment of 16 kB froze the driver's page for 16 s as soon as a file was picked.
 
 **Cause.** The pattern with which `web/src/ui/titles.ts` reads simple questions backtracks in cubic time, on the page's one thread.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed: no node dies. One driver can tip a wide question into refusal, for which no fix is possible
 
+**Found by.** The review of crashes and hangs at db05a7c.
+
 **How it showed.** Quartiles by city, week and platform over 100,000 trips passed 4 GB on all four nodes, a fifth of the way through, and grew again after a restart.
 
 **Cause.** A member keeps every chunk's sums of every round until the job ends (`Post::results`). `Job::checked` bounds one chunk's sums, and not their total.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by.** A run of the simulator on narrow links. Who ran it is not on record.
+
 **How it showed.** In the simulator at 250 kbit/s, a rescue of 18 MB that should take four minutes had not ended after ten on three seeds of nine, with up to 91 MB.
 
 **Cause.** There were three. Two leaders began at the same moment, or took each other for absent, and both carried everything. One part could take longer than the four minutes after which the log draws a handoff again.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of crashes and hangs (H2) and the review of answers (W2a), at db05a7c.
+
 **How it showed.** A median of drivers' monthly rates over 41 trips took 3 s. With one driver's 32 trips in 32 uploads it never ended, and a node had 2.8 GB.
 
 **Cause.** `ChunkLimit::runs_of_one` let one driver have as many slots in a chunk as there are cities, whatever the budget. The messages then passed 64 MB,

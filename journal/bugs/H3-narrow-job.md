@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of crashes and hangs at db05a7c.
+
 **How it showed.** With seven nodes at 20 Mbit/s, a job that needs 690 MB had sent 3.9 GB after 218 s, and no chunk was done.
 
 **Cause.** A step's timeout was 1 s whatever its size. When it passed, each dealer sent its parcel again to witnesses, behind the first copy.

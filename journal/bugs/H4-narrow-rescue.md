@@ -2,6 +2,8 @@
 
 **Status:** fixed, but for [H10](H10-rescue-carried-twice.md) on far narrower links
 
+**Found by.** The review of crashes and hangs at db05a7c.
+
 **How it showed.** Three of a committee of seven died, and the others had 5 Mbit/s. Five batches never came, and a waiting job was cancelled with a false reason.
 
 **Cause.** That of H3, in every wait of a convoy: for a part, for members to join and adopt it, for a rival leader, and for probes. So other leaders began on the same

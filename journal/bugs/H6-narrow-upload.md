@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of crashes and hangs at db05a7c.
+
 **How it showed.** 1,000 trips at 1 Mbit/s should take 84 s, and were not saved in 253 s. 16,000 at 4 Mbit/s were given up at nine tenths. Both times the client blamed the committee.
 
 **Cause.** An offer was cancelled after 60 s, and a member dropped an upload whose next piece took as long. The command's watchdog counted only receipts as progress.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of crashes and hangs at db05a7c (H7). The project had already admitted K19.
+
 - **How it showed.** After `portland-me` was added, a question about an older version that named it was refused: "perhaps 'portland' is meant". So
   `make check-cities` failed.
 - **Cause.** The search for slips was part of the plan, which knows only the version's cities.

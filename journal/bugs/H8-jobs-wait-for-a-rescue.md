@@ -2,6 +2,8 @@
 
 **Status:** no fix is possible for the wait; that it might never end is fixed
 
+**Found by.** The review of crashes and hangs at db05a7c.
+
 **How it showed.** With committees of 13 at 20 Mbit/s a job waited over a minute. When 100 nodes of 800 vanish, some committee loses its quorum in 58% of cases.
 
 **Cause.** Every job needs every partition, and 2t holders can be rescued but cannot compute.

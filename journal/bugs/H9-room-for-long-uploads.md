@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of crashes and hangs at db05a7c.
+
 **How it showed.** After the first piece of one huge upload, a member had no room for another driver's 32,768 rows.
 
 **Cause.** `Desk::find_room` gave an upload all its room at its first piece, out of 512 MB that all drivers share.

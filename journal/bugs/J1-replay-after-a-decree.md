@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of jobs at db05a7c.
+
 **How it showed.** A decree dropped a job. A stranger posted its request and milestones again, and the answer left out 700 of 1,700 acknowledged trips.
 
 **Cause.** What committees sign names numbers and positions, and a decree gives those out again.

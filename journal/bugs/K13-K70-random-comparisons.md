@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 - **How it showed.** Readers found wrong answers that `against_duckdb` never had, and a planner that refused everything as too large would have
   passed it.
 - **Cause.** It drew none of those shapes, took logarithms from a copy of our own, and counted refusals without judging them.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** The documents admitted it. A gateway could show a bulletin up to an epoch old, or older if the device's clock was slow, and the page dealt to that committee and took its
 receipt. A lone gateway could steer a question to one captured committee. Its refusals were shown as if they were the network's.
 

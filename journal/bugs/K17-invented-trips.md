@@ -2,6 +2,8 @@
 
 **Status:** no fix is possible
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it shows.** $1,300 for one second is saved. A driver can also lie about its tags, and send one trip many times.
 
 **Cause.** The committee can check only that a trip could have happened.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** With all earlier drivers in one half, each half was said to have half of the uploads and rows. Only the sum was right.
 
 **Cause.** The state lists no drivers, so it could not tell how they fall.

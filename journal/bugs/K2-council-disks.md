@@ -2,6 +2,8 @@
 
 **Status:** the second is fixed. For the first, no fix is possible within the council.
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** The council was wiped, and one member of the committee too. With a second member away, `recover` failed for good: the wiped one had no log, and so gave no pledge.
 
 **Cause.** A node with an empty `data` knows only the charter and its `hints`, and those named only the council. All whom it could ask were as empty as itself.

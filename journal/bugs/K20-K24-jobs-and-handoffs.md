@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. K24 is fixed, and K20 is open.
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** On one core, with epochs of 10 s, the job of `jobs::a_long_drivers_pieces_are_summed_again_by_a_committee_that_takes_over_among_them` never ended: every committee
 was handed four chunks, and summed the same four again (K24). Two medians in 768 cells outlasted the checker's 180 s with a handoff every 20 s (K20).
 

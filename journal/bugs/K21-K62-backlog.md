@@ -2,6 +2,8 @@
 
 **Status:** fixed, but the hour's soak has not passed since
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** With 52 jobs open on 200 nodes the log fell 10 s behind. The hour's soak was then lightened (K62).
 
 **Cause.** Only five jobs run at once, but a backlog keeps every processor busy for good. Their steps had as many threads as they liked, each equal to one of the log's,

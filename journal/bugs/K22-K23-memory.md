@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **K23.** A driver with a logbook in each of 512 cities made an attempt of 200,000 rows. That is [H2](H2-W2a-many-logbooks.md), whose fix closes a driver's slots a few at a time. Its tests have fewer cities.
 
 **How it showed.** In K22, at full size two committees reached 2 GB. That run has not been traced or repeated. [H1](H1-kept-sums.md), H2 and [W2b](W2b-second-pass.md) were three causes.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** It was read in the code. Such a job never ended if those rounds outlasted a tenure, and the log could not cancel it, since it seemed to be in the middle of opening a round.
 
 **Cause.** The state kept each round's progress, up to 1 MB together. Batons are passed only for rounds that the log has.

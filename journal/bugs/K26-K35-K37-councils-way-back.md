@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How they showed.** All three were known from reading.
 
 ## K26. The engine panicked on a read that failed

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** The file was refused as damaged, after the decoder's panic on standard error.
 
 **Cause.** The panic was caught, but the hook that prints it runs first.

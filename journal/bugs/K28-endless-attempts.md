@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** In the simulator, a liar had each fellow deal in every one of 300 attempts that it never meant to finish, drew a full answer with each of 1,000 calls, and had the
 members all conduct at once by passing its turn to everybody.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** In the simulator, with three slots. Every honest member held a good sharing of each. A liar offered only others, which one honest member lacked, gave a wrong share, and made fresh
 ones for the next attempt. No opening or transfer ever ended.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed, as far as a fix is possible
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** By `ledgerline plan`, committees of 13 among 800 nodes lose a partition at 3% a year, and are captured at 50%. With a
 year's intake the loss is nearly certain. Founding chose 13, and nothing limited what a partition took.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** Eight drivers could fill the pool for short uploads, and two that for long ones. One could keep long uploads waiting by sending slowly, or run their drivers' quotas out.
 
 **Cause.** An offer that found no room in 10 s lost its place, so whoever asked most often got the room. And those of [H9](H9-room-for-long-uploads.md).

@@ -2,6 +2,8 @@
 
 **Status:** fixed, as far as small networks can show. The runs on 800 nodes have not been repeated.
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** With 450 drivers waiting at each committee, top-ups fed on themselves, and a trip cost twenty times its bytes (K31). 20 minutes after 100 of 800 nodes died, 23 jobs were open and 16 partitions still moving (K32).
 Clients that gave up then were told that a partition had no holder (K33). With t+1 full disks a job waited until there was room, and said only that it was being worked on (K40).
 

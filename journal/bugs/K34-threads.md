@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** 1,000 nodes on one machine reached 24,200 threads, and were still rising.
 
 **Cause.** Each worker that woke took a thread, up to the runtime's default. A job has a worker for each of its chunks.

@@ -2,6 +2,8 @@
 
 **Status:** fixed for one group; no fix is possible for groups with half of a committee
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** A group with many nodes gave up its seat, won it back in the repair, and gave it up again, which kept a partition in handoffs for good.
 
 **Cause.** A repair prefers the group with fewest at the table, which is the one that has just left.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** If over 2t members had no room to divide their stores, neither half could be handed over, and jobs waited until somebody freed a disk.
 
 **Cause.** A member sent only from the half's own store, and after a grace period told the log that it held nothing.

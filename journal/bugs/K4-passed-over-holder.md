@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** An honest holder was passed over while it restarted, on behalf of a liar who said that it lacked the batch. Another honest member lost its disk before
 the first was topped up. The two who had kept their disks held sharings that did not fit, and the batch was lost.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed for a follower that has seen that council's term end, and has not been away for a day since. No fix protects one from the council of the last state that it has, or from a later one. For deeds it is fixed at any age, but for the council that a decree cut and later ones, where no fix is possible.
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** By reading, and in a test. 2f+1 members of one term who kept their shares could sign any block or snapshot. A recent checkpoint was no defence: they could sign the next block.
 
 **Cause.** One key was handed on from term to term, so that a follower need know nothing of who sat. A signature does not show whose shares made it.

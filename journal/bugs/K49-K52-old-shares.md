@@ -2,6 +2,8 @@
 
 **Status:** K49 is fixed. K52 is fixed for memory, and no fix is possible for disks
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it shows.** A member that has not heard of its Release works on for a minute, and dealt products to whoever had a fellow's seat by then (K49). Frames, parcels and other copies of shares were freed
 without being wiped, and a node that vanishes never erases (K52).
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** With one history that nobody had, a member fetched no other. And when all who keep a history restarted without its last
 records, they jumped to a relay's snapshot, past the blocks from which the council could have made them again.
 

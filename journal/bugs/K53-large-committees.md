@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** By reading. A dealing is sound to 2^(n+1)/p² for each set of hashes tried. That is 2^-96 at 31 seats, and 2^-63 at the 64 that a charter
 could have. An exhaustive rescue has 2^-37 at 31, and about 2^-7 at 64.
 

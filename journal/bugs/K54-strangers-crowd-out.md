@@ -2,6 +2,8 @@
 
 **Status:** fixed for nodes, the council and gateways. For a new client against hundreds of addresses, no fix is possible.
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** A dozen addresses crowded out a client's first call, 256 new connections any handshake, and a few subnets the council's new links. One caller could hold all of a gateway's connections.
 
 **Cause.** Each address took half of the room that was left. All handshakes shared one room. A gateway accepted nothing while it was full.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. A councillor that signs for rubbish or for a wrong piece is named. No fix is possible against one that takes care.
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** By reading, and with the lab's `stuffer`. A leader could fill its blocks with 2 MB of rubbish, or a member spoil the repair of a share, and each was only worked around (P8).
 The rest of the two entries is C6, C9 and M10.
 

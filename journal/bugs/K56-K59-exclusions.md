@@ -2,6 +2,8 @@
 
 **Status:** no fix is possible while withdrawals and exclusions stay, as they are meant to. Every answer lists them, and `ledger/tests/rules/exclusions.rs` holds the rules.
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How they show.** By reading: each is in the rules, and is set out below.
 
 **Cause.** P26 to P28 let trips be taken back and erased, and P2, P3 and P33 were written as if none ever were.

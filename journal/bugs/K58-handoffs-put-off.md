@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** On separate machines, under a queue of jobs, partitions were handed over 3 and 4 times in 23 epochs.
 
 **Cause.** Handoffs gave way to jobs without end, which was mended before. And a partition that an epoch's draw found in a handoff, however near its end, kept its members for another

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** With all of a committee killed, nobody was absent until the next muster, which could be an epoch away. `status` went on
 showing its holders, no other committee took its contributions, and the groups could not give its batches up.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** A partition stayed at n-1 holders for up to an epoch when one member vanished, if t > 1 and under one seat in twenty of the network was vacant.
 
 **Cause.** A repair deals every share afresh, so it waited for a second vacancy.

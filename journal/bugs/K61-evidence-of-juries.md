@@ -2,6 +2,8 @@
 
 **Status:** fixed. The entry's other items are [apart](K61-smaller-promises.md).
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** `recheck` said `evidence_checked: false` for a sworn verdict, unless it was given a file from a volunteer's disk. A juror that was already accusing the culprit did not even keep that file.
 
 **Cause.** There was no call for it.

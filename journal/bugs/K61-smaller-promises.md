@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. For `monthly_gb` at a node that nobody can replace, no fix is possible
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 All were known from reading. Each has its cause, its test and its cost beside it.
 
 **Fixed: a page saved a long file in uploads of 64 trips,** against P30. One that was stopped after three had 192 of its 600 trips saved. A gateway takes no call as long as the command's pieces, so a page's

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** Once, under load, no member took any of the sixteen.
 
 **Cause.** The test was wrong. A member opens its desk some time after the log has seated it, and until then answers `Unknown`, which means "offer it again".

@@ -2,6 +2,8 @@
 
 **Status:** fixed; the test was wrong
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** One failure on f308bde, of which no output was kept. It did not come again in 33 runs of the test's steps.
 That very commit was then built, and its test run 28 times, two at once on two cores. It failed once, with "the flood met no quota".
 

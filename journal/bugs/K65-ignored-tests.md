@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** By reading. Those of liars through handoffs had not run since kings dealt again.
 
 **Cause.** They were marked as ignored, for their length, and nothing ran such tests.

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** By reading the record. Many parts of `make check`, the hour and the planted bugs had not run on recent code.
 
 **Cause.** Together they take many hours, and the code changed meanwhile. Some parts also fail, for bugs that are open.

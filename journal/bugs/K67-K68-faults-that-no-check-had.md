@@ -2,6 +2,8 @@
 
 **Status:** fixed, but for what [the checks](../../docs/promises.md#what-no-check-holds) still leave out
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** By reading. Held jobs, waiting exclusions and the giving up of lost batches had never met a fault (K67). Nor had any check wrong clocks, a decree under load or two kinds of liar at once (K68).
 
 **Cause.** The checker founded its networks without reviewers or a version gap, so that every question was answered at once.

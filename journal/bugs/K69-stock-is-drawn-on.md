@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** By reading.
 
 **Cause.** The assertion had gone with the counter that it read.

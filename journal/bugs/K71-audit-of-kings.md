@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** By reading. The audit demanded a name only if an inquest had ended and nobody else had lied, so silence in an inquest passed. No liar was made for kings' steps alone, and
 the lab's liar kept away from most of a sender's dealing.
 

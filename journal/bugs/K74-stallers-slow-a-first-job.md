@@ -2,6 +2,8 @@
 
 **Status:** open. It is also an item of K61.
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** On processes, a first job among dawdlers took 7.9 times as long. The test of stallers left the first job out.
 
 **Cause.** Nobody knows a staller before it has stalled, and a wait is a whole timeout however short the job is.

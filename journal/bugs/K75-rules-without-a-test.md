@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** By reading. The rules below were tested on the ledger or the store alone, or not at all, or by a test that passed without them.
 
 **Cause.** Each needs an order of events, or a length of time, that a small network does not meet by itself.

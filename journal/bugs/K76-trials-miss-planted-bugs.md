@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** With no witness hearing a complaint, or nothing endorsed, no seed failed. With the last proof skipped, one in 400 did.
 
 **Cause.** The trials judged only results and names. Those rules guard against what no random liar does, or cost only time.

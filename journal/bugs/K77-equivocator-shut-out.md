@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** On a busy machine the test took a minute longer in two runs of four.
 
 **Cause.** The lab's liar was at fault. Its second face began with an empty journal. If it heard nothing at first, it voted anew in views where the member had voted while it was honest.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** By reading. Nobody had built the wheel or the container.
 
 **Cause.** No test builds them, and the container needs a Docker engine.

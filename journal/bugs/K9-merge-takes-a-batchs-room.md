@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
+
 **How it showed.** A merge borrows up to 256 MB for its second copy. A batch that was staged meanwhile found the disk full, and its uploads were refused.
 
 **Cause.** Nothing put a batch before a merge.

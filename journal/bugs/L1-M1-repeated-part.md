@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping (L1) and the review of the committee's protocols (M1), at db05a7c.
+
 **How it showed.** The leader of an errand had one part carried twice, and asked for each result to be adopted. All honest members put the
 second in the place of the next part, and signed. Three sums over 2,000 trips became 0, with exit code 0. If the next part was longer, they panicked.
 

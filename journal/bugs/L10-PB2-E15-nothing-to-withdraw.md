@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping (L10), the check of the promises (PB2) and the review of gateways, importers and pages (E15), at db05a7c.
+
 **How it showed.** With two members behind, 9 of 12 drivers got `"unchanged"` and exit code 0.
 
 **Cause.** The client took the middle of 2t+1 counts. That lies between two honest counts, but an honest member answered before it had read the log.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping (L11), the check of the promises (PB1) and the review of gateways, importers and pages (E14), at db05a7c.
+
 **How it showed.** A second device reached only a member that had missed a withdrawal. `load` gave the old receipt, and none of the 50 trips was counted.
 With one holder left of four, it gave one too. Members testified to pages however old their state was.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping at db05a7c.
+
 **How it showed.** In the ledger alone: of 600 batches, each held by three members in turn, 344 had under two holders. No errand was led for those, and the groups could
 have given them up.
 

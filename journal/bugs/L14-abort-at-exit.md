@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping at db05a7c.
+
 **How it showed.** On a busy machine `synth` wrote its file and died of SIGABRT, twice in 4,500 runs.
 
 **Cause.** A command returned from `main` while its threads were still dialling. AWS-LC's exit handler marks its generator as shut. A thread that then

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping at db05a7c (L15). The project had already admitted K7.
+
 **How it showed.** With one committee killed and the log running, `jobs --limit 5000` printed nothing, and said that the log could not be reached.
 
 **Cause.** Each old volume had one keeper, and the command printed only once it had read everything.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping at db05a7c (L16). The project had already admitted K38.
+
 **How it showed.** In a folder with only that file, `node init` refused because the file was there, and `node run` because `format` was not.
 
 **Cause.** `Folder::create` always made a key.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping at db05a7c, by reading.
+
 **How it showed.** By reading. The last signer could hold the petition until the next time that fewer than 2t+1 holders were present, and so
 destroy batches that had come back, or could be rescued.
 

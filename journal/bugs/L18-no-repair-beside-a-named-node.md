@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Somebody who attacked the fixes to keeping and had written none of them, with the simulator's `siege`.
+
 **How it showed.** In the simulator's new `siege`, four nodes had a liar that had been named. An honest member then got a new disk, and resigned. For the rest of the epoch two honest members held the trips, and no job ended: 8 seeds of 10.
 
 **Cause.** A draw makes up its number with named nodes if it must. But a muster was opened for a repair only if the others could fill a committee.

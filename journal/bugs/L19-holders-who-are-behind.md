@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A bulk load in the simulator. Who ran it is not on record.
+
 **How it showed.** In a simulated bulk load with all work 100 times slower, a driver was told that 0 members both answer and hold the shares. The check for that was then left out of saturated runs.
 
 **Cause.** The log had four holders of four, and all four answered. Their last blocks were 3 s old, and the client counted only those with a fresh one. No share was at risk, and no job is refused on that count.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. What can be done within the 15 seconds is K4.
 
+**Found by.** The review of keeping (L2) and the review of the committee's protocols (M2), at db05a7c.
+
 **How it showed.** A liar had a re-sharing signed while one honest holder restarted, and posted it when another had lost its disk. The log dropped
 the first, and the one honest member that was left with shares replaced them. Questions were refused for good.
 

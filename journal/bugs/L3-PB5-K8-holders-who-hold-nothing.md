@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping (L3) and the check of the promises (PB5), at db05a7c. The project had already admitted K8.
+
 **How it showed.** Three members got new disks in turn, as the volunteer's guide describes. `status` showed four holders throughout, and the
 trips were lost. A member that had lost only `epoch-keys` would not even send the shares that it still had.
 

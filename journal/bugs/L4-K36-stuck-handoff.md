@@ -2,6 +2,8 @@
 
 **Status:** fixed. The rest of K36 is [apart](K36-obstruction.md).
 
+**Found by.** The review of keeping at db05a7c (L4). The project had already admitted K36.
+
 **How it showed.** Two members of an incoming committee came back with new disks. There was no handoff in eight epochs, the sitting committee
 was not repaired as its members vanished, and 12,000 trips were lost.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping at db05a7c.
+
 **How it showed.** A decree dropped five trips, and seven more got the same batch's number and a receipt. The answer counted the five, and no disk kept the seven.
 
 **Cause.** A job read whatever the store had at a number. A seat took any sharing that it had never heard of for a later one, and discarded the batch that it had signed for.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping at db05a7c.
+
 **How it showed.** Four members signed a batch while the council was paused, and three then lost their disks in turn. The council resumed, and the driver
 got a receipt for trips that could never be read.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping at db05a7c.
+
 **How it showed.** One bit of `shares/key` flipped at three members, 45 s apart. At a restart each erased its store. With one bit of another
 record flipped at each of four, the restart left no member able to read the history, though every record had three good copies.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping (L8) and the review of the committee's protocols (M4), at db05a7c.
+
 **How it showed.** A liar put a re-sharing of one batch in the log whenever it was asked to sign another's, and no handoff ended. Or it led one convoy of one
 batch every 15 seconds, and the member that lacked the rest never had a turn.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping (L9) and the review of the committee's protocols (M9), at db05a7c.
+
 **How it showed.** It led errand after errand, and took none to the log. An honest member's store grew twelvefold in 90 seconds.
 
 **Cause.** A staged load was discarded only when the log took some other re-sharing.

@@ -2,6 +2,8 @@
 
 **Status:** fixed. The inquest below has since been replaced, for [M13](M13-inquest-without-a-quorum.md).
 
+**Found by.** The review of the committee's protocols at db05a7c.
+
 **How it showed.** In the simulator: a share outside the field; a king that spoils a product, or a transfer, and falls silent once the gap is open; one that hides its lie in a piece
 and will not show it; one that spoils a rescue; and a dealer that signs for a ciphertext with no parcel in it.
 

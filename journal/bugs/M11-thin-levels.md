@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the committee's protocols at db05a7c.
+
 **How it showed.** Two pools that differed only in a lone driver's city gave the same outputs for `y ~ x | city`, but the zeros among the values that the home opened lay in other places.
 A refused regression likewise showed the home which of the levels that it did not name were empty.
 

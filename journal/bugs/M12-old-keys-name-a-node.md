@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the committee's protocols at db05a7c.
+
 **How it showed.** Four handoffs later, 2t+1 old signing keys made up another opening. An honest member's true share was off it, and the log named that member.
 
 **Cause.** Signing keys outlive every tenure, and the log takes evidence of any age.

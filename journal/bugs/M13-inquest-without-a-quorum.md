@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Whoever was fixing M10.
+
 **How it showed.** While fixing [M10](M10-unnamed-lies.md). A lying conductor lists only 2t+1 members, lies as a king, gives its share of the gap, and says no more. It can do the same
 by sending some members its next plan early. Honest members have seen that somebody lied, and name nobody. The work goes on under another conductor.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the committee's protocols at db05a7c.
+
 **How it showed.** In each transfer a liar sent one parcel to the members outside the crew late, or never. No attempt failed. A handoff among seven ended with
 three honest holders, and a wiped member was never topped up.
 

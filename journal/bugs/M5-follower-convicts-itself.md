@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the committee's protocols at db05a7c.
+
 **How it showed.** A follower answered each plan with a true verdict against itself: two headers for a step that is never taken.
 In the simulator hundreds of attempts gave no result. On real nodes a median timed out, with the liar already in `verdicts`.
 

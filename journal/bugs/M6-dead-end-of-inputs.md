@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the committee's protocols at db05a7c.
+
 **How it showed.** Liars had one chunk summed again without one honest member, and then offered that sharing and nothing else.
 All honest members held a whole set, and yet no attempt was ever made.
 

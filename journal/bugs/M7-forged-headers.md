@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the committee's protocols at db05a7c.
+
 **How it showed.** A member sent one fellow `Word::Differs` with 256 forged headers, 500 times a second. A median of 0.4 s timed out.
 
 **Cause.** Each word cost 256 checks of a signature, however often it came, and a worker had one queue for all senders.

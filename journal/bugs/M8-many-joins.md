@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of the committee's protocols at db05a7c.
+
 **How it showed.** 48 calls to send one batch of 40 MB, all in one lane, took a member from 44 MB to 1.7 GB.
 
 **Cause.** Each call read the batch with no lock held, and the read went on after the call had timed out.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The check of the promises at db05a7c.
+
 **How it showed.** An analyst cancelled each job at about its end. Of 43 jobs that gave an answer, 21 stood in the log as cancelled, with none.
 
 **Cause.** The home opened a round while the log could still end the job, and the client took the outcome from the home. Mending the client

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The check of the promises at db05a7c.
+
 **How it showed.** It exited with 2 for a job that was an hour and 256 jobs old (PB6), and for one that the only node in reach had missed (PB7).
 
 **Cause.** It looked once, in whatever state it had, and only among the recent jobs.

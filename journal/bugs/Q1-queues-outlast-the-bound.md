@@ -2,6 +2,8 @@
 
 **Status:** partly fixed: the editions are, and so is one cause of queues. For overload no fix is possible
 
+**Found by.** The check of the promises, in the ordeal.
+
 **How it showed.** In four runs of the ordeal, no census and median came within 180 s of the last fault. No answer was wrong.
 
 **Cause.** In three, with a committee of 13 on three cores, questions came faster than they were answered, and a client that gives up after a minute and asks again goes to the back (K21).

@@ -2,6 +2,8 @@
 
 **Status:** fixed; the test was wrong
 
+**Found by.** A run of `make test`.
+
 **How it showed.** `saving::a_wiped_member_signs_at_once_and_knows_what_was_sent_before` failed once in `make test`: a file that was sent again got receipts for 445 of its 500 trips.
 
 **Cause.** A receipt shows three holders of four. The test at once wiped one member and killed another, so a batch that the fourth had yet to be topped up with had one holder left.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The checker of the promises, with the fault `decree-unseen`.
+
 **How it showed.** In the checker's `decree-unseen` the committees die, the council makes some more blocks, and then its disks are lost. Two strikes dropped six jobs that had printed `admitted`.
 They were in no listing (P41), `result` said that the log has no such job (P34), and four had named versions whose positions went to later uploads (P4, P15). None had been answered, and no trip was lost.
 

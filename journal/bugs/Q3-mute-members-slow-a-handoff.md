@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A run of the slow tests, which had been in no make target.
+
 **How it showed.** `liars::through_handoffs::mute`, which was in no make target, failed: with epochs of 40 s and 21,000 rows there was one handoff in 180 s (P12). It took 86 s.
 
 **Cause.** By reading: a mute member joins an errand and answers no roll call. Each leader then waited for it as for a receiver that a dealer holds up ([M3](M3-late-parcels.md)), which is 20 to 25 s. And a

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Somebody who tried to stop the network, and had written none of the fixes against that.
+
 **How it showed.** In trying to stop the network as a member group. It vouched for eighteen analysts, who each asked once, and another group's second job then came after all eighteen. A group may have 4,096 keys, each with a budget of its own.
 
 **Cause.** Turns went by analyst, and one that had never had a turn came first. The sums test had the same order.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The checker of the promises, in `make check-councils`.
+
 **How it showed.** The checker lost the council four seconds after founding a network, and three times more later. Every committee pledged each time, and yet no exhibit verified with the charter alone (P42).
 
 **Cause.** A [pedigree](C17-K16-verify-believes-decrees.md) needs the council's word on who sits. That was given at once after a Seat, but the first committees sit by their draw, and had to wait for the next checkpoint.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The check of the promises, in `make check-liars-2`.
+
 **How it showed.** `make check-liars-2` failed progress on 8aac65f, once. Two committees had the same four nodes. One was a `twin`, and was restarted honest. All four had summed a job's round 7, and
 318 s later none had concluded it, though the processors were idle. The restarted member was going through earlier rounds again, and waited 144 s in each of the first two. No answer was wrong.
 

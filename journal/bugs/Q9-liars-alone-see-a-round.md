@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** Somebody who read the code. Who it was is not on record.
+
 **How it showed.** By reading, and then in the ledger's rules. One honest member of a home has given a job up, for its memory. The other 2t send their shares of a round. The t liars keep theirs back, so they alone can open it.
 Then they give the job up too, and 30 s later the log refuses it. They know an output that is never published, against the letter of P7. The question was admitted in public, and its version counts as opened. No answer is wrong.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Not on record.
+
 - **How it showed.** `WHERE cities > 1` on a `count(DISTINCT city)` of a subquery was refused as taking too many steps, though the documents allow it.
 - **Cause.** The count is a sum of indicators, and was compared by listing every way in which those can reach each value.
 - **Fix.** It is marked as a number within bounds, and compared like any other.

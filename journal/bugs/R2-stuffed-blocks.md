@@ -2,6 +2,8 @@
 
 **Status:** fixed for lying leaders. The ration leaves the queues open to many colluding nodes, which one queue shows, and has not been staged on a network
 
+**Found by.** A run with the lab's `stuffer`. Who ran it is not on record.
+
 **How it showed.** The lab's `stuffer` made blocks of forgeries faster than 14 nodes on two cores could check them, and uploads took over 180 s. After the first fix `make check-liars-3` still failed on three cores:
 nodes without a seat jumped to a snapshot 156 times, and a census took over 180 s. Nothing was lost.
 

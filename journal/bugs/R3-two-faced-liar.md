@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A run of `make check-liars-1`. Who ran it is not on record.
+
 **How it showed.** `make check-liars-1` failed its test of innocence, on other code. The verdict was true.
 
 **Cause.** The lab's. The liar drew by chance whom to show its made-up dealing, and sometimes drew a whole crew, for whom that was then its only one.

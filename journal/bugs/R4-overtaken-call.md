@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Somebody who read the code. Who it was is not on record.
+
 **How it showed.** By reading, and then in the simulator: a member that got a conductor's calls out of order did not join its plan.
 
 **Cause.** Any call with another serial replaced the member's ticket.

@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says how a bug showed, its cause, its fix, the test that shows it, and what the fix cost. The [README](../../README.md#known-issues) sums up
+Each file says who found a bug, how it showed, its cause, its fix, the test that shows it, and what the fix cost. The [README](../../README.md#known-issues) sums up
 those that are open, and [docs/performance.md](../../docs/performance.md#what-the-fixes-cost) times the fixes together.
 
 ## Open

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of saving and splitting at db05a7c.
+
 **How it showed.** Every node lost power in the seconds after a split. All disks were intact and `status` showed four holders of each
 half, but no seat could read its history again.
 

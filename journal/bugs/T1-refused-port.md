@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A run of CI.
+
 **How it showed.** Four browser tests failed in one run of CI with `bad port`, on a commit that had passed. `make demo` could have met the same.
 
 **Cause.** A local network draws a block of ports from 10000 up, and browsers refuse to call 10080. A gateway got it in up to one network of 300.

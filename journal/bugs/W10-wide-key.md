@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of answers at db05a7c.
+
 - **How it showed.** `GROUP BY hour(started_at) * 1000000000000000000` ran, and the command exited with 101.
 - **Cause.** Rows were put in a form that JSON can hold, and the keys of withheld cells were not.
 - **Fix.** Both are, and so are the items of a list.

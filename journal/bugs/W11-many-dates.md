@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of answers at db05a7c.
+
 - **How it showed.** 2,048 days and NULL came back as one row with the key 0.
 - **Cause.** When an expression had too many values to list, it was taken for a number, and the bounds of a date are 0 to 0.
 - **Fix.** Only a number is treated so, as a key or as a value that is worked out in secret. Anything else is refused.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of answers at db05a7c.
+
 - **How it showed.** A comment swallowed the line after a lone carriage return; two texts beside a time in `BETWEEN` or `IN` were compared as text;
   `ORDER BY - -2` sorted by nothing; `pool(key, 2.0)` pooled level 20.
 - **Cause.** The tokenizer ends a comment only at a new line. Each pair of a comparison was typed alone. Only a bare number was a position. A pooled

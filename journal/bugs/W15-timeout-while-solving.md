@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of answers at db05a7c.
+
 - **How it showed.** With 512 absorbed cities, `regress --timeout 20s` returned after 62 s, with exit code 0.
 - **Cause.** The fit was solved on the task that the timer was on. It also found a variance for each absorbed level, which is never reported.
 - **Fix.** It is planned and solved on another thread, and without those variances.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of answers at db05a7c.
+
 **How it showed.** A regression on `year(started_at)` took 3.6 GB a node, and 247 MB on `I(year(started_at) - 2024)`, which has the same slopes.
 
 **Cause.** Chunks were sized from `Regression::plausible_scores`, which has one mask a trip. The real second pass adds masks for each entangled column.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of answers at db05a7c.
+
 - **How it showed.** `sum(rider_fare_cents) IS NULL` was FALSE for a city with no fare, and a `HAVING` on it kept or dropped the city with no word.
 - **Cause.** A published sum is never NULL, so the condition folded to a constant. What is withheld was decided from the folded expression, which
   read no measure.

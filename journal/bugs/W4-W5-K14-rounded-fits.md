@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of answers at db05a7c (W4, W5). The project had already admitted K14.
+
 - **How it showed.** With `| city` or `| driver_id`, a squared quotient was off by up to 14%, and a real term was dropped as aliased. `log(x) +
   log(x^2)` got coefficients of a million. All were written as exact fractions.
 - **Cause.** Means had few binary places if a variable could be large, and logarithms had 16. Nothing carried those errors to the end, and only an

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of answers at db05a7c.
+
 - **How it showed.** `tip_cents // CASE WHEN surge_pct > 2000 THEN 5 END` was a fifth of the tip.
 - **Cause.** The divisor's wire was the constant zero, while its bounds, which say nothing of NULL, were 5 to 5. The short way for a constant divisor
   took the bound.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of answers (W7, W8, W9) and the review of gateways, importers and pages (E12), at db05a7c.
+
 - **How it showed.** The command printed 391283252385876103015 with wrong digits, and small coefficients as zero. The page showed a correlation of
   0.62 as $0.01. The label '24/7' became a number in Python and on the page. An older browser rounded a sum beyond 2^53.
 - **Cause.** Values had no type or unit, so readers went by a pattern or the column's name, and all printed through a float to two decimals.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Not on record.
+
 - **How it showed.** In a column that also had a NULL or a withheld value, 9007199254740993 came out as the float 9007199254740992.0.
 - **Cause.** pandas chose the column's type, and has only floats for whole numbers among missing values.
 - **Fix.** An exact frame holds Python's own objects.

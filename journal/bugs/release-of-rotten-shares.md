@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping at db05a7c, by reading.
+
 **How it showed.** It was found by reading. A member whose new shares had rotted since its last scrub signed for the erasure of the old ones.
 
 **Cause.** It looked only at what its files say that they hold.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The review of keeping at db05a7c, by reading.
+
 **How it showed.** By reading. If `withdraw` timed out, a node that had kept the entry could post it within the hour, after the driver had saved more.
 
 **Cause.** It took all uploads up to its own position.
