@@ -17,16 +17,29 @@ def parse():
     run = argparse.ArgumentParser(add_help=False)
     run.add_argument("--binary", type=Path, required=True, help="the ledgerline program")
     run.add_argument("--committee", type=int, default=4, help="the seats of a committee (default: 4)")
+    # Off by default, since some faults are aimed at committees that stay. Give it to have faults meet handoffs, after a
+    # change to those. What it adds was not measured. journal/bugs-found-by-faults.md has what such runs found.
     run.add_argument("--epoch", help="such as 20s, to have committees hand over (default: they never do)")
     run.add_argument("--seed", type=int, default=1, help="fixes the faults and the workload, though not their timing")
+    # Off by default, which keeps `make test` to the plain questions. Raise it after a change to the planner, to check
+    # the wider SQL on real nodes. What it adds was not measured. journal/robust-errors.md has a bug that such a
+    # question found.
     run.add_argument("--wide", type=float, default=0, help="the share of questions with expressions, subqueries and such")
     local = argparse.ArgumentParser(add_help=False)
     local.add_argument("--nodes", type=int, help="default: enough for two partitions")
     local.add_argument("--council", type=int, help="default: as large as a committee")
+    # Off by default, to spare the disk; a failed run is kept anyway. Use it to study one that passed. It has no gain to
+    # measure, and no journal entry covers it.
     local.add_argument("--keep", action="store_true", help="keep the record and the nodes' folders even if all is well")
+    # None by default, as in a charter. Give some with the fault `add-city`, which needs them. Their cost was counted
+    # and not timed. See journal/adding-cities.md.
     local.add_argument("--spare-cities", type=int, default=0, help="each strike of add-city takes one")
+    # Off by default, since it makes a run slow. Give it after a change to links or timeouts: at 20 Mbit/s a job of 690
+    # MB once sent 3.9 GB and finished no chunk. See journal/bugs/H3-narrow-job.md.
     local.add_argument("--mbit", type=int, help="cap what every node sends, in Mbit/s, as a volunteer may")
     busy = argparse.ArgumentParser(add_help=False)
+    # Off by default, so that a run ends with its rounds. Give it to look for what builds up over time, as `make
+    # check-hour` does. What it adds was not measured. See journal/bugs/K21-K62-backlog.md.
     busy.add_argument("--minutes", type=float, default=0, help="go on for at least this long, even after a violation")
     pace = "the most seconds between a driver's commands, and an analyst's; and the most jobs left waiting"
     busy.add_argument("--pace", type=float, nargs=3, default=runs.Pace()[:3], metavar="N", help=pace)
@@ -42,8 +55,15 @@ def parse():
     command(answers, run, local)("--questions", type=int, default=300)
     option, names = command(soak, run, local, busy), [*faults.GROUPS, *faults.MENU]
     option("--rounds", type=int, default=3, help="how many times each fault strikes (default: 3)")
+    # Only crashes, losses and, with epochs, `replace` strike by default. Many others need root, the lab, or a network
+    # of their own shape. Name them to test what they aim at, as the parts of `make check` do. What each adds was not
+    # measured. See journal/bugs/K67-K68-faults-that-no-check-had.md.
     option("--faults", nargs="+", choices=names, metavar="FAULT", help="faults or groups: " + ", ".join(names))
+    # Off by default, so that every question is answered at once. Turn it on after a change to review or editions, to
+    # have those meet faults. What it adds was not measured. See journal/bugs/K67-K68-faults-that-no-check-had.md.
     option("--editions", action="store_true", help="with the default rules: reviewers, editions and ten new drivers")
+    # Off by default, since it needs the lab and many nodes: each is named only once. Turn it on after a change to a
+    # protocol, to try every lie. What it adds was not measured. journal/bugs-found-by-faults.md has what liars found.
     option("--liars", action="store_true", help="add every corrupt-KIND; needs ledgerline-lab beside it")
     option = command(planted_)
     option("folder", type=Path, help="what checks/planted/build made")

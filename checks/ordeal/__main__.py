@@ -36,6 +36,9 @@ def options(arguments=None):
     parser = argparse.ArgumentParser(description=__doc__, epilog=f"faults:\n{faults}", formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--minutes", type=float, default=5, help="how long faults strike (default 5); the last checks take one or two more")
+    # Four faults are off by default; `clock`, `lies` and `ruin` came later, and would change what a seed strikes with.
+    # Name them after a change to clocks, evidence or decrees. What they add was not measured. See
+    # journal/bugs/K67-K68-faults-that-no-check-had.md.
     parser.add_argument("--faults", default="default", help="names with commas, `none`, `all`, or `default`: all but clock, lies, decree and ruin")
     parser.add_argument("--committee", type=int, default=4)
     parser.add_argument("--nodes", type=int, help="default: 12 for committees of 4, 17 for 7, and else four more than a committee")
@@ -46,10 +49,16 @@ def options(arguments=None):
     parser.add_argument("--pace", type=float, default=1, help="multiplies the drivers' traffic")
     parser.add_argument("--asking", type=float, default=1, help="multiplies the analysts'")
     parser.add_argument("--analysts", type=int, default=5, help="how many questions are waited for at once (default 5)")
+    # Off by default, since it makes a run slow. Give it after a change to links or timeouts, to have faults meet home
+    # links. What it adds was not measured. See journal/bugs/K67-K68-faults-that-no-check-had.md.
     parser.add_argument("--mbit", type=int, help="every node's uplink, in Mbit/s")
+    # These two are off by default, to spare the disk. Use them to judge a clean run again, or to look into its nodes.
+    # They have no gain to measure, and no journal entry covers them.
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
     parser.add_argument("--keep-nodes", action="store_true", help="keep the nodes' folders too")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge the record that a run left")
+    # Off by default, since it makes a clean record fail. Use it after a change to the judge, to show that it still can:
+    # it caught all four errors (docs/reliability.md). No journal entry covers it.
     parser.add_argument("--plant", choices=PLANTS, help="with --judge: first doctor the record, in memory")
     o = parser.parse_args(arguments)
     o.faults = {"none": [], "all": FAULTS, "default": DEFAULT}.get(o.faults, o.faults.split(","))

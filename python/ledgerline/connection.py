@@ -37,6 +37,10 @@ class Connection:
     def __init__(self, session: Session) -> None:
         self._session = session
 
+    # `without_lost` is off by default, here and in `regress` and `submit`. It gets an answer once the groups have given
+    # trips up as lost, where the job is otherwise refused; that gain was not measured. It is off so that nobody takes
+    # such an answer for one of all acknowledged trips. Turn it on after that refusal, if the rest will do. See
+    # journal/exclusions.md.
     def query(
         self,
         sql: str,
@@ -53,6 +57,9 @@ class Connection:
         job = self.submit(sql, version=version, without_lost=without_lost)
         return cast(Table, job.result(timeout=timeout, progress=progress))
 
+    # Robust errors (`se`) are off by default. They allow for unequal variances, and clustered ones for a driver's trips
+    # being alike; that gain was not measured. They take a second pass and publish more sums. Ask for them when the
+    # classical assumptions are in doubt. See journal/robust-errors.md.
     def regress(
         self,
         formula: str,

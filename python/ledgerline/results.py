@@ -52,6 +52,9 @@ class Table(Result):
         #: The row and the column of each value that too few drivers feed. It is None, or a list with None in it.
         self.withheld_values: list[tuple[int, int]] = [(row, column) for row, column in answer["withheld_values"]]
 
+    # `exact` is off by default. It keeps every digit: beside a NULL, pandas makes 9007199254740993 a float that ends in
+    # 2. It is off since every column then has the type `object`; that cost was not measured. Turn it on when figures
+    # must be compared or published exactly. See journal/bugs/exact-frame-rounds.md.
     def to_pandas(self, *, exact: bool = False) -> DataFrame:
         """The rows, with averages as floats. With `exact`, every value is the Python object that `rows` has."""
         import pandas

@@ -38,9 +38,16 @@ pub struct Regress {
     #[arg(long = "where", value_name = "SQL")]
     filter: Option<String>,
     /// The kind of standard errors
+    // Robust errors are off by default. They allow for unequal variances, and clustered ones for a driver's trips being
+    // alike; that gain was not measured. They take a second pass, with two masks a trip and for HC1 two more for each
+    // column, and publish more sums. Ask for them when the classical assumptions are in doubt. See
+    // journal/robust-errors.md and journal/bugs/W4-W5-K14-rounded-fits.md.
     #[arg(long, value_enum, default_value_t = Errors::Classical)]
     se: Errors,
     /// If it is refused for levels with too few drivers, ask again without them, of the same version if that can be named
+    // Off by default. It gets a fit where thin levels would have it refused; how often was not measured. It is off
+    // since it asks a second question, of another model or other trips. Use it when those levels do not matter to you.
+    // See journal/fixed-effects.md.
     #[arg(long, value_enum, conflicts_with = "detach")]
     thin: Option<Remedy>,
     #[command(flatten)]
@@ -87,12 +94,20 @@ pub(crate) struct Asking {
     #[arg(long, value_name = "V", value_parser = parse_version)]
     version: Option<Named>,
     /// Go on without trips that the member groups have given up as lost; the answer lists them
+    // Off by default. It gets an answer once the groups have given trips up as lost, where the job is otherwise
+    // refused; that gain was not measured. It is off so that nobody takes such an answer for one of all acknowledged
+    // trips. Turn it on after that refusal, if the rest will do. See journal/exclusions.md.
     #[arg(long)]
     without_lost: bool,
     /// Stop once the job is admitted; `ledgerline result JOB` gets its answer
+    // Off by default, since most people want the answer at once. Use it for a job that is long or waits for review. It
+    // frees the terminal and makes no job faster; nothing was measured. journal/bugs/Q2-decree-drops-admitted-jobs.md
+    // says what it still waits for.
     #[arg(long)]
     detach: bool,
     /// Show what the job would do, publish and cost, and do not run it
+    // Off by default, since it answers nothing. Use it to learn a question's cost before paying it. On six jobs its
+    // waits were 0.45 to 2 times the real ones. See journal/general-path.md.
     #[arg(long)]
     explain: bool,
     #[arg(skip)]

@@ -41,6 +41,9 @@ pub struct Blueprint {
     #[arg(long, default_value_t = 10)]
     pub min_drivers: u32,
     /// How many distinct drivers must contribute between two versions; 0 lets a job run however little has changed
+    // Running without a gap is off by default, since two answers can then differ by one driver's upload. It spares jobs
+    // the wait for new drivers; that gain was not measured. Use 0 only with made-up trips. See
+    // journal/bugs/D1-editions.md.
     #[arg(long, default_value_t = 10)]
     pub version_gap: u32,
     /// The least time between two editions for standard questions; a pool with few uploads an hour needs a longer one
@@ -48,9 +51,13 @@ pub struct Blueprint {
     #[arg(long, value_parser = crate::parse_duration)]
     pub edition: Option<Duration>,
     /// How many member groups must approve a question that is not standard; 0 lets any question run unreviewed
+    // Running without review is off by default, since an analyst can then read a trip. It spares jobs the wait for the
+    // groups; that gain was not measured. Use 0 only with made-up trips. See journal/bugs/D1-editions.md.
     #[arg(long, default_value_t = 2)]
     pub reviewers: u32,
     /// How many of the nodes serve browsers
+    // None by default. Gateways let the pages reach a local network, a gain that was not measured. Each opens another
+    // port, which the commands do not need. Ask for some to try the pages. See journal/what-a-browser-believes.md.
     #[arg(long, default_value_t = 0)]
     pub gateways: usize,
 }

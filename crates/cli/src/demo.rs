@@ -18,6 +18,8 @@ const PAY_RATES: &str = "base_pay_cents ~ distance_m + duration_s + surge_pct + 
 #[derive(Args)]
 pub struct Command {
     /// Stop once the questions are answered
+    // Off by default, so that the network stays up to be tried. Use it in a script, which then needs no interrupt.
+    // Nothing was measured, and no journal entry covers it.
     #[arg(long)]
     exit: bool,
     /// How many trips to make up

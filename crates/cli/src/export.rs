@@ -27,6 +27,8 @@ pub struct Mapping {
     #[arg(long, value_name = "ZONE")]
     timezone: Option<String>,
     /// Say what would be sent, and send nothing
+    // Off by default, since it saves nothing. Use it on a new kind of file, to see the rows that cannot be used before
+    // any is sent. That gain was not measured, and no journal entry covers it.
     #[arg(long)]
     pub dry_run: bool,
 }

@@ -85,6 +85,9 @@ enum Act {
         #[command(flatten)]
         uploads: Uploads,
         /// With --lost, also those that up to 2t members claim to hold, if their rescue keeps failing
+        // Off by default. It lets jobs go on when liars among the holders make every rescue fail; that gain was not
+        // measured. It is off since it gives up, for good, batches that a rescue may yet bring back. Use it only once
+        // rescues keep failing. See journal/bugs/L17-kept-back-petition.md.
         #[arg(long, requires = "lost")]
         unrescued: bool,
         petition: PathBuf,

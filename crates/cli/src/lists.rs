@@ -16,6 +16,9 @@ pub struct Lists {
     #[arg(long, value_name = "FILE")]
     pub cities: Option<PathBuf>,
     /// Places to keep for cities that member groups add later. With the cities, up to 512
+    // None by default. Spare places let the groups add cities without founding anew. Each costs a member one element a
+    // logbook, which was counted and not timed, so only a network that asks has any. Ask at founding if the cooperative
+    // may grow, since there is no later chance. See journal/adding-cities.md.
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     pub spare_cities: usize,
     /// A file of up to 16 platforms, a slug a line
@@ -25,6 +28,9 @@ pub struct Lists {
     #[arg(long, value_name = "CENTS", value_delimiter = ',')]
     pub costs: Vec<u32>,
     /// Store a trip in a quarter less room, at the price of slower quantiles and filters
+    // Off by default. It saves 44 elements a trip, and 400,000 trips loaded in 48 s against 57-58 s. It is off since
+    // researchers nearly always filter: a median without short trips took 5.4 s against 2.5-2.8 s. Found a network with
+    // it if volunteers' disks matter more than that wait. See journal/layout.md.
     #[arg(long)]
     pub compact: bool,
 }

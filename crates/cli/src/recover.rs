@@ -37,6 +37,10 @@ pub enum Command {
         #[arg(long = "member", required = true, value_parser = parse_member)]
         members: Vec<Councillor>,
         /// Go on without this partition's committee. Its last contributions may be lost, and every later answer says so
+        // Off by default. It lets a decree go on when a committee is gone too; that gain was not measured. It is off
+        // since whatever that committee acknowledged beyond the decree's start is lost, and the old council's key must
+        // then be trusted for its heirs. Use it only for a committee that will not come back. See
+        // journal/bugs/C1-C2-C3-K1-decree-drops-trips.md.
         #[arg(long, value_name = "PARTITION")]
         unpledged: Vec<u32>,
     },

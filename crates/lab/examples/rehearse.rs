@@ -27,6 +27,8 @@ struct Options {
     #[arg(long, default_value_t = 10)]
     min_drivers: usize,
     /// Count products, but run nothing
+    // Off by default, since it runs nothing. Use it to compare two plans by their products. The time that it saves was
+    // not measured. journal/keeping-rows-in-play.md has such counts.
     #[arg(long)]
     explain: bool,
 }

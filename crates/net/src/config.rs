@@ -65,6 +65,8 @@ pub struct Config {
     /// How long a frame waits for memory before it is shed.
     pub patience: Duration,
     /// The most bytes a second that it sends, over all its links.
+    // Off by default, since a cap slows jobs and handoffs. A node turns it on for its volunteer's `upload_mbit_s`, to
+    // leave room on a shared line. That gain was not measured. See journal/bugs/H3-narrow-job.md.
     pub upload: Option<NonZero<u64>>,
 }
 
@@ -86,6 +88,9 @@ impl Default for Config {
                 memory: Cap { each: 128 * MB, all: 1536 * MB },
                 requests: Cap { each: 1024, all: 16_384 },
                 links: Cap { each: 4, all: 2048 },
+                // Off for nodes, and no setting turns it on. It bounds the frames of a flood, and is for callers whose
+                // keys cost little; on nodes it would also hold back the committees' own work. Its gain there was not
+                // measured. See journal/floods.md.
                 rate: None,
             },
             client: Limits {

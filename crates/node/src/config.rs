@@ -18,8 +18,13 @@ pub struct Config {
     /// have the same numbers outside and inside a router.
     pub council_ports: Option<[u16; 2]>,
     /// Where it serves browsers, if it does. See `docs/web.md`.
+    // Off by default. Drivers' pages need some gateways, a gain that was not measured. It is off since it opens a port
+    // to any stranger, and needs HTTPS in front. Turn it on when the cooperative wants another. See
+    // journal/what-a-browser-believes.md and journal/bugs/E3-E7-strangers-at-gateways.md.
     pub gateway: Option<SocketAddr>,
     /// Where it serves its volunteer a status page and metrics, if it does.
+    // Off by default, since the page has no password. Turn it on, on loopback, to watch the node. That gain was not
+    // measured, and no journal entry covers it.
     pub status: Option<SocketAddr>,
     /// What it may use.
     #[serde(default)]

@@ -26,10 +26,19 @@ const USUAL_MEMORY_GB: f64 = 4.0;
 #[serde(deny_unknown_fields)]
 pub struct Limits {
     /// The size of the node's data. At the limit itself it also refuses uploads and new sharings.
+    // Off by default. It has the node ask to be relieved at 80%, before the disk fills; that gain was not measured. It
+    // is off since only the volunteer knows what can be spared, and a node at its limit that nobody can replace leaves
+    // its committee a holder short. Set it on a small or shared disk. See journal/bugs/K61-smaller-promises.md.
     pub disk_gb: Option<f64>,
     /// How fast it sends, its votes on the council aside.
+    // Off by default. It leaves the rest of the line to the household; that gain was not measured. It is off since it
+    // slows jobs and handoffs: with seven nodes at 20 Mbit/s, a job of 690 MB took 57 s. Set it on a line that is
+    // shared. See journal/bugs/H3-narrow-job.md.
     pub upload_mbit_s: Option<NonZero<u64>>,
     /// What it sends and receives in a calendar month (UTC), likewise.
+    // Off by default. At 80% the node asks to be relieved, and once it is, uses nothing until the next month; the
+    // saving was not measured. It is off since that costs a handoff, and a stranger's flood can bring it about. Set it
+    // on a metered line, without `council_ports`. It is no hard cap. See journal/bugs/K61-smaller-promises.md.
     pub monthly_gb: Option<f64>,
     /// Its memory, near which it gives up jobs. This one applies if it is left out, and is then 4.
     pub memory_gb: Option<f64>,

@@ -33,6 +33,10 @@ export function Contribute({
 }: Own & { trips: Trip[]; onSending(is: boolean): void }) {
   const [[progress, setProgress], [receipt, setReceipt], work] = [useState<Progress>(), useState<Receipt>(), useWork()];
   const [isKept, setKept] = useState(false);
+  // Saving in parts is off by default. It gets receipts over a link that cannot carry the whole file within one tenure;
+  // the time that it saves was not measured. It is off since a file is then not saved whole or not at all: one that was
+  // stopped had 192 of its 600 trips saved. Tick it for a long file on a poor connection, or one of over 40,960 rows.
+  // See journal/bugs/K61-smaller-promises.md.
   const [inParts, setInParts] = useState(false);
   const [leftOut, setLeftOut] = useState<Trip[]>([]);
   useEffect(() => onSending(work.busy), [work.busy]);

@@ -33,6 +33,9 @@ start("research.html", ({ pool }: { pool: Pool }) => {
 function Asking({ pool }: { pool: Pool }) {
   const [[key, setKey], work, [terms]] = [useKey(), useWork(), useTerms(pool)];
   const [plan, setPlan] = useState<{ question: Question; cost: Cost; job?: string }>();
+  // Off by default. It gets an answer once the groups have given trips up as lost, where the job is otherwise refused;
+  // that gain was not measured. It is off so that nobody takes such an answer for one of all acknowledged trips. Turn
+  // it on after that refusal, if the rest will do. See journal/exclusions.md.
   const [withoutLost, setWithoutLost] = useState(false);
   const submit = (question: Question, run: boolean, version: number | null = null) =>
     work.start(async (watch) => {

@@ -55,6 +55,8 @@ export async function inspect(page: Page, name: string) {
     );
   }
   assert.equal(await page.evaluate("document.documentElement.scrollWidth"), page.viewportSize()!.width);
+  // Off by default, since no test reads the pictures. Name a folder to look at the pages after changing them. It has no
+  // gain to measure, and no journal entry covers it.
   if (process.env.SCREENSHOTS) {
     mkdirSync(process.env.SCREENSHOTS, { recursive: true });
     await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png`, fullPage: true });

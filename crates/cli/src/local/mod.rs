@@ -46,6 +46,8 @@ pub(crate) enum Command {
         dir: PathBuf,
         count: usize,
         /// They hold shares, but never stand for the council
+        // Off by default, since the council needs candidates. Use it in a trial of handoffs or rescues, to keep the new
+        // nodes off the council. Nothing was measured. See journal/bugs-found-by-faults.md.
         #[arg(long)]
         no_council: bool,
     },
@@ -55,6 +57,9 @@ pub(crate) enum Command {
         #[arg(required = true)]
         index: Vec<usize>,
         /// Return once their shares are handed over, even if the council still needs them
+        // Off by default, since stopping a node that still sits on the council costs it a member. Use it in a trial of
+        // handoffs alone. It saves the wait for the council's next term, which was not measured. See
+        // journal/bugs-found-by-faults.md.
         #[arg(long)]
         shares_only: bool,
     },
@@ -62,6 +67,10 @@ pub(crate) enum Command {
     Recover {
         dir: PathBuf,
         /// Go on without this partition's committee. Its last contributions may be lost, and every later answer says so
+        // Off by default. It lets a decree go on when a committee is gone too; that gain was not measured. It is off
+        // since whatever that committee acknowledged beyond the decree's start is lost, and the old council's key must
+        // then be trusted for its heirs. Use it only for a committee that will not come back. See
+        // journal/bugs/C1-C2-C3-K1-decree-drops-trips.md.
         #[arg(long, value_name = "PARTITION")]
         unpledged: Vec<u32>,
     },

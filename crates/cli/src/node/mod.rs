@@ -35,9 +35,14 @@ pub enum Command {
         #[arg(long)]
         listen: Option<SocketAddr>,
         /// It holds shares, but never stands for the council
+        // Off by default, since the council needs candidates. Use it on a metered line, or where only one port can be
+        // opened. It saves the council's work: in one estimate a member spent 40% of a core and 3,000 packets a second
+        // on the log, and a follower 5% of a core, before blocks were made fewer. See journal/separate-machines.md.
         #[arg(long)]
         no_council: bool,
         /// Where to serve its status page and metrics, such as 127.0.0.1:7410
+        // Off by default, since the page has no password. Turn it on, on loopback, to watch the node. That gain was not
+        // measured, and no journal entry covers it.
         #[arg(long)]
         status: Option<SocketAddr>,
     },
@@ -149,6 +154,8 @@ async fn found(folder: &Folder, draft: charter::Draft, output: Output) -> anyhow
 /// Has this process log JSON lines, as LEDGERLINE_LOG filters them.
 pub fn log_to_stderr() -> anyhow::Result<()> {
     let usual = || Targets::new().with_default(Level::ERROR).with_target("ledgerline", Level::INFO);
+    // Lines below `info` are off by default, to keep the log short. Ask for them while tracing a fault. Neither gain
+    // nor cost was measured, and no journal entry covers it.
     let filter = std::env::var("LEDGERLINE_LOG").map_or_else(|_| Ok(usual()), |text| text.parse())?;
     // On a full disk the complaint about a lost line could not be written either, and would panic.
     let lines = tracing_subscriber::fmt::layer().json().with_writer(std::io::stderr).log_internal_errors(false);

@@ -42,6 +42,8 @@ pub enum Command {
         #[arg(long, default_value = "127.0.0.1:8080")]
         listen: SocketAddr,
         /// The built pages, such as web/dist
+        // Off by default, since the pages are built apart and may be hosted elsewhere. Give it to do without a second
+        // web server. That gain was not measured, and no journal entry covers it.
         #[arg(long, value_name = "DIR")]
         pages: Option<PathBuf>,
         #[command(flatten)]

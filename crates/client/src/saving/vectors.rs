@@ -169,6 +169,8 @@ fn the_web_pages_vectors_are_this_clients() {
     });
     let lines = vectors.as_object().unwrap().iter().map(|(name, value)| format!("  {name:?}: {value}"));
     let now = format!("{{\n{}\n}}\n", lines.collect::<Vec<_>>().join(",\n"));
+    // Off by default, since the test cannot fail with it. Set it after changing these bytes on purpose, to have the
+    // file written for you. It has no gain to measure, and no journal entry covers it.
     if std::env::var_os("UPDATE_SNAPSHOT").is_some() {
         std::fs::write(FILE, &now).unwrap();
     }

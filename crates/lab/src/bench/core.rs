@@ -19,6 +19,8 @@ pub struct Options {
     #[arg(long, default_value = "", hide_default_value = true)]
     only: String,
     /// Leave MPyC out, and with it Python and the targets for CPU
+    // Off by default, since the targets for CPU are fractions of MPyC's. Use it where Python is missing, or to compare
+    // two builds. The time that it saves was not measured. journal/kings.md has such a run.
     #[arg(long)]
     without_mpyc: bool,
     /// Where to install MPyC [default: mpyc, beside this program]

@@ -43,9 +43,13 @@ pub struct Options {
     #[command(flatten)]
     recipe: Recipe,
     /// Show the nodes' and clients' logs down to this level, each line with its virtual time and its machine
+    // Off by default, since a run of many seeds needs only their verdicts. Use it to see why one seed failed. Neither
+    // gain nor cost was measured. journal/whole-nodes.md covers the simulator, though not this.
     #[arg(long, requires = "seed", value_name = "LEVEL")]
     log: Option<LevelFilter>,
     /// Show every segment as it arrives
+    // Off by default, since it prints a line for every segment. Use it when a seed's log does not explain it. Neither
+    // gain nor cost was measured. journal/whole-nodes.md covers the simulator, though not this.
     #[arg(long, requires = "seed")]
     trace: bool,
     /// Print JSON, a line for each seed

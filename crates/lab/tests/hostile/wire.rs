@@ -106,6 +106,8 @@ fn the_wire_format_is_as_it_was() {
         format!("{name}\n{}", String::from_iter(bytes.chunks(56).map(|line| format!("    {}\n", hex::encode(line)))))
     };
     let now: String = [messages, words_and_evidence, dealings].iter().flat_map(|part| part(&cast)).map(entry).collect();
+    // Off by default, since the test cannot fail with it. Set it after changing the format on purpose, to have the
+    // snapshot written for you. It has no gain to measure. See journal/fuzzing.md.
     if std::env::var_os("UPDATE_SNAPSHOT").is_some() {
         std::fs::write(SNAPSHOT, &now).unwrap();
     }

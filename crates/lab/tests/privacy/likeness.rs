@@ -95,6 +95,9 @@ impl<F: Fn(usize, u64) -> View> Samples<F> {
                 }
             }
             pivots = hull.pivots();
+            // `PRIVACY_BOTH_WAYS` is off by default. It builds the large hulls for both inputs, and not only for one.
+            // With the ignored scenes that took 253 CPU-seconds, against 63. Set it after a change to what a protocol
+            // sends. See journal/testing-privacy.md.
             if pivots.len() > LARGEST_BOTH_WAYS && std::env::var_os("PRIVACY_BOTH_WAYS").is_none() {
                 break;
             }

@@ -51,6 +51,8 @@ pub struct Options {
     #[arg(long, default_value_t = 512)]
     cities: usize,
     /// Found the network with the compact layout
+    // Off by default, as it is in a charter. Use it to compare the layouts: 400,000 trips loaded in 48 s against 57-58
+    // s, and a median without short trips took 5.4 s against 2.5-2.8 s. See journal/layout.md.
     #[arg(long)]
     compact: bool,
     /// How many jobs of each kind
@@ -60,6 +62,8 @@ pub struct Options {
     #[arg(long, default_value_t = 3)]
     pause: u64,
     /// Ask each question again, lose one committee member in the middle of that job, and bring it back afterwards
+    // Off by default, since it asks every question twice. Use it after a change to timeouts, to see what a lost member
+    // costs a job. It showed such a median's time fall from 5.6 s to 2.4 s. See journal/running-jobs.md.
     #[arg(long, value_enum)]
     lose: Option<Loss>,
     /// Only these kinds of job
@@ -69,6 +73,8 @@ pub struct Options {
     #[arg(long, default_value_t = 50_000)]
     contributions: u64,
     /// After loading, corrupt t members of each committee in this way
+    // Off by default, so that the figures are an honest network's. Use it after a change to whom members wait for. It
+    // showed that four dawdlers of 13 made the usual job 3.0 times as long. See journal/stallers.md.
     #[arg(long, value_name = "KIND")]
     liars: Option<corrupt::Kind>,
     /// Decides the trips and the filters [default: a new one]

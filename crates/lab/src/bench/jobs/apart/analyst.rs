@@ -26,6 +26,9 @@ pub struct Options {
     #[arg(long)]
     jobs: usize,
     /// Ask for them all at once
+    // Off by default, since the times then include the queue. Use it to judge the order in which jobs run. It showed
+    // the worst wait of a regression fall from 82 s to 4 s, on a busy machine and with faster arithmetic too. See
+    // journal/scheduling.md.
     #[arg(long)]
     burst: bool,
     /// Otherwise, the seconds between one job's answer and the next job

@@ -26,12 +26,17 @@ pub struct Options {
     #[arg(long)]
     rows: u64,
     /// So many drivers an hour, at random moments and whether or not the others have their receipts [default: flat out]
+    // Off by default, since a first load should go flat out. Use it afterwards, to time receipts at a steady intake. It
+    // has no gain to measure. journal/earlier-runs.md has such a run.
     #[arg(long)]
     hourly: Option<f64>,
     /// Flat out, how many drivers wait at once
     #[arg(long, default_value_t = 1000)]
     at_once: usize,
     /// Only drivers whose pseudonyms fall in this partition. A loader with few links sends far fewer packets
+    // Off by default, since it takes a loader for each partition. Use it for a large load on separate machines. With
+    // it, and with fewer blocks, 1,800 trips were saved a second where 1,300 had been; it was not measured alone. See
+    // journal/separate-machines.md.
     #[arg(long)]
     partition: Option<u32>,
 }

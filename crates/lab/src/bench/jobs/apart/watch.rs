@@ -16,6 +16,8 @@ pub struct Options {
     /// A folder of a trial network
     network: PathBuf,
     /// Watch the nodes in that folder, not the log
+    // Off by default, since it needs the nodes' folders. Use it on each machine that has nodes, to record what they
+    // use. It has no gain to measure. journal/separate-machines.md describes the parts.
     #[arg(long)]
     nodes: bool,
     /// The seconds between two looks
