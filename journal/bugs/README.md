@@ -140,6 +140,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [M11. Every member of a job's home learnt which absorbed levels were thin](M11-thin-levels.md)
 - [M12. The keys of a committee that was released long ago can get an honest node named](M12-old-keys-name-a-node.md)
 - [M13. An inquest stops if its plan cannot do without the liars](M13-inquest-without-a-quorum.md)
+- [O3. Formats changed and kept their versions, so the guide's upgrade stopped the log](O3-formats-kept-their-versions.md)
 - [PB4. A job gave its analyst an answer, and the log had it as cancelled](PB4-answered-and-cancelled.md)
 - [PB6, PB7. `result` said that an answered job did not exist](PB6-PB7-no-such-job.md)
 - [Q2. A decree dropped jobs that their analysts saw admitted](Q2-decree-drops-admitted-jobs.md)

@@ -34,7 +34,7 @@ pub fn read<T: BorshDeserialize>(path: &Path) -> Result<T, FileError> {
 
 /// A charter's file begins with these words, its format's version, and a line break.
 const CHARTER: &str = "ledgerline charter ";
-const CHARTER_VERSION: &str = "3";
+const CHARTER_VERSION: &str = "4";
 
 /// Reads and checks a charter.
 pub fn read_charter(path: &Path) -> Result<Network, FileError> {

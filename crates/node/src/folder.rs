@@ -32,7 +32,7 @@ use ledgerline_sharing::Seed;
 use crate::{Config, Keyring};
 
 /// Raise it with any change to what a node keeps on disk that an older program would misread.
-const FORMAT: &str = "4";
+const FORMAT: &str = "5";
 
 /// The right to run the node of a folder. The kernel takes it back when the process ends, however that happens.
 pub struct Lock {

@@ -16,7 +16,7 @@ use crate::follower::Turns;
 use crate::wire::{self, Follow, Update};
 use crate::{BadUpdate, Client, Refused, Replica};
 
-const FORMAT: [u8; 21] = *b"ledgerline exhibit 2\n";
+const FORMAT: [u8; 21] = *b"ledgerline exhibit 3\n";
 const PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(50);
 
