@@ -83,7 +83,7 @@ impl Session {
                     tell.send_replace((done, left.as_ref().map(Duration::as_secs_f64)));
                 }
             };
-            let answer = client.answer(job, &question, note).await.map_err(refused)?;
+            let answer = client.answer_on(job, version, &question, note).await.map_err(refused)?;
             let (answer, excluded) = (
                 serde_json::to_string(&answer),
                 ledgerline_client::excluded(&client.replica().current().state, version),

@@ -269,7 +269,7 @@ async fn follow(client: &Client, job: JobId, question: Option<&Question>, output
     }
     let Some(question) = question else { return Ok(()) };
     let mut waiting = Waiting::new(output, job);
-    let answer = client.answer(job, question, move |headway| waiting.show(headway)).await?;
+    let answer = client.answer_on(job, version, question, move |headway| waiting.show(headway)).await?;
     show(event("done"), &answer, &excluded, output);
     Ok(())
 }

@@ -7,8 +7,8 @@ use futures::StreamExt;
 use ledgerline_cli::local::{folders, spawn};
 use ledgerline_client::saving::Recall;
 use ledgerline_client::wire::{self, Probe};
-use ledgerline_client::{Scope, now_ms, weigh};
-use ledgerline_ledger::{Entry, JobRequest, Signed};
+use ledgerline_client::{Refused, Scope, now_ms, weigh};
+use ledgerline_ledger::{Entry, JobRequest, Position, Signed};
 use ledgerline_query::Question;
 use serde_json::json;
 
@@ -72,6 +72,18 @@ async fn a_member_that_is_behind_bears_out_no_receipt_no_empty_withdrawal_and_no
     assert_eq!(network.totals(), totals(&withdrawn));
     network.run(&["result", &job]).ok();
     network.run(&["result", &"0".repeat(64)]).fails(2, "no job");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_is_not_given_for_another_version_than_its_own() {
+    let (network, _) = loaded("--nodes 4", 20);
+    let (client, key) = (connect(&network).await, network.home().key("analyst").unwrap());
+    let question = Question::Sql(COUNT.into());
+    let job = client.ask(&key, question.clone(), Scope::default()).await.unwrap();
+    let version = in_time("it is admitted", client.admission(job)).await.unwrap();
+    in_time("it is answered", client.answer_on(job, version, &question, drop)).await.unwrap();
+    let earlier = in_time("it is refused", client.answer_on(job, Position(version.0 - 1), &question, drop)).await;
+    assert!(matches!(earlier, Err(Refused::Dropped)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

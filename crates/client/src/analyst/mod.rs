@@ -190,7 +190,17 @@ impl Client {
         question: &Question,
         report: impl FnMut(Headway),
     ) -> Result<Answer, Refused> {
-        let version = self.admission(job).await?;
+        self.answer_on(job, self.admission(job).await?, question, report).await
+    }
+
+    /// The same for a caller that has made the job's version known. An answer on any other is never given for it.
+    pub async fn answer_on(
+        &self,
+        job: JobId,
+        version: Position,
+        question: &Question,
+        report: impl FnMut(Headway),
+    ) -> Result<Answer, Refused> {
         let era = self.replica().current().state.era();
         let is_dropped = |now: &Arc<Snapshot>| {
             now.state.council().restarts().iter().any(|it| it.era > era && it.position < version).then_some(())
@@ -200,7 +210,10 @@ impl Client {
         let answer = tokio::select! {
             biased;
             () = self.replica().until(is_dropped) => return Err(Refused::Dropped),
-            ended = self.ending(job) => answer_in(ended)?,
+            ended = self.ending(job) => match ended {
+                Standing::Answered { version: other, .. } if other != version => return Err(Refused::Dropped),
+                ended => answer_in(ended)?,
+            },
             never = self.watch(job, report) => match never {},
         };
         // A large regression takes long to solve, and its caller may have a deadline.

@@ -27,13 +27,13 @@ impl State {
         Ok(self.publish(Event::Approved(approval.clone())))
     }
 
-    /// Makes an edition whose time has come, and begins the jobs whose turn has. That is no entry's doing, so it has the last entry's position.
+    /// Makes an edition whose time has come, and begins the jobs whose turn has. That is no entry's doing, but takes
+    /// a position as one does, since it is by position that members vouch for the log and decrees keep it.
     pub(super) fn make_edition(&mut self, network: &Network, now: Moment) {
-        let mut present = self.present(network, now);
-        present.version.position = self.position;
+        let present = self.present(network, now);
         if self.jobs.is_due(present) {
             Arc::make_mut(&mut self.jobs).admit_waiting(present);
-            self.changed_ms = now.time_ms;
+            (self.position, self.changed_ms) = (self.next(), now.time_ms);
         }
     }
 

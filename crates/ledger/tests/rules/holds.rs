@@ -100,8 +100,24 @@ fn an_edition_that_is_made_before_any_entry_after_a_decree_can_be_named() {
     crate::snapshots::restart_from(&mut log, state);
     log.let_pass(61);
     let version = log.stage(job).version().unwrap().position;
-    assert_eq!(version, log.state.council().restarts()[0].resumed());
+    assert_eq!(version.0, log.state.council().restarts()[0].resumed().0 + 1);
     log.try_to_ask(1, Rates, Some(version)).unwrap();
+}
+
+/// Members vouch for the log by position, and a decree keeps it by position.
+#[test]
+fn an_admission_that_time_alone_makes_is_beyond_whoever_lacks_its_block() {
+    let mut log = founded();
+    log.ask(0, Rates);
+    log.contribute(8..12);
+    let (job, before) = (log.ask(0, Rates), log.state.position());
+    log.let_pass(1);
+    assert_eq!((log.admitted(job), log.state.position()), (None, before));
+    log.let_pass(60);
+    let version = log.admitted(job).unwrap().position;
+    assert!(before < version && version == log.state.position());
+    log.let_pass(1);
+    assert_eq!(log.state.position(), version);
 }
 
 #[test]
@@ -155,7 +171,7 @@ fn an_edition_needs_its_drivers_and_its_time_and_has_all_that_came_meanwhile() {
     let last = log.contribute(10..11);
     assert_eq!(log.wait_of(job), (0, 1));
     log.let_pass(1);
-    assert_eq!(log.admitted(job).map(|it| (it.position, it.since)), Some((last, Some(first.position))));
+    assert_eq!(log.admitted(job).map(|it| (it.position, it.since)), Some((Position(last.0 + 1), Some(first.position))));
 
     log.contribute(11..13);
     let job = log.ask(0, Rates);

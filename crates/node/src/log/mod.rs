@@ -186,11 +186,15 @@ impl Log {
     }
 
     fn apply(&self, writer: &mut Writer, replica: &Replica, block: CertifiedBlock) {
-        let (previous, step) = (replica.current().tip, replica.step(&block.block));
+        let (previous, step) = (replica.current(), replica.step(&block.block));
+        // Time alone can admit a job, in a block that has no entry and so has not been waited for.
+        if step.applied.is_empty() && step.reached.state.position() > previous.state.position() && self.is_on_disk() {
+            self.note(writer.blocks.sync());
+        }
         self.file(replica, &step);
         lock(&self.tail).push(block);
         let certified = writer.candidates.endorse(replica, &step.endorsements);
-        let due = step.reached.is_due(previous).then(|| writer.candidates.add(&step.reached));
+        let due = step.reached.is_due(previous.tip).then(|| writer.candidates.add(&step.reached));
         replica.publish(step);
         certified.into_iter().for_each(|certified| self.rest_on(certified));
         due.into_iter().for_each(|due| _ = self.due.send_replace(Some(due)));
