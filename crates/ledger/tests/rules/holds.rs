@@ -178,7 +178,7 @@ fn an_edition_needs_its_drivers_and_its_time_and_has_all_that_came_meanwhile() {
     log.let_pass(600);
     assert_eq!(log.wait_of(job), (1, 0));
     let enough = log.contribute(13..14);
-    assert_eq!(log.admitted(job).map(|it| (it.position, it.since)), Some((enough, Some(last))));
+    assert_eq!(log.admitted(job).map(|it| (it.position, it.since)), Some((enough, Some(Position(last.0 + 1)))));
 }
 
 #[test]
