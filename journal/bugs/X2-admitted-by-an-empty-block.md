@@ -13,6 +13,7 @@ The client then printed the version that it had first heard, beside whatever ans
 **Fix.** Such an admission takes a position of its own, and a node syncs its block before anybody sees it. A client gives an answer only for the version that it has reported, which also covers a decree with `--unpledged`.
 
 **Test.** `an_admission_that_time_alone_makes_is_beyond_whoever_lacks_its_block` in `rules/holds.rs`, and `an_answer_is_not_given_for_another_version_than_its_own` in `network/freshness.rs`. Each fails without its part of the fix.
+The first case, rerun, is told `admitted` only after the decree, and its count is then its version's.
 Two tests that named such a version's position now name the next. The sync has no test of its own.
 
 **Cost.** One sync for each such block. The log's rules have changed.
