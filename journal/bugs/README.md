@@ -141,6 +141,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [M12. The keys of a committee that was released long ago can get an honest node named](M12-old-keys-name-a-node.md)
 - [M13. An inquest stops if its plan cannot do without the liars](M13-inquest-without-a-quorum.md)
 - [O3. Formats changed and kept their versions, so the guide's upgrade stopped the log](O3-formats-kept-their-versions.md)
+- [O4. Four ways in which the operator's commands said what was not so](O4-operators-commands.md)
 - [PB4. A job gave its analyst an answer, and the log had it as cancelled](PB4-answered-and-cancelled.md)
 - [PB6, PB7. `result` said that an answered job did not exist](PB6-PB7-no-such-job.md)
 - [Q2. A decree dropped jobs that their analysts saw admitted](Q2-decree-drops-admitted-jobs.md)

@@ -3,6 +3,7 @@
 //! Anybody may draft. Each founder completes the draft for itself, with the key that the founders make together, so a
 //! drafter who hands out differing drafts gets differing charters, whose names the founders compare.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -192,6 +193,9 @@ impl Draft {
         enrolment: PublicKey,
         founders: &[Card],
     ) -> Result<Self, Failure> {
+        if BTreeSet::from_iter(&groups).len() < groups.len() {
+            return Err(Failure::BadInput("a member group's key is given twice".into()));
+        }
         let charter = Charter {
             schema: plan.lists.schema()?,
             parameters: plan.parameters(),

@@ -65,7 +65,11 @@ fn parse_member(text: &str) -> Result<Councillor, &'static str> {
 
 impl Command {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
-        let (home, output) = (options.home()?, options.output());
+        let awaited = "the nodes have not all been heard; run it again";
+        options.within(Duration::MAX, awaited, self.carry_out(options.home()?, options.output())).await?
+    }
+
+    async fn carry_out(self, home: Home, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Draft { draft, members, unpledged } => {
                 let unpledged = unpledged.into_iter().map(PartitionId).collect();

@@ -267,6 +267,8 @@ pub enum Rejection {
         "the open and recent jobs of the analyst and its member group take up all their room; cancel some, or wait"
     )]
     NoRoomForJobs,
+    #[error("that group's key has been expelled for good; it can be admitted only with a new one")]
+    Expelled,
 }
 
 impl Rejection {

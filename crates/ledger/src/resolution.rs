@@ -137,6 +137,7 @@ impl Groups {
     pub(crate) fn check(&self, network: &Network, resolved: &Resolved) -> Result<(), Rejection> {
         let (members, signers) = (self.members(network), || resolved.signatures.keys().copied());
         let (needed, is_new) = match resolved.resolution {
+            Resolution::Admit(group) if self.expelled.contains(&group) => return Err(Rejection::Expelled),
             Resolution::Admit(group) => (self.majority(network), !self.knows(network, &group)),
             Resolution::Expel(group) if self.expelled.contains(&group) => return Err(Rejection::Repeated),
             Resolution::Expel(group) if !members.contains(&group) => return Err(Rejection::UnknownGroup),

@@ -8,9 +8,11 @@ mod recover;
 mod site;
 pub(crate) mod trial;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anyhow::Context;
 use clap::Subcommand;
 use ledgerline_client::wire::Health;
 use ledgerline_client::{files, is_fresh};
@@ -128,17 +130,24 @@ impl Command {
     }
 }
 
-/// The same as [`folders`], for whoever is going to write in them.
-fn usable_folders(home: &Home) -> anyhow::Result<Vec<Folder>> {
-    let all = folders(home.path())?;
-    all.iter().try_for_each(Folder::check_format)?;
+/// The same as [`indexed`], for whoever is going to write in them.
+fn usable_folders(home: &Home) -> anyhow::Result<BTreeMap<usize, Folder>> {
+    let all = indexed(home.path())?;
+    all.values().try_for_each(Folder::check_format)?;
     Ok(all)
 }
 
-/// The folders of a local network's nodes, by index.
+/// The folders of a local network's nodes, in order.
 pub fn folders(home: &Path) -> std::io::Result<Vec<Folder>> {
+    Ok(indexed(home)?.into_values().collect())
+}
+
+/// The same by index. There may be gaps, since the folder of a node that has left is to be deleted.
+pub fn indexed(home: &Path) -> std::io::Result<BTreeMap<usize, Folder>> {
     let home = std::path::absolute(home)?;
-    Ok((0..).map(|index| folder(&home, index)).take_while(|folder| folder.path().exists()).collect())
+    let entries = std::fs::read_dir(home.join("nodes")).into_iter().flatten().flatten();
+    let indices = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    Ok(indices.map(|index| (index, folder(&home, index))).filter(|(_, folder)| folder.path().exists()).collect())
 }
 
 fn folder(home: &Path, index: usize) -> Folder {
@@ -150,12 +159,12 @@ fn folder(home: &Path, index: usize) -> Folder {
 pub async fn restart(program: &Path, home: &Home, indices: &[usize]) -> anyhow::Result<usize> {
     let all = usable_folders(home)?;
     check_indices(&all, indices)?;
-    let wanted = |&index: &usize| (indices.is_empty() || indices.contains(&index)) && !is_running(&all[index]);
-    let stopped: Vec<_> = (0..all.len()).filter(wanted).map(|index| all[index].clone()).collect();
+    let wanted = all.iter().filter(|(index, _)| indices.is_empty() || indices.contains(index));
+    let stopped: Vec<_> = wanted.map(|(_, folder)| folder.clone()).filter(|folder| !is_running(folder)).collect();
     leave_hints(home, &stopped)?;
     start(program, &stopped).await?;
 
-    let running: Vec<_> = all.iter().filter(|folder| is_running(folder)).map(Folder::id).collect::<Result<_, _>>()?;
+    let running: Vec<_> = all.values().filter(|folder| is_running(folder)).map(Folder::id).collect::<Result<_, _>>()?;
     let rejoined = tokio::select! {
         rejoined = process::rejoined(&stopped) => rejoined?,
         () = lacks_quorum(home, &running) => false,
@@ -166,22 +175,22 @@ pub async fn restart(program: &Path, home: &Home, indices: &[usize]) -> anyhow::
     Ok(stopped.len())
 }
 
-fn check_indices(all: &[Folder], indices: &[usize]) -> Result<(), Failure> {
-    let unknown = |index| Failure::BadInput(format!("there is no node {index}: the network has {}, from 0", all.len()));
-    indices.iter().find(|&&index| index >= all.len()).map_or(Ok(()), |index| Err(unknown(index)))
+fn check_indices(all: &BTreeMap<usize, Folder>, indices: &[usize]) -> Result<(), Failure> {
+    let unknown = |index| Failure::BadInput(format!("there is no node {index}; `ledgerline local nodes` lists them"));
+    indices.iter().find(|index| !all.contains_key(index)).map_or(Ok(()), |index| Err(unknown(index)))
 }
 
 async fn leave(home: &Home, indices: &[usize], shares_only: bool) -> anyhow::Result<()> {
     let all = usable_folders(home)?;
     check_indices(&all, indices)?;
-    let ids = indices.iter().map(|&index| all[index].leave().and_then(|()| all[index].id()));
+    let ids = indices.iter().map(|index| all[index].leave().and_then(|()| all[index].id()));
     let (ids, client) = (ids.collect::<Result<Vec<_>, _>>()?, home.client(&anonymous()));
     client.ready().await;
     let is_free =
         |state: &State, id| state.has_let_go(id) && (shares_only || !state.council().needs(home.network(), id));
     client.replica().until(|current| ids.iter().all(|id| is_free(&current.state, id)).then_some(())).await;
     let is_busy = |it: Health| it.keeps_volumes || it.keeps_shares || (it.keeps_council_key && !shares_only);
-    for &index in indices {
+    for index in indices {
         while process::probe(client.follower().endpoint(), &all[index]).await?.is_ok_and(is_busy) {
             tokio::time::sleep(process::POLL).await;
         }
@@ -214,7 +223,7 @@ fn leave_hints(home: &Home, starting: &[Folder]) -> anyhow::Result<()> {
 
 fn list(home: &Home, output: Output) -> anyhow::Result<()> {
     let (mut rows, last_seen) = (Vec::new(), home.client(&anonymous()).replica().current());
-    for (index, folder) in folders(home.path())?.iter().enumerate() {
+    for (index, folder) in &indexed(home.path())? {
         let (id, address, running) = (folder.id()?, folder.config()?.address, is_running(folder));
         let (pid, council) = (folder.last_pid(), last_seen.state.council().has(home.network(), &id));
         output.record(&json!({
@@ -231,10 +240,10 @@ fn list(home: &Home, output: Output) -> anyhow::Result<()> {
 
 /// Makes and starts `count` more nodes, and waits until the roster has them.
 pub async fn add(program: &Path, home: &Home, count: usize, for_council: bool) -> anyhow::Result<()> {
-    let first = usable_folders(home)?.len();
-    let site = Site::of(&folder(home.path(), 0).config()?);
+    let (last_index, last) = usable_folders(home)?.pop_last().context("the network has no node's folder")?;
+    let (first, site) = (last_index + 1, Site::of(last_index, &last.config()?));
     Site::check(first.saturating_add(count))?;
-    let last_group = folder(home.path(), first - 1).vouch()?.signer;
+    let last_group = last.vouch()?.signer;
     let turn = home.network().charter().groups.iter().position(|group| *group == last_group).map_or(0, |at| at + 1);
     let (mut added, mut ids) = (Vec::new(), Vec::new());
     for index in first..first + count {

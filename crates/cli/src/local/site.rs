@@ -29,8 +29,10 @@ pub struct Site {
 }
 
 impl Site {
-    pub fn of(first_node: &Config) -> Self {
-        Self { first: first_node.address, public: first_node.listen.is_some() }
+    /// The site of a node that has this index there.
+    pub fn of(index: usize, node: &Config) -> Self {
+        let port = node.address.port().saturating_sub((PORTS * index) as u16);
+        Self { first: SocketAddr::new(node.address.ip(), port), public: node.listen.is_some() }
     }
 
     /// A site that other machines reach.

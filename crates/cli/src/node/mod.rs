@@ -22,6 +22,8 @@ use crate::{Failure, Options, Output, recover};
 /// A node computes and waits for its disk on other threads, which come and go.
 pub const LINK_THREADS: usize = 2;
 
+const FOUNDERS: &str = "not all of the new council's members have taken part; each must run this again";
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Make a node's key and its config.toml in a new folder, and print what others need to know of it. An
@@ -98,17 +100,23 @@ impl Command {
                 output.say("Keep the node running until its status page or its log says that it has handed over.");
             }
             Self::Found { folder, charter_draft: Some(draft), .. } => {
-                found(&Folder::new(folder), charter::Draft::read(&draft)?, output).await?;
+                let (folder, draft) = (Folder::new(folder), charter::Draft::read(&draft)?);
+                options.within(Duration::MAX, FOUNDERS, found(&folder, draft, output)).await??;
             }
             Self::Found { folder, draft, .. } => {
                 let folder = Folder::new(folder);
-                let key = match draft {
-                    Some(draft) => {
-                        ledgerline_node::found_drafted(&folder, &recover::Draft::read(&draft)?.decree([0; 96])).await?
-                    }
-                    None => ledgerline_node::found(&folder, &folder.founders()?).await?,
+                let founding = async {
+                    anyhow::Ok(match draft {
+                        Some(draft) => {
+                            ledgerline_node::found_drafted(&folder, &recover::Draft::read(&draft)?.decree([0; 96]))
+                                .await?
+                        }
+                        None => ledgerline_node::found(&folder, &folder.founders()?).await?,
+                    })
                 };
-                println!("{key}");
+                let key = options.within(Duration::MAX, FOUNDERS, founding).await??;
+                output.record(&json!({"council_key": key.to_string()}));
+                output.say(key);
             }
         }
         Ok(())

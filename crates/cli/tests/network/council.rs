@@ -249,7 +249,7 @@ fn draft_and_found(network: &Cooperative, name: &str, members: [usize; 4]) -> (S
     assert_eq!(ended, [Some(true); 4], "the members cannot make the {name} draft's key");
     network.local("start", &members.map(|index| index.to_string()).join(" "));
     let [key, ..] = founders.map(|founder| founder.wait_with_output().unwrap().stdout);
-    (String::from_utf8(key).unwrap().trim().into(), draft)
+    (serde_json::from_slice::<serde_json::Value>(&key).unwrap()["council_key"].as_str().unwrap().into(), draft)
 }
 
 #[tokio::test(flavor = "multi_thread")]

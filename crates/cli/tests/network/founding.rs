@@ -45,8 +45,12 @@ fn strangers_found_a_network_without_showing_each_other_a_secret() {
     for (group, node) in groups.iter().zip(&nodes) {
         line += &format!(" --group {} --founder {}", new_key(group, "group.key"), text(&node["card"]));
     }
+    let repeated = format!("{line} --group {}", line.split(" --group ").nth(1).unwrap().split(' ').next().unwrap());
+    drafter.run(&Vec::from_iter(repeated.split_whitespace())).fails(2, "given twice");
     run(&drafter, &line);
 
+    let alone = ["node", "found", &at(&volunteers[0], "nodes/0"), "--charter-draft", &draft, "--timeout", "1s"];
+    volunteers[0].run(&alone).fails(4, "have taken part");
     let found = |it| run(it, &format!("node found {} --charter-draft {draft}", at(it, "nodes/0")))["network"].clone();
     let names = std::thread::scope(|scope| {
         volunteers.each_ref().map(|it| scope.spawn(move || found(it))).map(|founder| founder.join().unwrap())

@@ -26,6 +26,24 @@ fn a_network_comes_up_with_its_committees_and_takes_new_nodes() {
 }
 
 #[test]
+fn a_deleted_folder_hides_no_other_node() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    network.local("add", "2 --no-council").ok();
+    network.local("leave", "4").ok();
+    network.kill(&[4, 5]);
+    fs::remove_dir_all(network.dir().join("nodes/4")).unwrap();
+    let listed =
+        || Vec::from_iter(network.nodes().iter().map(|it| (it["index"].as_u64().unwrap(), it["running"] == true)));
+
+    network.local("start", "4").fails(2, "no node 4");
+    network.local("start", "").ok();
+    network.local("add", "1").ok();
+    assert_eq!(listed(), [0, 1, 2, 3, 5, 6].map(|index| (index, true)));
+    network.local("down", "").ok();
+    assert_eq!(listed(), [0, 1, 2, 3, 5, 6].map(|index| (index, false)));
+}
+
+#[test]
 fn bad_input_exits_with_2_and_makes_nothing() {
     let network = Cooperative::empty();
     network.local("up", "--nodes 20 --committee 5").fails(2, "3t+1");
