@@ -166,6 +166,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [W13. Two terms with one name lost a coefficient](W13-one-name.md)
 - [W14. A root was not the nearest float](W14-nearest-root.md)
 - [W15. `--timeout` was not kept while a regression was solved](W15-timeout-while-solving.md)
+- [X3. A decree started beyond a record that nobody had](X3-decree-beyond-the-records.md)
 - [Exact frames. `to_pandas(exact=True)` rounded large whole numbers](exact-frame-rounds.md)
 - [Release. Members signed for shares that they had only listed](release-of-rotten-shares.md)
 - [A withdrawal that was kept back took trips that were saved later](withdrawal-kept-back.md)

@@ -100,7 +100,7 @@ impl Command {
     }
 }
 
-/// The highest state that any node can prove, if the log has stopped there, and all committees but the `unpledged` answer.
+/// The highest state that the committees can follow to, if the log has stopped there, and all committees but the `unpledged` answer.
 pub async fn last_state(home: &Home, unpledged: &BTreeSet<PartitionId>, output: Output) -> Result<Survey, Failure> {
     let (known, everybody) = {
         let client = home.client(&anonymous());
@@ -125,6 +125,11 @@ pub async fn last_state(home: &Home, unpledged: &BTreeSet<PartitionId>, output: 
     );
     output
         .say(format!("{answered} of {nodes} nodes answered. The last block is number {height}, and {seconds} s old."));
+    if let Some(later) = found.passed_over {
+        output.say(format!(
+            "Some node showed block {later}, but no committee could follow it there. If they are only slow, try again."
+        ));
+    }
     if let Some(partition) = silent.first() {
         return Err(Failure::Refused(format!(
             "too few members of partition {partition} answer, and the others may hold later blocks. Start them. If they are \

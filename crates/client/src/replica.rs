@@ -266,7 +266,8 @@ impl Replica {
         self.step_from(&self.current(), block)
     }
 
-    fn step_from(&self, before: &Snapshot, block: &Block) -> Step {
+    /// The same from any state.
+    pub fn step_from(&self, before: &Snapshot, block: &Block) -> Step {
         let moment = before.tip.moment.next(block.header.round, block.header.time_ms);
         let (mut state, beacon) = (before.state.clone(), CouncilBeacon(self.term_key(&before.state)));
         let (mut applied, mut endorsements, mut marks) = (Vec::new(), Vec::new(), Vec::new());

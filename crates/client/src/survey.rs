@@ -6,15 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use ledgerline_committee::PublicKey;
+use ledgerline_committee::{Committee, Member, PublicKey};
 use ledgerline_ledger::{CertifiedSnapshot, Decreed, Network, Pledge, Snapshot, State, Statement};
 use ledgerline_net::{Endpoint, Peer};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::clock::{age, is_ahead, is_fresh};
-use crate::wire::{self, Follow, Summon, Update};
+use crate::wire::{self, Follow, Health, Probe, Summon, Update};
 use crate::{Follower, Replica};
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -23,6 +24,8 @@ pub const STANDSTILL: Duration = Duration::from_secs(10);
 /// For how long a log with dates that are still to come is watched, at most, and how often it is asked for.
 const WATCH: Duration = Duration::from_secs(60);
 const GLANCE: Duration = Duration::from_secs(1);
+/// How long the committees have to follow whoever is ahead of them.
+const CATCHING_UP: Duration = Duration::from_secs(20);
 
 /// The highest certified state that any node showed.
 pub struct Survey {
@@ -34,17 +37,63 @@ pub struct Survey {
     pub keepers: HashSet<PublicKey>,
     /// The last snapshot that any showed.
     pub certified: Option<CertifiedSnapshot>,
+    /// The height of a later state that was shown too, but that no committee could follow to.
+    pub passed_over: Option<u64>,
 }
 
-/// Asks the `hints`, and all the nodes that their answers name, again and again until none has anything new.
+/// Finds the state that a decree is to start from: the highest that any node shows, if some committee has it too.
+///
+/// Whoever shows a state may lack its records, or keep them back, and without them no seat could go on. An honest node has
+/// the records of its own. So the start is no higher than t+1 members have come, or than one whose pledge is needed.
+pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>, known: &Snapshot) -> Survey {
+    let found = search(network.clone(), endpoint.clone(), hints.clone(), known, u64::MAX).await;
+    let (highest, began) = (&found.highest, Instant::now());
+    while age(highest.tip) >= STANDSTILL
+        && let Some(ceiling) = ceiling(&endpoint, &highest.state).await
+    {
+        if began.elapsed() > CATCHING_UP {
+            let hints = [hints, Vec::from_iter(found.answered)].concat();
+            let known = if known.tip.height <= ceiling { known } else { &Snapshot::default() };
+            let lower = search(network, endpoint, hints, known, ceiling).await;
+            return Survey { passed_over: Some(highest.tip.height), ..lower };
+        }
+        sleep(GLANCE).await;
+    }
+    found
+}
+
+/// The least height at which every committee that answers could pledge, if that lacks some of a state's entries.
+async fn ceiling(endpoint: &Endpoint, state: &State) -> Option<u64> {
+    let probe = async |member: &Member| {
+        let peer = Peer { key: member.id, address: state.roster().node(&member.id)?.contact.address };
+        wire::call(endpoint, peer, Probe, PATIENCE).await.ok()
+    };
+    let of_committee = async |committee: &Committee| {
+        let answers = Vec::from_iter(join_all(committee.members.iter().map(probe)).await.into_iter().flatten());
+        let of_quorum = |measure: fn(&Health) -> u64| {
+            let mut all = Vec::from_iter(answers.iter().map(|it| (it.era, measure(it))));
+            all.sort_unstable();
+            all.get(committee.quorum() - 1).copied()
+        };
+        of_quorum(|it| it.position.0).zip(of_quorum(|it| it.tip.height))
+    };
+    let incoming = state.partitions().filter_map(|it| Some(&it.incoming()?.committee));
+    let committees = state.partitions().map(|it| &it.committee).chain(incoming);
+    let reached = join_all(committees.map(of_committee)).await;
+    let (positions, heights): (Vec<_>, Vec<_>) = reached.into_iter().flatten().unzip();
+    let ((era, position), (_, height)) = positions.into_iter().max().zip(heights.into_iter().max())?;
+    (era == state.era() && position < state.position().0).then_some(height)
+}
+
+/// Asks the `hints`, and all the nodes that their answers name, again and again until none has anything new up to a height.
 ///
 /// If the last block's date is still to come, only waiting shows whether the log has stopped.
 ///
 /// It goes on from a `known` state, so that no council whose term had ended by then can mislead it, unless no node has come so far.
-pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>, known: &Snapshot) -> Survey {
+async fn search(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>, known: &Snapshot, ceiling: u64) -> Survey {
     let mut follower = Arc::new(Follower::new(Replica::new(network.clone()), endpoint.clone(), hints.clone()));
     follower.replica().publish(known.clone().into());
-    if !is_reached(&follower).await {
+    if !is_reached(&follower, ceiling).await {
         follower = Arc::new(Follower::new(Replica::new(network.clone()), endpoint, hints));
     }
     let (mut certified, began) = (None::<CertifiedSnapshot>, Instant::now());
@@ -60,7 +109,7 @@ pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>,
             calls.spawn(async move { (peer, follower.ask(peer, follow, PATIENCE).await) });
         }
         while let Some(Ok((peer, reply))) = calls.join_next().await {
-            let Ok(update) = reply else { continue };
+            let Ok(update) = reply.map(|update| up_to(ceiling, update)) else { continue };
             keepers.extend((update.height > 0).then_some(peer.key));
             let rank = |snapshot: Option<&CertifiedSnapshot>| snapshot.map(|it| (it.era(), it.height));
             let later = update.snapshot.as_ref().filter(|&it| rank(Some(it)) > rank(certified.as_ref())).cloned();
@@ -75,20 +124,27 @@ pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>,
         if is_ahead(highest.tip) && age(highest.tip) < STANDSTILL && began.elapsed() < WATCH {
             sleep(GLANCE).await;
         } else if !has_grown || is_fresh(highest.tip) {
-            return Survey { highest, answered, keepers, certified };
+            return Survey { highest, answered, keepers, certified, passed_over: None };
         }
         follow = Follow::beyond(&highest, true);
     }
 }
 
+fn up_to(ceiling: u64, mut update: Update) -> Update {
+    update.snapshot.take_if(|snapshot| snapshot.height > ceiling);
+    update.blocks.retain(|certified| certified.block.header.height <= ceiling);
+    update
+}
+
 /// Whether any node shows a follower's own state, or a later one.
-async fn is_reached(follower: &Follower) -> bool {
+async fn is_reached(follower: &Follower, ceiling: u64) -> bool {
     let known = follower.replica().current();
     let checkpoint = known.encode().checkpoint();
     let reaches = |update: Update| {
         update.blocks.iter().any(|certified| certified.block.header.digest() == known.tip.digest)
             || update.snapshot.as_ref().is_some_and(|snapshot| snapshot.checkpoint() == checkpoint)
-            || (follower.replica().take(update).is_ok() && follower.replica().current().tip != known.tip)
+            || (follower.replica().take(up_to(ceiling, update)).is_ok()
+                && follower.replica().current().tip != known.tip)
     };
     let calls = follower.everybody().into_iter().map(|peer| follower.ask(peer, Follow::AFRESH, PATIENCE));
     known.tip.height > 0 && FuturesUnordered::from_iter(calls).any(|reply| ready(reply.is_ok_and(reaches))).await

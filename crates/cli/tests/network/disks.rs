@@ -186,7 +186,7 @@ fn a_record_that_has_rotted_everywhere_keeps_no_later_one_from_being_mended() {
 }
 
 /// The position of the snapshot on a node's disk.
-fn snapshot_position(network: &Cooperative, index: usize) -> Option<u64> {
+pub fn snapshot_position(network: &Cooperative, index: usize) -> Option<u64> {
     let certified: CertifiedSnapshot = files::read(&network.data(index).join("log/snapshot")).ok()?;
     Some(borsh::from_slice::<Snapshot>(&certified.bytes).unwrap().state.position().0)
 }
@@ -196,7 +196,7 @@ fn members_whose_records_are_lost_repair_their_other_books_and_are_no_holders() 
     let (network, _) = with_archived_records(1);
     let (members, tenure) = (network.members(0), partition(&network)["tenure"].clone());
     let book = |index, name: &str| network.data(index).join("log").join(name);
-    let (keepers, position) = ([&members[..], &[0, 1, 2, 3]].concat(), network.status()["position"].as_u64());
+    let (keepers, position) = (network.running(), network.status()["position"].as_u64());
     eventually("no block has the records", || {
         keepers.iter().all(|&index| snapshot_position(&network, index) >= position)
     });

@@ -105,7 +105,9 @@ fn small_batches_share_files_and_only_a_partitions_own_members_keep_its_whole_hi
     };
     let (whole, latest) = ("history-partition-0", "history-partition-0-latest");
     let resharings = &format!("history-partition-0-tenure-{tenure}")[..];
-    eventually("a member keeps only its own committee's re-sharings", || histories(newcomer) == [whole, resharings]);
+    eventually("a member keeps no earlier committee's re-sharings", || {
+        histories(newcomer) == [whole, latest, resharings]
+    });
     eventually("the council keeps only what is recent", || {
         histories(0) == [latest, resharings] && length(0, latest) * 10 < length(newcomer, whole)
     });

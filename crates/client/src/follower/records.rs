@@ -1,14 +1,21 @@
 //! Fetching the records of histories from whoever keeps them.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::{Accumulator, History, Partition, Proved, Record, Snapshot};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_ledger::{Accumulator, History, Partition, Proved, Record, Snapshot, State};
 use ledgerline_net::Peer;
 use tokio::time::sleep;
 
 use super::{Follower, MAX_PATIENCE, MAX_PAUSE, PAUSE, shuffled};
 use crate::wire::{self, Follow, Records};
+
+/// Where all nodes are asked once, each has this long to itself before the next is asked too, and this long in all.
+const HEAD_START: Duration = Duration::from_millis(100);
+const ONE_TRY: Duration = Duration::from_secs(5);
 
 impl Follower {
     /// From one to `limit` consecutive records of a history, each proved against the state. It waits for the state to
@@ -44,6 +51,42 @@ impl Follower {
         }
     }
 
+    /// The nodes that may have the records of a state which this follower has yet to reach, the likeliest first.
+    pub fn sources(&self, state: &State) -> Vec<Peer> {
+        let roster = state.roster().nodes().map(|node| Peer { key: node.id, address: node.contact.address });
+        let all = roster.chain(self.everybody()).filter(|peer| peer.key != self.endpoint.key());
+        let mut sources = shuffled(all.collect::<HashSet<_>>().into_iter().collect());
+        let council = state.council().members(self.replica.network());
+        sources.sort_by_key(|peer| (state.roster().is_absent(&peer.key), !council.contains(&peer.key)));
+        sources
+    }
+
+    /// Up to `limit` consecutive records of such a state, or none once all the `sources` have failed. The one that
+    /// hands them over is put first.
+    pub async fn records_in(
+        &self,
+        state: &State,
+        sources: &mut [Peer],
+        history: History,
+        from: u64,
+        limit: u32,
+    ) -> Vec<Record> {
+        let Ok(accumulator) = state.history(history) else { return Vec::new() };
+        let request = Records { history, from, limit, of: accumulator.count() };
+        let ask = async |(turn, peer): (usize, Peer)| {
+            sleep(HEAD_START * turn as u32).await;
+            (turn, self.proofs_from(peer, request, accumulator, ONE_TRY).await)
+        };
+        let mut calls = FuturesUnordered::from_iter(sources.iter().copied().enumerate().map(ask));
+        while let Some((turn, proofs)) = calls.next().await {
+            if !proofs.is_empty() {
+                sources.swap(0, turn);
+                return proofs.into_iter().map(|proved| proved.record).collect();
+            }
+        }
+        Vec::new()
+    }
+
     /// As many of some records as one node hands over, and proves.
     pub async fn proofs_from(&self, peer: Peer, request: Records, of: &Accumulator, patience: Duration) -> Vec<Proved> {
         let proofs = wire::call(&self.endpoint, peer, request, patience).await.unwrap_or_default();
@@ -68,7 +111,7 @@ impl Follower {
             History::Public(_) => vec![self.council(), self.everybody()],
             History::Partition(id) if is_archived(id) => vec![members(state.partition(id).ok())],
             History::Partition(id) | History::Custody(id, _) => {
-                vec![[self.council(), members(state.partition(id).ok())].concat()]
+                vec![[self.council(), members(state.partition(id).ok())].concat(), self.everybody()]
             }
         };
         let (upstreams, mut others) = (*self.upstreams.borrow(), Vec::from_iter(ranks.into_iter().flat_map(shuffled)));

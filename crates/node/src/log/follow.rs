@@ -10,6 +10,7 @@ use ledgerline_ledger::{Endorsed, Entry, Item, Reveal, Snapshot, Statement};
 use ledgerline_net::Peer;
 use tokio::time::{Instant, timeout};
 
+use super::jumps::Jumps;
 use crate::{Node, blocking, council};
 
 /// Each relay has about this many nodes that may pick it, for each of their two upstreams.
@@ -48,13 +49,16 @@ impl Replay {
 
 /// Follows relays whenever this node has no seat, or its seat is silent. It picks them afresh for each new council.
 pub async fn follow(node: &Arc<Node>) -> Infallible {
-    let replay = Replay::of(node);
-    let take = |update| {
-        let (node, is_barred) = (node.clone(), replay.as_ref().is_some_and(|replay| replay.bars(&update)));
-        if is_barred {
+    let (replay, jumps) = (&Replay::of(node), &Jumps::default());
+    let take = |update| async move {
+        if replay.as_ref().is_some_and(|replay| replay.bars(&update)) {
             tracing::info!("this node takes no snapshot yet, since its seat may have the blocks before it");
+            return Ok(());
+        } else if !jumps.prepare(node, &update).await? {
+            return Ok(());
         }
-        blocking(move || if is_barred { Ok(()) } else { node.log.take(node.replica(), update) })
+        let node = node.clone();
+        blocking(move || node.log.take(node.replica(), update)).await
     };
     let mut pulse = node.chamber.pulse.subscribe();
     loop {

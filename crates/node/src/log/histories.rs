@@ -1,7 +1,7 @@
 //! The histories that this node keeps, and for how long.
 //!
-//! Only a partition's own members keep all of its batches' records. The council keeps those since its oldest committee was
-//! drawn, in case its members were all away. Re-sharings go with their committee at Release. Old volumes of the
+//! Only a partition's own members keep all of its batches' records. Every node keeps those since its oldest committee was
+//! drawn, in case its members were all away and the council is lost. Re-sharings go with their committee at Release. Old volumes of the
 //! public history are left to [`super::volumes`].
 
 use std::collections::BTreeMap;
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use ledgerline_client::wire::Records;
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Custody, History, Network, PartitionId, Position, Proved, Record, State, Volumes};
+use ledgerline_ledger::{History, PartitionId, Position, Proved, Record, State, Volumes};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -28,7 +28,7 @@ const TRUSTED: Duration = Duration::from_secs(10);
 const SCRUB_STEP: u64 = 128;
 const SCRUB_STEPS: usize = 16;
 
-/// Names a book. A councillor that joins a committee has both, so that it need not give up one to fetch the other.
+/// Names a book. A member has both, so that it need not give up one to fetch the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Title {
     Whole(History),
@@ -38,15 +38,17 @@ pub enum Title {
 
 impl Title {
     /// The books that a node keeps, but for old volumes.
-    pub fn kept_by(node: &PublicKey, network: &Network, state: &State) -> Vec<Self> {
-        let in_council = state.council().has(network, node);
+    pub fn kept_by(node: &PublicKey, state: &State) -> Vec<Self> {
+        let own = state.partitions().filter(|it| it.custodies().any(|it| it.committee.seat_of(node).is_some()));
+        own.map(|partition| Self::Whole(History::Partition(partition.id))).chain(Self::common(state)).collect()
+    }
+
+    /// Those that every node keeps. They have each record that a committee may have missed.
+    pub fn common(state: &State) -> Vec<Self> {
         let mut kept = Vec::from_iter(state.public().recent().map(Self::volume));
         for partition in state.partitions() {
-            let is_mine = |custody: &Custody| custody.committee.seat_of(node).is_some();
-            let custodies = partition.custodies().filter(|custody| in_council || is_mine(custody));
-            kept.extend(custodies.map(|custody| Self::Whole(History::Custody(partition.id, custody.tenure))));
-            kept.extend(partition.custodies().any(is_mine).then_some(Self::Whole(History::Partition(partition.id))));
-            kept.extend(in_council.then_some(Self::Latest(partition.id)));
+            kept.extend(partition.custodies().map(|it| Self::Whole(History::Custody(partition.id, it.tenure))));
+            kept.push(Self::Latest(partition.id));
         }
         kept
     }

@@ -11,6 +11,7 @@ mod decrees;
 mod follow;
 mod frames;
 mod histories;
+mod jumps;
 mod loans;
 mod marks;
 mod serve;
@@ -145,13 +146,8 @@ impl Log {
         if let Some((decreed, _)) = verified.snapshot.as_ref().filter(|it| it.0.era() > replica.current().state.era()) {
             decrees::keep(self, decreed);
             return Ok(());
-        } else if let Some(decree) = self.pledged.borrow().last() {
-            // It may still come as far as the decree's own start, whose records others may need.
-            let is_kept =
-                |height| height <= decree.from.height && replica.current().state.era() == decree.restart.ended;
-            verified.snapshot.take_if(|(snapshot, _)| !is_kept(snapshot.height));
-            verified.blocks.retain(|certified| is_kept(certified.block.header.height));
         }
+        self.keep_to_pledge(replica, &mut verified);
         if let Some((certified, snapshot)) = verified.snapshot.take() {
             tracing::info!(height = snapshot.tip.height, position = %snapshot.state.position(), "starting from a snapshot");
             lock(&self.tail).rest_on(certified);
@@ -161,6 +157,16 @@ impl Log {
         self.write_blocks(&mut writer, &verified.blocks);
         self.advance(&mut writer, replica, verified);
         Ok(())
+    }
+
+    /// A node that has pledged itself may still come as far as the decree's own start, whose records others may need.
+    fn keep_to_pledge(&self, replica: &Replica, verified: &mut Verified) {
+        if let Some(decree) = self.pledged.borrow().last() {
+            let is_kept =
+                |height| height <= decree.from.height && replica.current().state.era() == decree.restart.ended;
+            verified.snapshot.take_if(|(snapshot, _)| !is_kept(snapshot.height));
+            verified.blocks.retain(|certified| is_kept(certified.block.header.height));
+        }
     }
 
     /// Applies a block from this node's own seat in `term`, unless a relay was first with it.
@@ -224,8 +230,7 @@ impl Log {
     }
 
     fn file(&self, replica: &Replica, step: &Step) {
-        let (state, kept_in) =
-            (&step.reached.state, |state: &State| Title::kept_by(&self.me, replica.network(), state));
+        let (state, kept_in) = (&step.reached.state, |state: &State| Title::kept_by(&self.me, state));
         // A committee's last re-sharing may share its block with a split, whose halves inherit it.
         let kept = LazyCell::new(|| BTreeSet::from_iter([kept_in(&replica.current().state), kept_in(state)].concat()));
         for filed in step.applied.iter().filter_map(|applied| applied.outcome.as_ref().ok()?.filed.as_ref()) {

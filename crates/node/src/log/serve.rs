@@ -24,7 +24,7 @@ pub async fn serve_secured(node: &Node, Secured { era, position }: Secured) -> b
 }
 
 pub async fn serve_records(node: Arc<Node>, request: Records) -> Vec<Proved> {
-    let mut kept = Title::kept_by(&node.id(), node.network(), &node.replica().current().state);
+    let mut kept = Title::kept_by(&node.id(), &node.replica().current().state);
     kept.extend(Some(Title::Whole(request.history)).filter(|&it| !kept.contains(&it) && node.log.histories.has(it)));
     let titles = Vec::from_iter(kept.into_iter().filter(|title| title.history() == request.history));
     if titles.is_empty() {

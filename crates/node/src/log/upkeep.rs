@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use ledgerline_client::is_fresh;
-use ledgerline_ledger::{History, Snapshot};
+use ledgerline_ledger::{History, Record, Snapshot};
 use tokio::time::{sleep, timeout};
 
 use super::histories::Title;
@@ -16,7 +16,7 @@ use crate::seat::Duty;
 use crate::{Node, blocking};
 
 /// How many records are asked for at once.
-const PAGE: u32 = 1024;
+pub const PAGE: u32 = 1024;
 /// How long a page is looked for, before the node looks again at what it lacks.
 const SEARCH: Duration = Duration::from_secs(600);
 /// How many records of one book are looked for at once.
@@ -61,7 +61,7 @@ pub async fn repair_histories(node: &Arc<Node>) -> Infallible {
 pub async fn scrub_histories(node: &Arc<Node>) -> Infallible {
     loop {
         sleep(SCRUB_PAUSE).await;
-        let kept = Title::kept_by(&node.id(), node.network(), &node.replica().current().state);
+        let kept = Title::kept_by(&node.id(), &node.replica().current().state);
         let node = node.clone();
         blocking(move || kept.into_iter().for_each(|title| node.log.histories.scrub_some(title))).await;
     }
@@ -70,7 +70,7 @@ pub async fn scrub_histories(node: &Arc<Node>) -> Infallible {
 /// The books that lack records, each with one that it lacks. Those that the node has done with are dropped.
 fn gaps(node: &Node) -> Vec<(Title, u64)> {
     let (current, histories) = (node.replica().current(), &node.log.histories);
-    let kept = Title::kept_by(&node.id(), node.network(), &current.state);
+    let kept = Title::kept_by(&node.id(), &current.state);
     kept.iter().for_each(|&title| histories.prepare(title, &current.state));
     if is_fresh(current.tip) && !crate::seat::has_orphans(node, &current.state) {
         histories.keep_only(&kept, &current.state);
@@ -90,7 +90,12 @@ pub async fn fetch(node: Arc<Node>, title: Title, from: u64) -> bool {
         records = node.follower.records(history, from, PAGE) => records,
         _ = node.replica().until(is_dropped) => return false,
     };
-    tracing::info!(%history, from, count = records.len(), "fetched missing records");
+    file_page(&node, title, from, records).await
+}
+
+/// Writes consecutive records that have been proved, and says whether the disk took them.
+pub async fn file_page(node: &Arc<Node>, title: Title, from: u64, records: Vec<Record>) -> bool {
+    tracing::info!(history = %title.history(), from, count = records.len(), "fetched missing records");
     let writer = node.clone();
     let append = move |(record, index)| writer.log.histories.append(title, index, &record);
     let is_filed = blocking(move || records.into_iter().zip(from..).all(append)).await;

@@ -1,0 +1,123 @@
+//! A decree may start from the state of a node that has no seat, beyond a batch that the committee knows nothing of.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::decrees::{FOUNDERS, OTHERS, answer, apart, back_up_logs, lose_council, recover, start};
+use crate::disks::snapshot_position;
+use crate::handoffs::names_in;
+use crate::harness::{Cooperative, eventually};
+use crate::trips::{Row, totals};
+
+const BYSTANDER: usize = 8;
+
+/// Waits until some nodes have saved a snapshot of all that the log has now. After a restart they have no block from before it.
+fn await_snapshots(network: &Cooperative, indices: &[usize]) {
+    let position = network.status()["position"].as_u64();
+    eventually("they have a snapshot", || indices.iter().all(|&index| snapshot_position(network, index) >= position));
+}
+
+/// Deletes a stopped node's books of the partition.
+fn burn_books(network: &Cooperative, index: usize) {
+    let log = network.data(index).join("log");
+    let books = names_in(&log).into_iter().filter(|name| name.starts_with("history-"));
+    books.for_each(|name| fs::remove_file(log.join(name)).unwrap());
+}
+
+/// Leaves every node stopped, the council wiped, and the committee's log from between two loads. Only the bystander has the
+/// state after the second, and no block of it.
+fn lose_council_after_a_missed_batch(jumps: bool) -> (Cooperative, [Vec<Row>; 2]) {
+    let network = apart();
+    network.local("add", "1 --no-council").ok();
+    let [early, late] = [1, 2].map(|seed| network.synthesize(20, seed));
+    network.load(&early).ok();
+    await_snapshots(&network, &OTHERS);
+    let put_back = back_up_logs(&network, OTHERS);
+    if jumps {
+        network.kill(&[BYSTANDER]);
+    }
+    network.load(&late).ok();
+    if jumps {
+        await_snapshots(&network, &network.running());
+        network.kill(&network.running());
+        start(&network, &[FOUNDERS, OTHERS].concat());
+        start(&network, &[BYSTANDER]);
+    }
+    await_snapshots(&network, &[BYSTANDER]);
+    lose_council(&network);
+    put_back();
+    (network, [early, late])
+}
+
+/// Starts every node, has the groups decree a council, and holds the answer to some trips.
+fn recover_with(network: &Cooperative, rows: &[Row]) {
+    start(network, &Vec::from_iter(0..=BYSTANDER));
+    recover(network, "");
+    let answer = answer(network);
+    assert_eq!((&answer["rows"], &answer["excluded"]), (&totals(rows), &json!([])));
+}
+
+#[test]
+fn a_committee_gets_the_records_that_it_missed_from_a_node_that_followed_the_lost_council() {
+    let (network, loads) = lose_council_after_a_missed_batch(false);
+    recover_with(&network, &loads.concat());
+}
+
+#[test]
+fn a_committee_gets_the_records_that_it_missed_from_a_node_that_jumped_over_them() {
+    let (network, loads) = lose_council_after_a_missed_batch(true);
+    recover_with(&network, &loads.concat());
+}
+
+#[test]
+fn a_node_that_shows_a_state_without_its_records_costs_no_earlier_batch() {
+    let (network, [early, _]) = lose_council_after_a_missed_batch(false);
+    burn_books(&network, BYSTANDER);
+    recover_with(&network, &early);
+    let later = network.synthesize(20, 3);
+    network.load(&later).ok();
+    assert_eq!(network.totals(), totals(early.iter().chain(&later)));
+}
+
+/// Restarts four nodes with two batches, after `harm` has come to the books of each.
+fn with_books_harmed(harm: impl Fn(&Cooperative, usize)) -> Cooperative {
+    let network = Cooperative::up("--nodes 4 --committee 4 --min-drivers 1 --version-gap 0 --grace 4s");
+    [1, 2].into_iter().for_each(|seed| _ = network.load(&network.synthesize(1, seed)).ok());
+    await_snapshots(&network, &FOUNDERS);
+    network.kill(&FOUNDERS);
+    FOUNDERS.into_iter().for_each(|index| harm(&network, index));
+    network.restart();
+    network
+}
+
+#[test]
+fn records_that_nobody_has_keep_no_newcomer_from_a_log_that_grows() {
+    let network = with_books_harmed(burn_books);
+    network.local("add", "1 --no-council --timeout 180s").ok();
+    await_snapshots(&network, &[4]);
+}
+
+mod open_bugs {
+    use super::*;
+    use crate::log::connect;
+
+    /// X3.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "the first batch counts as lost too")]
+    async fn a_record_that_every_disk_has_lost_costs_no_earlier_batch() {
+        let network = with_books_harmed(|network, index| {
+            for name in ["history-partition-0", "history-partition-0-latest"] {
+                let book = fs::File::options().write(true).open(network.data(index).join("log").join(name)).unwrap();
+                book.set_len(book.metadata().unwrap().len() - 1).unwrap();
+            }
+        });
+        let client = connect(&network).await;
+        let in_doubt = || {
+            let state = &client.replica().current().state;
+            state.partitions().next().map(|it| it.in_doubt(state.roster())).unwrap_or_default()
+        };
+        eventually("the members miss the record", || !in_doubt().is_empty());
+        assert!(!in_doubt().contains(0), "the first batch counts as lost too");
+    }
+}

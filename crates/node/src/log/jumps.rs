@@ -1,0 +1,83 @@
+//! Jumping to a snapshot, which has no records.
+//!
+//! A decree may start from any state that an honest node has, and the council's books are gone by then. So the records come
+//! first: a node jumps once it has all that [everybody keeps](Title::common), and so never has a state without them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_client::wire::Update;
+use ledgerline_client::{BadUpdate, age};
+use ledgerline_ledger::Snapshot;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use super::histories::Title;
+use super::upkeep::{PAGE, file_page};
+use crate::{Node, blocking, council};
+
+/// By how much a block must be younger than a failure, to have been made after it whatever the clocks say.
+const MARGIN: Duration = Duration::from_secs(3);
+/// For how long a councillor holds out, for whom a log that stands still may be waiting.
+const HOLDING_OUT: Duration = Duration::from_secs(60);
+
+/// The books that nobody could complete at the last try, each with when that was first so.
+#[derive(Default)]
+pub struct Jumps(Mutex<BTreeMap<Title, Instant>>);
+
+impl Jumps {
+    /// Fetches the records that an update passes over, and says whether it may be taken.
+    ///
+    /// A record that nobody has while the council makes blocks is not worth waiting for, and must not keep nodes from the log.
+    pub async fn prepare(&self, node: &Arc<Node>, update: &Update) -> Result<bool, BadUpdate> {
+        // A decree is obeyed at once.
+        if update.snapshot.as_ref().is_none_or(|it| it.era() > node.replica().current().state.era()) {
+            return Ok(true);
+        }
+        let (mut failures, own, update) = (self.0.lock().await, node.clone(), update.clone());
+        let Some(landing) = blocking(move || landing(&own, update)).await? else { return Ok(true) };
+        let titles = Title::common(&landing.state);
+        let fetched = join_all(titles.iter().map(|&title| complete(node, &landing, title))).await;
+        let lacking = titles.into_iter().zip(fetched).filter(|(_, is_complete)| !is_complete);
+        *failures = lacking.map(|(it, _)| (it, failures.get(&it).copied().unwrap_or_else(Instant::now))).collect();
+        let Some(waited) = failures.values().map(Instant::elapsed).min() else { return Ok(true) };
+
+        let is_awaited = landing.state.council().has(node.network(), &node.id()) && council::is_on_disk(&node.folder);
+        let goes_without = age(landing.tip) + MARGIN < waited || (is_awaited && waited > HOLDING_OUT);
+        tracing::warn!(books = ?failures.keys(), goes_without, "nobody has handed over the records before a snapshot");
+        if goes_without {
+            failures.clear();
+        }
+        Ok(goes_without)
+    }
+}
+
+/// Where an update would leave the node, if it has to jump there. The books that its blocks close may be gone already.
+fn landing(node: &Node, update: Update) -> Result<Option<Arc<Snapshot>>, BadUpdate> {
+    let replica = node.replica();
+    let mut verified = replica.verify(update)?;
+    node.log.keep_to_pledge(replica, &mut verified);
+    let step = |before: Arc<Snapshot>, block| replica.step_from(&before, block).reached;
+    Ok(verified.snapshot.map(|(_, start)| verified.blocks.iter().map(|it| &it.block).fold(Arc::new(start), step)))
+}
+
+/// Brings a book up to a state, and says whether the others had all of it. A disk that fails keeps no node from the log.
+async fn complete(node: &Arc<Node>, landing: &Arc<Snapshot>, title: Title) -> bool {
+    let mut sources = node.follower.sources(&landing.state);
+    loop {
+        let (own, wanted) = (node.clone(), landing.clone());
+        let next_missing = move || {
+            own.log.histories.prepare(title, &wanted.state);
+            own.log.histories.next_missing(title, &wanted.state)
+        };
+        let Some(from) = blocking(next_missing).await else { return true };
+        let records = node.follower.records_in(&landing.state, &mut sources, title.history(), from, PAGE).await;
+        if records.is_empty() {
+            return false;
+        } else if !file_page(node, title, from, records).await {
+            return true;
+        }
+    }
+}
