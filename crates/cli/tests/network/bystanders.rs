@@ -58,20 +58,20 @@ fn recover_with(network: &Cooperative, rows: &[Row]) {
     assert_eq!((&answer["rows"], &answer["excluded"]), (&totals(rows), &json!([])));
 }
 
-#[test]
-fn a_committee_gets_the_records_that_it_missed_from_a_node_that_followed_the_lost_council() {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_committee_gets_the_records_that_it_missed_from_a_node_that_followed_the_lost_council() {
     let (network, loads) = lose_council_after_a_missed_batch(false);
     recover_with(&network, &loads.concat());
 }
 
-#[test]
-fn a_committee_gets_the_records_that_it_missed_from_a_node_that_jumped_over_them() {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_committee_gets_the_records_that_it_missed_from_a_node_that_jumped_over_them() {
     let (network, loads) = lose_council_after_a_missed_batch(true);
     recover_with(&network, &loads.concat());
 }
 
-#[test]
-fn a_node_that_shows_a_state_without_its_records_costs_no_earlier_batch() {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_shows_a_state_without_its_records_costs_no_earlier_batch() {
     let (network, [early, _]) = lose_council_after_a_missed_batch(false);
     burn_books(&network, BYSTANDER);
     recover_with(&network, &early);
