@@ -11,10 +11,9 @@ use clap::Args;
 use ledgerline_client::saving::ContributeError;
 use ledgerline_client::{Holdup, files};
 use ledgerline_committee::Signature;
-use ledgerline_query::TripError;
 use ledgerline_sharing::Seed;
 use ledgerline_trips::import::{Imported, Place};
-use ledgerline_trips::{Problem, ReadError, Reader, Run};
+use ledgerline_trips::{ReadError, Reader, Run};
 use serde_json::json;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -154,7 +153,7 @@ fn survey(reader: Reader, output: Output) -> Result<u64, ReadError> {
     for run in reader {
         let run = run?;
         total += run.rows;
-        if let Some(error) = run.trips.err().filter(is_malformed) {
+        if let Some(error) = run.trips.err().filter(ReadError::is_malformed) {
             let (driver_id, first_row, rows) = (run.driver_id, run.first_row, run.rows);
             output.record(
                 &json!({"driver_id": driver_id, "first_row": first_row, "rows": rows, "error": error.to_string()}),
@@ -163,16 +162,6 @@ fn survey(reader: Reader, output: Output) -> Result<u64, ReadError> {
         }
     }
     Ok(total)
-}
-
-/// Whether a value is not even of its column's kind, which casts doubt on how the whole file was written.
-fn is_malformed(error: &ReadError) -> bool {
-    match error {
-        ReadError::Value { problem: Problem::NotInRange { text, .. }, .. } => text.trim().parse::<i128>().is_err(),
-        ReadError::Value { problem: Problem::Trip(error), .. } => matches!(error, TripError::BadTimestamp(_)),
-        ReadError::Value { problem, .. } => *problem == Problem::NotText,
-        _ => true,
-    }
 }
 
 /// What has been acknowledged, and what has not.

@@ -4,7 +4,7 @@ use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip, TripError};
 
 use crate::{Place, Problem, ReadError};
 
-/// In the order in which they are written. They are read in any order, and others are ignored.
+/// In the order in which they are written. They are read in any order, and others are ignored, but for `currency`.
 pub(crate) const COLUMNS: [&str; WIDTH] = [
     "driver_id",
     "started_at",
@@ -25,29 +25,41 @@ pub(crate) const DRIVER_ID: usize = 0;
 pub(crate) const STARTED_AT: usize = 1;
 /// The columns before this one are text, and the rest are numbers.
 pub(crate) const FIRST_NUMBER: usize = 5;
+/// Those numbers.
+const NUMBERS: [Attribute; WIDTH - FIRST_NUMBER] = {
+    use Attribute::*;
+    [Duration, Wait, Distance, BasePay, Tip, Bonus, RiderFare, Surge]
+};
 
-/// Where a file has each of [`COLUMNS`].
-pub(crate) type Positions = [Option<usize>; WIDTH];
+/// The columns that are read: [`COLUMNS`], and then one that a file need not have.
+pub(crate) const READ: [&str; WIDTH + 1] = {
+    let mut read = ["currency"; WIDTH + 1];
+    read.split_at_mut(WIDTH).0.copy_from_slice(&COLUMNS);
+    read
+};
+
+/// Where a file has each of [`READ`].
+pub(crate) type Positions = [Option<usize>; READ.len()];
 
 pub(crate) fn find(header: &[String], needs_driver: bool) -> Result<Positions, ReadError> {
-    let mut positions = [None; WIDTH];
-    for (index, column) in COLUMNS.into_iter().enumerate() {
+    let mut positions = [None; READ.len()];
+    for (index, column) in READ.into_iter().enumerate() {
         let mut matches = (0..header.len()).filter(|&position| header[position].trim().eq_ignore_ascii_case(column));
         positions[index] = matches.next();
         if matches.next().is_some() {
             return Err(ReadError::RepeatedColumn(column));
         }
-        if positions[index].is_none() && (index != DRIVER_ID || needs_driver) {
+        if positions[index].is_none() && index < WIDTH && (index != DRIVER_ID || needs_driver) {
             return Err(ReadError::MissingColumn(column));
         }
     }
     Ok(positions)
 }
 
-/// One row's values, in the order of [`COLUMNS`]. A missing value is empty.
+/// One row's values, in the order of [`READ`]. A missing value is empty.
 pub(crate) struct Record<'a> {
     pub place: Place,
-    pub cells: [&'a [u8]; WIDTH],
+    pub cells: [&'a [u8]; READ.len()],
 }
 
 /// A file, row by row.
@@ -61,10 +73,28 @@ pub(crate) trait Source: Send {
 }
 
 impl Record<'_> {
+    /// A malformed value outranks one that is only not allowed.
     pub fn trip(&self, schema: &Schema) -> Result<Trip, ReadError> {
+        self.read(schema).map_err(|first| self.malformation().unwrap_or(first))
+    }
+
+    fn malformation(&self) -> Option<ReadError> {
+        let texts = READ.map(|column| self.text(column).err());
+        let numbers = NUMBERS.map(|attribute| self.number(attribute).err());
+        [self.start().err()].into_iter().chain(texts).chain(numbers).flatten().find(ReadError::is_malformed)
+    }
+
+    fn start(&self) -> Result<Timestamp, ReadError> {
+        self.required("started_at")?.parse().map_err(|error: TripError| self.error("started_at", error.into()))
+    }
+
+    fn read(&self, schema: &Schema) -> Result<Trip, ReadError> {
+        if !["", "usd"].contains(&self.text("currency")?.to_lowercase().as_str()) {
+            return Err(self.error("currency", Problem::NotDollars));
+        }
         let invalid = |error: TripError| self.error(error.column(), error.into());
         let others = (
-            self.required("started_at")?.parse().map_err(invalid)?,
+            self.start()?,
             self.required("city")?.to_owned(),
             self.required("platform")?.to_owned(),
             self.required("service")?.parse().map_err(invalid)?,
@@ -76,7 +106,7 @@ impl Record<'_> {
     }
 
     fn text(&self, column: &'static str) -> Result<&str, ReadError> {
-        let index = COLUMNS.iter().position(|&name| name == column).expect("a trip's attributes are among the columns");
+        let index = READ.iter().position(|&name| name == column).expect("a trip's attributes are among the columns");
         str::from_utf8(self.cells[index]).map(str::trim).map_err(|_| self.error(column, Problem::NotText))
     }
 

@@ -21,6 +21,9 @@ impl<R: Read> CsvSource<R> {
         let input = Checked(input, Quoting::new(b',')).chain(b"\n".as_slice());
         let mut reader = ReaderBuilder::new().flexible(true).terminator(Terminator::Any(b'\n')).from_reader(input);
         let header = reader.byte_headers().map_err(io::Error::from)?;
+        if header.as_slice().trim_ascii_end().windows(2).any(|pair| pair[0] == b'\r' && pair[1] != b'\n') {
+            return Err(ReadError::BareReturn);
+        }
         let header: Vec<_> = header.iter().map(|name| String::from_utf8_lossy(name).trim().to_owned()).collect();
         Ok(Self { positions: columns::find(&header, needs_driver)?, reader, record: ByteRecord::new(), header })
     }

@@ -34,6 +34,8 @@ pub enum ReadError {
     Parquet(#[from] parquet::errors::ParquetError),
     #[error("the Parquet file is damaged")]
     Damaged,
+    #[error("its lines end in a carriage return alone; save it with line feeds")]
+    BareReturn,
     #[error("there is no column {0}; a file of trips has the columns {all}", all = COLUMNS.join(", "))]
     MissingColumn(&'static str),
     #[error("there are two columns named {0}")]
@@ -53,6 +55,26 @@ pub enum ReadError {
     Value { place: Place, column: &'static str, problem: Problem },
 }
 
+impl ReadError {
+    /// Whether it is more than a value that is not allowed. One that is not even of its column's kind casts doubt on how
+    /// the whole file was written.
+    pub fn is_malformed(&self) -> bool {
+        let Self::Value { problem, .. } = self else { return true };
+        match problem {
+            Problem::NotInRange { text, .. } => !is_whole_number(text),
+            Problem::Trip(error) => matches!(error, TripError::BadTimestamp(_)),
+            Problem::NotText => true,
+            Problem::Empty | Problem::NotDollars => false,
+        }
+    }
+}
+
+fn is_whole_number(text: &str) -> bool {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let digits = whole.strip_prefix(['+', '-']).unwrap_or(whole);
+    !digits.is_empty() && digits.bytes().all(|it| it.is_ascii_digit()) && fraction.bytes().all(|it| it == b'0')
+}
+
 /// What is wrong with one value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
@@ -61,6 +83,8 @@ pub enum Problem {
     Empty,
     #[error("it is not UTF-8 text")]
     NotText,
+    #[error("the pay is not in US dollars")]
+    NotDollars,
     #[error("{text:?} is not a whole number from {min} to {max}")]
     NotInRange { text: String, min: u64, max: u64 },
     #[error(transparent)]

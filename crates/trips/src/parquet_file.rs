@@ -13,7 +13,7 @@ use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescriptor;
 
-use crate::columns::{self, COLUMNS, Positions, Record, STARTED_AT, Source, WIDTH};
+use crate::columns::{self, Positions, READ, Record, STARTED_AT, Source};
 use crate::{Place, ReadError};
 
 /// The rows decoded at a time.
@@ -23,10 +23,10 @@ pub(crate) struct ParquetSource {
     file: SerializedFileReader<File>,
     positions: Positions,
     next_group: usize,
-    /// Of the current row group, each with its index in [`COLUMNS`].
+    /// Of the current row group, each with its index in [`READ`].
     columns: Vec<(usize, Column)>,
     left_in_group: usize,
-    batch: [Vec<Vec<u8>>; WIDTH],
+    batch: [Vec<Vec<u8>>; READ.len()],
     left_in_batch: std::ops::Range<usize>,
     rows_read: u64,
 }
@@ -73,7 +73,7 @@ impl ParquetSource {
         }
         let rows = self.left_in_group.min(BATCH);
         for (index, column) in &mut self.columns {
-            self.batch[*index] = column.read(rows)?.ok_or(ReadError::ColumnType(COLUMNS[*index]))?;
+            self.batch[*index] = column.read(rows)?.ok_or(ReadError::ColumnType(READ[*index]))?;
         }
         self.left_in_group -= rows;
         self.left_in_batch = 0..rows;
@@ -137,7 +137,7 @@ enum Meaning {
 impl Meaning {
     fn of(column: &ColumnDescriptor, index: usize) -> Result<Self, ReadError> {
         use ConvertedType as Type;
-        let unreadable = Err(ReadError::ColumnType(COLUMNS[index]));
+        let unreadable = Err(ReadError::ColumnType(READ[index]));
         if column.max_rep_level() > 0 || column.path().parts().len() > 1 {
             return unreadable;
         }

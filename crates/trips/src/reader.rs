@@ -20,7 +20,7 @@ pub struct Run {
     pub first_row: u64,
     /// How many there are.
     pub rows: u64,
-    /// All of them, or else the first bad value among them.
+    /// All of them, or else the first malformed value among them, or else the first that is not allowed.
     pub trips: Result<Vec<Trip>, ReadError>,
     /// What kind of file they are from.
     pub origin: Origin,
@@ -88,11 +88,11 @@ impl Reader {
             });
             run.rows += 1;
             self.rows_read += 1;
-            if let Ok(trips) = &mut run.trips {
-                match record.trip(&self.schema) {
-                    Ok(trip) => trips.push(trip),
-                    Err(error) => run.trips = Err(error),
-                }
+            match (&mut run.trips, record.trip(&self.schema)) {
+                (Ok(trips), Ok(trip)) => trips.push(trip),
+                (Ok(_), Err(error)) => run.trips = Err(error),
+                (Err(first), Err(error)) if error.is_malformed() && !first.is_malformed() => *first = error,
+                (Err(_), _) => {}
             }
             if ended.is_some() {
                 return Ok(ended);

@@ -53,16 +53,21 @@ fn write_synthetic(path: &Path, rows: u64) {
 
 /// A Parquet file of [`ROW`], all text except for one column of this type and value.
 fn parquet_with(column: &str, physical: &str, logical: &str, value: f64) -> Result<Reader, ReadError> {
+    parquet_of([HEADER, ROW], (column, physical, logical, value))
+}
+
+fn parquet_of([header, row]: [&str; 2], typed: (&str, &str, &str, f64)) -> Result<Reader, ReadError> {
+    let (column, physical, logical, value) = typed;
     let field = |name| match name == column {
         true => format!("required {physical} {name} {logical};"),
         false => format!("required binary {name} (STRING);"),
     };
-    let fields = parse_message_type(&format!("message m {{ {} }}", HEADER.split(',').map(field).collect::<String>()));
+    let fields = parse_message_type(&format!("message m {{ {} }}", header.split(',').map(field).collect::<String>()));
     let (_folder, path) = scratch("trips");
     let file = std::fs::File::create(&path).unwrap();
     let mut writer = SerializedFileWriter::new(file, Arc::new(fields.unwrap()), Arc::default()).unwrap();
     let mut group = writer.next_row_group().unwrap();
-    for text in ROW.split(',') {
+    for text in row.split(',') {
         let mut column = group.next_column().unwrap().unwrap();
         match column.untyped() {
             ColumnWriter::ByteArrayColumnWriter(writer) => writer.write_batch(&[text.into()], None, None),
@@ -214,4 +219,37 @@ fn a_stray_quote_refuses_the_file_and_swallows_no_rows() {
     assert!(complaint(noted(["", "", "\"cut sho"])).contains("line 4 has a stray quote"));
     let good = ["6'2\"", "\"late, and\n\"\"great\"\"\"\r", "\"\""];
     assert_eq!(noted(good).unwrap().check().unwrap().rows, 3);
+}
+
+/// The file was written by pyarrow, with `write_page_checksum`. Our own writer gives none.
+#[test]
+fn a_parquet_page_whose_checksum_is_wrong_refuses_the_file() {
+    let mut bytes = include_bytes!("checksums.parquet").to_vec();
+    assert_eq!(first_trip(csv(&bytes)), first_trip(csv([HEADER, ROW].join("\n"))));
+    let pay = bytes.windows(8).position(|it| it == 900u64.to_le_bytes()).unwrap();
+    bytes[pay] ^= 1;
+    assert!(complaint(csv(bytes)).contains("checksum"));
+}
+
+#[test]
+fn a_column_of_currencies_must_name_no_other_than_dollars_in_either_format() {
+    for (currency, is_dollars) in [("USD", true), ("usd", true), ("", true), ("MXN", false)] {
+        let (header, row) = (format!("{HEADER},Currency"), format!("{ROW},{currency}"));
+        for reader in [csv(format!("{header}\n{row}")), parquet_of([&header, &row], ("wait_s", "int32", "", 30.0))] {
+            match reader.unwrap().next().unwrap().unwrap().trips {
+                Ok(_) => assert!(is_dollars, "{currency}"),
+                Err(why) => assert!(!is_dollars && why.to_string().contains("column currency: the pay is not in US")),
+            }
+        }
+    }
+}
+
+#[test]
+fn lines_that_end_in_a_bare_carriage_return_are_not_taken_for_one_header() {
+    for last in ["note", ""] {
+        let text = format!("{HEADER},{last}\r{ROW},\r");
+        assert!(complaint(csv(text)).contains("carriage return"), "{last}");
+    }
+    let noted = format!("{HEADER},\"a\r\nnote\"\r\n{ROW},\r\n");
+    assert_eq!(csv(noted).unwrap().check().unwrap().rows, 1);
 }
