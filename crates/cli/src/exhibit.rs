@@ -46,10 +46,15 @@ impl Export {
         let (client, output, job) = (options.home()?.client(&anonymous()), options.output(), self.job);
         let fetching = async {
             client.ready().await;
-            client.exhibit(job).await
+            let bytes = client.exhibit(job).await?;
+            let listed = client.jobs(1, |listed| listed.id == job).await.pop()?;
+            Some(client.refusal(&listed, None).await.map_or(Ok(bytes), Err))
         };
-        let bytes = options.within(PATIENCE, "the job has not ended, or no node can be reached", fetching).await?;
-        let bytes = bytes.ok_or_else(|| Failure::BadInput(format!("the log has no answer for {job}")))?;
+        let awaited = "the job has not ended, no node can be reached, or its answer takes longer to work out";
+        let fetched = options.within(PATIENCE, awaited, fetching).await?;
+        let bytes = fetched
+            .ok_or_else(|| Failure::BadInput(format!("the log has no answer for {job}")))?
+            .map_err(|why| Failure::Refused(format!("job {job} was refused: {}", plain(&why.to_string()))))?;
         files::replace(&self.out, &bytes)?;
         options.home()?.remember(&client);
         output.record(&json!({"event": "exported", "job": job.to_string(), "bytes": bytes.len()}));

@@ -3,9 +3,9 @@
 use std::time::{Duration, SystemTime};
 
 use clap::Args;
-use ledgerline_client::{Listed, Listing, Standing};
-use ledgerline_ledger::{Answer, JobId, Position, Rejection, Stage};
-use ledgerline_query::Question;
+use ledgerline_client::{Listed, Listing, Refused, Standing};
+use ledgerline_ledger::{JobId, Position, Rejection, Stage};
+use ledgerline_query::{Question, Refusal};
 use serde_json::json;
 
 use crate::analysis::parse_job;
@@ -15,6 +15,10 @@ use crate::{Failure, Options, Output};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const AWAITED: &str = "the log could not be reached; is the network running?";
+/// The steps spent on learning whether one job's outputs make an answer. No job may hold up the list of the others.
+const FINISHING: u64 = 1 << 27;
+const UNSOLVED: &str =
+    "it takes too long to work out for a list; `ledgerline result` shows its answer, or why it has none";
 
 #[derive(Args)]
 pub struct List {
@@ -53,7 +57,9 @@ impl List {
             current
         };
         let walked = options.within(PATIENCE, AWAITED, walk).await;
-        listing.jobs.iter().for_each(|job| show(job, listing.as_of, output));
+        for job in &listing.jobs {
+            show(job, client.refusal(job, Some(FINISHING)).await, listing.as_of, output);
+        }
         let current = walked.map_err(|failure| match listing.volume {
             Some(volume) => {
                 anyhow::Error::from(failure).context(format!("the list stops at volume {volume} of the public history"))
@@ -95,8 +101,8 @@ impl Cancel {
 }
 
 /// The job stood so at position `as_of` of the log.
-fn show(job: &Listed, as_of: Position, output: Output) {
-    let (state, version, reason) = describe(&job.standing);
+fn show(job: &Listed, refusal: Option<Refused>, as_of: Position, output: Output) {
+    let (state, version, reason) = describe(&job.standing, refusal);
     let asked = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(job.asked_ms));
     output.record(&json!({
         "job": job.id.to_string(),
@@ -127,16 +133,18 @@ pub(crate) fn words(question: &Question) -> String {
     }
 }
 
-fn describe(standing: &Standing) -> (&'static str, Option<Position>, Option<String>) {
+fn describe(standing: &Standing, refusal: Option<Refused>) -> (&'static str, Option<Position>, Option<String>) {
     match standing {
         Standing::Open(Stage::Held) => ("held", None, Some("it waits for review".into())),
         Standing::Open(Stage::Waiting) => ("waiting", None, Some("it waits for new trips, or for an edition".into())),
         Standing::Open(Stage::Queued(version)) => ("queued", Some(version.position), None),
         Standing::Open(Stage::Running { version, .. }) => ("running", Some(version.position), None),
-        Standing::Answered { version, answer: Answer::Published(_), .. } => ("done", Some(*version), None),
-        Standing::Answered { version, answer: Answer::Refused(reason), .. } => {
-            ("refused", Some(*version), Some(reason.clone()))
-        }
+        Standing::Answered { version, .. } => match refusal {
+            None => ("done", Some(*version), None),
+            Some(Refused::Planned(Refusal::TooIntricate)) => ("done", Some(*version), Some(UNSOLVED.into())),
+            Some(Refused::AtHome(reason)) => ("refused", Some(*version), Some(reason)),
+            Some(why) => ("refused", Some(*version), Some(why.to_string())),
+        },
         Standing::Aborted(version, why) => ("refused", *version, Some(why.to_string())),
         Standing::Cancelled(version) => ("cancelled", *version, None),
     }

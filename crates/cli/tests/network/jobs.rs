@@ -279,3 +279,24 @@ fn the_threads_that_sum_chunks_give_way_to_those_of_the_log() {
         threads.any(|thread| niceness(thread.file_name().to_str().unwrap()) >= Some(19.min(usual + 5)))
     });
 }
+
+#[test]
+fn a_job_whose_outputs_make_no_answer_is_listed_as_refused_and_is_not_exported() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --reviewers 0 --version-gap 0");
+    let mut rows = network.synthesize(200, 1);
+    for (index, (driver, trip)) in rows.iter_mut().enumerate() {
+        *driver = (index / 5).to_string();
+        trip.platform = if index < 15 { "uber" } else { "lyft" }.into();
+    }
+    network.load(&rows).ok();
+    let exhibit = network.dir().join("exhibit");
+    for (terms, code, state) in [("distance_m + factor(platform)", 3, "refused"), ("distance_m", 0, "done")] {
+        let asked = network.run(&["regress", &format!("base_pay_cents ~ {terms}"), "--timeout", "180s"]);
+        assert_eq!(asked.code, Some(code), "{asked:#?}");
+        let (job, last) = (asked.lines[0]["job"].as_str().unwrap(), asked.lines.last().unwrap());
+        let listed = network.run(&["jobs"]).ok().into_iter().find(|it| it["job"] == job).unwrap();
+        assert_eq!((listed["state"].as_str(), &listed["reason"]), (Some(state), &last["reason"]));
+        let exported = network.run(&["export", job, "--out", exhibit.to_str().unwrap(), "--timeout", "180s"]);
+        assert_eq!((exported.code, exhibit.exists()), (Some(code), code == 0), "{exported:#?}");
+    }
+}

@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Abort, Answer, Event, JobId, Outcome, Position, Record, Snapshot, Stage};
-use ledgerline_query::Question;
+use ledgerline_query::budget::metered;
+use ledgerline_query::{Plan, Question, Refusal};
 
 use super::backwards::Backwards;
-use crate::{Client, lock};
+use super::finish;
+use crate::{Client, Refused, blocking, lock};
 
 /// A job, as the log has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,6 +86,24 @@ impl Client {
                 _ => standings.extend(end_in(record)),
             }
         }
+    }
+
+    /// Why a job that its home has answered is refused, if it is. Outputs that were published may still make no answer,
+    /// which only finishing them shows. If that takes more than `steps`, the reason is [`Refusal::TooIntricate`].
+    pub async fn refusal(&self, job: &Listed, steps: Option<u64>) -> Option<Refused> {
+        let (version, answer) = match job.standing.clone() {
+            Standing::Answered { answer: Answer::Refused(reason), .. } => return Some(Refused::AtHome(reason)),
+            Standing::Answered { version, answer, .. } => (version, answer),
+            _ => return None,
+        };
+        let (schema, question) =
+            (self.replica().current().state.cities().schema(self.network(), version), job.question.clone());
+        let work = move || {
+            let plan = Plan::new(&schema, &question)?;
+            let solve = || Ok::<_, Refusal>(finish(&plan, answer).err());
+            if let Some(steps) = steps { metered(steps, solve) } else { solve() }
+        };
+        blocking(work).await.unwrap_or_else(|refusal| Some(refusal.into()))
     }
 
     /// Whether a job is open or among the recent ones. It may have been asked a moment ago, and elsewhere.
