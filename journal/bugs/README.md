@@ -155,6 +155,11 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [R4. A late call can cost a member its place in an attempt](R4-overtaken-call.md)
 - [S1. A power cut just after a split lost both halves](S1-power-cut-after-split.md)
 - [T1. A local network could get a port that browsers refuse](T1-refused-port.md)
+- [U1. `contribute` saved other values than the file had](U1-other-values.md)
+- [U2. Parquet that had to be refused was saved](U2-parquet-unchecked.md)
+- [U3. `load` drew the line between a malformed file and a spoilt run wrongly](U3-malformed-or-spoilt.md)
+- [U4. One file counted twice if it was sent with two time zones](U4-own-columns-told-twice.md)
+- [U5. `jobs` listed a refused regression as done](U5-refused-listed-as-done.md)
 - [W2b. Clustered errors take gigabytes when columns are nearly collinear](W2b-second-pass.md)
 - [W3. An aggregate over no rows was taken to be not NULL](W3-aggregate-of-no-rows.md)
 - [W4, W5, K14. Rounded fits passed for exact ones](W4-W5-K14-rounded-fits.md)

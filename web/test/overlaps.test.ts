@@ -49,6 +49,8 @@ function columns(...starts: string[]): Sent {
   return { texts: { "own.csv": [header, ...rows].join("\n") } };
 }
 
+const zoned = (start: string, zone: string): Sent => ({ ...columns(start), zone });
+
 const APART = "0 0 5 20, 30 30 35 50, 60 60 65 80";
 const [FIRST, AGAIN] = ["2024-11-03T01:30:00-05:00", "2024-11-03T01:30:00-06:00"];
 const courier = { times: DELIVERIES };
@@ -86,6 +88,9 @@ const CASES: [string, Sent, Sent, number, number][] = [
   ["those are in different uploads", notes(["08:30,lyft"]), notes(stacked), 141, 0],
   ["the clock shows an hour twice", notes([`${FIRST},uber`]), notes([`${FIRST},uber`, `${AGAIN},uber`]), 2, 0],
   ["Ledgerline's columns differ in an offset", columns(FIRST), columns(AGAIN), 2, 0],
+  ["they have none", zoned("2024-06-02T09:00", "America/Chicago"), zoned("2024-06-02T09:00", "America/Denver"), 1, 1],
+  ["they are put in a zone later", columns("2024-06-02T15:00:00Z"), zoned("2024-06-02T15:00Z", "US/Central"), 1, 1],
+  ["that zone changes nothing", columns(FIRST), zoned(FIRST, "America/Chicago"), 1, 0],
 ];
 
 let network: Network;

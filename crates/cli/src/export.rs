@@ -14,7 +14,7 @@ use crate::{Failure, Output};
 #[derive(Args, Default, PartialEq)]
 #[command(next_help_heading = "Reading an export")]
 pub struct Mapping {
-    /// Find a field in this column, such as distance_m=Distance:miles. Units: dollars, seconds, minutes, hours, miles, km, times, day-first
+    /// Find a field in this column, such as distance_m=Distance:miles. Units: dollars, seconds, minutes, hours, miles, km, times, month-first, day-first, year-first
     #[arg(long = "map", value_name = "FIELD=COLUMN[:UNIT]", value_parser = pair)]
     columns: Vec<(String, String)>,
     /// Give a field one value wherever the file has none, such as city=chicago or currency=usd
@@ -51,7 +51,7 @@ impl Mapping {
             Err(ImportError::NoTable | ImportError::TooLarge) if is_plain && !is_zip(&files[0]) => return Ok(None),
             opened => opened.map_err(|why| unusable(why.to_string()))?,
         };
-        self.amend(&mut export);
+        self.amend(&mut export).map_err(|why| unusable(format!("{why}; see --map{}", columns(&export))))?;
         output.say(reading(&export));
         if export.recipe.guessed {
             let columns = export.recipe.fields.iter().filter(|(_, source)| source.column.is_some());
@@ -69,17 +69,25 @@ impl Mapping {
         Ok(Some(imported))
     }
 
-    fn amend(&self, export: &mut Export) {
+    fn amend(&self, export: &mut Export) -> anyhow::Result<()> {
+        let mut mapped = BTreeMap::new();
         for (field, place) in &self.columns {
-            let (column, unit) =
-                place.rsplit_once(':').map_or((&place[..], None), |(column, unit)| (column, Some(unit.into())));
-            export.tell(field.clone(), Source { column: Some(column.into()), unit, ..Source::default() });
+            let is_column = export.table.header().iter().any(|it| it.to_lowercase() == place.to_lowercase());
+            let (column, unit) = match place.rsplit_once(':') {
+                Some((column, unit)) if !is_column => (column, Some(unit.into())),
+                _ => (&place[..], None),
+            };
+            if let Some(other) = mapped.insert(column.to_lowercase(), field).filter(|&other| other != field) {
+                anyhow::bail!("the column {column} is mapped to both {other} and {field}");
+            }
+            export.tell(field.clone(), Source { column: Some(column.into()), unit, ..Source::default() })?;
         }
         for (field, value) in &self.values {
-            export.tell(field.clone(), Source { value: Some(value.clone()), ..Source::default() });
+            export.tell(field.clone(), Source { value: Some(value.clone()), ..Source::default() })?;
         }
-        export.tell("started_at".into(), Source { zone: self.timezone.clone(), ..Source::default() });
+        export.tell("started_at".into(), Source { zone: self.timezone.clone(), ..Source::default() })?;
         export.recipe.renames.extend(self.renames.iter().cloned());
+        Ok(())
     }
 }
 

@@ -78,7 +78,8 @@ pub enum Origin {
     /// An app's export, or a driver's notes. Another may give the same work with other amounts, or cut into other trips.
     Export {
         /// For each trip, the seconds from its start to its end, which may include pauses that its duration does not.
-        spans_s: Vec<u32>,
+        /// None for a trip that is just as Ledgerline's own columns state it, among others that are not.
+        spans_s: Vec<Option<u32>>,
     },
 }
 

@@ -18,11 +18,12 @@ struct Case {
 
 fn outcome(case: Case) -> Result<Value, ImportError> {
     let mut export = Export::open(case.files)?;
-    case.fields.into_iter().for_each(|(field, said)| export.tell(field, said));
+    case.fields.into_iter().try_for_each(|(field, said)| export.tell(field, said))?;
     let imported = import(&export, &Schema::new(case.cities, case.platforms).expect("the lists are good"))?;
     let mut outcome = json!(imported);
     if let Origin::Export { spans_s } = imported.origin {
-        spans_s.into_iter().enumerate().for_each(|(index, span)| outcome["trips"][index]["span_s"] = span.into());
+        let spans = spans_s.into_iter().enumerate().filter_map(|(index, span)| Some((index, span?)));
+        spans.for_each(|(index, span)| outcome["trips"][index]["span_s"] = span.into());
     }
     Ok(outcome)
 }

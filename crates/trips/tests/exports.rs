@@ -43,7 +43,7 @@ fn read(case: &Value, schema: &Schema) -> Result<Imported, ImportError> {
     assert!(case["name"].is_null() || case["name"] == export.recipe.name);
     export.recipe.renames = decode(&case["renames"]);
     for (field, said) in decode::<BTreeMap<String, Source>>(&case["fields"]) {
-        export.tell(field, said);
+        export.tell(field, said)?;
     }
     import(&export, schema)
 }

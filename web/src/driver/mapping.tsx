@@ -2,9 +2,10 @@
 
 import type { Charter } from "../pool/charter.ts";
 import { unitsOf } from "../trips/amount.ts";
+import { ORDERS } from "../trips/clock.ts";
 import { sourceOf } from "../trips/guess.ts";
 import { type Imported, choicesOf } from "../trips/import.ts";
-import { type Field, OTHER, type Recipe, type Source, lacking } from "../trips/recipe.ts";
+import { type Field, OTHER, type Recipe, type Source, amended, lacking } from "../trips/recipe.ts";
 import { type Table, filled } from "../trips/table.ts";
 import { t } from "../ui/language.ts";
 import { Choice } from "../ui/parts.tsx";
@@ -78,7 +79,7 @@ function answers(field: Field, schema: Charter): string[][] {
 
 function Origin({ schema, recipe, onChange, table, field }: Editing & { table: Table; field: Field }) {
   const [source, usual] = [recipe.fields[field] ?? {}, OTHER.fields[field]];
-  const set = (next?: Source) => onChange({ ...recipe, fields: { ...recipe.fields, [field]: next } });
+  const set = (next?: Source) => onChange(amended(recipe, field, next));
   const choices = answers(field, schema);
   const sample = (column: string) => filled(table, column)[0]?.slice(0, 24) ?? "";
   const columns = (recipe.guessed || recipe.marks) && field !== "pay_has_tips" ? table.header.filter(Boolean) : [];
@@ -96,7 +97,7 @@ function Origin({ schema, recipe, onChange, table, field }: Editing & { table: T
     else set(option ? { value: name } : usual);
   };
   const value = choices.length > 0 && source.value ? `value ${source.value}` : isInDoubt ? "?" : "";
-  const units = unitsOf(field).length > 0 ? unitsOf(field).map(({ name }) => name) : ["month-first", "day-first"];
+  const units = unitsOf(field).length > 0 ? unitsOf(field).map(({ name }) => name) : ORDERS;
   return (
     <div class="origin">
       {options.length > 1 && (

@@ -10,6 +10,11 @@ const MINUTE = 60_000;
 const DAY = 24 * 60 * MINUTE;
 const MAX_OFFSET_MINUTES = 14 * 60;
 
+/** Which number comes first in a date such as 12/11/24. Its name serves as the date's unit. */
+export const ORDERS = ["month-first", "day-first", "year-first"] as const;
+
+export type Order = (typeof ORDERS)[number];
+
 interface Reading {
   /** The clock's whole seconds, in milliseconds as if it were UTC. */
   wall: number;
@@ -19,8 +24,8 @@ interface Reading {
 }
 
 /** The time as the Rust client spells it, given the same moment in UTC or else the zone's name, if either is known. */
-export function timestamp(text: string, dayFirst: boolean, utc?: string, zone?: string): string {
-  let time = read(text, dayFirst);
+export function timestamp(text: string, order: Order, utc?: string, zone?: string): string {
+  let time = read(text, order);
   if (utc !== undefined) time.offset = Math.round((time.wall - read(utc).wall) / MINUTE);
   else if (zone !== undefined) time = inZone(time, offsetsIn(zone));
   else if (time.offset === undefined) throw new Unusable(t('"{0}" does not say which time zone it is in', text));
@@ -54,8 +59,8 @@ export function nearsChangeOfClocks(from: number, to: number): boolean {
   return changes && from < midnight + 3 * 3600 && to >= midnight + 3600;
 }
 
-function read(text: string, dayFirst = false): Reading {
-  const [, date, minute, second = ":00", fraction = "", offset] = TIME.exec(yearFirst(text, dayFirst) ?? text) ?? [];
+function read(text: string, order: Order = "month-first"): Reading {
+  const [, date, minute, second = ":00", fraction = "", offset] = TIME.exec(yearFirst(text, order) ?? text) ?? [];
   const clock = `${date}T${minute}${second}`;
   const wall = Date.parse(`${clock}Z`);
   if (Number.isNaN(wall) || seconds(wall) !== clock) {
@@ -65,10 +70,11 @@ function read(text: string, dayFirst = false): Reading {
 }
 
 /** Rewrites such as 6/1/24 7:00 PM. */
-function yearFirst(text: string, dayFirst: boolean): string | undefined {
+function yearFirst(text: string, order: Order): string | undefined {
   const [, a, b, c, shown, minute, second = "", half] = LOOSE.exec(text) ?? [];
   if (!a || (half && (+shown < 1 || +shown > 12))) return undefined;
-  const [year, month, day] = a.length === 4 ? [a, b, c] : dayFirst ? [c, b, a] : [c, a, b];
+  const [year, month, day] =
+    a.length === 4 || order === "year-first" ? [a, b, c] : order === "day-first" ? [c, b, a] : [c, a, b];
   const hour = half ? (+shown % 12) + (half.toUpperCase() === "P" ? 12 : 0) : shown;
   const two = (number: string | number) => String(number).padStart(2, "0");
   return `${year.length === 2 ? "20" : ""}${year}-${two(month)}-${two(day)} ${two(hour)}:${two(minute)}${second}`;

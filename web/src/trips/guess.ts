@@ -7,6 +7,9 @@ import { type Table, filled } from "./table.ts";
 
 const OTHER_MONEY = new RegExp(`(^| )(${HEADINGS.other_money})( |$)`);
 const NO_MONEY = new RegExp(HEADINGS.no_money);
+const BARE_SECONDS = new RegExp(HEADINGS.bare_seconds);
+const UNDER_A_MINUTE = /^[0-5]?\d([.,]\d\d?)?( ?s[a-z]*)?$/;
+const SHORT_YEAR_FIRST = /^[1-9]\d[/.-]\d\d?[/.-]\d\d?(\D|$)/;
 const MENTIONS: Partial<Record<Field, string>> = HEADINGS.mentions;
 
 /** A heading as lower-case words: "TripDistance (km)" is "trip distance km". */
@@ -27,6 +30,7 @@ export function guess(table: Table, recipe: Recipe): Recipe {
   for (const [field, patterns] of HEADINGS.fields as [Field, string[]][]) {
     // A table's own duration often leaves out the drive to the pickup, and its two times do not.
     if ((field === "duration_s" || field === "added_s") && fields.ended_at?.column !== undefined) continue;
+    if (field === "added_s") free = free.filter((column) => !isWholeDuration(table, column));
     const columns = patterns.map((it) => fitting(field, it, free)).find((it) => it.length > 0) ?? [];
     // These stay, whatever the driver then says of the currency.
     if (field === "currency")
@@ -39,6 +43,12 @@ export function guess(table: Table, recipe: Recipe): Recipe {
   }
   if (/ usd$/.test(words(fields.base_pay_cents?.column ?? ""))) fields.currency ??= { value: "usd" };
   return { ...recipe, fields, checks };
+}
+
+/** Whether a column of bare seconds has too many to be those beyond the minutes. */
+function isWholeDuration(table: Table, column: string): boolean {
+  const cells = BARE_SECONDS.test(words(column)) ? filled(table, column) : [];
+  return 2 * cells.filter((cell) => !UNDER_A_MINUTE.test(cell)).length > cells.length;
 }
 
 /** The headings that fit one of a field's patterns. One in another currency gives way to any that is not. */
@@ -65,9 +75,10 @@ export function sourceOf(table: Table, field: Field, column: string): Source {
 }
 
 /** Empty unless the dates allow just one order. */
-function dateOrder(cells: string[]): string | undefined {
+export function dateOrder(cells: string[]): string | undefined {
   const pairs = cells.map((cell) => /^(\d\d?)[/.-](\d\d?)[/.-]/.exec(cell)).filter((it) => it !== null);
   const beyond = (at: number) => pairs.some((pair) => Number(pair[at]) > 12);
   if (pairs.length === 0) return undefined;
-  return beyond(1) === beyond(2) ? "" : beyond(1) ? "day-first" : "month-first";
+  const mayBeYears = cells.filter((cell) => SHORT_YEAR_FIRST.test(cell)).length === pairs.length;
+  return beyond(1) === beyond(2) || (beyond(1) && mayBeYears) ? "" : beyond(1) ? "day-first" : "month-first";
 }

@@ -3,7 +3,7 @@
 import type { Charter } from "../pool/charter.ts";
 import { t, translated } from "../ui/language.ts";
 import { amount } from "./amount.ts";
-import { nearsChangeOfClocks, ownOffset, timestamp, wallSeconds } from "./clock.ts";
+import { type Order, nearsChangeOfClocks, ownOffset, timestamp, wallSeconds } from "./clock.ts";
 import type { Export, Skipped } from "./export.ts";
 import { namesOtherMoney, namesUtc } from "./guess.ts";
 import { doubt } from "./plausible.ts";
@@ -48,7 +48,11 @@ export function importTrips({ table, payments, ...rest }: Export, recipe: Recipe
   const readRow = (row: Row, at: number): Trip => {
     const trip = new Reader(table, row, recipe, schema, strangers).trip();
     if (seen.size === seen.add(JSON.stringify(trip)).size) throw new Unusable(t("it repeats another row"));
-    return recipe.own_columns ? trip : { ...trip, span_s: rest.spans?.[at] ?? trip.duration_s };
+    // A trip that rests on the driver's word may come again with another word, and so is known by its time.
+    const stated = recipe.own_columns && attempt(() => new Reader(table, row, rest.recipe, schema, new Map()).trip());
+    return JSON.stringify(stated) === JSON.stringify(trip)
+      ? trip
+      : { ...trip, span_s: rest.spans?.[at] ?? trip.duration_s };
   };
   const read = table.rows.map((row, at) => attempt(() => readRow(row, at)));
   const trips = read.filter((it): it is Trip => !(it instanceof Unusable));
@@ -101,10 +105,10 @@ class Reader {
     return column === undefined ? undefined : this.row.cells[find(this.table, column)];
   }
 
-  private text({ column, value, words }: Source): string {
+  private text({ column, value, words, unmatched }: Source): string {
     const cell = this.cell(column) ?? "";
     const meaning = words?.find(([word]) => cell.toLowerCase().includes(word))?.[1];
-    return meaning ?? (cell === "" || words ? value : undefined) ?? cell;
+    return meaning ?? (cell === "" ? value : unmatched) ?? cell;
   }
 
   private isInDollars(): boolean {
@@ -144,14 +148,15 @@ class Reader {
 
   private time(text: string, { column = "" }: Source, utc?: string): string {
     const { started_at, started_on } = this.recipe.fields;
-    const dayFirst = [started_at?.unit, started_on?.unit].includes("day-first");
+    const isSaid = (order: Order) => [started_at?.unit, started_on?.unit].includes(order);
+    const order = (["day-first", "year-first"] as const).find(isSaid) ?? "month-first";
     const [zone, offset] = [this.cell(started_at?.zone_column) || started_at?.zone, ownOffset(text)];
     // Nobody who is paid in dollars has a clock that shows UTC.
     if (offset === 0 && (utc ?? zone) === undefined && !this.recipe.own_columns)
       throw new Unusable(t('"{0}" is in UTC, and the time zone is not known', text));
     if (offset === undefined && namesUtc(column))
       throw new Unusable(t('"{0}" is not the time on your clock. If it is in UTC, put a Z after it', text));
-    return timestamp(text, dayFirst, utc, zone);
+    return timestamp(text, order, utc, zone);
   }
 
   private duration(start: string): number {
@@ -198,7 +203,8 @@ class Reader {
     );
   }
 
-  private amount(name: Field, text: string, { unit, unit_column }: Source): number {
+  private amount(name: Field, text: string, { column, unit, unit_column }: Source): number {
+    if (!this.cell(column)) return amount(text, name, undefined);
     const mark = EITHER_MARK.exec(text)?.[1];
     if (mark && doubts(this.table, mark)) throw new Unusable(t('"{0}" could be thousands, or a fraction', text));
     const isContinental = this.table.decimalComma && DECIMAL_COMMA.test(text);

@@ -31,6 +31,7 @@ export function named(slug: string): string {
     ["percent", t("percent")],
     ["month-first", t("month, then day")],
     ["day-first", t("day, then month")],
+    ["year-first", t("year, month, then day")],
   ]);
   return words.get(slug) ?? titled(slug);
 }

@@ -4,7 +4,7 @@ import expected from "../../../crates/trips/tests/exports/expected.json";
 import type { RowFormat } from "../../src/saving/row.ts";
 import type { Export } from "../../src/trips/export.ts";
 import { sourceOf } from "../../src/trips/guess.ts";
-import type { Field, Recipe, Source } from "../../src/trips/recipe.ts";
+import { type Field, type Recipe, type Source, amended } from "../../src/trips/recipe.ts";
 import vectors from "../../vectors.json";
 
 const { cities, platforms } = expected;
@@ -13,10 +13,10 @@ export const schema = { cities, platforms, row: vectors.terms.row as unknown as 
 
 /** An export's recipe, with what its driver says of each field. */
 export function told(opened: Export, fields: object): Recipe {
-  const recipe = structuredClone(opened.recipe);
+  let recipe = opened.recipe;
   for (const [field, said] of Object.entries(fields) as [Field, Source][]) {
     const known = said.column ? sourceOf(opened.table, field, said.column) : recipe.fields[field];
-    recipe.fields[field] = { ...known, ...said };
+    recipe = amended(recipe, field, { ...known, ...said });
   }
   return recipe;
 }

@@ -21,11 +21,9 @@ const REACH_S: i64 = 2 * 86_400;
 /// The tag of the trip at `index` in its file. It must have passed the schema's check.
 pub(super) fn tag(key: &Seed, schema: &Schema, trip: &Trip, origin: &Origin, index: usize) -> Tag {
     let platform = schema.platforms().iter().position(|it| *it == trip.platform).expect("it has been checked") as u8;
-    let (kind, span, offset) = match origin {
-        Origin::Columns => (0, trip.duration_s, trip.started_at.offset_minutes()),
-        Origin::Zoneless => (0, trip.duration_s, NO_OFFSET),
-        Origin::Export { spans_s } => (EXPORT, spans_s[index], trip.started_at.offset_minutes()),
-    };
+    let exported = if let Origin::Export { spans_s } = origin { spans_s[index] } else { None };
+    let (kind, span) = exported.map_or((0, trip.duration_s), |span| (EXPORT, span));
+    let offset = if *origin == Origin::Zoneless { NO_OFFSET } else { trip.started_at.offset_minutes() };
     let stored = Trip { started_at: trip.started_at.without_offset(), ..trip.clone() };
     let mut tag = [kind | platform; TAG_BYTES];
     tag[1..5].copy_from_slice(&(trip.started_at.local().and_utc().timestamp() as u32).to_le_bytes());

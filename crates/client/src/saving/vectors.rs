@@ -151,7 +151,7 @@ fn the_web_pages_vectors_are_this_clients() {
     let row = |trip: Trip| {
         let bits = format.encode_trip(&trip).unwrap().into_iter().enumerate().filter(|(_, bit)| *bit == Fp::ONE);
         let tag = |origin| hex::encode(driver.tag(schema, &trip, &origin, 0));
-        let exported = tag(Origin::Export { spans_s: vec![trip.duration_s + 60] });
+        let exported = tag(Origin::Export { spans_s: vec![Some(trip.duration_s + 60)] });
         json!({"tag": tag(Origin::Columns), "exported": exported, "bits": bits.map(|(at, _)| at).collect::<Vec<_>>(), "trip": trip})
     };
     let (formula, filter) = ("tip_cents ~ distance_m".into(), Some("city = 'boston'".into()));

@@ -20,6 +20,29 @@ static LOOSE: LazyLock<Regex> = LazyLock::new(|| {
 /// No clock is further from UTC.
 const MAX_OFFSET_MINUTES: i64 = 14 * 60;
 
+/// Which number comes first in a date such as 12/11/24. Its name serves as the date's unit.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Order {
+    #[default]
+    Month,
+    Year,
+    Day,
+}
+
+impl Order {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Month => "month-first",
+            Self::Year => "year-first",
+            Self::Day => "day-first",
+        }
+    }
+
+    pub fn called(name: &str) -> Option<Self> {
+        [Self::Month, Self::Year, Self::Day].into_iter().find(|order| order.name() == name)
+    }
+}
+
 /// What else is known of a time.
 pub enum Hint<'a> {
     Nothing,
@@ -29,11 +52,13 @@ pub enum Hint<'a> {
     Zone(&'a str),
 }
 
-pub fn timestamp(text: &str, day_first: bool, hint: Hint) -> Result<Timestamp, String> {
-    let (wall, offset) = read(text, day_first)?;
+pub fn timestamp(text: &str, order: Order, hint: Hint) -> Result<Timestamp, String> {
+    let (wall, offset) = read(text, order)?;
     let local = match hint {
         Hint::Nothing => at(wall, offset.ok_or_else(|| format!("\"{text}\" does not say which time zone it is in"))?),
-        Hint::Utc(utc) => at(wall, ((wall - read(utc, false)?.0).num_milliseconds() + 30_000).div_euclid(60_000)),
+        Hint::Utc(utc) => {
+            at(wall, ((wall - read(utc, Order::Month)?.0).num_milliseconds() + 30_000).div_euclid(60_000))
+        }
         Hint::Zone(name) => {
             let zone = zone(name).ok_or_else(|| format!("\"{name}\" is not a time zone, such as America/Chicago"))?;
             let zoned = match offset {
@@ -55,12 +80,12 @@ fn zone(name: &str) -> Option<Tz> {
 
 /// The minutes by which a time says that it is ahead of UTC, if it says.
 pub fn own_offset(text: &str) -> Option<i64> {
-    read(text, false).ok()?.1
+    read(text, Order::Month).ok()?.1
 }
 
 /// What the clock showed, in seconds, whatever zone the text claims.
 pub fn wall_seconds(text: &str) -> Result<i64, String> {
-    Ok(read(text, false)?.0.and_utc().timestamp())
+    Ok(read(text, Order::Month)?.0.and_utc().timestamp())
 }
 
 pub fn wall_text(wall_seconds: i64) -> String {
@@ -76,9 +101,9 @@ pub fn nears_change_of_clocks(from: i64, to: i64) -> bool {
 }
 
 /// The clock's reading, and the minutes by which it says that it is ahead of UTC.
-fn read(text: &str, day_first: bool) -> Result<(NaiveDateTime, Option<i64>), String> {
+fn read(text: &str, order: Order) -> Result<(NaiveDateTime, Option<i64>), String> {
     let parse = || {
-        let sorted = year_first(text, day_first).unwrap_or_else(|| text.to_owned());
+        let sorted = year_first(text, order).unwrap_or_else(|| text.to_owned());
         let parts = TIME.captures(&sorted)?;
         let seconds = parts.get(3).map_or(":00", |it| it.as_str());
         let wall: NaiveDateTime = format!("{}T{}{seconds}", &parts[1], &parts[2]).parse().ok()?;
@@ -89,11 +114,11 @@ fn read(text: &str, day_first: bool) -> Result<(NaiveDateTime, Option<i64>), Str
 }
 
 /// Rewrites such as 6/1/24 7:00 PM.
-fn year_first(text: &str, day_first: bool) -> Option<String> {
+fn year_first(text: &str, order: Order) -> Option<String> {
     let parts = LOOSE.captures(text)?;
     let (year, month, day) = match (&parts[1], &parts[2], &parts[3]) {
-        (year, month, day) if year.len() == 4 => (year, month, day),
-        (day, month, year) if day_first => (year, month, day),
+        (year, month, day) if year.len() == 4 || order == Order::Year => (year, month, day),
+        (day, month, year) if order == Order::Day => (year, month, day),
         (month, day, year) => (year, month, day),
     };
     let hour = match (parts[4].parse::<u32>().ok()?, parts.get(7)) {

@@ -55,7 +55,11 @@ impl Export {
     }
 
     /// Adds what the driver says of a field to the recipe: its column, its value, its unit or its zone.
-    pub fn tell(&mut self, field: String, said: Source) {
+    pub fn tell(&mut self, field: String, said: Source) -> Result<(), ImportError> {
+        if let Some(column) = &said.column {
+            self.table.find(column).ok_or_else(|| ImportError::MissingColumn(column.clone()))?;
+            self.recipe.free(column, &field);
+        }
         let mapped = said.column.map(|column| Source::of(&self.table, &field, &column));
         let source = self.recipe.fields.entry(field).or_default();
         if let Some(mapped) = mapped {
@@ -64,6 +68,7 @@ impl Export {
         source.value = said.value.or(source.value.take());
         source.unit = said.unit.or(source.unit.take());
         source.zone = said.zone.or(source.zone.take());
+        Ok(())
     }
 }
 

@@ -8,7 +8,8 @@ use regex_lite::Regex;
 use serde::Deserialize;
 
 use super::amount::{own_parts, unit_called, units_of};
-use super::recipe::{Check, DAY_FIRST, NOT_DOLLARS, Recipe, Source};
+use super::clock::Order;
+use super::recipe::{Check, NOT_DOLLARS, Recipe, Source};
 use super::{Table, embedded, pattern};
 
 #[derive(Deserialize)]
@@ -18,6 +19,8 @@ struct Headings {
     fields: Vec<(String, Vec<String>)>,
     /// A field that would count as none is asked for instead, if a free column mentions it.
     mentions: HashMap<String, String>,
+    /// Fits the heading of the seconds beyond a duration's minutes, and also that of the whole duration.
+    bare_seconds: String,
     /// Fits the heading of a share or a rate.
     no_money: String,
     /// The codes, names and signs of other currencies.
@@ -27,10 +30,13 @@ struct Headings {
 static HEADINGS: LazyLock<Headings> = LazyLock::new(|| embedded(include_str!("../../recipes/headings.json")));
 static OTHER_MONEY: LazyLock<Regex> = LazyLock::new(|| pattern(&format!("(^| )({})( |$)", HEADINGS.other_money)));
 static NO_MONEY: LazyLock<Regex> = LazyLock::new(|| pattern(&HEADINGS.no_money));
+static BARE_SECONDS: LazyLock<Regex> = LazyLock::new(|| pattern(&HEADINGS.bare_seconds));
+static UNDER_A_MINUTE: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[0-5]?\d([.,]\d\d?)?( ?s[a-z]*)?$"));
 static HUMP: LazyLock<Regex> = LazyLock::new(|| pattern("([a-z])([A-Z])"));
 static WORD: LazyLock<Regex> = LazyLock::new(|| pattern("[a-z0-9à-ž]+|[%$£¥฿₠-₿]"));
 static LOCAL_TIME: LazyLock<Regex> = LazyLock::new(|| pattern(r":\d\d(\.\d+)? ?[+-](0[1-9]|1\d):?\d\d$"));
 static YEAR_LAST: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d\d?)[/.-](\d\d?)[/.-]"));
+static SHORT_YEAR_FIRST: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[1-9]\d[/.-]\d\d?[/.-]\d\d?(\D|$)"));
 
 /// A heading as lower-case words: "TripDistance (km)" is "trip distance km".
 fn words(heading: &str) -> String {
@@ -55,6 +61,9 @@ pub fn guess(table: &Table, mut recipe: Recipe) -> Recipe {
         if matches!(field.as_str(), "duration_s" | "added_s") && recipe.column("ended_at").is_some() {
             continue;
         }
+        if field == "added_s" {
+            free.retain(|column| !is_whole_duration(table, column));
+        }
         let columns = patterns.iter().map(|it| fitting(field, it, &free)).find(|it| !it.is_empty()).unwrap_or_default();
         if field == "currency" {
             // These stay, whatever the driver then says of the currency.
@@ -78,6 +87,12 @@ pub fn guess(table: &Table, mut recipe: Recipe) -> Recipe {
         recipe.fields.entry("currency".into()).or_insert(Source { value: Some("usd".into()), ..Source::default() });
     }
     recipe
+}
+
+/// Whether a column of bare seconds has too many to be those beyond the minutes.
+fn is_whole_duration(table: &Table, column: &str) -> bool {
+    let cells = if BARE_SECONDS.is_match(&words(column)) { table.filled(column) } else { Vec::new() };
+    2 * cells.iter().filter(|cell| !UNDER_A_MINUTE.is_match(cell)).count() > cells.len()
 }
 
 /// The headings that fit one of a field's patterns. One in another currency gives way to any that is not.
@@ -115,12 +130,13 @@ fn unit(field: &str, heading: &str, cell: &str) -> &'static str {
 }
 
 /// Empty unless the dates allow just one order. A default could be overturned by a longer file, which would then count twice.
-fn date_order(cells: &[&str]) -> Option<&'static str> {
+pub fn date_order(cells: &[&str]) -> Option<&'static str> {
     let pairs: Vec<_> = cells.iter().filter_map(|cell| YEAR_LAST.captures(cell)).collect();
     let beyond = |at: usize| pairs.iter().any(|pair| pair[at].parse().is_ok_and(|it: u8| it > 12));
+    let may_be_years = cells.iter().filter(|cell| SHORT_YEAR_FIRST.is_match(cell)).count() == pairs.len();
     (!pairs.is_empty()).then(|| match (beyond(1), beyond(2)) {
-        (true, false) => DAY_FIRST,
-        (false, true) => "month-first",
+        (true, false) if !may_be_years => Order::Day.name(),
+        (false, true) => Order::Month.name(),
         _ => "",
     })
 }

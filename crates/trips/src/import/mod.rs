@@ -121,10 +121,14 @@ pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError>
             Err(reason) => imported.skipped.push(Skipped { place: row.place.clone(), reason }),
         }
     }
-    if !recipe.own_columns {
-        let span = |(&index, trip): (&usize, &Trip)| spans.as_ref().map_or(trip.duration_s, |spans| spans[index]);
-        imported.origin = Origin::Export { spans_s: used.iter().zip(&imported.trips).map(span).collect() };
-    }
+    // A trip that rests on the driver's word may come again with another word, and so is known by its time, as an export's is.
+    let untold = recipe.own_columns.then(|| Recipe::of(table));
+    let span = |(&index, trip): (&usize, &Trip)| {
+        let stated =
+            untold.as_ref().and_then(|recipe| RowReader { table, row: &table.rows[index], recipe }.trip(schema).ok());
+        (stated.as_ref() != Some(trip)).then(|| spans.as_ref().map_or(trip.duration_s, |spans| spans[index]))
+    };
+    imported.origin = Origin::Export { spans_s: used.iter().zip(&imported.trips).map(span).collect() };
     imported.skipped.sort_by(|a, b| a.place.cmp(&b.place));
     imported.payments = payments
         .as_ref()

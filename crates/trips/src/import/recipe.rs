@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
-use super::guess::guess;
+use super::clock::Order;
+use super::guess::{date_order, guess};
 use super::{ImportError, Table, embedded};
 use crate::columns::{COLUMNS, STARTED_AT};
 
@@ -15,9 +16,6 @@ const MARKED: [&str; 2] = [include_str!("../../recipes/canonical.json"), include
 /// the end, in place of `duration_s`; and time that the duration leaves out, such as the drive to the pickup. A guessed
 /// recipe with a column of tips must also say, yes or no, whether the column of pay includes them.
 const OPTIONAL: [&str; 4] = ["started_on", "ended_at", "added_s", "pay_has_tips"];
-
-/// The unit of a date such as 31/1/2024.
-pub(super) const DAY_FIRST: &str = "day-first";
 
 pub(super) const NOT_DOLLARS: &str = "the pay is not in US dollars";
 
@@ -61,7 +59,7 @@ pub(super) struct Check {
 pub struct Source {
     /// The column that has it.
     pub column: Option<String>,
-    /// What stands in where there is no column, the cell is empty, or none of the `words` is in it.
+    /// What stands in where there is no column, or the cell is empty. It is in the field's own unit, and not in `unit`.
     pub value: Option<String>,
     /// One of `recipes/units.json`. Without any, a number must be whole. Empty while the driver has yet to say.
     pub unit: Option<String>,
@@ -69,6 +67,8 @@ pub struct Source {
     pub unit_column: Option<String>,
     /// A cell that contains the first of a pair is read as the second.
     pub words: Vec<(String, String)>,
+    /// What a cell is read as if it contains none of those.
+    pub unmatched: Option<String>,
     /// The time zone, such as America/Chicago. Empty while the driver has yet to say.
     pub zone: Option<String>,
     /// The column that names each row's time zone.
@@ -82,13 +82,34 @@ impl Recipe {
     pub(super) fn of(table: &Table) -> Self {
         let known =
             MARKED.into_iter().map(embedded::<Self>).find(|it| it.marks.iter().all(|mark| table.find(mark).is_some()));
-        let Some(mut recipe) = known else { return guess(table, embedded(include_str!("../../recipes/other.json"))) };
-        if let Some(Source { zone_column: Some(zones), zone, .. }) = recipe.fields.get_mut("started_at")
-            && table.filled(zones).len() < table.rows.len()
-        {
-            *zone = Some(String::new());
+        let Some(mut recipe) = known else { return guess(table, Self::other()) };
+        let start = recipe.fields.entry("started_at".into()).or_default();
+        start.unit = start.column.as_ref().and_then(|column| date_order(&table.filled(column))).map(String::from);
+        if start.zone_column.as_ref().is_some_and(|zones| table.filled(zones).len() < table.rows.len()) {
+            start.zone = Some(String::new());
         }
         recipe
+    }
+
+    fn other() -> Self {
+        embedded(include_str!("../../recipes/other.json"))
+    }
+
+    /// Takes back the guess that a column gives some field other than this one.
+    pub(super) fn free(&mut self, column: &str, field: &str) {
+        let has_it =
+            |source: &Source| source.column.as_ref().is_some_and(|it| it.to_lowercase() == column.to_lowercase());
+        let Some((other, _)) = self.fields.iter().find(|(name, it)| self.guessed && *name != field && has_it(it))
+        else {
+            return;
+        };
+        let other = other.clone();
+        self.fields.remove(&other);
+        self.fields.extend(Self::other().fields.remove_entry(&other));
+    }
+
+    pub(super) fn date_order(&self) -> Order {
+        self.fields.values().filter_map(|source| Order::called(source.unit.as_deref()?)).max().unwrap_or_default()
     }
 
     pub(super) fn column(&self, field: &str) -> Option<&str> {
@@ -123,7 +144,8 @@ impl Recipe {
             if table.find(column).is_none() && source.value.is_none() {
                 return Err(ImportError::MissingColumn(column.clone()));
             }
-            if source.unit.as_deref() == Some("") {
+            let is_date = matches!(field.as_str(), "started_at" | "started_on" | "ended_at");
+            if source.unit.as_ref().is_some_and(|unit| unit.is_empty() || is_date && Order::called(unit).is_none()) {
                 unsaid.push(format!("the unit of {field}"));
             }
             if source.zone.as_deref() == Some("") {

@@ -9,7 +9,7 @@ use regex_lite::Regex;
 use super::amount::amount;
 use super::clock::{Hint, nears_change_of_clocks, own_offset, timestamp};
 use super::guess::{names_other_money, names_utc};
-use super::recipe::{DAY_FIRST, NOT_DOLLARS};
+use super::recipe::NOT_DOLLARS;
 use super::table::Row;
 use super::{Recipe, Source, Table, pattern};
 use crate::columns::with_numbers;
@@ -68,11 +68,8 @@ impl RowReader<'_> {
     fn text<'a>(&'a self, source: &'a Source) -> &'a str {
         let cell = self.cell(source.column.as_ref()).unwrap_or_default();
         let meaning = source.words.iter().find(|(word, _)| cell.to_lowercase().contains(word));
-        match (meaning, &source.value) {
-            (Some((_, meaning)), _) => meaning,
-            (None, Some(value)) if cell.is_empty() || !source.words.is_empty() => value,
-            _ => cell,
-        }
+        let stand_in = if cell.is_empty() { &source.value } else { &source.unmatched };
+        meaning.map(|(_, meaning)| meaning).or(stand_in.as_ref()).map_or(cell, String::as_str)
     }
 
     fn is_in_dollars(&self) -> bool {
@@ -111,7 +108,6 @@ impl RowReader<'_> {
 
     fn time(&self, text: &str, source: &Source, utc: Option<&str>) -> Result<Timestamp, String> {
         let start = &self.recipe.fields["started_at"];
-        let day_first = self.recipe.fields.values().any(|it| it.unit.as_deref() == Some(DAY_FIRST));
         let zone = self.filled(start.zone_column.as_ref()).or(start.zone.as_deref());
         let hint = utc.map(Hint::Utc).or(zone.map(Hint::Zone)).unwrap_or(Hint::Nothing);
         // Nobody who is paid in dollars has a clock that shows UTC.
@@ -122,7 +118,7 @@ impl RowReader<'_> {
             None if source.column.as_deref().is_some_and(names_utc) => {
                 Err(format!("\"{text}\" is not the time on your clock. If it is in UTC, put a Z after it"))
             }
-            _ => timestamp(text, day_first, hint),
+            _ => timestamp(text, self.recipe.date_order(), hint),
         }
     }
 
@@ -178,6 +174,9 @@ impl RowReader<'_> {
     }
 
     fn amount(&self, field: &str, text: &str, source: &Source) -> Result<u128, String> {
+        if self.filled(source.column.as_ref()).is_none() {
+            return amount(text, field, None);
+        }
         let unit = self.cell(source.unit_column.as_ref()).or(source.unit.as_deref());
         let mark = EITHER_MARK.captures(text).map(|it| it[1].to_owned());
         if mark.is_some_and(|mark| self.table.doubts(&mark)) {

@@ -1,0 +1,26 @@
+# U1. `contribute` saved other values than the file had
+
+**Status:** fixed
+
+**Found by.** A tester of the clients.
+
+**How it showed.** Each with a receipt and exit 0. `--map tip_cents=Tip`, for a column `Tips`, saved every tip as 0. `--map "duration_s=Time (seconds)"`
+doubled every duration. `--set service=ride` turned Argyle's deliveries into rides. 24/06/15 to 24/06/19 were saved in five different years.
+
+**Cause.** What the driver said was merged into the recipe, where it could not be told from the recipe's own defaults. A default excused a missing column,
+a guess outlived the driver's word on its column, and one setting stood both for an empty cell and for a cell with no known word. A first number over 12 was taken to prove a day.
+
+**Fix.** In the command and in the page alike:
+
+- A column that the driver names must be there, and no longer gives the field that it was guessed for. The command refuses one column for two fields.
+- A column of bare seconds is not guessed as time to add if most of its cells are a minute or more. That also covers a duration that is given in two units.
+- A value stands in only for an empty cell. Uber's recipe has `unmatched` for products with no known word.
+- If every date could begin with a year of two digits, the order is asked, and `year-first` is one of the answers.
+
+Four more of the kind were found on the way. A value that was set was read in its column's unit, so `--set tip_cents=50` gave $50. An order that was
+misspelt meant month first. So did any order in Ledgerline's own columns, once a spreadsheet had rewritten their dates. And `--map` cut a heading at its colon.
+
+**Tests.** The last thirteen cases of `trips/tests/exports/expected.json`, which both importers read, and `a_column_is_mapped_to_one_field_and_its_name_may_have_a_colon`.
+The older case of distances that no car could cover took them from the column of pay. It now takes the same numbers from another column, and expects the same refusal.
+
+**Cost.** A driver whose dates all look like 24/06/24 is asked their order. One column can no longer be both the pay and the rider's fare.
