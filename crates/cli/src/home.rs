@@ -25,7 +25,7 @@ use ledgerline_sharing::Seed;
 
 use crate::Failure;
 
-/// How long the log gets to say which cities there are, before a file is read without its word.
+/// How long the log gets to say which cities there are, before a file that is not to be sent is read without its word.
 const PATIENCE: Duration = Duration::from_secs(20);
 
 /// A user's folder for one network.
@@ -96,13 +96,21 @@ impl Home {
     }
 }
 
-/// What a trip is now. If the log is out of reach it is what it last was, so that files can be tried offline.
+/// What a trip is now. That a city is not listed is a final word, so this waits for the log if the charter lets it add any.
 pub(crate) async fn schema(client: &Client) -> Schema {
-    let format = tokio::time::timeout(PATIENCE, client.format(None)).await.unwrap_or_else(|_| {
+    if client.network().charter().schema.spare() > 0 {
+        client.ready().await;
+        client.catch_up().await;
+    }
+    client.replica().format(None).schema().clone()
+}
+
+/// The same, or what it last was if the log is out of reach, so that files can be tried offline. Nothing may be sent by it.
+pub(crate) async fn trial_schema(client: &Client, timeout: Option<Duration>) -> Schema {
+    tokio::time::timeout(timeout.unwrap_or(PATIENCE).min(PATIENCE), schema(client)).await.unwrap_or_else(|_| {
         eprintln!("warning: the log is out of reach, so cities that were added lately are not known here");
-        client.replica().format(None)
-    });
-    format.schema().clone()
+        client.replica().format(None).schema().clone()
+    })
 }
 
 pub(crate) fn charter_path(home: &Path) -> PathBuf {

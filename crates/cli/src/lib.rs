@@ -53,7 +53,7 @@ pub struct Cli {
 }
 
 /// What every subcommand takes.
-#[derive(Args)]
+#[derive(Args, Clone)]
 struct Options {
     /// The folder with the network's charter and your keys
     #[arg(long, global = true, value_name = "DIR")]

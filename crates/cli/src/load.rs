@@ -5,12 +5,13 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clap::Args;
 use ledgerline_client::saving::ContributeError;
 use ledgerline_client::{Holdup, files};
 use ledgerline_committee::Signature;
+use ledgerline_query::Schema;
 use ledgerline_sharing::Seed;
 use ledgerline_trips::import::{Imported, Place};
 use ledgerline_trips::{ReadError, Reader, Run};
@@ -49,8 +50,8 @@ impl Load {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let home = options.home()?;
         let loader = Loader::for_many(&home)?;
-        let schema = home::schema(loader.client()).await;
-        send(options, &home, loader, &self.file, |path| Reader::open(path, &schema)).await
+        let (schema, options) = &learn_schema(&loader, options).await?;
+        send(options, &home, loader, &self.file, |path| Reader::open(path, schema)).await
     }
 }
 
@@ -58,20 +59,31 @@ impl Contribute {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let home = options.home()?;
         let loader = own_loader(&home, self.key)?;
-        let schema = home::schema(loader.client()).await;
-        let Some(Imported { trips, places, origin, .. }) = self.mapping.read(&self.files, &schema, options.output())?
-        else {
-            return send(options, &home, loader, &self.files[0], |path| Reader::own(path, &schema)).await;
-        };
         if self.mapping.dry_run {
+            let schema = home::trial_schema(loader.client(), options.timeout).await;
+            self.mapping.read(&self.files, &schema, options.output())?;
             return Ok(());
         }
+        let (schema, options) = &learn_schema(&loader, options).await?;
+        let Some(Imported { trips, places, origin, .. }) = self.mapping.read(&self.files, schema, options.output())?
+        else {
+            return send(options, &home, loader, &self.files[0], |path| Reader::own(path, schema)).await;
+        };
         let rows = trips.len() as u64;
         let run = Run { driver_id: String::new(), first_row: 0, rows, trips: Ok(trips), origin };
         let tally = Tally { places, ..Tally::new(options.output(), rows) };
         let (tally, holdup) = deliver(options, &home, &loader, tally, std::iter::once(run)).await;
         Ok(tally.conclude(holdup)?)
     }
+}
+
+/// What a trip is now, and the options with what is then left of `--timeout`.
+async fn learn_schema(loader: &Loader, options: &Options) -> Result<(Schema, Options), Failure> {
+    const AWAITED: &str = "the log could not be reached, to learn which cities there are. Nothing was sent";
+    let began = Instant::now();
+    let schema = options.within(STALL, AWAITED, home::schema(loader.client())).await?;
+    let timeout = options.timeout.map(|limit| limit.saturating_sub(began.elapsed()));
+    Ok((schema, Options { timeout, ..options.clone() }))
 }
 
 /// Acts as the driver whose key is in a file, or else in the network's folder.

@@ -7,7 +7,7 @@ use ledgerline_client::files::FileError;
 use ledgerline_trips::{Writer, synthesize};
 use serde_json::json;
 
-use crate::home::{anonymous, charter_path, schema};
+use crate::home::{anonymous, charter_path, trial_schema};
 use crate::{Failure, Lists, Options};
 
 #[derive(Args)]
@@ -30,7 +30,7 @@ impl Command {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let schema = match (&options.network, &self.lists) {
             (Some(dir), Lists { cities: None, platforms: None, .. }) if charter_path(dir).exists() => {
-                schema(&options.home()?.client(&anonymous())).await
+                trial_schema(&options.home()?.client(&anonymous()), options.timeout).await
             }
             (_, lists) => lists.schema()?,
         };

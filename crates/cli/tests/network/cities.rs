@@ -1,6 +1,7 @@
 //! Cities that are added after the founding.
 
 use ledgerline_query::Trip;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{Cooperative, Ran, eventually};
@@ -96,4 +97,28 @@ fn a_job_is_not_refused_as_too_heavy_for_a_city_that_was_added_while_it_waited()
         network.load(&rows[2..]).ok();
         assert_eq!(fit.join().unwrap()["n"], 3);
     });
+}
+
+#[test]
+fn a_city_is_not_called_unknown_while_the_log_that_may_have_added_it_is_out_of_reach() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 --spare-cities 2 {UNGUARDED}"));
+    (0..3).for_each(|group| drop(sign(&network, group, "tulsa").ok()));
+    let (driver, trip) = network.synthesize(1, 1).remove(0);
+    let [columns, notes] =
+        [network.file(&[(driver, Trip { city: "tulsa".into(), ..trip })]), network.dir().join("notes")];
+    std::fs::write(&notes, "Start,City,App,Minutes,Miles,Pay (USD)\n2024-06-01 12:00-05:00,tulsa,lyft,15,3,10")
+        .unwrap();
+    let [columns, notes] = [&columns, &notes].map(|path| path.to_str().unwrap());
+    let commands = [&["load", columns][..], &["contribute", notes, "--set", "service=ride"]];
+    let run = |words: &[&str], timeout| network.run(&[words, &["--timeout", timeout]].concat());
+
+    network.signal(Signal::STOP, &[0, 1, 2, 3]);
+    _ = std::fs::remove_file(network.dir().join("checkpoint"));
+    let ran = commands.map(|words| run(words, "1s"));
+    let tried = run(&[commands[1], &["--dry-run", "--rename", "tulsa=boston"]].concat(), "1s");
+    network.signal(Signal::CONT, &[0, 1, 2, 3]);
+    ran.iter().for_each(|ran| ran.fails(4, "which cities there are"));
+    tried.fails(0, "the log is out of reach");
+    commands.iter().for_each(|words| drop(run(words, "180s").ok()));
+    assert_eq!(network.totals()[0][0], 2);
 }
