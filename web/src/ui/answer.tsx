@@ -48,10 +48,14 @@ function digits(value: string | number): string {
   return (signed < 0n ? "-" : "") + (places ? `${all.slice(0, -places)}.${all.slice(-places)}` : all);
 }
 
+/** Drivers read a slug such as new-york as a name. In a number, a date or a range, a hyphen means something. */
+const label = (text: string, meanings?: Meanings) =>
+  meanings && /^\p{L}+(-\p{L}+)*$/u.test(text) ? named(text) : text;
+
 function shown(answer: Shown, value: Value, column: number): string {
   if (Array.isArray(value)) return value.map((item) => shown(answer, item, column) || t("withheld")).join(", ");
   if (value === null || typeof value === "boolean" || !isNumeric(answer, column))
-    return answer.meanings ? named(String(value ?? "")) : String(value ?? "");
+    return label(String(value ?? ""), answer.meanings);
   if (!answer.units[column]?.startsWith("cents")) return digits(value);
   // Dollars and cents would lose an amount that is very small or very large.
   const cents = Math.abs(approximate(value));
@@ -63,6 +67,14 @@ const FORMULA = /^(?!-[\d/]+$)[-=+@\t\r]/;
 
 const csv = (columns: string[], rows: Value[][]) =>
   `${Papa.unparse([columns, ...rows], { newline: "\n", escapeFormulae: FORMULA })}\n`;
+
+/** The rows, with a word for each value that is withheld, since an empty cell is a NULL. */
+function marked({ rows, withheld_values }: Rows): Value[][] {
+  const mark = (value: Value): Value => (Array.isArray(value) ? value.map(mark) : (value ?? "withheld"));
+  const copy = rows.map((row) => [...row]);
+  for (const [row, column] of withheld_values) copy[row][column] = mark(copy[row][column]);
+  return copy;
+}
 
 function Cells(answer: Shown) {
   const { columns, rows, withheld } = answer;
@@ -94,10 +106,10 @@ function Cells(answer: Shown) {
       {rows.length > MOST_ROWS && (
         <p class="faint">{t("The table ends after {0} rows. The file has them all.", MOST_ROWS)}</p>
       )}
-      {withheld.length > 0 && <Withheld cells={withheld} />}
+      {withheld.length > 0 && <Withheld cells={withheld} meanings={answer.meanings} />}
       {rows.length > 0 && (
         <p>
-          <Download name="answer.csv" text={() => csv(columns, rows)}>
+          <Download name="answer.csv" text={() => csv(columns, marked(answer))}>
             {t("Download as CSV")}
           </Download>
         </p>
@@ -143,10 +155,10 @@ function Bars({ keys, ...answer }: Shown & { keys: number }) {
   );
 }
 
-function Withheld({ cells }: { cells: Value[][] }) {
+function Withheld({ cells, meanings }: { cells: Value[][]; meanings?: Meanings }) {
   const names = cells
     .slice(0, MOST_WITHHELD)
-    .map((keys) => keys.map((key) => named(String(key))).join("/"))
+    .map((keys) => keys.map((key) => label(String(key ?? "NULL"), meanings)).join("/"))
     .join(", ");
   const some = cells.length > MOST_WITHHELD ? t("{0} and {1} more", names, cells.length - MOST_WITHHELD) : names;
   return (
