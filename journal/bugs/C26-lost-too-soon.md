@@ -9,9 +9,17 @@ They were on their way. Groups that took the hint would have given up acknowledg
 
 **Fix.** Both ask first whether the log knows a partition's holders. If it may not, a timeout is only a timeout, with exit code 4, and the job is refused once no part has arrived for two minutes.
 
+That later refusal at first had the same words, also while heirs waited for [`accept-term`](K46-old-councils-forge.md) or a rescue could still succeed. So had that of a client which had not heard of the decree.
+Now a refusal speaks of giving trips up only if it was counted by a log that moves, that knows every holder, and that has t of them or fewer. Otherwise it says which of those is not so,
+and after a decree it points to the line in the nodes' logs. A count during which a decree arrives is thrown away.
+
+The reason that a partition "is being rescued" named neither members, council nor disk, so the checker would have failed a run that met it with too many down. It now says whose members lack the trips. The checker is unchanged.
+
 **Test.** `heirs::trips_whose_deeds_cannot_show_their_descent_…` now asks while the heirs wait. Without the fix it is told that none of them is left. The run with the lying leaders was not repeated.
+It also reads the words of the later refusal. So do `liars::with_four_honest_members_and_two_liars_…`, for a rescue that could yet succeed, and `jobs::an_analyst_who_cannot_hear_the_log_…`. All three failed on the old words.
+No test has a decree arrive during a count.
 
 **Cost.** Trips that are really lost before their partition's first handoff after a decree take two minutes to be called so, whatever the timeout.
-That later refusal has the same words, also while heirs wait for [`accept-term`](K46-old-councils-forge.md), which only their nodes' logs ask for.
+A client that follows an old council which is still running knows of no decree, and speaks for that log alone.
 
-**Second reading.** By reading, it found no test or promise that needs the old refusal. A client that has not yet heard of the decree can still give it.
+**Second reading.** By reading, it found no test or promise that needs the old refusal. It found that a client which had not yet heard of the decree could still give it, which led to the second fix.

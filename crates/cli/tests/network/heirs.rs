@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_cli::local::folders;
 use ledgerline_client::errands::{Errand, Join};
 use ledgerline_client::wire::{self, Request};
 use ledgerline_client::{Client, files};
 use ledgerline_council::GroupKey;
-use ledgerline_ledger::{Entry, Position, Snapshot};
+use ledgerline_ledger::{Entry, PartitionId, Position, Snapshot};
 use ledgerline_net::Endpoint;
 use tokio::runtime::Runtime;
+use tokio::time::sleep;
 
 use crate::decrees::{FOUNDERS, all_hold, back_up_logs, lag, pass, recover, start};
 use crate::handoffs::{await_no_handoff, names_in};
@@ -140,8 +142,21 @@ async fn trips_whose_deeds_cannot_show_their_descent_count_once_the_groups_accep
     eventually("the holders ask", || keys.iter().all(|key| logs().contains(&format!("group accept-term {key}"))));
     assert!(!logs().contains("showed the deed"));
     // An analyst whose time runs out now must not be told that these trips could be given up.
-    let stranded = connect(&network).await.stranded().await;
+    let analyst = connect(&network).await;
+    let stranded = analyst.stranded().await;
     assert!(stranded.is_none(), "trips that their heirs hold are taken for lost: {stranded:?}");
+    // Nor must one who waits until the job is refused.
+    let points_to_the_logs = async {
+        loop {
+            let reason = analyst.count_holders(PartitionId(0), 2).await.map(|it| it.0.to_string()).unwrap_or_default();
+            assert!(!reason.contains("as lost"), "{reason}");
+            if reason.contains("accept-term") {
+                break;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    in_time("the reason says what the heirs wait for", points_to_the_logs).await;
     // The first key may be enough, and the others then come too late.
     for (key, group) in keys.iter().flat_map(|key| (0..3).map(move |group| (key, group))) {
         let [own, petition] = [format!("keys/group-{group}.key"), key.clone()].map(|it| network.dir().join(it));

@@ -238,6 +238,22 @@ fn a_job_waits_out_a_short_outage_is_refused_in_a_long_one_and_runs_again_when_a
     books.check(&network);
 }
 
+/// For all that the analyst knows, the groups have decreed a new council, and that log has found other holders.
+#[test]
+fn an_analyst_who_cannot_hear_the_log_is_not_told_that_trips_could_be_given_up() {
+    let (network, _) = apart_from_the_council(4..8, 30);
+    let ask = || network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "4s"]);
+    network.kill(&[4, 5, 6]);
+    eventually("one who hears it is told so", || ask().stderr.contains("excluded them as lost"));
+
+    network.kill(&[0, 1, 2, 3]);
+    eventually("the refusal says that the log is not heard", || {
+        let ran = ask();
+        assert!(!ran.stderr.contains("as lost"), "{ran:#?}");
+        ran.code == Some(3) && ran.stderr.contains("others may have them by now")
+    });
+}
+
 /// The question has so many cells for each slot that a chunk has room for only a few.
 #[test]
 fn a_driver_with_many_logbooks_is_closed_in_parts_and_counted_once() {

@@ -212,6 +212,7 @@ fn with_four_honest_members_and_two_liars_jobs_are_refused_until_a_fifth_is_back
     let (network, mut books, old) = four_honest_members_and_two_liars();
     let refused = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "180s"]);
     refused.fails(3, "only 6 members of partition 0 that hold its trips are left, and it takes 5 honest ones");
+    assert!(!refused.stderr.contains("as lost"), "trips that may yet be rescued are taken for lost: {refused:#?}");
     assert_eq!(refused.lines.last().unwrap()["event"], "refused");
     eventually("the job is closed", || network.status()["open_jobs"] == 0);
     books.load(&network, 200);

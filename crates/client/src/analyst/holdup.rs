@@ -47,11 +47,11 @@ pub enum Holdup {
     )]
     Behind { partition: PartitionId, abreast: usize, needed: usize },
     #[error(
-        "only {holding} members of partition {partition} that hold its trips are left, and it takes {needed} honest ones \
-         to rescue them; ask again when more are back, or when the member groups have excluded them as lost"
+        "as far as the log shows, only {holding} members of partition {partition} that hold its trips are left, and it takes \
+         {needed} honest ones to rescue them; {outlook}"
     )]
-    Stranded { partition: PartitionId, holding: usize, needed: usize },
-    #[error("{0}")]
+    Stranded { partition: PartitionId, holding: usize, needed: usize, outlook: Outlook },
+    #[error("{0}, so the members of partition {partition} do not hold them all yet", partition = .0.partition)]
     Rescue(Backlog),
     #[error("it is held: {0}")]
     Held(String),
@@ -61,6 +61,22 @@ pub enum Holdup {
     Test,
     #[error("it is still being worked on")]
     Working,
+}
+
+/// What may yet become of stranded trips. Only the last speaks of giving them up, since that cannot be undone.
+#[derive(Debug, thiserror::Error)]
+pub enum Outlook {
+    #[error("but the log is not moving, or cannot be heard, and others may have them by now; ask again when it moves")]
+    Unheard,
+    #[error(
+        "but after a decree it does not know every holder; ask again later, and have the member groups look for \
+         `accept-term` in the nodes' logs"
+    )]
+    Decreed,
+    #[error("that may be enough, though no rescue has brought anything for minutes; ask again later")]
+    Rescuable,
+    #[error("ask again when more are back, or when the member groups have excluded them as lost")]
+    Lost,
 }
 
 impl Client {
@@ -106,7 +122,7 @@ impl Client {
     pub async fn stranded(&self) -> Option<Holdup> {
         let current = self.replica().current();
         for partitions in Vec::from_iter(current.state.partitions().filter(|it| is_known(it))).chunks(AT_ONCE) {
-            let counts = join_all(partitions.iter().map(|it| self.count_holders(it, it.committee.t() + 1))).await;
+            let counts = join_all(partitions.iter().map(|it| self.count_holders(it.id, it.committee.t() + 1))).await;
             if let Some((stranded, is_sure)) = counts.into_iter().flatten().max_by_key(|count| count.1) {
                 return is_sure.then_some(stranded);
             }
@@ -175,7 +191,7 @@ impl Client {
             let current = self.replica().current();
             if has_lasted
                 && let Ok(partition) = current.state.partition(short.0)
-                && let Some((stranded, true)) = self.count_holders(partition, needed(&partition.committee)).await
+                && let Some((stranded, true)) = self.count_holders(partition.id, needed(&partition.committee)).await
             {
                 return stranded;
             }
@@ -184,19 +200,34 @@ impl Client {
 
     /// Probes a partition's committees until every batch has `needed` holders that answer, or else says how few it has, and
     /// whether that is sure. If nobody answers and the log is not heard from either, the trouble may be at this end.
-    async fn count_holders(&self, partition: &Partition, needed: usize) -> Option<(Holdup, bool)> {
+    pub async fn count_holders(&self, id: PartitionId, needed: usize) -> Option<(Holdup, bool)> {
+        let before = self.replica().current();
+        let (partition, was_fresh) = (before.state.partition(id).ok()?, is_fresh(before.tip));
         let ids = BTreeSet::from_iter(partition.custodies().flat_map(|it| &it.committee.members).map(|it| it.id));
         let probe = |id| async move { self.probe(id, SILENCE).await.map(|_| id) };
         let (mut probes, mut answering) = (FuturesUnordered::from_iter(ids.into_iter().map(probe)), BTreeSet::new());
-        loop {
+        let holding = loop {
             let present =
                 |it: &Committee| (0..it.n()).filter(|&seat| answering.contains(&it.members[seat].id)).collect();
-            let (stranded, _) = shortage(partition, needed, present)?;
+            let (holding, _) = shortage(partition, needed, present)?;
             match probes.next().await {
                 Some(answer) => answering.extend(answer),
-                None => return Some((stranded, !answering.is_empty() || is_fresh(self.replica().current().tip))),
+                None => break holding,
             }
-        }
+        };
+        let (after, needed) = (self.replica().current(), partition.committee.t() + 1);
+        let outlook = if !was_fresh {
+            Outlook::Unheard
+        } else if !is_known(partition) {
+            Outlook::Decreed
+        } else if holding >= needed {
+            Outlook::Rescuable
+        } else {
+            Outlook::Lost
+        };
+        // A decree that was heard of meanwhile has ended the log that was counted by.
+        let is_sure = after.state.era() == before.state.era() && (!answering.is_empty() || is_fresh(after.tip));
+        Some((Holdup::Stranded { partition: id, holding, needed, outlook }, is_sure))
     }
 
     async fn probe(&self, id: PublicKey, patience: Duration) -> Option<Health> {
@@ -209,9 +240,20 @@ fn is_known(partition: &Partition) -> bool {
     partition.decreed_after().is_none()
 }
 
-/// The batches of a partition that no committee has `needed` holders of, among those `present`.
-fn shortage(partition: &Partition, needed: usize, present: impl Fn(&Committee) -> Seats) -> Option<(Holdup, Ranges)> {
+/// The batches of a partition that no committee has `needed` holders of, among those `present`, and the fewest that any has.
+fn shortage(partition: &Partition, needed: usize, present: impl Fn(&Committee) -> Seats) -> Option<(usize, Ranges)> {
     let batches = Some(partition.scarce(needed, &present)).filter(|batches| !batches.is_empty())?;
     let holding = (0..needed).find(|holding| !partition.scarce(holding + 1, &present).is_empty())?;
-    Some((Holdup::Stranded { partition: partition.id, holding, needed: partition.committee.t() + 1 }, batches))
+    Some((holding, batches))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_that_waits_for_a_rescue_is_told_whose_members_lack_the_trips() {
+        let reason = Holdup::Rescue(Backlog { partition: PartitionId(3), to_come: 4, batches: 40 }).to_string();
+        assert!(reason.contains("4 of its 40 batches") && reason.contains("members of partition 3"), "{reason}");
+    }
 }
