@@ -29,7 +29,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K61. Smaller broken promises](K61-smaller-promises.md)
 - [K78. The packages had never been built](K78-packages.md)
 - [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
-- [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
 
 ## Fixed
 
@@ -151,6 +150,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [Q8. A job stood still on an idle network, after one member's restarts](Q8-job-stalls-after-a-restart.md)
 - [Q10. The test of a wiped member failed by chance](Q10-wiped-before-the-fourth-holder.md)
 - [R1. A driver's count of cities could not be compared](R1-distinct-cities.md)
+- [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
 - [R3. The lab's two-faced liar was sometimes named for a wrong transfer](R3-two-faced-liar.md)
 - [R4. A late call can cost a member its place in an attempt](R4-overtaken-call.md)
 - [S1. A power cut just after a split lost both halves](S1-power-cut-after-split.md)

@@ -1,10 +1,15 @@
 //! Entries that wait for a block. Each member has a queue and a quota of its own, so none can crowd out another.
+//!
+//! A queue is in the order in which its entries are *due*, and most are due as they come. But each signer's
+//! [claims](Referee::claimant) fall due at a slow pace, as in Zhang's VirtualClock (1990). That holds none back while there is
+//! room. When there is not, a flood of them waits behind everybody else's entries, and is the first to be dropped.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 use tokio::sync::Notify;
 
@@ -23,6 +28,8 @@ const RATE: f64 = (256 << 10) as f64;
 const STRAGGLE: Duration = Duration::from_secs(2);
 /// An entry that has waited this long may be stuck in a liar's queue, so whoever offers it again queues it too.
 const STUCK: Duration = Duration::from_millis(500);
+/// How fast one signer's claims fall due, for each unit of their [cost]. It takes 500 signers to use up a queue's part at that.
+const PACE: Duration = Duration::from_secs(1);
 const MAX_SETTLED: usize = 1 << 16;
 
 /// Why an entry was not taken.
@@ -81,13 +88,27 @@ impl Queue {
         let (part, lead) = (Allowance::of_queue(seats), Allowance::of_leader(seats));
         Self { entries: VecDeque::new(), used: 0, paid: None, part, lead }
     }
+
+    /// When an entry that comes now is due. A short claim is due at once, unless another of its signer's waits.
+    fn due(&self, claimant: Option<PublicKey>, cost: usize, now: Instant) -> Instant {
+        let Some(signer) = claimant else { return now };
+        let last = self.entries.iter().rfind(|waiting| waiting.claimant == Some(signer));
+        last.map_or(now, |last| now.max(last.due + PACE)) + PACE * cost.saturating_sub(1) as u32
+    }
 }
 
 struct Waiting {
     name: Digest,
     entry: Bytes,
     weight: usize,
+    claimant: Option<PublicKey>,
+    due: Instant,
     spread: Option<Instant>,
+}
+
+/// What an entry counts against a quota.
+fn charge(entry: &[u8], weight: usize) -> usize {
+    entry.len() + weight * OVERHEAD
 }
 
 impl Pool {
@@ -148,27 +169,37 @@ impl Pool {
         } else if self.is_rubbish(entry) {
             return Err(Rejected::Rubbish);
         }
-        let charge = entry.len() + weight * OVERHEAD;
-        let mut state = self.state();
+        let (size, claimant) = (charge(entry, weight), self.referee.claimant(entry));
+        let state = &mut *self.state();
         let is_queued = |(since, seats): &(Instant, Vec<usize>)| since.elapsed() < STUCK || seats.contains(&seat);
         if state.is_done(&name) || state.waiting.get(&name).is_some_and(is_queued) {
             return Ok(());
         }
         let queue = &mut state.queues[seat];
         let (now, time_for) = (Instant::now(), |bytes: usize| Duration::from_secs_f64(bytes as f64 / RATE));
-        let paid = queue.paid.unwrap_or(now).max(now) + time_for(charge);
-        if queue.used + charge > QUOTA || (seat != self.mine && paid > now + time_for(QUOTA)) {
+        let paid = queue.paid.unwrap_or(now).max(now) + time_for(size);
+        if seat != self.mine && paid > now + time_for(QUOTA) {
             return Err(Rejected::Full);
         }
+        let due = queue.due(claimant, cost(entry, weight), now);
+        while queue.used + size > QUOTA {
+            let dropped = queue.entries.pop_back_if(|last| last.due > due).ok_or(Rejected::Full)?;
+            queue.used -= charge(&dropped.entry, dropped.weight);
+            if let Some((since, mut seats)) = state.waiting.remove(&dropped.name) {
+                seats.retain(|&other| other != seat);
+                state.waiting.extend((!seats.is_empty()).then_some((dropped.name, (since, seats))));
+            }
+        }
         queue.paid = Some(paid);
-        queue.used += charge;
-        queue.entries.push_back(Waiting { name, entry: Bytes::copy_from_slice(entry), weight, spread: None });
+        queue.used += size;
+        let waiting = Waiting { name, entry: Bytes::copy_from_slice(entry), weight, claimant, due, spread: None };
+        queue.entries.insert(queue.entries.partition_point(|other| other.due <= due), waiting);
         state.waiting.entry(name).or_insert_with(|| (Instant::now(), Vec::new())).1.push(seat);
         self.grown.notify_waiters();
         Ok(())
     }
 
-    /// Fills a block, leaving out `proposed`. The queues take turns, from this member's own on, oldest entries first, each
+    /// Fills a block, leaving out `proposed`. The queues take turns, from this member's own on, each in its order, and
     /// while its [allowance](crate::allowance) lasts.
     pub fn fill(&self, proposed: &HashSet<Digest>) -> Vec<Bytes> {
         let (mut state, now) = (self.state(), Instant::now());
@@ -225,7 +256,7 @@ impl Pool {
             entries.retain(|waiting| {
                 let keep = !settled.contains(&waiting.name);
                 if !keep {
-                    *used -= waiting.entry.len() + waiting.weight * OVERHEAD;
+                    *used -= charge(&waiting.entry, waiting.weight);
                     state.waiting.remove(&waiting.name);
                 }
                 keep
@@ -377,22 +408,68 @@ mod tests {
         assert_eq!(pool.overdue(Duration::ZERO), ["mine"]);
     }
 
-    mod open_bugs {
-        use super::*;
+    /// An entry that begins with a byte under 100 is a claim of that signer's.
+    struct Claims;
 
-        /// R2. Each signer sends the burst that a relay allows it, and all of that would fit four blocks.
-        #[test]
-        #[should_panic(expected = "the honest entry waits behind the colluders'")]
-        fn sixty_colluders_cannot_hold_an_entry_back_in_an_honest_members_queue() {
-            let pool = Pool::new(31, 0);
-            (0..60 * 256u64).for_each(|claim| pool.submit(&claim.to_le_bytes()).unwrap());
-            pool.submit(b"honest").unwrap();
-            let is_proposed = (0..4).any(|_| {
-                let block = pool.fill(&HashSet::new());
-                pool.settle(&Vec::from_iter(block.iter().map(|entry| name(entry))));
-                block.contains(&Bytes::from("honest"))
-            });
-            assert!(is_proposed, "the honest entry waits behind the colluders'");
+    impl Referee for Claims {
+        fn claimant(&self, entry: &[u8]) -> Option<PublicKey> {
+            (entry[0] < 100).then_some(PublicKey([entry[0]; 32]))
         }
+    }
+
+    fn claim(signer: u8, number: u16, length: usize) -> Vec<u8> {
+        let mut claim = [&[signer][..], &number.to_le_bytes()].concat();
+        claim.resize(length, 0);
+        claim
+    }
+
+    /// The entries of the next four blocks.
+    fn four_blocks(pool: &Pool) -> Vec<Bytes> {
+        let block = |_| {
+            let block = pool.fill(&HashSet::new());
+            pool.settle(&Vec::from_iter(block.iter().map(|entry| name(entry))));
+            block
+        };
+        (0..4).flat_map(block).collect()
+    }
+
+    /// Each signer sends the burst that a relay allows it. The shortest would all fit four blocks, and the others fill the quota.
+    #[test]
+    fn sixty_colluders_cannot_hold_an_entry_back_in_an_honest_members_queue() {
+        for (colluders, burst, length) in [(60, 256, 8), (60, 256, 511), (60, 1, 140_000), (11, 1, 800_000)] {
+            let pool = Pool::new(31, 0).refereed(Arc::new(Claims));
+            for (number, signer) in (0..burst).flat_map(|number| (0..colluders).map(move |signer| (number, signer))) {
+                _ = pool.submit(&claim(signer, number, length));
+            }
+            let honest = [b"honest".to_vec(), vec![200; 500_000], claim(99, 0, 100)];
+            honest.iter().for_each(|entry| pool.submit(entry).expect("the colluders' claims keep an entry out"));
+            let proposed = four_blocks(&pool);
+            let is_proposed = |entry: &Vec<u8>| proposed.iter().any(|it| it == entry);
+            assert!(honest.iter().all(is_proposed), "an honest entry waits behind the colluders' of {length} bytes");
+        }
+    }
+
+    #[test]
+    fn other_entries_and_short_claims_keep_their_order_and_so_do_one_signers_claims() {
+        let pool = Pool::new(4, 0).refereed(Arc::new(Claims));
+        let (long, next) = (claim(1, 0, 300_000), claim(1, 1, 8));
+        let rest = [vec![200; 50_000], claim(2, 0, 200), vec![201; 9], claim(3, 0, 8)];
+        [&long, &next].into_iter().chain(&rest).for_each(|entry| pool.submit(entry).unwrap());
+        assert_eq!(pool.fill(&HashSet::new()), [&rest[..], &[long, next]].concat());
+    }
+
+    #[test]
+    fn only_claims_are_dropped_for_room_and_one_that_was_is_taken_again() {
+        let (pool, long) = (Pool::new(4, 0).refereed(Arc::new(Claims)), claim(1, 0, 800_000));
+        pool.submit(&long).unwrap();
+        let others = (100..=255).map(|byte| vec![byte; 100_000]);
+        let taken = Vec::from_iter(others.take_while(|entry| pool.submit(entry).is_ok()));
+        assert_eq!(pool.submit(&long), Err(Rejected::Full));
+        assert_eq!(pool.waiting(), taken);
+
+        pool.settle(&Vec::from_iter(taken.iter().map(|entry| name(entry))));
+        assert_eq!(pool.state().queues[0].used, 0);
+        pool.submit(&long).unwrap();
+        assert_eq!(pool.waiting(), [long]);
     }
 }

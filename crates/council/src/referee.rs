@@ -19,6 +19,12 @@ pub trait Referee: Send + Sync {
         false
     }
 
+    /// Whose entry this is, if its signer can make any number of them, and posts it again until it is in the log.
+    /// Such entries give way to others.
+    fn claimant(&self, _entry: &[u8]) -> Option<PublicKey> {
+        None
+    }
+
     /// This member's signature on work that it has found good.
     fn warrant(&self, _work: Work) -> Signature {
         UNSIGNED

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
 use ledgerline_council::Work;
-use ledgerline_ledger::{Accusation, Beacon, Breach, Entry, Network, Signed, State, Warrant, is_rubbish};
+use ledgerline_ledger::{Accusation, Beacon, Breach, Entry, Item, Network, Signed, State, Warrant, is_rubbish};
 use tokio::sync::watch;
 
 use crate::Node;
@@ -38,6 +38,13 @@ impl<B> Referee<B> {
 impl<B: Beacon + Send + Sync> ledgerline_council::Referee for Referee<B> {
     fn is_rubbish(&self, entry: &[u8]) -> bool {
         is_rubbish(&self.network, entry)
+    }
+
+    fn claimant(&self, entry: &[u8]) -> Option<PublicKey> {
+        match borsh::from_slice(entry) {
+            Ok(Item::Entry(Entry::Holding(claim))) => Some(claim.signer),
+            _ => None,
+        }
     }
 
     fn warrant(&self, work: Work) -> Signature {
