@@ -16,7 +16,7 @@ and after a decree it points to the line in the nodes' logs. A count during whic
 The reason that a partition "is being rescued" named neither members, council nor disk, so the checker would have failed a run that met it with too many down. It now says whose members lack the trips. The checker is unchanged.
 
 **Test.** `heirs::trips_whose_deeds_cannot_show_their_descent_…` now asks while the heirs wait. Without the fix it is told that none of them is left. The run with the lying leaders was not repeated.
-It also reads the words of the later refusal. So do `liars::with_four_honest_members_and_two_liars_…`, for a rescue that could yet succeed, and `jobs::an_analyst_who_cannot_hear_the_log_…`. All three failed on the old words.
+It also reads the words of the later refusal. So do `liars::with_four_honest_members_and_two_liars_…`, for a rescue that could yet succeed, and `jobs::an_analyst_who_cannot_hear_the_log_…`. Those two failed on the old words, and a command that was asked while the heirs waited gave the old words before the fix and the new ones after.
 No test has a decree arrive during a count.
 
 **Cost.** Trips that are really lost before their partition's first handoff after a decree take two minutes to be called so, whatever the timeout.

@@ -20,7 +20,7 @@ One ration for all of a leader's queues was tried first. It left bytes free, and
 
 **Tests.** In `council/src/chain.rs`, `one_leader_cannot_have_every_node_check_signatures_as_fast_as_the_members_can` was expected to fail, and `nor_can_it_have_them_fetch_bytes_as_fast` is new.
 So are `liars_who_have_used_up_their_parts_hold_back_no_entry_however_large_or_many` in `pool.rs`, and `a_voter_allows_all_that_an_honest_leader_can_propose`. The test that another member's rubbish only trickles now allows a quarter as much.
-For the queues, `sixty_colluders_cannot_hold_an_entry_back_in_an_honest_members_queue` in `pool.rs` was expected to fail, and now also has claims that fill the quota. Two tests beside it hold that no other entry is dropped or changes its place.
+For the queues, `sixty_colluders_cannot_hold_an_entry_back_in_an_honest_members_queue` in `pool.rs` was expected to fail, and now also has claims that fill the quota. Two tests beside it hold that no other entry is dropped or changes its place, and one in `node/src/council/referee.rs` that claims are known as such.
 For claims, `long_claims_cost_a_member_what_they_cost_the_council_and_the_longest_still_passes` in `node/src/relay.rs`. For the backlog, `the_log_takes_no_more_entries_while_its_members_nodes_are_far_behind` in `council/tests/council.rs`.
 With the ration and nothing else, `liars-3` passed on three cores with the seed that had failed. It now has a `sly-stuffer` too, whose forgeries no member can tell.
 
@@ -28,7 +28,7 @@ With the ration and nothing else, `liars-3` passed on three cores with the seed 
 The hoped-for 50,000 uploads an hour take about 200 a second even if each is a batch, and a roll call of 800 nodes fits one member's savings with one leader.
 While more than f members' nodes are 24 blocks behind, entries wait.
 While a queue is over its ration, a long honest claim gives way too, for up to a second for each 512 bytes. In a flood the other members may refuse some of what that queue sends them, and those entries wait for its member's own turn to lead.
-Over 500 colluders could still use up a queue's part, which is far more than any committee is sized for.
+Over 500 colluders could still use up a queue's part.
 
 The ration is a bound, and no cure for a narrow line. Each liar can still waste its own, and two thirds as much through honest leaders: for ten among 31, about 8,000 signatures or 4 MB a second. A node that cannot keep up with that jumps to a snapshot.
 

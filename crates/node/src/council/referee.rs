@@ -41,10 +41,7 @@ impl<B: Beacon + Send + Sync> ledgerline_council::Referee for Referee<B> {
     }
 
     fn claimant(&self, entry: &[u8]) -> Option<PublicKey> {
-        match borsh::from_slice(entry) {
-            Ok(Item::Entry(Entry::Holding(claim))) => Some(claim.signer),
-            _ => None,
-        }
+        claimant(entry)
     }
 
     fn warrant(&self, work: Work) -> Signature {
@@ -59,5 +56,31 @@ impl<B: Beacon + Send + Sync> ledgerline_council::Referee for Referee<B> {
             tracing::warn!(%node, %offence, "a member of the council has signed for bad work");
             self.breaches.send_modify(|all| _ = all.insert(node, Entry::Verdict(Accusation::Breach(breach.into()))));
         }
+    }
+}
+
+/// Nothing but a relay's ration bounds how often a member says what it holds.
+fn claimant(entry: &[u8]) -> Option<PublicKey> {
+    match borsh::from_slice(entry) {
+        Ok(Item::Entry(Entry::Holding(claim))) => Some(claim.signer),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_client::wire;
+    use ledgerline_ledger::{Holding, PartitionId, Position};
+    use ledgerline_sharing::Digest;
+
+    use super::*;
+
+    #[test]
+    fn a_members_claim_gives_way_as_its_signers_and_what_is_offered_only_once_never_does() {
+        let (signer, missing) = (PublicKey([7; 32]), (0..1).into());
+        let statement = Holding { partition: PartitionId(0), tenure: 0, as_of: Position(0), batches: 1, missing };
+        let claim = Item::Entry(Entry::Holding(Signed { statement, signer, signature: Signature([0; 64]) }));
+        let claimants = [claim, Item::Mark(Digest::default())].map(|item| claimant(&wire::encode(&item)));
+        assert_eq!(claimants, [Some(signer), None]);
     }
 }
