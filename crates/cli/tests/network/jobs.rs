@@ -228,6 +228,8 @@ fn a_job_waits_out_a_short_outage_is_refused_in_a_long_one_and_runs_again_when_a
     });
 
     await_no_handoff(&network);
+    // If that has seated another committee, its fourth member may hold nothing yet.
+    await_full_strength(&network);
     let old = network.members(0);
     network.kill(&old[..3]);
     let refused = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "600s"]);

@@ -222,8 +222,10 @@ fn both_halves_are_rescued_when_only_two_members_survive_the_split() {
     let (network, mut record) = small_network();
     await_full_strength(&network);
     let split = grow(&network, 7, |state| state.partitions().len() > 1);
-    let old = &split.partition(PartitionId(0)).unwrap().committee.members;
-    lose(&network, [old[0].id, old[1].id]);
+    // A later committee may have split, and with three holders. The two that survive must be among them.
+    let (old, mut seats) = (split.partition(PartitionId(0)).unwrap(), [0, 1, 2, 3]);
+    seats.sort_by_key(|&seat| old.holders().iter().any(|holder| holder == seat));
+    lose(&network, [seats[0], seats[1]].map(|seat| old.committee.members[seat].id));
     await_division(&network, &split);
     record.load(&network, 60, 12);
     record.check(&network);
