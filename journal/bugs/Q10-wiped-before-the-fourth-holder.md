@@ -13,4 +13,8 @@ Nothing can be rescued from one share, and the receipt rightly waited. That the 
 
 **Test.** With the fourth member paused during the first load, two runs of three failed with the same words, and none of three with the wait. All six had the first receipts and exact totals once the killed member was back.
 
+**Its class.** The other tests on processes were read for the same race. Two could meet it, and neither has been seen to fail of it.
+`jobs::a_job_waits_out_a_short_outage_…` now waits for the fourth holder of a committee that has just been seated, and `splitting::both_halves_are_rescued_…` takes a member that holds nothing before one that does.
+Six tests of jobs and memory, which act on a member straight after a receipt, passed with one member paused during the load, and were left alone.
+
 **Cost.** None.

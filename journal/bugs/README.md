@@ -155,6 +155,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [R4. A late call can cost a member its place in an attempt](R4-overtaken-call.md)
 - [S1. A power cut just after a split lost both halves](S1-power-cut-after-split.md)
 - [T1. A local network could get a port that browsers refuse](T1-refused-port.md)
+- [U6. Python refused a job that stayed open, and was then answered](U6-python-refuses-an-open-job.md)
 - [W2b. Clustered errors take gigabytes when columns are nearly collinear](W2b-second-pass.md)
 - [W3. An aggregate over no rows was taken to be not NULL](W3-aggregate-of-no-rows.md)
 - [W4, W5, K14. Rounded fits passed for exact ones](W4-W5-K14-rounded-fits.md)

@@ -106,6 +106,7 @@ class Job:
         """Waits for the answer. Raises `Refused` if there is none, and `TimeoutError` if it is late.
 
         While the job is held it warns with `Held`, which says why, and goes on waiting.
+        If its trips are out of reach for long, the connection that asked cancels it and refuses. Any other just waits.
         """
 
         def held(reason: str) -> None:

@@ -1,11 +1,13 @@
 //! The Rust client as a Python module. Questions and answers cross as JSON; `ledgerline/` makes them pleasant.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
-use std::sync::mpsc;
+use std::pin::pin;
+use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
 use ledgerline_cli::Home;
-use ledgerline_client::{Client, Headway, Standing};
+use ledgerline_client::{Client, Headway, Standing, lock};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position};
 use ledgerline_query::Question;
@@ -29,6 +31,8 @@ struct Session {
     key: SigningKey,
     client: Client,
     runtime: Runtime,
+    /// The jobs that it has put in the log. It gives up no other of its own accord.
+    asked: Mutex<HashSet<JobId>>,
 }
 
 #[pymethods]
@@ -38,7 +42,7 @@ impl Session {
         let home = Home::open(&folder).map_err(|error| PyValueError::new_err(format!("{error:#}")))?;
         let (key, runtime) = (home.key("analyst").map_err(bad_input)?, Runtime::new()?);
         let client = runtime.block_on(async { home.client(&key) });
-        let session = Self { home, key, client, runtime };
+        let session = Self { home, key, client, runtime, asked: Mutex::default() };
         session.wait(py, seconds, session.client.ready(), || Ok(()))?;
         session.home.remember(&session.client);
         Ok(session)
@@ -60,7 +64,9 @@ impl Session {
     ) -> PyResult<String> {
         let scope = ledgerline_client::Scope { version: version.map(Position), without_lost };
         let asking = self.client.ask(&self.key, serde_json::from_str(question).map_err(bad_input)?, scope);
-        Ok(self.wait(py, seconds, asking, || Ok(()))?.map_err(refused)?.to_string())
+        let job = self.wait(py, seconds, asking, || Ok(()))?.map_err(refused)?;
+        lock(&self.asked).insert(job);
+        Ok(job.to_string())
     }
 
     /// Waits for a job's version, answer and exclusions. `report` is told the share that is done, and the seconds left if known.
@@ -90,11 +96,17 @@ impl Session {
             );
             Ok((version.0, answer.map_err(bad_input)?, json!(excluded).to_string()))
         };
+        let is_own = lock(&self.asked).contains(&job);
         let ended = async {
+            let mut answering = pin!(answering);
             tokio::select! {
-                ended = answering => ended,
+                ended = &mut answering => ended,
                 never = client.report_holds(job, move |reason| _ = tell_hold.send(reason)) => match never {},
-                stranded = client.outage() => Err(refused(stranded)),
+                // A job has one fate, so it is refused only once the log has cancelled it.
+                stranded = client.outage(), if is_own => match self.give_up(job).await {
+                    true => Err(refused(format!("{stranded}. The job is cancelled, and only a decree could undo that"))),
+                    false => answering.await,
+                },
             }
         };
         self.wait(py, seconds, ended, || {
@@ -124,6 +136,20 @@ impl Session {
 }
 
 impl Session {
+    /// Cancels a job, and says whether that is how it has ended. It goes by the log, since no committee may be left to confirm it.
+    async fn give_up(&self, job: JobId) -> bool {
+        let cancelling = async {
+            _ = self.client.cancel(&self.key, job).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = cancelling => {}
+            () = self.client.replica().until(|now| now.state.jobs().get(&job).is_none().then_some(())) => {}
+        }
+        let ended = self.client.jobs(1, |listed| listed.id == job).await;
+        ended.iter().any(|listed| matches!(listed.standing, Standing::Cancelled(_)))
+    }
+
     /// Runs `work` while other Python threads go on, and calls `between` a few times a second.
     fn wait<T: Send>(
         &self,
@@ -132,7 +158,7 @@ impl Session {
         work: impl Future<Output = T> + Send,
         between: impl Fn() -> PyResult<()>,
     ) -> PyResult<T> {
-        let (mut work, began) = (std::pin::pin!(work), Instant::now());
+        let (mut work, began) = (pin!(work), Instant::now());
         while began.elapsed().as_secs_f64() < seconds {
             if let Ok(done) = py.detach(|| self.runtime.block_on(async { timeout(BREATH, &mut work).await })) {
                 return Ok(done);

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 from fractions import Fraction
 from pathlib import Path
@@ -127,6 +128,35 @@ def test_a_held_job_says_why_and_is_answered_once_it_is_approved(folder, trips):
         assert job.result(**PATIENT).rows == [((trips.tip_cents > 0).sum(),)]
     finally:
         run("local", "down", reviewed)
+
+
+def test_a_job_that_is_refused_for_want_of_holders_is_not_answered_when_they_are_back(folder, trips):
+    apart, sql = folder / "apart", "SELECT count(*) FROM trips"
+    try:
+        run("local", "up", apart, "--nodes", 4, "--committee", 4, "--version-gap", 0, "--reviewers", 0, "--grace", "4s")
+        run("local", "add", apart, 4, "--no-council")
+        run("local", "leave", apart, 0, 1, 2, 3, "--shares-only", "--timeout", "180s")
+        run("--network", apart, "load", folder / "trips.csv")
+        pool, other = ledgerline.connect(apart, **PATIENT), ledgerline.connect(apart, **PATIENT)
+        for node in run("local", "nodes", apart)[5:]:
+            os.kill(node["pid"], signal.SIGKILL)
+        with pytest.raises(TimeoutError):
+            other.query(sql + " LIMIT 1", timeout=0)
+        with pytest.raises(ledgerline.Refused, match="members of partition 0"):
+            pool.query(sql, **PATIENT)
+        listed = {job.question["sql"]: job for job in pool.jobs()}
+        refused, rejoined = listed[sql], listed[sql + " LIMIT 1"]
+        assert not refused.is_open
+        # One that is only rejoined waits, for longer than the refusal took once the log had missed the holders.
+        with pytest.raises(TimeoutError):
+            rejoined.result(timeout=20)
+
+        run("local", "start", apart)
+        assert rejoined.result(**PATIENT).rows == [(len(trips),)]
+        with pytest.raises(ledgerline.Refused, match="cancel"):
+            refused.result(**PATIENT)
+    finally:
+        run("local", "down", apart)
 
 
 def test_a_label_stays_text_and_a_number_keeps_its_digits(pool, trips):
