@@ -29,7 +29,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K61. Smaller broken promises](K61-smaller-promises.md)
 - [K78. The packages had never been built](K78-packages.md)
 - [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
-- [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
 
 ## Fixed
 
@@ -153,6 +152,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [Q8. A job stood still on an idle network, after one member's restarts](Q8-job-stalls-after-a-restart.md)
 - [Q10. The test of a wiped member failed by chance](Q10-wiped-before-the-fourth-holder.md)
 - [R1. A driver's count of cities could not be compared](R1-distinct-cities.md)
+- [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
 - [R3. The lab's two-faced liar was sometimes named for a wrong transfer](R3-two-faced-liar.md)
 - [R4. A late call can cost a member its place in an attempt](R4-overtaken-call.md)
 - [S1. A power cut just after a split lost both halves](S1-power-cut-after-split.md)
@@ -164,6 +164,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [U5. `jobs` listed a refused regression as done](U5-refused-listed-as-done.md)
 - [U7. After an outage, the trips of an added city were left out](U7-cities-in-an-outage.md)
 - [U8. The pages named the wrong cells as withheld](U8-withheld-on-the-pages.md)
+- [U6. Python refused a job that stayed open, and was then answered](U6-python-refuses-an-open-job.md)
 - [W2b. Clustered errors take gigabytes when columns are nearly collinear](W2b-second-pass.md)
 - [W3. An aggregate over no rows was taken to be not NULL](W3-aggregate-of-no-rows.md)
 - [W4, W5, K14. Rounded fits passed for exact ones](W4-W5-K14-rounded-fits.md)
