@@ -54,7 +54,7 @@ class Connection:
 
         Once the member groups have given up some trips as lost, only questions `without_lost` are answered.
         """
-        job = self.submit(sql, version=version, without_lost=without_lost)
+        job = self._ask({"sql": sql}, version, without_lost)
         return cast(Table, job.result(timeout=timeout, progress=progress))
 
     # Robust errors (`se`) are off by default. They allow for unequal variances, and clustered ones for a driver's trips
@@ -76,8 +76,13 @@ class Connection:
         return cast(Fit, job.result(timeout=timeout, progress=progress))
 
     def submit(self, sql: str, *, version: int | None = None, without_lost: bool = False) -> Job:
-        """Starts a query, and does not wait for it."""
-        return self._ask({"sql": sql}, version, without_lost)
+        """Starts a query, and waits only until no decree can drop it."""
+        job = self._ask({"sql": sql}, version, without_lost)
+        try:
+            self._session.secure(job.id, PATIENCE)
+        except TimeoutError as late:
+            raise TimeoutError(f"{late}: job {job.id} is in the log, but a decree could still drop it") from None
+        return job
 
     def cities(self, *, version: int | None = None) -> list[str]:
         """The cooperative's cities: now, or as they were in the `version` of an earlier result."""
@@ -119,7 +124,7 @@ class Job:
         return result
 
     def cancel(self) -> None:
-        """Gives it up. Raises `Refused` if it has already ended."""
+        """Gives it up. Raises `Refused` if it has already ended, and `TimeoutError` until no decree can undo that."""
         self._session.cancel(self.id, PATIENCE)
 
 

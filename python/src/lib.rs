@@ -63,6 +63,11 @@ impl Session {
         Ok(self.wait(py, seconds, asking, || Ok(()))?.map_err(refused)?.to_string())
     }
 
+    /// Waits until no decree can drop a job.
+    fn secure(&self, py: Python<'_>, job: &str, seconds: f64) -> PyResult<()> {
+        self.wait(py, seconds, self.client.await_lasting(parse(job)?), || Ok(()))?.map_err(refused)
+    }
+
     /// Waits for a job's version, answer and exclusions. `report` is told the share that is done, and the seconds left if known.
     /// `held` is told why the job is held, whenever that changes.
     fn answer(

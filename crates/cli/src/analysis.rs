@@ -238,10 +238,14 @@ impl Asking {
 
 /// Refuses a job whose trips are out of reach, and takes it out of the log, if that still moves.
 async fn give_up(client: &Client, key: &SigningKey, job: Option<JobId>, why: Holdup, output: Output) -> Failure {
-    if let Some(job) = job {
-        _ = tokio::time::timeout(CANCELLING, client.cancel(key, job)).await;
+    let mut reason = Refused::Stranded(why).to_string();
+    if let Some(job) = job
+        && tokio::time::timeout(CANCELLING, client.cancel(key, job)).await.is_err()
+    {
+        reason += &format!(". No committee has confirmed that job {job} is cancelled, so it may yet run");
     }
-    refuse(Refused::Stranded(why), output)
+    output.record(&json!({"event": "refused", "reason": reason}));
+    Failure::Refused(reason)
 }
 
 /// Reports why a job is held, its admission and then, given its question, its answer.

@@ -2,6 +2,8 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -10,8 +12,8 @@ use ledgerline_client::{Client, files, wire};
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{
-    Entry, JobId, Outage, PartitionId, Rejection, Resolution, Resolved, Role, Signed, Snapshot, Statement, Target,
-    Vouch,
+    Entry, JobId, Outage, PartitionId, Ranges, Rejection, Resolution, Resolved, Role, Signed, Snapshot, Statement,
+    Target, Vouch,
 };
 
 use serde_json::json;
@@ -108,7 +110,8 @@ struct Uploads {
 impl Command {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let (home, own, output) = (options.home()?, key::read(&self.key)?, options.output());
-        let client = home.client(&own);
+        let poster = Poster::new(home.client(&own));
+        let client = poster.client.clone();
         let act = async {
             match self.act {
                 Act::VouchNode { node, out } => {
@@ -117,52 +120,54 @@ impl Command {
                     Ok(format!("Send {} and the charter to the node's volunteer.", out.display()))
                 }
                 Act::VouchAnalyst { analyst } => {
-                    admit_analyst(&client, &own, analyst).await.map(|()| "The analyst may now ask questions.".into())
+                    poster.admit_analyst(&own, analyst).await.map(|()| "The analyst may now ask questions.".into())
                 }
-                Act::Approve { job } => review::approve(&client, &own, job, output).await,
-                Act::Revoke { subject } => revoke(&client, &own, subject).await,
+                Act::Approve { job } => review::approve(&poster, &own, job, output).await,
+                Act::Revoke { subject } => revoke(&poster, &own, subject).await,
                 Act::Admit { group, petition } => {
-                    sign(&client, &own, Resolution::Admit(group), &petition, output).await
+                    sign(&poster, &own, Resolution::Admit(group), &petition, output).await
                 }
                 Act::Expel { group, petition } => {
-                    sign(&client, &own, Resolution::Expel(group), &petition, output).await
+                    sign(&poster, &own, Resolution::Expel(group), &petition, output).await
                 }
                 Act::AcceptTurnout { nodes, petition } => {
                     let after = client.ready().await.state.turnout(home.network()).after;
-                    sign(&client, &own, Resolution::AcceptTurnout { after, nodes }, &petition, output).await
+                    sign(&poster, &own, Resolution::AcceptTurnout { after, nodes }, &petition, output).await
                 }
                 Act::AcceptTerm { term_key, petition } => {
                     let era = client.ready().await.state.era();
-                    sign(&client, &own, Resolution::AcceptTerm { era, key: term_key.0 }, &petition, output).await
+                    sign(&poster, &own, Resolution::AcceptTerm { era, key: term_key.0 }, &petition, output).await
                 }
                 Act::RaiseBound { rows, petition } => {
                     let bound = client.ready().await.state.roster().groups().partition_rows(home.network());
-                    if rows <= bound {
+                    if rows <= bound && !is_carried(&client, &Resolution::RaiseBound(rows), &petition) {
                         return Err(Failure::BadInput(format!("a partition may have {bound} rows already")));
                     }
-                    sign(&client, &own, Resolution::RaiseBound(rows), &petition, output).await
+                    sign(&poster, &own, Resolution::RaiseBound(rows), &petition, output).await
                 }
                 Act::AddCities { cities, petition } => {
-                    sign(&client, &own, adding(&client, &cities).await?, &petition, output).await
+                    sign(&poster, &own, adding(&client, &cities, &petition).await?, &petition, output).await
                 }
                 Act::Exclude { uploads, unrescued, petition } => {
                     let target = uploads.target(&client, unrescued, &petition).await?;
-                    let signed = sign(&client, &own, target, &petition, output).await?;
+                    let signed = sign(&poster, &own, target, &petition, output).await?;
                     let (current, gap) = (client.replica().current(), home.network().parameters().version_gap);
                     let waits = uploads.driver.is_some_and(|it| current.state.exclusions().pending().contains(&it));
                     Ok(if waits { format!("{signed} {}", waiting(&current.state, gap)) } else { signed })
                 }
             }
         };
-        output.say(options.within(PATIENCE, "the log did not take it; is the network running?", act).await??);
+        let awaited = "the log did not take it; is the network running?";
+        output.say(options.within_for_good(PATIENCE, awaited, &poster.unsecured, act).await??);
         home.remember(&client);
         Ok(())
     }
 }
 
-async fn revoke(client: &Client, own: &SigningKey, subject: PublicKey) -> Result<String, Failure> {
+async fn revoke(poster: &Poster, own: &SigningKey, subject: PublicKey) -> Result<String, Failure> {
+    let client = &poster.client;
     let resolved = Resolved::new(Resolution::Withdraw(subject)).signed_by(client.network(), own);
-    post(client, &Entry::Resolution(resolved)).await?;
+    poster.post(&Entry::Resolution(resolved)).await?;
     let current = client.replica().current();
     let roster = current.state.roster();
     let stays = roster.is_analyst(&subject) || (roster.node(&subject).is_some() && !roster.is_revoked(&subject));
@@ -170,14 +175,23 @@ async fn revoke(client: &Client, own: &SigningKey, subject: PublicKey) -> Result
 }
 
 /// The resolution that adds some cities. The first signer learns of a mistake, and not the last.
-async fn adding(client: &Client, cities: &str) -> Result<Resolution, Failure> {
+async fn adding(client: &Client, cities: &str, petition: &Path) -> Result<Resolution, Failure> {
     let cities = Vec::from_iter(cities.split(',').map(String::from));
     let schema = client.format(None).await.schema().clone();
-    if let Some(known) = cities.iter().find(|city| schema.city(city).is_ok()) {
+    let resolution = Resolution::AddCities(cities.clone());
+    if is_carried(client, &resolution, petition) {
+        return Ok(resolution);
+    } else if let Some(known) = cities.iter().find(|city| schema.city(city).is_ok()) {
         return Err(Failure::BadInput(format!("{known} is one of the cooperative's cities already")));
     }
-    schema.with_cities(cities.clone()).map_err(Failure::bad_input)?;
-    Ok(Resolution::AddCities(cities))
+    schema.with_cities(cities).map_err(Failure::bad_input)?;
+    Ok(resolution)
+}
+
+/// Whether a petition has its majority. Its last signer may come again, to hear that no decree can undo it.
+fn is_carried(client: &Client, resolution: &Resolution, petition: &Path) -> bool {
+    let needed = client.replica().current().state.roster().groups().majority(client.network());
+    files::read::<Resolved>(petition).is_ok_and(|it| it.resolution == *resolution && it.signatures.len() >= needed)
 }
 
 impl Uploads {
@@ -204,8 +218,10 @@ impl Uploads {
         };
         let current = client.replica().until(reached).await;
         let partition = current.state.partition(id).map_err(Failure::bad_input)?;
+        let is_among = |lost: &Ranges| batches.without(lost).is_empty();
+        let is_given_up = petition.exists() && is_among(&partition.lost);
         if batches.is_empty()
-            || !batches.without(&partition.scarce_throughout(outage, current.state.roster())).is_empty()
+            || !(is_given_up || is_among(&partition.scarce_throughout(outage, current.state.roster())))
         {
             let advice =
                 if petition.exists() { " since this petition was begun; begin another if they are now" } else { "" };
@@ -219,7 +235,7 @@ impl Uploads {
 
 /// Adds a signature to a petition, and posts it if that makes a majority.
 async fn sign<T: Statement + BorshDeserialize + Clone + PartialEq>(
-    client: &Client,
+    poster: &Poster,
     own: &SigningKey,
     resolution: T,
     path: &Path,
@@ -229,6 +245,7 @@ where
     Entry: From<Resolved<T>>,
 {
     let earlier = path.exists().then(|| files::read::<Resolved<T>>(path)).transpose().map_err(Failure::bad_input)?;
+    let client = &poster.client;
     let current = client.ready().await;
     let (groups, network) = (current.state.roster().groups(), &client.network().in_era(current.state.era()));
     let mut resolved = earlier.unwrap_or_else(|| Resolved::new(resolution.clone())).signed_by(network, own);
@@ -244,22 +261,38 @@ where
     files::replace(path, &wire::encode(&resolved)).map_err(Failure::bad_input)?;
     let (signatures, needed) = (resolved.signatures.len(), groups.majority(network));
     if signatures >= needed {
-        post(client, &resolved.into()).await?;
+        poster.post(&resolved.into()).await?;
     }
     output.record(&json!({"signatures": signatures, "needed": needed}));
     let next = if signatures >= needed { "It is carried out." } else { "Pass the file on." };
     Ok(format!("Signatures: {signatures}, of the {needed} that are needed. {next}"))
 }
 
-pub async fn admit_analyst(client: &Client, group: &SigningKey, key: PublicKey) -> Result<(), Failure> {
-    post(client, &Entry::Analyst(Signed::new(client.network(), group, Vouch { key, role: Role::Analyst }))).await
+/// Puts a group's entries in the log.
+pub(crate) struct Poster {
+    pub client: Client,
+    /// Whether the log has the entry, and only a committee's word for that is lacking.
+    unsecured: AtomicBool,
 }
 
-/// Puts an entry in the log, unless it is there already.
-pub(crate) async fn post(client: &Client, entry: &Entry) -> Result<(), Failure> {
-    client.ready().await;
-    match client.submit(entry).await {
-        Ok(_) | Err(Rejection::Repeated) => Ok(()),
-        Err(rejection) => Err(Failure::Refused(rejection.to_string())),
+impl Poster {
+    pub fn new(client: Client) -> Self {
+        Self { client, unsecured: AtomicBool::new(false) }
+    }
+
+    pub async fn admit_analyst(&self, group: &SigningKey, key: PublicKey) -> Result<(), Failure> {
+        self.post(&Entry::Analyst(Signed::new(self.client.network(), group, Vouch { key, role: Role::Analyst }))).await
+    }
+
+    /// Puts an entry in the log, unless it is there already, and waits until no decree can drop it.
+    pub async fn post(&self, entry: &Entry) -> Result<(), Failure> {
+        let era = self.client.ready().await.state.era();
+        match self.client.submit_for_good(entry, |is| self.unsecured.store(is, Relaxed)).await {
+            Ok(()) | Err(Rejection::Repeated) => Ok(()),
+            Err(Rejection::BadSignature) if self.client.replica().current().state.era() != era => {
+                Err(Failure::Refused("a decree has made the signatures void; the groups must sign again".into()))
+            }
+            Err(rejection) => Err(Failure::Refused(rejection.to_string())),
+        }
     }
 }

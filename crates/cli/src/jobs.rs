@@ -1,5 +1,7 @@
 //! `ledgerline jobs` and `ledgerline cancel`
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use clap::Args;
@@ -7,6 +9,7 @@ use ledgerline_client::{Listed, Listing, Standing};
 use ledgerline_ledger::{Answer, JobId, Position, Rejection, Stage};
 use ledgerline_query::Question;
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::analysis::parse_job;
 use crate::home::anonymous;
@@ -14,6 +17,8 @@ use crate::output::plain;
 use crate::{Failure, Options, Output};
 
 const PATIENCE: Duration = Duration::from_secs(60);
+/// How long a list waits for a committee to confirm it.
+const SECURING: Duration = Duration::from_secs(2);
 const AWAITED: &str = "the log could not be reached; is the network running?";
 
 #[derive(Args)]
@@ -53,7 +58,11 @@ impl List {
             current
         };
         let walked = options.within(PATIENCE, AWAITED, walk).await;
-        listing.jobs.iter().for_each(|job| show(job, listing.as_of, output));
+        let is_secured = listing.jobs.is_empty() || timeout(SECURING, client.secure(listing.as_of)).await == Ok(true);
+        listing.jobs.iter().for_each(|job| show(job, listing.as_of, is_secured, output));
+        if !is_secured {
+            output.say("No committee has confirmed the log so far, so a decree could still undo the latest of this.");
+        }
         let current = walked.map_err(|failure| match listing.volume {
             Some(volume) => {
                 anyhow::Error::from(failure).context(format!("the list stops at volume {volume} of the public history"))
@@ -76,18 +85,20 @@ impl Cancel {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let (home, output, job) = (options.home()?, options.output(), self.job);
         let key = home.key("analyst")?;
-        let client = home.client(&key);
+        let (client, unsecured) = (home.client(&key), AtomicBool::new(false));
         let cancelling = async {
             client.ready().await;
-            client.cancel(&key, job).await
+            client.cancel_telling(&key, job, |is| unsecured.store(is, Relaxed)).await
         };
-        options.within(PATIENCE, AWAITED, cancelling).await?.map_err(|rejection| match rejection {
-            Rejection::Repeated => Failure::Refused(format!("job {job} has already ended")),
-            Rejection::NotRunning => {
-                Failure::BadInput(format!("{job} is not an open job; see `ledgerline jobs --open`"))
-            }
-            other => Failure::Refused(other.to_string()),
-        })?;
+        options.within_for_good(PATIENCE, AWAITED, &unsecured, cancelling).await?.map_err(
+            |rejection| match rejection {
+                Rejection::Repeated => Failure::Refused(format!("job {job} has already ended")),
+                Rejection::NotRunning => {
+                    Failure::BadInput(format!("{job} is not an open job; see `ledgerline jobs --open`"))
+                }
+                other => Failure::Refused(other.to_string()),
+            },
+        )?;
         output.record(&json!({"event": "cancelled", "job": job.to_string()}));
         output.say(format!("Job {job} is cancelled."));
         Ok(())
@@ -95,7 +106,7 @@ impl Cancel {
 }
 
 /// The job stood so at position `as_of` of the log.
-fn show(job: &Listed, as_of: Position, output: Output) {
+fn show(job: &Listed, as_of: Position, is_secured: bool, output: Output) {
     let (state, version, reason) = describe(&job.standing);
     let asked = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(job.asked_ms));
     output.record(&json!({
@@ -105,6 +116,7 @@ fn show(job: &Listed, as_of: Position, output: Output) {
         "asked": asked.to_string(),
         "state": state,
         "as_of": as_of.0,
+        "secured": is_secured,
         "version": version.map(|version| version.0),
         "reason": reason,
     }));

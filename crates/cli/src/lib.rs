@@ -29,6 +29,8 @@ mod web;
 mod withdraw;
 
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use clap::{Args, Parser, Subcommand};
@@ -189,6 +191,20 @@ impl Options {
         let limit = self.timeout.unwrap_or(usual);
         let late = |_| Failure::Late(format!("gave up after {}: {awaited}", humantime::format_duration(limit)));
         tokio::time::timeout(limit, work).await.map_err(late)
+    }
+
+    /// The same for work that puts an entry in the log, and notes in `unsecured` whether it waits only for a committee.
+    async fn within_for_good<T>(
+        &self,
+        usual: Duration,
+        awaited: &str,
+        unsecured: &AtomicBool,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Failure> {
+        const UNSECURED: &str = "it is in the log, and in force, but no committee has confirmed that, so a decree could still \
+                                 undo it. Give the same command again when 2t+1 members of one are up";
+        let reason = || if unsecured.load(Relaxed) { UNSECURED } else { awaited };
+        self.within(usual, "", work).await.map_err(|late| Failure::Late(format!("{late}{}", reason())))
     }
 }
 

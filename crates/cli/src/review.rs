@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use clap::Args;
-use ledgerline_client::{Brief, Client};
+use ledgerline_client::Brief;
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Approval, Entry, JobId, Signed, Stage};
 use serde_json::json;
 
 use crate::analysis::parse_job;
-use crate::group::post;
+use crate::group::Poster;
 use crate::home::anonymous;
 use crate::jobs::words;
 use crate::output::plain;
@@ -85,15 +85,16 @@ fn not_held(job: JobId) -> Failure {
 }
 
 pub(crate) async fn approve(
-    client: &Client,
+    poster: &Poster,
     group: &SigningKey,
     job: JobId,
     output: Output,
 ) -> Result<String, Failure> {
+    let client = &poster.client;
     if !client.hear_of(job).await {
         return Err(not_held(job));
     }
-    post(client, &Entry::Approval(Signed::new(client.network(), group, Approval(job)))).await?;
+    poster.post(&Entry::Approval(Signed::new(client.network(), group, Approval(job)))).await?;
 
     let (current, needed) = (client.replica().current(), client.network().parameters().reviewers as usize);
     let (jobs, groups) = (current.state.jobs(), current.state.roster().groups().members(client.network()));

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ledgerline_committee::SigningKey;
-use ledgerline_ledger::{Accepted, Entry, History, Network, Position, Record, Rejection, Snapshot, Volumes};
+use ledgerline_ledger::{Accepted, Entry, Era, History, Network, Position, Record, Rejection, Snapshot, Volumes};
 use ledgerline_net::{Endpoint, Peer};
 use ledgerline_query::Format;
 use ledgerline_sharing::Digest;
@@ -24,8 +24,8 @@ const SEARCH: Duration = Duration::from_secs(3);
 pub struct Client {
     follower: Arc<Follower>,
     _following: Arc<JoinSet<()>>,
-    /// The last job that had to be looked for in the history.
-    pub(crate) old_job: Arc<Mutex<Option<Listed>>>,
+    /// The last job that had to be looked for in the history, and in which era.
+    pub(crate) old_job: Arc<Mutex<Option<(Era, Listed)>>>,
 }
 
 impl Client {

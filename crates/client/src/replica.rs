@@ -127,7 +127,9 @@ impl Replica {
         let current = self.current();
         let (cities, at) = (current.state.cities(), version.unwrap_or(current.state.position()));
         let mut last = lock(&self.format);
-        last.take_if(|format| format.schema().cities().len() != cities.count(&self.network, at));
+        // By their names, since a decree can drop cities, whose places then go to others.
+        let founding = self.network.charter().schema.cities().len();
+        last.take_if(|format| !cities.added(at).eq(format.schema().cities()[founding..].iter().cloned()));
         last.get_or_insert_with(|| Format::new(&cities.schema(&self.network, at)).into()).clone()
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
-use ledgerline_ledger::{Position, State};
+use ledgerline_ledger::{Entry, Era, Position, Rejection, State};
 use tokio::time::sleep;
 
 use crate::wire::{self, Secured};
@@ -50,17 +50,46 @@ impl Follower {
 }
 
 impl Client {
-    /// Waits until a position that this client has reached is safe from decrees, unless one has dropped it.
-    pub(crate) async fn secure(&self, position: Position) {
+    /// Waits until a position that this client has reached is safe from decrees, and says so, unless one drops it first.
+    /// Before the first draw there is nobody to ask, and no decree starts from there.
+    pub async fn secure(&self, position: Position) -> bool {
         let seated = |state: &State| (state.era(), Vec::from_iter(state.partitions().map(|it| it.tenure)));
         loop {
             let current = self.replica().current();
+            if current.state.council().restarts().iter().any(|restart| restart.skips(position)) {
+                return false;
+            }
             let (wanted, before) = (Secured { era: current.state.era(), position }, seated(&current.state));
             let ask = |member| self.follower().has_secured(member, wanted);
             tokio::select! {
                 biased;
-                () = await_any_quorum(&current.state, position.0 as usize, ask) => return,
+                () = await_any_quorum(&current.state, position.0 as usize, ask) => return true,
                 () = self.replica().until(|now| (seated(&now.state) != before).then_some(())) => {}
+            }
+        }
+    }
+
+    /// The same for all that this client has read since it was in some era. If that has ended, it may be of either log.
+    pub(crate) async fn secure_since(&self, era: Era) -> bool {
+        let reached = self.replica().current();
+        reached.state.era() == era && self.secure(reached.state.position()).await
+    }
+
+    /// [Submits](Self::submit) an entry, again if a decree drops it, until no decree can undo it. That goes for
+    /// [`Rejection::Repeated`] too. Meanwhile `unsecured` is told whether the log has it, for a caller who may give up.
+    pub async fn submit_for_good(&self, entry: &Entry, unsecured: impl Fn(bool)) -> Result<(), Rejection> {
+        loop {
+            let era = self.replica().current().state.era();
+            let position = match self.submit(entry).await {
+                Ok(accepted) => Some(accepted.position),
+                Err(Rejection::Repeated) => None,
+                Err(rejection) => return Err(rejection),
+            };
+            unsecured(true);
+            match position {
+                Some(position) if self.secure(position).await => return Ok(()),
+                None if self.secure_since(era).await => return Err(Rejection::Repeated),
+                _ => unsecured(false),
             }
         }
     }

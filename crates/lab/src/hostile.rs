@@ -65,6 +65,7 @@ impl Hostile<'_> {
             previous: Digest::default(),
             nonce: coins.bytes(),
             cities: if cheat == Cheat::InventedCity { schema.places() } else { schema.cities().len() } as u32,
+            names: Manifest::hash_names(schema.cities()),
             runs: vec![rows as u32],
             tags: Manifest::hash_tags(&tags),
             has_short_pieces: false,

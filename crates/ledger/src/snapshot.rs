@@ -217,7 +217,10 @@ impl CertifiedSnapshot {
     fn key(&self, network: &Network, known: &Snapshot) -> Result<[u8; 96], SnapshotError> {
         self.decreed.as_ref().map_or(Ok(()), |decreed| decreed.verify(network))?;
         // Groups that have been expelled must not get their votes back by leaving that out.
-        let omits = |decreed: &Decreed| !decreed.lineage.starts_with(known.state.roster().groups().lineage());
+        let omits = |decreed: &Decreed| {
+            !decreed.lineage.starts_with(known.state.roster().groups().lineage())
+                && !decreed.may_drop(network, &known.state)
+        };
         match (self.decreed.as_ref().map(|decreed| &decreed.decree), known.state.council().decree()) {
             (theirs, ours) if theirs == ours => Ok(known.state.council().key(network)),
             (Some(theirs), _) if known.state.era() < theirs.restart.era => {

@@ -60,7 +60,11 @@ pub async fn testify(
         Matter::Search { text } => questions(node, |question| mentions(question, &text)).await?,
         Matter::Held => held(node),
         Matter::Brief { job } => brief(node, JobId(Digest(job))).await?,
-        Matter::Job { job } => self::job(node, JobId(Digest(job))).await?,
+        Matter::Job { job } => {
+            // A page takes the word of 2t+1 to show that no decree can drop what they say. An answer needs no such word.
+            let found = self::job(node, JobId(Digest(job))).await?;
+            (found["stage"] == "done" || node.log.can_vouch_for(&node.replica().current().state)).then_some(found)?
+        }
     };
     let account = Account(json!({"asked": asked, "found": found}).to_string());
     Some(Testimony { signature: node.keys.signing.sign(&account.digest(node.network())), account })

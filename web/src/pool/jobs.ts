@@ -135,10 +135,16 @@ export async function ask(pool: Pool, watch: Watch, key: Bytes, asked: Omit<JobR
   });
 }
 
+/** A decree can drop what only t+1 members have seen. So that a job is held, or has no answer, is taken only from 2t+1. */
+async function standing(pool: Pool, job: string): Promise<Job> {
+  const found = await pool.askAny<Job>({ about: "job", job });
+  return ["held", "waiting", "refused"].includes(found.stage) ? pool.askAny<Job>({ about: "job", job }, true) : found;
+}
+
 /** Reports each stage of a recent job, to its last. Members who are a moment behind do not know it yet. */
 export async function follow(pool: Pool, watch: Watch, job: string, report: (job: Job) => void) {
   for (let tries = 0; ; tries++) {
-    const found = await pool.persist(watch, () => pool.askAny<Job>({ about: "job", job }));
+    const found = await pool.persist(watch, () => standing(pool, job));
     report(found);
     if (found.stage === "done" || found.stage === "refused") return;
     await sleep(backoff(tries / 4, 150, 2000), watch.signal);

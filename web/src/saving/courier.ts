@@ -105,14 +105,20 @@ export class Courier {
     const sequence = driver.uploads.length;
     const isTaken = async (members: Member[]) => (await this.learn(members)).found.count > sequence;
     let delivery: Delivery | undefined;
+    let cities: string[] = [];
     const isFor = (members: Member[]) => JSON.stringify(delivery?.members) === JSON.stringify(members);
     await pool.persist(watch, async () => {
       const { members } = await this.partition();
       if (delivery && (await isTaken(members))) return;
-      if (!delivery || !isFor(members)) {
-        report("splitting", 0);
+      const terms = await pool.terms();
+      // A decree can drop cities, whose places then go to others.
+      if (!delivery || !isFor(members) || cities.some((city, place) => terms.cities[place] !== city)) {
         // Always the latest list of cities, whichever these trips need, since the manifest says how long it is.
-        delivery = new Delivery(members, draft(await pool.terms(), members, driver, trips, randomBytes(32)));
+        cities = terms.cities;
+        const stray = trips.find(({ city }) => !cities.includes(city));
+        if (stray) throw new Refusal(t("The volunteers turned it down: {0}.", `there is no city ${stray.city}`));
+        report("splitting", 0);
+        delivery = new Delivery(members, draft(terms, members, driver, trips, randomBytes(32)));
         this.drafted.add(delivery.draft.nonce);
       }
       await delivery.press(pool.gateways, async (sent) => {

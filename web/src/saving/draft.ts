@@ -3,7 +3,7 @@
 
 import type { Member } from "../pool/bulletin.ts";
 import type { Charter } from "../pool/charter.ts";
-import { type Bytes, blob, hex, join, list, u8, u32, u64, unhex } from "../sharing/borsh.ts";
+import { type Bytes, blob, hex, join, list, text, u8, u32, u64, unhex } from "../sharing/borsh.ts";
 import { deal, label } from "../sharing/dealing.ts";
 import { bulkDigest, derive, digest } from "../sharing/digest.ts";
 import type { Vector } from "../sharing/field.ts";
@@ -42,7 +42,8 @@ export function draft(terms: Terms, members: Member[], driver: Driver, trips: Tr
   const plain = trips.map((trip) => driver.tag(terms, trip));
   const tags = driver.hide(nonce, plain, sum(lengths));
   const place = join(driver.pseudonym, u64(driver.uploads.length), driver.previous);
-  const shape = join(u32(terms.cities.length), list(lengths.map(u32)), bulkDigest("tags", tags));
+  const names = digest("cities", list(terms.cities.map(text)));
+  const shape = join(u32(terms.cities.length), names, list(lengths.map(u32)), bulkDigest("tags", tags));
   const hasShortPieces = u8(1);
   const manifest = join(place, nonce, shape, hasShortPieces);
 

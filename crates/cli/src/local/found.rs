@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use super::process::{self, POLL};
 use super::{Site, folder};
 use crate::charter::{Card, Draft};
-use crate::group::admit_analyst;
+use crate::group::Poster;
 use crate::home::{charter_path, create_keys_folder, key_path};
 use crate::{Blueprint, Failure, Home, Output};
 
@@ -100,7 +100,7 @@ fn seat(council: &[Folder]) -> anyhow::Result<Vec<Card>> {
 pub(super) async fn open(home: &Home) -> Result<(Client, Arc<Snapshot>), Failure> {
     let analyst = home.key("analyst")?;
     let client = home.client(&analyst);
-    admit_analyst(&client, &home.key("group-0")?, analyst.public()).await?;
+    Poster::new(client.clone()).admit_analyst(&home.key("group-0")?, analyst.public()).await?;
     let drawn = client.replica().until(|current| (current.state.epoch() > 0).then(|| current.clone())).await;
     home.remember(&client);
     Ok((client, drawn))

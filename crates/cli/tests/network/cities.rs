@@ -10,7 +10,7 @@ const BY_CITY: &str = "SELECT city, count(*), median(distance_m) FROM trips GROU
 const BY_DRIVER: &str = "SELECT city, sum(n) FROM (SELECT driver_id, city, count(*) AS n FROM trips GROUP BY driver_id, city) \
                          GROUP BY city ORDER BY city";
 
-fn sign(network: &Cooperative, group: usize, cities: &str) -> Ran {
+pub fn sign(network: &Cooperative, group: usize, cities: &str) -> Ran {
     let [key, petition] = [format!("keys/group-{group}.key"), cities.into()].map(|name| network.dir().join(name));
     let [key, petition] = [&key, &petition].map(|path| path.to_str().unwrap());
     network.run(&["group", "--timeout", "180s", "--key", key, "add-cities", cities, petition])

@@ -28,11 +28,15 @@ use crate::log::{connect, request};
 use crate::trips::{Row, UNGUARDED, totals};
 
 pub const FOUNDERS: [usize; 4] = [0, 1, 2, 3];
-const OTHERS: [usize; 4] = [4, 5, 6, 7];
+pub const OTHERS: [usize; 4] = [4, 5, 6, 7];
 
 /// The founders are the council, and the others the committee.
 fn apart() -> Cooperative {
-    let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4 --council 4 --grace 20s"));
+    apart_with("")
+}
+
+pub fn apart_with(options: &str) -> Cooperative {
+    let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4 --council 4 --grace 20s {options}"));
     network.local("add", "4 --no-council").ok();
     network.local("leave", "0 1 2 3 --shares-only --timeout 180s").ok();
     await_no_handoff(&network);
@@ -58,7 +62,7 @@ pub fn recover(network: &Cooperative, options: &str) {
 }
 
 /// Kills every node, and wipes the council's.
-fn lose_council(network: &Cooperative) {
+pub fn lose_council(network: &Cooperative) {
     network.kill(&network.running());
     FOUNDERS.into_iter().for_each(|index| network.wipe(index));
     _ = fs::remove_file(network.dir().join("checkpoint"));

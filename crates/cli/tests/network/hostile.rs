@@ -11,7 +11,7 @@ use ledgerline_committee::{Committee, SigningKey};
 use ledgerline_lab::hostile::{Cheat, Hostile};
 use ledgerline_lab::misleading::Squatter;
 use ledgerline_ledger::{Enrolment, PartitionId};
-use ledgerline_query::Trip;
+use ledgerline_query::{Format, Trip};
 use ledgerline_sharing::Seed;
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
@@ -245,6 +245,24 @@ async fn no_logbook_gets_into_a_place_that_has_no_name() {
     assert_eq!(join_all(invented.map(|(seat, offer)| gateway.call(seat, offer))).await, [Fate::Unknown; N]);
     assert_eq!(gateway.verdict(&gateway.upload(&trips, Cheat::None), N).await, Fate::Spent { record: 0 });
     assert_eq!(network.totals()[0][0], 5);
+}
+
+/// So it is with one that was drafted in blocks that a decree has dropped.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_logbook_gets_into_a_place_that_its_driver_took_for_another_citys() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 --spare-cities 2 {UNGUARDED}"));
+    (0..3).for_each(|group| drop(crate::cities::sign(&network, group, "akron,tulsa").ok()));
+    let (gateway, key) = (Gateway::new(&network).await, SigningKey::new(&Seed::fresh()));
+    let trips = Vec::from_iter(trips(&network, 5).into_iter().map(|trip| Trip { city: "tulsa".into(), ..trip }));
+    let upload = |cities: [&str; 2]| {
+        let (network, committee) = (gateway.client.network(), &gateway.committee);
+        let format = &Format::new(&network.charter().schema.clone().with_cities(cities.map(String::from)).unwrap());
+        Hostile { network, format, committee, key: &key, enrolment: gateway.enrol(&key) }.upload(&trips, Cheat::None)
+    };
+    assert_eq!(gateway.offer(&upload(["tulsa", "akron"]), N).await, [Fate::Unknown; N]);
+    assert_eq!(gateway.verdict(&upload(["akron", "tulsa"]), N).await, Fate::Spent { record: 0 });
+    let answer = network.run(&["query", "SELECT city, count(*) FROM trips GROUP BY city", "--timeout", "180s"]).ok();
+    assert_eq!(answer.last().unwrap()["rows"], serde_json::json!([["tulsa", 5]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,7 @@
 //! No job ends a node for good, or keeps its analyst's client from doing anything else.
 
 use std::fs;
+use std::process::Stdio;
 
 use ledgerline_client::Scope;
 use ledgerline_ledger::JobId;
@@ -49,8 +50,12 @@ fn a_node_that_keeps_dying_in_one_job_stays_out_of_it_for_a_while() {
         network.local("start", "6").ok();
     }
     eventually("it stays out", || fs::read_to_string(network.log(6)).unwrap().contains("stays out"));
-    network.run(&["cancel", &job]).ok();
+    // The log takes the cancellation at once, but the command says that it is done only when a committee has it.
+    let mut cancelling =
+        network.command().args(["cancel", &job, "--timeout", "600s"]).stdout(Stdio::null()).spawn().unwrap();
+    eventually("the job is cancelled", || network.run(&["jobs"]).ok()[0]["state"] == "cancelled");
     network.restart();
+    assert!(cancelling.wait().unwrap().success());
     books.check(&network);
 }
 

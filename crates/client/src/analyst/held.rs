@@ -97,8 +97,8 @@ impl Client {
             };
             let (current, open, hold) = self.replica().until(changed).await;
             let reason = held_because(self.replica(), &current, &open).await;
-            if told.is_none() {
-                self.await_lasting(job).await;
+            if told.is_none() && !self.secure(current.state.position()).await {
+                continue;
             }
             reason.into_iter().for_each(&mut report);
             told = Some(hold);

@@ -45,6 +45,12 @@ pub enum Standing {
     Aborted(Option<Position>, Abort),
 }
 
+impl Standing {
+    pub(super) fn is_published(&self) -> bool {
+        matches!(self, Self::Answered { answer: Answer::Published(_), .. })
+    }
+}
+
 /// How far a walk back through the public history has come.
 #[derive(Debug, Default)]
 pub struct Listing {
@@ -98,8 +104,20 @@ impl Client {
         if open.is_some() { open } else { Some(self.look_back_for(job).await?.question) }
     }
 
-    /// Waits until a job has ended, and says how, however long ago that was.
+    /// Waits until a job has ended for good, and says how, however long ago that was. One whose answer a decree drops runs again on
+    /// the same version, but one whose cancellation or refusal it drops could be answered.
     pub(super) async fn ending(&self, job: JobId) -> Standing {
+        loop {
+            let era = self.replica().current().state.era();
+            let ended = self.ending_so_far(job).await;
+            if ended.is_published() || self.secure_since(era).await {
+                return ended;
+            }
+        }
+    }
+
+    /// The same by the council's word alone.
+    pub(super) async fn ending_so_far(&self, job: JobId) -> Standing {
         loop {
             let closed = |current: &Arc<Snapshot>| current.state.jobs().get(&job).is_none().then(|| current.clone());
             let current = self.replica().until(closed).await;
@@ -115,9 +133,11 @@ impl Client {
     }
 
     async fn look_back_for(&self, job: JobId) -> Option<Listed> {
-        let known = lock(&self.old_job).clone().filter(|it| it.id == job && !matches!(it.standing, Standing::Open(_)));
+        let era = self.replica().current().state.era();
+        let known = lock(&self.old_job).clone().filter(|it| it.0 == era).map(|it| it.1);
+        let known = known.filter(|it| it.id == job && !matches!(it.standing, Standing::Open(_)));
         let found = if known.is_some() { known } else { self.jobs(1, |listed| listed.id == job).await.pop() };
-        lock(&self.old_job).clone_from(&found);
+        *lock(&self.old_job) = found.clone().map(|listed| (era, listed));
         found
     }
 }

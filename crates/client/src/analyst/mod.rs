@@ -115,14 +115,24 @@ impl Client {
     }
 
     /// Gives up one of the analyst's open jobs. [`Rejection::Repeated`] means that it had already ended.
-    /// This waits for any round that is being opened, which may be the job's last.
+    /// This waits for any round that is being opened, which may be the job's last, and until no decree can open the job again.
     pub async fn cancel(&self, analyst: &SigningKey, job: JobId) -> Result<(), Rejection> {
+        self.cancel_telling(analyst, job, drop).await
+    }
+
+    /// The same, with the `unsecured` of [`Self::submit_for_good`].
+    pub async fn cancel_telling(
+        &self,
+        analyst: &SigningKey,
+        job: JobId,
+        unsecured: impl Fn(bool),
+    ) -> Result<(), Rejection> {
         let entry = Entry::Cancel(Signed::new(self.network(), analyst, Cancellation(job)));
         let is_opening = |now: &Snapshot| now.state.jobs().get(&job).is_some_and(ledger::Job::is_being_opened);
         loop {
-            match self.submit(&entry).await {
+            match self.submit_for_good(&entry, &unsecured).await {
                 Err(Rejection::BeingOpened) => self.replica().until(|now| (!is_opening(now)).then_some(())).await,
-                outcome => return outcome.map(drop),
+                outcome => return outcome,
             }
         }
     }
@@ -135,12 +145,11 @@ impl Client {
             let is_decreed = |now: &Arc<Snapshot>| (now.state.era() != known.state.era()).then_some(());
             let admitted = async {
                 let version = self.admission_so_far(job).await?;
-                self.await_lasting(job).await;
-                Ok(version)
+                Ok(self.is_lasting(job).await.then_some(version))
             };
             let admitted = tokio::select! {
                 biased;
-                admitted = admitted => Some(admitted),
+                admitted = admitted => admitted.transpose(),
                 () = self.replica().until(is_decreed) => None,
             };
             // In no order is the decree sure to be seen first, and a job that it has dropped seems to have ended.
@@ -153,12 +162,30 @@ impl Client {
         }
     }
 
-    /// Waits until what is known of an open job is safe from decrees, or it has ended. Nothing is answered before it is safe.
-    async fn await_lasting(&self, job: JobId) {
+    /// Waits until no decree can drop a job that the log has, admitted or not.
+    pub async fn await_lasting(&self, job: JobId) -> Result<(), Refused> {
+        loop {
+            let era = self.replica().current().state.era();
+            if !self.hear_of(job).await {
+                return Err(Refused::Dropped);
+            } else if self.secure_since(era).await {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Waits until what is known of a job is safe from decrees, and says so, unless one drops it first. Nothing is answered
+    /// before it is safe.
+    async fn is_lasting(&self, job: JobId) -> bool {
+        let answered = async {
+            if !self.ending_so_far(job).await.is_published() {
+                std::future::pending().await
+            }
+        };
         tokio::select! {
             biased;
-            () = self.replica().until(|now| now.state.jobs().get(&job).is_none().then_some(())) => {}
-            () = self.secure(self.replica().current().state.position()) => {}
+            () = answered => true,
+            lasts = self.secure(self.replica().current().state.position()) => lasts,
         }
     }
 
@@ -200,7 +227,11 @@ impl Client {
         let answer = tokio::select! {
             biased;
             () = self.replica().until(is_dropped) => return Err(Refused::Dropped),
-            ended = self.ending(job) => answer_in(ended)?,
+            ended = self.ending(job) => match ended {
+                // An edition needs no entry, so a decree can drop one and keep its position.
+                Standing::Answered { version: other, .. } if other != version => return Err(Refused::Dropped),
+                ended => answer_in(ended)?,
+            },
             never = self.watch(job, report) => match never {},
         };
         // A large regression takes long to solve, and its caller may have a deadline.

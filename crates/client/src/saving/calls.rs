@@ -155,6 +155,7 @@ mod tests {
             previous,
             nonce: [0; 16],
             cities: 1,
+            names: tags,
             runs: vec![4],
             tags,
             has_short_pieces: false,

@@ -296,6 +296,8 @@ impl Courier {
             }
             // Always the latest list of cities, whichever these trips need, since the manifest says how long it is.
             let (network, format) = (self.client.network().id(), self.client.replica().format(None));
+            // A decree may have dropped one of them this moment.
+            new.iter().try_for_each(|(_, trip)| format.schema().check(trip)).map_err(ContributeError::Trip)?;
             let draft = Draft::new(network, format, committee.clone(), driver, &new, &Seed::fresh());
             if draft.manifest.rows() > MAX_ROWS {
                 return Err(ContributeError::TooLarge(new.len()));

@@ -56,6 +56,7 @@ impl Draft {
             previous: driver.previous,
             nonce,
             cities: format.schema().cities().len() as u32,
+            names: Manifest::hash_names(format.schema().cities()),
             runs: lengths.into_iter().map(|rows| u32::try_from(rows).unwrap_or(u32::MAX)).collect(),
             tags: Manifest::hash_tags(&tags),
             has_short_pieces: false,

@@ -42,6 +42,8 @@ pub struct Manifest {
     pub nonce: [u8; 16],
     /// How many cities the log had when it was made. Its logbooks are in those, and in no spare place.
     pub cities: u32,
+    /// The [hash](Self::hash_names) of their names. After a decree the same places may be other cities'.
+    pub names: Digest,
     /// The length of each run, padding included.
     pub runs: Vec<u32>,
     /// The [hash](Self::hash_tags) of the tags.
@@ -54,6 +56,16 @@ impl Manifest {
     /// What a manifest says of its tags.
     pub fn hash_tags(tags: &[u8]) -> Digest {
         Digest::of("tags", &()).keyed(tags)
+    }
+
+    /// What a manifest says of its cities.
+    pub fn hash_names(cities: &[String]) -> Digest {
+        Digest::of("cities", &cities)
+    }
+
+    /// Whether its places mean in a log with this format what they meant to its driver.
+    pub fn has_cities_of(&self, format: &Format) -> bool {
+        format.schema().cities().get(..self.cities as usize).is_some_and(|known| Self::hash_names(known) == self.names)
     }
 
     /// Whether it has from one run to one for each city, all of padded lengths.

@@ -159,6 +159,20 @@ impl Decreed {
         (is_signed && self.bears_out_pedigree(network)).then_some(()).ok_or(SnapshotError::NotDecreed)
     }
 
+    /// Whether a reader may let it drop admissions and expulsions that it knows of. Its signers alone cannot say so, since they may be
+    /// the expelled. It takes a majority of the groups that the reader knows, or the pledges of most of the committees that it knows:
+    /// an honest member that had those blocks would have given none.
+    pub(crate) fn may_drop(&self, network: &Network, known: &State) -> bool {
+        let (groups, digest) = (known.roster().groups(), Pledge(&self.decree).digest(network));
+        let (members, mut signatures) = (groups.members(network), self.signatures.clone());
+        signatures.retain(|group, _| members.contains(group));
+        let has_pledged = |it: &&Member| self.pledges.get(&it.id).is_some_and(|pledge| it.id.signed(&digest, pledge));
+        let is_pledged = |it: &Committee| it.members.iter().filter(has_pledged).count() >= it.quorum();
+        let pledged = || known.partitions().filter(|partition| is_pledged(&partition.committee)).count();
+        !self.decree.keeps(known)
+            && (self.decree.is_signed(network, groups, &signatures) || 2 * pledged() > known.partitions().len())
+    }
+
     /// The partitions of the state that it starts from whose pledges it needs, and lacks.
     pub fn lacks(&self, network: &Network, from: &State) -> BTreeSet<PartitionId> {
         let digest = Pledge(&self.decree).digest(network);

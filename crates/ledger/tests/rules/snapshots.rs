@@ -112,6 +112,26 @@ fn a_decree_counts_the_groups_that_were_admitted_and_not_those_that_were_expelle
 }
 
 #[test]
+fn a_reader_lets_a_decree_drop_an_expulsion_only_on_the_word_of_the_committees_or_of_the_groups_that_it_knows() {
+    let mut log = Log::founded(6, 0);
+    let last = Snapshot { tip: tip(1), state: log.state.clone() };
+    let restart = Restart { unpledged: [FIRST].into(), ..draft(&last).restart };
+    let unpledged = Decree { restart, acceptors: Vec::new(), ..draft(&last) };
+    let remaining = [("group", 0), ("group", 1), ("group", 3)];
+    let cases = [
+        (decree(&log, &last, &MAJORITY), Ok(())),
+        (signed(&log, unpledged.clone(), &remaining, &[]), Ok(())),
+        (signed(&log, unpledged, &MAJORITY, &[0, 1]), Err(SnapshotError::NotDecreed)),
+    ];
+    resolve(&mut log, Resolution::Admit(key("group", 9).public()), &[0, 1, 2]).unwrap();
+    resolve(&mut log, Resolution::Expel(key("group", 2).public()), &[0, 1, 9]).unwrap();
+    let beyond = Snapshot { tip: Tip { height: 12, ..tip(2) }, state: log.state.clone() };
+    for (decreed, outcome) in cases {
+        assert_eq!(verify(&log, &CertifiedSnapshot::decreed(last.encode(), decreed), &beyond).map(drop), outcome);
+    }
+}
+
+#[test]
 fn after_a_decree_the_old_key_counts_for_nothing_however_far_it_had_come() {
     let log = Log::founded(6, 0);
     let last = Snapshot { tip: tip(1), state: log.state.clone() };

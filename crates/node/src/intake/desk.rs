@@ -128,6 +128,9 @@ impl Desk {
         timeout(WAIT, self.catch_up_with(manifest)).await.map_err(|_| Fate::Unknown)?;
         if let fate @ (Fate::Spent { .. } | Fate::Refused(_)) = self.inquire(manifest) {
             return Err(fate);
+        } else if !manifest.has_cities_of(&self.seat.node.replica().format(None)) {
+            // The driver or this member has yet to hear of a decree.
+            return Err(Fate::Unknown);
         }
         let is_new = *piece == 0 && self.pool.borrow().pieces(manifest) == 0;
         if is_new && is_over_quota(&self.index.borrow(), manifest) {
@@ -231,6 +234,7 @@ mod tests {
                     previous: tags,
                     nonce: [0; 16],
                     cities: 1,
+                    names: tags,
                     runs,
                     tags,
                     has_short_pieces: false,

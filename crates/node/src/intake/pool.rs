@@ -414,6 +414,7 @@ mod tests {
             previous: tags,
             nonce: [byte; 16],
             cities: 1,
+            names: tags,
             runs: vec![4],
             tags,
             has_short_pieces: false,
