@@ -18,7 +18,6 @@ And a reader refused any decree that lacked an admission or expulsion which it k
 - `query` and `result` tell of a cancellation or a refusal by the log only with the same word. `jobs` waits two seconds for it, and says whether it came. Python's `submit` waits for it.
   A client that refuses a job whose trips are out of reach says so if its cancellation is not confirmed.
 - A page takes it only from 2t+1 members that a job is held or refused, and they say so only of what they have on disk.
-- An edition can be made in a block without entries, which a decree need not keep. An answer on another version than the one that was announced is now refused as dropped. This was found by reading, and has no test.
 - A reader lets a decree that starts from before its own state drop admissions and expulsions, if most of the committees that it knows have pledged, or a majority of the groups that it knows has signed.
   Without either, the decree is just what expelled groups could forge, and is still refused.
 

@@ -140,6 +140,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [M11. Every member of a job's home learnt which absorbed levels were thin](M11-thin-levels.md)
 - [M12. The keys of a committee that was released long ago can get an honest node named](M12-old-keys-name-a-node.md)
 - [M13. An inquest stops if its plan cannot do without the liars](M13-inquest-without-a-quorum.md)
+- [O3. Formats changed and kept their versions, so the guide's upgrade stopped the log](O3-formats-kept-their-versions.md)
 - [PB4. A job gave its analyst an answer, and the log had it as cancelled](PB4-answered-and-cancelled.md)
 - [PB6, PB7. `result` said that an answered job did not exist](PB6-PB7-no-such-job.md)
 - [O1. A decree undid what commands had confirmed](O1-decree-undoes-confirmed-commands.md)
@@ -169,5 +170,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [W14. A root was not the nearest float](W14-nearest-root.md)
 - [W15. `--timeout` was not kept while a regression was solved](W15-timeout-while-solving.md)
 - [Exact frames. `to_pandas(exact=True)` rounded large whole numbers](exact-frame-rounds.md)
+- [X2. An admission that an empty block made was not safe from a decree](X2-admitted-by-an-empty-block.md)
 - [Release. Members signed for shares that they had only listed](release-of-rotten-shares.md)
 - [A withdrawal that was kept back took trips that were saved later](withdrawal-kept-back.md)

@@ -217,7 +217,17 @@ impl Client {
         question: &Question,
         report: impl FnMut(Headway),
     ) -> Result<Answer, Refused> {
-        let version = self.admission(job).await?;
+        self.answer_on(job, self.admission(job).await?, question, report).await
+    }
+
+    /// The same for a caller that has made the job's version known. An answer on any other is never given for it.
+    pub async fn answer_on(
+        &self,
+        job: JobId,
+        version: Position,
+        question: &Question,
+        report: impl FnMut(Headway),
+    ) -> Result<Answer, Refused> {
         let era = self.replica().current().state.era();
         let is_dropped = |now: &Arc<Snapshot>| {
             now.state.council().restarts().iter().any(|it| it.era > era && it.position < version).then_some(())
@@ -228,7 +238,6 @@ impl Client {
             biased;
             () = self.replica().until(is_dropped) => return Err(Refused::Dropped),
             ended = self.ending(job) => match ended {
-                // An edition needs no entry, so a decree can drop one and keep its position.
                 Standing::Answered { version: other, .. } if other != version => return Err(Refused::Dropped),
                 ended => answer_in(ended)?,
             },
