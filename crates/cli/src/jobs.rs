@@ -1,5 +1,7 @@
 //! `ledgerline jobs` and `ledgerline cancel`
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use clap::Args;
@@ -7,6 +9,7 @@ use ledgerline_client::{Listed, Listing, Refused, Standing};
 use ledgerline_ledger::{JobId, Position, Rejection, Stage};
 use ledgerline_query::{Question, Refusal};
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::analysis::parse_job;
 use crate::home::anonymous;
@@ -14,6 +17,8 @@ use crate::output::plain;
 use crate::{Failure, Options, Output};
 
 const PATIENCE: Duration = Duration::from_secs(60);
+/// How long a list waits for a committee to confirm it.
+const SECURING: Duration = Duration::from_secs(2);
 const AWAITED: &str = "the log could not be reached; is the network running?";
 /// The steps spent on learning whether one job's outputs make an answer. No job may hold up the list of the others.
 const FINISHING: u64 = 1 << 27;
@@ -57,8 +62,12 @@ impl List {
             current
         };
         let walked = options.within(PATIENCE, AWAITED, walk).await;
+        let is_secured = listing.jobs.is_empty() || timeout(SECURING, client.secure(listing.as_of)).await == Ok(true);
         for job in &listing.jobs {
-            show(job, client.refusal(job, Some(FINISHING)).await, listing.as_of, output);
+            show(job, client.refusal(job, Some(FINISHING)).await, listing.as_of, is_secured, output);
+        }
+        if !is_secured {
+            output.say("No committee has confirmed the log so far, so a decree could still undo the latest of this.");
         }
         let current = walked.map_err(|failure| match listing.volume {
             Some(volume) => {
@@ -82,18 +91,20 @@ impl Cancel {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let (home, output, job) = (options.home()?, options.output(), self.job);
         let key = home.key("analyst")?;
-        let client = home.client(&key);
+        let (client, unsecured) = (home.client(&key), AtomicBool::new(false));
         let cancelling = async {
             client.ready().await;
-            client.cancel(&key, job).await
+            client.cancel_telling(&key, job, |is| unsecured.store(is, Relaxed)).await
         };
-        options.within(PATIENCE, AWAITED, cancelling).await?.map_err(|rejection| match rejection {
-            Rejection::Repeated => Failure::Refused(format!("job {job} has already ended")),
-            Rejection::NotRunning => {
-                Failure::BadInput(format!("{job} is not an open job; see `ledgerline jobs --open`"))
-            }
-            other => Failure::Refused(other.to_string()),
-        })?;
+        options.within_for_good(PATIENCE, AWAITED, &unsecured, cancelling).await?.map_err(
+            |rejection| match rejection {
+                Rejection::Repeated => Failure::Refused(format!("job {job} has already ended")),
+                Rejection::NotRunning => {
+                    Failure::BadInput(format!("{job} is not an open job; see `ledgerline jobs --open`"))
+                }
+                other => Failure::Refused(other.to_string()),
+            },
+        )?;
         output.record(&json!({"event": "cancelled", "job": job.to_string()}));
         output.say(format!("Job {job} is cancelled."));
         Ok(())
@@ -101,7 +112,7 @@ impl Cancel {
 }
 
 /// The job stood so at position `as_of` of the log.
-fn show(job: &Listed, refusal: Option<Refused>, as_of: Position, output: Output) {
+fn show(job: &Listed, refusal: Option<Refused>, as_of: Position, is_secured: bool, output: Output) {
     let (state, version, reason) = describe(&job.standing, refusal);
     let asked = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(job.asked_ms));
     output.record(&json!({
@@ -111,6 +122,7 @@ fn show(job: &Listed, refusal: Option<Refused>, as_of: Position, output: Output)
         "asked": asked.to_string(),
         "state": state,
         "as_of": as_of.0,
+        "secured": is_secured,
         "version": version.map(|version| version.0),
         "reason": reason,
     }));

@@ -32,7 +32,11 @@ pub const OTHERS: [usize; 4] = [4, 5, 6, 7];
 
 /// The founders are the council, and the others the committee.
 pub fn apart() -> Cooperative {
-    let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4 --council 4 --grace 20s"));
+    apart_with("")
+}
+
+pub fn apart_with(options: &str) -> Cooperative {
+    let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4 --council 4 --grace 20s {options}"));
     network.local("add", "4 --no-council").ok();
     network.local("leave", "0 1 2 3 --shares-only --timeout 180s").ok();
     await_no_handoff(&network);
