@@ -16,7 +16,7 @@ VERSIONS = {
 # The versions of folders, links, charters and exhibits, and the digest of the types that they last stood for.
 LAYOUTS = {
     (4, 4, 3, 2): "6573316e6a826275",
-    (5, 5, 4, 3): "0640d4056c3921d0",
+    (5, 5, 4, 3): "0d1234a9899f8626",
 }
 
 ENCODED = re.compile(r"#\[derive\([^)]*\bBorshSerialize\b.*?\b((?:struct|enum) [^{;]*(?:;|\{(?:[^{}]|\{[^{}]*\})*\}))", re.S)
