@@ -12,7 +12,7 @@ use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position};
 use ledgerline_query::Question;
 use ledgerline_sharing::Digest;
-use pyo3::exceptions::{PyException, PyTimeoutError, PyValueError};
+use pyo3::exceptions::{PyException, PyRuntimeError, PyTimeoutError, PyValueError};
 use pyo3::prelude::*;
 use serde_json::json;
 use tokio::runtime::Runtime;
@@ -30,9 +30,31 @@ struct Session {
     home: Home,
     key: SigningKey,
     client: Client,
-    runtime: Runtime,
+    threads: Threads,
     /// The jobs that it has put in the log. It gives up no other of its own accord.
     asked: Mutex<HashSet<JobId>>,
+}
+
+/// A runtime, which is of use only in the process that made it: its threads do not survive a fork.
+struct Threads {
+    runtime: Option<Runtime>,
+    process: u32,
+}
+
+impl Threads {
+    fn runtime(&self) -> PyResult<&Runtime> {
+        let forked = || PyRuntimeError::new_err("this connection is the parent process's; connect again in this one");
+        self.runtime.as_ref().filter(|_| self.process == std::process::id()).ok_or_else(forked)
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        if self.process != std::process::id() {
+            // It would wait for threads that are not there.
+            std::mem::forget(self.runtime.take());
+        }
+    }
 }
 
 #[pymethods]
@@ -42,7 +64,8 @@ impl Session {
         let home = Home::open(&folder).map_err(|error| PyValueError::new_err(format!("{error:#}")))?;
         let (key, runtime) = (home.key("analyst").map_err(bad_input)?, Runtime::new()?);
         let client = runtime.block_on(async { home.client(&key) });
-        let session = Self { home, key, client, runtime, asked: Mutex::default() };
+        let threads = Threads { runtime: Some(runtime), process: std::process::id() };
+        let session = Self { home, key, client, threads, asked: Mutex::default() };
         session.wait(py, seconds, session.client.ready(), || Ok(()))?;
         session.home.remember(&session.client);
         Ok(session)
@@ -163,9 +186,10 @@ impl Session {
         work: impl Future<Output = T> + Send,
         between: impl Fn() -> PyResult<()>,
     ) -> PyResult<T> {
+        let runtime = self.threads.runtime()?;
         let (mut work, began) = (pin!(work), Instant::now());
         while began.elapsed().as_secs_f64() < seconds {
-            if let Ok(done) = py.detach(|| self.runtime.block_on(async { timeout(BREATH, &mut work).await })) {
+            if let Ok(done) = py.detach(|| runtime.block_on(async { timeout(BREATH, &mut work).await })) {
                 return Ok(done);
             }
             py.check_signals()?;

@@ -1,6 +1,7 @@
 """The package against a real network, and against the same trips in the clear."""
 
 import json
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -69,6 +70,20 @@ def test_a_regression_is_least_squares(pool, trips):
 def test_what_would_single_out_a_driver_is_refused_with_the_reason(pool):
     with pytest.raises(ledgerline.Refused, match="driver"):
         pool.query("SELECT driver_id, count(*) FROM trips GROUP BY driver_id")
+
+
+def test_a_forked_process_is_told_to_connect_anew(pool, folder, trips):
+    def work():
+        with pytest.raises(RuntimeError, match="connect again"):
+            pool.jobs()
+        assert ledgerline.connect(folder / "pool", **PATIENT).query("SELECT count(*) FROM trips", **PATIENT).rows == [(len(trips),)]
+
+    child = multiprocessing.get_context("fork").Process(target=work)
+    child.start()
+    child.join(PATIENT["timeout"])
+    child.kill()
+    assert child.exitcode == 0
+    assert pool.query("SELECT count(*) FROM trips", **PATIENT).rows == [(len(trips),)]
 
 
 def test_a_job_outlasts_the_wait_for_it_and_can_be_rejoined(pool, folder, trips):
