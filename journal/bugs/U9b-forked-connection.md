@@ -10,6 +10,6 @@
 
 **Fix.** In any process but its own, a connection raises an error that says to connect again, and is dropped without waiting for those threads.
 
-**Test.** `test_a_forked_process_is_told_to_connect_anew` in `python/tests`. Without the fix its worker never ends.
+**Test.** `test_a_forked_process_is_told_to_connect_anew` in `python/tests`. It fails without the fix.
 
 **Cost.** None.
