@@ -23,9 +23,9 @@ const MARGIN: Duration = Duration::from_secs(3);
 /// For how long a councillor holds out, for whom a log that stands still may be waiting.
 const HOLDING_OUT: Duration = Duration::from_secs(60);
 
-/// The books that nobody could complete at the last try, each with when that was first so.
+/// The books that nobody could complete at the last try, each with the height that the node was at, and when that was first so.
 #[derive(Default)]
-pub struct Jumps(Mutex<BTreeMap<Title, Instant>>);
+pub struct Jumps(Mutex<BTreeMap<(Title, u64), Instant>>);
 
 impl Jumps {
     /// Fetches the records that an update passes over, and says whether it may be taken.
@@ -40,16 +40,14 @@ impl Jumps {
         let Some(landing) = blocking(move || landing(&own, update)).await? else { return Ok(true) };
         let titles = Title::common(&landing.state);
         let fetched = join_all(titles.iter().map(|&title| complete(node, &landing, title))).await;
-        let lacking = titles.into_iter().zip(fetched).filter(|(_, is_complete)| !is_complete);
-        *failures = lacking.map(|(it, _)| (it, failures.get(&it).copied().unwrap_or_else(Instant::now))).collect();
+        let height = node.replica().current().tip.height;
+        let lacking = titles.into_iter().zip(fetched).filter(|(_, is_complete)| !is_complete).map(|it| (it.0, height));
+        *failures = lacking.map(|it| (it, failures.get(&it).copied().unwrap_or_else(Instant::now))).collect();
         let Some(waited) = failures.values().map(Instant::elapsed).min() else { return Ok(true) };
 
         let is_awaited = landing.state.council().has(node.network(), &node.id()) && council::is_on_disk(&node.folder);
         let goes_without = age(landing.tip) + MARGIN < waited || (is_awaited && waited > HOLDING_OUT);
         tracing::warn!(books = ?failures.keys(), goes_without, "nobody has handed over the records before a snapshot");
-        if goes_without {
-            failures.clear();
-        }
         Ok(goes_without)
     }
 }
