@@ -29,7 +29,8 @@ See `bystanders::open_bugs::a_record_that_every_disk_has_lost_costs_no_earlier_b
 
 **Test.** In `network/bystanders.rs`: `a_committee_gets_the_records_that_it_missed_from_a_node_that_followed_the_lost_council`, `…_that_jumped_over_them` and
 `a_node_that_shows_a_state_without_its_records_costs_no_earlier_batch`. `records_that_nobody_has_keep_no_newcomer_from_a_log_that_grows` holds the exception.
-Two older tests knew who keeps which books. One in `remains.rs` now expects the latest records at a member too, and one in `disks.rs` destroys its book at every node.
+Two older tests knew who keeps which books. One in `remains.rs` now expects the latest records at a member too, and one in `disks.rs` destroys its book at every node. The expected failure of K20
+no longer failed on 60 trips, and now has 200.
 
 **Cost.** Every node keeps about an epoch's records of all partitions, as councillors did: 81 bytes an upload, or 160 MB if each of two million drivers sends one. A newcomer fetches them before it
 follows the log. A member has its own partition's twice. A draft and each signature take twenty seconds more if some node is ahead and cannot be followed. No format has changed.
