@@ -162,6 +162,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [U5. `jobs` listed a refused regression as done](U5-refused-listed-as-done.md)
 - [U7. After an outage, the trips of an added city were left out](U7-cities-in-an-outage.md)
 - [U8. The pages named the wrong cells as withheld](U8-withheld-on-the-pages.md)
+- [U9a. `load` hung on a named pipe](U9a-pipes.md)
 - [W2b. Clustered errors take gigabytes when columns are nearly collinear](W2b-second-pass.md)
 - [W3. An aggregate over no rows was taken to be not NULL](W3-aggregate-of-no-rows.md)
 - [W4, W5, K14. Rounded fits passed for exact ones](W4-W5-K14-rounded-fits.md)

@@ -109,6 +109,10 @@ async fn send(
 ) -> anyhow::Result<()> {
     let output = options.output();
     let unusable = |error: &ReadError| Failure::BadInput(format!("{}: {error}. Nothing was sent", file.display()));
+    if std::fs::metadata(file).is_ok_and(|it| !it.is_file()) {
+        let why = "it must be a plain file, since it is read twice. Nothing was sent";
+        return Err(Failure::BadInput(format!("{}: {why}", file.display())).into());
+    }
     let rows = open(file).and_then(|reader| survey(reader, output)).map_err(|error| unusable(&error))?;
 
     let changed = Arc::new(OnceLock::new());

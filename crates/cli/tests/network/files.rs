@@ -1,5 +1,7 @@
 //! What `load` and `contribute` make of files that are malformed, or that need the driver's word.
 
+use std::io::Write;
+
 use crate::harness::{Cooperative, Ran};
 use crate::trips::UNGUARDED;
 
@@ -69,4 +71,19 @@ fn a_column_is_mapped_to_one_field_and_its_name_may_have_a_colon() {
                 --set pay_has_tips=no --map duration_s=Length(h:mm:ss) --map tip_cents=Extra";
     send(&network, "contribute", &table, &format!("{said} --map bonus_cents=extra")).fails(2, "mapped to both");
     send(&network, "contribute", &table, said).ok();
+}
+
+#[test]
+fn a_pipe_is_refused_as_one_since_it_cannot_be_read_twice() {
+    let network = up();
+    for verb in ["load", "contribute"] {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        writeln!(writer, "{HEADER}\nann,2024-06-01T12:00:00-05:00,boston,lyft,ride,900,0,5000,1000,0,0,,100").unwrap();
+        drop(writer);
+        let ran = network.command().args([verb, "/dev/stdin"]).stdin(reader).output().unwrap();
+        assert!(
+            ran.status.code() == Some(2) && String::from_utf8_lossy(&ran.stderr).contains("a plain file"),
+            "{ran:?}"
+        );
+    }
 }
