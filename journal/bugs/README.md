@@ -145,6 +145,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [PB6, PB7. `result` said that an answered job did not exist](PB6-PB7-no-such-job.md)
 - [O1. A decree undid what commands had confirmed](O1-decree-undoes-confirmed-commands.md)
 - [O2. After a decree, trips in one city were counted in another](O2-cities-across-a-decree.md)
+- [O5. The folders of dropped terms stopped the log after a decree](O5-folders-of-dropped-terms.md)
 - [Q2. A decree dropped jobs that their analysts saw admitted](Q2-decree-drops-admitted-jobs.md)
 - [Q3. Two mute members of seven make a handoff outlast two epochs](Q3-mute-members-slow-a-handoff.md)
 - [Q4. An edition that was made just after a decree could not be named](Q4-edition-just-after-a-decree.md)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledgerline_client::files::{self, FileError};
 use ledgerline_client::{Follower, Replica};
 use ledgerline_council::GroupKey;
-use ledgerline_ledger::{Councillor, Decree, Rejection};
+use ledgerline_ledger::{Councillor, Decree, Era, Rejection};
 use ledgerline_net::{Endpoint, Listener};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
@@ -63,13 +63,13 @@ pub enum NodeError {
 /// Makes the first council's key together with its other `members`, who must do so at about the same time.
 pub async fn found(folder: &Folder, members: &[Councillor]) -> Result<GroupKey, NodeError> {
     let _lock = lock(folder).await?;
-    Ok(ledgerline_council::found(&council::settings(folder, 0, members)?).await?)
+    Ok(ledgerline_council::found(&council::settings(folder, Era::default(), 0, members)?).await?)
 }
 
 /// Likewise makes the key that a decree still lacks. Each draft has a share of its own, since any of them may be signed.
 pub async fn found_drafted(folder: &Folder, draft: &Decree) -> Result<GroupKey, NodeError> {
     let _lock = lock(folder).await?;
-    let mut config = council::settings(folder, draft.term, &draft.members)?;
+    let mut config = council::settings(folder, draft.restart.era, draft.term, &draft.members)?;
     config.folder = council::draft_path(folder, draft);
     Ok(ledgerline_council::found(&config).await?)
 }

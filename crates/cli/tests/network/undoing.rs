@@ -1,6 +1,7 @@
 //! Nobody is told that something is done while a decree can undo it, and nobody carries what a decree has undone into the next era.
 
-use std::process::{Child, Stdio};
+use std::fs;
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
 use ledgerline_client::{Client, Refused, Scope};
@@ -10,6 +11,7 @@ use ledgerline_query::Question;
 use ledgerline_sharing::Seed;
 
 use crate::decrees::{FOUNDERS, OTHERS, apart_with, lose_council, pass, recover, start};
+use crate::handoffs::names_in;
 use crate::harness::{Cooperative, Ran, eventually, in_time};
 use crate::log::connect;
 
@@ -142,4 +144,32 @@ async fn a_client_forgets_the_cities_that_a_decree_dropped_though_as_many_are_ad
     added(["akron", "tulsa"]).await;
     // The last signer may ask again whether it lasts.
     run(&network, &adding, "180s").ok();
+}
+
+#[test]
+fn the_folders_of_terms_that_a_decree_dropped_are_erased_and_stop_no_later_term() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --epoch 20s");
+    let (terms, term) = (|index| network.data(index).join("council"), || network.status()["term"].as_u64().unwrap());
+    eventually("a term has ended", || term() > 0);
+    network.kill(&FOUNDERS);
+    // Each member has lost the terms that the log knows of, and has what look like later ones.
+    let numbers = |index| Vec::from_iter(names_in(&terms(index)).iter().map(|name| name.parse::<u64>().unwrap()));
+    let last = FOUNDERS.into_iter().flat_map(numbers).max().unwrap();
+    let dropped = Vec::from_iter((last + 2..last + 9).chain([last + 1000]).map(|number| number.to_string()));
+    for index in FOUNDERS {
+        let known = Vec::from_iter(numbers(index).into_iter().map(|number| terms(index).join(number.to_string())));
+        let with_blocks = known.iter().find(|folder| folder.join("log").exists()).unwrap_or(&known[0]);
+        for name in &dropped {
+            assert!(
+                Command::new("cp").arg("-a").arg(with_blocks).arg(terms(index).join(name)).status().unwrap().success()
+            );
+        }
+        known.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    }
+    start(&network, &FOUNDERS);
+    recover(&network, "");
+    let is_clean = |index| names_in(&terms(index)).iter().all(|name| !dropped.contains(name));
+    eventually("the old shares are erased", || FOUNDERS.into_iter().all(is_clean));
+    let first = term();
+    eventually("the log outlasts terms with those numbers", || term() > first + 1);
 }

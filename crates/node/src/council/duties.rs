@@ -94,7 +94,8 @@ impl Duty {
 
     async fn deal(self) -> Done {
         let (node, council) = (&self.node, self.council());
-        let sitting = settings(&node.folder, council.term(), &sitting_members(&node.folder, council)?)?;
+        let era = node.replica().current().state.era();
+        let sitting = settings(&node.folder, era, council.term(), &sitting_members(&node.folder, council)?)?;
         let (term, nominees) = (council.issued(), council.rotation().nominees().iter());
         let nominees: Vec<_> = nominees.map(|nominee| nominee.id).collect();
         let (mut predecessor, letters) = blocking(move || Predecessor::deal(&sitting, term, &nominees)).await?;
@@ -113,7 +114,8 @@ impl Duty {
     async fn succeed(self) -> Done {
         let (node, council, key) = (&self.node, self.council(), self.node.replica().council_key());
         let (term, chamber) = (council.issued(), &node.chamber);
-        let mut next = settings(&node.folder, term, council.rotation().nominees())?;
+        let mut next =
+            settings(&node.folder, node.replica().current().state.era(), term, council.rotation().nominees())?;
         *chamber.successor.lock().await = Some((term, Successor::new(&next, key, &council.members(node.network()))?));
 
         let inheritance = self.inheritance().await;

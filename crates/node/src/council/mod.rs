@@ -9,11 +9,11 @@ mod engine;
 mod referee;
 mod seats;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use ledgerline_council::{Config, Convened, Council, Member, Successor};
-use ledgerline_ledger::{Councillor, Decree};
+use ledgerline_ledger::{Councillor, Decree, Era};
 use tokio::sync::watch;
 
 pub(crate) use self::duties::read_letter;
@@ -54,12 +54,25 @@ fn terms_path(folder: &Folder) -> PathBuf {
     folder.data().join("council")
 }
 
+/// A decree gives the numbers of the terms that it drops out again, so after one a term's folder has its era too.
+fn term_path(folder: &Folder, era: Era, term: u32) -> PathBuf {
+    terms_path(folder).join(if era == Era::default() { term.to_string() } else { format!("{term}.{ERA}{}", era.0) })
+}
+
+const ERA: &str = "era-";
+
+/// The era of a term's folder. A draft's has none.
+fn era_of(path: &Path) -> Option<Era> {
+    let Some(suffix) = path.extension() else { return Some(Era::default()) };
+    suffix.to_str()?.strip_prefix(ERA)?.parse().ok().map(Era)
+}
+
 /// Where the share that was made for a draft waits, until its decree is in force.
 pub(crate) fn draft_path(folder: &Folder, decree: &Decree) -> PathBuf {
     terms_path(folder).join(format!("{}.{}", decree.term, decree.draft()))
 }
 
-/// Each term of which this node still has something, with its folder. A draft's has its term's number before a dot.
+/// Each term of which this node still has something, with its folder. A draft's has its term's number too, before any dot.
 fn terms_on_disk(folder: &Folder) -> impl Iterator<Item = (u32, PathBuf)> {
     let entries = std::fs::read_dir(terms_path(folder)).into_iter().flatten().flatten();
     entries.filter_map(|entry| Some((entry.path().file_stem()?.to_str()?.parse().ok()?, entry.path())))
@@ -71,13 +84,13 @@ pub(crate) fn is_on_disk(folder: &Folder) -> bool {
 }
 
 /// This node's settings as one of the `members` of a term.
-pub(crate) fn settings(folder: &Folder, term: u32, members: &[Councillor]) -> Result<Config, NodeError> {
+pub(crate) fn settings(folder: &Folder, era: Era, term: u32, members: &[Councillor]) -> Result<Config, NodeError> {
     let id = folder.id()?;
     let mut listen =
         members.iter().find(|member| member.id == id).ok_or(ledgerline_council::Error::NotAMember)?.address;
     listen.set_ip(folder.config()?.interface(listen.ip()));
     let members = members.iter().map(|member| Member { key: member.id, address: member.address }).collect();
-    let usual = Config::new(terms_path(folder).join(term.to_string()), folder.identity()?, listen, members);
+    let usual = Config::new(term_path(folder, era, term), folder.identity()?, listen, members);
     Ok(Config { term, weigh: ledgerline_client::wire::weight, backlog: BACKLOG, ..usual })
 }
 

@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::referee::referee;
-use super::{bearings, draft_path, duties, settings, sitting_members, terms_on_disk};
+use super::{bearings, draft_path, duties, era_of, settings, sitting_members, terms_on_disk};
 use crate::{Node, NodeError, blocking, lock};
 
 /// The pause before a seat that failed is taken again. It doubles with each failure in a term, five times at most.
@@ -139,7 +139,8 @@ impl Usher {
         }
         // After a jump over several terms the two seats may have the same port.
         self.dismiss().await;
-        let mut config = settings(&node.folder, council.term(), &sitting_members(&node.folder, council)?)?;
+        let members = sitting_members(&node.folder, council)?;
+        let mut config = settings(&node.folder, current.state.era(), council.term(), &members)?;
         if let Some(decree) = council.decree().filter(|decree| decree.term == council.term()) {
             // The members may have founded the draft once more since, with another key.
             let draft = Config { folder: draft_path(&node.folder, decree), ..config.clone() };
@@ -257,7 +258,7 @@ impl Usher {
     }
 }
 
-/// Makes a draft's folder its term's. Whatever has that number already was made in blocks that the decree dropped.
+/// Makes a draft's folder its term's. Whatever is there already has no share of it.
 fn adopt(draft: &Path, term: &Path) -> io::Result<()> {
     if term.exists() {
         ledgerline_council::erase(term)?;
@@ -295,10 +296,11 @@ async fn accuse(node: Arc<Node>, mut caught: watch::Receiver<BTreeMap<PublicKey,
     }
 }
 
-/// Says whether all of them are gone.
+/// Erases some terms of this era, and all of earlier ones. Says whether they are gone. A node that has lost its log may have later ones.
 fn erase(node: &Node, is_over: impl Fn(u32) -> bool) -> bool {
-    let mut is_clean = true;
-    for (term, folder) in terms_on_disk(&node.folder).filter(|it| is_over(it.0)) {
+    let (now, mut is_clean) = (node.replica().current().state.era(), true);
+    let is_due = |term, era| era < now || (era == now && is_over(term));
+    for (term, folder) in terms_on_disk(&node.folder).filter(|it| is_due(it.0, era_of(&it.1).unwrap_or(now))) {
         match ledgerline_council::erase(&folder) {
             Ok(()) => tracing::info!(term, "erased a term's share and blocks"),
             Err(error) => {
