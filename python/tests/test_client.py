@@ -75,7 +75,7 @@ def test_what_would_single_out_a_driver_is_refused_with_the_reason(pool):
 def test_a_forked_process_is_told_to_connect_anew(pool, folder, trips):
     def work():
         with pytest.raises(RuntimeError, match="connect again"):
-            pool.jobs()
+            pool.query("SELECT count(*) FROM trips", timeout=1)
         assert ledgerline.connect(folder / "pool", **PATIENT).query("SELECT count(*) FROM trips", **PATIENT).rows == [(len(trips),)]
 
     child = multiprocessing.get_context("fork").Process(target=work)
