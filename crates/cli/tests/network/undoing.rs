@@ -146,8 +146,8 @@ async fn a_client_forgets_the_cities_that_a_decree_dropped_though_as_many_are_ad
     run(&network, &adding, "180s").ok();
 }
 
-#[test]
-fn the_folders_of_terms_that_a_decree_dropped_are_erased_and_stop_no_later_term() {
+#[tokio::test(flavor = "multi_thread")]
+async fn the_folders_of_terms_that_a_decree_dropped_are_erased_and_stop_no_later_term() {
     let network = Cooperative::up("--nodes 4 --committee 4 --epoch 20s");
     let (terms, term) = (|index| network.data(index).join("council"), || network.status()["term"].as_u64().unwrap());
     eventually("a term has ended", || term() > 0);
