@@ -41,7 +41,7 @@ async fn renewed(network: &Cooperative, client: &Client, unwanted: &[usize]) {
 /// The terms of which a node has anything on its disk.
 fn terms_on_disk(network: &Cooperative, index: usize) -> BTreeSet<u32> {
     let entries = fs::read_dir(network.data(index).join("council")).into_iter().flatten();
-    entries.map(|entry| entry.unwrap().file_name().to_str().unwrap().parse().unwrap()).collect()
+    entries.map(|entry| entry.unwrap().path().file_stem().unwrap().to_str().unwrap().parse().unwrap()).collect()
 }
 
 /// A closing term has no deadline, and needs the signatures of a quorum. Here two stand in for one such member and a liar.
