@@ -12,5 +12,5 @@
 
 **Test.** `a_job_whose_outputs_make_no_answer_is_listed_as_refused_and_is_not_exported`.
 
-**Cost.** `jobs` plans and finishes each job that it lists, and `export` takes as long as `result`. So that no job holds up the list, each gets the steps that a node
-spends for a page. A fit that needs more is listed as `done`, with a reason which says that it was not worked out, and that `result` shows its answer or why it has none.
+**Cost.** `jobs` plans and finishes each job that it lists, and `export` takes as long as `result`. A tester of the first fix found that ten wide fits held the list up for 49 s, whatever its timeout.
+So each job gets a few steps, and those that need more share two seconds (`wide_fits_do_not_hold_up_the_list_of_jobs`). A fit that is not reached is listed as `done`, with a reason which says that it was not worked out, and that `result` shows its answer or why it has none.

@@ -131,7 +131,7 @@ impl Session {
                 ended = &mut answering => ended,
                 never = client.report_holds(job, move |reason| _ = tell_hold.send(reason)) => match never {},
                 // A job has one fate, so it is refused only once the log has cancelled it.
-                stranded = client.outage(), if is_own => match self.give_up(job).await {
+                stranded = client.outage(), if is_own => match client.give_up(&self.key, job).await {
                     true => Err(refused(format!("{stranded}. The job is cancelled, and only a decree could undo that"))),
                     false => answering.await,
                 },
@@ -164,20 +164,6 @@ impl Session {
 }
 
 impl Session {
-    /// Cancels a job, and says whether that is how it has ended. It goes by the log, since no committee may be left to confirm it.
-    async fn give_up(&self, job: JobId) -> bool {
-        let cancelling = async {
-            _ = self.client.cancel(&self.key, job).await;
-            std::future::pending().await
-        };
-        tokio::select! {
-            () = cancelling => {}
-            () = self.client.replica().until(|now| now.state.jobs().get(&job).is_none().then_some(())) => {}
-        }
-        let ended = self.client.jobs(1, |listed| listed.id == job).await;
-        ended.iter().any(|listed| matches!(listed.standing, Standing::Cancelled(_)))
-    }
-
     /// Runs `work` while other Python threads go on, and calls `between` a few times a second.
     fn wait<T: Send>(
         &self,

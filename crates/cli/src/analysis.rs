@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::HashSet;
+use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
 use clap::{Args, ValueEnum};
@@ -11,6 +12,7 @@ use ledgerline_ledger::{JobId, Position, Rejection, Stage};
 use ledgerline_query::{Answer, Class, Fit, Plan, Question, Refusal, Rounded, Rows, StandardErrors, Value};
 use ledgerline_sharing::Digest;
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::explain::explain;
 use crate::home::anonymous;
@@ -170,7 +172,7 @@ impl Rejoin {
             let question = client.question(self.job).await.ok_or_else(unknown)?;
             follow(&client, self.job, Some(&question), output).await.map_err(|why| refuse(why, output))
         };
-        finish(options, &home, &client, Some(self.job), options.within(PATIENCE, "", work).await).await
+        finish(options, &home, &client, Some(self.job), None, options.within(PATIENCE, "", work).await).await
     }
 }
 
@@ -201,14 +203,25 @@ impl Asking {
                 }
             })
         };
-        let ended = tokio::select! {
-            ended = options.within(PATIENCE, "", work) => ended,
-            stranded = client.outage(), if !self.explain => Ok(Err(give_up(&client, &key, asked.get(), stranded, output).await)),
+        let work = async {
+            let mut work = pin!(work);
+            let stranded = tokio::select! {
+                ended = &mut work => return ended,
+                stranded = client.outage(), if !self.explain => stranded,
+            };
+            match give_up(&client, &key, asked.get(), &stranded, output).await {
+                Some(refusal) => Err(refusal),
+                None => work.await,
+            }
         };
-        if let Some(stranded) = if ended.is_err() { client.stranded().await } else { None } {
-            return Err(give_up(&client, &key, asked.get(), stranded, output).await.into());
+        let ended = options.within(PATIENCE, "", work).await;
+        let stranded = if ended.is_err() { client.stranded().await } else { None };
+        if let Some(stranded) = &stranded
+            && let Ok(Some(refusal)) = timeout(CANCELLING, give_up(&client, &key, asked.get(), stranded, output)).await
+        {
+            return Err(refusal.into());
         }
-        finish(options, home, &client, asked.get(), ended).await
+        finish(options, home, &client, asked.get(), stranded, ended).await
     }
 
     /// Asks and follows the question, and then any that does without its thin levels. `asked` has the latest job.
@@ -221,8 +234,8 @@ impl Asking {
         output: Output,
     ) -> Result<(), Refused> {
         loop {
-            let job = client.ask(key, question.clone(), Scope { version, without_lost: self.without_lost }).await?;
-            asked.set(Some(job));
+            let scope = Scope { version, without_lost: self.without_lost };
+            let job = client.ask_telling(key, question.clone(), scope, |job| asked.set(Some(job))).await?;
             let Err(why) = follow(client, job, (!self.detach).then_some(&question), output).await else {
                 return Ok(());
             };
@@ -236,16 +249,21 @@ impl Asking {
     }
 }
 
-/// Refuses a job whose trips are out of reach, and takes it out of the log, if that still moves.
-async fn give_up(client: &Client, key: &SigningKey, job: Option<JobId>, why: Holdup, output: Output) -> Failure {
-    let mut reason = Refused::Stranded(why).to_string();
-    if let Some(job) = job
-        && tokio::time::timeout(CANCELLING, client.cancel(key, job)).await.is_err()
-    {
-        reason += &format!(". No committee has confirmed that job {job} is cancelled, so it may yet run");
+/// Refuses a question whose trips are out of reach. A job has one fate, so one that has been sent must first be cancelled.
+async fn give_up(
+    client: &Client,
+    key: &SigningKey,
+    job: Option<JobId>,
+    why: &Holdup,
+    output: Output,
+) -> Option<Failure> {
+    let mut reason = why.to_string();
+    if let Some(job) = job {
+        client.give_up(key, job).await.then_some(())?;
+        reason += &format!(". Job {job} is cancelled, and only a decree could undo that");
     }
     output.record(&json!({"event": "refused", "reason": reason}));
-    Failure::Refused(reason)
+    Some(Failure::Refused(reason))
 }
 
 /// Reports why a job is held, its admission and then, given its question, its answer.
@@ -309,6 +327,7 @@ async fn finish(
     home: &Home,
     client: &Client,
     job: Option<JobId>,
+    known: Option<Holdup>,
     ended: Result<Result<(), Failure>, Failure>,
 ) -> anyhow::Result<()> {
     home.remember(client);
@@ -316,7 +335,10 @@ async fn finish(
         Ok(ended) => return Ok(ended?),
         Err(late) => late,
     };
-    let reason = client.holdup(job).await.to_string();
+    let reason = match known {
+        Some(holdup) => holdup.to_string(),
+        None => client.holdup(job).await.to_string(),
+    };
     options.output().record(&json!({"event": "waiting", "job": job.map(|job| job.to_string()), "reason": reason}));
     let rejoin = job.map(|job| format!("; `ledgerline result {job}` waits on")).unwrap_or_default();
     Err(Failure::Late(format!("{late}{reason}{rejoin}")).into())
@@ -337,12 +359,9 @@ fn refuse(why: Refused, output: Output) -> Failure {
             | ForeignOutputs,
         ) => Failure::Refused(why.to_string()),
         Refused::Planned(_) | Refused::Rejected(Rejection::UnknownVersion(_)) => Failure::BadInput(why.to_string()),
-        Refused::Rejected(_)
-        | Refused::AtHome(_)
-        | Refused::Cancelled
-        | Refused::Dropped
-        | Refused::Aborted(_)
-        | Refused::Stranded(_) => Failure::Refused(why.to_string()),
+        Refused::Rejected(_) | Refused::AtHome(_) | Refused::Cancelled | Refused::Dropped | Refused::Aborted(_) => {
+            Failure::Refused(why.to_string())
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use ledgerline_client::{Listed, Listing, Refused, Standing};
 use ledgerline_ledger::{JobId, Position, Rejection, Stage};
 use ledgerline_query::{Question, Refusal};
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::analysis::parse_job;
 use crate::home::anonymous;
@@ -20,8 +20,10 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// How long a list waits for a committee to confirm it.
 const SECURING: Duration = Duration::from_secs(2);
 const AWAITED: &str = "the log could not be reached; is the network running?";
-/// The steps spent on learning whether one job's outputs make an answer. No job may hold up the list of the others.
-const FINISHING: u64 = 1 << 27;
+/// The steps that each job gets, to learn whether its outputs make an answer. Most need far fewer.
+const GLANCE: u64 = 1 << 18;
+/// How long all the others get together, so that nobody's jobs hold up the list.
+const FINISHING: Duration = Duration::from_secs(2);
 const UNSOLVED: &str =
     "it takes too long to work out for a list; `ledgerline result` shows its answer, or why it has none";
 
@@ -52,7 +54,7 @@ impl List {
         let me = self.mine.then(|| home.key("analyst")).transpose()?.map(|key| key.public());
         let is_mine = |analyst| me.is_none_or(|me| me == analyst);
         let client = home.client(&anonymous());
-        let mut listing = Listing::default();
+        let (mut listing, began) = (Listing::default(), Instant::now());
         let walk = async {
             let current = client.ready().await;
             let open = current.state.jobs().open().iter().filter(|job| is_mine(job.analyst)).count();
@@ -63,8 +65,13 @@ impl List {
         };
         let walked = options.within(PATIENCE, AWAITED, walk).await;
         let is_secured = listing.jobs.is_empty() || timeout(SECURING, client.secure(listing.as_of)).await == Ok(true);
+        let deadline = began + options.timeout.unwrap_or(PATIENCE).min(began.elapsed() + FINISHING);
         for job in &listing.jobs {
-            show(job, client.refusal(job, Some(FINISHING)).await, listing.as_of, is_secured, output);
+            let mut refusal = client.refusal(job, Some(GLANCE)).await;
+            if matches!(refusal, Some(Refused::Planned(Refusal::TooIntricate))) && Instant::now() < deadline {
+                refusal = timeout_at(deadline, client.refusal(job, None)).await.unwrap_or(refusal);
+            }
+            show(job, refusal, listing.as_of, is_secured, output);
         }
         if !is_secured {
             output.say("No committee has confirmed the log so far, so a decree could still undo the latest of this.");

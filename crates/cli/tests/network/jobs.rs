@@ -240,6 +240,39 @@ fn a_job_waits_out_a_short_outage_is_refused_in_a_long_one_and_runs_again_when_a
     books.check(&network);
 }
 
+/// The three that die take the council's quorum with them, and the request waits in the fourth's queue.
+#[test]
+fn a_question_that_is_refused_for_want_of_holders_is_not_answered_when_they_are_back() {
+    let (network, _) = loaded("--nodes 4", 20);
+    network.totals();
+    network.kill(&[1, 2, 3]);
+    let asked = network.run(&["query", "SELECT count(*) AS stranded FROM trips", "--timeout", "8s"]);
+    assert!(matches!(asked.code, Some(3 | 4)), "{asked:#?}");
+    network.local("start", "").ok();
+    network.totals();
+    let listed = network.run(&["jobs"]).ok();
+    let mut its = listed.iter().filter(|job| job["question"].to_string().contains("stranded"));
+    assert!(asked.code == Some(4) || its.all(|job| job["state"] == "cancelled"), "{asked:#?} {listed:#?}");
+}
+
+/// Each of these takes seconds to solve.
+#[test]
+fn wide_fits_do_not_hold_up_the_list_of_jobs() {
+    let (network, _) = loaded("--nodes 4", 6000);
+    let factors = ["hour", "dayofweek", "month", "day"].map(|part| format!("factor({part}(started_at))")).join(" + ");
+    for shift in 0..3 {
+        let terms = format!(
+            "distance_m + duration_s + wait_s + {factors} + factor(city) + distance_m:factor(hour(started_at))"
+        );
+        network
+            .run(&["regress", &format!("I(base_pay_cents + {shift}) ~ {terms}"), "--detach", "--timeout", "180s"])
+            .ok();
+    }
+    eventually("they are answered", || network.status()["open_jobs"] == 0);
+    let listed = network.run(&["jobs"]).ok();
+    assert!(listed.iter().any(|job| job["reason"].to_string().contains("too long to work out")), "{listed:#?}");
+}
+
 /// For all that the analyst knows, the groups have decreed a new council, and that log has found other holders.
 #[test]
 fn an_analyst_who_cannot_hear_the_log_is_not_told_that_trips_could_be_given_up() {
@@ -249,10 +282,10 @@ fn an_analyst_who_cannot_hear_the_log_is_not_told_that_trips_could_be_given_up()
     eventually("one who hears it is told so", || ask().stderr.contains("excluded them as lost"));
 
     network.kill(&[0, 1, 2, 3]);
-    eventually("the refusal says that the log is not heard", || {
+    eventually("the reason says that the log is not heard", || {
         let ran = ask();
         assert!(!ran.stderr.contains("as lost"), "{ran:#?}");
-        ran.code == Some(3) && ran.stderr.contains("others may have them by now")
+        ran.code == Some(4) && ran.stderr.contains("others may have them by now")
     });
 }
 

@@ -66,7 +66,7 @@ pub enum Holdup {
 /// What may yet become of stranded trips. Only the last speaks of giving them up, since that cannot be undone.
 #[derive(Debug, thiserror::Error)]
 pub enum Outlook {
-    #[error("but the log is not moving, or cannot be heard, and others may have them by now; ask again when it moves")]
+    #[error("but the log is not moving, or cannot be heard, and others may have them by now")]
     Unheard,
     #[error(
         "but after a decree it does not know every holder; ask again later, and have the member groups look for \

@@ -55,9 +55,6 @@ pub enum Refused {
     /// The log ended it.
     #[error(transparent)]
     Aborted(Abort),
-    /// Some of its trips are out of reach until more of their holders come back.
-    #[error(transparent)]
-    Stranded(Holdup),
 }
 
 /// Which trips a question is about.
@@ -92,11 +89,17 @@ pub fn weigh(network: &Network, format: Arc<Format>, question: &Question) -> Res
 
 impl Client {
     /// Puts a question in the log.
-    pub async fn ask(
+    pub async fn ask(&self, analyst: &SigningKey, question: Question, scope: Scope) -> Result<JobId, Refused> {
+        self.ask_telling(analyst, question, scope, drop).await
+    }
+
+    /// The same. `sending` is told the job's name before its request leaves, since from then on it may run.
+    pub async fn ask_telling(
         &self,
         analyst: &SigningKey,
         question: Question,
         Scope { version, without_lost }: Scope,
+        sending: impl FnOnce(JobId),
     ) -> Result<JobId, Refused> {
         let (network, format, asked) = (self.network().clone(), self.format(version).await, question.clone());
         let latest = self.replica().format(None);
@@ -108,6 +111,7 @@ impl Client {
         let request = JobRequest { question, version, made_ms, seen, nonce, weight, declaration, without_lost };
         let request = Signed::new(self.network(), analyst, request);
         let id = request.id(self.network());
+        sending(id);
         match self.submit(&Entry::Job(request)).await {
             Ok(_) | Err(Rejection::Repeated) => Ok(id),
             Err(rejection) => Err(rejection.into()),
@@ -135,6 +139,20 @@ impl Client {
                 outcome => return outcome,
             }
         }
+    }
+
+    /// Cancels a job, and says whether that is how it has ended. It goes by the log, since no committee may be left to confirm it.
+    pub async fn give_up(&self, analyst: &SigningKey, job: JobId) -> bool {
+        self.replica().until(|now| listing::knows(now, job).then_some(())).await;
+        let cancelling = async {
+            _ = self.cancel(analyst, job).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = cancelling => {}
+            () = self.replica().until(|now| now.state.jobs().get(&job).is_none().then_some(())) => {}
+        }
+        matches!(self.ending_so_far(job).await, Standing::Cancelled(_))
     }
 
     /// Waits for a job's admission, and returns its version. No decree can take that back.
