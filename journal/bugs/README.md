@@ -164,6 +164,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [U2. Parquet that had to be refused was saved](U2-parquet-unchecked.md)
 - [U3. `load` drew the line between a malformed file and a spoilt run wrongly](U3-malformed-or-spoilt.md)
 - [U4. One file counted twice if it was sent with two time zones](U4-own-columns-told-twice.md)
+- [U10. Two exports that cut one chain of deliveries counted a delivery twice](U10-chain-of-deliveries.md)
 - [U5. `jobs` listed a refused regression as done](U5-refused-listed-as-done.md)
 - [U7. After an outage, the trips of an added city were left out](U7-cities-in-an-outage.md)
 - [U8. The pages named the wrong cells as withheld](U8-withheld-on-the-pages.md)

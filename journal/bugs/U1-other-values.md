@@ -20,7 +20,16 @@ a guess outlived the driver's word on its column, and one setting stood both for
 Four more of the kind were found on the way. A value that was set was read in its column's unit, so `--set tip_cents=50` gave $50. An order that was
 misspelt meant month first. So did any order in Ledgerline's own columns, once a spreadsheet had rewritten their dates. And `--map` cut a heading at its colon.
 
-**Tests.** The last thirteen cases of `trips/tests/exports/expected.json`, which both importers read, and `a_column_is_mapped_to_one_field_and_its_name_may_have_a_colon`.
+**Tests.** Thirteen cases of `trips/tests/exports/expected.json`, which both importers read, from "a column that the driver names must be there" on, and `a_column_is_mapped_to_one_field_and_its_name_may_have_a_colon`.
 The older case of distances that no car could cover took them from the column of pay. It now takes the same numbers from another column, and expects the same refusal.
 
 **Cost.** A driver whose dates all look like 24/06/24 is asked their order. One column can no longer be both the pay and the rider's fare.
+
+**Tried again.** A second tester found two faults that this fix had brought, and two that it had missed. All are fixed, in the command and in the page.
+
+- `--set 'bonus_cents=$2.00'` saved 2 cents, since a value had lost its column's unit and the sign was dropped. The sign now means dollars. A bare `2.00` for cents is not read, and its rows are listed.
+- Odd seconds written `30.000` or `30 Sec` were no longer added, since a pattern of its own judged them. They are now judged by the reader of amounts. A number that it cannot read has its row listed.
+- A guessed drive to the pickup was added to a total that the driver had mapped as the duration. Mapping another duration now takes that guess back, and asks.
+- A mapped end was ignored beside a guessed duration, and `--set duration_s` replaced the lengths of rows that had an end. The end now wins in both cases.
+
+The tests are the nine cases of `expected.json` from "a value with a dollar sign is in dollars" on. The cost is one more question for a driver who maps a duration.

@@ -13,6 +13,14 @@ trips that the driver's options had changed. So another `--set` or `--rename` co
 **Fix.** Each trip is compared with what its row gives when the driver says nothing. If it differs, it is tagged as [an export's](E4-K10-K11-trips-count-twice.md), and is known
 by its time. That is decided trip by trip, so an option that changes nothing of a trip does not change its tag. The page does the same.
 
-**Tests.** `a_file_in_our_own_columns_counts_once_whatever_its_driver_says_of_it`, and the last three cases of `web/test/overlaps.test.ts`.
+**Tests.** `a_file_in_our_own_columns_counts_once_whatever_its_driver_says_of_it`, and three cases of `web/test/overlaps.test.ts`, from "they have none" on.
 
 **Cost.** Such a file is read twice. The second sending is left out and listed, so a wrong zone is corrected by withdrawing. A trip that was changed is also left out if it overlaps another that was saved from another file.
+
+**Tried again.** A second tester sent one file with `--set platform=lyft` and then with `uber`, and the pool had 10 trips of 5. So it went with `--rename`, and for any table: rivals had to be of one platform.
+
+A tag now says whether its platform is the driver's word, and 16 bits of its hash cover only the distance and the base pay. Trips of two platforms are rivals if one platform was told, and
+they have the same start, distance and base pay. So a correction is caught even if the service, city or zone changes with it. A driver who works for two apps at once keeps both trips: always if
+the files name their apps, and otherwise unless all three are equal, or the 16 bits are by chance. A trip that is left out is listed. The tests are four cases of `overlaps.test.ts`, from "the driver corrects the app" on.
+
+That changed the format of tags, whose hash went from 56 bits to 48. A sending that corrects both the platform and the start, distance or pay is still taken for other work, since it looks the same as a second app's.

@@ -24,7 +24,10 @@ for (const { about, files, zipped, name, fields = {}, renames, lacks, refused, .
     assert.deepEqual([recipe.name, lacking(recipe, opened.table)], [name ?? recipe.name, lacks?.[0] ?? []]);
     if (lacks) return;
     const { trips, skipped, payments, refusal } = importTrips(opened, recipe, schema);
-    assert.deepEqual([refusal, trips.map(({ span_s, ...stored }) => stored)], [refused, outcome.trips ?? []]);
+    assert.deepEqual(
+      [refusal, trips.map(({ span_s, shortest_leg_s, is_platform_told, ...stored }) => stored)],
+      [refused, outcome.trips ?? []],
+    );
     if (!refused) assert.deepEqual([skipped, payments], [outcome.skipped, outcome.payments]);
   });
 }

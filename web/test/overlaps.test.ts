@@ -16,7 +16,7 @@ import { type Network, startNetwork } from "./support/network.ts";
 import { told } from "./support/reading.ts";
 
 /** Files by name, in which every fare is $10. */
-type Sent = { texts: Record<string, string>; zone?: string };
+type Sent = { texts: Record<string, string>; zone?: string; said?: Record<string, string> };
 
 const RIDES = "request_timestamp_local,begintrip_timestamp_local,dropoff_timestamp_local,request_timestamp_utc";
 const DELIVERIES =
@@ -51,6 +51,13 @@ function columns(...starts: string[]): Sent {
 
 const zoned = (start: string, zone: string): Sent => ({ ...columns(start), zone });
 
+/** The same file without its apps, which the driver gives. */
+function unnamed({ texts, zone }: Sent, said: Sent["said"], miles = "3"): Sent {
+  const rewrite = (text: string) => text.replaceAll(",uber,", ",,").replaceAll(",20,3,", `,20,${miles},`);
+  return { texts: Object.fromEntries(Object.entries(texts).map(([name, text]) => [name, rewrite(text)])), zone, said };
+}
+
+const TEN = notes(["10:00,uber"]);
 const APART = "0 0 5 20, 30 30 35 50, 60 60 65 80";
 const [FIRST, AGAIN] = ["2024-11-03T01:30:00-05:00", "2024-11-03T01:30:00-06:00"];
 const courier = { times: DELIVERIES };
@@ -91,6 +98,30 @@ const CASES: [string, Sent, Sent, number, number][] = [
   ["they have none", zoned("2024-06-02T09:00", "America/Chicago"), zoned("2024-06-02T09:00", "America/Denver"), 1, 1],
   ["they are put in a zone later", columns("2024-06-02T15:00:00Z"), zoned("2024-06-02T15:00Z", "US/Central"), 1, 1],
   ["that zone changes nothing", columns(FIRST), zoned(FIRST, "America/Chicago"), 1, 0],
+  ["the driver corrects the app", unnamed(TEN, { platform: "lyft" }), unnamed(TEN, { platform: "uber" }), 1, 1],
+  ["and the kind of work", unnamed(TEN, { platform: "lyft", service: "delivery" }), TEN, 1, 1],
+  ["a file named another app", columns(FIRST), unnamed(columns(FIRST), { platform: "lyft" }), 1, 1],
+  [
+    "two apps had other trips at once",
+    unnamed(TEN, { platform: "lyft" }),
+    unnamed(TEN, { platform: "uber" }, "4"),
+    2,
+    0,
+  ],
+  [
+    "two exports cut a chain of deliveries",
+    uber("0 0 5 40, 30 30 35 50", courier),
+    uber("30 30 35 50, 45 45 48 90", courier),
+    2,
+    1,
+  ],
+  [
+    "they have no delivery of it in common",
+    uber("0 0 5 40, 30 30 35 50", courier),
+    uber("45 45 48 90, 80 80 85 100", courier),
+    4,
+    0,
+  ],
 ];
 
 let network: Network;
@@ -107,9 +138,10 @@ const write = ({ texts }: Sent) =>
 async function newDriver() {
   const [charter, secret] = [{ ...network.charter, desk: network.url.slice(0, -1) }, randomBytes(32)];
   const enrolment = await enrol(charter, secret, (await network.invite()).split("=")[1]);
-  const page = async ({ texts, zone }: Sent) => {
+  const page = async ({ texts, zone, said = {} }: Sent) => {
     const opened = openExport(Object.entries(texts).map(([name, text]) => ({ name, bytes: Buffer.from(text) })));
-    const recipe = told(opened, zone ? { started_at: { zone }, service: { value: "ride" } } : {});
+    const values = Object.fromEntries(Object.entries(said).map(([field, value]) => [field, { value }]));
+    const recipe = told(opened, { ...(zone && { started_at: { zone }, service: { value: "ride" } }), ...values });
     const watch = { signal: new AbortController().signal, heldUp() {} };
     const courier = new Courier(new Pool(charter, () => {}), new Driver(secret, unhex(enrolment)), watch);
     await courier.contribute(importTrips(opened, recipe, charter).trips, () => {});
@@ -118,6 +150,7 @@ async function newDriver() {
   const command = async (sent: Sent) => {
     const key = network.write("driver.key", `${hex(secret)}\n${enrolment}\n`);
     const said = sent.zone ? ["--timezone", sent.zone, "--set", "service=ride"] : [];
+    said.push(...Object.entries(sent.said ?? {}).flatMap((it) => ["--set", it.join("=")]));
     return (await network.run("contribute", ...write(sent), "--key", key, ...said)).at(-1).left_out?.length ?? 0;
   };
   return { page, command };
@@ -145,6 +178,17 @@ test("the driver's page lists the trips that it leaves out", async (context) => 
   await page.getByText("When they began").click();
   await see(page, "2024-06-02 09:30");
   await inspect(page, "phone-left-out");
+});
+
+test("the command lists every row of a merged trip that it leaves out", async () => {
+  const key = network.write("merged.key", `${hex(randomBytes(32))}\n`);
+  const send = (legs: string) => network.run("contribute", ...write(uber(legs, courier)), "--key", key);
+  await send("0 0 5 40, 30 30 35 50");
+  const lines = await send("0 0 5 40, 30 30 35 50, 45 45 48 90");
+  assert.deepEqual(
+    lines.filter(({ event }) => event === "skipped").map(({ row }) => row),
+    [2, 3, 4],
+  );
 });
 
 for (const [about, first, second, kept, leftOut] of CASES) {

@@ -186,7 +186,7 @@ struct Tally {
     progress: Progress,
     rows: u64,
     /// Where each row is, if they are from an export.
-    places: Vec<Place>,
+    places: Vec<Vec<Place>>,
     saved_rows: u64,
     left_out: u64,
     new_trips: u64,
@@ -243,9 +243,11 @@ impl Tally {
 
     fn leave_out(&mut self, row: u64) {
         self.left_out += 1;
-        if let Some(Place { file, row }) = self.places.get(row as usize) {
-            self.output.record(&json!({"event": "skipped", "file": file, "row": row, "reason": RIVAL}));
-            self.progress.say(format!("Left out row {row} of {file}: {RIVAL}"));
+        if let Some(places) = self.places.get(row as usize) {
+            for Place { file, row } in places {
+                self.output.record(&json!({"event": "skipped", "file": file, "row": row, "reason": RIVAL}));
+                self.progress.say(format!("Left out row {row} of {file}: {RIVAL}"));
+            }
         } else {
             self.progress.say(format!("Left out row {row}, counting from 0: {RIVAL}"));
         }

@@ -56,5 +56,5 @@ pub use regression::{Between, Regression, Scores, Thin};
 pub use schema::{MAX_CITIES, MAX_PLATFORMS, Schema, SchemaError};
 pub use table::{Measure, Quantile, Subquery, Table};
 pub use time::Timestamp;
-pub use trip::{Origin, Service, Trip, TripError};
+pub use trip::{Origin, Service, Traits, Trip, TripError};
 pub use unit::Unit;

@@ -77,10 +77,21 @@ pub enum Origin {
     Zoneless,
     /// An app's export, or a driver's notes. Another may give the same work with other amounts, or cut into other trips.
     Export {
-        /// For each trip, the seconds from its start to its end, which may include pauses that its duration does not.
-        /// None for a trip that is just as Ledgerline's own columns state it, among others that are not.
-        spans_s: Vec<Option<u32>>,
+        /// One for each trip. None for a trip that is just as Ledgerline's own columns state it, among others that are not.
+        traits: Vec<Option<Traits>>,
     },
+}
+
+/// What an export says of a trip that is not stored, but helps to know the same work again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Traits {
+    /// From its start to its end, which may include pauses that its duration does not.
+    pub span_s: u32,
+    /// If several rides or deliveries were merged into it, the length of the shortest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shortest_leg_s: Option<u32>,
+    /// Whether its platform is the driver's word, and not the file's.
+    pub is_platform_told: bool,
 }
 
 /// The kind of work.

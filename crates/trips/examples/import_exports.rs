@@ -21,9 +21,12 @@ fn outcome(case: Case) -> Result<Value, ImportError> {
     case.fields.into_iter().try_for_each(|(field, said)| export.tell(field, said))?;
     let imported = import(&export, &Schema::new(case.cities, case.platforms).expect("the lists are good"))?;
     let mut outcome = json!(imported);
-    if let Origin::Export { spans_s } = imported.origin {
-        let spans = spans_s.into_iter().enumerate().filter_map(|(index, span)| Some((index, span?)));
-        spans.for_each(|(index, span)| outcome["trips"][index]["span_s"] = span.into());
+    if let Origin::Export { traits } = imported.origin {
+        for (index, traits) in traits.into_iter().enumerate() {
+            for (name, value) in json!(traits).as_object().into_iter().flatten() {
+                outcome["trips"][index][name] = value.clone();
+            }
+        }
     }
     Ok(outcome)
 }

@@ -2,9 +2,10 @@
 
 use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip, TripError};
 
+use crate::import::words;
 use crate::{Place, Problem, ReadError};
 
-/// In the order in which they are written. They are read in any order, and others are ignored, but for `currency`.
+/// In the order in which they are written. They are read in any order, and others are ignored, but for [`CURRENCIES`].
 pub(crate) const COLUMNS: [&str; WIDTH] = [
     "driver_id",
     "started_at",
@@ -31,9 +32,17 @@ const NUMBERS: [Attribute; WIDTH - FIRST_NUMBER] = {
     [Duration, Wait, Distance, BasePay, Tip, Bonus, RiderFare, Surge]
 };
 
-/// The columns that are read: [`COLUMNS`], and then one that a file need not have.
-pub(crate) const READ: [&str; WIDTH + 1] = {
-    let mut read = ["currency"; WIDTH + 1];
+/// What a column of currencies may be called, as in `recipes/headings.json`. Only the words of its heading matter.
+const CURRENCIES: [&str; 4] = ["currency", "currency code", "moneda", "divisa"];
+
+pub(crate) fn is_currency(heading: &str) -> bool {
+    CURRENCIES.contains(&words(heading).as_str())
+}
+
+/// The columns that are read: [`COLUMNS`], and then those that a file need not have.
+pub(crate) const READ: [&str; WIDTH + CURRENCIES.len()] = {
+    let mut read = [""; WIDTH + CURRENCIES.len()];
+    read.split_at_mut(WIDTH).1.copy_from_slice(&CURRENCIES);
     read.split_at_mut(WIDTH).0.copy_from_slice(&COLUMNS);
     read
 };
@@ -44,7 +53,8 @@ pub(crate) type Positions = [Option<usize>; READ.len()];
 pub(crate) fn find(header: &[String], needs_driver: bool) -> Result<Positions, ReadError> {
     let mut positions = [None; READ.len()];
     for (index, column) in READ.into_iter().enumerate() {
-        let mut matches = (0..header.len()).filter(|&position| header[position].trim().eq_ignore_ascii_case(column));
+        let fits = |it: &str| it.trim().eq_ignore_ascii_case(column) || index >= WIDTH && words(it) == column;
+        let mut matches = (0..header.len()).filter(|&position| fits(&header[position]));
         positions[index] = matches.next();
         if matches.next().is_some() {
             return Err(ReadError::RepeatedColumn(column));
@@ -89,8 +99,10 @@ impl Record<'_> {
     }
 
     fn read(&self, schema: &Schema) -> Result<Trip, ReadError> {
-        if !["", "usd"].contains(&self.text("currency")?.to_lowercase().as_str()) {
-            return Err(self.error("currency", Problem::NotDollars));
+        for column in CURRENCIES {
+            if !["", "usd"].contains(&self.text(column)?.to_lowercase().as_str()) {
+                return Err(self.error(column, Problem::NotDollars));
+            }
         }
         let invalid = |error: TripError| self.error(error.column(), error.into());
         let others = (

@@ -245,6 +245,17 @@ fn a_column_of_currencies_must_name_no_other_than_dollars_in_either_format() {
 }
 
 #[test]
+fn a_column_of_currencies_is_known_by_each_of_its_names() {
+    for name in ["currency_code", "currencyCode", "moneda", "Divisa"] {
+        let (header, row) = (format!("{HEADER},{name}"), format!("{ROW},MXN"));
+        for reader in [csv(format!("{header}\n{row}")), parquet_of([&header, &row], ("wait_s", "int32", "", 30.0))] {
+            let why = reader.unwrap().next().unwrap().unwrap().trips.unwrap_err();
+            assert!(why.to_string().contains("the pay is not in US"), "{name}: {why}");
+        }
+    }
+}
+
+#[test]
 fn lines_that_end_in_a_bare_carriage_return_are_not_taken_for_one_header() {
     for last in ["note", ""] {
         let text = format!("{HEADER},{last}\r{ROW},\r");

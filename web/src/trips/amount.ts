@@ -2,11 +2,14 @@
 
 import UNITS from "../../../crates/trips/recipes/units.json";
 import { t } from "../ui/language.ts";
-import { Unusable } from "./table.ts";
+import { type Table, Unusable, doubts } from "./table.ts";
 
 const DECIMAL = /^\$?([1-9]\d{0,2}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$/;
 const WITH_UNITS = /^([$\d.,]+ ?[a-z]+ ?)+$/;
 const STOPWATCH = /^\d{1,3}(:[0-5]\d){1,2}$/;
+const DECIMAL_COMMA = /^[^.]*(\.\d{3})*,\d+\D*$/;
+/** A number whose one mark could part the thousands or the fraction. */
+const EITHER_MARK = /(?:^|[^\d.,])[1-9]\d{0,2}([.,])\d{3}(?:$|[^\d.,])/;
 
 type Unit = (typeof UNITS.s)[number];
 
@@ -19,6 +22,22 @@ export const unitCalled = (field: string, word: string) => unitsOf(field).find((
 export function amount(text: string, field: string, unit?: string): number {
   const parts = ownParts(text, field, unit) ?? [[text, unit]];
   return parts.reduce((sum, [number, unit]) => sum + convert(number, field, unit), 0);
+}
+
+/** A cell's amount, by the decimal mark of its table. */
+export function amountIn(table: Table, text: string, field: string, unit?: string): number {
+  const mark = EITHER_MARK.exec(text)?.[1];
+  if (mark && doubts(table, mark)) throw new Unusable(t('"{0}" could be thousands, or a fraction', text));
+  const isContinental = table.decimalComma && DECIMAL_COMMA.test(text);
+  return amount(isContinental ? text.replaceAll(".", "").replace(",", ".") : text, field, unit);
+}
+
+/** A value that the driver has set is in its field's unit, unless it names another. 2.00 was hardly meant as cents. */
+export function standIn(text: string, field: string): number {
+  const unit = text.startsWith("$") ? "dollars" : undefined;
+  if (field.endsWith("_cents") && text.includes(".") && !unit && !ownParts(text, field))
+    throw new Unusable(t('"{0}" is not a whole number', text));
+  return amount(text, field, unit);
 }
 
 /** The numbers of a text that names its own units, each with its unit. 16:55 needs `unit` to say what the 16 is. */

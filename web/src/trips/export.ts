@@ -26,8 +26,17 @@ export interface Export {
   skipped: Skipped[];
   /** All that its payments file lists, and the part of that behind each row of the table. */
   payments?: { all: Sums; byRow: Sums[] };
-  /** For each row, the seconds from its start to its end, if that may be more than it was worked on. */
-  spans?: number[];
+  /** What is behind each row, if the table was joined from others. */
+  spans?: Span[];
+}
+
+/** The rides or deliveries that make one row. */
+export interface Span {
+  /** From its start to its end, which may be more than it was worked on. */
+  seconds: number;
+  /** In seconds, if there are several. */
+  shortestLeg?: number;
+  places: Place[];
 }
 
 export function openExport(picked: Picked[]): Export {

@@ -1,14 +1,13 @@
 // What a table's headings and cells say of themselves: crates/trips/src/import/guess.rs.
 
 import HEADINGS from "../../../crates/trips/recipes/headings.json";
-import { ownParts, unitCalled, unitsOf } from "./amount.ts";
+import { amountIn, ownParts, unitCalled, unitsOf } from "./amount.ts";
 import type { Field, Recipe, Source } from "./recipe.ts";
-import { type Table, filled } from "./table.ts";
+import { type Table, Unusable, attempt, filled } from "./table.ts";
 
 const OTHER_MONEY = new RegExp(`(^| )(${HEADINGS.other_money})( |$)`);
 const NO_MONEY = new RegExp(HEADINGS.no_money);
 const BARE_SECONDS = new RegExp(HEADINGS.bare_seconds);
-const UNDER_A_MINUTE = /^[0-5]?\d([.,]\d\d?)?( ?s[a-z]*)?$/;
 const SHORT_YEAR_FIRST = /^[1-9]\d[/.-]\d\d?[/.-]\d\d?(\D|$)/;
 const MENTIONS: Partial<Record<Field, string>> = HEADINGS.mentions;
 
@@ -26,29 +25,37 @@ export const namesUtc = (heading: string) => /(^| )(utc|gmt)( |$)/.test(words(he
 /** Adds to a recipe each column whose heading leaves no doubt. A field that is in doubt is left for the driver to give. */
 export function guess(table: Table, recipe: Recipe): Recipe {
   const fields = { ...recipe.fields };
-  let [free, checks] = [table.header, recipe.checks];
+  let free = table.header;
   for (const [field, patterns] of HEADINGS.fields as [Field, string[]][]) {
     // A table's own duration often leaves out the drive to the pickup, and its two times do not.
     if ((field === "duration_s" || field === "added_s") && fields.ended_at?.column !== undefined) continue;
     if (field === "added_s") free = free.filter((column) => !isWholeDuration(table, column));
     const columns = patterns.map((it) => fitting(field, it, free)).find((it) => it.length > 0) ?? [];
-    // These stay, whatever the driver then says of the currency.
-    if (field === "currency")
-      checks = columns.map((column) => ({ column, allowed: ["usd", ""], otherwise: "the pay is not in US dollars" }));
     const isMentioned = MENTIONS[field] && fitting(field, MENTIONS[field], free).length > 0;
     if (columns.length === 1) {
-      fields[field] = { ...fields[field], ...sourceOf(table, field, columns[0]) };
+      fields[field] = { ...fields[field], ...sourceOf(table, field, columns[0]), guessed: true };
       free = free.filter((it) => it !== columns[0]);
     } else if (columns.length > 1 || isMentioned) fields[field] = {};
   }
   if (/ usd$/.test(words(fields.base_pay_cents?.column ?? ""))) fields.currency ??= { value: "usd" };
-  return { ...recipe, fields, checks };
+  return { ...recipe, fields, checks: currencyChecks(table) };
+}
+
+/** These stay, whatever the driver then says of the currency. */
+export function currencyChecks({ header }: Table): Recipe["checks"] {
+  const [, [pattern]] = HEADINGS.fields.find(([field]) => field === "currency")!;
+  const columns = fitting("currency", pattern, header);
+  return columns.map((column) => ({ column, allowed: ["usd", ""], otherwise: "the pay is not in US dollars" }));
 }
 
 /** Whether a column of bare seconds has too many to be those beyond the minutes. */
 function isWholeDuration(table: Table, column: string): boolean {
   const cells = BARE_SECONDS.test(words(column)) ? filled(table, column) : [];
-  return 2 * cells.filter((cell) => !UNDER_A_MINUTE.test(cell)).length > cells.length;
+  const isUnfit = (cell: string) => {
+    const seconds = attempt(() => amountIn(table, cell, "added_s", "seconds"));
+    return seconds instanceof Unusable ? !/\d/.test(cell) : seconds >= 60;
+  };
+  return 2 * cells.filter(isUnfit).length > cells.length;
 }
 
 /** The headings that fit one of a field's patterns. One in another currency gives way to any that is not. */

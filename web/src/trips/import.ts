@@ -2,20 +2,17 @@
 
 import type { Charter } from "../pool/charter.ts";
 import { t, translated } from "../ui/language.ts";
-import { amount } from "./amount.ts";
+import { amountIn, standIn } from "./amount.ts";
 import { type Order, nearsChangeOfClocks, ownOffset, timestamp, wallSeconds } from "./clock.ts";
 import type { Export, Skipped } from "./export.ts";
 import { namesOtherMoney, namesUtc } from "./guess.ts";
 import { doubt } from "./plausible.ts";
 import type { Field, Recipe, Source } from "./recipe.ts";
-import { type Row, type Table, Unusable, attempt, checkSingle, checkWidth, doubts, find } from "./table.ts";
+import { type Row, type Table, Unusable, attempt, checkSingle, checkWidth, find } from "./table.ts";
 import { SERVICES, type Trip } from "./trip.ts";
 import { type Sums, total } from "./uber/payments.ts";
 
 const TIME_OF_DAY = /^\d\d?:/;
-const DECIMAL_COMMA = /^[^.]*(\.\d{3})*,\d+\D*$/;
-/** A number whose one mark could part the thousands or the fraction. */
-const EITHER_MARK = /(?:^|[^\d.,])[1-9]\d{0,2}([.,])\d{3}(?:$|[^\d.,])/;
 /** A clock of twelve hours shows a time again after so long. */
 const HALF_DAY_S = 12 * 3600;
 
@@ -49,15 +46,20 @@ export function importTrips({ table, payments, ...rest }: Export, recipe: Recipe
     const trip = new Reader(table, row, recipe, schema, strangers).trip();
     if (seen.size === seen.add(JSON.stringify(trip)).size) throw new Unusable(t("it repeats another row"));
     // A trip that rests on the driver's word may come again with another word, and so is known by its time.
-    const stated = recipe.own_columns && attempt(() => new Reader(table, row, rest.recipe, schema, new Map()).trip());
-    return JSON.stringify(stated) === JSON.stringify(trip)
-      ? trip
-      : { ...trip, span_s: rest.spans?.[at] ?? trip.duration_s };
+    const [stated, span] = [new Reader(table, row, rest.recipe, schema, new Map()), rest.spans?.[at]];
+    if (recipe.own_columns && JSON.stringify(attempt(() => stated.trip())) === JSON.stringify(trip)) return trip;
+    return {
+      ...trip,
+      span_s: span?.seconds ?? trip.duration_s,
+      ...(span?.shortestLeg !== undefined && { shortest_leg_s: span.shortestLeg }),
+      is_platform_told: stated.platform() !== trip.platform,
+    };
   };
   const read = table.rows.map((row, at) => attempt(() => readRow(row, at)));
   const trips = read.filter((it): it is Trip => !(it instanceof Unusable));
+  const placesOf = (at: number) => rest.spans?.[at].places ?? [table.rows[at].place];
   const refused = read.flatMap((it, at) =>
-    it instanceof Unusable ? { ...table.rows[at].place, reason: it.message } : [],
+    it instanceof Unusable ? placesOf(at).map((place) => ({ ...place, reason: it.message })) : [],
   );
   const skipped = [...rest.skipped, ...refused].sort((a, b) =>
     a.file === b.file ? a.row - b.row : a.file < b.file ? -1 : 1,
@@ -99,6 +101,12 @@ class Reader {
       rider_fare_cents: this.text(this.recipe.fields.rider_fare_cents!) ? this.number("rider_fare_cents") : null,
       surge_pct: this.number("surge_pct"),
     };
+  }
+
+  /** Where the recipe gives one, whatever else it lacks. */
+  platform(): string | undefined {
+    const found = this.recipe.fields.platform && attempt(() => this.choice("platform"));
+    return found instanceof Unusable ? undefined : found;
   }
 
   private cell(column?: string): string | undefined {
@@ -160,10 +168,11 @@ class Reader {
   }
 
   private duration(start: string): number {
-    const { duration_s, added_s } = this.recipe.fields;
+    const { duration_s, added_s, ended_at } = this.recipe.fields;
     const added =
       added_s && this.text(added_s) ? this.field("added_s", (text, it) => this.amount("added_s", text, it)) : 0;
-    const isGiven = (duration_s?.column ?? duration_s?.value) !== undefined;
+    const isGiven =
+      duration_s?.column !== undefined || (duration_s?.value !== undefined && !this.cell(ended_at?.column));
     return this.field(isGiven ? "duration_s" : "ended_at", (text, source) => {
       const seconds = isGiven ? this.amount("duration_s", text, source) : this.until(start, text, source);
       return this.within(seconds + added, "duration", text);
@@ -204,15 +213,7 @@ class Reader {
   }
 
   private amount(name: Field, text: string, { column, unit, unit_column }: Source): number {
-    if (!this.cell(column)) return amount(text, name, undefined);
-    const mark = EITHER_MARK.exec(text)?.[1];
-    if (mark && doubts(this.table, mark)) throw new Unusable(t('"{0}" could be thousands, or a fraction', text));
-    const isContinental = this.table.decimalComma && DECIMAL_COMMA.test(text);
-    return amount(
-      isContinental ? text.replaceAll(".", "").replace(",", ".") : text,
-      name,
-      this.cell(unit_column) ?? unit,
-    );
+    return this.cell(column) ? amountIn(this.table, text, name, this.cell(unit_column) ?? unit) : standIn(text, name);
   }
 
   private within(value: number, attribute: string, text: string): number {

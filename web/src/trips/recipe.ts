@@ -4,13 +4,14 @@ import argyle from "../../../crates/trips/recipes/argyle.json";
 import canonical from "../../../crates/trips/recipes/canonical.json";
 import other from "../../../crates/trips/recipes/other.json";
 import { ORDERS } from "./clock.ts";
-import { dateOrder, guess } from "./guess.ts";
+import { currencyChecks, dateOrder, guess } from "./guess.ts";
 import { type Table, filled, find } from "./table.ts";
 import type { Trip } from "./trip.ts";
 
 const OPTIONAL = ["started_on", "ended_at", "added_s", "pay_has_tips"] as const;
 
-export type Field = Exclude<keyof Trip, "span_s"> | "currency" | (typeof OPTIONAL)[number];
+export type Field =
+  Exclude<keyof Trip, "span_s" | "shortest_leg_s" | "is_platform_told"> | "currency" | (typeof OPTIONAL)[number];
 
 const NEEDED = Object.keys(canonical.fields) as Field[];
 
@@ -30,6 +31,7 @@ export interface Source {
   zone?: string;
   zone_column?: string;
   utc_column?: string;
+  guessed?: boolean;
 }
 
 export interface Recipe {
@@ -52,7 +54,8 @@ export function recipeOf(table: Table): Recipe {
   const start = { ...known.fields.started_at };
   start.unit = dateOrder(filled(table, start.column!));
   if (start.zone_column && filled(table, start.zone_column).length < table.rows.length) start.zone = "";
-  return { ...known, fields: { ...known.fields, started_at: start } };
+  const checks = known.own_columns ? currencyChecks(table) : known.checks;
+  return { ...known, checks, fields: { ...known.fields, started_at: start } };
 }
 
 /** The recipe with what the driver says of a field. A column no longer gives the field that it was guessed for. */
@@ -61,6 +64,13 @@ export function amended(recipe: Recipe, field: Field, source?: Source): Recipe {
   for (const other of Object.keys(fields) as Field[]) {
     if (recipe.guessed && column !== undefined && fields[other]?.column?.toLowerCase() === column)
       fields[other] = OTHER.fields[other];
+  }
+  // An end gives all of a trip's length. Another duration may or may not include the time to add, so that is asked.
+  const isOther = column !== undefined && column !== recipe.fields[field]?.column?.toLowerCase();
+  const retracted: Partial<Record<Field, Field[]>> = { ended_at: ["duration_s", "added_s"], duration_s: ["added_s"] };
+  for (const name of (isOther && retracted[field]) || []) {
+    const { guessed, value } = fields[name] ?? {};
+    if (guessed) fields[name] = value !== undefined || field === "duration_s" ? { value } : undefined;
   }
   return { ...recipe, fields: { ...fields, [field]: source } };
 }

@@ -10,10 +10,13 @@ use ledgerline_sharing::{Digest, Seed};
 
 use super::TAG_BYTES;
 
-/// The kind of file and the platform, the start on the wall clock, the span, a keyed hash, and the offset from UTC.
+/// The kind of file and the platform, the start on the wall clock, the span, the minutes of a merged trip's shortest leg,
+/// a keyed hash of the distance and the pay, one of the whole trip, and the offset from UTC.
 pub(super) type Tag = [u8; TAG_BYTES];
 
 const EXPORT: u8 = 0x80;
+/// The platform is the driver's word, which they may correct.
+const TOLD: u8 = 0x40;
 const NO_OFFSET: i16 = i16::MIN;
 /// No two trips that start further apart can be one: it is more than a span, or than the difference of two offsets.
 const REACH_S: i64 = 2 * 86_400;
@@ -21,14 +24,17 @@ const REACH_S: i64 = 2 * 86_400;
 /// The tag of the trip at `index` in its file. It must have passed the schema's check.
 pub(super) fn tag(key: &Seed, schema: &Schema, trip: &Trip, origin: &Origin, index: usize) -> Tag {
     let platform = schema.platforms().iter().position(|it| *it == trip.platform).expect("it has been checked") as u8;
-    let exported = if let Origin::Export { spans_s } = origin { spans_s[index] } else { None };
-    let (kind, span) = exported.map_or((0, trip.duration_s), |span| (EXPORT, span));
+    let exported = if let Origin::Export { traits } = origin { traits[index] } else { None };
+    let (kind, span) = exported
+        .map_or((0, trip.duration_s), |it| (if it.is_platform_told { EXPORT | TOLD } else { EXPORT }, it.span_s));
     let offset = if *origin == Origin::Zoneless { NO_OFFSET } else { trip.started_at.offset_minutes() };
     let stored = Trip { started_at: trip.started_at.without_offset(), ..trip.clone() };
     let mut tag = [kind | platform; TAG_BYTES];
     tag[1..5].copy_from_slice(&(trip.started_at.local().and_utc().timestamp() as u32).to_le_bytes());
     tag[5..7].copy_from_slice(&(span.clamp(1, u16::MAX.into()) as u16).to_le_bytes());
-    tag[7..14].copy_from_slice(&Digest::of("trip's tag", &(key, stored)).0[..7]);
+    tag[7] = exported.and_then(|it| it.shortest_leg_s).map_or(0, |leg| leg.div_ceil(60).clamp(1, 255) as u8);
+    tag[8..10].copy_from_slice(&Digest::of("trip's amounts", &(key, trip.distance_m, trip.base_pay_cents)).0[..2]);
+    tag[10..14].copy_from_slice(&Digest::of("trip's tag", &(key, stored)).0[..4]);
     tag[14..].copy_from_slice(&offset.to_le_bytes());
     tag
 }
@@ -86,6 +92,10 @@ impl Work<'_> {
         !self.is_export() && self.offset().is_some()
     }
 
+    fn platform(self) -> u8 {
+        self.0[0] & !(EXPORT | TOLD)
+    }
+
     fn start(self) -> i64 {
         u32::from_le_bytes([self.0[1], self.0[2], self.0[3], self.0[4]]).into()
     }
@@ -105,8 +115,16 @@ impl Work<'_> {
         }
         let shared = (self.start() + self.span()).min(other.start() + other.span()) - self.start().max(other.start());
         let instant = |it: Self| Some(it.start() - 60 * it.offset()?);
-        let is_then = 2 * shared > self.span().min(other.span()) || instant(self) == instant(other);
-        self.0[0] | EXPORT == other.0[0] | EXPORT && is_then
+        let is_same_instant = instant(self) == instant(other);
+        if self.platform() != other.platform() {
+            // A driver can work for two at once. It is one trip only if it may have been put under the wrong one.
+            let is_alike = self.0[8..10] == other.0[8..10] && (is_same_instant || self.start() == other.start());
+            return is_alike && (self.0[0] | other.0[0]) & TOLD != 0;
+        }
+        // Two merged trips can have a leg in common, though it is a small part of either.
+        let leg_minutes = i64::from(self.0[7].min(other.0[7]));
+        let may_share_a_leg = leg_minutes > 0 && shared > 60 * (leg_minutes - 1);
+        2 * shared > self.span().min(other.span()) || is_same_instant || may_share_a_leg
     }
 }
 

@@ -8,7 +8,7 @@ use ledgerline_ledger::{
     Bulletin, CertifiedBulletin, CertifiedSnapshot, Checkpoint, Enrolment, JobRequest, Position, Signed, Sitting, Span,
     Statement, Trail,
 };
-use ledgerline_query::{Format, Origin, Question, Schema, StandardErrors, Trip, padded_rows};
+use ledgerline_query::{Format, Origin, Question, Schema, StandardErrors, Traits, Trip, padded_rows};
 use ledgerline_sharing::{Digest, Field, Fp, Seed};
 use serde_json::{Value, json};
 
@@ -151,7 +151,8 @@ fn the_web_pages_vectors_are_this_clients() {
     let row = |trip: Trip| {
         let bits = format.encode_trip(&trip).unwrap().into_iter().enumerate().filter(|(_, bit)| *bit == Fp::ONE);
         let tag = |origin| hex::encode(driver.tag(schema, &trip, &origin, 0));
-        let exported = tag(Origin::Export { spans_s: vec![Some(trip.duration_s + 60)] });
+        let exported =
+            tag(Origin::Export { traits: vec![Some(Traits { span_s: trip.duration_s + 60, ..Traits::default() })] });
         json!({"tag": tag(Origin::Columns), "exported": exported, "bits": bits.map(|(at, _)| at).collect::<Vec<_>>(), "trip": trip})
     };
     let (formula, filter) = ("tip_cents ~ distance_m".into(), Some("city = 'boston'".into()));

@@ -6,7 +6,7 @@ use zip::ZipArchive;
 use zip::result::ZipResult;
 
 use super::uber::{self, Sums};
-use super::{ImportError, Recipe, Skipped, Source, Table};
+use super::{ImportError, Place, Recipe, Skipped, Source, Table};
 
 pub const MOST_MEGABYTES: u64 = 100;
 
@@ -23,8 +23,19 @@ pub struct Export {
     pub(super) skipped: Vec<Skipped>,
     /// All that its payments file lists, and the part of that behind each row of the table.
     pub(super) payments: Option<(Sums, Vec<Sums>)>,
-    /// For each row, the seconds from its start to its end, if that may be more than it was worked on.
-    pub(super) spans: Option<Vec<u32>>,
+    /// What is behind each row, if the table was joined from others.
+    pub(super) spans: Option<Vec<Span>>,
+    /// The recipe before the driver has said anything.
+    pub(super) untold: Recipe,
+}
+
+/// The rides or deliveries that make one row.
+pub(super) struct Span {
+    /// From its start to its end, which may be more than it was worked on.
+    pub seconds: u32,
+    /// If there are several.
+    pub shortest_leg_s: Option<u32>,
+    pub places: Vec<Place>,
 }
 
 impl Export {
@@ -51,7 +62,8 @@ impl Export {
             return Err(ImportError::Several);
         }
         let table = tables.pop().filter(|table| !table.rows.is_empty()).ok_or(ImportError::NoTable)?;
-        Ok(Self { recipe: Recipe::of(&table), table, skipped: Vec::new(), payments: None, spans: None })
+        let recipe = Recipe::of(&table);
+        Ok(Self { untold: recipe.clone(), recipe, table, skipped: Vec::new(), payments: None, spans: None })
     }
 
     /// Adds what the driver says of a field to the recipe: its column, its value, its unit or its zone.
@@ -59,6 +71,7 @@ impl Export {
         if let Some(column) = &said.column {
             self.table.find(column).ok_or_else(|| ImportError::MissingColumn(column.clone()))?;
             self.recipe.free(column, &field);
+            self.recipe.retract_length(column, &field);
         }
         let mapped = said.column.map(|column| Source::of(&self.table, &field, &column));
         let source = self.recipe.fields.entry(field).or_default();

@@ -10,7 +10,9 @@ use serde::Deserialize;
 use super::amount::{own_parts, unit_called, units_of};
 use super::clock::Order;
 use super::recipe::{Check, NOT_DOLLARS, Recipe, Source};
+use super::row::amount_in;
 use super::{Table, embedded, pattern};
+use crate::columns::is_currency;
 
 #[derive(Deserialize)]
 struct Headings {
@@ -31,7 +33,6 @@ static HEADINGS: LazyLock<Headings> = LazyLock::new(|| embedded(include_str!("..
 static OTHER_MONEY: LazyLock<Regex> = LazyLock::new(|| pattern(&format!("(^| )({})( |$)", HEADINGS.other_money)));
 static NO_MONEY: LazyLock<Regex> = LazyLock::new(|| pattern(&HEADINGS.no_money));
 static BARE_SECONDS: LazyLock<Regex> = LazyLock::new(|| pattern(&HEADINGS.bare_seconds));
-static UNDER_A_MINUTE: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[0-5]?\d([.,]\d\d?)?( ?s[a-z]*)?$"));
 static HUMP: LazyLock<Regex> = LazyLock::new(|| pattern("([a-z])([A-Z])"));
 static WORD: LazyLock<Regex> = LazyLock::new(|| pattern("[a-z0-9à-ž]+|[%$£¥฿₠-₿]"));
 static LOCAL_TIME: LazyLock<Regex> = LazyLock::new(|| pattern(r":\d\d(\.\d+)? ?[+-](0[1-9]|1\d):?\d\d$"));
@@ -39,7 +40,7 @@ static YEAR_LAST: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d\d?)[/.-](\d\
 static SHORT_YEAR_FIRST: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[1-9]\d[/.-]\d\d?[/.-]\d\d?(\D|$)"));
 
 /// A heading as lower-case words: "TripDistance (km)" is "trip distance km".
-fn words(heading: &str) -> String {
+pub fn words(heading: &str) -> String {
     let parted = HUMP.replace_all(heading, "$1 $2").to_lowercase();
     WORD.find_iter(&parted).map(|it| it.as_str()).collect::<Vec<_>>().join(" ")
 }
@@ -65,19 +66,10 @@ pub fn guess(table: &Table, mut recipe: Recipe) -> Recipe {
             free.retain(|column| !is_whole_duration(table, column));
         }
         let columns = patterns.iter().map(|it| fitting(field, it, &free)).find(|it| !it.is_empty()).unwrap_or_default();
-        if field == "currency" {
-            // These stay, whatever the driver then says of the currency.
-            let check = |&column: &&String| Check {
-                column: column.clone(),
-                allowed: vec!["usd".into(), String::new()],
-                otherwise: NOT_DOLLARS.into(),
-            };
-            recipe.checks.extend(columns.iter().map(check));
-        }
         let is_mentioned = HEADINGS.mentions.get(field).is_some_and(|it| !fitting(field, it, &free).is_empty());
         if let [column] = columns[..] {
             let value = recipe.fields.remove(field).and_then(|it| it.value);
-            recipe.fields.insert(field.clone(), Source { value, ..Source::of(table, field, column) });
+            recipe.fields.insert(field.clone(), Source { value, guessed: true, ..Source::of(table, field, column) });
             free.retain(|&it| it != column);
         } else if !columns.is_empty() || is_mentioned {
             recipe.fields.insert(field.clone(), Source::default());
@@ -86,13 +78,29 @@ pub fn guess(table: &Table, mut recipe: Recipe) -> Recipe {
     if recipe.column("base_pay_cents").is_some_and(|column| words(column).ends_with(" usd")) {
         recipe.fields.entry("currency".into()).or_insert(Source { value: Some("usd".into()), ..Source::default() });
     }
+    recipe.checks = currency_checks(table);
     recipe
 }
 
-/// Whether a column of bare seconds has too many to be those beyond the minutes.
+/// These stay, whatever the driver then says of the currency.
+pub(super) fn currency_checks(table: &Table) -> Vec<Check> {
+    let check = |column: &String| Check {
+        column: column.clone(),
+        allowed: vec!["usd".into(), String::new()],
+        otherwise: NOT_DOLLARS.into(),
+    };
+    table.header.iter().filter(|it| is_currency(it)).map(check).collect()
+}
+
+/// Whether a column of bare seconds has too many to be those beyond the minutes. A number that cannot be read does not
+/// count against it: its row is then listed, and not saved short.
 fn is_whole_duration(table: &Table, column: &str) -> bool {
     let cells = if BARE_SECONDS.is_match(&words(column)) { table.filled(column) } else { Vec::new() };
-    2 * cells.iter().filter(|cell| !UNDER_A_MINUTE.is_match(cell)).count() > cells.len()
+    let is_unfit = |cell: &str| match amount_in(table, cell, "added_s", Some("seconds")) {
+        Ok(seconds) => seconds >= 60,
+        Err(_) => !cell.contains(|it: char| it.is_ascii_digit()),
+    };
+    2 * cells.iter().filter(|cell| is_unfit(cell)).count() > cells.len()
 }
 
 /// The headings that fit one of a field's patterns. One in another currency gives way to any that is not.

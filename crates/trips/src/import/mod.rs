@@ -16,12 +16,13 @@ mod uber;
 
 use std::collections::HashSet;
 
-use ledgerline_query::{Origin, Schema, Trip};
+use ledgerline_query::{Origin, Schema, Traits, Trip};
 use regex_lite::Regex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::export::{Export, File};
+pub(crate) use self::guess::words;
 pub use self::recipe::{Recipe, Source};
 use self::row::RowReader;
 pub use self::row::slug;
@@ -72,9 +73,9 @@ pub enum ImportError {
 pub struct Imported {
     /// In the order of the file, or Uber's in order of time.
     pub trips: Vec<Trip>,
-    /// Where each of them is in the export.
+    /// Where each of them is in the export. One that was merged has several rows.
     #[serde(skip)]
-    pub places: Vec<Place>,
+    pub places: Vec<Vec<Place>>,
     /// How they are to be known again.
     #[serde(skip)]
     pub origin: Origin,
@@ -106,29 +107,35 @@ pub struct Skipped {
 
 /// Reads every row, unless something has yet to be said about them or the trips make no sense.
 pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError> {
-    let Export { table, recipe, skipped, payments, spans } = export;
+    let Export { table, recipe, skipped, payments, spans, untold } = export;
     recipe.check(table)?;
     let mut imported = Imported { skipped: skipped.clone(), ..Imported::default() };
     let (mut used, mut seen) = (Vec::new(), HashSet::new());
     for (index, row) in table.rows.iter().enumerate() {
+        let places = spans.as_ref().map_or_else(|| vec![row.place.clone()], |spans| spans[index].places.clone());
         let once = |trip: Trip| if seen.insert(trip.clone()) { Ok(trip) } else { Err("it repeats another row".into()) };
         match (RowReader { table, row, recipe }).trip(schema).and_then(once) {
             Ok(trip) => {
-                imported.places.push(row.place.clone());
+                imported.places.push(places);
                 imported.trips.push(trip);
                 used.push(index);
             }
-            Err(reason) => imported.skipped.push(Skipped { place: row.place.clone(), reason }),
+            Err(reason) => {
+                imported.skipped.extend(places.into_iter().map(|place| Skipped { place, reason: reason.clone() }))
+            }
         }
     }
     // A trip that rests on the driver's word may come again with another word, and so is known by its time, as an export's is.
-    let untold = recipe.own_columns.then(|| Recipe::of(table));
-    let span = |(&index, trip): (&usize, &Trip)| {
-        let stated =
-            untold.as_ref().and_then(|recipe| RowReader { table, row: &table.rows[index], recipe }.trip(schema).ok());
-        (stated.as_ref() != Some(trip)).then(|| spans.as_ref().map_or(trip.duration_s, |spans| spans[index]))
+    let traits = |(&index, trip): (&usize, &Trip)| {
+        let stated = RowReader { table, row: &table.rows[index], recipe: untold };
+        let span = spans.as_ref().map(|spans| &spans[index]);
+        (!recipe.own_columns || stated.trip(schema).as_ref() != Ok(trip)).then(|| Traits {
+            span_s: span.map_or(trip.duration_s, |it| it.seconds),
+            shortest_leg_s: span.and_then(|it| it.shortest_leg_s),
+            is_platform_told: stated.platform(schema) != Some(&trip.platform),
+        })
     };
-    imported.origin = Origin::Export { spans_s: used.iter().zip(&imported.trips).map(span).collect() };
+    imported.origin = Origin::Export { traits: used.iter().zip(&imported.trips).map(traits).collect() };
     imported.skipped.sort_by(|a, b| a.place.cmp(&b.place));
     imported.payments = payments
         .as_ref()

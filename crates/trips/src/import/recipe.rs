@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 
 use super::clock::Order;
-use super::guess::{date_order, guess};
+use super::guess::{currency_checks, date_order, guess};
 use super::{ImportError, Table, embedded};
 use crate::columns::{COLUMNS, STARTED_AT};
 
@@ -20,7 +20,7 @@ const OPTIONAL: [&str; 4] = ["started_on", "ended_at", "added_s", "pay_has_tips"
 pub(super) const NOT_DOLLARS: &str = "the pay is not in US dollars";
 
 /// How to read one kind of export. The driver may add to it.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Recipe {
     /// What the driver is told that the file is.
@@ -46,7 +46,7 @@ pub struct Recipe {
 }
 
 /// A row is used only if this column, where the file has it, holds one of these.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub(super) struct Check {
     pub column: String,
     pub allowed: Vec<String>,
@@ -54,7 +54,7 @@ pub(super) struct Check {
 }
 
 /// Where one field comes from. With neither a column nor a value, the driver has yet to say.
-#[derive(Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Source {
     /// The column that has it.
@@ -75,6 +75,9 @@ pub struct Source {
     pub zone_column: Option<String>,
     /// The column with the same moment in UTC. The time's own offset is then ignored.
     pub utc_column: Option<String>,
+    /// Whether the column was found by its heading alone.
+    #[serde(skip)]
+    pub guessed: bool,
 }
 
 impl Recipe {
@@ -83,6 +86,9 @@ impl Recipe {
         let known =
             MARKED.into_iter().map(embedded::<Self>).find(|it| it.marks.iter().all(|mark| table.find(mark).is_some()));
         let Some(mut recipe) = known else { return guess(table, Self::other()) };
+        if recipe.own_columns {
+            recipe.checks = currency_checks(table);
+        }
         let start = recipe.fields.entry("started_at".into()).or_default();
         start.unit = start.column.as_ref().and_then(|column| date_order(&table.filled(column))).map(String::from);
         if start.zone_column.as_ref().is_some_and(|zones| table.filled(zones).len() < table.rows.len()) {
@@ -106,6 +112,25 @@ impl Recipe {
         let other = other.clone();
         self.fields.remove(&other);
         self.fields.extend(Self::other().fields.remove_entry(&other));
+    }
+
+    /// Takes back the guesses about a trip's length that do not go with this column. An end gives all of the length.
+    /// Another duration may or may not include the time that was to be added, so that is asked.
+    pub(super) fn retract_length(&mut self, column: &str, field: &str) {
+        let is_other = self.column(field).is_none_or(|it| it.to_lowercase() != column.to_lowercase());
+        let retracted: &[&str] = match field {
+            "ended_at" => &["duration_s", "added_s"],
+            "duration_s" if is_other => &["added_s"],
+            _ => &[],
+        };
+        for &name in retracted {
+            if self.fields.get(name).is_some_and(|it| it.guessed) {
+                let value = self.fields.remove(name).and_then(|it| it.value);
+                if value.is_some() || field == "duration_s" {
+                    self.fields.insert(name.into(), Source { value, ..Source::default() });
+                }
+            }
+        }
     }
 
     pub(super) fn date_order(&self) -> Order {

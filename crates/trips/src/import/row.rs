@@ -6,7 +6,7 @@ use chrono::{DateTime, Datelike, Days};
 use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip};
 use regex_lite::Regex;
 
-use super::amount::amount;
+use super::amount::{amount, own_parts};
 use super::clock::{Hint, nears_change_of_clocks, own_offset, timestamp};
 use super::guess::{names_other_money, names_utc};
 use super::recipe::NOT_DOLLARS;
@@ -59,6 +59,12 @@ impl RowReader<'_> {
                 _ => self.number(it),
             },
         )
+    }
+
+    /// Where the recipe gives one, whatever else it lacks.
+    pub fn platform<'s>(&self, schema: &'s Schema) -> Option<&'s String> {
+        self.recipe.fields.get("platform")?;
+        schema.platforms().get(self.choice("platform", schema.platforms()).ok()?)
     }
 
     fn cell(&self, column: Option<&String>) -> Option<&str> {
@@ -126,7 +132,8 @@ impl RowReader<'_> {
         let added = self.recipe.fields.get("added_s").filter(|source| !self.text(source).is_empty());
         let added =
             added.map_or(Ok(0), |_| self.field("added_s", |text, source| self.amount("added_s", text, source)))?;
-        let is_given = self.recipe.has("duration_s");
+        let has_end = self.recipe.fields.get("ended_at").is_some_and(|it| self.filled(it.column.as_ref()).is_some());
+        let is_given = self.recipe.column("duration_s").is_some() || self.recipe.has("duration_s") && !has_end;
         self.field(if is_given { "duration_s" } else { "ended_at" }, |text, source| {
             let seconds =
                 if is_given { self.amount("duration_s", text, source)? } else { self.until(start, text, source)? };
@@ -175,18 +182,31 @@ impl RowReader<'_> {
 
     fn amount(&self, field: &str, text: &str, source: &Source) -> Result<u128, String> {
         if self.filled(source.column.as_ref()).is_none() {
-            return amount(text, field, None);
+            return stand_in(text, field);
         }
-        let unit = self.cell(source.unit_column.as_ref()).or(source.unit.as_deref());
-        let mark = EITHER_MARK.captures(text).map(|it| it[1].to_owned());
-        if mark.is_some_and(|mark| self.table.doubts(&mark)) {
-            return Err(format!("\"{text}\" could be thousands, or a fraction"));
-        }
-        if self.table.decimal_comma && DECIMAL_COMMA.is_match(text) {
-            return amount(&text.replace('.', "").replacen(',', ".", 1), field, unit);
-        }
-        amount(text, field, unit)
+        amount_in(self.table, text, field, self.cell(source.unit_column.as_ref()).or(source.unit.as_deref()))
     }
+}
+
+/// A value that the driver has set is in its field's unit, unless it names another. 2.00 was hardly meant as cents.
+fn stand_in(text: &str, field: &str) -> Result<u128, String> {
+    let unit = text.starts_with('$').then_some("dollars");
+    if field.ends_with("_cents") && text.contains('.') && unit.is_none() && own_parts(text, field, None).is_none() {
+        return Err(format!("\"{text}\" is not a whole number"));
+    }
+    amount(text, field, unit)
+}
+
+/// A cell's amount, by the decimal mark of its table.
+pub fn amount_in(table: &Table, text: &str, field: &str, unit: Option<&str>) -> Result<u128, String> {
+    let mark = EITHER_MARK.captures(text).map(|it| it[1].to_owned());
+    if mark.is_some_and(|mark| table.doubts(&mark)) {
+        return Err(format!("\"{text}\" could be thousands, or a fraction"));
+    }
+    if table.decimal_comma && DECIMAL_COMMA.is_match(text) {
+        return amount(&text.replace('.', "").replacen(',', ".", 1), field, unit);
+    }
+    amount(text, field, unit)
 }
 
 fn within(value: u128, attribute: Attribute, text: &str) -> Result<u32, String> {

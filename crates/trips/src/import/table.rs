@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::{ImportError, pattern};
-use crate::columns::COLUMNS;
+use crate::columns::{COLUMNS, is_currency};
 use crate::quoting::Quoting;
 
 /// A number whose mark can only be a decimal one.
@@ -61,7 +61,7 @@ impl Table {
     /// Whether it has most of Ledgerline's own columns. Those are in US dollars, so a table that gives currencies is another kind.
     pub fn is_canonical(&self) -> bool {
         let shared = COLUMNS.iter().filter(|column| self.find(column).is_some()).count();
-        2 * shared > COLUMNS.len() && self.find("currency").is_none()
+        2 * shared > COLUMNS.len() && !self.header.iter().any(|it| is_currency(it))
     }
 
     pub(super) fn find(&self, column: &str) -> Option<usize> {

@@ -5,7 +5,7 @@ import UBER from "../../../../crates/trips/recipes/uber.json";
 import { t } from "../../ui/language.ts";
 import { amount } from "../amount.ts";
 import { nearsChangeOfClocks, wallSeconds, wallText } from "../clock.ts";
-import type { Export, Skipped } from "../export.ts";
+import type { Export, Skipped, Span } from "../export.ts";
 import type { Recipe } from "../recipe.ts";
 import { type Row, type Table, Unusable, attempt, checkWidth, filled } from "../table.ts";
 import { type Job, type Leg, match } from "./matching.ts";
@@ -36,7 +36,7 @@ export function joinUbers(tables: Table[]): Export {
 
   const table: Table = { file: "", header: HEADER, rows: [], decimalComma: false, marks: "" };
   const byRow: Sums[] = [];
-  const spans: number[] = [];
+  const spans: Span[] = [];
   let busyUntil = -Infinity;
   for (const job of jobs) {
     const work = workOf(job.legs, busyUntil);
@@ -46,7 +46,9 @@ export function joinUbers(tables: Table[]): Export {
     else {
       table.rows.push({ place: job.legs[0].place, cells: cellsOf(job, work) });
       byRow.push(sumOf(job.payments));
-      spans.push(work.end - work.start);
+      const lengths = job.legs.map(({ began, droppedOff }) => Math.max(0, droppedOff - Math.max(began, work.start)));
+      const shortestLeg = lengths.length > 1 ? lengths.reduce((a, b) => Math.min(a, b)) : undefined;
+      spans.push({ seconds: work.end - work.start, shortestLeg, places: job.legs.map(({ place }) => place) });
     }
   }
   const all = sumOf(payments.filter(({ currency }) => currency.toLowerCase() === "usd"));

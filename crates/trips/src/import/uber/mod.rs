@@ -15,6 +15,7 @@ pub use self::payments::Sums;
 use self::sheet::{FILES, Sheet, signed_cents};
 use super::amount::amount;
 use super::clock::{nears_change_of_clocks, wall_seconds, wall_text};
+use super::export::Span;
 use super::table::Row;
 use super::{Export, ImportError, Place, Recipe, Skipped, Table, embedded, pattern};
 
@@ -57,10 +58,17 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
         } else {
             table.rows.push(Row { place: job.legs[0].place.clone(), cells: cells(job, &work) });
             by_row.push(sum(&job.payments));
-            spans.push((work.end - work.start).clamp(0, u32::MAX.into()) as u32);
+            let since = |start: i64, end: i64| (end - start.max(work.start)).clamp(0, u32::MAX.into()) as u32;
+            let lengths = job.legs.iter().map(|leg| since(leg.began, leg.dropped_off));
+            spans.push(Span {
+                seconds: since(work.start, work.end),
+                shortest_leg_s: lengths.min().filter(|_| job.legs.len() > 1),
+                places: job.legs.iter().map(|leg| leg.place.clone()).collect(),
+            });
         }
     }
-    Ok(Export { recipe: recipe(&table), table, skipped, payments: Some((all, by_row)), spans: Some(spans) })
+    let recipe = recipe(&table);
+    Ok(Export { untold: recipe.clone(), recipe, table, skipped, payments: Some((all, by_row)), spans: Some(spans) })
 }
 
 fn sum(payments: &[Payment]) -> Sums {
