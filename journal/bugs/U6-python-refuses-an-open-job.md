@@ -16,6 +16,8 @@ A job that is rejoined from another connection just waits, as with `ledgerline r
 
 **The command too.** A tester of this fix killed three nodes of four. `query` exited with 3 and named no job, and the question was answered later: its request had been waiting in the fourth's queue. The command now
 shares the package's rule, from the moment that a request leaves. `a_question_that_is_refused_for_want_of_holders_is_not_answered_when_they_are_back`, in `network/jobs.rs`, shows it.
+Another tester found that this first stopped sending a request that the log did not have yet, and so waited for ever. It now goes on sending, and counts the holders again once the log has the job
+(`a_question_that_is_sent_while_holders_and_council_are_away_is_answered_when_they_are_back`).
 
 **Cost.** The command exits with 4 where it could not cancel. While the log stands still, or the job's home is opening a round, nothing can be cancelled. Python then waits until its timeout, where it used to refuse.
 The refusal cannot wait for a committee to confirm the cancellation, so a decree could still undo it, and the reason says so.

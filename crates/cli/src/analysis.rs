@@ -203,11 +203,21 @@ impl Asking {
                 }
             })
         };
+        // A request that is still on its way cannot be cancelled, and the holders may be back by the time that it arrives.
+        let outage = async {
+            loop {
+                let stranded = client.outage().await;
+                match asked.get() {
+                    Some(job) if !client.await_taken(job).await => {}
+                    _ => return stranded,
+                }
+            }
+        };
         let work = async {
             let mut work = pin!(work);
             let stranded = tokio::select! {
                 ended = &mut work => return ended,
-                stranded = client.outage(), if !self.explain => stranded,
+                stranded = outage, if !self.explain => stranded,
             };
             match give_up(&client, &key, asked.get(), &stranded, output).await {
                 Some(refusal) => Err(refusal),

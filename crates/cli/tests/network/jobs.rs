@@ -255,6 +255,25 @@ fn a_question_that_is_refused_for_want_of_holders_is_not_answered_when_they_are_
     assert!(asked.code == Some(4) || its.all(|job| job["state"] == "cancelled"), "{asked:#?} {listed:#?}");
 }
 
+#[test]
+fn a_question_that_is_sent_while_holders_and_council_are_away_is_answered_when_they_are_back() {
+    let (network, _) = apart_from_the_council(4..8, 30);
+    let ask = || network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "240s"]);
+    network.kill(&[4, 5, 6]);
+    ask().fails(3, "are left");
+    network.kill(&[0, 1, 2, 3, 7]);
+    network.local("start", "7").ok();
+    std::thread::scope(|scope| {
+        let asking = scope.spawn(ask);
+        // Long enough for it to find that the holders are too few. Whatever node had the request then forgets it.
+        std::thread::sleep(std::time::Duration::from_secs(25));
+        network.kill(&[7]);
+        network.local("start", "4 5 6 7").ok();
+        network.local("start", "").ok();
+        asking.join().unwrap().ok();
+    });
+}
+
 /// Each of these takes seconds to solve.
 #[test]
 fn wide_fits_do_not_hold_up_the_list_of_jobs() {

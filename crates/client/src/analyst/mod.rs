@@ -143,7 +143,6 @@ impl Client {
 
     /// Cancels a job, and says whether that is how it has ended. It goes by the log, since no committee may be left to confirm it.
     pub async fn give_up(&self, analyst: &SigningKey, job: JobId) -> bool {
-        self.replica().until(|now| listing::knows(now, job).then_some(())).await;
         let cancelling = async {
             _ = self.cancel(analyst, job).await;
             std::future::pending().await
@@ -152,7 +151,15 @@ impl Client {
             () = cancelling => {}
             () = self.replica().until(|now| now.state.jobs().get(&job).is_none().then_some(())) => {}
         }
-        matches!(self.ending_so_far(job).await, Standing::Cancelled(_))
+        listing::knows(&self.replica().current(), job)
+            && matches!(self.ending_so_far(job).await, Standing::Cancelled(_))
+    }
+
+    /// Waits until the log has a job that has been sent, and says whether it had it already.
+    pub async fn await_taken(&self, job: JobId) -> bool {
+        let had_it = listing::knows(&self.replica().current(), job);
+        self.replica().until(|now| listing::knows(now, job).then_some(())).await;
+        had_it
     }
 
     /// Waits for a job's admission, and returns its version. No decree can take that back.
