@@ -15,12 +15,11 @@ Starting lower is not enough: another partition's committee may have given recei
 **Fix.** No honest node has a state without its records, and a decree starts from a state that an honest node has.
 - Every node keeps what only the council kept: each partition's records since its oldest committee was drawn, and the re-sharings. A member that lacks some asks everybody.
 - A node fetches those, and the recent public records, before it jumps to a snapshot (`log/jumps.rs`). They are synced before the snapshot is written.
-- A draft starts no higher than the committees could follow: t+1 members of one, or a member whose pledge is needed (`client/src/survey.rs`). So a liar, or a node that has lost its books,
-  cannot lead a decree beyond the records. What it alone has was never acknowledged, and is dropped.
+- A draft starts no higher than the committees could follow: t+1 members of one, or a member whose pledge is needed (`client/src/survey.rs`). What a liar, or a node that has lost its books,
+  alone has was never acknowledged, and is dropped.
 
-A record that is gone must not keep nodes from the log. So a node jumps without it once it has asked everybody twice and the council has made a block in between. A councillor
-does so after a minute, since the log may be waiting for it. Such a node can still stand for a state whose records nobody has, if all who have them lie or are out of its reach until the council is lost.
-If no committee answers at all, the draft has only the highest state to go by.
+A record that is gone must not keep nodes from the log. So a node jumps without it once it has asked everybody twice and the council has made a block in between. This first fix
+left two ways for one damaged member to lead a decree beyond the records: see [X3b](X3b-pledges-without-records.md).
 
 **What remains.** If every copy of a record is destroyed, a seat still stops there, and the batches before it count as lost too. That takes more than t damaged disks in the committee, and every node's
 for a recent record. Having the members disclaim only the later batches is not enough: the earlier records are proved against the whole history, which takes the hash of the missing one, so no new member could

@@ -111,7 +111,7 @@ pub async fn last_state(home: &Home, unpledged: &BTreeSet<PartitionId>, output: 
         (client.replica().current(), client.follower().everybody())
     };
     let hints = [everybody, files::read_hints(&home.hints())].concat();
-    let found = survey(home.network().clone(), Endpoint::client(&anonymous()), hints, &known).await;
+    let found = survey(home.network().clone(), Endpoint::client(&anonymous()), hints, &known, unpledged).await;
     let Survey { highest, answered, .. } = &found;
     let (nodes, seconds) = (highest.state.roster().nodes().len(), age(highest.tip).as_secs());
     if highest.tip.height == 0 {
@@ -242,7 +242,8 @@ impl Draft {
         }
         files::replace(path, &wire::encode(&file))?;
         let Some(committee) = lacking else { return Ok(()) };
-        let advice = "Start them and sign again, or draft again if they hold later blocks";
+        let advice = "Start them, and any node that may have records which they lack, and sign again. Draft again if they \
+                      hold later blocks, or cannot follow the log to this one";
         Err(Failure::Refused(format!("too few members of {committee} have pledged. {advice}")).into())
     }
 }

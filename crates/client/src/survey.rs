@@ -1,6 +1,6 @@
 //! Finding the end of a log that has stopped, by asking every node, and having them pledge that it is the end.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use ledgerline_committee::{Committee, Member, PublicKey};
-use ledgerline_ledger::{CertifiedSnapshot, Decreed, Network, Pledge, Snapshot, State, Statement};
+use ledgerline_committee::{Committee, PublicKey};
+use ledgerline_ledger::{CertifiedSnapshot, Decreed, Network, PartitionId, Pledge, Snapshot, State, Statement};
 use ledgerline_net::{Endpoint, Peer};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -44,12 +44,18 @@ pub struct Survey {
 /// Finds the state that a decree is to start from: the highest that any node shows, if some committee has it too.
 ///
 /// Whoever shows a state may lack its records, or keep them back, and without them no seat could go on. An honest node has
-/// the records of its own. So the start is no higher than t+1 members have come, or than one whose pledge is needed.
-pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>, known: &Snapshot) -> Survey {
+/// the records of its own. Members pledge to no other, so this looks for a start to which enough of them will.
+pub async fn survey(
+    network: Arc<Network>,
+    endpoint: Endpoint,
+    hints: Vec<Peer>,
+    known: &Snapshot,
+    unpledged: &BTreeSet<PartitionId>,
+) -> Survey {
     let found = search(network.clone(), endpoint.clone(), hints.clone(), known, u64::MAX).await;
     let (highest, began) = (&found.highest, Instant::now());
     while age(highest.tip) >= STANDSTILL
-        && let Some(ceiling) = ceiling(&endpoint, &highest.state).await
+        && let Some(ceiling) = ceiling(&endpoint, &found, unpledged).await
     {
         if began.elapsed() > CATCHING_UP {
             let hints = [hints, Vec::from_iter(found.answered)].concat();
@@ -62,25 +68,32 @@ pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>,
     found
 }
 
-/// The least height at which every committee that answers could pledge, if that lacks some of a state's entries.
-async fn ceiling(endpoint: &Endpoint, state: &State) -> Option<u64> {
-    let probe = async |member: &Member| {
-        let peer = Peer { key: member.id, address: state.roster().node(&member.id)?.contact.address };
-        wire::call(endpoint, peer, Probe, PATIENCE).await.ok()
-    };
-    let of_committee = async |committee: &Committee| {
-        let answers = Vec::from_iter(join_all(committee.members.iter().map(probe)).await.into_iter().flatten());
-        let of_quorum = |measure: fn(&Health) -> u64| {
+/// The least height at which every committee that must pledge could, if that lacks some of the highest state's entries.
+/// If none must, or answers, all the nodes that do answer stand in for one.
+async fn ceiling(endpoint: &Endpoint, found: &Survey, unpledged: &BTreeSet<PartitionId>) -> Option<u64> {
+    let state = &found.highest.state;
+    let probe = async |&peer: &Peer| Some((peer.key, wire::call(endpoint, peer, Probe, PATIENCE).await.ok()?));
+    let answers = HashMap::<_, _>::from_iter(join_all(found.answered.iter().map(probe)).await.into_iter().flatten());
+    let of_quorum = |answers: Vec<&Health>, quorum: usize| {
+        let by = |measure: fn(&Health) -> u64| {
             let mut all = Vec::from_iter(answers.iter().map(|it| (it.era, measure(it))));
             all.sort_unstable();
-            all.get(committee.quorum() - 1).copied()
+            all.get(quorum - 1).copied()
         };
-        of_quorum(|it| it.position.0).zip(of_quorum(|it| it.tip.height))
+        by(|it| it.position.0).zip(by(|it| it.tip.height))
     };
-    let incoming = state.partitions().filter_map(|it| Some(&it.incoming()?.committee));
-    let committees = state.partitions().map(|it| &it.committee).chain(incoming);
-    let reached = join_all(committees.map(of_committee)).await;
-    let (positions, heights): (Vec<_>, Vec<_>) = reached.into_iter().flatten().unzip();
+    let of_committee = |it: &Committee| {
+        of_quorum(it.members.iter().filter_map(|member| answers.get(&member.id)).collect(), it.quorum())
+    };
+    let pledged = state.partitions().filter(|it| !unpledged.contains(&it.id));
+    let committees = pledged.flat_map(|it| it.incoming().map(|it| &it.committee).into_iter().chain([&it.committee]));
+    let mut reached = Vec::from_iter(committees.filter_map(of_committee));
+    if reached.is_empty() {
+        let keepers = Vec::from_iter(answers.values().filter(|it| it.tip.height > 0));
+        let quorum = 2 * keepers.len() / 3 + 1;
+        reached.extend(of_quorum(keepers, quorum));
+    }
+    let (positions, heights): (Vec<_>, Vec<_>) = reached.into_iter().unzip();
     let ((era, position), (_, height)) = positions.into_iter().max().zip(heights.into_iter().max())?;
     (era == state.era() && position < state.position().0).then_some(height)
 }

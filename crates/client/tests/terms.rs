@@ -240,7 +240,9 @@ async fn a_past_council_cannot_choose_the_state_that_a_decree_starts_from() {
     let (last, earlier) = (genuine.blocks.last().unwrap().clone(), first.jump());
     let honest = upstream(21, move |_| Update { blocks: vec![last.clone()], ..Update::default() }).await;
     let (liar, behind) = (upstream(22, move |_| forged.clone()).await, upstream(23, move |_| earlier.clone()).await);
-    let survey = |hints| survey(genuine.network.clone(), Endpoint::client(&key(20)), hints, &genuine.reached);
+    let unpledged = Default::default();
+    let survey =
+        |hints| survey(genuine.network.clone(), Endpoint::client(&key(20)), hints, &genuine.reached, &unpledged);
     let (found, fallen_back) = tokio::join!(survey(vec![honest.0, liar.0]), survey(vec![behind.0]));
     assert!(found.highest == genuine.reached);
     assert!(fallen_back.highest == first.reached, "no node has the later blocks' records");

@@ -1,6 +1,7 @@
 //! A decree may start from the state of a node that has no seat, beyond a batch that the committee knows nothing of.
 
 use std::fs;
+use std::time::Duration;
 
 use serde_json::json;
 
@@ -19,7 +20,7 @@ fn await_snapshots(network: &Cooperative, indices: &[usize]) {
 }
 
 /// Deletes a stopped node's books of the partition.
-fn burn_books(network: &Cooperative, index: usize) {
+pub fn burn_books(network: &Cooperative, index: usize) {
     let log = network.data(index).join("log");
     let books = names_in(&log).into_iter().filter(|name| name.starts_with("history-"));
     books.for_each(|name| fs::remove_file(log.join(name)).unwrap());
@@ -52,7 +53,8 @@ fn lose_council_after_a_missed_batch(jumps: bool) -> (Cooperative, [Vec<Row>; 2]
 
 /// Starts every node, has the groups decree a council, and holds the answer to some trips.
 fn recover_with(network: &Cooperative, rows: &[Row]) {
-    start(network, &Vec::from_iter(0..=BYSTANDER));
+    let running = network.running();
+    start(network, &Vec::from_iter((0..network.nodes().len()).filter(|index| !running.contains(index))));
     recover(network, "");
     let answer = answer(network);
     assert_eq!((&answer["rows"], &answer["excluded"]), (&totals(rows), &json!([])));
@@ -78,6 +80,63 @@ async fn a_node_that_shows_a_state_without_its_records_costs_no_earlier_batch() 
     let later = network.synthesize(20, 3);
     network.load(&later).ok();
     assert_eq!(network.totals(), totals(early.iter().chain(&later)));
+}
+
+/// Loses the council, and starts all but one intact member. The last member alone has a later state, and none of its records.
+fn lose_council_with_one_member_damaged_and_one_down() -> (Cooperative, Vec<Row>) {
+    let (network, [down, first, second, damaged]) = (apart(), OTHERS);
+    let early = network.synthesize(20, 1);
+    network.load(&early).ok();
+    await_snapshots(&network, &OTHERS);
+    let put_back = back_up_logs(&network, [down, first, second]);
+    network.load(&network.synthesize(20, 2)).ok();
+    await_snapshots(&network, &[damaged]);
+    lose_council(&network);
+    put_back();
+    burn_books(&network, damaged);
+    start(&network, &[&FOUNDERS, &OTHERS[1..]].concat());
+    (network, early)
+}
+
+#[test]
+fn members_pledge_to_no_start_whose_records_they_lack() {
+    let (network, early) = lose_council_with_one_member_damaged_and_one_down();
+    eventually("the groups are told to start more members", || {
+        let ran = network.local("recover", "");
+        assert_ne!(ran.code, Some(0), "a decree has started beyond the records");
+        ran.stderr.contains("too few members of partition 0 have pledged")
+    });
+    recover_with(&network, &early);
+}
+
+#[test]
+fn a_decree_that_needs_no_pledge_does_not_start_from_a_damaged_members_state() {
+    let (network, early) = lose_council_with_one_member_damaged_and_one_down();
+    recover(&network, "--unpledged 0");
+    start(&network, &OTHERS[..1]);
+    assert_eq!(answer(&network)["rows"], totals(&early));
+}
+
+#[test]
+fn a_councillor_does_not_follow_a_damaged_member_however_long_the_groups_take() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --min-drivers 1 --version-gap 0");
+    let (early, [councillor, first, second, damaged]) = (network.synthesize(20, 1), FOUNDERS);
+    network.load(&early).ok();
+    await_snapshots(&network, &FOUNDERS);
+    network.kill(&[councillor]);
+    let put_back = back_up_logs(&network, [first, second]);
+    network.load(&network.synthesize(20, 2)).ok();
+    await_snapshots(&network, &[damaged]);
+    network.kill(&network.running());
+    put_back();
+    burn_books(&network, damaged);
+    FOUNDERS[1..].iter().for_each(|&index| fs::remove_dir_all(network.data(index).join("council")).unwrap());
+    _ = fs::remove_file(network.dir().join("checkpoint"));
+    start(&network, &FOUNDERS);
+    // Nothing is to happen, so there is nothing to wait for. It once gave in after ninety seconds.
+    std::thread::sleep(Duration::from_secs(100));
+    assert!(snapshot_position(&network, councillor) < snapshot_position(&network, damaged), "it has jumped");
+    recover_with(&network, &early);
 }
 
 /// Restarts four nodes with two batches, after `harm` has come to the books of each.

@@ -120,9 +120,23 @@ fn summon(network: &Cooperative, client: &Client, era: u64, position: u64, signe
     Summon { signatures: groups.map(|group| (group.public(), group.sign(&digest))).collect(), decree }
 }
 
+fn last_pledge(network: &Cooperative, index: usize) -> Option<Decree> {
+    files::read::<Vec<Decree>>(&folders(network.dir()).unwrap()[index].path().join("pledge")).ok()?.pop()
+}
+
+/// Waits until a node is bound to a decree. It must sign if it is at the decree's start, and only then.
 async fn await_pledge(network: &Cooperative, client: &Client, index: usize, summon: &Summon) {
     in_time("it pledges once the log stands still", async {
-        while call(network, client, index, summon.clone()).await.flatten().is_none() {
+        loop {
+            let has_signed = call(network, client, index, summon.clone()).await.flatten().is_some();
+            if let Some(health) = call(network, client, index, Probe).await {
+                let is_bound = last_pledge(network, index).as_ref() == Some(&summon.decree);
+                let is_at_start = health.position == summon.decree.restart.position;
+                assert!(!has_signed || (is_bound && is_at_start), "it has signed too early");
+                if is_bound && has_signed == is_at_start {
+                    break;
+                }
+            }
             sleep(Duration::from_millis(100)).await;
         }
     })
@@ -303,6 +317,7 @@ async fn a_node_pledges_only_to_a_signed_decree_that_keeps_all_it_has_and_then_t
     await_pledge(&network, &client, victim, &binding).await;
     for refused in [summon(2, 1, all), summon(2, u64::MAX, all / 2), summon(0, u64::MAX, all)] {
         assert_eq!(call(&network, &client, victim, refused).await, Some(None));
+        assert_eq!(last_pledge(&network, victim).as_ref(), Some(&binding.decree));
     }
     network.signal(Signal::CONT, &FOUNDERS);
     let height = call(&network, &client, victim, Probe).await.unwrap().tip.height.max(binding.decree.from.height);
@@ -644,6 +659,29 @@ async fn a_later_pledge_does_not_free_a_node_from_an_earlier() {
     }
     let log = fs::read_to_string(network.log(once)).unwrap();
     assert!(!log.contains("gone on without the decree"), "it has taken back its pledge, though the others' stand");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_missed_a_decree_and_is_bound_to_its_rival_can_pledge_to_the_next() {
+    let (network, straggler) = (apart(), OTHERS[0]);
+    let rows = network.synthesize(20, 1);
+    network.load(&rows).ok();
+    let client = connect(&network).await;
+    pass(&network, &client, &OTHERS, all_hold(&client, Position(0)).await).await;
+    let groups = client.network().charter().groups.len();
+    let rival = summon(&network, &client, 0, u64::MAX, groups).decree;
+    lose_council(&network);
+    start(&network, &[&FOUNDERS, &OTHERS[1..]].concat());
+    recover(&network, "");
+    assert_eq!(answer(&network)["rows"], totals(&rows));
+
+    lose_council(&network);
+    let rival = Decree { restart: Restart { era: Era(now_ms()), ..rival.restart }, ..rival };
+    fs::write(folders(network.dir()).unwrap()[straggler].path().join("pledge"), wire::encode(&vec![rival])).unwrap();
+    start(&network, &[&FOUNDERS, &OTHERS[..3]].concat());
+    recover(&network, "");
+    start(&network, &OTHERS[3..]);
+    assert_eq!(answer(&network)["rows"], totals(&rows));
 }
 
 #[tokio::test(flavor = "multi_thread")]

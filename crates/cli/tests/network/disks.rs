@@ -222,6 +222,7 @@ fn councillors_make_the_records_again_from_their_own_blocks_though_a_relay_offer
     eventually("the relay has a snapshot that is past the batch", || snapshot_position(&network, 4) >= position);
     // After a restart the relay has no block from before that.
     network.kill(&[0, 1, 2, 3, 4]);
+    crate::bystanders::burn_books(&network, 4);
     network.local("start", "4").ok();
     (0..4).for_each(|index| fs::remove_dir_all(network.data(index).join("log")).unwrap());
     // Each is first offered the snapshot while it is alone, and its seat cannot start.
@@ -229,7 +230,7 @@ fn councillors_make_the_records_again_from_their_own_blocks_though_a_relay_offer
         let (founders, aside) = (folder.path().join("founders"), network.dir().join("aside"));
         fs::rename(&founders, &aside).unwrap();
         network.local("start", &index.to_string()).ok();
-        let has_declined = || fs::read_to_string(network.log(index)).unwrap().contains("takes no snapshot yet");
+        let has_declined = || fs::read_to_string(network.log(index)).unwrap().contains("nobody has handed over");
         eventually("it has been offered one", || has_declined() || snapshot_position(&network, index).is_some());
         network.kill(&[index]);
         fs::rename(aside, founders).unwrap();

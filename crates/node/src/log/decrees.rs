@@ -13,41 +13,68 @@ use futures::future::join_all;
 use ledgerline_client::wire::{self, Follow, Health, Message, Probe, Secured, Summon, Update};
 use ledgerline_client::{Replica, files, is_fresh, now_ms};
 use ledgerline_committee::{PublicKey, Signature};
-use ledgerline_ledger::{CertifiedSnapshot, Decree, Era, Pledge, Position, Restart, State, Statement};
+use ledgerline_ledger::{CertifiedSnapshot, Decree, Era, History, Pledge, Position, Restart, State, Statement};
 use ledgerline_net::Peer;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::Log;
+use super::{Log, Title};
 use crate::{Node, blocking, lock};
 
 /// How often the nodes that are not known to have the decree are asked.
 const PROCLAIMING: Duration = Duration::from_secs(2);
 /// For the first reply of a node that proclaims one. That may have a piece's worth of state, and as much of blocks.
 const FETCHING: Duration = Duration::from_secs(60);
+/// How long a summons waits for this node to reach the decree's start. The groups call again.
+const ARRIVING: Duration = Duration::from_secs(3);
 
 /// Pledges this node to a decree, unless that drops something that it has, or it has pledged itself to a later one.
 /// Its earlier pledges stand, since whoever has them can still put those decrees in force.
+///
+/// It is bound at once, which lets it follow the log to the decree's start. But it signs only there, and with the records.
+/// So no decree comes into force from a state that a committee could not go on from, whoever showed it.
 pub async fn pledge(node: Arc<Node>, Summon { decree, signatures }: Summon) -> Option<Signature> {
     let current = node.replica().current();
     // A decree that was given up must not stop nodes that are new, or see the log grow.
     (current.state.position() > Position(0) && !is_fresh(current.tip)).then_some(())?;
     (now_ms() <= decree.restart.era.0.saturating_add(Decree::LIFE_MS)).then_some(())?;
     decree.is_signed(node.network(), current.state.roster().groups(), &signatures).then_some(())?;
-    blocking(move || {
-        let (_writer, log) = (lock(&node.log.writer), &node.log);
-        if log.pledged.borrow().last() != Some(&decree) {
-            let is_latest = log.pledged_era() < decree.restart.era;
-            (is_latest && decree.keeps(&node.replica().current().state)).then_some(())?;
-            let mut all = log.pledged.borrow().clone();
-            all.push(decree.clone());
-            log.save_pledges(&all)?;
-            tracing::warn!(position = %decree.restart.position, "pledged to a decree; this node takes no more of the old log");
-            log.pledged.send_replace(all);
+    let (own, wanted) = (node.clone(), decree.clone());
+    blocking(move || bind(&own, wanted)).await?;
+    let is_start = |it: &State| (it.era(), it.position()) == (decree.restart.ended, decree.restart.position);
+    let arrival = node.replica().until(|now| is_start(&now.state).then(|| now.clone()));
+    let (own, start) = (node.clone(), timeout(ARRIVING, arrival).await.ok()?);
+    let is_at_hand = blocking(move || has_records(&own, &start.state)).await;
+    is_at_hand.then(|| node.keys().signing.sign(&Pledge(&decree).digest(node.network())))
+}
+
+fn bind(node: &Node, decree: Decree) -> Option<()> {
+    let (_writer, log) = (lock(&node.log.writer), &node.log);
+    if log.pledged.borrow().last() != Some(&decree) {
+        let is_latest = log.pledged_era() < decree.restart.era;
+        (is_latest && decree.keeps(&node.replica().current().state)).then_some(())?;
+        let (position, mut all) = (decree.restart.position, log.pledged.borrow().clone());
+        all.push(decree);
+        log.save_pledges(&all)?;
+        tracing::warn!(%position, "pledged to a decree; this node takes no more of the old log");
+        log.pledged.send_replace(all);
+    }
+    Some(())
+}
+
+/// Whether a node has the recent records of the partitions where it has a seat. One that is gone holds up no other's pledges.
+fn has_records(node: &Node, state: &State) -> bool {
+    let is_own = |title: &Title| match title.history() {
+        History::Public(_) => false,
+        History::Partition(id) | History::Custody(id, _) => {
+            state.partition(id).is_ok_and(|it| it.custodies().any(|it| it.committee.seat_of(&node.id()).is_some()))
         }
-        Some(node.keys().signing.sign(&Pledge(&decree).digest(node.network())))
+    };
+    Title::common(state).into_iter().filter(is_own).all(|title| {
+        node.log.histories.prepare(title, state);
+        let missing = node.log.histories.next_missing(title, state);
+        missing.inspect(|index| tracing::warn!(?title, index, "this node signs no pledge without a record")).is_none()
     })
-    .await
 }
 
 /// Returns when a decree that this node has pledged itself to can never come into force, and the pledge is gone from its folder.
@@ -101,6 +128,12 @@ impl Log {
         self.is_on_disk() && self.pledged.borrow().iter().all(|decree| decree.keeps(state))
     }
 
+    /// Whether its pledges let the node go to a state of a later era. They do if that is on the way to the last one's start.
+    fn may_obey(&self, decreed: &CertifiedSnapshot) -> bool {
+        let leads_to = |it: &Decree| decreed.era() == it.restart.ended && decreed.height <= it.from.height;
+        self.pledged.borrow().last().is_none_or(|last| decreed.era() >= last.restart.era || leads_to(last))
+    }
+
     fn pledged_era(&self) -> Era {
         self.pledged.borrow().last().map_or(Era::default(), |decree| decree.restart.era)
     }
@@ -127,7 +160,7 @@ pub async fn hear_decree(node: Arc<Node>, herald: PublicKey, era: Era) {
 
 /// Puts a verified state of a later era in the folder, and has the node start again. The caller holds the log's writer.
 pub(super) fn keep(log: &Log, decreed: &CertifiedSnapshot) {
-    if decreed.era() < log.pledged_era() {
+    if !log.may_obey(decreed) {
         return;
     }
     match files::replace_durably(&log.folder.decree(), &wire::encode(decreed)) {
@@ -140,7 +173,7 @@ pub(super) fn keep(log: &Log, decreed: &CertifiedSnapshot) {
 pub(super) fn obey(log: &Log, replica: &Replica) -> io::Result<()> {
     let (before, path) = (replica.current(), log.folder.pledge());
     log.pledged.send_replace(files::read(&path).unwrap_or_default());
-    let is_due = |it: &CertifiedSnapshot| it.era() > before.state.era() && it.era() >= log.pledged_era();
+    let is_due = |it: &CertifiedSnapshot| it.era() > before.state.era() && log.may_obey(it);
     let snapshot = files::read(&log.folder.decree()).ok().filter(is_due);
     match replica.verify(Update { snapshot, ..Update::default() }) {
         Ok(verified) => log.advance(&mut lock(&log.writer), replica, verified),

@@ -2,6 +2,8 @@
 //!
 //! A decree may start from any state that an honest node has, and the council's books are gone by then. So the records come
 //! first: a node jumps once it has all that [everybody keeps](Title::common), and so never has a state without them.
+//!
+//! That also lets a council that has restarted apply the blocks in its own seats, whose records nobody else would make.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,12 +18,10 @@ use tokio::time::Instant;
 
 use super::histories::Title;
 use super::upkeep::{PAGE, file_page};
-use crate::{Node, blocking, council};
+use crate::{Node, blocking};
 
 /// By how much a block must be younger than a failure, to have been made after it whatever the clocks say.
 const MARGIN: Duration = Duration::from_secs(3);
-/// For how long a councillor holds out, for whom a log that stands still may be waiting.
-const HOLDING_OUT: Duration = Duration::from_secs(60);
 
 /// The books that nobody could complete at the last try, each with the height that the node was at, and when that was first so.
 #[derive(Default)]
@@ -45,8 +45,7 @@ impl Jumps {
         *failures = lacking.map(|it| (it, failures.get(&it).copied().unwrap_or_else(Instant::now))).collect();
         let Some(waited) = failures.values().map(Instant::elapsed).min() else { return Ok(true) };
 
-        let is_awaited = landing.state.council().has(node.network(), &node.id()) && council::is_on_disk(&node.folder);
-        let goes_without = age(landing.tip) + MARGIN < waited || (is_awaited && waited > HOLDING_OUT);
+        let goes_without = age(landing.tip) + MARGIN < waited;
         tracing::warn!(books = ?failures.keys(), goes_without, "nobody has handed over the records before a snapshot");
         Ok(goes_without)
     }

@@ -1,0 +1,30 @@
+# X3b. Members pledged to a start whose records they lacked
+
+**Status:** fixed
+
+**Found by.** A tester of the fix of [X3](X3-decree-beyond-the-records.md).
+
+**How it showed.** A committee signed a batch, one member alone got its block, the council was lost, and that member lost its books. A decree with every pledge then made all the
+partition's trips unreadable, in two ways. Either one intact member was off while it was made, or one was a councillor and the groups took over ninety seconds.
+
+**Cause.** Only the draft looked at whether a start could be followed to, and it guessed from the members' heights. With three answers it needed the damaged member, and so took its state.
+The others had refused to jump there, but pledged. And a councillor jumped without the records after a minute, so it could no longer pledge to the lower state.
+
+**Fix.** A pledge now says that the member is at the start, and has its partitions' recent records (`log/decrees.rs`). It is bound at once, follows the log that far, and signs then.
+So t+1 honest members of each pledged committee have the records, whatever the draft guessed. A node of an earlier era may obey the decree that lies on its way.
+
+Two rules are gone. A councillor no longer gives in after a minute. Nor does it refuse snapshots for its first thirty seconds ([K5](K5-records-never-repaired.md)), since it waits for the records anyway.
+So intact members never get ahead of the records while the log stands still, and once 2t+1 of each committee are up, the draft finds a start that they can all reach.
+
+The draft goes only by committees that must pledge. If there is none, it starts no higher than a third of the nodes that answer have come.
+
+**What remains.** With `--unpledged` for every partition nobody pledges, so a third of the nodes that answer could lead the draft beyond the records. A member that is kept from a record while
+the council makes blocks still jumps without it, as does one that obeys a decree. It then withholds its pledge until it has the record, and counts as one of the t.
+
+**Test.** In `network/bystanders.rs`: `members_pledge_to_no_start_whose_records_they_lack`, `a_councillor_does_not_follow_a_damaged_member_however_long_the_groups_take` and
+`a_decree_that_needs_no_pledge_does_not_start_from_a_damaged_members_state`. `decrees::a_member_that_missed_a_decree_and_is_bound_to_its_rival_can_pledge_to_the_next` guards the way through an earlier decree.
+Older tests bound nodes to starts that nobody had, and took the signature as the sign of it. They now read the node's folder, and also check that it signs at the start and nowhere else.
+K5's test now destroys the relay's books, since a relay that has them is no danger.
+
+**Cost.** With a damaged member ahead and under 2t+1 intact ones up, the groups learn only at the pledges that they must start more and draft again. A member that is behind pledges later.
+If a recent record is gone from every disk, its partition needs `--unpledged`, and a stopped log that waits for a councillor who must jump over it needs a decree. No format has changed.
