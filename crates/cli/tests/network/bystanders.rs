@@ -98,8 +98,8 @@ fn lose_council_with_one_member_damaged_and_one_down() -> (Cooperative, Vec<Row>
     (network, early)
 }
 
-#[test]
-fn members_pledge_to_no_start_whose_records_they_lack() {
+#[tokio::test(flavor = "multi_thread")]
+async fn members_pledge_to_no_start_whose_records_they_lack() {
     let (network, early) = lose_council_with_one_member_damaged_and_one_down();
     eventually("the groups are told to start more members", || {
         let ran = network.local("recover", "");
@@ -109,16 +109,16 @@ fn members_pledge_to_no_start_whose_records_they_lack() {
     recover_with(&network, &early);
 }
 
-#[test]
-fn a_decree_that_needs_no_pledge_does_not_start_from_a_damaged_members_state() {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_decree_that_needs_no_pledge_does_not_start_from_a_damaged_members_state() {
     let (network, early) = lose_council_with_one_member_damaged_and_one_down();
     recover(&network, "--unpledged 0");
     start(&network, &OTHERS[..1]);
     assert_eq!(answer(&network)["rows"], totals(&early));
 }
 
-#[test]
-fn a_councillor_does_not_follow_a_damaged_member_however_long_the_groups_take() {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_councillor_does_not_follow_a_damaged_member_however_long_the_groups_take() {
     let network = Cooperative::up("--nodes 4 --committee 4 --min-drivers 1 --version-gap 0");
     let (early, [councillor, first, second, damaged]) = (network.synthesize(20, 1), FOUNDERS);
     network.load(&early).ok();
