@@ -16,9 +16,9 @@ So t+1 honest members of each pledged committee have the records, whatever the d
 Two rules are gone. A councillor no longer gives in after a minute. Nor does it refuse snapshots for its first thirty seconds ([K5](K5-records-never-repaired.md)), since it waits for the records anyway.
 So intact members never get ahead of the records while the log stands still, and once 2t+1 of each committee are up, the draft finds a start that they can all reach.
 
-The draft goes only by committees that must pledge. If there is none, it starts no higher than a third of the nodes that answer have come.
+The draft goes only by committees that must pledge. If there is none, it starts no higher than over a third of the nodes that show any log have come.
 
-**What remains.** With `--unpledged` for every partition nobody pledges, so a third of the nodes that answer could lead the draft beyond the records. A member that is kept from a record while
+**What remains.** With `--unpledged` for every partition nobody pledges, so over a third of those nodes, or a lone one, could lead the draft beyond the records. A member that is kept from a record while
 the council makes blocks still jumps without it, as does one that obeys a decree. It then withholds its pledge until it has the record, and counts as one of the t.
 
 **Test.** In `network/bystanders.rs`: `members_pledge_to_no_start_whose_records_they_lack`, `a_councillor_does_not_follow_a_damaged_member_however_long_the_groups_take` and

@@ -78,7 +78,7 @@ async fn ceiling(endpoint: &Endpoint, found: &Survey, unpledged: &BTreeSet<Parti
         let by = |measure: fn(&Health) -> u64| {
             let mut all = Vec::from_iter(answers.iter().map(|it| (it.era, measure(it))));
             all.sort_unstable();
-            all.get(quorum - 1).copied()
+            all.get(quorum.checked_sub(1)?).copied()
         };
         by(|it| it.position.0).zip(by(|it| it.tip.height))
     };
@@ -90,7 +90,7 @@ async fn ceiling(endpoint: &Endpoint, found: &Survey, unpledged: &BTreeSet<Parti
     let mut reached = Vec::from_iter(committees.filter_map(of_committee));
     if reached.is_empty() {
         let keepers = Vec::from_iter(answers.values().filter(|it| it.tip.height > 0));
-        let quorum = 2 * keepers.len() / 3 + 1;
+        let quorum = keepers.len() - keepers.len() / 3;
         reached.extend(of_quorum(keepers, quorum));
     }
     let (positions, heights): (Vec<_>, Vec<_>) = reached.into_iter().unzip();
