@@ -18,7 +18,8 @@ So intact members never get ahead of the records while the log stands still, and
 
 The draft goes only by committees that must pledge. If there is none, it starts no higher than over a third of the nodes that show any log have come.
 
-**What remains.** With `--unpledged` for every partition nobody pledges, so over a third of those nodes, or a lone one, could lead the draft beyond the records. A member that is kept from a record while
+**What remains.** With `--unpledged` for every partition nobody pledges, so over a third of those nodes, or a lone one, could lead the draft beyond the records. After an earlier decree that includes new and wiped nodes,
+which jump to its era without records. A member that is kept from a record while
 the council makes blocks still jumps without it, as does one that obeys a decree. It then withholds its pledge until it has the record, and counts as one of the t.
 
 **Test.** In `network/bystanders.rs`: `members_pledge_to_no_start_whose_records_they_lack`, `a_councillor_does_not_follow_a_damaged_member_however_long_the_groups_take` and
