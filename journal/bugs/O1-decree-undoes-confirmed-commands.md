@@ -24,4 +24,15 @@ And a reader refused any decree that lacked an admission or expulsion which it k
 **Tests.** `undoing::what_a_command_has_confirmed_holds_after_a_decree`, the ledger's `a_reader_lets_a_decree_drop_an_expulsion_only_on_the_word_of_the_committees_or_of_the_groups_that_it_knows`, and `web/test/following.test.ts`.
 One test in `poison.rs` had `cancel` succeed with two of four members dead, which is the bug. It now sees the log take the cancellation while they are dead, and the command succeed once they are back.
 
+**What a second tester found in the fix.** All four are fixed.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `exclude --lost` with the petition of an earlier outage said "It is carried out", and gave up nothing. The fix had brought this in. | It let through any petition whose batches were given up, so that the command could be given again. | That is refused if the partition has lost other batches. A petition that changes nothing says so. | `exclusions::the_petition_of_an_earlier_loss_is_refused_in_a_later_one` |
+| With the committee down, `cancel` of an answered job said "it is in the log, and in force". A cancellation that was given again, as advised, ended with "has already ended". | The log calls a cancellation repeated however the job has ended. | The client reads how it ended. An answered job is refused at once, and the analyst's own cancellation succeeds once a committee has it. | `undoing::a_cancellation_that_is_given_again_goes_by_how_the_job_ended` |
+| Once an admission had raised the majority, a command that was given again said "Pass the file on" with code 0, or ended with code 2. | Signatures were counted against today's majority first. | The log says that a petition is in force before it looks at signatures. The command asks that first, and then waits for a committee. | `undoing::a_petition_that_was_carried_out_is_confirmed_though_the_majority_has_risen_since` |
+| A folder that had seen a dropped expulsion, and was next used after a second decree, refused the log for ever. | Any state of an earlier era counted as kept by the last decree. | Such a reader takes the decree on the same word as one that starts from before its state. | The ledger's `a_reader_that_missed_the_decree_which_dropped_an_expulsion_takes_the_next_on_the_same_word` |
+
+`scheduling.rs` had a second `cancel` of the same job fail. It now has that succeed, and has `cancel` of an answered job fail instead.
+
 **Cost.** A round trip for each such command. While no committee at all has a quorum they wait out their time, `jobs` takes two seconds longer, and `result` does not tell of a job that ended without an answer.

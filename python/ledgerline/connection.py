@@ -125,7 +125,7 @@ class Job:
         return result
 
     def cancel(self) -> None:
-        """Gives it up. Raises `Refused` if it has already ended, and `TimeoutError` until no decree can undo that."""
+        """Gives it up. Raises `Refused` if it has ended otherwise, and `TimeoutError` until no decree can undo that."""
         self._session.cancel(self.id, PATIENCE)
 
 

@@ -12,8 +12,8 @@ use ledgerline_client::{Client, files, wire};
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{
-    Entry, JobId, Outage, PartitionId, Ranges, Rejection, Resolution, Resolved, Role, Signed, Snapshot, Statement,
-    Target, Vouch,
+    Entry, JobId, Outage, PartitionId, Rejection, Resolution, Resolved, Role, Signed, Snapshot, Statement, Target,
+    Vouch,
 };
 
 use serde_json::json;
@@ -188,10 +188,13 @@ async fn adding(client: &Client, cities: &str, petition: &Path) -> Result<Resolu
     Ok(resolution)
 }
 
-/// Whether a petition has its majority. Its last signer may come again, to hear that no decree can undo it.
+/// Whether a petition has been carried out. Its signers may come again, to hear that no decree can undo it.
 fn is_carried(client: &Client, resolution: &Resolution, petition: &Path) -> bool {
-    let needed = client.replica().current().state.roster().groups().majority(client.network());
-    files::read::<Resolved>(petition).is_ok_and(|it| it.resolution == *resolution && it.signatures.len() >= needed)
+    files::read::<Resolved>(petition).is_ok_and(|it| it.resolution == *resolution && is_in_force(client, &it.into()))
+}
+
+fn is_in_force(client: &Client, entry: &Entry) -> bool {
+    client.replica().rehearse(entry) == Err(Rejection::Repeated)
 }
 
 impl Uploads {
@@ -218,11 +221,14 @@ impl Uploads {
         };
         let current = client.replica().until(reached).await;
         let partition = current.state.partition(id).map_err(Failure::bad_input)?;
-        let is_among = |lost: &Ranges| batches.without(lost).is_empty();
-        let is_given_up = petition.exists() && is_among(&partition.lost);
-        if batches.is_empty()
-            || !(is_given_up || is_among(&partition.scarce_throughout(outage, current.state.roster())))
-        {
+        let scarce = |outage| partition.scarce_throughout(outage, current.state.roster());
+        if petition.exists() && partition.has_given_up(&batches) {
+            if !scarce(Outage::in_state(&current.state, needed)).is_empty() {
+                return Err(Failure::Refused(format!(
+                    "this petition's batches were given up before, and partition {id} has lost others; begin another for those"
+                )));
+            }
+        } else if batches.is_empty() || !batches.without(&scarce(outage)).is_empty() {
             let advice =
                 if petition.exists() { " since this petition was begun; begin another if they are now" } else { "" };
             return Err(Failure::Refused(format!(
@@ -260,10 +266,15 @@ where
     resolved.signatures.retain(|signer, signature| members.contains(signer) && signer.signed(&digest, signature));
     files::replace(path, &wire::encode(&resolved)).map_err(Failure::bad_input)?;
     let (signatures, needed) = (resolved.signatures.len(), groups.majority(network));
-    if signatures >= needed {
-        poster.post(&resolved.into()).await?;
+    let entry = Entry::from(resolved);
+    let was_in_force = is_in_force(client, &entry);
+    if was_in_force || signatures >= needed {
+        poster.post(&entry).await?;
     }
     output.record(&json!({"signatures": signatures, "needed": needed}));
+    if was_in_force {
+        return Ok("It is carried out already, so this changed nothing.".into());
+    }
     let next = if signatures >= needed { "It is carried out." } else { "Pass the file on." };
     Ok(format!("Signatures: {signatures}, of the {needed} that are needed. {next}"))
 }

@@ -28,13 +28,15 @@ impl Cities {
         network.charter().schema.clone().with_cities(self.added(at)).expect("each was checked when it was added")
     }
 
+    /// Whether there were all of some cities at a position.
+    pub(crate) fn has_all(&self, network: &Network, at: Position, names: &[String]) -> bool {
+        let schema = self.schema(network, at);
+        names.iter().all(|name| schema.city(name).is_ok())
+    }
+
     /// Adds all of some cities, or none.
     pub(crate) fn add(&mut self, network: &Network, at: Position, names: &[String]) -> Result<(), Rejection> {
-        let schema = self.schema(network, at);
-        if names.iter().all(|name| schema.city(name).is_ok()) {
-            return Err(Rejection::Repeated);
-        }
-        schema.with_cities(names.iter().cloned()).map_err(|why| match why {
+        self.schema(network, at).with_cities(names.iter().cloned()).map_err(|why| match why {
             SchemaError::NoPlace { .. } => Rejection::NoPlace,
             _ => Rejection::Malformed,
         })?;

@@ -249,12 +249,12 @@ impl Exclusions {
         self.add(now, driver, Ground::Withdrawn, withdrawal.first_saved()..=through);
     }
 
-    pub(crate) fn revoke(&mut self, now: Moment, driver: PublicKey) -> Result<(), Rejection> {
-        if self.removals(&driver).any(|removal| removal.ground == Ground::Revoked) {
-            return Err(Rejection::Repeated);
-        }
+    pub(crate) fn is_revoked_by_groups(&self, driver: &PublicKey) -> bool {
+        self.removals(driver).any(|removal| removal.ground == Ground::Revoked)
+    }
+
+    pub(crate) fn revoke(&mut self, now: Moment, driver: PublicKey) {
         self.add(now, driver, Ground::Revoked, Position(0)..=FOR_GOOD);
-        Ok(())
     }
 
     fn add(&mut self, now: Moment, driver: PublicKey, ground: Ground, saved: RangeInclusive<Position>) {

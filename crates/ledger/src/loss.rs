@@ -50,16 +50,17 @@ impl Partition {
         self.scarce(self.committee.quorum(), |committee| roster.serving(committee))
     }
 
+    /// Whether some batches have all been given up.
+    pub fn has_given_up(&self, batches: &Ranges) -> bool {
+        batches.is_tidy_below(self.extent.batches) && !batches.is_empty() && batches.without(&self.lost).is_empty()
+    }
+
     /// Gives up some batches, so that nobody lacks them any more. Returns a position that none of them was saved before.
     ///
     /// With t liars among them, 2t holders may be unable to rescue a batch. So it is the groups who judge, below a quorum.
     pub(crate) fn give_up(&mut self, roster: &Roster, outage: Outage, batches: &Ranges) -> Result<Position, Rejection> {
         let is_tidy = batches.is_tidy_below(self.extent.batches) && !batches.is_empty();
-        let first_saved = self.first_saved.filter(|_| is_tidy);
-        if is_tidy && batches.without(&self.lost).is_empty() {
-            return Err(Rejection::Repeated);
-        }
-        let first_saved = first_saved.ok_or(Rejection::Malformed)?;
+        let first_saved = self.first_saved.filter(|_| is_tidy).ok_or(Rejection::Malformed)?;
         if !batches.without(&self.scarce_throughout(outage, roster)).is_empty() {
             return Err(Rejection::NotLost);
         }

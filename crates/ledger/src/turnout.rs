@@ -63,6 +63,11 @@ impl Quorum {
         Self { nodes: majority(dependable as u32).max(needed - decay), after: muster }
     }
 
+    /// Whether it asks for just so many nodes, after that muster.
+    pub fn is(&self, after: u64, nodes: u32) -> bool {
+        *self == Self { nodes, after }
+    }
+
     /// The member groups accept a smaller turnout.
     pub fn lower(&mut self, after: u64, nodes: u32) -> Result<(), Rejection> {
         if after != self.after {

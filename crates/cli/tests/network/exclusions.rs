@@ -1,6 +1,7 @@
 //! Withdrawing trips, revoking drivers, and going on without what is lost.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use ledgerline_committee::SealKey;
 use ledgerline_query::Format;
@@ -51,8 +52,10 @@ fn withdraw(network: &Cooperative, driver: &str) -> Value {
 
 /// Has groups sign until they are a majority, or one is refused.
 fn exclude(network: &Cooperative, uploads: [&str; 2]) -> Ran {
-    let petition = tempfile::tempdir().unwrap();
-    let petition = petition.path().join("petition");
+    exclude_by(network, uploads, &tempfile::tempdir().unwrap().path().join("petition"))
+}
+
+fn exclude_by(network: &Cooperative, uploads: [&str; 2], petition: &Path) -> Ran {
     let sign = |group| {
         let key = network.dir().join(format!("keys/group-{group}.key"));
         let signer = ["group", "--key", key.to_str().unwrap(), "exclude"];
@@ -207,6 +210,22 @@ fn jobs_go_on_without_lost_batches_only_if_they_ask_and_drivers_can_send_those_t
     ask(&network, BY_CITY, &["--without-lost"]).fails(3, "are left");
     exclude(&network, ["--lost", "0"]).ok();
     recover(&network, &lost, &kept);
+}
+
+#[test]
+fn the_petition_of_an_earlier_loss_is_refused_in_a_later_one() {
+    let (network, lost) = lose_disks(3);
+    let petition = network.dir().join("lost.petition");
+    (0..2).for_each(|_| drop(exclude_by(&network, ["--lost", "0"], &petition).ok()));
+    load(&network, &lost);
+    await_full_strength(&network);
+    wipe(&network, 3);
+    eventually("the log shows the loss", || {
+        network.status()["partitions"][0]["holders"].as_array().unwrap().len() == 1
+    });
+    exclude_by(&network, ["--lost", "0"], &petition).fails(3, "begin another");
+    exclude(&network, ["--lost", "0"]).ok();
+    check(&network, &["--without-lost"], &[]);
 }
 
 #[test]

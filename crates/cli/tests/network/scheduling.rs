@@ -30,9 +30,10 @@ fn a_short_job_passes_long_ones_which_can_be_listed_cancelled_and_rejoined() {
     for job in [&second, &first] {
         network.run(&["cancel", job]).ok();
     }
-    network.run(&["cancel", &second]).fails(3, "already ended");
+    assert_eq!(network.run(&["cancel", &second]).ok()[0]["event"], "cancelled");
     network.run(&["result", &second]).fails(3, "cancelled");
     let lines = last.check(&network, &third, &rows);
+    network.run(&["cancel", &third]).fails(3, "already ended");
     let done = Vec::from_iter(lines.iter().filter_map(|line| line["done"].as_f64()));
     assert!(done.iter().all(|done| (0.0..1.0).contains(done)) && lines[0]["event"] == "admitted", "{lines:?}");
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_client::{Client, Refused, Scope};
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{JobId, Snapshot};
+use ledgerline_ledger::{JobId, Rejection, Snapshot};
 use ledgerline_query::Question;
 use ledgerline_sharing::Seed;
 
@@ -121,6 +121,42 @@ async fn what_a_command_has_confirmed_holds_after_a_decree() {
     assert_eq!(are_done(&*in_time("it catches up", client.catch_up()).await), [true, true, true, false]);
     run(&network, &format!("result {job}"), "180s").fails(3, "cancelled");
     eventually("the list is confirmed", || run(&network, "jobs", "180s").ok()[0]["secured"] == true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancellation_that_is_given_again_goes_by_how_the_job_ended() {
+    let network = apart_with("--reviewers 2");
+    let client = connect(&network).await;
+    let answered = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "180s"]).ok().pop().unwrap();
+    let job = ask(&network, &client).await;
+    lose_committee(&network, &client).await;
+    run(&network, &format!("cancel {}", answered["job"].as_str().unwrap()), "60s").fails(3, "already ended");
+    is_left_unsecured(&network, &format!("cancel {job}"));
+
+    start(&network, &OTHERS);
+    run(&network, &format!("cancel {job}"), "180s").ok();
+    let stranger = SigningKey::new(&Seed::fresh());
+    assert_eq!(in_time("it is refused", client.cancel(&stranger, job)).await, Err(Rejection::Repeated));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_petition_that_was_carried_out_is_confirmed_though_the_majority_has_risen_since() {
+    let network = apart_with("--spare-cities 1");
+    let client = connect(&network).await;
+    run(&network, &petition(&network, &format!("admit {}", somebody())), "180s").ok();
+    let acts = [
+        format!("exclude --driver {}", somebody()),
+        "add-cities tulsa".into(),
+        format!("raise-bound {}", client.network().parameters().partition_rows + 1),
+        // The sixth group, with which it takes four.
+        format!("admit {}", somebody()),
+    ];
+    let commands = acts.map(|act| petition(&network, &act));
+    lose_committee(&network, &client).await;
+    commands.iter().chain(&commands).for_each(|words| is_left_unsecured(&network, words));
+
+    start(&network, &OTHERS);
+    commands.iter().for_each(|words| drop(run(&network, words, "180s").ok()));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Abort, Answer, Event, JobId, Outcome, Position, Record, Snapshot, Stage};
+use ledgerline_ledger::{Abort, Answer, Era, Event, JobId, Outcome, Position, Record, Snapshot, Stage};
 use ledgerline_query::budget::metered;
 use ledgerline_query::{Plan, Question, Refusal};
 
@@ -150,6 +150,19 @@ impl Client {
                 Some(ended) => return ended,
             }
         }
+    }
+
+    /// Who asked a job that the state remembers as finished, and how it ended, by the council's word and unless some era ends.
+    pub(super) async fn recent_ending(&self, job: JobId, era: Era) -> Option<(PublicKey, Standing)> {
+        let finished = *self.replica().current().state.jobs().finished(&job)?;
+        let records =
+            async { tokio::join!(self.public_record(finished.request_record), self.public_record(finished.record)) };
+        let (asked, ended) = tokio::select! {
+            records = records => records,
+            () = self.replica().until(|now| (now.state.era() != era).then_some(())) => return None,
+        };
+        let Event::Asked(request) = asked.event else { return None };
+        end_in(ended).filter(|(id, _)| *id == job).map(|(_, standing)| (request.signer, standing))
     }
 
     async fn look_back_for(&self, job: JobId) -> Option<Listed> {

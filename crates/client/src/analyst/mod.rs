@@ -114,7 +114,7 @@ impl Client {
         }
     }
 
-    /// Gives up one of the analyst's open jobs. [`Rejection::Repeated`] means that it had already ended.
+    /// Gives up one of the analyst's open jobs. [`Rejection::Repeated`] means that it has ended otherwise than by this analyst's wish.
     /// This waits for any round that is being opened, which may be the job's last, and until no decree can open the job again.
     pub async fn cancel(&self, analyst: &SigningKey, job: JobId) -> Result<(), Rejection> {
         self.cancel_telling(analyst, job, drop).await
@@ -130,10 +130,25 @@ impl Client {
         let entry = Entry::Cancel(Signed::new(self.network(), analyst, Cancellation(job)));
         let is_opening = |now: &Snapshot| now.state.jobs().get(&job).is_some_and(ledger::Job::is_being_opened);
         loop {
-            match self.submit_for_good(&entry, &unsecured).await {
-                Err(Rejection::BeingOpened) => self.replica().until(|now| (!is_opening(now)).then_some(())).await,
-                outcome => return outcome,
+            let era = self.replica().current().state.era();
+            let is_cancelled = match self.submit(&entry).await {
+                Ok(_) => true,
+                Err(Rejection::BeingOpened) => {
+                    self.replica().until(|now| (!is_opening(now)).then_some(())).await;
+                    continue;
+                }
+                Err(Rejection::Repeated) => match self.recent_ending(job, era).await {
+                    Some((_, ended)) if ended.is_published() => return Err(Rejection::Repeated),
+                    Some((asker, ended)) => asker == analyst.public() && matches!(ended, Standing::Cancelled(_)),
+                    None => continue,
+                },
+                Err(rejection) => return Err(rejection),
+            };
+            unsecured(is_cancelled);
+            if self.secure_since(era).await {
+                return is_cancelled.then_some(()).ok_or(Rejection::Repeated);
             }
+            unsecured(false);
         }
     }
 

@@ -169,7 +169,9 @@ impl Decreed {
         let has_pledged = |it: &&Member| self.pledges.get(&it.id).is_some_and(|pledge| it.id.signed(&digest, pledge));
         let is_pledged = |it: &Committee| it.members.iter().filter(has_pledged).count() >= it.quorum();
         let pledged = || known.partitions().filter(|partition| is_pledged(&partition.committee)).count();
-        !self.decree.keeps(known)
+        // What a reader has of an earlier era, an earlier decree may have dropped.
+        let goes_on_from_it = known.era() == self.decree.restart.ended && self.decree.keeps(known);
+        !goes_on_from_it
             && (self.decree.is_signed(network, groups, &signatures) || 2 * pledged() > known.partitions().len())
     }
 

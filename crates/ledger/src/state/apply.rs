@@ -119,6 +119,16 @@ impl State {
 
     fn resolve(&mut self, network: &Network, resolved: &Resolved) -> Result<Filing, Rejection> {
         let at = self.next();
+        // That comes before the signatures, which may have been a majority then and be none now.
+        let is_in_force = match &resolved.resolution {
+            Resolution::AddCities(names) => self.cities.has_all(network, at, names),
+            Resolution::AcceptTurnout { after, nodes } => self.musters.quorum.is(*after, *nodes),
+            Resolution::AcceptTerm { era, key } => self.has_accepted_term(*era, *key),
+            _ => false,
+        };
+        if is_in_force {
+            return Err(Rejection::Repeated);
+        }
         self.roster.groups().check(network, resolved)?;
         if let Resolution::Withdraw(key) = &resolved.resolution {
             resolved.signatures.keys().try_for_each(|group| self.roster.has_room(group, key))?;

@@ -23,10 +23,18 @@ impl State {
                 Arc::make_mut(&mut self.exclusions).withdraw(now, signed.signer, &signed.statement);
             }
             Exclusion::ByGroups(resolved) => {
+                // That comes before the signatures, which may have been a majority then and be none now.
+                let is_in_force = match &resolved.resolution {
+                    Target::Driver(driver) => self.exclusions.is_revoked_by_groups(driver),
+                    Target::Lost { partition, batches, .. } => self.partition(*partition)?.has_given_up(batches),
+                };
+                if is_in_force {
+                    return Err(Rejection::Repeated);
+                }
                 let (roster, groups) = (self.roster.clone(), self.roster.groups());
                 groups.check_signers(network, resolved, groups.majority(network))?;
                 match &resolved.resolution {
-                    Target::Driver(driver) => Arc::make_mut(&mut self.exclusions).revoke(now, *driver)?,
+                    Target::Driver(driver) => Arc::make_mut(&mut self.exclusions).revoke(now, *driver),
                     Target::Lost { partition, outage, batches } => {
                         let first_saved = self.partition_mut(*partition)?.give_up(&roster, *outage, batches)?;
                         Arc::make_mut(&mut self.exclusions).lose(at, *partition, batches.clone(), first_saved);

@@ -112,6 +112,10 @@ impl State {
         self.searches().any(|search| search.terms.contains(&key) || is_rivals(search))
     }
 
+    pub(super) fn has_accepted_term(&self, era: Era, key: [u8; 96]) -> bool {
+        era == self.era() && self.searches.last().is_some_and(|search| search.terms.contains(&key))
+    }
+
     fn trust(&mut self, key: [u8; 96]) -> Result<(), Rejection> {
         let last = Arc::make_mut(&mut self.searches).last_mut().ok_or(Rejection::Outdated)?;
         last.terms.insert(key).then_some(()).ok_or(Rejection::Repeated)

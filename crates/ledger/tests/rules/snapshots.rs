@@ -132,6 +132,28 @@ fn a_reader_lets_a_decree_drop_an_expulsion_only_on_the_word_of_the_committees_o
 }
 
 #[test]
+fn a_reader_that_missed_the_decree_which_dropped_an_expulsion_takes_the_next_on_the_same_word() {
+    let mut log = Log::founded(6, 0);
+    let before = log.state.clone();
+    resolve(&mut log, Resolution::Admit(key("group", 9).public()), &[0, 1, 2]).unwrap();
+    resolve(&mut log, Resolution::Expel(key("group", 2).public()), &[0, 1, 9]).unwrap();
+    let reader = Snapshot { tip: Tip { height: 12, ..tip(2) }, state: log.state.clone() };
+    log.state = before.clone();
+    restart_from(&mut log, before);
+    let last = Snapshot { tip: tip(3), state: log.state.clone() };
+    let restart = Restart { unpledged: [FIRST].into(), ..draft(&last).restart };
+    let unpledged = Decree { restart, acceptors: Vec::new(), ..draft(&last) };
+    let remaining = [("group", 0), ("group", 1), ("group", 3)];
+    for (decreed, outcome) in [
+        (decree(&log, &last, &MAJORITY), Ok(())),
+        (signed(&log, unpledged.clone(), &remaining, &[]), Ok(())),
+        (signed(&log, unpledged, &MAJORITY, &[0, 1]), Err(SnapshotError::NotDecreed)),
+    ] {
+        assert_eq!(verify(&log, &CertifiedSnapshot::decreed(last.encode(), decreed), &reader).map(drop), outcome);
+    }
+}
+
+#[test]
 fn after_a_decree_the_old_key_counts_for_nothing_however_far_it_had_come() {
     let log = Log::founded(6, 0);
     let last = Snapshot { tip: tip(1), state: log.state.clone() };
