@@ -24,7 +24,7 @@ And a reader refused any decree that lacked an admission or expulsion which it k
 **Tests.** `undoing::what_a_command_has_confirmed_holds_after_a_decree`, the ledger's `a_reader_lets_a_decree_drop_an_expulsion_only_on_the_word_of_the_committees_or_of_the_groups_that_it_knows`, and `web/test/following.test.ts`.
 One test in `poison.rs` had `cancel` succeed with two of four members dead, which is the bug. It now sees the log take the cancellation while they are dead, and the command succeed once they are back.
 
-**What a second tester found in the fix.** All four are fixed.
+**What a second tester found in the fix.** These are fixed.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
@@ -32,6 +32,8 @@ One test in `poison.rs` had `cancel` succeed with two of four members dead, whic
 | With the committee down, `cancel` of an answered job said "it is in the log, and in force". A cancellation that was given again, as advised, ended with "has already ended". | The log calls a cancellation repeated however the job has ended. | The client reads how it ended. An answered job is refused at once, and the analyst's own cancellation succeeds once a committee has it. | `undoing::a_cancellation_that_is_given_again_goes_by_how_the_job_ended` |
 | Once an admission had raised the majority, a command that was given again said "Pass the file on" with code 0, or ended with code 2. | Signatures were counted against today's majority first. | The log says that a petition is in force before it looks at signatures. The command asks that first, and then waits for a committee. | `undoing::a_petition_that_was_carried_out_is_confirmed_though_the_majority_has_risen_since` |
 | A folder that had seen a dropped expulsion, and was next used after a second decree, refused the log for ever. | Any state of an earlier era counted as kept by the last decree. | Such a reader takes the decree on the same word as one that starts from before its state. | The ledger's `a_reader_that_missed_the_decree_which_dropped_an_expulsion_takes_the_next_on_the_same_word` |
+| With two partitions, one of them short of a quorum, a page never told that a job was held or refused. The fix had brought this in. It was found by reading. | It wanted 2t+1 of both the committees that it asks. | It takes 2t+1 of one, drawn anew at each try, and t+1 of the other. | "a quorum of one committee is enough" in `web/test/testimony.test.ts` |
+| An empty `jobs --open` did not say that a decree could open a job again. It was found by reading. | An empty list was never checked. | That one is. | The test of a cancellation that is given again |
 
 `scheduling.rs` had a second `cancel` of the same job fail. It now has that succeed, and has `cancel` of an answered job fail instead.
 

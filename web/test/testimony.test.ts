@@ -59,3 +59,25 @@ test("one captured committee is not believed, though the gateway lets no other a
   isSteering = false;
   assert.deepEqual(await heard(), ["true"]);
 });
+
+test("a quorum of one committee is enough, if t+1 of another say the same", async (context) => {
+  const seats = (first: number) => [first, first + 1, first + 2, first + 3];
+  const committee = (first: number) => seats(first).map((node) => ({ id: hex(publicKey(secret(node))), epochKey: "" }));
+  const bulletin = async () => ({ partitions: [0, 4].map((first) => ({ members: committee(first) })) });
+  const charter = { network: NETWORK, gateways: ["http://gateway.invalid"] } as Charter;
+  const pool: Pool = Object.assign(new Pool(charter, () => {}), { bulletin, sitting: bulletin }) as never;
+  let up: number[] = [];
+  context.mock.method(globalThis, "fetch", async (_: string, { body }: RequestInit) => {
+    const { members, matter, nonce } = JSON.parse(String(body));
+    const answering = seats(committee(0)[0].id === members[0] ? 0 : 4).filter((node) => up.includes(node));
+    return Response.json(testimony(answering, { matter, nonce }));
+  });
+  const isHeard = async (nodes: number[]) => {
+    up = nodes;
+    const tries = Array.from({ length: 40 }, () => pool.askAny(asked.matter, true).catch(() => undefined));
+    return (await Promise.all(tries)).includes("yes");
+  };
+  assert.equal(await isHeard([0, 1, 2, 4, 5]), true);
+  assert.equal(await isHeard([0, 1, 4, 5]), false);
+  assert.equal(await isHeard([0, 1, 2, 3, 4]), false);
+});

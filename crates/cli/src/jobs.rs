@@ -62,7 +62,9 @@ impl List {
             current
         };
         let walked = options.within(PATIENCE, AWAITED, walk).await;
-        let is_secured = listing.jobs.is_empty() || timeout(SECURING, client.secure(listing.as_of)).await == Ok(true);
+        // That no job is open can be undone too.
+        let says_nothing = listing.jobs.is_empty() && (!self.open || walked.is_err());
+        let is_secured = says_nothing || timeout(SECURING, client.secure(listing.as_of)).await == Ok(true);
         for job in &listing.jobs {
             show(job, client.refusal(job, Some(FINISHING)).await, listing.as_of, is_secured, output);
         }

@@ -88,12 +88,17 @@ export class Pool {
     });
   }
 
-  /** For what every node knows. Two committees must say the same, so that not even a captured one is believed alone. */
+  /**
+   * For what every node knows. Two committees must say the same, so that not even a captured one is believed alone.
+   * A `quorum` of one of them is enough, since a decree asks them all. Each try draws anew.
+   */
   async askAny<T>(matter: Matter, quorum = false): Promise<T> {
     const partitions = [...(await this.sitting()).partitions];
     if (partitions.length === 0) throw new Trouble("waiting");
     const draw = () => partitions.splice(Math.floor(Math.random() * partitions.length), 1);
-    const asking = [...draw(), ...draw()].map(({ members }) => this.ask<T>(members, matter, quorum));
+    const asking = [...draw(), ...draw()].map(({ members }, turn) =>
+      this.ask<T>(members, matter, quorum && turn === 0),
+    );
     const [{ found }, ...others] = await Promise.all(asking);
     if (others.some((other) => JSON.stringify(other.found) !== JSON.stringify(found))) throw new Trouble("waiting");
     return found;

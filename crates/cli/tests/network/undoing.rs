@@ -132,6 +132,13 @@ async fn a_cancellation_that_is_given_again_goes_by_how_the_job_ended() {
     lose_committee(&network, &client).await;
     run(&network, &format!("cancel {}", answered["job"].as_str().unwrap()), "60s").fails(3, "already ended");
     is_left_unsecured(&network, &format!("cancel {job}"));
+    let listed = Command::new(env!("CARGO_BIN_EXE_ledgerline"))
+        .arg("--network")
+        .arg(network.dir())
+        .args(["jobs", "--open", "--timeout", "180s"])
+        .output()
+        .unwrap();
+    assert!(String::from_utf8_lossy(&[listed.stdout, listed.stderr].concat()).contains("a decree could still undo"));
 
     start(&network, &OTHERS);
     run(&network, &format!("cancel {job}"), "180s").ok();
