@@ -64,7 +64,9 @@ impl List {
             current
         };
         let walked = options.within(PATIENCE, AWAITED, walk).await;
-        let is_secured = listing.jobs.is_empty() || timeout(SECURING, client.secure(listing.as_of)).await == Ok(true);
+        // That no job is open can be undone too.
+        let says_nothing = listing.jobs.is_empty() && (!self.open || walked.is_err());
+        let is_secured = says_nothing || timeout(SECURING, client.secure(listing.as_of)).await == Ok(true);
         let deadline = began + options.timeout.unwrap_or(PATIENCE).min(began.elapsed() + FINISHING);
         for job in &listing.jobs {
             let mut refusal = client.refusal(job, Some(GLANCE)).await;
