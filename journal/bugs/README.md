@@ -164,6 +164,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [U2. Parquet that had to be refused was saved](U2-parquet-unchecked.md)
 - [U3. `load` drew the line between a malformed file and a spoilt run wrongly](U3-malformed-or-spoilt.md)
 - [U4. One file counted twice if it was sent with two time zones](U4-own-columns-told-twice.md)
+- [U10. Two exports that cut one chain of deliveries counted a delivery twice](U10-chain-of-deliveries.md)
 - [U5. `jobs` listed a refused regression as done](U5-refused-listed-as-done.md)
 - [U7. After an outage, the trips of an added city were left out](U7-cities-in-an-outage.md)
 - [U8. The pages named the wrong cells as withheld](U8-withheld-on-the-pages.md)
@@ -181,6 +182,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [W14. A root was not the nearest float](W14-nearest-root.md)
 - [W15. `--timeout` was not kept while a regression was solved](W15-timeout-while-solving.md)
 - [X3. A decree started beyond a record that nobody had](X3-decree-beyond-the-records.md)
+- [X3b. Members pledged to a start whose records they lacked](X3b-pledges-without-records.md)
 - [Exact frames. `to_pandas(exact=True)` rounded large whole numbers](exact-frame-rounds.md)
 - [U9b. A Python connection hung in a forked process](U9b-forked-connection.md)
 - [X2. An admission that an empty block made was not safe from a decree](X2-admitted-by-an-empty-block.md)
