@@ -22,7 +22,7 @@ It replaces an expected failure of that name, which looked only at the cut. The 
 **Still open.** A baton carries only chunks that have ended, and nothing carries the home's work on a round. So a job is stuck if a round's transfers and conclusion, or one chunk, do not fit between two Seats.
 `world --scenario relay --trips 60 --kbit 300` shows it. Three quartiles by hour take 62 s without handoffs, 21 s a round. With epochs of 30 s the job had not ended after 600 s and 16 to 18 handoffs, in each of four seeds.
 With epochs of 5 and 15 s it ended, since handoffs that fill their epochs wait for jobs, and with 60 s it did too. With 200 trips, epochs of 60 s stopped it, and 90 s did not.
-Since [X3](X3-decree-beyond-the-records.md) the job on 60 trips ends with epochs of 30 s, in each of eight seeds, for a reason that was not traced. The one on 200 trips with epochs of 60 s still sticks, in each of four, and is now the test.
+Since [X3](X3-decree-beyond-the-records.md) the job on 60 trips ends with epochs of 30 s, in each of eight seeds, for a reason that was not traced. The one on 200 trips with epochs of 60 s is now the test. It stuck in two of eight seeds on one later commit, and in six on another.
 Only its deadline, four hours or more, would end a stuck job; no run waited for that. With the usual epoch of four hours, a round that does not fit is about as long as that deadline.
 
 **Tried.** Every Seat waited for half the age of the oldest running job, with no limit. All five stuck runs then ended, in 106 to 120 s and in 201 s, with two or three handoffs. But that is done by skipping epochs, for as long as any analyst keeps

@@ -184,6 +184,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [X3. A decree started beyond a record that nobody had](X3-decree-beyond-the-records.md)
 - [X3b. Members pledged to a start whose records they lacked](X3b-pledges-without-records.md)
 - [Exact frames. `to_pandas(exact=True)` rounded large whole numbers](exact-frame-rounds.md)
+- [U11. A question overran its timeout to probe silent holders](U11-probe-after-the-timeout.md)
 - [U9b. A Python connection hung in a forked process](U9b-forked-connection.md)
 - [X2. An admission that an empty block made was not safe from a decree](X2-admitted-by-an-empty-block.md)
 - [Release. Members signed for shares that they had only listed](release-of-rotten-shares.md)

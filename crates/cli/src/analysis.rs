@@ -21,8 +21,8 @@ use crate::progress::Waiting;
 use crate::{Failure, Home, Options, Output};
 
 const PATIENCE: Duration = Duration::from_secs(3600);
-/// How long the log gets to take a refused job's cancellation.
-const CANCELLING: Duration = Duration::from_secs(3);
+/// Once the time is up, how long holders get to be found missing, and then the log to take the job's cancellation.
+const LAST_LOOK: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct Query {
@@ -225,9 +225,9 @@ impl Asking {
             }
         };
         let ended = options.within(PATIENCE, "", work).await;
-        let stranded = if ended.is_err() { client.stranded().await } else { None };
+        let stranded = if ended.is_err() { timeout(LAST_LOOK, client.stranded()).await.unwrap_or(None) } else { None };
         if let Some(stranded) = &stranded
-            && let Ok(Some(refusal)) = timeout(CANCELLING, give_up(&client, &key, asked.get(), stranded, output)).await
+            && let Ok(Some(refusal)) = timeout(LAST_LOOK, give_up(&client, &key, asked.get(), stranded, output)).await
         {
             return Err(refusal.into());
         }

@@ -201,6 +201,8 @@ async fn the_member_groups_replace_a_council_that_is_lost() {
     let decreed = client.replica().current().state.council().decree().unwrap().term;
     for index in 0..8 {
         eventually("the old key is erased", || terms_on_disk(&network, index).iter().all(|&kept| kept >= decreed));
+        let folders = || fs::read_dir(network.data(index).join("council")).into_iter().flatten().flatten();
+        eventually("no draft is left", || folders().all(|it| it.file_name().to_string_lossy().contains(".era-")));
     }
 }
 

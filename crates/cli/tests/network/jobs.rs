@@ -274,6 +274,16 @@ fn a_question_that_is_sent_while_holders_and_council_are_away_is_answered_when_t
     });
 }
 
+/// To be sure that they are gone takes longer than the analyst has allowed.
+#[test]
+fn silent_holders_are_not_waited_for_beyond_the_timeout() {
+    let (network, _) = apart_from_the_council(4..8, 30);
+    network.signal(Signal::STOP, &[4, 5, 6]);
+    let asked = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "2s"]);
+    network.signal(Signal::CONT, &[4, 5, 6]);
+    assert!(asked.code == Some(4) && !asked.stderr.contains("are left"), "{asked:#?}");
+}
+
 /// Each of these takes seconds to solve.
 #[test]
 fn wide_fits_do_not_hold_up_the_list_of_jobs() {
