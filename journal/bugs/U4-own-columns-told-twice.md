@@ -24,3 +24,4 @@ they have the same start, distance and base pay. So a correction is caught even 
 the files name their apps, and otherwise unless all three are equal, or the 16 bits are by chance. A trip that is left out is listed. The tests are four cases of `overlaps.test.ts`, from "the driver corrects the app" on.
 
 That changed the format of tags, whose hash went from 56 bits to 48. A sending that corrects both the platform and the start, distance or pay is still taken for other work, since it looks the same as a second app's.
+A third tester changed the app in the file's own column, and those trips counted again too. Each file then names its app, as with two apps at once, and that was left as it is.
