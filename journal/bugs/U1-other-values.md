@@ -33,3 +33,7 @@ The older case of distances that no car could cover took them from the column of
 - A mapped end was ignored beside a guessed duration, and `--set duration_s` replaced the lengths of rows that had an end. The end now wins in both cases.
 
 The tests are the nine cases of `expected.json` from "a value with a dollar sign is in dollars" on. The cost is one more question for a driver who maps a duration.
+
+**And again.** A third tester found three faults that those fixes had brought. Mapping an end threw away the guessed duration and pickup. So with the duration mapped as well, 15 minutes were saved of 25, and a row
+with no end took a value that was set in place of its own minutes. The guesses now stay, and each row with an end passes them over. And a whole duration written `20:00` under `Time (seconds)` was guessed as time to add, so that every row was listed,
+with no way out. Such a column is now asked about. The tests are the five cases from "a duration that is mapped beside an end keeps its pickup" on. The cost is that question, which `--set added_s=0` answers.

@@ -122,6 +122,27 @@ const CASES: [string, Sent, Sent, number, number][] = [
     4,
     0,
   ],
+  [
+    "a short delivery begins the earlier chain",
+    uber("0 0 3 9, 5 5 7 50", courier),
+    uber("41 41 52 90, 70 70 75 100", courier),
+    4,
+    0,
+  ],
+  [
+    "a short delivery ends the later chain",
+    uber("41 41 52 95, 91 91 93 100", courier),
+    uber("0 0 5 40, 5 5 7 50", courier),
+    4,
+    0,
+  ],
+  [
+    "an earlier delivery cuts the start off a common chain",
+    uber("40 40 62 70, 45 45 63 72", courier),
+    uber("0 0 5 56, 40 40 62 70, 45 45 63 72, 68 68 71 130", courier),
+    3,
+    1,
+  ],
 ];
 
 let network: Network;

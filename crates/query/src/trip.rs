@@ -87,7 +87,7 @@ pub enum Origin {
 pub struct Traits {
     /// From its start to its end, which may include pauses that its duration does not.
     pub span_s: u32,
-    /// If several rides or deliveries were merged into it, the length of the shortest.
+    /// If several rides or deliveries were merged into it, the length of the shortest, each counted from the trip's start.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shortest_leg_s: Option<u32>,
     /// Whether its platform is the driver's word, and not the file's.

@@ -76,7 +76,7 @@ function areRivals(a: Work, b: Work): boolean {
   const shared = Math.min(a.start + a.span, b.start + b.span) - Math.max(a.start, b.start);
   if (a.platform !== b.platform)
     return a.amounts === b.amounts && (a.instant === b.instant || a.start === b.start) && (a.isTold || b.isTold);
-  const legMinutes = Math.min(a.legMinutes, b.legMinutes);
-  const mayShareALeg = legMinutes > 0 && shared > 60 * (legMinutes - 1);
+  const later = a.start > b.start ? a : b;
+  const mayShareALeg = Math.min(a.legMinutes, b.legMinutes) > 0 && shared > 60 * (later.legMinutes - 1);
   return 2 * shared > Math.min(a.span, b.span) || a.instant === b.instant || mayShareALeg;
 }

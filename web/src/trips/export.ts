@@ -34,7 +34,7 @@ export interface Export {
 export interface Span {
   /** From its start to its end, which may be more than it was worked on. */
   seconds: number;
-  /** In seconds, if there are several. */
+  /** The seconds from its start to the first drop-off, if there are several. */
   shortestLeg?: number;
   places: Place[];
 }

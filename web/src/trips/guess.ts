@@ -32,10 +32,10 @@ export function guess(table: Table, recipe: Recipe): Recipe {
     if (field === "added_s") free = free.filter((column) => !isWholeDuration(table, column));
     const columns = patterns.map((it) => fitting(field, it, free)).find((it) => it.length > 0) ?? [];
     const isMentioned = MENTIONS[field] && fitting(field, MENTIONS[field], free).length > 0;
-    if (columns.length === 1) {
+    if (columns.length === 1 && !(field === "added_s" && isInDoubt(table, columns[0]))) {
       fields[field] = { ...fields[field], ...sourceOf(table, field, columns[0]), guessed: true };
       free = free.filter((it) => it !== columns[0]);
-    } else if (columns.length > 1 || isMentioned) fields[field] = {};
+    } else if (columns.length > 0 || isMentioned) fields[field] = {};
   }
   if (/ usd$/.test(words(fields.base_pay_cents?.column ?? ""))) fields.currency ??= { value: "usd" };
   return { ...recipe, fields, checks: currencyChecks(table) };
@@ -49,11 +49,16 @@ export function currencyChecks({ header }: Table): Recipe["checks"] {
 }
 
 /** Whether a column of bare seconds has too many to be those beyond the minutes. */
-function isWholeDuration(table: Table, column: string): boolean {
+const isWholeDuration = (table: Table, column: string) => hasMostlyMinutes(table, column, (cell) => !/\d/.test(cell));
+
+/** Whether it would have too many, were numbers that cannot be read counted against it. */
+const isInDoubt = (table: Table, column: string) => hasMostlyMinutes(table, column, () => true);
+
+function hasMostlyMinutes(table: Table, column: string, ifUnread: (cell: string) => boolean): boolean {
   const cells = BARE_SECONDS.test(words(column)) ? filled(table, column) : [];
   const isUnfit = (cell: string) => {
     const seconds = attempt(() => amountIn(table, cell, "added_s", "seconds"));
-    return seconds instanceof Unusable ? !/\d/.test(cell) : seconds >= 60;
+    return seconds instanceof Unusable ? ifUnread(cell) : seconds >= 60;
   };
   return 2 * cells.filter(isUnfit).length > cells.length;
 }

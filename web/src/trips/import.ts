@@ -169,10 +169,12 @@ class Reader {
 
   private duration(start: string): number {
     const { duration_s, added_s, ended_at } = this.recipe.fields;
-    const added =
-      added_s && this.text(added_s) ? this.field("added_s", (text, it) => this.amount("added_s", text, it)) : 0;
-    const isGiven =
-      duration_s?.column !== undefined || (duration_s?.value !== undefined && !this.cell(ended_at?.column));
+    // An end gives all of the length, so it outranks a guessed duration and what was guessed as to be added to that.
+    const isMapped = duration_s?.column !== undefined && !duration_s.guessed;
+    const hasDuration = (duration_s?.column ?? duration_s?.value) !== undefined;
+    const isGiven = isMapped || (hasDuration && !this.cell(ended_at?.column));
+    const isAdded = added_s && (isGiven || !added_s.guessed) && this.text(added_s);
+    const added = isAdded ? this.field("added_s", (text, it) => this.amount("added_s", text, it)) : 0;
     return this.field(isGiven ? "duration_s" : "ended_at", (text, source) => {
       const seconds = isGiven ? this.amount("duration_s", text, source) : this.until(start, text, source);
       return this.within(seconds + added, "duration", text);

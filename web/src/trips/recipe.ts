@@ -65,13 +65,9 @@ export function amended(recipe: Recipe, field: Field, source?: Source): Recipe {
     if (recipe.guessed && column !== undefined && fields[other]?.column?.toLowerCase() === column)
       fields[other] = OTHER.fields[other];
   }
-  // An end gives all of a trip's length. Another duration may or may not include the time to add, so that is asked.
+  // Another duration may or may not include the time to add, so that is asked.
   const isOther = column !== undefined && column !== recipe.fields[field]?.column?.toLowerCase();
-  const retracted: Partial<Record<Field, Field[]>> = { ended_at: ["duration_s", "added_s"], duration_s: ["added_s"] };
-  for (const name of (isOther && retracted[field]) || []) {
-    const { guessed, value } = fields[name] ?? {};
-    if (guessed) fields[name] = value !== undefined || field === "duration_s" ? { value } : undefined;
-  }
+  if (isOther && field === "duration_s" && fields.added_s?.guessed) fields.added_s = { value: fields.added_s.value };
   return { ...recipe, fields: { ...fields, [field]: source } };
 }
 

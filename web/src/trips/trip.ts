@@ -20,7 +20,7 @@ export interface Trip {
   surge_pct: number;
   /** If it was read from an app's export, or from notes: the seconds from its start to its end. It is not stored. */
   span_s?: number;
-  /** Nor is this: if several rides or deliveries were merged into it, the length of the shortest. */
+  /** Nor is this: if several rides or deliveries were merged into it, the length of the shortest, each counted from the trip's start. */
   shortest_leg_s?: number;
   /** Nor this: whether its platform is the driver's word, and not the file's. */
   is_platform_told?: boolean;

@@ -10,7 +10,7 @@ use ledgerline_sharing::{Digest, Seed};
 
 use super::TAG_BYTES;
 
-/// The kind of file and the platform, the start on the wall clock, the span, the minutes of a merged trip's shortest leg,
+/// The kind of file and the platform, the start on the wall clock, the span, the minutes to a merged trip's first drop-off,
 /// a keyed hash of the distance and the pay, one of the whole trip, and the offset from UTC.
 pub(super) type Tag = [u8; TAG_BYTES];
 
@@ -121,9 +121,10 @@ impl Work<'_> {
             let is_alike = self.0[8..10] == other.0[8..10] && (is_same_instant || self.start() == other.start());
             return is_alike && (self.0[0] | other.0[0]) & TOLD != 0;
         }
-        // Two merged trips can have a leg in common, though it is a small part of either.
-        let leg_minutes = i64::from(self.0[7].min(other.0[7]));
-        let may_share_a_leg = leg_minutes > 0 && shared > 60 * (leg_minutes - 1);
+        // Two merged trips can have a leg in common, though it is a small part of either. It ends within both, so the
+        // later one must have dropped something off before the earlier one ends.
+        let later = if self.start() > other.start() { self } else { other };
+        let may_share_a_leg = self.0[7].min(other.0[7]) > 0 && shared > 60 * (i64::from(later.0[7]) - 1);
         2 * shared > self.span().min(other.span()) || is_same_instant || may_share_a_leg
     }
 }

@@ -33,7 +33,7 @@ pub struct Export {
 pub(super) struct Span {
     /// From its start to its end, which may be more than it was worked on.
     pub seconds: u32,
-    /// If there are several.
+    /// From its start to the first drop-off, if there are several.
     pub shortest_leg_s: Option<u32>,
     pub places: Vec<Place>,
 }

@@ -67,7 +67,9 @@ pub fn guess(table: &Table, mut recipe: Recipe) -> Recipe {
         }
         let columns = patterns.iter().map(|it| fitting(field, it, &free)).find(|it| !it.is_empty()).unwrap_or_default();
         let is_mentioned = HEADINGS.mentions.get(field).is_some_and(|it| !fitting(field, it, &free).is_empty());
-        if let [column] = columns[..] {
+        if let [column] = columns[..]
+            && !(field == "added_s" && is_in_doubt(table, column))
+        {
             let value = recipe.fields.remove(field).and_then(|it| it.value);
             recipe.fields.insert(field.clone(), Source { value, guessed: true, ..Source::of(table, field, column) });
             free.retain(|&it| it != column);
@@ -95,11 +97,18 @@ pub(super) fn currency_checks(table: &Table) -> Vec<Check> {
 /// Whether a column of bare seconds has too many to be those beyond the minutes. A number that cannot be read does not
 /// count against it: its row is then listed, and not saved short.
 fn is_whole_duration(table: &Table, column: &str) -> bool {
+    has_mostly_minutes(table, column, |cell| !cell.contains(|it: char| it.is_ascii_digit()))
+}
+
+/// Whether it would have too many, were such numbers counted against it.
+fn is_in_doubt(table: &Table, column: &str) -> bool {
+    has_mostly_minutes(table, column, |_| true)
+}
+
+fn has_mostly_minutes(table: &Table, column: &str, if_unread: fn(&str) -> bool) -> bool {
     let cells = if BARE_SECONDS.is_match(&words(column)) { table.filled(column) } else { Vec::new() };
-    let is_unfit = |cell: &str| match amount_in(table, cell, "added_s", Some("seconds")) {
-        Ok(seconds) => seconds >= 60,
-        Err(_) => !cell.contains(|it: char| it.is_ascii_digit()),
-    };
+    let is_unfit =
+        |cell: &str| amount_in(table, cell, "added_s", Some("seconds")).map_or(if_unread(cell), |it| it >= 60);
     2 * cells.iter().filter(|cell| is_unfit(cell)).count() > cells.len()
 }
 

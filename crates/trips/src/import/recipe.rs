@@ -114,22 +114,12 @@ impl Recipe {
         self.fields.extend(Self::other().fields.remove_entry(&other));
     }
 
-    /// Takes back the guesses about a trip's length that do not go with this column. An end gives all of the length.
-    /// Another duration may or may not include the time that was to be added, so that is asked.
+    /// Another duration may or may not include the time that was guessed as to be added, so that is asked.
     pub(super) fn retract_length(&mut self, column: &str, field: &str) {
         let is_other = self.column(field).is_none_or(|it| it.to_lowercase() != column.to_lowercase());
-        let retracted: &[&str] = match field {
-            "ended_at" => &["duration_s", "added_s"],
-            "duration_s" if is_other => &["added_s"],
-            _ => &[],
-        };
-        for &name in retracted {
-            if self.fields.get(name).is_some_and(|it| it.guessed) {
-                let value = self.fields.remove(name).and_then(|it| it.value);
-                if value.is_some() || field == "duration_s" {
-                    self.fields.insert(name.into(), Source { value, ..Source::default() });
-                }
-            }
+        if let Some(added) = self.fields.get_mut("added_s").filter(|it| it.guessed && is_other && field == "duration_s")
+        {
+            *added = Source { value: added.value.take(), ..Source::default() };
         }
     }
 

@@ -129,11 +129,14 @@ impl RowReader<'_> {
     }
 
     fn duration(&self, start: Timestamp) -> Result<u32, String> {
-        let added = self.recipe.fields.get("added_s").filter(|source| !self.text(source).is_empty());
+        let fields = &self.recipe.fields;
+        let has_end = fields.get("ended_at").is_some_and(|it| self.filled(it.column.as_ref()).is_some());
+        // An end gives all of the length, so it outranks a guessed duration and what was guessed as to be added to that.
+        let is_mapped = fields.get("duration_s").is_some_and(|it| it.column.is_some() && !it.guessed);
+        let is_given = is_mapped || self.recipe.has("duration_s") && !has_end;
+        let added = fields.get("added_s").filter(|it| (is_given || !it.guessed) && !self.text(it).is_empty());
         let added =
             added.map_or(Ok(0), |_| self.field("added_s", |text, source| self.amount("added_s", text, source)))?;
-        let has_end = self.recipe.fields.get("ended_at").is_some_and(|it| self.filled(it.column.as_ref()).is_some());
-        let is_given = self.recipe.column("duration_s").is_some() || self.recipe.has("duration_s") && !has_end;
         self.field(if is_given { "duration_s" } else { "ended_at" }, |text, source| {
             let seconds =
                 if is_given { self.amount("duration_s", text, source)? } else { self.until(start, text, source)? };

@@ -46,7 +46,7 @@ export function joinUbers(tables: Table[]): Export {
     else {
       table.rows.push({ place: job.legs[0].place, cells: cellsOf(job, work) });
       byRow.push(sumOf(job.payments));
-      const lengths = job.legs.map(({ began, droppedOff }) => Math.max(0, droppedOff - Math.max(began, work.start)));
+      const lengths = job.legs.map(({ droppedOff }) => Math.max(0, droppedOff - work.start));
       const shortestLeg = lengths.length > 1 ? lengths.reduce((a, b) => Math.min(a, b)) : undefined;
       spans.push({ seconds: work.end - work.start, shortestLeg, places: job.legs.map(({ place }) => place) });
     }

@@ -58,10 +58,10 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
         } else {
             table.rows.push(Row { place: job.legs[0].place.clone(), cells: cells(job, &work) });
             by_row.push(sum(&job.payments));
-            let since = |start: i64, end: i64| (end - start.max(work.start)).clamp(0, u32::MAX.into()) as u32;
-            let lengths = job.legs.iter().map(|leg| since(leg.began, leg.dropped_off));
+            let since = |end: i64| (end - work.start).clamp(0, u32::MAX.into()) as u32;
+            let lengths = job.legs.iter().map(|leg| since(leg.dropped_off));
             spans.push(Span {
-                seconds: since(work.start, work.end),
+                seconds: since(work.end),
                 shortest_leg_s: lengths.min().filter(|_| job.legs.len() > 1),
                 places: job.legs.iter().map(|leg| leg.place.clone()).collect(),
             });
