@@ -1,6 +1,6 @@
 # X3b. Members pledged to a start whose records they lacked
 
-**Status:** fixed
+**Status:** fixed, but for some decrees that need no pledge
 
 **Found by.** A tester of the fix of [X3](X3-decree-beyond-the-records.md).
 
@@ -13,19 +13,30 @@ The others had refused to jump there, but pledged. And a councillor jumped witho
 **Fix.** A pledge now says that the member is at the start, and has its partitions' recent records (`log/decrees.rs`). It is bound at once, follows the log that far, and signs then.
 So t+1 honest members of each pledged committee have the records, whatever the draft guessed. A node of an earlier era may obey the decree that lies on its way.
 
-Two rules are gone. A councillor no longer gives in after a minute. Nor does it refuse snapshots for its first thirty seconds ([K5](K5-records-never-repaired.md)), since it waits for the records anyway.
-So intact members never get ahead of the records while the log stands still, and once 2t+1 of each committee are up, the draft finds a start that they can all reach.
+A councillor no longer gives in after a minute. So intact members never get ahead of the records while the log stands still, and once 2t+1 of each committee are up, the draft finds a start that they can all reach.
 
 The draft goes only by committees that must pledge. If there is none, it starts no higher than over a third of the nodes that show any log have come.
+Those may all lack the records: after an earlier decree, new and wiped nodes jump to its era without them. So where t+1 members of a committee are behind, the drafter and each signer
+then fetch and prove that partition's recent records. If nobody hands them over, the draft starts where those members are (`client/src/survey.rs`).
 
-**What remains.** With `--unpledged` for every partition nobody pledges, so over a third of those nodes, or a lone one, could lead the draft beyond the records. After an earlier decree that includes new and wiped nodes,
-which jump to its era without records. A member that is kept from a record while
+A node that handed over one record in each reply kept its place as the first to be asked, and could draw a jump out. It now goes last (`follower/records.rs`).
+
+**What remains.** With `--unpledged` for every partition nobody pledges, and over a third of the nodes that show any log can still lead the draft beyond the records, in two ways.
+
+- Fewer than t+1 members of the committee answer from an earlier state. Going by fewer, or by any node's earlier state, was considered and not built: one liar or one old disk could then
+  take every partition back as far as it liked whenever a record is missing. Refusing to draft would leave no way out when a record is gone for good.
+  See `bystanders::open_bugs::a_decree_that_hears_only_t_members_does_not_start_beyond_the_records`.
+- Liars show the records to the drafter and the signers, and to nobody else. The decree would have to carry the records, which changes its format. That was not built, and has no test of its own.
+
+A member that is kept from a record while
 the council makes blocks still jumps without it, as does one that obeys a decree. It then withholds its pledge until it has the record, and counts as one of the t.
 
 **Test.** In `network/bystanders.rs`: `members_pledge_to_no_start_whose_records_they_lack`, `a_councillor_does_not_follow_a_damaged_member_however_long_the_groups_take` and
-`a_decree_that_needs_no_pledge_does_not_start_from_a_damaged_members_state`. `decrees::a_member_that_missed_a_decree_and_is_bound_to_its_rival_can_pledge_to_the_next` guards the way through an earlier decree.
+`a_decree_that_needs_no_pledge_does_not_start_from_a_damaged_members_state`. For the draft's own look at the records, `a_decree_that_needs_no_pledge_does_not_follow_most_nodes_beyond_the_records`,
+and `a_node_that_drips_records_is_asked_last` in `client/tests/terms.rs`. `decrees::a_member_that_missed_a_decree_and_is_bound_to_its_rival_can_pledge_to_the_next` guards the way through an earlier decree.
 Older tests bound nodes to starts that nobody had, and took the signature as the sign of it. They now read the node's folder, and also check that it signs at the start and nowhere else.
-K5's test now destroys the relay's books, since a relay that has them is no danger.
+K5's first test of a relay now destroys that relay's books.
 
 **Cost.** With a damaged member ahead and under 2t+1 intact ones up, the groups learn only at the pledges that they must start more and draft again. A member that is behind pledges later.
 If a recent record is gone from every disk, its partition needs `--unpledged`, and a stopped log that waits for a councillor who must jump over it needs a decree. No format has changed.
+A draft that needs no pledge may fetch a partition's recent records, and if their only holders are down it starts earlier, for all partitions, and says so.

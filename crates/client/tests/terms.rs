@@ -226,7 +226,11 @@ impl<F: Fn(wire::Follow) -> Update + Send + Sync + 'static> Host for Upstream<F>
 }
 
 async fn upstream(number: u8, answer: impl Fn(wire::Follow) -> Update + Send + Sync + 'static) -> (Peer, Endpoint) {
-    let endpoint = Endpoint::new(&key(number), ledgerline_net::Config::default(), Arc::new(Upstream(answer)));
+    serve(number, Upstream(answer)).await
+}
+
+async fn serve(number: u8, host: impl Host + 'static) -> (Peer, Endpoint) {
+    let endpoint = Endpoint::new(&key(number), ledgerline_net::Config::default(), Arc::new(host));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let peer = Peer { key: endpoint.key(), address: listener.local_addr().unwrap() };
     endpoint.listen(listener);
@@ -246,6 +250,44 @@ async fn a_past_council_cannot_choose_the_state_that_a_decree_starts_from() {
     let (found, fallen_back) = tokio::join!(survey(vec![honest.0, liar.0]), survey(vec![behind.0]));
     assert!(found.highest == genuine.reached);
     assert!(fallen_back.highest == first.reached, "no node has the later blocks' records");
+}
+
+/// Answers every request with these records.
+struct Keeper(Vec<Proved>);
+
+impl Host for Keeper {
+    fn standing(&self, _: &PublicKey) -> Standing {
+        Standing::Node
+    }
+
+    fn message(&self, _: PublicKey, _: Bytes) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
+    fn request(self: Arc<Self>, _: PublicKey, _: Bytes) -> BoxFuture<'static, Bytes> {
+        Box::pin(ready(wire::encode(&self.0)))
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_drips_records_is_asked_last() {
+    let (history, mut tree) = (History::Public(0), Tree::default());
+    let event = Event::Cancelled { job: JobId(Digest::default()), version: None, opened: Vec::new() };
+    let records = [1, 2, 3].map(|it| Record { position: Position(it), time_ms: it, event: event.clone() });
+    records.iter().for_each(|record| tree.push(record.leaf()));
+    let (replica, all) = (Replica::new(network(&Notary::fresh())), tree.accumulator(tree.count()).unwrap());
+    let prove = |(record, index): (&Record, u64)| Proved {
+        record: record.clone(),
+        path: tree.path(index, tree.count()).unwrap(),
+    };
+    let keeper = |count| Keeper(records.iter().zip(0..count).map(prove).collect());
+    let (liar, honest) = (serve(21, keeper(1)).await, serve(22, keeper(tree.count())).await);
+
+    let (follower, mut sources) = (Follower::new(replica, Endpoint::client(&key(20)), Vec::new()), [liar.0, honest.0]);
+    for _ in 0..2 {
+        assert!(!follower.records_in(&all, &mut sources, history, 0, 1024).await.is_empty());
+        assert!(sources == [honest.0, liar.0]);
+    }
 }
 
 /// Whoever sends a long snapshot is listened to for a minute, though its blocks are old.

@@ -9,6 +9,7 @@ use crate::decrees::{FOUNDERS, OTHERS, answer, apart, back_up_logs, lose_council
 use crate::disks::snapshot_position;
 use crate::handoffs::names_in;
 use crate::harness::{Cooperative, eventually};
+use crate::log::connect;
 use crate::trips::{Row, totals};
 
 const BYSTANDER: usize = 8;
@@ -117,6 +118,39 @@ async fn a_decree_that_needs_no_pledge_does_not_start_from_a_damaged_members_sta
     assert_eq!(answer(&network)["rows"], totals(&early));
 }
 
+/// Has a decree made without pledges, while the founders have a later state than the committee, and none of its records.
+async fn decree_among_damaged_bystanders(members: &[usize]) -> (Cooperative, Vec<Row>) {
+    let network = apart();
+    let early = network.synthesize(20, 1);
+    network.load(&early).ok();
+    await_snapshots(&network, &OTHERS);
+    let put_back = back_up_logs(&network, OTHERS);
+    network.load(&network.synthesize(20, 2)).ok();
+    let beyond = network.status()["position"].as_u64().unwrap();
+    await_snapshots(&network, &FOUNDERS);
+    network.kill(&network.running());
+    put_back();
+    for index in FOUNDERS {
+        burn_books(&network, index);
+        fs::remove_dir_all(network.data(index).join("council")).unwrap();
+    }
+    _ = fs::remove_file(network.dir().join("checkpoint"));
+    start(&network, &[&FOUNDERS, members].concat());
+    recover(&network, "--unpledged 0");
+    let client = connect(&network).await;
+    let decreed = || client.replica().current().state.council().restarts().last().map(|it| it.position.0);
+    eventually("the decree is in force", || decreed().is_some());
+    assert!(decreed() < Some(beyond), "the decree has started beyond the records");
+    (network, early)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_decree_that_needs_no_pledge_does_not_follow_most_nodes_beyond_the_records() {
+    let (network, early) = decree_among_damaged_bystanders(&OTHERS[..2]).await;
+    start(&network, &OTHERS[2..]);
+    assert_eq!(answer(&network)["rows"], totals(&early));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_councillor_does_not_follow_a_damaged_member_however_long_the_groups_take() {
     let network = Cooperative::up("--nodes 4 --committee 4 --min-drivers 1 --version-gap 0");
@@ -159,7 +193,13 @@ fn records_that_nobody_has_keep_no_newcomer_from_a_log_that_grows() {
 
 mod open_bugs {
     use super::*;
-    use crate::log::connect;
+
+    /// X3b.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "the decree has started beyond the records")]
+    async fn a_decree_that_hears_only_t_members_does_not_start_beyond_the_records() {
+        decree_among_damaged_bystanders(&OTHERS[..1]).await;
+    }
 
     /// X3.
     #[tokio::test(flavor = "multi_thread")]

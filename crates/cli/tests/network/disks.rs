@@ -225,16 +225,42 @@ fn councillors_make_the_records_again_from_their_own_blocks_though_a_relay_offer
     crate::bystanders::burn_books(&network, 4);
     network.local("start", "4").ok();
     (0..4).for_each(|index| fs::remove_dir_all(network.data(index).join("log")).unwrap());
-    // Each is first offered the snapshot while it is alone, and its seat cannot start.
+    restart_after_an_offer(&network);
+    books.check(&network);
+}
+
+/// The relay has all the records that a jump waits for, but none from before the committee's draw.
+#[test]
+fn councillors_make_archived_records_again_though_a_relay_offers_a_snapshot() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --council 4 --grace 20s --min-drivers 1 --version-gap 0");
+    let mut books = Books::default();
+    books.load(&network, 30);
+    network.local("add", "1 --no-council").ok();
+    network.local("leave", "3 --shares-only --timeout 180s").ok();
+    await_no_handoff(&network);
+    network.local("add", "1 --no-council").ok();
+    let position = network.status()["position"].as_u64();
+    eventually("the relay has a snapshot that is past the handoff", || snapshot_position(&network, 5) >= position);
+    network.kill(&network.running());
+    network.local("start", "5").ok();
+    (0..5).for_each(|index| fs::remove_dir_all(network.data(index).join("log")).unwrap());
+    restart_after_an_offer(&network);
+    books.check(&network);
+}
+
+/// Each councillor is first offered a snapshot while it is alone, and its seat cannot start.
+fn restart_after_an_offer(network: &Cooperative) {
     for (index, folder) in folders(network.dir()).unwrap().into_iter().enumerate().take(4) {
         let (founders, aside) = (folder.path().join("founders"), network.dir().join("aside"));
         fs::rename(&founders, &aside).unwrap();
         network.local("start", &index.to_string()).ok();
-        let has_declined = || fs::read_to_string(network.log(index)).unwrap().contains("nobody has handed over");
-        eventually("it has been offered one", || has_declined() || snapshot_position(&network, index).is_some());
+        let has_declined = || {
+            let log = fs::read_to_string(network.log(index)).unwrap();
+            log.contains("takes no snapshot yet") || log.contains("nobody has handed over")
+        };
+        eventually("it has been offered one", || has_declined() || snapshot_position(network, index).is_some());
         network.kill(&[index]);
         fs::rename(aside, founders).unwrap();
     }
     network.restart();
-    books.check(&network);
 }

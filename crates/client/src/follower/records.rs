@@ -16,6 +16,8 @@ use crate::wire::{self, Follow, Records};
 /// Where all nodes are asked once, each has this long to itself before the next is asked too, and this long in all.
 const HEAD_START: Duration = Duration::from_millis(100);
 const ONE_TRY: Duration = Duration::from_secs(5);
+/// A node may cut a reply short at this size. An honest one that has the records goes on to twice as much.
+const FAIR_BYTES: usize = 256 << 10;
 
 impl Follower {
     /// From one to `limit` consecutive records of a history, each proved against the state. It waits for the state to
@@ -61,17 +63,16 @@ impl Follower {
         sources
     }
 
-    /// Up to `limit` consecutive records of such a state, or none once all the `sources` have failed. The one that
-    /// hands them over is put first.
+    /// Up to `limit` consecutive records of a history in such a state, or none once all the `sources` have failed. The one that
+    /// hands them over is put first, or last if it is sparing with them.
     pub async fn records_in(
         &self,
-        state: &State,
+        accumulator: &Accumulator,
         sources: &mut [Peer],
         history: History,
         from: u64,
         limit: u32,
     ) -> Vec<Record> {
-        let Ok(accumulator) = state.history(history) else { return Vec::new() };
         let request = Records { history, from, limit, of: accumulator.count() };
         let ask = async |(turn, peer): (usize, Peer)| {
             sleep(HEAD_START * turn as u32).await;
@@ -80,7 +81,11 @@ impl Follower {
         let mut calls = FuturesUnordered::from_iter(sources.iter().copied().enumerate().map(ask));
         while let Some((turn, proofs)) = calls.next().await {
             if !proofs.is_empty() {
-                sources.swap(0, turn);
+                let is_all = proofs.len() as u64 >= request.of.saturating_sub(from).min(limit.into());
+                match is_all || wire::encode(&proofs).len() >= FAIR_BYTES {
+                    true => sources.swap(0, turn),
+                    false => sources[turn..].rotate_left(1),
+                }
                 return proofs.into_iter().map(|proved| proved.record).collect();
             }
         }

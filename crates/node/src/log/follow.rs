@@ -4,14 +4,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::wire;
-use ledgerline_client::{age, is_fresh};
+use ledgerline_client::wire::{self, Update};
+use ledgerline_client::{age, is_fresh, now_ms};
 use ledgerline_ledger::{Endorsed, Entry, Item, Reveal, Snapshot, Statement};
 use ledgerline_net::Peer;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::jumps::Jumps;
-use crate::{Node, blocking};
+use crate::{Node, blocking, council};
 
 /// Each relay has about this many nodes that may pick it, for each of their two upstreams.
 const FAN_OUT: usize = 16;
@@ -22,11 +22,39 @@ const SILENCE: Duration = Duration::from_secs(3);
 /// A member that is catching up does nothing about states older than this, for which nobody is waiting.
 const WORTH_ACTING_ON: Duration = Duration::from_secs(30);
 
+/// The start of a node that may have blocks in its seat on the council which it has not applied.
+///
+/// A snapshot has no records. If the whole council restarted and jumped to one, nobody would make those of the blocks before it.
+struct Replay {
+    began: Instant,
+    began_ms: u64,
+}
+
+impl Replay {
+    /// By now the seat has delivered what it has, or never will.
+    const LONGEST: Duration = Duration::from_secs(30);
+
+    fn of(node: &Node) -> Option<Self> {
+        council::is_on_disk(&node.folder).then(|| Self { began: Instant::now(), began_ms: now_ms() })
+    }
+
+    /// A block that is newer than this node's start shows that other members have applied all before it.
+    fn bars(&self, update: &Update) -> bool {
+        let Some(snapshot) = update.snapshot.as_ref().filter(|it| it.endorsement.is_some()) else { return false };
+        // A block beyond the snapshot is checked before anything is taken.
+        let last = update.blocks.last().map(|last| last.block.header).filter(|last| last.height > snapshot.height);
+        last.is_none_or(|last| last.time_ms <= self.began_ms) && self.began.elapsed() < Self::LONGEST
+    }
+}
+
 /// Follows relays whenever this node has no seat, or its seat is silent. It picks them afresh for each new council.
 pub async fn follow(node: &Arc<Node>) -> Infallible {
-    let jumps = &Jumps::default();
+    let (replay, jumps) = (&Replay::of(node), &Jumps::default());
     let take = |update| async move {
-        if !jumps.prepare(node, &update).await? {
+        if replay.as_ref().is_some_and(|replay| replay.bars(&update)) {
+            tracing::info!("this node takes no snapshot yet, since its seat may have the blocks before it");
+            return Ok(());
+        } else if !jumps.prepare(node, &update).await? {
             return Ok(());
         }
         let node = node.clone();

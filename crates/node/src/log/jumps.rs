@@ -2,8 +2,6 @@
 //!
 //! A decree may start from any state that an honest node has, and the council's books are gone by then. So the records come
 //! first: a node jumps once it has all that [everybody keeps](Title::common), and so never has a state without them.
-//!
-//! That also lets a council that has restarted apply the blocks in its own seats, whose records nobody else would make.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -62,6 +60,7 @@ fn landing(node: &Node, update: Update) -> Result<Option<Arc<Snapshot>>, BadUpda
 
 /// Brings a book up to a state, and says whether the others had all of it. A disk that fails keeps no node from the log.
 async fn complete(node: &Arc<Node>, landing: &Arc<Snapshot>, title: Title) -> bool {
+    let Ok(accumulator) = landing.state.history(title.history()) else { return true };
     let mut sources = node.follower.sources(&landing.state);
     loop {
         let (own, wanted) = (node.clone(), landing.clone());
@@ -70,7 +69,7 @@ async fn complete(node: &Arc<Node>, landing: &Arc<Snapshot>, title: Title) -> bo
             own.log.histories.next_missing(title, &wanted.state)
         };
         let Some(from) = blocking(next_missing).await else { return true };
-        let records = node.follower.records_in(&landing.state, &mut sources, title.history(), from, PAGE).await;
+        let records = node.follower.records_in(accumulator, &mut sources, title.history(), from, PAGE).await;
         if records.is_empty() {
             return false;
         } else if !file_page(node, title, from, records).await {
