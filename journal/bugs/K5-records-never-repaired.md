@@ -11,8 +11,8 @@ records, they jumped to a relay's snapshot, past the blocks from which the counc
 
 **Fix.** Each book has a search of its own. For its first 30 s, a node with a term on its disk takes a snapshot only from a relay that also has
 a block made since its start, which shows that other councillors have applied all before it. Its own seat delivers its blocks meanwhile.
-The fix of [X3b](X3b-pledges-without-records.md) took that rule out, since no node jumps without the recent records while the log stands still. A tester of that fix showed that
-archived records were then lost again, since no jump waits for those. The rule is back, and `disks::councillors_make_archived_records_again_though_a_relay_offers_a_snapshot` holds it.
+The fix of [X3b](X3b-pledges-without-records.md) took that rule out, since no node jumps without the recent records while the log stands still. But no jump waits for
+archived records, as a tester of that fix pointed out, so the rule is back. No test shows a loss without it. Records from a term that has ended cannot be made again, since its blocks are erased.
 
 **Test.** `disks::members_whose_records_are_lost_repair_their_other_books_and_are_no_holders` and
 `disks::councillors_make_the_records_again_from_their_own_blocks_though_a_relay_offers_a_snapshot`.

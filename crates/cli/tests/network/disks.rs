@@ -229,25 +229,6 @@ fn councillors_make_the_records_again_from_their_own_blocks_though_a_relay_offer
     books.check(&network);
 }
 
-/// The relay has all the records that a jump waits for, but none from before the committee's draw.
-#[test]
-fn councillors_make_archived_records_again_though_a_relay_offers_a_snapshot() {
-    let network = Cooperative::up("--nodes 4 --committee 4 --council 4 --grace 20s --min-drivers 1 --version-gap 0");
-    let mut books = Books::default();
-    books.load(&network, 30);
-    network.local("add", "1 --no-council").ok();
-    network.local("leave", "3 --shares-only --timeout 180s").ok();
-    await_no_handoff(&network);
-    network.local("add", "1 --no-council").ok();
-    let position = network.status()["position"].as_u64();
-    eventually("the relay has a snapshot that is past the handoff", || snapshot_position(&network, 5) >= position);
-    network.kill(&network.running());
-    network.local("start", "5").ok();
-    (0..5).for_each(|index| fs::remove_dir_all(network.data(index).join("log")).unwrap());
-    restart_after_an_offer(&network);
-    books.check(&network);
-}
-
 /// Each councillor is first offered a snapshot while it is alone, and its seat cannot start.
 fn restart_after_an_offer(network: &Cooperative) {
     for (index, folder) in folders(network.dir()).unwrap().into_iter().enumerate().take(4) {
