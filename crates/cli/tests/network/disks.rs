@@ -225,16 +225,23 @@ fn councillors_make_the_records_again_from_their_own_blocks_though_a_relay_offer
     crate::bystanders::burn_books(&network, 4);
     network.local("start", "4").ok();
     (0..4).for_each(|index| fs::remove_dir_all(network.data(index).join("log")).unwrap());
-    // Each is first offered the snapshot while it is alone, and its seat cannot start.
+    restart_after_an_offer(&network);
+    books.check(&network);
+}
+
+/// Each councillor is first offered a snapshot while it is alone, and its seat cannot start.
+fn restart_after_an_offer(network: &Cooperative) {
     for (index, folder) in folders(network.dir()).unwrap().into_iter().enumerate().take(4) {
         let (founders, aside) = (folder.path().join("founders"), network.dir().join("aside"));
         fs::rename(&founders, &aside).unwrap();
         network.local("start", &index.to_string()).ok();
-        let has_declined = || fs::read_to_string(network.log(index)).unwrap().contains("nobody has handed over");
-        eventually("it has been offered one", || has_declined() || snapshot_position(&network, index).is_some());
+        let has_declined = || {
+            let log = fs::read_to_string(network.log(index)).unwrap();
+            log.contains("takes no snapshot yet") || log.contains("nobody has handed over")
+        };
+        eventually("it has been offered one", || has_declined() || snapshot_position(network, index).is_some());
         network.kill(&[index]);
         fs::rename(aside, founders).unwrap();
     }
     network.restart();
-    books.check(&network);
 }
