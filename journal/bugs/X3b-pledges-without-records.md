@@ -19,6 +19,8 @@ The draft goes only by committees that must pledge. If there is none, it starts 
 Those may all lack the records: after an earlier decree, new and wiped nodes jump to its era without them. So where t+1 members of a committee are behind, the drafter and each signer
 then fetch and prove that partition's recent records. If nobody hands them over, the draft starts where those members are (`client/src/survey.rs`).
 
+A member looked for missing records only at each new block, so one that rotted while the log stood still kept it from pledging. It now also looks every ten seconds (`log/upkeep.rs`).
+
 A node that handed over one record in each reply kept its place as the first to be asked, and could draw a jump out. It now goes last (`follower/records.rs`).
 
 **What remains.** With `--unpledged` for every partition nobody pledges, and over a third of the nodes that show any log can still lead the draft beyond the records, in two ways.
@@ -35,7 +37,7 @@ the council makes blocks still jumps without it, as does one that obeys a decree
 
 **Test.** In `network/bystanders.rs`: `members_pledge_to_no_start_whose_records_they_lack`, `a_councillor_does_not_follow_a_damaged_member_however_long_the_groups_take` and
 `a_decree_that_needs_no_pledge_does_not_start_from_a_damaged_members_state`. For the draft's own look at the records, `a_decree_that_needs_no_pledge_does_not_follow_most_nodes_beyond_the_records`,
-and `a_node_that_drips_records_is_asked_last` in `client/tests/terms.rs`. `decrees::a_member_that_missed_a_decree_and_is_bound_to_its_rival_can_pledge_to_the_next` guards the way through an earlier decree.
+for rot, `a_member_mends_a_record_that_rots_while_the_log_stands_still_and_pledges`, and `a_node_that_drips_records_is_asked_last` in `client/tests/terms.rs`. `decrees::a_member_that_missed_a_decree_and_is_bound_to_its_rival_can_pledge_to_the_next` guards the way through an earlier decree.
 Older tests bound nodes to starts that nobody had, and took the signature as the sign of it. They now read the node's folder, and also check that it signs at the start and nowhere else.
 K5's first test of a relay now destroys that relay's books.
 

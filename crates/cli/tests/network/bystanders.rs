@@ -1,6 +1,7 @@
 //! A decree may start from the state of a node that has no seat, beyond a batch that the committee knows nothing of.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use serde_json::json;
@@ -171,6 +172,24 @@ async fn a_councillor_does_not_follow_a_damaged_member_however_long_the_groups_t
     std::thread::sleep(Duration::from_secs(100));
     assert!(snapshot_position(&network, councillor) < snapshot_position(&network, damaged), "it has jumped");
     recover_with(&network, &early);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_mends_a_record_that_rots_while_the_log_stands_still_and_pledges() {
+    let (network, [down, _, _, rotten]) = (apart(), OTHERS);
+    let rows = network.synthesize(20, 1);
+    network.load(&rows).ok();
+    await_snapshots(&network, &OTHERS);
+    network.kill(&[&FOUNDERS[..], &[down]].concat());
+    FOUNDERS.into_iter().for_each(|index| network.wipe(index));
+    _ = fs::remove_file(network.dir().join("checkpoint"));
+    start(&network, &FOUNDERS);
+    let path = network.data(rotten).join("log/history-partition-0-latest");
+    let (bytes, book) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(path).unwrap());
+    book.write_all_at(&[!bytes[bytes.len() - 5]], bytes.len() as u64 - 5).unwrap();
+    eventually("it finds the rot", || fs::read_to_string(network.log(rotten)).unwrap().contains("a record has rotted"));
+    recover(&network, "");
+    assert_eq!(answer(&network)["rows"], totals(&rows));
 }
 
 /// Restarts four nodes with two batches, after `harm` has come to the books of each.

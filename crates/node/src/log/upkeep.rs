@@ -45,10 +45,11 @@ pub async fn repair_histories(node: &Arc<Node>) -> Infallible {
                 searches.push(search.map(move |it| ((title, from), it == Ok(true))));
             }
         }
-        // After a failure, the next try waits for the next block.
+        // After a failure, the next try waits for the next block. If none comes, a pledge may be waiting for what has rotted.
         loop {
             tokio::select! {
                 _ = states.changed() => break,
+                () = sleep(SCRUB_PAUSE) => break,
                 Some((hole, helped)) = searches.next() => if sought.remove(&hole) && helped {
                     break;
                 },
