@@ -31,6 +31,7 @@ A node that handed over one record in each reply kept its place as the first to 
 - Liars show the records to the drafter and the signers, and to nobody else. The decree would have to carry the records, which changes its format. That was not built, and has no test of its own.
 
 A member that was off during an earlier decree may obey it at a damaged member's state. They are then t+1, and the partition needs `--unpledged`, which starts where the others are.
+A tester of this fix found that, and it has not been mended. See `bystanders::open_bugs::a_member_that_missed_a_decree_does_not_obey_it_beyond_the_records`.
 
 A member that is kept from a record while
 the council makes blocks still jumps without it, as does one that obeys a decree. It then withholds its pledge until it has the record, and counts as one of the t.

@@ -220,6 +220,32 @@ mod open_bugs {
         decree_among_damaged_bystanders(&OTHERS[..1]).await;
     }
 
+    /// X3b. The two of them can then pledge to no start.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "it has followed the damaged member beyond the records")]
+    async fn a_member_that_missed_a_decree_does_not_obey_it_beyond_the_records() {
+        let (network, [absent, first, second, damaged]) = (apart(), OTHERS);
+        network.load(&network.synthesize(20, 1)).ok();
+        await_snapshots(&network, &OTHERS);
+        lose_council(&network);
+        start(&network, &[&FOUNDERS, &OTHERS[1..]].concat());
+        recover(&network, "");
+        answer(&network);
+        await_snapshots(&network, &OTHERS[1..]);
+        let put_back = back_up_logs(&network, [first, second]);
+        network.load(&network.synthesize(20, 2)).ok();
+        let (beyond, before) = (network.status()["position"].as_u64(), snapshot_position(&network, absent));
+        eventually("it has a snapshot", || snapshot_position(&network, damaged) >= beyond);
+        lose_council(&network);
+        put_back();
+        burn_books(&network, damaged);
+        start(&network, &[damaged, absent]);
+        // Positions leap at a decree.
+        let has_obeyed = || snapshot_position(&network, absent) > before.map(|position| position + 1_000_000);
+        eventually("it obeys the decree", has_obeyed);
+        assert!(snapshot_position(&network, absent) < beyond, "it has followed the damaged member beyond the records");
+    }
+
     /// X3.
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "the first batch counts as lost too")]
