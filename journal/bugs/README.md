@@ -29,6 +29,8 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K61. Smaller broken promises](K61-smaller-promises.md)
 - [K78. The packages had never been built](K78-packages.md)
 - [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
+- [X3. A decree started beyond a record that nobody had](X3-decree-beyond-the-records.md)
+- [X3b. Members pledged to a start whose records they lacked](X3b-pledges-without-records.md)
 
 ## Fixed
 
@@ -181,8 +183,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [W13. Two terms with one name lost a coefficient](W13-one-name.md)
 - [W14. A root was not the nearest float](W14-nearest-root.md)
 - [W15. `--timeout` was not kept while a regression was solved](W15-timeout-while-solving.md)
-- [X3. A decree started beyond a record that nobody had](X3-decree-beyond-the-records.md)
-- [X3b. Members pledged to a start whose records they lacked](X3b-pledges-without-records.md)
 - [Exact frames. `to_pandas(exact=True)` rounded large whole numbers](exact-frame-rounds.md)
 - [U11. A question overran its timeout to probe silent holders](U11-probe-after-the-timeout.md)
 - [U9b. A Python connection hung in a forked process](U9b-forked-connection.md)
