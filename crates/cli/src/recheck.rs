@@ -70,7 +70,7 @@ impl Command {
             return Err(Failure::Refused("the accusation is of another node or offence".into()));
         }
         let Some(path) = &self.evidence else { return Ok(finding) };
-        let verdict: Verdict = files::read(path).map_err(|it| Failure::BadInput(format!("{it}: {}", it.source)))?;
+        let verdict: Verdict = files::read(path).map_err(|it| Failure::BadInput(it.to_string()))?;
         let holds = Finding::of(network, &verdict) == Some(finding);
         holds.then_some(finding).ok_or(Failure::Refused("the file is not the evidence for this verdict".into()))
     }

@@ -1,31 +1,15 @@
 //! The small files that clients and nodes both keep: charters, keys and the like.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::ffi::OsStr;
+use std::path::Path;
+use std::{fs, io};
 
 use borsh::BorshDeserialize;
+use ledgerline_disk::Dir;
+pub use ledgerline_disk::FileError;
 use ledgerline_ledger::Network;
 use ledgerline_net::Peer;
 use ledgerline_sharing::Seed;
-
-/// What went wrong, and with which file.
-#[derive(Debug, thiserror::Error)]
-#[error("cannot use {}", path.display())]
-pub struct FileError {
-    /// The file.
-    pub path: PathBuf,
-    /// What went wrong.
-    pub source: io::Error,
-}
-
-impl FileError {
-    /// For `map_err`.
-    pub fn at<E: Into<io::Error>>(path: &Path) -> impl FnOnce(E) -> Self {
-        move |source| Self { path: path.to_owned(), source: source.into() }
-    }
-}
 
 /// Decodes a file.
 pub fn read<T: BorshDeserialize>(path: &Path) -> Result<T, FileError> {
@@ -96,21 +80,22 @@ pub fn create_key(path: &Path) -> Result<Seed, FileError> {
 
 /// Writes a new file that only its owner can read, and waits for the disk.
 pub fn create(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
-    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all())).map_err(FileError::at(path))
+    in_folder(path, |folder, name| folder.create(name, bytes))
 }
 
 /// Replaces a file in one step, without waiting for the disk: for what can be had again, and is checked when read.
 pub fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
-    let draft = path.with_extension(format!("{}.draft", std::process::id()));
-    let replaced = fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, path));
-    replaced.inspect_err(|_| _ = fs::remove_file(&draft)).map_err(FileError::at(path))
+    in_folder(path, |folder, name| folder.replace_unsynced(name, bytes))
 }
 
 /// Replaces a file in one step, and waits for the disk.
 pub fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let draft = path.with_extension("draft");
-    File::create(&draft).and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()))?;
-    fs::rename(draft, path)?;
-    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+    Ok(in_folder(path, |folder, name| folder.replace(name, bytes))?)
+}
+
+/// Writes a file through its folder. An error names the file as the user did.
+fn in_folder(path: &Path, write: impl FnOnce(Dir, &OsStr) -> Result<(), FileError>) -> Result<(), FileError> {
+    let name = path.file_name().ok_or(io::ErrorKind::IsADirectory).map_err(FileError::at(path))?;
+    let written = Dir::open(&path.with_file_name(".")).and_then(|folder| write(folder, name));
+    written.map_err(|error| FileError::at(path)(error.cause))
 }

@@ -118,7 +118,7 @@ impl Seating {
             let seats = Vec::from_iter(self.seats.borrow().values().flatten().cloned());
             let mend = move || {
                 // Whoever deletes the node's folder must not find its keys back.
-                node.folder().check_format().map_err(|error| error.source)?;
+                node.folder().check_format().map_err(|error| error.cause)?;
                 let own = keyring::mend(&node.folder().identity_path(), &identity).and(node.keys().mend());
                 seats.iter().map(|seat| seat.store.mend_key()).fold(own.map_err(Error::from), Result::and)
             };
