@@ -22,10 +22,12 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::{Arc, OnceLock};
 
 use ledgerline_client::files::{self, FileError};
 use ledgerline_client::wire;
 use ledgerline_committee::{PublicKey, SigningKey};
+use ledgerline_disk::Dir;
 use ledgerline_ledger::{Councillor, Network, Signed, Vouch};
 use ledgerline_sharing::Seed;
 
@@ -54,28 +56,42 @@ impl Lock {
 
 /// Where a node lives.
 #[derive(Clone, Debug)]
-pub struct Folder(PathBuf);
+pub struct Folder {
+    path: PathBuf,
+    dir: Arc<OnceLock<Dir>>,
+    data: Arc<OnceLock<Dir>>,
+}
 
 impl Folder {
     /// A folder that may or may not hold a node yet.
     pub fn new(path: PathBuf) -> Self {
-        Self(path)
+        Self { path, dir: Arc::default(), data: Arc::default() }
     }
 
     /// The folder of a node, if this program can read what it holds.
     pub fn open(path: PathBuf) -> Result<Self, FileError> {
-        let folder = Self(path);
+        let folder = Self::new(path);
         folder.check_format().map(|()| folder)
     }
 
     /// Where it is.
     pub fn path(&self) -> &Path {
-        &self.0
+        &self.path
     }
 
     /// Where the node keeps all that it learns.
     pub fn data(&self) -> PathBuf {
-        self.0.join("data")
+        self.path.join("data")
+    }
+
+    /// The handle on this folder. It is opened once, and shared by clones.
+    pub fn dir(&self) -> Result<&Dir, FileError> {
+        open_once(&self.dir, || Dir::open(&self.path))
+    }
+
+    /// The same for [`Folder::data`], which is made if it is absent.
+    pub fn data_dir(&self) -> Result<&Dir, FileError> {
+        open_once(&self.data, || self.dir()?.make_folder("data"))
     }
 
     /// How much more the disk that holds its data has room for.
@@ -86,42 +102,42 @@ impl Folder {
 
     /// Its key.
     pub fn identity_path(&self) -> PathBuf {
-        self.0.join("identity.key")
+        self.path.join("identity.key")
     }
 
     pub(crate) fn traffic(&self) -> PathBuf {
-        self.0.join("traffic")
+        self.path.join("traffic")
     }
 
     /// Its copy of the charter.
     pub fn charter(&self) -> PathBuf {
-        self.0.join("charter")
+        self.path.join("charter")
     }
 
     /// Lists nodes through which to find the network, as lines of `ID@ADDRESS`.
     pub fn hints(&self) -> PathBuf {
-        self.0.join("hints")
+        self.path.join("hints")
     }
 
     /// May hold the member groups' decree, with a state of its era. The node reads it when it starts.
     pub fn decree(&self) -> PathBuf {
-        self.0.join("decree")
+        self.path.join("decree")
     }
 
     pub(crate) fn pledge(&self) -> PathBuf {
-        self.0.join("pledge")
+        self.path.join("pledge")
     }
 
     /// Makes a new node, and returns its name. It keeps an identity key that is there already, as from a backup.
     pub fn create(&self) -> Result<PublicKey, FileError> {
-        let (identity, format) = (self.identity_path(), self.0.join("format"));
+        let (identity, format) = (self.identity_path(), self.path.join("format"));
         if format.exists() {
             self.check_format()?;
         }
         if format.exists() || fs::read_dir(self.data()).is_ok_and(|mut data| data.next().is_some()) {
-            return Err(FileError::at(&self.0)(io::Error::other("it holds a node already")));
+            return Err(FileError::at(&self.path)(io::Error::other("it holds a node already")));
         }
-        fs::create_dir_all(self.data()).map_err(FileError::at(&self.0))?;
+        fs::create_dir_all(self.data()).map_err(FileError::at(&self.path))?;
         let seed = if identity.exists() { self.identity() } else { files::create_key(&identity) }?;
         files::create(&format, format!("{FORMAT}\n").as_bytes())?;
         Ok(SigningKey::new(&seed).public())
@@ -129,9 +145,9 @@ impl Folder {
 
     /// Checks that this program can read what the folder holds.
     pub fn check_format(&self) -> Result<(), FileError> {
-        let path = self.0.join("format");
+        let path = self.path.join("format");
         let found = fs::read_to_string(&path).map_err(FileError::at(&path))?;
-        files::check_version(found.trim(), FORMAT).map_err(FileError::at(&self.0))
+        files::check_version(found.trim(), FORMAT).map_err(FileError::at(&self.path))
     }
 
     /// Writes the node's settings.
@@ -142,7 +158,7 @@ impl Folder {
 
     /// The node's settings.
     pub fn config(&self) -> Result<Config, FileError> {
-        let path = self.0.join("config.toml");
+        let path = self.path.join("config.toml");
         let parse = |text: String| toml::from_str(&text).map_err(io::Error::other);
         fs::read_to_string(&path).and_then(parse).map_err(FileError::at(&path))
     }
@@ -154,7 +170,7 @@ impl Folder {
 
     /// The first council, if this node was on it.
     pub fn founders(&self) -> Result<Vec<Councillor>, FileError> {
-        let path = self.0.join("founders");
+        let path = self.path.join("founders");
         if path.exists() { files::read(&path) } else { Ok(Vec::new()) }
     }
 
@@ -173,7 +189,7 @@ impl Folder {
     }
 
     fn keep(&self, name: &str, bytes: &[u8]) -> Result<(), FileError> {
-        let path = self.0.join(name);
+        let path = self.path.join(name);
         files::replace_durably(&path, bytes).map_err(FileError::at(&path))
     }
 
@@ -189,16 +205,16 @@ impl Folder {
 
     /// The node's secrets.
     pub fn keys(&self) -> Result<Keyring, FileError> {
-        Keyring::open(SigningKey::new(&self.identity()?), self.0.join("epoch-keys"))
+        Keyring::open(SigningKey::new(&self.identity()?), self.path.join("epoch-keys"))
     }
 
     /// Has the node ask to be relieved of its seats. It should go on running until it has been.
     pub fn leave(&self) -> Result<(), FileError> {
-        files::replace(&self.0.join("leaving"), &[])
+        files::replace(&self.path.join("leaving"), &[])
     }
 
     pub(crate) fn is_leaving(&self) -> bool {
-        self.0.join("leaving").exists()
+        self.path.join("leaving").exists()
     }
 
     /// The network that it belongs to.
@@ -208,12 +224,12 @@ impl Folder {
 
     /// A member group's word for the node.
     pub fn vouch(&self) -> Result<Signed<Vouch>, FileError> {
-        files::read(&self.0.join("vouch"))
+        files::read(&self.path.join("vouch"))
     }
 
     /// Claims the folder for this process, unless another has it.
     pub(crate) fn try_lock(&self) -> Result<Option<Lock>, FileError> {
-        let path = self.0.join("lock");
+        let path = self.path.join("lock");
         let claim = || {
             let file = match std::env::var_os(HEIR) {
                 Some(_) => io::stdin().as_fd().try_clone_to_owned()?.into(),
@@ -232,12 +248,19 @@ impl Folder {
 
     /// Whether a process has the folder. A zombie has not, and nor has a stranger that was given a dead node's id.
     pub fn is_locked(&self) -> bool {
-        File::open(self.0.join("lock"))
+        File::open(self.path.join("lock"))
             .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
     }
 
     /// The id of the last process that had the folder.
     pub fn last_pid(&self) -> Option<u32> {
-        fs::read_to_string(self.0.join("lock")).ok()?.trim().parse().ok()
+        fs::read_to_string(self.path.join("lock")).ok()?.trim().parse().ok()
+    }
+}
+
+fn open_once(kept: &OnceLock<Dir>, open: impl FnOnce() -> Result<Dir, FileError>) -> Result<&Dir, FileError> {
+    match kept.get() {
+        Some(dir) => Ok(dir),
+        None => open().map(|opened| kept.get_or_init(|| opened)),
     }
 }
