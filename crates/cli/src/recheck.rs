@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use ledgerline_client::wire::{self, Exhibit};
 use ledgerline_client::{Client, files};
 use ledgerline_committee::{PublicKey, Verdict};
-use ledgerline_ledger::{Accusation, Event, Finding, Named};
+use ledgerline_ledger::{Accusation, Event, Finding, Named, Network};
 use serde_json::json;
 
 use crate::home::anonymous;
@@ -39,12 +39,14 @@ impl Command {
             return Err(Failure::Refused("the log has no accusation behind this verdict".into()).into());
         };
 
-        let finding @ Finding { culprit, offence, evidence } = self.check(&client, named, &accusation)?;
+        let network = &Network::clone(client.network()).under(current.state.rules_at(named.position));
+        let finding @ Finding { culprit, offence, evidence } = self.check(&client, network, named, &accusation)?;
         let jurors = match &accusation {
             Accusation::Proved(_) | Accusation::TwoBallots(_) | Accusation::Breach(_) => Vec::new(),
             Accusation::Sworn { jurors, .. } => jurors.keys().copied().collect(),
         };
-        let fetching = options.within(PATIENCE, "no juror has shown the evidence", is_shown(&client, &jurors, finding));
+        let fetching =
+            options.within(PATIENCE, "no juror has shown the evidence", is_shown(&client, network, &jurors, finding));
         let saw_evidence = jurors.is_empty() || self.evidence.is_some() || fetching.await.unwrap_or(false);
         let jurors = Vec::from_iter(jurors.iter().map(ToString::to_string));
         output.record(&json!({
@@ -62,8 +64,14 @@ impl Command {
         Ok(())
     }
 
-    fn check(&self, client: &Client, named: &Named, accusation: &Accusation) -> Result<Finding, Failure> {
-        let (network, beacon) = (client.network(), client.replica().beacon());
+    fn check(
+        &self,
+        client: &Client,
+        network: &Network,
+        named: &Named,
+        accusation: &Accusation,
+    ) -> Result<Finding, Failure> {
+        let beacon = client.replica().beacon();
         let finding =
             accusation.check(network, &beacon).map_err(|rejection| Failure::Refused(rejection.to_string()))?;
         if (finding.culprit, finding.offence) != (named.node, named.offence) {
@@ -77,7 +85,7 @@ impl Command {
 }
 
 /// Whether any juror has evidence that bears the finding out. All are asked at once, since t of them may lie or dawdle.
-async fn is_shown(client: &Client, jurors: &[PublicKey], finding: Finding) -> bool {
+async fn is_shown(client: &Client, network: &Network, jurors: &[PublicKey], finding: Finding) -> bool {
     let fetch = async |juror: &PublicKey| {
         let (follower, mut bytes) = (client.follower(), Vec::new());
         for part in 0..(LONGEST_EVIDENCE / Exhibit::PART) as u32 {
@@ -88,7 +96,7 @@ async fn is_shown(client: &Client, jurors: &[PublicKey], finding: Finding) -> bo
                 break;
             }
         }
-        Finding::of(client.network(), &borsh::from_slice(&bytes).ok()?)
+        Finding::of(network, &borsh::from_slice(&bytes).ok()?)
     };
     FuturesUnordered::from_iter(jurors.iter().map(fetch)).any(async |found| found == Some(finding)).await
 }

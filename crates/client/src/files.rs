@@ -7,7 +7,7 @@ use std::{fs, io};
 use borsh::BorshDeserialize;
 use ledgerline_disk::Dir;
 pub use ledgerline_disk::FileError;
-use ledgerline_ledger::Network;
+use ledgerline_ledger::{Network, Rules};
 use ledgerline_net::Peer;
 use ledgerline_sharing::Seed;
 
@@ -18,25 +18,39 @@ pub fn read<T: BorshDeserialize>(path: &Path) -> Result<T, FileError> {
 
 /// A charter's file begins with these words, its format's version, and a line break.
 const CHARTER: &str = "ledgerline charter ";
-const CHARTER_VERSION: &str = "4";
+/// The founding rules follow, and then the charter.
+const CHARTER_VERSION: &str = "5";
+/// That of a network founded under rules 1, in which only the charter follows.
+const FIRST_CHARTER_VERSION: &str = "4";
 
 /// Reads and checks a charter.
 pub fn read_charter(path: &Path) -> Result<Network, FileError> {
     let parse = |bytes: Vec<u8>| {
         let mut parts = bytes.strip_prefix(CHARTER.as_bytes()).unwrap_or_default().splitn(2, |&byte| byte == b'\n');
         let (version, body) = parts.next().zip(parts.next()).ok_or_else(|| io::Error::other("it is not a charter"))?;
-        check_version(&String::from_utf8_lossy(version), CHARTER_VERSION)?;
-        Network::new(borsh::from_slice(body)?).map_err(io::Error::other)
+        let (rules, charter) = if version == FIRST_CHARTER_VERSION.as_bytes() {
+            (Rules::FIRST, borsh::from_slice(body)?)
+        } else {
+            check_version(&String::from_utf8_lossy(version), CHARTER_VERSION)?;
+            borsh::from_slice(body)?
+        };
+        if rules > Rules::CURRENT {
+            return Err(io::Error::other(format!(
+                "its network has rules {rules}; install a later release of ledgerline"
+            )));
+        }
+        Network::founded_under(charter, rules).map_err(io::Error::other)
     };
     fs::read(path).and_then(parse).map_err(FileError::at(path))
 }
 
 /// Writes a charter, in a new file.
 pub fn create_charter(path: &Path, network: &Network) -> Result<(), FileError> {
-    create(
-        path,
-        &[format!("{CHARTER}{CHARTER_VERSION}\n").as_bytes(), &crate::wire::encode(network.charter())].concat(),
-    )
+    let (version, body) = match network.founding_rules() {
+        Rules::FIRST => (FIRST_CHARTER_VERSION, crate::wire::encode(network.charter())),
+        rules => (CHARTER_VERSION, crate::wire::encode(&(rules, network.charter()))),
+    };
+    create(path, &[format!("{CHARTER}{version}\n").as_bytes(), &body].concat())
 }
 
 /// Refuses a format that this program does not read.

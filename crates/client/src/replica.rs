@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use ledgerline_council::{Block, CertifiedBlock, Forged, GroupKey, Header, Opening, Stage, leader};
 use ledgerline_ledger::{
     Accepted, Beacon, CertifiedSnapshot, Council, Endorsed, Entry, Item, LastBlock, Network, Position, Rejection,
-    Snapshot, SnapshotError, State, Tip,
+    Snapshot, SnapshotError, State, Tip, is_unknown,
 };
 use ledgerline_query::Format;
 use ledgerline_sharing::Digest;
@@ -35,6 +35,9 @@ pub enum BadUpdate {
     /// A block comes with more proof than is kept of any.
     #[error("a block's certificate is too long")]
     Padded,
+    /// The council signed a block that this program cannot apply. To go on without it would be to fork.
+    #[error("block {0} holds an entry that this program does not know; install a later release of ledgerline")]
+    Unknown(u64),
 }
 
 /// The part of an [`Update`] that was new, once it has been checked.
@@ -110,8 +113,8 @@ impl Replica {
     /// Starts from the empty state before the first block.
     pub fn new(network: Arc<Network>) -> Self {
         Self {
+            current: watch::Sender::new(Snapshot::founding(&network).into()),
             network,
-            current: watch::Sender::default(),
             steps: broadcast::Sender::new(BACKLOG),
             format: Mutex::default(),
         }
@@ -207,9 +210,9 @@ impl Replica {
         Ok(())
     }
 
-    /// Checks that a final block is the next on this replica's branch.
-    pub fn expects(&self, header: &Header) -> Result<(), BadUpdate> {
-        continues(&self.current(), header)
+    /// Checks that a final block is the next on this replica's branch, and that this program can apply it.
+    pub fn expects(&self, block: &Block) -> Result<(), BadUpdate> {
+        continues(&self.current(), &block.header).and_then(|()| check_known(block))
     }
 
     fn check(&self, Update { snapshot, mut blocks, .. }: Update, certificates: usize) -> Result<Verified, BadUpdate> {
@@ -253,6 +256,7 @@ impl Replica {
                 certificate.verify(&self.term_key(&start.state), &block.header)?;
             }
             continues(&start, &first.block.header)?;
+            term.iter().try_for_each(|certified| check_known(&certified.block))?;
             if terms.peek().is_some() {
                 start = term.iter().fold(start, |before, certified| self.step_from(&before, &certified.block).reached);
             }
@@ -302,6 +306,11 @@ impl Replica {
         _ = self.steps.send(Arc::new(step));
         self.current.send_replace(reached);
     }
+}
+
+fn check_known(block: &Block) -> Result<(), BadUpdate> {
+    let is_known = !block.entries.iter().any(|entry| is_unknown(entry));
+    is_known.then_some(()).ok_or(BadUpdate::Unknown(block.header.height))
 }
 
 /// Checks that a final block is the one after a state's.

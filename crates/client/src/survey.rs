@@ -64,7 +64,7 @@ pub async fn survey(
     {
         if began.elapsed() > CATCHING_UP {
             let hints = [hints, Vec::from_iter(found.answered)].concat();
-            let known = if known.tip.height <= ceiling { known } else { &Snapshot::default() };
+            let known = if known.tip.height <= ceiling { known } else { &Snapshot::founding(&network) };
             let lower = search(network, endpoint, hints, known, ceiling).await;
             return Survey { passed_over: Some(highest.tip.height), ..lower };
         }

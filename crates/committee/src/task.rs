@@ -13,7 +13,7 @@ pub type Place = usize;
 /// One chunk of work, as every member derives it from the log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Task {
-    /// The hash of the charter.
+    /// The hash of the charter, and of the rules by which the task is run.
     pub network: Digest,
     /// Commits to everything public that the [`Program`] depends on. Members who disagree on it never meet.
     pub work: Digest,

@@ -241,9 +241,12 @@ impl Engine {
     }
 }
 
-/// Keeps one term's links from another's.
+/// The version of all that members say to each other, and of the entries that they vote for. Votes do not have it, since old certificates must hold.
+const LINK_VERSION: u16 = 2;
+
+/// Keeps the links of one term, and one version, from another's.
 pub fn namespace(group: &GroupKey, term: u32) -> Vec<u8> {
-    [b"ledgerline council ", &group.0[..], &term.to_le_bytes()].concat()
+    [b"ledgerline council ", &group.0[..], &term.to_le_bytes(), &LINK_VERSION.to_le_bytes()].concat()
 }
 
 fn spawn(context: &Context, name: &'static str, task: impl Future<Output = ()> + Send + 'static) -> Handle<()> {

@@ -9,9 +9,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_query::Schema;
 use ledgerline_sharing::Digest;
 
-use crate::Seats;
-
-use crate::Era;
+use crate::{Era, Rules, Seats};
 
 /// The numbers that a cooperative chooses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -127,12 +125,19 @@ impl Parameters {
 pub struct Network {
     charter: Arc<Charter>,
     id: Digest,
+    founding_rules: Rules,
     pub(crate) era: Era,
+    pub(crate) rules: Rules,
 }
 
 impl Network {
-    /// Checks a charter.
+    /// Checks the charter of a network that this program founds.
     pub fn new(charter: Charter) -> Result<Self, CharterError> {
+        Self::founded_under(charter, Rules::CURRENT)
+    }
+
+    /// The same for one whose first block was under any rules.
+    pub fn founded_under(charter: Charter, founding_rules: Rules) -> Result<Self, CharterError> {
         charter.parameters.check()?;
         let council: BTreeSet<_> = charter.council.iter().map(|seat| seat.id).collect();
         if council.len() != charter.council.len() || council.len() < charter.parameters.committee_size as usize {
@@ -142,12 +147,23 @@ impl Network {
             return Err(CharterError::NoGroups);
         }
         charter.parameters.check_reviewers(BTreeSet::from_iter(&charter.groups).len())?;
-        Ok(Self { id: Digest::of("charter", &charter), charter: charter.into(), era: Era::default() })
+        let id = bind(Digest::of("charter", &charter), founding_rules);
+        Ok(Self { id, charter: charter.into(), founding_rules, era: Era::default(), rules: Rules::CURRENT })
     }
 
     /// The same network, for signing and checking what [counts in one era alone](crate::Statement::IS_OF_AN_ERA).
     pub fn in_era(&self, era: Era) -> Self {
         Self { era, ..self.clone() }
+    }
+
+    /// The same network, for checking what was [signed under other rules](crate::Statement::IS_OF_RULES) than this program's.
+    pub fn under(self, rules: Rules) -> Self {
+        Self { rules, ..self }
+    }
+
+    /// The rules of its first block.
+    pub fn founding_rules(&self) -> Rules {
+        self.founding_rules
     }
 
     /// The charter.
@@ -160,9 +176,14 @@ impl Network {
         &self.charter.parameters
     }
 
-    /// The charter's hash.
+    /// The hash of the charter and its founding rules.
     pub fn id(&self) -> Digest {
         self.id
+    }
+
+    /// The hash of that and the rules. Tasks have it, so that members under different rules never meet, and no note is judged by other rules than its own.
+    pub fn id_with_rules(&self) -> Digest {
+        bind(self.id, self.rules)
     }
 
     /// Whether a node sat on the founding council.
@@ -179,4 +200,8 @@ impl Network {
     pub fn council_faults(&self) -> usize {
         (self.council_size() - 1) / 3
     }
+}
+
+fn bind(id: Digest, rules: Rules) -> Digest {
+    if rules == Rules::FIRST { id } else { Digest::of("under rules", &(id, rules)) }
 }

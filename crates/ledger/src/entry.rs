@@ -10,7 +10,7 @@ use ledgerline_sharing::Digest;
 use crate::{
     Abort, Accusation, Alarm, Approval, Attested, Batch, Bequest, Cancellation, Chime, Contact, Dated, Descent,
     Endorsed, Exclusion, Handover, Headway, Holding, Inability, JobId, JobRequest, Milestone, Motion, Opening, Outcome,
-    PartitionId, Reached, Resharing, Resignation, Resolved, Reveal, Signed, Speech, Target, Vouch,
+    PartitionId, Reached, Resharing, Resignation, Resolution, Resolved, Reveal, Rules, Signed, Speech, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -163,6 +163,20 @@ pub enum Entry {
     Descent(Box<Descent>),
 }
 
+impl Entry {
+    /// The first rules that have an entry of this kind. Earlier programs cannot decode it, so under earlier rules it must change nothing.
+    pub fn since(&self) -> Rules {
+        match self {
+            Self::Resolution(Resolved { resolution: Resolution::Upgrade { rules, .. }, .. }) => Rules(2).max(*rules),
+            _ => Rules::FIRST,
+        }
+    }
+
+    pub(crate) fn is_upgrade(&self) -> bool {
+        matches!(self, Self::Resolution(Resolved { resolution: Resolution::Upgrade { .. }, .. }))
+    }
+}
+
 impl From<TwoBallots> for Entry {
     fn from(both: TwoBallots) -> Self {
         if both.is_wilful() { Self::Verdict(Accusation::TwoBallots(both.into())) } else { Self::Unseat(both.into()) }
@@ -211,7 +225,7 @@ pub enum Rejection {
     NoCommittees,
     #[error("no draw is due on that round of the beacon")]
     DrawNotDue,
-    #[error("it is not the time for that muster to open or close, or for that job to be refused")]
+    #[error("it is not the time for that muster to open or close, for that job to be refused, or for that upgrade")]
     NotDue,
     #[error("too few of the signers hold the batches that this step of a handoff calls for")]
     NotReady,
@@ -269,6 +283,8 @@ pub enum Rejection {
     NoRoomForJobs,
     #[error("that group's key has been expelled for good; it can be admitted only with a new one")]
     Expelled,
+    #[error("the network has not yet switched to the rules that this needs")]
+    NeedsUpgrade,
 }
 
 impl Rejection {

@@ -7,7 +7,7 @@ use ledgerline_sharing::Digest;
 
 use crate::{
     Abort, Accumulator, Accusation, Approval, Batch, JobId, JobRequest, Outcome, PartitionId, Position, Ranges,
-    Resharing, Seats, Signed,
+    Resharing, Rules, Seats, Signed,
 };
 
 /// Names a list of [`Record`]s.
@@ -31,7 +31,8 @@ impl fmt::Display for History {
     }
 }
 
-/// What is remembered of an entry that counted. A job that ends early leaves its last [milestone](crate::Milestone), as `opened`.
+/// What is remembered of an entry that counted. A job that ends early, or that an upgrade starts again, leaves its last
+/// [milestone](crate::Milestone), as `opened`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub enum Event {
@@ -43,6 +44,7 @@ pub enum Event {
     Cancelled { job: JobId, version: Option<Position>, opened: Vec<u8> },
     Aborted { job: JobId, version: Option<Position>, why: Abort, opened: Vec<u8> },
     Approved(Signed<Approval>),
+    Upgraded { rules: Rules, opened: Vec<(JobId, Vec<u8>)> },
 }
 
 /// An event, and when it happened.

@@ -140,6 +140,11 @@ impl Job {
         }
     }
 
+    fn begin(&mut self, time_ms: u64) {
+        self.began_ms = time_ms;
+        self.deadline_ms = Some(time_ms.saturating_add(LEAST_RUN_MS + 2 * self.charge_ms));
+    }
+
     /// Whether somebody may know more of its answer than the log does.
     pub fn is_being_opened(&self) -> bool {
         self.openings > self.milestones
@@ -487,9 +492,23 @@ impl Jobs {
             let (job, home) = (&mut self.open[index], PartitionId((turn % present.partitions as u64) as u32));
             let version = job.stage.version().expect("a queued job is admitted");
             (job.stage, job.widest) = (Stage::Running { version, home }, present.widest.each(version.extent, u64::min));
-            job.began_ms = present.time_ms;
-            job.deadline_ms = Some(present.time_ms.saturating_add(LEAST_RUN_MS + 2 * job.charge_ms));
+            job.begin(present.time_ms);
         }
+    }
+
+    /// Has the jobs under way begin afresh on their versions, since their progress is another engine's. Returns what they had opened.
+    pub(crate) fn restart(&mut self, now: Moment) -> Vec<(JobId, Vec<u8>)> {
+        self.sums.restart(&mut self.open, now);
+        let is_under_way = |job: &&mut Job| matches!(job.stage, Stage::Running { .. }) && job.stopped().is_none();
+        let restart = |job: &mut Job| {
+            // A round that somebody may have seen, and that the log has not, must still reach it.
+            job.openings = if job.is_being_opened() { job.openings } else { 0 };
+            job.milestones = 0;
+            job.unable.clear();
+            job.begin(now.time_ms);
+            (job.id, std::mem::take(&mut job.progress).to_vec())
+        };
+        self.open.iter_mut().filter(is_under_way).map(restart).collect()
     }
 
     /// A job that an entry speaks of.

@@ -64,6 +64,7 @@ pub struct Opening {
 impl Statement for Opening {
     const DOMAIN: &'static str = "opening of a round";
     const IS_OF_AN_ERA: bool = true;
+    const IS_OF_RULES: bool = true;
 }
 
 /// All that a job has opened so far, which is part of its answer. In the log, it outlives the home that opened it.
@@ -80,6 +81,7 @@ pub struct Milestone {
 impl Statement for Milestone {
     const DOMAIN: &'static str = "milestone";
     const IS_OF_AN_ERA: bool = true;
+    const IS_OF_RULES: bool = true;
 }
 
 /// An analyst's word that it no longer wants one of its jobs.
@@ -106,6 +108,7 @@ pub struct Inability {
 impl Statement for Inability {
     const DOMAIN: &'static str = "inability";
     const IS_OF_AN_ERA: bool = true;
+    const IS_OF_RULES: bool = true;
 }
 
 /// Why a member cannot do a job. These are the words of the last of the t+1, and only help the analyst.
@@ -165,4 +168,5 @@ pub struct Outcome {
 impl Statement for Outcome {
     const DOMAIN: &'static str = "outcome";
     const IS_OF_AN_ERA: bool = true;
+    const IS_OF_RULES: bool = true;
 }

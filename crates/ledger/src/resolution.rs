@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
 
-use crate::{Era, Network, Rejection, Statement};
+use crate::{Era, Network, Rejection, Rules, Statement};
 
 /// A decision of member groups.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +34,13 @@ pub enum Resolution {
         era: Era,
         /// The term's own.
         key: [u8; 96],
+    },
+    /// A majority has the network switch to later rules.
+    Upgrade {
+        /// Which.
+        rules: Rules,
+        /// From when, in Unix time.
+        not_before_ms: u64,
     },
 }
 
@@ -144,9 +151,10 @@ impl Groups {
             Resolution::Expel(_) => (self.majority(network).max(2), true),
             Resolution::Withdraw(key) => (1, signers().any(|group| !self.has_revoked(group, key))),
             Resolution::RaiseBound(rows) => (self.majority(network), rows > self.partition_rows(network)),
-            Resolution::AddCities(_) | Resolution::AcceptTurnout { .. } | Resolution::AcceptTerm { .. } => {
-                (self.majority(network), true)
-            }
+            Resolution::AddCities(_)
+            | Resolution::AcceptTurnout { .. }
+            | Resolution::AcceptTerm { .. }
+            | Resolution::Upgrade { .. } => (self.majority(network), true),
         };
         if is_new { self.check_signers(network, resolved, needed) } else { Err(Rejection::Repeated) }
     }
@@ -181,7 +189,10 @@ impl Groups {
             }
             Resolution::Withdraw(key) => self.withdrawn.extend(resolved.signatures.keys().map(|&group| (group, key))),
             Resolution::RaiseBound(rows) => self.raised = Some(rows),
-            Resolution::AddCities(_) | Resolution::AcceptTurnout { .. } | Resolution::AcceptTerm { .. } => {}
+            Resolution::AddCities(_)
+            | Resolution::AcceptTurnout { .. }
+            | Resolution::AcceptTerm { .. }
+            | Resolution::Upgrade { .. } => {}
         }
     }
 }

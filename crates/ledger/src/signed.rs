@@ -15,11 +15,15 @@ pub trait Statement: BorshSerialize {
     /// such a statement counts only in its own [era](Network::in_era).
     const IS_OF_AN_ERA: bool = false;
 
+    /// Whether it means something else under other [rules](crate::Rules), so that a signature on it counts only under its own.
+    const IS_OF_RULES: bool = false;
+
     /// What is signed: the statement, its kind and its network.
     fn digest(&self, network: &Network) -> Digest {
+        let id = if Self::IS_OF_RULES { network.id_with_rules() } else { network.id() };
         match Self::IS_OF_AN_ERA {
-            true => Digest::of(Self::DOMAIN, &(network.id(), network.era, self)),
-            false => Digest::of(Self::DOMAIN, &(network.id(), self)),
+            true => Digest::of(Self::DOMAIN, &(id, network.era, self)),
+            false => Digest::of(Self::DOMAIN, &(id, self)),
         }
     }
 }

@@ -32,6 +32,11 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// What a network's first block follows.
+    pub fn founding(network: &Network) -> Self {
+        Self { tip: Tip::default(), state: State::founding(network) }
+    }
+
     /// Whether the council endorses this snapshot, given the block before it. The rule reads only the log, so all
     /// members pick the same blocks.
     pub fn is_due(&self, previous: Tip) -> bool {

@@ -10,7 +10,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 use crate::job::Present;
-use crate::{Job, JobId, PartitionId, Stage};
+use crate::{Job, JobId, Moment, PartitionId, Stage};
 
 /// A job whose test takes longer is refused, and makes way.
 const LONGEST_TEST_MS: u64 = 600_000;
@@ -61,6 +61,15 @@ impl SumsTests {
         self.running = Some((job.id, Job { id, stage, is_test: true, widest, ..job.clone() }));
         self.turns.extend(job.tenant.takers().map(|taker| (taker, self.begun)));
         self.begun += 1;
+    }
+
+    /// Has the running test, if any, begin afresh.
+    pub fn restart(&mut self, open: &mut [Job], now: Moment) {
+        let Some((subject, test)) = &mut self.running else { return };
+        test.unable.clear();
+        for job in open.iter_mut().filter(|job| job.id == *subject) {
+            job.deadline_ms = Some(now.time_ms + LONGEST_TEST_MS);
+        }
     }
 
     /// Ends a job's test, if that is running.

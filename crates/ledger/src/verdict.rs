@@ -41,6 +41,7 @@ pub struct Finding {
 
 impl Statement for Finding {
     const DOMAIN: &'static str = "finding";
+    const IS_OF_RULES: bool = true;
 }
 
 impl Finding {
@@ -48,7 +49,8 @@ impl Finding {
     pub fn of(network: &Network, verdict: &Verdict) -> Option<Self> {
         let task = &verdict.task;
         let sizes = [task.committee.n(), task.source().n()];
-        let ours = task.network == network.id() && sizes == [network.parameters().committee_size as usize; 2];
+        let ours =
+            task.network == network.id_with_rules() && sizes == [network.parameters().committee_size as usize; 2];
         let (culprit, offence) = ours.then(|| verdict.check())??;
         Some(Self { culprit, offence, evidence: Digest::of("evidence", verdict) })
     }
@@ -150,7 +152,7 @@ impl Witnesses {
 }
 
 impl State {
-    /// Whether evidence is still in time. What the culprit's own signatures prove always is.
+    /// Whether evidence is still in time. What the culprit's own signatures prove is, until the rules change.
     pub fn hears(&self, verdict: &Verdict) -> bool {
         match verdict.evidence {
             Evidence::TwoVersions(_)

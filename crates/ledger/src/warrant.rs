@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Offence, PublicKey};
 use ledgerline_sharing::Digest;
 
-use crate::{Accusation, Beacon, Entry, Era, Exclusion, Item, Network, Signed, Statement};
+use crate::{Accusation, Beacon, Entry, Era, Exclusion, Item, Network, Rules, Signed, Statement};
 
 /// An entry is judged by so many of its first bytes, so that evidence is always short.
 const HEAD: usize = 64 << 10;
@@ -32,6 +32,7 @@ pub enum Warrant {
 
 impl Statement for Warrant {
     const DOMAIN: &'static str = "warrant";
+    const IS_OF_RULES: bool = true;
 }
 
 impl Warrant {
@@ -78,15 +79,37 @@ fn name(head: &[u8]) -> Digest {
     Digest::of("head of an entry", head)
 }
 
-/// Whether an entry's head shows that no state of the network's era could take it: it is no item, or its first signature is forged.
+/// Whether an entry's head shows that no state of the network's era and rules could take it: it is no item, or its first signature is forged.
 pub fn is_rubbish(network: &Network, entry: &[u8]) -> bool {
+    // Maps decode in any order and with keys repeated, and the council's pool would take each such spelling for a new entry.
+    let is_respelt = |item: &Item| network.rules >= Rules(2) && !borsh::to_vec(item).is_ok_and(|it| it == head(entry));
+    match read_head(entry, network.rules) {
+        Ok(Some(item)) => is_respelt(&item) || matches!(item, Item::Entry(entry) if is_forged(network, &entry)),
+        Ok(None) => false,
+        Err(NoItem) => true,
+    }
+}
+
+/// Whether an entry of a final block shows that the council has rules which this program lacks, since none under its own would have voted for it.
+///
+/// What a lying proposer can get past the others is a blank, or is malformed only beyond its head. All replicas pass over those alike.
+pub fn is_unknown(entry: &[u8]) -> bool {
+    read_head(entry, Rules::CURRENT).is_err()
+}
+
+struct NoItem;
+
+/// The item that an entry's head holds. There is none in a blank, or if the item goes on beyond the head.
+fn read_head(entry: &[u8], rules: Rules) -> Result<Option<Item>, NoItem> {
     if entry.first() == Some(&u8::MAX) && entry.len() <= LONGEST_BLANK {
-        return false;
+        return Ok(None);
     }
     let mut reader = Reader { rest: head(entry), ran_out: false };
     match Item::deserialize_reader(&mut reader) {
-        Ok(item) => !reader.rest.is_empty() || matches!(item, Item::Entry(entry) if is_forged(network, &entry)),
-        Err(_) => !(reader.ran_out && entry.len() >= HEAD),
+        Ok(Item::Entry(entry)) if entry.since() > rules => Err(NoItem),
+        Ok(item) if reader.rest.is_empty() => Ok(Some(item)),
+        Err(_) if reader.ran_out && entry.len() >= HEAD => Ok(None),
+        Ok(_) | Err(_) => Err(NoItem),
     }
 }
 

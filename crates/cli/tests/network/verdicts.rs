@@ -58,7 +58,8 @@ async fn evidence_names_its_culprit_once_and_nobody_else() {
     let client = connect(&network).await;
     let keys: Vec<_> =
         folders(network.dir()).unwrap().iter().map(|folder| folder.keys().unwrap().for_muster(0).unwrap()).collect();
-    let (id, accuse) = (client.network().id(), |verdict| Entry::Verdict(Accusation::Proved(Arc::new(verdict))));
+    let (id, accuse) =
+        (client.network().id_with_rules(), |verdict| Entry::Verdict(Accusation::Proved(Arc::new(verdict))));
     let genuine = evidence(id, keys.clone());
 
     let (framing, elsewhere) = (Verdict { culprit: 2, ..genuine.clone() }, evidence(Digest::default(), keys));
@@ -88,7 +89,7 @@ async fn long_evidence_that_reaches_one_juror_is_sworn_to_and_can_be_rechecked()
     let client = connect(&network).await;
     let keys: Vec<_> =
         folders(network.dir()).unwrap().iter().map(|folder| folder.keys().unwrap().for_muster(0).unwrap()).collect();
-    let genuine = Arc::new(long_evidence(client.network().id(), keys.clone()));
+    let genuine = Arc::new(long_evidence(client.network().id_with_rules(), keys.clone()));
     assert_eq!(genuine.evidence.dealing_len(), 200_000);
     assert_eq!(client.submit(&Entry::Verdict(Accusation::Proved(genuine.clone()))).await, Err(Rejection::TooLarge));
 
@@ -111,7 +112,7 @@ async fn long_evidence_that_reaches_one_juror_is_sworn_to_and_can_be_rechecked()
     let recheck = || network.run(&["recheck", &position, "--evidence", file.to_str().unwrap()]);
     assert_eq!(recheck().ok()[0]["evidence_checked"], true);
     network.kill(&[0, 1, 2, 3]);
-    let other = wire::encode(&evidence(client.network().id(), keys));
+    let other = wire::encode(&evidence(client.network().id_with_rules(), keys));
     let kept = (0..4).map(|node| network.data(node).join(format!("evidence/{}", finding.evidence)));
     kept.filter(|file| file.exists()).for_each(|file| std::fs::write(file, &other).unwrap());
     network.restart();
@@ -135,7 +136,7 @@ async fn a_juror_does_not_sign_for_the_notes_of_a_committee_that_is_forgotten() 
         folders(network.dir()).unwrap().iter().map(|folder| folder.keys().unwrap().for_muster(0).unwrap()).collect();
     let juror = client.follower().peer(&present[0].signing.public()).unwrap();
     let signs = async |keys: &[Arc<Keys>]| {
-        let verdict = Arc::new(evidence(client.network().id(), keys.to_vec()));
+        let verdict = Arc::new(evidence(client.network().id_with_rules(), keys.to_vec()));
         assert!(Finding::of(client.network(), &verdict).is_some());
         wire::call(&Endpoint::client(&present[2].signing), juror, Judge(verdict), DEADLINE).await.unwrap().is_some()
     };

@@ -173,7 +173,7 @@ impl Misleader {
         (suffice && !receivers.without(left_out).is_empty()).then_some(())?;
         let places = receivers.iter().chain(senders.iter().map(|seat| committee.n() + seat)).collect();
         let work = Digest::of("errand", &(self.node.id(), errand, u64::from(part)));
-        let task = Task { network: self.node.network().id(), work, committee, senders: Some(source) };
+        let task = Task { network: self.node.network().id_with_rules(), work, committee, senders: Some(source) };
         Some(Part { errand: errand.clone(), task, receivers, places, attempts: 0 })
     }
 

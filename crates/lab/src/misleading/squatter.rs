@@ -46,7 +46,12 @@ impl Squatter {
         let current = client.replica().current();
         let partition = current.state.partitions().next().expect("committees have been drawn");
         let work = Digest::of("saving a batch", &(partition.id, partition.extent.batches, partition.head));
-        let task = Task { network: client.network().id(), work, committee: partition.committee.clone(), senders: None };
+        let task = Task {
+            network: client.network().id_with_rules(),
+            work,
+            committee: partition.committee.clone(),
+            senders: None,
+        };
         task.committee.members[first_seat(&task)].id
     }
 

@@ -11,7 +11,7 @@ use crate::{
     Abort, Accusation, Alarm, Answer, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry,
     Event, Filed, Handover, Headway, History, Holding, Inability, JobId, JobRequest, LastBlock, Milestone, Moment,
     Motion, Named, Network, Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection,
-    Resharing, Resignation, Resolution, Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
+    Resharing, Resignation, Resolution, Resolved, Reveal, Role, Rules, Signed, Trail, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -36,7 +36,11 @@ impl State {
         now: Moment,
         entry: &Entry,
     ) -> Result<Accepted, Rejection> {
-        let network = &network.in_era(self.era());
+        let allowed = if entry.is_upgrade() { Rules::CURRENT } else { self.rules() };
+        if entry.since() > allowed {
+            return Err(Rejection::NeedsUpgrade);
+        }
+        let network = &network.in_era(self.era()).under(self.rules());
         let filing = match entry {
             Entry::Node { vouch, contact, reached } => self.add_node(network, now, vouch, contact, reached),
             Entry::Analyst(vouch) => self.add_analyst(network, vouch),
@@ -65,7 +69,7 @@ impl State {
             Entry::Cancel(cancellation) => self.cancel(network, now, cancellation),
             Entry::Inability(inability) => self.give_up(network, now, inability),
             Entry::Abort(job) => self.abort(network, now, *job),
-            Entry::Resolution(resolved) => self.resolve(network, resolved),
+            Entry::Resolution(resolved) => self.resolve(network, now, resolved),
             Entry::Exclusion(exclusion) => self.exclude(network, now, exclusion).map(|()| None),
             Entry::Approval(approval) => self.approve(network, now, approval),
         }?;
@@ -117,13 +121,14 @@ impl State {
         Arc::make_mut(&mut self.council).hear(network, beacon, motion).map(|()| None)
     }
 
-    fn resolve(&mut self, network: &Network, resolved: &Resolved) -> Result<Filing, Rejection> {
+    fn resolve(&mut self, network: &Network, now: Moment, resolved: &Resolved) -> Result<Filing, Rejection> {
         let at = self.next();
         // That comes before the signatures, which may have been a majority then and be none now.
         let is_in_force = match &resolved.resolution {
             Resolution::AddCities(names) => self.cities.has_all(network, at, names),
             Resolution::AcceptTurnout { after, nodes } => self.musters.quorum.is(*after, *nodes),
             Resolution::AcceptTerm { era, key } => self.has_accepted_term(*era, *key),
+            Resolution::Upgrade { rules, .. } => *rules <= self.rules(),
             _ => false,
         };
         if is_in_force {
@@ -137,6 +142,7 @@ impl State {
             Resolution::AddCities(names) => Arc::make_mut(&mut self.cities).add(network, at, names)?,
             Resolution::AcceptTurnout { after, nodes } => self.musters.quorum.lower(*after, *nodes)?,
             Resolution::AcceptTerm { era, key } => self.accept_term(*era, *key)?,
+            Resolution::Upgrade { rules, not_before_ms } => return self.upgrade(*rules, *not_before_ms, now),
             _ => Arc::make_mut(&mut self.roster).resolve(resolved),
         }
         Arc::make_mut(&mut self.jobs).stop(|job| (!self.roster.is_analyst(&job.analyst)).then_some(Abort::Revoked));

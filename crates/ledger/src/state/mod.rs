@@ -2,9 +2,11 @@
 
 mod apply;
 mod exclude;
+mod extension;
 mod heirs;
 mod holding;
 mod mustering;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -13,6 +15,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 pub use self::apply::Accepted;
+use self::extension::Extension;
 use self::heirs::Search;
 use crate::clock::Clock;
 use crate::landmarks::Landmarks;
@@ -44,6 +47,8 @@ pub struct State {
     verdicts: Arc<Vec<Named>>,
     pub(crate) witnesses: Arc<Witnesses>,
     public: Arc<Volumes>,
+    #[borsh(serialize_with = "Extension::write", deserialize_with = "Extension::read")]
+    pub(crate) extension: Extension,
 }
 
 impl State {
@@ -198,6 +203,6 @@ impl State {
     ) -> Result<Position, Rejection> {
         let (version, home) = self.jobs.running(job)?;
         let home = &self.partition(home)?.committee;
-        attested.verify(&network.in_era(self.era()), home, home.t() + 1).map(|_| version)
+        attested.verify(&network.in_era(self.era()).under(self.rules()), home, home.t() + 1).map(|_| version)
     }
 }

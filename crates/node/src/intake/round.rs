@@ -70,7 +70,12 @@ impl Round {
             (index.batches.len() as u64, index.head)
         };
         let work = Digest::of("saving a batch", &(seat.tenure.partition, number, previous));
-        let task = Task { network: seat.node.network().id(), work, committee: seat.committee.clone(), senders: None };
+        let task = Task {
+            network: seat.node.network().id_with_rules(),
+            work,
+            committee: seat.committee.clone(),
+            senders: None,
+        };
         let attempts = Arc::<()>::default();
         let saving = Saving { desk: desk.clone(), number, tries: 0.into(), attempts: attempts.clone() };
         let running = tasks.stand_by(Arc::new(task), seat.place, saving);

@@ -83,7 +83,7 @@ impl Stock {
 
     /// Serves every member's wish for a lot, for ever, and wishes for one too if the shelves before it are full and it is not.
     async fn fill(&self, index: usize, tasks: &Arc<Tasks>, seat: &Seat, occasion: u64) {
-        let (network, committee) = (seat.node.network().id(), seat.committee.clone());
+        let (network, committee) = (seat.node.network().id_with_rules(), seat.committee.clone());
         let task = Task { network, work: Digest::of("lot of masks", &(occasion, index)), committee, senders: None };
         let mut running = tasks.stand_by(Arc::new(task), seat.place, MakeLot(masks_a_round(&seat.format)));
         let mut its_turn = join_all(self.shelves[..index].iter().map(|earlier| earlier.stocked())).fuse();

@@ -214,7 +214,7 @@ impl Work {
 
     /// One of a round's tasks.
     pub fn task(&self, leg: &Leg, duty: Duty, committee: &Committee, senders: Option<&Committee>) -> Arc<Task> {
-        let (network, work) = (self.node.network().id(), Digest::of("work of a job", &(leg.name, duty)));
+        let (network, work) = (self.node.network().id_with_rules(), Digest::of("work of a job", &(leg.name, duty)));
         Arc::new(Task { network, work, committee: committee.clone(), senders: senders.cloned() })
     }
 }

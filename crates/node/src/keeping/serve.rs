@@ -175,7 +175,7 @@ impl Keeper {
         }
         let carry = Carry { method: cargo.method(part), leader: seat, is_hopeful: errand.is_hopeful, held: None };
         let task = Arc::new(Task {
-            network: self.seat.node.network().id(),
+            network: self.seat.node.network().id_with_rules(),
             work: Digest::of("errand", &(leader, &errand, part as u64)),
             committee: receivers.clone(),
             senders: Some(senders.clone()),

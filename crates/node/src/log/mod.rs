@@ -176,8 +176,8 @@ impl Log {
         let is_next = current.state.council().term() == term && current.tip.height + 1 == block.block.header.height;
         if !is_next || !self.pledged.borrow().is_empty() {
             return;
-        } else if let Err(error) = replica.expects(&block.block.header) {
-            return tracing::error!(%error, "there are two logs");
+        } else if let Err(error) = replica.expects(&block.block) {
+            return tracing::error!(%error, "this node cannot follow its seat's log");
         }
         self.write_blocks(&mut writer, std::slice::from_ref(&block));
         self.apply(&mut writer, replica, block);
