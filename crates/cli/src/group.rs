@@ -12,8 +12,8 @@ use ledgerline_client::{Client, files, wire};
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{
-    Entry, JobId, Outage, PartitionId, Rejection, Resolution, Resolved, Role, Signed, Snapshot, Statement, Target,
-    Vouch,
+    Entry, JobId, Outage, PartitionId, Rejection, Resolution, Resolved, Role, Rules, Signed, Snapshot, Statement,
+    Target, Vouch,
 };
 
 use serde_json::json;
@@ -76,6 +76,8 @@ enum Act {
     },
     /// Sign for letting each partition grow to so many rows, likewise. First see what `ledgerline plan` makes of that many trips
     RaiseBound { rows: u64, petition: PathBuf },
+    /// Sign for switching the network to this program's rules, likewise
+    Upgrade { petition: PathBuf },
     /// Sign for adding cities for good, in the charter's spare places, likewise
     AddCities {
         /// Their slugs, with commas between
@@ -144,6 +146,10 @@ impl Command {
                         return Err(Failure::BadInput(format!("a partition may have {bound} rows already")));
                     }
                     sign(&poster, &own, Resolution::RaiseBound(rows), &petition, output).await
+                }
+                Act::Upgrade { petition } => {
+                    let upgrade = Resolution::Upgrade { rules: Rules::CURRENT, not_before_ms: 0 };
+                    sign(&poster, &own, upgrade, &petition, output).await
                 }
                 Act::AddCities { cities, petition } => {
                     sign(&poster, &own, adding(&client, &cities, &petition).await?, &petition, output).await

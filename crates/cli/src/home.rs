@@ -19,7 +19,7 @@ use anyhow::Context;
 use ledgerline_client::{Client, files};
 use ledgerline_committee::SigningKey;
 use ledgerline_council::GroupKey;
-use ledgerline_ledger::Network;
+use ledgerline_ledger::{Network, Rules, Snapshot};
 use ledgerline_query::Schema;
 use ledgerline_sharing::Seed;
 
@@ -79,8 +79,17 @@ impl Home {
 
     /// The council's key, as of the last state verified here.
     pub fn council_key(&self) -> GroupKey {
-        let known = ledgerline_client::recall(&self.network, &self.path.join("checkpoint")).unwrap_or_default();
-        GroupKey(known.state.council().key(&self.network))
+        GroupKey(self.last_seen().state.council().key(&self.network))
+    }
+
+    /// The network's rules, likewise.
+    pub fn rules(&self) -> Rules {
+        self.last_seen().state.rules()
+    }
+
+    fn last_seen(&self) -> Snapshot {
+        ledgerline_client::recall(&self.network, &self.path.join("checkpoint"))
+            .unwrap_or_else(|| Snapshot::founding(&self.network))
     }
 
     /// Lists nodes through which to find the network, as lines of `ID@ADDRESS`.

@@ -8,7 +8,7 @@ use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use ledgerline_client::wire::{self, Inventory, Stocked};
 use ledgerline_client::{Backlog, Client, age, is_fresh};
-use ledgerline_ledger::{Custody, Partition, Roster, Seats, Snapshot};
+use ledgerline_ledger::{Custody, Partition, Roster, Rules, Seats, Snapshot};
 use serde_json::{Value, json};
 
 use crate::home::anonymous;
@@ -32,6 +32,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "network": home.network().id().to_string(),
         "position": state.position().0,
         "epoch": state.epoch(),
+        "rules": state.rules().0,
         "height": current.tip.height,
         "age_ms": age(current.tip).as_millis() as u64,
         "nodes": state.roster().nodes().len(),
@@ -50,6 +51,13 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     output.say(format!("Network {:?}: epoch {}, position {}", home.network().id(), state.epoch(), state.position()));
     output.say(format!("{nodes} nodes, {} of them on the council; {jobs} jobs open", council.len()));
     state.partitions().filter_map(Backlog::of).for_each(|backlog| output.say(format!("Jobs wait: {backlog}")));
+    if state.rules() < Rules::CURRENT {
+        output.say(format!(
+            "Saving and jobs wait: the log has rules {}, and the nodes have rules {}. See `ledgerline group upgrade`.",
+            state.rules(),
+            Rules::CURRENT
+        ));
+    }
     if !turnout.is_met() {
         output.say(format!(
             "No committee is drawn or repaired: {} nodes count as present, and it takes {}. Bring nodes back, add some, or see \

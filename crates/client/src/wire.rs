@@ -286,6 +286,11 @@ pub fn encode(value: &impl BorshSerialize) -> Bytes {
     bytes.into()
 }
 
+/// Whether whatever bytes a block holds are an entry that would switch the rules.
+pub fn is_upgrade(entry: &[u8]) -> bool {
+    matches!(borsh::from_slice(entry), Ok(Item::Entry(entry)) if entry.is_upgrade())
+}
+
 /// The [weight](Item::weight) of whatever bytes a block holds.
 pub fn weight(entry: &[u8]) -> usize {
     borsh::from_slice::<Item>(entry).map_or(1, |item| item.weight())

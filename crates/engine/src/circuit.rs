@@ -4,6 +4,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use borsh::BorshSerialize;
 use ledgerline_committee::gadget::MOST_DIGITS;
 use ledgerline_query::budget::{Memo, spend};
 use ledgerline_query::{Expr, Filter, Format, Grouping};
@@ -17,6 +18,7 @@ const PHASE: usize = 1 << 20;
 /// A circuit that passes this will be refused. So its filters and numbers are no longer worked out, which could take minutes.
 pub(crate) const MOST_GATES: usize = 1 << 15;
 
+#[derive(BorshSerialize)]
 pub(crate) struct Gate {
     pub terms: Vec<(Wire, Wire)>,
     /// How many steps must come before it.
@@ -33,6 +35,7 @@ pub(crate) struct Number {
 }
 
 /// Some numbers side by side, with a zero digit after each, that are opened under one mask.
+#[derive(BorshSerialize)]
 pub(crate) struct Pack {
     pub of: Wire,
     pub width: u32,
@@ -48,7 +51,9 @@ pub(crate) struct Subject {
 }
 
 /// Asking twice for the same gate, filter or number gives one.
+#[derive(BorshSerialize)]
 pub(crate) struct Circuit {
+    #[borsh(skip)]
     pub subject: Subject,
     pub gates: Vec<Gate>,
     pub packs: Vec<Pack>,
@@ -57,9 +62,13 @@ pub(crate) struct Circuit {
     pub cell_sets: Vec<Vec<bool>>,
     /// Whether some number might not fit the field. Then the job must be refused.
     pub is_too_wide: bool,
+    #[borsh(skip)]
     pub filters: Memo<Filter, Wire>,
+    #[borsh(skip)]
     pub numbers: Memo<Expr, Number>,
+    #[borsh(skip)]
     packed: HashMap<(Wire, u32), (usize, u32)>,
+    #[borsh(skip)]
     known: HashMap<Vec<(Wire, Wire)>, usize>,
 }
 

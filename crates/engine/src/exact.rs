@@ -8,6 +8,7 @@
 
 use std::ops::Range;
 
+use borsh::BorshSerialize;
 use ledgerline_committee::gadget::{Masks, carry, split};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::LIMB_BITS;
@@ -22,7 +23,7 @@ const STRIPE_LIMIT: u128 = 1 << 61;
 const SPLIT_AT_ONCE: usize = 1 << 12;
 
 /// Some products of two limbs that have the same weight.
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize)]
 struct Place {
     /// The limbs, by their numbers among all.
     pairs: Vec<[usize; 2]>,
@@ -31,7 +32,7 @@ struct Place {
 }
 
 /// The sum of the product of two numbers.
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize)]
 struct Entry {
     places: Vec<Place>,
     is_wide: bool,
@@ -76,6 +77,7 @@ pub(crate) fn triangle(numbers: usize) -> Vec<Vec<[usize; 2]>> {
 }
 
 /// How to sum some products of numbers.
+#[derive(BorshSerialize)]
 pub(crate) struct CrossProducts {
     /// Each number's limbs.
     numbers: Vec<Range<usize>>,

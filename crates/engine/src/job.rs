@@ -302,6 +302,11 @@ impl Round {
         }
     }
 
+    /// The hash of its circuits, and of where each sum lies. Builds that differ in those would add unlike sums up, to a wrong answer.
+    pub fn layout(&self) -> Digest {
+        Digest::of("layout of a round", &self.pass)
+    }
+
     /// How many sums each chunk gives.
     pub fn sums(&self) -> usize {
         self.pass.len()

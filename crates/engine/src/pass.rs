@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use borsh::BorshSerialize;
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::PRESENT;
 use ledgerline_sharing::{Digest, Shares};
@@ -17,6 +18,7 @@ use crate::values::Rows;
 use crate::wire::{Source, Wire};
 use crate::{Chunk, Portion, Summed};
 
+#[derive(BorshSerialize)]
 pub(crate) struct Pass {
     pub preparation: Arc<Preparation>,
     pub tallies: Tallies,

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use borsh::BorshSerialize;
 use ledgerline_committee::gadget::Masks;
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::Subquery;
@@ -15,6 +16,7 @@ use crate::rollup::Rollup;
 use crate::values::Values;
 use crate::wire::{Source, Wire};
 
+#[derive(BorshSerialize)]
 pub(crate) struct Preparation {
     pub rollup: Option<Rollup>,
     /// On the rollup's rows if there is one, and otherwise on the trips.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use borsh::BorshSerialize;
 use ledgerline_committee::gadget::Masks;
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Grouping, MAX_DRIVER_ROWS, PRESENT, Subquery};
@@ -19,6 +20,7 @@ use crate::wire::{Source, Wire};
 use crate::{Chunk, Portion, Run};
 
 /// For each slot and each cell of a grouping, some sums over the driver's rows there.
+#[derive(BorshSerialize)]
 pub(crate) struct Rollup {
     pub circuit: Circuit,
     pub by_city: bool,
@@ -26,6 +28,7 @@ pub(crate) struct Rollup {
     pub lanes: Vec<Wire>,
     pub sums: Vec<Wire>,
     /// What the rows of the result are.
+    #[borsh(skip)]
     pub subject: Subject,
 }
 

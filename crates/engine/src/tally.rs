@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use borsh::BorshSerialize;
 use ledgerline_query::budget::spend;
 
 use crate::circuit::Circuit;
@@ -9,7 +10,7 @@ use crate::exact::CrossProducts;
 use crate::wire::{Basis, Wire};
 
 /// A one-hot vector that sorts rows into entries.
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize)]
 pub(crate) enum Axis {
     /// These cities, or sets of them. Rows are summed by logbook first, so the wide vector is paid for once a run.
     Cities(Vec<Vec<usize>>),
@@ -42,6 +43,7 @@ impl Axis {
 }
 
 /// Some sums over a chunk. They come out entry by entry.
+#[derive(BorshSerialize)]
 pub(crate) enum Tally {
     /// Each of `left` times each of `right`.
     Matrix { left: Vec<Wire>, right: Vec<Wire> },
@@ -109,6 +111,7 @@ impl Block {
 }
 
 /// All that partitions do in a round.
+#[derive(BorshSerialize)]
 pub(crate) struct Tallies {
     pub circuit: Circuit,
     pub list: Vec<Tally>,

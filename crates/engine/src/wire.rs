@@ -6,12 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Sum;
 use std::ops::{Add, Mul, Sub};
 
+use borsh::BorshSerialize;
 use ledgerline_committee::gadget::Place;
 use ledgerline_query::budget::spend;
 use ledgerline_query::{Form, PRESENT};
 use ledgerline_sharing::{Field, Fp, Shares};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
 pub(crate) enum Source {
     Stored(usize),
     Gate(usize),
@@ -30,7 +31,7 @@ pub(crate) enum Source {
 }
 
 /// A column of a [`Place`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
 pub(crate) enum Part {
     Above,
     Borrows,
@@ -53,7 +54,7 @@ impl Part {
 }
 
 /// A value on each row: a weighted sum of sources.
-#[derive(Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Debug, Default, PartialEq, Eq, Hash, BorshSerialize)]
 pub(crate) struct Wire(BTreeMap<Source, Fp>);
 
 /// The steps of making a wire, besides those of its terms. A tree's node has room for eleven.
@@ -131,6 +132,7 @@ impl Wire {
 
 /// What to sum in place of some wires. The values of a digit are made of as many sources as they are, so it is less work
 /// to sum the sources as they lie and combine the sums, than to work out a value on every row.
+#[derive(BorshSerialize)]
 pub(crate) struct Basis {
     pub wires: Vec<Wire>,
     /// For each wire that is wanted, the weight of each of those. `None` if they are the same.

@@ -172,7 +172,8 @@ impl Entry {
         }
     }
 
-    pub(crate) fn is_upgrade(&self) -> bool {
+    /// Whether it would switch the rules.
+    pub fn is_upgrade(&self) -> bool {
         matches!(self, Self::Resolution(Resolved { resolution: Resolution::Upgrade { .. }, .. }))
     }
 }

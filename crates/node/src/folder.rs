@@ -34,7 +34,9 @@ use ledgerline_sharing::Seed;
 use crate::{Config, Keyring};
 
 /// Raise it with any change to what a node keeps on disk that an older program would misread.
-const FORMAT: &str = "5";
+const FORMAT: &str = "6";
+/// The first release's, which this program opens as it is.
+const FIRST_FORMAT: &str = "5";
 
 /// The right to run the node of a folder. The kernel takes it back when the process ends, however that happens.
 pub struct Lock {
@@ -145,9 +147,24 @@ impl Folder {
 
     /// Checks that this program can read what the folder holds.
     pub fn check_format(&self) -> Result<(), FileError> {
+        match self.format()?.trim() {
+            FIRST_FORMAT => Ok(()),
+            found => files::check_version(found, FORMAT).map_err(FileError::at(&self.path)),
+        }
+    }
+
+    /// Shuts earlier releases out for good. It must come before the node stores, or votes for, anything that they would misread.
+    pub(crate) fn raise_format(&self) -> Result<(), FileError> {
+        if self.format()?.trim() == FIRST_FORMAT {
+            self.keep("format", format!("{FORMAT}\n").as_bytes())
+        } else {
+            self.check_format()
+        }
+    }
+
+    fn format(&self) -> Result<String, FileError> {
         let path = self.path.join("format");
-        let found = fs::read_to_string(&path).map_err(FileError::at(&path))?;
-        files::check_version(found.trim(), FORMAT).map_err(FileError::at(&self.path))
+        fs::read_to_string(&path).map_err(FileError::at(&path))
     }
 
     /// Writes the node's settings.

@@ -8,7 +8,7 @@ use ledgerline_client::wire::{self, Health, Message};
 use ledgerline_client::{Follower, Replica, is_fresh};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{
-    Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Snapshot, State,
+    Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Rules, Snapshot, State,
 };
 use ledgerline_net::Topic;
 use tokio::sync::watch;
@@ -76,6 +76,11 @@ impl Node {
     pub async fn caught_up(&self) -> Arc<Snapshot> {
         let looks_fresh = |current: &Snapshot| is_fresh(current.tip) && self.tap.sees_fresh(&current.state);
         self.replica().until(|current| looks_fresh(current).then(|| current.clone())).await
+    }
+
+    /// Waits until the log has this program's rules. Till then the node follows it and sits on the council, but does no committee's work.
+    pub(crate) async fn upgraded(&self) {
+        self.replica().until(|current| (current.state.rules() == Rules::CURRENT).then_some(())).await
     }
 
     /// Record `index` of a recent volume, or of a partition on whose committee this node sits. It waits until the

@@ -114,16 +114,16 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     let mut tasks = JoinSet::new();
     tasks.spawn(log::run(node.clone()));
     tasks.spawn(council::run(node.clone()));
-    tasks.spawn(seating.clone().run());
-    tasks.spawn(parts.tasks.clone().attend());
-    tasks.spawn(parts.tasks.clone().warn());
-    tasks.spawn(parts.tasks.clone().tidy());
-    tasks.spawn(parts.tasks.court.clone().reopen());
-    tasks.spawn(parts.jobs.clone().run(parts.intake.clone()));
-    tasks.spawn(parts.jobs.clone().stock());
-    tasks.spawn(parts.intake.clone().run(parts.tasks.clone()));
-    tasks.spawn(parts.keeping.clone().run(seating.clone()));
-    tasks.spawn(lookout::run(node.clone(), parts.tasks.lags.clone()));
+    tasks.spawn(once_upgraded(node.clone(), seating.clone().run()));
+    tasks.spawn(once_upgraded(node.clone(), parts.tasks.clone().attend()));
+    tasks.spawn(once_upgraded(node.clone(), parts.tasks.clone().warn()));
+    tasks.spawn(once_upgraded(node.clone(), parts.tasks.clone().tidy()));
+    tasks.spawn(once_upgraded(node.clone(), parts.tasks.court.clone().reopen()));
+    tasks.spawn(once_upgraded(node.clone(), parts.jobs.clone().run(parts.intake.clone())));
+    tasks.spawn(once_upgraded(node.clone(), parts.jobs.clone().stock()));
+    tasks.spawn(once_upgraded(node.clone(), parts.intake.clone().run(parts.tasks.clone())));
+    tasks.spawn(once_upgraded(node.clone(), parts.keeping.clone().run(seating.clone())));
+    tasks.spawn(once_upgraded(node.clone(), lookout::run(node.clone(), parts.tasks.lags.clone())));
     tasks.spawn(serve_browsers(node.clone()));
     tasks.spawn(status::serve(node.clone(), parts.jobs.clone()));
     tasks.spawn(limits::meter(node.clone()));
@@ -146,6 +146,11 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
         ended?;
     }
     unreachable!("following the log ends only in an error")
+}
+
+async fn once_upgraded<F: Future>(node: Arc<Node>, work: F) -> F::Output {
+    node.upgraded().await;
+    work.await
 }
 
 async fn serve_browsers(node: Arc<Node>) -> Result<(), NodeError> {

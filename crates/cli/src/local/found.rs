@@ -154,7 +154,7 @@ pub(super) fn enlist(home: &Home, folder: &Folder, turn: usize) -> anyhow::Resul
     Ok(folder.enlist(home.network(), &vouch)?)
 }
 
-async fn all_reach(endpoint: &Endpoint, folders: &[Folder], position: Position) -> anyhow::Result<()> {
+pub(super) async fn all_reach(endpoint: &Endpoint, folders: &[Folder], position: Position) -> anyhow::Result<()> {
     for folder in folders {
         while !process::probe(endpoint, folder).await?.is_ok_and(|health| health.position >= position) {
             ensure!(process::is_running(folder), process::last_words(folder));

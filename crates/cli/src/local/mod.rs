@@ -7,6 +7,7 @@ mod process;
 mod recover;
 mod site;
 pub(crate) mod trial;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -17,7 +18,7 @@ use clap::Subcommand;
 use ledgerline_client::wire::Health;
 use ledgerline_client::{files, is_fresh};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::State;
+use ledgerline_ledger::{Rules, State};
 use ledgerline_net::Peer;
 use ledgerline_node::{Config, Folder};
 use serde_json::json;
@@ -41,8 +42,10 @@ pub(crate) enum Command {
     },
     /// List the nodes
     Nodes { dir: PathBuf },
-    /// Restart stopped nodes (all by default) from whatever their folders hold
+    /// Restart stopped nodes (all by default) from whatever their folders hold. A network that an earlier release stopped is upgraded
     Start { dir: PathBuf, index: Vec<usize> },
+    /// Restart every node with this program, and return once the network has switched to its rules
+    Upgrade { dir: PathBuf },
     /// Have new nodes join
     Add {
         dir: PathBuf,
@@ -103,6 +106,11 @@ impl Command {
                     options.within(PATIENCE, awaited, restart(&program, &Home::open(&dir)?, &index)).await??;
                 output.say(format!("Started {started} nodes."));
             }
+            Self::Upgrade { dir } => {
+                options.within(PATIENCE, awaited, upgrade::upgrade(&program, &Home::open(&dir)?)).await??;
+                output.record(&json!({"event": "upgraded", "rules": Rules::CURRENT.0}));
+                output.say(format!("The network runs this program, under rules {}.", Rules::CURRENT));
+            }
             Self::Add { dir, count, no_council } => {
                 options.within(PATIENCE, awaited, add(&program, &Home::open(&dir)?, count, !no_council)).await??;
                 output.say(format!("{count} nodes joined."));
@@ -155,21 +163,27 @@ fn folder(home: &Path, index: usize) -> Folder {
 }
 
 /// Starts the stopped nodes among `indices`, or among all if there are none, and says how many they were. If the council
-/// has its quorum, they have caught up when this returns.
+/// has its quorum, they have caught up when this returns, and the network has this program's rules.
 pub async fn restart(program: &Path, home: &Home, indices: &[usize]) -> anyhow::Result<usize> {
     let all = usable_folders(home)?;
     check_indices(&all, indices)?;
     let wanted = all.iter().filter(|(index, _)| indices.is_empty() || indices.contains(index));
     let stopped: Vec<_> = wanted.map(|(_, folder)| folder.clone()).filter(|folder| !is_running(folder)).collect();
+    let (is_old, running) = (home.rules() < Rules::CURRENT, || all.values().filter(|folder| is_running(folder)));
+    if is_old {
+        upgrade::check_release(&Vec::from_iter(running().cloned())).await?;
+    }
     leave_hints(home, &stopped)?;
     start(program, &stopped).await?;
 
-    let running: Vec<_> = all.values().filter(|folder| is_running(folder)).map(Folder::id).collect::<Result<_, _>>()?;
+    let running: Vec<_> = running().map(Folder::id).collect::<Result<_, _>>()?;
     let rejoined = tokio::select! {
         rejoined = process::rejoined(&stopped) => rejoined?,
         () = lacks_quorum(home, &running) => false,
     };
-    if !rejoined {
+    if is_old && (rejoined || running.len() == all.len()) {
+        upgrade::switch(home, &stopped).await?;
+    } else if !rejoined {
         eprintln!("warning: the log stands still, and will until more than two thirds of the council are up");
     }
     Ok(stopped.len())

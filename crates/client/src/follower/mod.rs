@@ -144,6 +144,7 @@ impl Follower {
                     if let Err(error) = take(update).await {
                         match error {
                             BadUpdate::Fork(_) => tracing::error!(upstream = %peer.key, %error, "there are two logs"),
+                            BadUpdate::Unknown(_) => tracing::error!(%error, "the log cannot be followed further"),
                             _ => {
                                 tracing::warn!(upstream = %peer.key, %error, "an upstream sent what cannot be believed")
                             }

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ledgerline_client::wire;
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
 use ledgerline_council::Work;
-use ledgerline_ledger::{Accusation, Beacon, Breach, Entry, Item, Network, Signed, State, Warrant, is_rubbish};
+use ledgerline_ledger::{Accusation, Beacon, Breach, Entry, Item, Network, Rules, Signed, State, Warrant, is_rubbish};
 use tokio::sync::watch;
 
-use crate::Node;
+use crate::{Folder, Node};
 
 /// True evidence, one piece for each culprit.
 pub(super) type Breaches = watch::Sender<BTreeMap<PublicKey, Entry>>;
@@ -18,12 +19,21 @@ struct Referee<B> {
     beacon: B,
     key: SigningKey,
     breaches: Breaches,
+    /// The node's folder, if the term began under earlier rules.
+    to_upgrade: Option<Folder>,
 }
 
 /// For a term in the era of `state`.
 pub(super) fn referee(node: &Node, state: &State) -> Arc<dyn ledgerline_council::Referee> {
     let (network, beacon) = (node.network().in_era(state.era()), node.replica().beacon());
-    Arc::new(Referee { network, beacon, key: node.keys.signing.clone(), breaches: node.chamber.breaches.clone() })
+    let to_upgrade = (state.rules() < Rules::CURRENT).then(|| node.folder.clone());
+    Arc::new(Referee {
+        network,
+        beacon,
+        key: node.keys.signing.clone(),
+        breaches: node.chamber.breaches.clone(),
+        to_upgrade,
+    })
 }
 
 impl<B> Referee<B> {
@@ -37,7 +47,9 @@ impl<B> Referee<B> {
 
 impl<B: Beacon + Send + Sync> ledgerline_council::Referee for Referee<B> {
     fn is_rubbish(&self, entry: &[u8]) -> bool {
-        is_rubbish(&self.network, entry)
+        // An earlier release would go on from a block that this node had voted for, and pass over the upgrade in it.
+        let is_unready = |folder: &Folder| wire::is_upgrade(entry) && folder.raise_format().is_err();
+        is_rubbish(&self.network, entry) || self.to_upgrade.as_ref().is_some_and(is_unready)
     }
 
     fn claimant(&self, entry: &[u8]) -> Option<PublicKey> {
@@ -69,7 +81,6 @@ fn claimant(entry: &[u8]) -> Option<PublicKey> {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_client::wire;
     use ledgerline_ledger::{Holding, PartitionId, Position};
     use ledgerline_sharing::Digest;
 

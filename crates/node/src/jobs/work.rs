@@ -51,7 +51,7 @@ pub(super) struct Leg {
     pub round: Arc<Round>,
     /// Whether a member could keep what it makes, given what the earlier rounds opened.
     pub fits: Result<(), Refusal>,
-    /// Commits to the job, its version and the progress that the round follows.
+    /// Commits to the job, its version, the progress that the round follows, and its layout.
     name: Digest,
 }
 
@@ -128,10 +128,10 @@ impl Work {
     /// Works out a round, given the progress that it follows. The home must have opened that, and the job must have a plan.
     pub async fn leg(self: &Arc<Self>, number: u32, progress: Progress) -> Arc<Leg> {
         let job = self.plan().await.expect("a job without a plan has no rounds").clone();
-        let name = Digest::of("round of a job", &(self.id, self.version, &progress));
-        let widest = self.widest;
+        let (id, version, widest) = (self.id, self.version, self.widest);
         let leg = move || {
             let round = job.round(&progress).expect("this job made the progress");
+            let name = Digest::of("round of a job", &(id, version, &progress, round.layout()));
             Arc::new(Leg { number, fits: round.fits(widest.rows, widest.logbooks), round: round.into(), name })
         };
         let known = lock(&self.legs).entry(number).or_default().clone();

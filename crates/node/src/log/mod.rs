@@ -34,7 +34,7 @@ use ledgerline_client::wire::{self, Piece, Update};
 use ledgerline_client::{BadUpdate, Replica, Step, Verified};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::CertifiedBlock;
-use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, Decree, Item, State};
+use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, Decree, Item, Rules, State};
 use tokio::sync::{Notify, Semaphore, watch};
 
 pub(crate) use self::decrees::{hear_decree, pledge};
@@ -143,6 +143,9 @@ impl Log {
     fn take(&self, replica: &Replica, update: Update) -> Result<(), BadUpdate> {
         let mut writer = lock(&self.writer);
         let mut verified = replica.verify(update)?;
+        if !self.may_store(replica, verified.snapshot.as_ref().map(|it| &it.1.state), &verified.blocks) {
+            return Ok(());
+        }
         if let Some((decreed, _)) = verified.snapshot.as_ref().filter(|it| it.0.era() > replica.current().state.era()) {
             decrees::keep(self, decreed);
             return Ok(());
@@ -179,8 +182,19 @@ impl Log {
         } else if let Err(error) = replica.expects(&block.block) {
             return tracing::error!(%error, "this node cannot follow its seat's log");
         }
-        self.write_blocks(&mut writer, std::slice::from_ref(&block));
-        self.apply(&mut writer, replica, block);
+        if self.may_store(replica, None, std::slice::from_ref(&block)) {
+            self.write_blocks(&mut writer, std::slice::from_ref(&block));
+            self.apply(&mut writer, replica, block);
+        }
+    }
+
+    /// Raises the folder's format if a state or some blocks bring later rules. If that fails they must not be taken, and will come again.
+    fn may_store(&self, replica: &Replica, state: Option<&State>, blocks: &[CertifiedBlock]) -> bool {
+        let rules = replica.current().state.rules();
+        let mut entries = blocks.iter().flat_map(|certified| &certified.block.entries);
+        let upgrades = rules < Rules::CURRENT
+            && (state.is_some_and(|state| state.rules() > rules) || entries.any(|entry| wire::is_upgrade(entry)));
+        !upgrades || self.folder.raise_format().inspect_err(|error| tracing::error!(?error, "cannot upgrade")).is_ok()
     }
 
     fn advance(&self, writer: &mut Writer, replica: &Replica, Verified { snapshot, blocks }: Verified) {
