@@ -150,7 +150,7 @@ async fn a_juror_does_not_sign_for_the_notes_of_a_committee_that_is_forgotten() 
 fn a_case_goes_on_after_its_finder_has_restarted_and_its_jury_has_been_drawn_again() {
     let network = Cooperative::up("--nodes 6 --committee 4 --epoch 10s");
     let ours = network.home().network().clone();
-    let verdict = long_evidence(ours.id(), with_other_epoch_keys(&network));
+    let verdict = long_evidence(ours.id_with_rules(), with_other_epoch_keys(&network));
     network.kill(&[5]);
     let folder = network.data(5).join("evidence");
     std::fs::create_dir_all(&folder).unwrap();
