@@ -188,9 +188,9 @@ class Judge:
             self.broke("P16", answers[-1]["seen"], f"{label} has two different answers")
         cancels = [it for it in self.of["cancel"] if it["job"] == name]
         is_cancelled = any(it["code"] == 0 for it in cancels)
-        if answers and (is_cancelled or line and line["state"] != "done"):
+        if answers and (is_cancelled or line and line["state"] not in ("done", "published")):
             self.broke("P16", answers[0]["seen"], f"{label} gave its analyst an answer, and the log has it as {line['state'] if line else 'cancelled'}")
-        elif is_cancelled and line and line["state"] == "done":
+        elif is_cancelled and line and line["state"] in ("done", "published"):
             self.broke("P16", cancels[0]["at"], f"{label} was confirmed as cancelled, and the log has it as done")
         # That a level is thin is an output too, so the log has such a regression as done.
         if line and line["state"] == "done" and not answers and not any("too few drivers" in it["reason"] for it in job["refusals"]):

@@ -135,7 +135,7 @@ class Fit(Result):
         axes = ax or pyplot.subplots(figsize=(7, 1.5 + len(terms) / 3))[1]
         axes.errorbar([float(self.params[t]) for t in terms], terms, xerr=[REACH * self.bse[t] for t in terms], fmt="o")
         axes.axvline(0, color="grey", linewidth=0.8)
-        axes.set_title(f"{self.nobs:,} trips, version {self.version}")
+        axes.set_title(f"{self.nobs:,} trips, version {self.version}, {self.question['regression']['errors']} errors")
         return axes
 
     def __repr__(self) -> str:

@@ -21,7 +21,7 @@ use crate::progress::Waiting;
 use crate::{Failure, Home, Options, Output};
 
 const PATIENCE: Duration = Duration::from_secs(3600);
-/// Once the time is up, how long holders get to be found missing, and then the log to take the job's cancellation.
+/// Once the time is up, how long holders get to be found missing.
 const LAST_LOOK: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
@@ -172,14 +172,14 @@ impl Rejoin {
             let question = client.question(self.job).await.ok_or_else(unknown)?;
             follow(&client, self.job, Some(&question), output).await.map_err(|why| refuse(why, output))
         };
-        finish(options, &home, &client, Some(self.job), None, options.within(PATIENCE, "", work).await).await
+        finish(options, &home, &client, Sent::Request(self.job), options.within(PATIENCE, "", work).await).await
     }
 }
 
 impl Asking {
     pub(crate) async fn ask(&self, options: &Options, home: &Home, question: Question) -> anyhow::Result<()> {
         let (output, key) = (options.output(), home.key("analyst")?);
-        let (client, asked) = (home.client(&key), Cell::new(None));
+        let (client, sent) = (home.client(&key), Cell::new(Sent::Nothing));
         let work = async {
             let version = match self.version {
                 Some(named) => Some(named.position(&client, output).await?),
@@ -193,7 +193,7 @@ impl Asking {
             if self.explain {
                 return explain(&client, &question, output).await.map_err(|refusal| refuse(refusal.into(), output));
             }
-            self.submit(&client, &key, (question, version), &asked, output).await.map_err(|why| {
+            self.submit(&client, &key, (question, version), &sent, output).await.map_err(|why| {
                 match (why, plan.class()) {
                     (Refused::Rejected(why @ Rejection::NotStandard), class @ Class::Review(_)) => {
                         output.record(&json!({"event": "refused", "reason": format!("{why}. {class}")}));
@@ -207,7 +207,7 @@ impl Asking {
         let outage = async {
             loop {
                 let stranded = client.outage().await;
-                match asked.get() {
+                match sent.get().job() {
                     Some(job) if !client.await_taken(job).await => {}
                     _ => return stranded,
                 }
@@ -219,33 +219,27 @@ impl Asking {
                 ended = &mut work => return ended,
                 stranded = outage, if !self.explain => stranded,
             };
-            match give_up(&client, &key, asked.get(), &stranded, output).await {
+            match give_up(&client, &key, &sent, &stranded, output).await {
                 Some(refusal) => Err(refusal),
                 None => work.await,
             }
         };
         let ended = options.within(PATIENCE, "", work).await;
-        let stranded = if ended.is_err() { timeout(LAST_LOOK, client.stranded()).await.unwrap_or(None) } else { None };
-        if let Some(stranded) = &stranded
-            && let Ok(Some(refusal)) = timeout(LAST_LOOK, give_up(&client, &key, asked.get(), stranded, output)).await
-        {
-            return Err(refusal.into());
-        }
-        finish(options, home, &client, asked.get(), stranded, ended).await
+        finish(options, home, &client, sent.get(), ended).await
     }
 
-    /// Asks and follows the question, and then any that does without its thin levels. `asked` has the latest job.
+    /// Asks and follows the question, and then any that does without its thin levels. `sent` has the latest job.
     async fn submit(
         &self,
         client: &Client,
         key: &SigningKey,
         (mut question, mut version): (Question, Option<Position>),
-        asked: &Cell<Option<JobId>>,
+        sent: &Cell<Sent>,
         output: Output,
     ) -> Result<(), Refused> {
         loop {
             let scope = Scope { version, without_lost: self.without_lost };
-            let job = client.ask_telling(key, question.clone(), scope, |job| asked.set(Some(job))).await?;
+            let job = client.ask_telling(key, question.clone(), scope, |job| sent.set(Sent::Request(job))).await?;
             let Err(why) = follow(client, job, (!self.detach).then_some(&question), output).await else {
                 return Ok(());
             };
@@ -259,16 +253,45 @@ impl Asking {
     }
 }
 
+/// The last thing that has left for the log, which may take it even after the command has ended.
+#[derive(Clone, Copy)]
+enum Sent {
+    Nothing,
+    Request(JobId),
+    Cancellation(JobId),
+}
+
+impl Sent {
+    fn job(self) -> Option<JobId> {
+        match self {
+            Self::Nothing => None,
+            Self::Request(job) | Self::Cancellation(job) => Some(job),
+        }
+    }
+
+    /// What the analyst can do once time has run out.
+    fn advice(self) -> String {
+        match self {
+            Self::Nothing => String::new(),
+            Self::Request(job) => format!("; `ledgerline result {job}` waits on"),
+            Self::Cancellation(job) => {
+                format!(". The job's cancellation has been sent; `ledgerline result {job}` says how it ends")
+            }
+        }
+    }
+}
+
 /// Refuses a question whose trips are out of reach. A job has one fate, so one that has been sent must first be cancelled.
 async fn give_up(
     client: &Client,
     key: &SigningKey,
-    job: Option<JobId>,
+    sent: &Cell<Sent>,
     why: &Holdup,
     output: Output,
 ) -> Option<Failure> {
     let mut reason = why.to_string();
-    if let Some(job) = job {
+    if let Some(job) = sent.get().job() {
+        sent.set(Sent::Cancellation(job));
         client.give_up(key, job).await.then_some(())?;
         reason += &format!(". Job {job} is cancelled, and only a decree could undo that");
     }
@@ -302,22 +325,31 @@ async fn follow(client: &Client, job: JobId, question: Option<&Question>, output
     let Some(question) = question else { return Ok(()) };
     let mut waiting = Waiting::new(output, job);
     let answer = client.answer_on(job, version, question, move |headway| waiting.show(headway)).await?;
-    show(event("done"), &answer, &excluded, output);
+    show(event("done"), question, &answer, &excluded, output);
     Ok(())
 }
 
 /// Prints an answer, and what it leaves out. As JSON, their fields join those of `record`.
-pub(crate) fn show(mut record: serde_json::Value, answer: &Answer, excluded: &[serde_json::Value], output: Output) {
+pub(crate) fn show(
+    mut record: serde_json::Value,
+    question: &Question,
+    answer: &Answer,
+    excluded: &[serde_json::Value],
+    output: Output,
+) {
     record["excluded"] = excluded.into();
     if let (Some(record), serde_json::Value::Object(fields)) = (record.as_object_mut(), json!(answer)) {
         record.extend(fields);
+    }
+    if let Question::Regression { errors, .. } = question {
+        record["se_type"] = json!(errors);
     }
     output.record(&record);
     match answer {
         Answer::Rows(rows) => {
             show_rows(rows, if record["since"].as_u64() > Some(0) { "new drivers" } else { "drivers" }, output)
         }
-        Answer::Fit(fit) => show_fit(fit, output),
+        Answer::Fit(fit) => show_fit(fit, question, output),
     }
     let drivers = HashSet::<_>::from_iter(excluded.iter().filter_map(|it| it["pseudonym"].as_str())).len();
     if drivers > 0 {
@@ -331,13 +363,12 @@ pub(crate) fn show(mut record: serde_json::Value, answer: &Answer, excluded: &[s
     }
 }
 
-/// If time ran out, says what the job is waiting for.
+/// If time ran out, says what the job is waiting for. That never cancels it, since no time is left to hear the log's reply.
 async fn finish(
     options: &Options,
     home: &Home,
     client: &Client,
-    job: Option<JobId>,
-    known: Option<Holdup>,
+    sent: Sent,
     ended: Result<Result<(), Failure>, Failure>,
 ) -> anyhow::Result<()> {
     home.remember(client);
@@ -345,13 +376,13 @@ async fn finish(
         Ok(ended) => return Ok(ended?),
         Err(late) => late,
     };
-    let reason = match known {
-        Some(holdup) => holdup.to_string(),
-        None => client.holdup(job).await.to_string(),
+    let reason = match timeout(LAST_LOOK, client.stranded()).await {
+        Ok(Some(stranded)) => stranded.to_string(),
+        _ => client.holdup(sent.job()).await.to_string(),
     };
-    options.output().record(&json!({"event": "waiting", "job": job.map(|job| job.to_string()), "reason": reason}));
-    let rejoin = job.map(|job| format!("; `ledgerline result {job}` waits on")).unwrap_or_default();
-    Err(Failure::Late(format!("{late}{reason}{rejoin}")).into())
+    let (job, cancelling) = (sent.job().map(|job| job.to_string()), matches!(sent, Sent::Cancellation(_)));
+    options.output().record(&json!({"event": "waiting", "job": job, "reason": reason, "cancelling": cancelling}));
+    Err(Failure::Late(format!("{late}{reason}{}", sent.advice())).into())
 }
 
 fn refuse(why: Refused, output: Output) -> Failure {
@@ -399,12 +430,15 @@ fn show_rows(Rows { columns, rows, withheld, withheld_values, .. }: &Rows, drive
     }
 }
 
-fn show_fit(fit: &Fit, output: Output) {
+fn show_fit(fit: &Fit, question: &Question, output: Output) {
     let rows =
         fit.coef.iter().zip(fit.printed_errors()).map(|((term, it), error)| vec![term.clone(), it.printed(), error]);
     output.say("");
     output.table(&["term", "coefficient", "standard error"], &Vec::from_iter(rows));
     output.say(format!("\n{} trips{}.", fit.n, fit.r2.map(|r2| format!(", R² {r2:.4}")).unwrap_or_default()));
+    if let Question::Regression { errors, .. } = question {
+        output.say(format!("It has {}.", kind_of(*errors)));
+    }
     if !fit.aliased.is_empty() {
         output.say(format!("Dropped, as combinations of earlier terms: {}.", plain(&fit.aliased.join(", "))));
     }
@@ -416,6 +450,14 @@ fn show_fit(fit: &Fit, output: Output) {
             }
             Rounded::Residuals => "The standard errors rest on rounded residuals. --json bounds the error of each.",
         });
+    }
+}
+
+pub(crate) fn kind_of(errors: StandardErrors) -> &'static str {
+    match errors {
+        StandardErrors::Classical => "classical standard errors",
+        StandardErrors::Hc1 => "robust standard errors (HC1)",
+        StandardErrors::Cluster => "standard errors clustered by driver",
     }
 }
 

@@ -85,7 +85,7 @@ impl Verify {
             "event": "verified", "network": network.id().to_string(), "job": job.to_string(), "version": version.0,
             "analyst": analyst.to_string(), "question": question, "answered": answered.to_string(),
         });
-        show(record, &answer, &excluded, output);
+        show(record, &question, &answer, &excluded, output);
         Ok(())
     }
 }

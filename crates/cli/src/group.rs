@@ -132,10 +132,7 @@ impl Command {
                 Act::Expel { group, petition } => {
                     sign(&poster, &own, Resolution::Expel(group), &petition, output).await
                 }
-                Act::AcceptTurnout { nodes, petition } => {
-                    let after = client.ready().await.state.turnout(home.network()).after;
-                    sign(&poster, &own, Resolution::AcceptTurnout { after, nodes }, &petition, output).await
-                }
+                Act::AcceptTurnout { nodes, petition } => accept_turnout(&poster, &own, nodes, &petition, output).await,
                 Act::AcceptTerm { term_key, petition } => {
                     let era = client.ready().await.state.era();
                     sign(&poster, &own, Resolution::AcceptTerm { era, key: term_key.0 }, &petition, output).await
@@ -178,6 +175,34 @@ async fn revoke(poster: &Poster, own: &SigningKey, subject: PublicKey) -> Result
     let roster = current.state.roster();
     let stays = roster.is_analyst(&subject) || (roster.node(&subject).is_some() && !roster.is_revoked(&subject));
     Ok(format!("This group's vouch is withdrawn.{}", if stays { " Another group's still stands." } else { "" }))
+}
+
+/// Such a petition is for one draw. Its signers may come again after that, to hear that no decree can undo it.
+async fn accept_turnout(
+    poster: &Poster,
+    own: &SigningKey,
+    nodes: u32,
+    petition: &Path,
+    output: Output,
+) -> Result<String, Failure> {
+    const DRAWN: &str = "draw has been made since this petition was begun";
+    let (client, network) = (&poster.client, poster.client.network());
+    let current = client.ready().await;
+    let turnout = current.state.turnout(network);
+    let is_spent = |it: &Resolved| matches!(it.resolution, Resolution::AcceptTurnout { after, nodes: its } if its == nodes && after < turnout.after);
+    let Some(spent) = files::read(petition).ok().filter(is_spent) else {
+        return sign(poster, own, Resolution::AcceptTurnout { after: turnout.after, nodes }, petition, output).await;
+    };
+    if !turnout.is_met() {
+        return Err(Failure::Refused(format!("a {DRAWN}, and too few nodes answer again; begin another")));
+    }
+    poster.unsecured.store(true, Relaxed);
+    if !client.secure(current.state.position()).await {
+        return Err(Failure::Refused("a decree has restarted the log meanwhile; give the command again".into()));
+    }
+    let needed = current.state.roster().groups().majority(network);
+    output.record(&json!({"signatures": spent.signatures.len(), "needed": needed}));
+    Ok(format!("A {DRAWN}, so this changed nothing."))
 }
 
 /// The resolution that adds some cities. The first signer learns of a mistake, and not the last.
@@ -269,15 +294,22 @@ where
     }
     // A decree voids some signatures, and one that is void would spoil the rest.
     let digest = resolution.digest(network);
-    resolved.signatures.retain(|signer, signature| members.contains(signer) && signer.signed(&digest, signature));
+    resolved.signatures.retain(|signer, _| members.contains(signer));
+    let void = resolved.signatures.extract_if(.., |signer, signature| !signer.signed(&digest, signature));
+    let void = Vec::from_iter(void.map(|(signer, _)| signer.to_string()));
     files::replace(path, &wire::encode(&resolved)).map_err(Failure::bad_input)?;
     let (signatures, needed) = (resolved.signatures.len(), groups.majority(network));
+    let mut record = json!({"signatures": signatures, "needed": needed});
+    if !void.is_empty() {
+        output.say(format!("A decree has made the signatures of these groups void: {}.", void.join(", ")));
+        record["void"] = void.into();
+    }
     let entry = Entry::from(resolved);
     let was_in_force = is_in_force(client, &entry);
     if was_in_force || signatures >= needed {
         poster.post(&entry).await?;
     }
-    output.record(&json!({"signatures": signatures, "needed": needed}));
+    output.record(&record);
     if was_in_force {
         return Ok("It is carried out already, so this changed nothing.".into());
     }

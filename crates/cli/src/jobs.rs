@@ -11,7 +11,7 @@ use ledgerline_query::{Question, Refusal};
 use serde_json::json;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::analysis::parse_job;
+use crate::analysis::{kind_of, parse_job};
 use crate::home::anonymous;
 use crate::output::plain;
 use crate::{Failure, Options, Output};
@@ -149,8 +149,11 @@ fn show(job: &Listed, refusal: Option<Refused>, as_of: Position, is_secured: boo
 /// A question on one line.
 pub(crate) fn words(question: &Question) -> String {
     match question {
-        Question::Sql(text) | Question::Regression { formula: text, filter: None, .. } => plain(text),
-        Question::Regression { formula, filter: Some(filter), .. } => plain(&format!("{formula}, where {filter}")),
+        Question::Sql(text) => plain(text),
+        Question::Regression { formula, filter, errors } => {
+            let filter = filter.as_ref().map(|filter| format!(", where {filter}")).unwrap_or_default();
+            format!("{}, with {}", plain(&format!("{formula}{filter}")), kind_of(*errors))
+        }
     }
 }
 
@@ -162,7 +165,7 @@ fn describe(standing: &Standing, refusal: Option<Refused>) -> (&'static str, Opt
         Standing::Open(Stage::Running { version, .. }) => ("running", Some(version.position), None),
         Standing::Answered { version, .. } => match refusal {
             None => ("done", Some(*version), None),
-            Some(Refused::Planned(Refusal::TooIntricate)) => ("done", Some(*version), Some(UNSOLVED.into())),
+            Some(Refused::Planned(Refusal::TooIntricate)) => ("published", Some(*version), Some(UNSOLVED.into())),
             Some(Refused::AtHome(reason)) => ("refused", Some(*version), Some(reason)),
             Some(why) => ("refused", Some(*version), Some(why.to_string())),
         },

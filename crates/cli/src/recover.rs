@@ -23,8 +23,9 @@ use crate::{Failure, Home, Options, Output};
 
 /// How far a drafter's clock may be ahead of a signer's. A decree from the future would outrank all that follow it.
 const SKEW_MS: u64 = 60_000;
-/// How often the nodes are asked for their pledges before the command gives up.
-const SUMMONSES: u32 = 5;
+/// How often the nodes are asked for their pledges before the command gives up. A node that is behind takes 3 s over
+/// each, and a councillor that has just restarted may stay behind for 30 s, so together they must outlast that.
+const SUMMONSES: u32 = 9;
 const PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Subcommand)]

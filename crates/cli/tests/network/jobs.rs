@@ -300,6 +300,9 @@ fn wide_fits_do_not_hold_up_the_list_of_jobs() {
     eventually("they are answered", || network.status()["open_jobs"] == 0);
     let listed = network.run(&["jobs"]).ok();
     assert!(listed.iter().any(|job| job["reason"].to_string().contains("too long to work out")), "{listed:#?}");
+    for job in &listed {
+        assert_eq!(job["state"] == "published", job["reason"].to_string().contains("too long to work out"), "{job}");
+    }
 }
 
 /// For all that the analyst knows, the groups have decreed a new council, and that log has found other holders.

@@ -229,12 +229,15 @@ fn when_most_nodes_fall_silent_nothing_is_drawn_until_the_groups_accept_the_turn
     assert_eq!((&network.status()["turnout"], tenures()), (&json!({"present": 5, "needed": 6}), before.clone()));
 
     let petition = network.dir().join("petition");
-    for group in 0..3 {
+    let sign = |group| {
         let key = network.dir().join(format!("keys/group-{group}.key"));
         let act = ["accept-turnout", "5", petition.to_str().unwrap(), "--timeout", "180s"];
         network.run(&[&["group", "--key", key.to_str().unwrap()], &act[..]].concat()).ok();
-    }
+    };
+    (0..3).for_each(sign);
     eventually("a committee is repaired", || tenures() != before);
+    // The last signer asks again whether it lasts, and another comes late.
+    (2..4).for_each(sign);
 }
 
 mod open_bugs {

@@ -78,9 +78,9 @@ fn terms_on_disk(folder: &Folder) -> impl Iterator<Item = (u32, PathBuf)> {
     entries.filter_map(|entry| Some((entry.path().file_stem()?.to_str()?.parse().ok()?, entry.path())))
 }
 
-/// Whether there is any such term.
+/// Whether there is any such term. A draft is none: it has no blocks, and its share is of a key that nobody trusts.
 pub(crate) fn is_on_disk(folder: &Folder) -> bool {
-    terms_on_disk(folder).next().is_some()
+    terms_on_disk(folder).any(|(_, path)| era_of(&path).is_some())
 }
 
 /// This node's settings as one of the `members` of a term.
