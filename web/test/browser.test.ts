@@ -1,28 +1,15 @@
 // The pages in a real browser, on a real network. The parts share both, since each takes a while to start.
 
-import { after, afterEach, before, describe } from "node:test";
+import { describe } from "node:test";
 import { cities } from "./browser/cities.ts";
 import { flows } from "./browser/flows.ts";
 import { journeys } from "./browser/journeys.ts";
 import { lies } from "./browser/lies.ts";
 import { others } from "./browser/others.ts";
 import { review } from "./browser/review.ts";
-import type { Stage } from "./browser/stage.ts";
-import { launch } from "./support/browser.ts";
-import { startNetwork } from "./support/network.ts";
+import { ownStage } from "./browser/stage.ts";
 
-const stage = {} as Stage;
-
-before(async () => {
-  stage.browser = await launch();
-  stage.network = await startNetwork(
-    "--nodes 5 --committee 4 --min-drivers 3 --version-gap 0 --reviewers 0 --spare-cities 4",
-  );
-});
-
-afterEach(() => Promise.all(stage.browser.contexts().map((context) => context.close())));
-
-after(() => Promise.all([stage.browser?.close(), stage.network?.stop()]));
+const stage = ownStage("--nodes 5 --committee 4 --min-drivers 3 --version-gap 0 --reviewers 0 --spare-cities 4");
 
 describe("a driver", () => journeys(stage));
 describe("a driver who reads English", () => flows(stage, "en-US", ["Seattle", "Atlanta"]));

@@ -1,11 +1,13 @@
-//! Carrying an analyst's signed question, or a driver's signed withdrawal, to the log.
+//! Carrying an analyst's signed question or cancellation, or a driver's signed withdrawal, to the log.
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
-use ledgerline_ledger::{Entry, Exclusion, History, JobRequest, PartitionId, Rejection, Signed, Withdrawal};
+use ledgerline_ledger::{
+    Cancellation, Entry, Exclusion, History, JobRequest, PartitionId, Rejection, Signed, Withdrawal,
+};
 use serde_json::{Value, json};
 
 use crate::Gateway;
@@ -16,6 +18,12 @@ pub async fn ask(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json<Value
     let job = request.id(gateway.host.follower().replica().network());
     settle(&gateway, Entry::Job(request)).await?;
     Ok(Json(json!({"job": job.to_string()})))
+}
+
+pub async fn cancel(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json<Value>, Problem> {
+    let cancellation: Signed<Cancellation> = borsh::from_slice(&body).map_err(Problem::malformed)?;
+    settle(&gateway, Entry::Cancel(cancellation)).await?;
+    Ok(Json(json!({})))
 }
 
 /// A batch's record with its proof, which a withdrawal must carry.
@@ -40,7 +48,7 @@ async fn settle(gateway: &Gateway, entry: Entry) -> Result<(), Problem> {
     let follower = gateway.host.follower();
     match follower.settle(&entry, |again| follower.post(&entry, again)).await {
         Ok(_) | Err(Rejection::Repeated) => Ok(()),
-        Err(rejection @ Rejection::Outdated) => Err(Problem::unavailable(rejection)),
+        Err(rejection @ (Rejection::Outdated | Rejection::BeingOpened)) => Err(Problem::unavailable(rejection)),
         Err(rejection) => Err(Problem::refused(rejection)),
     }
 }

@@ -49,6 +49,7 @@ pub async fn serve(listener: TcpListener, host: Arc<dyn Host>) -> Infallible {
         .route("/v1/members/{member}/inquire", post(relay::inquire))
         .route("/v1/testimony", post(relay::testimony))
         .route("/v1/jobs", post(entries::ask))
+        .route("/v1/cancellations", post(entries::cancel))
         .route("/v1/receipts", post(entries::receipt))
         .route("/v1/withdrawals", post(entries::withdraw))
         .layer(CorsLayer::permissive());

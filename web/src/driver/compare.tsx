@@ -5,6 +5,7 @@ import type { Pool } from "../pool/pool.ts";
 import { median } from "../trips/plausible.ts";
 import { type Trip, hourlyPay } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
+import { Bar } from "../ui/parts.tsx";
 import { asksPayByCity } from "../ui/titles.ts";
 import { moment, money, named } from "../ui/words.ts";
 import { Doing, useLoaded } from "../ui/work.tsx";
@@ -58,7 +59,7 @@ function City({ trips, rows }: { trips: Trip[]; rows: Published["rows"] }) {
   const bar = (name: string, cents: number, kind?: string) => (
     <>
       <span>{name}</span>
-      <i class={kind} style={{ width: `${(100 * cents) / Math.max(yours, theirs)}%` }} />
+      <Bar size={cents} among={[yours, theirs]} kind={kind} />
       <span class="number">{money(cents)}</span>
     </>
   );

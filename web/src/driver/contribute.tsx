@@ -9,6 +9,7 @@ import { t } from "../ui/language.ts";
 import { Arrival } from "../ui/parts.tsx";
 import { Doing, useWork } from "../ui/work.tsx";
 import { KeepReceipt } from "./receipts.tsx";
+import { note, settled } from "./unconfirmed.tsx";
 import { type Own, driverOf } from "./wallet.ts";
 
 const steps = (): Record<Progress["step"], string> => ({
@@ -32,7 +33,7 @@ export function Contribute({
   onSending,
 }: Own & { trips: Trip[]; onSending(is: boolean): void }) {
   const [[progress, setProgress], [receipt, setReceipt], work] = [useState<Progress>(), useState<Receipt>(), useWork()];
-  const [isKept, setKept] = useState(false);
+  const [isKept, setKept] = useState(true);
   // Saving in parts is off by default. It gets receipts over a link that cannot carry the whole file within one tenure;
   // the time that it saves was not measured. It is off since a file is then not saved whole or not at all: one that was
   // stopped had 192 of its 600 trips saved. Tick it for a long file on a poor connection, or one of over 40,960 rows.
@@ -43,13 +44,19 @@ export function Contribute({
   const send = () =>
     work.start(async (watch) => {
       const courier = new Courier(pool, driverOf(wallet), watch);
-      const got = await courier.contribute(trips, setProgress, inParts);
-      setLeftOut(courier.leftOut);
-      setReceipt(got);
-      const isNew = (kept: Receipt[]) =>
-        got.trips > 0 && !kept.some(({ position, trips }) => position === got.position && trips === got.trips);
-      amend(({ receipts = [], ...kept }) => ({ ...kept, receipts: isNew(receipts) ? [got, ...receipts] : receipts }));
-      setKept(true);
+      let end = () => {};
+      const ended = new Promise<void>((wake) => (end = wake));
+      watch.signal.addEventListener("abort", end);
+      // A device with no room can still save trips.
+      courier.onDraft = (drafted) => note(amend, drafted, ended).catch(() => {});
+      try {
+        const got = await courier.contribute(trips, setProgress, inParts);
+        await amend((kept) => settled(kept, [...courier.drafted], got)).catch(() => setKept(false));
+        setLeftOut(courier.leftOut);
+        setReceipt(got);
+      } finally {
+        end();
+      }
     });
   if (receipt) {
     return (
@@ -82,7 +89,11 @@ export function Contribute({
       )}
       <Doing work={work}>{progress && steps()[progress.step]}</Doing>
       {!!progress?.saved && <p class="faint">{t("{0} {0|trip|trips} saved so far.", progress.saved)}</p>}
-      <button class={work.busy ? undefined : "main"} onClick={work.busy ? work.stop : send}>
+      <button
+        class={work.busy ? undefined : "main"}
+        disabled={wallet.withdrawing !== undefined}
+        onClick={work.busy ? work.stop : send}
+      >
         {work.busy ? t("Stop for now") : t("Contribute {0} {0|trip|trips}", trips.length)}
       </button>
       <p class="faint">

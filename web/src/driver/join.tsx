@@ -1,12 +1,11 @@
 // Joining by an invitation, or coming back with one's words.
 
 import { randomBytes } from "@noble/hashes/utils.js";
-import { useState } from "preact/hooks";
 import { enrol } from "../saving/enrol.ts";
 import { hex, unhex } from "../sharing/borsh.ts";
 import { t } from "../ui/language.ts";
 import { submitted } from "../ui/parts.tsx";
-import { fromLink } from "../ui/shell.tsx";
+import { useSecret } from "../ui/secrets.ts";
 import { Doing, useWork } from "../ui/work.tsx";
 import { fromWords } from "./key.tsx";
 import type { Own } from "./wallet.ts";
@@ -14,21 +13,23 @@ import type { Own } from "./wallet.ts";
 const UNASSISTED = { autocomplete: "off", autocapitalize: "none", spellcheck: false, required: true } as const;
 
 export function Join({ pool, wallet, amend }: Own) {
-  const [invitation] = useState(() => fromLink("invitation"));
+  const [invitation, setInvitation] = useSecret("invitation");
   const [joining, restoring] = [useWork(), useWork()];
   const join = submitted(({ invitation }) =>
     joining.start(async (watch) => {
       let secret = wallet.secret ?? hex(randomBytes(32));
-      amend((kept) => ({ ...kept, secret: (secret = kept.secret ?? secret) }));
-      const enrolment = await pool.persist(watch, () => enrol(pool.charter, unhex(secret), invitation));
-      amend((kept) => ({ ...kept, secret, enrolment }));
+      await amend((kept) => ({ ...kept, secret: (secret = kept.secret ?? secret) }));
+      const code = invitation.replace(/^.*#invitation=/, "");
+      const enrolment = await pool.persist(watch, () => enrol(pool.charter, unhex(secret), code));
+      await amend((kept) => ({ ...kept, secret, enrolment }));
+      setInvitation(undefined);
     }),
   );
   const restore = submitted(({ words }) =>
     restoring.start(async (watch) => {
       const secret = fromWords(words);
       const enrolment = await pool.persist(watch, () => enrol(pool.charter, secret));
-      amend(() => ({ secret: hex(secret), enrolment, backedUp: true }));
+      await amend((kept) => (kept.enrolment ? kept : { secret: hex(secret), enrolment, backedUp: true }));
     }),
   );
   return (
@@ -42,7 +43,7 @@ export function Join({ pool, wallet, amend }: Own) {
       <form class="card" onSubmit={join}>
         <label>
           {t("Your invitation code")}
-          <input class="code" name="invitation" defaultValue={invitation} {...UNASSISTED} />
+          <input key={invitation} class="code" name="invitation" defaultValue={invitation} {...UNASSISTED} />
         </label>
         <button class="main">{t("Join the pool")}</button>
         <Doing work={joining}>{t("Checking your invitation…")}</Doing>

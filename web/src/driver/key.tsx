@@ -6,6 +6,7 @@ import { Refusal } from "../pool/trouble.ts";
 import { type Bytes, unhex } from "../sharing/borsh.ts";
 import { t } from "../ui/language.ts";
 import { Arrival, Download } from "../ui/parts.tsx";
+import { Doing, useWork } from "../ui/work.tsx";
 import type { Own } from "./wallet.ts";
 
 const WORDS = 24;
@@ -24,6 +25,7 @@ export function fromWords(text: string): Bytes {
 }
 
 export function Key({ wallet, amend }: Own) {
+  const work = useWork();
   const words = entropyToMnemonic(unhex(wallet.secret!), wordlist).split(" ");
   const list = (
     <ol class="words" lang="en" translate={false}>
@@ -45,7 +47,8 @@ export function Key({ wallet, amend }: Own) {
         <Arrival>{t("Write down these {0} words", WORDS)}</Arrival>
         {purpose}
         {list}
-        <button class="main" onClick={() => amend((kept) => ({ ...kept, backedUp: true }))}>
+        <Doing work={work} />
+        <button class="main" onClick={() => work.start(() => amend((kept) => ({ ...kept, backedUp: true })))}>
           {t("I have written them down")}
         </button>
       </section>
@@ -53,7 +56,7 @@ export function Key({ wallet, amend }: Own) {
   }
   const forget = () =>
     confirm(t("Remove your key and receipts from this device? Only your {0} words can bring the key back.", WORDS)) &&
-    amend(() => ({}));
+    work.start(() => amend(() => ({})));
   return (
     <>
       <section class="card">
@@ -73,6 +76,7 @@ export function Key({ wallet, amend }: Own) {
           </Download>
           <button onClick={forget}>{t("Remove from this device")}</button>
         </div>
+        <Doing work={work} />
       </section>
     </>
   );

@@ -10,15 +10,25 @@ import { Add } from "./add.tsx";
 import { Join } from "./join.tsx";
 import { Key } from "./key.tsx";
 import { Receipts } from "./receipts.tsx";
-import { useWallet } from "./wallet.ts";
+import { Unconfirmed } from "./unconfirmed.tsx";
+import { type Own, cannotStore, useWallet } from "./wallet.ts";
+import { Withdrawing, useWithdrawal } from "./withdraw.tsx";
 
 const TABS = ["add", "receipts", "findings", "key"] as const;
 
 start("./", ({ pool }: { pool: Pool }) => {
   const [wallet, amend] = useWallet(pool.charter.network);
-  const [tab, setTab] = useState<(typeof TABS)[number]>(TABS[0]);
+  if (!wallet) return <p class="busy">{t("Loading…")}</p>;
+  if (wallet === "unavailable")
+    return (
+      <>
+        <h1>{t("Your key cannot be kept here")}</h1>
+        <p class="notice bad" role="alert">
+          {cannotStore()}
+        </p>
+      </>
+    );
   const own = { pool, wallet, amend };
-  const names = { add: t("Add trips"), receipts: t("Receipts"), findings: t("Findings"), key: t("My key") };
   if (!wallet.enrolment) return <Join {...own} />;
   if (!wallet.backedUp)
     return (
@@ -27,15 +37,25 @@ start("./", ({ pool }: { pool: Pool }) => {
         <Key {...own} />
       </>
     );
+  return <Sections key={wallet.secret} {...own} />;
+});
+
+function Sections(own: Own) {
+  const { pool, wallet } = own;
+  const [tab, setTab] = useState<(typeof TABS)[number]>(TABS[0]);
+  const withdrawal = useWithdrawal(own);
+  const names = { add: t("Add trips"), receipts: t("Receipts"), findings: t("Findings"), key: t("My key") };
   return (
     <>
       <Tabs label={t("Sections")} tabs={TABS} names={names} open={tab} onOpen={setTab} />
       <h1>{names[tab]}</h1>
+      <Withdrawing {...own} withdrawal={withdrawal} />
+      {wallet.withdrawing === undefined && <Unconfirmed {...own} />}
       {/* It stays, so that trips go on being sent while the driver looks around. */}
       <div class="stack" hidden={tab !== "add"}>
         <Add {...own} />
       </div>
-      {tab === "receipts" && <Receipts {...own} />}
+      {tab === "receipts" && <Receipts {...own} withdrawal={withdrawal} />}
       {tab === "findings" && (
         <>
           <p class="lead">
@@ -47,4 +67,4 @@ start("./", ({ pool }: { pool: Pool }) => {
       {tab === "key" && <Key {...own} />}
     </>
   );
-});
+}

@@ -9,17 +9,16 @@ import { Download, Figures } from "../ui/parts.tsx";
 import { moment, whole } from "../ui/words.ts";
 import { Doing, useLoaded } from "../ui/work.tsx";
 import { type Own, driverOf } from "./wallet.ts";
-import { Withdraw, Withdrawn } from "./withdraw.tsx";
+import { Withdraw, type Withdrawal } from "./withdraw.tsx";
 
-export function Receipts(own: Own) {
+export function Receipts(own: Own & { withdrawal: Withdrawal }) {
   const { pool, wallet } = own;
-  const [hasWithdrawn, setWithdrawn] = useState(false);
   const [checks, setChecks] = useState(0);
   const [held, work] = useLoaded(async (watch) => {
     const driver = driverOf(wallet);
     await pool.persist(watch, () => pool.bulletin(0));
     return { driver, partition: await new Courier(pool, driver, watch, false).recall() };
-  }, `${checks} ${hasWithdrawn}`);
+  }, `${checks} ${wallet.resets} ${wallet.receipts?.length}`);
   const seats = pool.charter.committee_size;
   const holders = held?.partition.holds.filter(Boolean).length ?? 0;
   return (
@@ -44,11 +43,7 @@ export function Receipts(own: Own) {
           <button onClick={() => setChecks(checks + 1)}>{t("Check again")}</button>
         </p>
       </section>
-      {hasWithdrawn ? (
-        <Withdrawn {...own} />
-      ) : (
-        !!held?.driver.saved.size && <Withdraw {...own} driver={held.driver} onDone={() => setWithdrawn(true)} />
-      )}
+      {!!held?.driver.saved.size && <Withdraw {...own} driver={held.driver} />}
       {!wallet.receipts && <p class="faint">{t("This device has no receipts yet.")}</p>}
       {wallet.receipts?.map((receipt) => (
         <Kept receipt={receipt} driver={held?.driver} />

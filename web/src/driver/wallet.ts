@@ -1,31 +1,34 @@
-// What this device keeps for a driver: the key and the receipts, and never a trip.
+// The driver's wallet, as the page sees it. Every tab is told when one changes it.
 
-import { useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import type { Pool } from "../pool/pool.ts";
-import type { Receipt } from "../saving/courier.ts";
+import { Refusal } from "../pool/trouble.ts";
 import { Driver } from "../saving/driver.ts";
 import { unhex } from "../sharing/borsh.ts";
+import { t } from "../ui/language.ts";
+import { type Wallet, transact } from "./store.ts";
 
-export interface Wallet {
-  /** Kept before the invitation is spent, so that a lost answer loses nothing. */
-  secret?: string;
-  enrolment?: string;
-  backedUp?: boolean;
-  receipts?: Receipt[];
-  /** Goes up as a withdrawal begins and ends here, which stops any sending and clears its receipt from the screen. */
-  resets?: number;
-}
+/** It ends once the disk has the change. */
+export type Amend = (change: (wallet: Wallet) => Wallet) => Promise<void>;
 
-export type Amend = (change: (wallet: Wallet) => Wallet) => void;
+export const cannotStore = () =>
+  t(
+    "This browser does not let the page keep your key and receipts. Allow cookies and site data for this site, see that the device has free space, and reload the page.",
+  );
 
-/** Each change starts from what is stored, which another tab may have added to. */
-export function useWallet(network: string): [Wallet, Amend] {
-  const name = `ledgerline ${network}`;
-  const stored = (): Wallet => JSON.parse(localStorage.getItem(name) ?? "{}");
-  const [wallet, setWallet] = useState(stored);
-  const amend: Amend = (change) => {
-    localStorage.setItem(name, JSON.stringify(change(stored())));
-    setWallet(stored());
+/** There is no wallet while it is being read. One that cannot be read is never taken for an empty one. */
+export function useWallet(network: string): [Wallet | "unavailable" | undefined, Amend] {
+  const [wallet, setWallet] = useState<Wallet | "unavailable">();
+  const tabs = useRef<BroadcastChannel | undefined>(undefined);
+  const read = () => transact(network).then(setWallet);
+  const open = async () => {
+    tabs.current = Object.assign(new BroadcastChannel(`wallet ${network}`), { onmessage: read });
+    await read();
+  };
+  useEffect(() => void open().catch(() => setWallet("unavailable")), []);
+  const amend: Amend = async (change) => {
+    setWallet(await transact(network, change).catch(() => Promise.reject(new Refusal(cannotStore()))));
+    tabs.current?.postMessage(null);
   };
   return [wallet, amend];
 }

@@ -1,12 +1,12 @@
 // Taking one's trips back, for good or to send them again corrected.
 
-import { useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import type { Driver } from "../saving/driver.ts";
 import { withdraw } from "../saving/withdraw.ts";
 import { t } from "../ui/language.ts";
 import { Arrival } from "../ui/parts.tsx";
 import { Doing, useWork } from "../ui/work.tsx";
-import type { Own } from "./wallet.ts";
+import { type Own, driverOf } from "./wallet.ts";
 
 const delay = (gap: number) =>
   gap > 1
@@ -16,17 +16,39 @@ const delay = (gap: number) =>
       )
     : t("They stop counting at once.");
 
-/** `driver` knows its uploads. */
-export function Withdraw({ pool, amend, driver, onDone }: Own & { driver: Driver; onDone(): void }) {
-  const [[isSure, setSure], work] = [useState(false), useWork()];
-  const reset = () => amend((kept) => ({ ...kept, resets: (kept.resets ?? 0) + 1 }));
-  const take = () =>
+export type Withdrawal = ReturnType<typeof useWithdrawal>;
+
+/** The wish is kept in the wallet, so whichever tab is open carries it out, now or when the page is next opened. */
+export function useWithdrawal({ pool, wallet, amend }: Own) {
+  const [[isDone, setDone], work] = [useState(false), useWork()];
+  // Only the tab that was asked may take uploads that the driver had not been shown. Days later they may be a new file.
+  const isAskedHere = useRef(false);
+  const mark = (withdrawing?: number) =>
+    amend((kept) =>
+      kept.withdrawing === withdrawing ? kept : { ...kept, withdrawing, resets: (kept.resets ?? 0) + 1 },
+    );
+  useEffect(() => {
+    if (wallet.withdrawing === undefined) return;
+    const through = isAskedHere.current ? Infinity : wallet.withdrawing;
+    isAskedHere.current = false;
     work.start(async (watch) => {
-      reset();
-      await withdraw(pool, watch, driver);
-      reset();
-      onDone();
+      setDone(false);
+      await withdraw(pool, watch, driverOf(wallet), through).finally(() => watch.signal.aborted || mark(undefined));
+      setDone(true);
     });
+  }, [wallet.withdrawing]);
+  useEffect(() => setDone(false), [wallet.receipts?.length]);
+  /** `driver` knows its uploads. */
+  const begin = (driver: Driver) => {
+    isAskedHere.current = true;
+    work.start(() => mark(driver.uploads.at(-1)!.position));
+  };
+  return { work, isDone, begin };
+}
+
+export function Withdraw({ pool, wallet, driver, withdrawal }: Own & { driver: Driver; withdrawal: Withdrawal }) {
+  const [isSure, setSure] = useState(false);
+  if (wallet.withdrawing !== undefined) return null;
   return (
     <details>
       <summary>{t("Take back or correct my trips")}</summary>
@@ -45,13 +67,12 @@ export function Withdraw({ pool, amend, driver, onDone }: Own & { driver: Driver
           </li>
           <li>{t("You can do this 15 times. The next time also ends your membership.")}</li>
         </ul>
-        <Doing work={work}>{t("Taking them back…")}</Doing>
-        {isSure && !work.busy && (
+        {isSure && (
           <p class="notice warn" role="alert">
             {t("This cannot be undone.")}
           </p>
         )}
-        <button disabled={work.busy} onClick={isSure ? take : () => setSure(true)}>
+        <button onClick={() => (isSure ? withdrawal.begin(driver) : setSure(true))}>
           {isSure ? t("Yes, take them back") : t("Take back {0} {0|trip|trips}", driver.saved.size)}
         </button>
       </section>
@@ -59,7 +80,23 @@ export function Withdraw({ pool, amend, driver, onDone }: Own & { driver: Driver
   );
 }
 
-export const Withdrawn = ({ pool }: Own) => (
+/** How a withdrawal stands, whichever section is open. */
+export function Withdrawing({ pool, withdrawal: { work, isDone } }: Own & { withdrawal: Withdrawal }) {
+  if (!work.busy && !work.failure) return isDone ? <Withdrawn pool={pool} /> : null;
+  return (
+    <section class="card">
+      <Arrival>{t("Your trips have not been taken back yet")}</Arrival>
+      <Doing work={work}>{t("Taking them back…")}</Doing>
+      <p class="faint">
+        {work.busy
+          ? t("If you close this page, it goes on when you next open it.")
+          : t("Receipts shows what is still saved, and you can try again there.")}
+      </p>
+    </section>
+  );
+}
+
+const Withdrawn = ({ pool }: Pick<Own, "pool">) => (
   <section class="card">
     <Arrival>{t("Your trips have been taken back")}</Arrival>
     <p class="notice good">{delay(pool.charter.version_gap)}</p>

@@ -52,7 +52,8 @@ export type Job =
   | { stage: "held"; reason: string }
   | { stage: "waiting"; lacking: number; due_ms: number; last_version: number | null }
   | { stage: "queued" }
-  | { stage: "running"; version: number; rounds_done: number }
+  // Its version is left unread, since a decree can still change it.
+  | { stage: "running"; rounds_done: number }
   | { stage: "refused"; reason: string }
   | { stage: "done"; version: number; since: number | null; excluded: Excluded[]; answer: Rows | Fit };
 
@@ -132,6 +133,17 @@ export async function ask(pool: Pool, watch: Watch, key: Bytes, asked: Omit<JobR
     await pool.gateways.call("jobs", signed, json);
     if ((await pool.askAny<Job>({ about: "job", job })).stage === "unknown") throw new Trouble("waiting");
     return job;
+  });
+}
+
+/** Gives up a job, and says whether it has ended with no answer. Only a committee's word counts, not the gateway's. */
+export function cancel(pool: Pool, watch: Watch, key: Bytes, job: string): Promise<boolean> {
+  const signature = sign(key, digest("cancellation", unhex(pool.charter.network), unhex(job)));
+  return pool.persist(watch, async () => {
+    await pool.gateways.call("cancellations", join(unhex(job), publicKey(key), signature), json);
+    const { stage } = await standing(pool, job);
+    if (stage !== "done" && stage !== "refused") throw new Trouble("waiting");
+    return stage === "refused";
   });
 }
 

@@ -109,6 +109,8 @@ export class Pool {
     for (let tries = 0; ; tries++) {
       try {
         const done = await work();
+        // Whoever stopped it may have asked for something else since.
+        watch.signal.throwIfAborted();
         watch.heldUp();
         return done;
       } catch (error) {

@@ -29,10 +29,12 @@ interface Props {
   charter: Charter;
   mayRun: boolean;
   busy: boolean;
+  /** The question whose cost or answer is shown below. */
+  shown?: Question;
   onSubmit(question: Question, run: boolean): void;
 }
 
-export function Editor({ charter, mayRun, busy, onSubmit }: Props) {
+export function Editor({ charter, mayRun, busy, shown, onSubmit }: Props) {
   const [text, setText] = useState(EXAMPLES["Pay by city"]);
   const [errors, setErrors] = useState<Errors>("classical");
   const question = questionOf(text, errors);
@@ -64,10 +66,12 @@ export function Editor({ charter, mayRun, busy, onSubmit }: Props) {
         <Choice label="Standard errors" value={errors} options={ERRORS} onChoose={(it) => setErrors(it as Errors)} />
       )}
       <div class="row">
-        <button class="main" disabled={!mayRun} onClick={() => submit(true)}>
+        <button class="main" disabled={!mayRun || busy} onClick={() => submit(true)}>
           Run it
         </button>
-        <button onClick={() => submit(false)}>See its cost first</button>
+        <button disabled={busy} onClick={() => submit(false)}>
+          See its cost first
+        </button>
       </div>
       <details>
         <summary>What can be asked about</summary>
@@ -83,6 +87,11 @@ export function Editor({ charter, mayRun, busy, onSubmit }: Props) {
           </li>
         </ul>
       </details>
+      <div role="status">
+        {shown && JSON.stringify(shown) !== JSON.stringify(question) && (
+          <p class="notice warn">You have changed the question. What follows is about the earlier one.</p>
+        )}
+      </div>
     </section>
   );
 }

@@ -1,19 +1,27 @@
 // The analyst's key. It signs in this tab, and is forgotten with it.
 
-import { useState } from "preact/hooks";
 import { Refusal } from "../pool/trouble.ts";
-import { type Bytes, unhex } from "../sharing/borsh.ts";
-import { fromLink } from "../ui/shell.tsx";
+import { type Bytes, hex, unhex } from "../sharing/borsh.ts";
+import { publicKey } from "../sharing/keys.ts";
+import { useSecret } from "../ui/secrets.ts";
+import { short } from "../ui/words.ts";
 import { Doing, useWork } from "../ui/work.tsx";
 
-const NAME = "ledgerline analyst";
 const KEY = /^[0-9a-f]{64}$/;
 
-export function useKey(): [Bytes | undefined, (key: string) => void] {
-  const [key, setKey] = useState(() => fromLink("key") ?? sessionStorage.getItem(NAME) ?? "");
-  sessionStorage.setItem(NAME, key);
+export function useKey(): [Bytes | undefined, (key?: string) => void] {
+  const [key = "", setKey] = useSecret("key");
   return [KEY.test(key) ? unhex(key) : undefined, setKey];
 }
+
+export const KeyHolder = ({ secret, onForget }: { secret: Bytes; onForget(): void }) => (
+  <p class="faint">
+    You ask as researcher <code>{short(hex(publicKey(secret)))}</code>.{" "}
+    <button class="quiet" onClick={onForget}>
+      Use another key
+    </button>
+  </p>
+);
 
 export function KeyPicker({ onKey }: { onKey(key: string): void }) {
   const work = useWork();

@@ -1,15 +1,16 @@
 // The researcher's page.
 
 import { useState } from "preact/hooks";
-import { type Cost, type Question, ask, explain } from "../pool/jobs.ts";
+import { type Cost, type Question, ask, cancel, explain } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
+import type { Watch } from "../pool/trouble.ts";
 import { Arrival, Figures, Tabs } from "../ui/parts.tsx";
-import { Outcome, Questions } from "../ui/questions.tsx";
+import { Outcome, Questions, wording } from "../ui/questions.tsx";
 import { start } from "../ui/shell.tsx";
 import { whole } from "../ui/words.ts";
 import { Doing, useTerms, useWork } from "../ui/work.tsx";
 import { Editor } from "./editor.tsx";
-import { KeyPicker, useKey } from "./key.tsx";
+import { KeyHolder, KeyPicker, useKey } from "./key.tsx";
 import { Review } from "./review.tsx";
 
 const TABS = ["Ask", "Earlier questions", "For reviewers"] as const;
@@ -37,39 +38,53 @@ function Asking({ pool }: { pool: Pool }) {
   // that gain was not measured. It is off so that nobody takes such an answer for one of all acknowledged trips. Turn
   // it on after that refusal, if the rest will do. See journal/exclusions.md.
   const [withoutLost, setWithoutLost] = useState(false);
-  const submit = (question: Question, run: boolean, version: number | null = null) =>
+  const pose = async (watch: Watch, question: Question, run: boolean, version: number | null = null) => {
+    setPlan(undefined);
+    const cost = await explain(pool, watch, question);
+    setPlan({ question, cost });
+    const request = { question, version, weight: cost.weight, declaration: cost.declaration, withoutLost };
+    if (run && key) setPlan({ question, cost, job: await ask(pool, watch, key, request) });
+  };
+  const submit = (question: Question, run: boolean) => work.start((watch) => pose(watch, question, run));
+  // A job that was answered before it could be cancelled is not asked again, or both answers would be published.
+  const giveUp = (version?: number) =>
     work.start(async (watch) => {
-      setPlan(undefined);
-      const cost = await explain(pool, watch, question);
-      setPlan({ question, cost });
-      const request = { question, version, weight: cost.weight, declaration: cost.declaration, withoutLost };
-      if (run && key) setPlan({ question, cost, job: await ask(pool, watch, key, request) });
+      const isUnanswered = await cancel(pool, watch, key!, plan!.job!);
+      if (isUnanswered && version !== undefined) await pose(watch, plan!.question, true, version);
     });
   return (
     <>
-      {!key && <KeyPicker onKey={setKey} />}
-      <Editor charter={terms} mayRun={!!key} busy={work.busy} onSubmit={submit} />
+      {key ? <KeyHolder secret={key} onForget={() => setKey(undefined)} /> : <KeyPicker onKey={setKey} />}
+      <Editor charter={terms} mayRun={!!key} busy={work.busy} shown={plan?.question} onSubmit={submit} />
       <p class="faint">
         <button class="quiet" aria-pressed={withoutLost} onClick={() => setWithoutLost(!withoutLost)}>
           If some trips are lost: {withoutLost ? "go on without them" : "refuse"}
         </button>
       </p>
-      <Doing work={work}>{plan ? "Putting your question in the log…" : "Planning it…"}</Doing>
+      <Doing work={work}>
+        {plan?.job ? "Cancelling it…" : plan ? "Putting your question in the log…" : "Planning it…"}
+      </Doing>
       {plan?.job && (
         <section class="card" key={plan.job}>
           <Arrival>The answer</Arrival>
-          <Outcome pool={pool} job={plan.job} onRevert={(version) => submit(plan.question, true, version)} />
+          <code>{wording(plan.question)}</code>
+          <Outcome
+            pool={pool}
+            job={plan.job}
+            question={plan.question}
+            onCancel={key && !work.busy ? giveUp : undefined}
+          />
           <p class="faint">
             Job <code>{plan.job}</code>
           </p>
         </section>
       )}
-      {plan && <Costs cost={plan.cost} />}
+      {plan && <Costs {...plan} />}
     </>
   );
 }
 
-function Costs({ cost }: { cost: Cost }) {
+function Costs({ question, cost }: { question: Question; cost: Cost }) {
   const figures: [string, string][] = [
     [whole(cost.rows), "rows, padding included"],
     [whole(cost.rounds), cost.rounds === 1 ? "pass over them" : "passes over them"],
@@ -78,6 +93,7 @@ function Costs({ cost }: { cost: Cost }) {
   return (
     <section class="card" aria-live="polite">
       <h2>What it costs and publishes</h2>
+      <code>{wording(question)}</code>
       <Figures figures={figures} />
       <ul>
         {cost.plan.map((line) => (

@@ -35,6 +35,12 @@ export interface Receipt {
   testimony: Testimony[];
 }
 
+/** An upload that has been made. It is saved if the log gives its sequence number to its nonce. */
+export interface Drafted {
+  sequence: number;
+  nonce: string;
+}
+
 export interface Progress {
   step: "recalling" | "splitting" | "sending" | "confirming";
   /** Trips that the log has, and trips that are on their way. */
@@ -59,7 +65,9 @@ export class Courier {
   /** The trips that the last receipt is not for, because the driver had sent that work in another form. */
   leftOut: Trip[] = [];
   /** The nonces of the uploads that were made here. */
-  private readonly drafted = new Set<string>();
+  readonly drafted = new Set<string>();
+  /** It is awaited before any share of an upload leaves. */
+  onDraft?: (drafted: Drafted) => Promise<void>;
 
   constructor(
     private readonly pool: Pool,
@@ -88,6 +96,16 @@ export class Courier {
     }
     this.leftOut = [...sifted().rivals.keys()].map((tag) => tagged.get(tag)!);
     return pool.persist(this.watch, () => this.receipt(sifted()));
+  }
+
+  /** A receipt for those of this device's earlier uploads that are saved, if any is. */
+  async receiptFor(drafts: Drafted[]): Promise<Receipt | undefined> {
+    const { uploads, saved } = this.driver;
+    drafts.forEach(({ nonce }) => this.drafted.add(nonce));
+    await this.recall();
+    const theirs = new Map([...saved].filter(([, sequence]) => this.drafted.has(uploads[sequence].nonce)));
+    if (theirs.size === 0) return undefined;
+    return this.pool.persist(this.watch, () => this.receipt({ saved: theirs, rivals: new Map() }));
   }
 
   /** Learns all of the driver's uploads from the committee that holds them now, and returns that. */
@@ -120,6 +138,7 @@ export class Courier {
         report("splitting", 0);
         delivery = new Delivery(members, draft(terms, members, driver, trips, randomBytes(32)));
         this.drafted.add(delivery.draft.nonce);
+        await this.onDraft?.({ sequence, nonce: delivery.draft.nonce });
       }
       await delivery.press(pool.gateways, async (sent) => {
         watch.signal.throwIfAborted();
@@ -137,7 +156,7 @@ export class Courier {
   }
 
   /** For a file that has nothing new. */
-  private async receipt({ saved, rivals }: Sifted): Promise<Receipt> {
+  private async receipt({ saved, rivals }: Pick<Sifted, "saved" | "rivals">): Promise<Receipt> {
     const { pool, driver } = this;
     const { found, testimony } = await this.learn((await this.partition()).members);
     if (found.revoked)

@@ -21,9 +21,9 @@ async function post(pool: Pool, { pseudonym, enrolment, secret }: Driver, { batc
 
 /**
  * Ends only on the committee's testimony that they are gone, since a gateway could drop the entry and say that it had not.
- * It takes all that was saved when it began. Any upload that another device saves meanwhile may stay.
+ * It takes all that was saved when it began, up to position `through`. Any upload that another device saves meanwhile may stay.
  */
-export async function withdraw(pool: Pool, watch: Watch, driver: Driver): Promise<void> {
+export async function withdraw(pool: Pool, watch: Watch, driver: Driver, through = Infinity): Promise<void> {
   // That the committee answers does not mean that the trouble is over.
   const recalling: Watch = { signal: watch.signal, heldUp: (trouble) => trouble && watch.heldUp(trouble) };
   const recall = async (): Promise<Saved[]> => {
@@ -32,7 +32,7 @@ export async function withdraw(pool: Pool, watch: Watch, driver: Driver): Promis
     return fresh.uploads;
   };
   let uploads = await recall();
-  const last = uploads.at(-1);
+  const last = uploads.findLast(({ position }) => position <= through);
   if (!last) return;
   const firstKept = () => uploads.find((upload) => !isGone(upload) && upload.position <= last.position);
   return pool.persist(watch, async () => {

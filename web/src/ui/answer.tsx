@@ -1,10 +1,11 @@
 // An answer as a chart, a table and a CSV file.
 
-import Papa from "papaparse";
 import { useState } from "preact/hooks";
-import type { Fit, Rows, Value } from "../pool/jobs.ts";
+import type { Errors, Fit, Rows, Value } from "../pool/jobs.ts";
+import { type Cell, csv } from "./csv.ts";
 import { t } from "./language.ts";
-import { Choice, Download, Figures, Table } from "./parts.tsx";
+import { approximate, decimal, digits } from "./numbers.ts";
+import { Bar, Choice, Download, Figures, Table } from "./parts.tsx";
 import { type Meanings, columnName } from "./titles.ts";
 import { money, named, whole } from "./words.ts";
 
@@ -12,9 +13,23 @@ const MOST_BARS = 40;
 const MOST_ROWS = 1000;
 const MOST_WITHHELD = 12;
 
-/** `meanings` gives, for drivers, what each column's name stands for in the question. */
-export const Answer = ({ answer, meanings }: { answer: Rows | Fit; meanings?: Meanings }) =>
-  "rows" in answer ? <Cells {...answer} meanings={meanings} /> : <Terms {...answer} />;
+/** `meanings` gives, for drivers, what each column's name stands for in the question. `errors` is for a fit. */
+export const Answer = ({
+  answer,
+  meanings,
+  errors = "classical",
+}: {
+  answer: Rows | Fit;
+  meanings?: Meanings;
+  errors?: Errors;
+}) => ("rows" in answer ? <Cells {...answer} meanings={meanings} /> : <Terms {...answer} se_type={errors} />);
+
+export const kindOf = (errors: Errors) =>
+  ({
+    classical: t("classical standard errors"),
+    hc1: t("robust standard errors, HC1"),
+    cluster: t("standard errors clustered by driver"),
+  })[errors];
 
 type Shown = Rows & { meanings?: Meanings };
 
@@ -22,31 +37,6 @@ const heading = ({ columns, meanings }: Shown, column: number) =>
   (meanings && columnName(meanings[column] ?? "")) ?? columns[column];
 
 const isNumeric = ({ types }: Rows, column: number) => ["integer", "fraction", "float"].includes(types[column]);
-
-const parts = (exact: string) => [...exact.split("/"), "1"].map(BigInt);
-
-/** The nearest float, or near it. A fraction's two parts may each be too long for one. */
-function approximate(value: Value): number {
-  if (typeof value !== "string") return Number(value ?? NaN);
-  const [above, below] = parts(value);
-  const places = Math.max(0, 20 + String(below).length - String(above).length);
-  return Number(`${(above * 10n ** BigInt(places)) / below}e-${places}`);
-}
-
-/** A number exactly if that is short, and otherwise to at least six digits: crates/query/src/answer.rs. */
-function digits(value: string | number): string {
-  if (typeof value === "number")
-    return Number.isSafeInteger(value) || String(value).length <= 12 ? String(value) : value.toPrecision(6);
-  const [signed, below] = parts(value);
-  const shifted = (places: number) => (signed < 0n ? -signed : signed) * 10n ** BigInt(places);
-  const upTo12 = [...Array(13).keys()];
-  const places =
-    upTo12.find((it) => shifted(it) % below === 0n) ??
-    upTo12.slice(2, 10).find((it) => shifted(it) / below >= 100_000n);
-  if (places === undefined) return approximate(value).toExponential(5);
-  const all = String((2n * shifted(places) + below) / (2n * below)).padStart(places + 1, "0");
-  return (signed < 0n ? "-" : "") + (places ? `${all.slice(0, -places)}.${all.slice(-places)}` : all);
-}
 
 /** Drivers read a slug such as new-york as a name. In a number, a date or a range, a hyphen means something. */
 const label = (text: string, meanings?: Meanings) =>
@@ -62,19 +52,29 @@ function shown(answer: Shown, value: Value, column: number): string {
   return cents === 0 || (cents >= 1 && cents < 1e14) ? money(approximate(value)) : `${digits(value)}¢`;
 }
 
-/** What a spreadsheet would run. An analyst names the columns, and anybody may download them. */
-const FORMULA = /^(?!-[\d/]+$)[-=+@\t\r]/;
-
-const csv = (columns: string[], rows: Value[][]) =>
-  `${Papa.unparse([columns, ...rows], { newline: "\n", escapeFormulae: FORMULA })}\n`;
-
-/** The rows, with a word for each value that is withheld, since an empty cell is a NULL. */
-function marked({ rows, withheld_values }: Rows): Value[][] {
-  const mark = (value: Value): Value => (Array.isArray(value) ? value.map(mark) : (value ?? "withheld"));
-  const copy = rows.map((row) => [...row]);
-  for (const [row, column] of withheld_values) copy[row][column] = mark(copy[row][column]);
-  return copy;
+/** The rows of the CSV. A value that is withheld has a word, since an empty cell is a NULL. */
+function filed(answer: Rows): Cell[][] {
+  const cell = (value: Value, column: number, absent: Cell): Cell => {
+    if (Array.isArray(value)) return `[${value.map((item) => cell(item, column, absent) ?? "NULL").join(", ")}]`;
+    return typeof value === "string" && isNumeric(answer, column) ? decimal(value) : (value ?? absent);
+  };
+  const rows = answer.rows.map((row) => row.map((value, column) => cell(value, column, null)));
+  for (const [row, column] of answer.withheld_values)
+    rows[row][column] = cell(answer.rows[row][column], column, "withheld");
+  return rows;
 }
+
+/** The CSV is for spreadsheets. The JSON has the exact fractions and labels, as the command prints them. */
+const downloads = (name: string, table: () => string, exact: object) => (
+  <div class="row">
+    <Download name={`${name}.csv`} text={table}>
+      {t("Download as CSV")}
+    </Download>
+    <Download name={`${name}.json`} text={() => `${JSON.stringify(exact)}\n`}>
+      {t("Download exactly, as JSON")}
+    </Download>
+  </div>
+);
 
 function Cells(answer: Shown) {
   const { columns, rows, withheld } = answer;
@@ -107,13 +107,7 @@ function Cells(answer: Shown) {
         <p class="faint">{t("The table ends after {0} rows. The file has them all.", MOST_ROWS)}</p>
       )}
       {withheld.length > 0 && <Withheld cells={withheld} meanings={answer.meanings} />}
-      {rows.length > 0 && (
-        <p>
-          <Download name="answer.csv" text={() => csv(columns, marked(answer))}>
-            {t("Download as CSV")}
-          </Download>
-        </p>
-      )}
+      {rows.length > 0 && downloads("answer", () => csv(columns, filed(answer)), { ...answer, meanings: undefined })}
     </>
   );
 }
@@ -123,8 +117,8 @@ function Bars({ keys, ...answer }: Shown & { keys: number }) {
   const columns = answer.columns.map((_, column) => heading(answer, column));
   const [column, setColumn] = useState(columns.length - 1);
   const options = columns.map((name, index) => [String(index), name]).slice(keys);
-  const bars = rows.slice(0, MOST_BARS).map((row) => ({ row, size: Math.abs(approximate(row[column])) || 0 }));
-  const longest = Math.max(...bars.map(({ size }) => size));
+  const bars = rows.slice(0, MOST_BARS).map((row) => ({ row, size: approximate(row[column]) }));
+  const sizes = bars.map(({ size }) => size);
   const title = t("{0}, by {1}", columns[column], columns.slice(0, keys).join(", ").toLowerCase());
   return (
     <>
@@ -146,7 +140,7 @@ function Bars({ keys, ...answer }: Shown & { keys: number }) {
                 .map((value, key) => shown(answer, value, key))
                 .join(", ")}
             </span>
-            <i style={{ width: `${(100 * size) / longest}%` }} />
+            <Bar size={size} among={sizes} />
             <span class="number">{shown(answer, row[column], column)}</span>
           </>
         ))}
@@ -166,15 +160,16 @@ function Withheld({ cells, meanings }: { cells: Value[][]; meanings?: Meanings }
   );
 }
 
-function Terms({ n, r2, coef, se, aliased, rounded, coef_bound, se_bound }: Fit) {
+function Terms(fit: Fit & { se_type: Errors }) {
+  const { n, r2, coef, se, se_type, aliased, rounded, coef_bound, se_bound } = fit;
   const terms = Object.entries(coef);
   const missing = (term: string) => (term in se_bound ? `< ${(1.01 * se_bound[term]).toPrecision(3)}` : t("none"));
   const rows = terms.map(([term, value]) => [term, digits(value), se[term]?.toPrecision(3) ?? missing(term)]);
   const isExact = Object.keys(coef_bound).length === 0;
   const file = () =>
     csv(
-      ["term", "coefficient", "standard_error", isExact ? "exact_coefficient" : "bound_on_rounding"],
-      terms.map(([term, value]) => [term, approximate(value), se[term], isExact ? value : coef_bound[term]]),
+      ["term", "coefficient", "standard_error", "se_type", "bound_on_rounding"],
+      terms.map(([term, value]) => [term, decimal(value), se[term], se_type, coef_bound[term] ?? 0]),
     );
   return (
     <>
@@ -190,6 +185,7 @@ function Terms({ n, r2, coef, se, aliased, rounded, coef_bound, se_bound }: Fit)
         words={1}
         rows={rows}
       />
+      <p class="faint">{t("It has {0}.", kindOf(se_type))}</p>
       {aliased.length > 0 && (
         <p class="faint">
           {t("{0} {0|term|terms} dropped, as combinations of earlier ones: {1}.", aliased.length, aliased.join(", "))}
@@ -197,11 +193,7 @@ function Terms({ n, r2, coef, se, aliased, rounded, coef_bound, se_bound }: Fit)
       )}
       {!isExact && <p class="faint">{t("These coefficients rest on rounding. The file bounds the error of each.")}</p>}
       {rounded.includes("residuals") && <p class="faint">{t("The standard errors rest on rounding.")}</p>}
-      <p>
-        <Download name="coefficients.csv" text={file}>
-          {t("Download as CSV")}
-        </Download>
-      </p>
+      {downloads("coefficients", file, fit)}
     </>
   );
 }

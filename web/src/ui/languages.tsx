@@ -1,6 +1,7 @@
 // Choosing the page's language.
 
 import { locale, speak, t } from "./language.ts";
+import { stash, stashed } from "./stash.ts";
 
 /** Each language's own name, by its tag. The build lists the files of web/languages here. */
 declare const LANGUAGES: Record<string, string>;
@@ -10,7 +11,7 @@ const CHOSEN = "ledgerline language";
 
 /** The one that was chosen on this device, or else the browser's first that there is a file for. */
 export function preferred(): string {
-  const wishes = [localStorage.getItem(CHOSEN) ?? "", ...navigator.languages];
+  const wishes = [stashed("localStorage", CHOSEN) ?? "", ...navigator.languages];
   const offered = (wish: string) => Object.keys(LANGUAGES).find((tag) => tag.split("-")[0] === wish.split("-")[0]);
   return wishes.map(offered).find(Boolean) ?? ENGLISH;
 }
@@ -27,7 +28,7 @@ export async function switchTo(tag: string) {
 
 export function Languages({ onSwitch }: { onSwitch(): void }) {
   const choose = (tag: string) => {
-    localStorage.setItem(CHOSEN, tag);
+    stash("localStorage", CHOSEN, tag);
     switchTo(tag).then(onSwitch);
   };
   return (

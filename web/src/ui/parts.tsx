@@ -28,6 +28,20 @@ export function Figures({ figures }: { figures: [string, string][] }) {
   );
 }
 
+/** One bar of a chart, drawn from zero on an axis that has room for all those that it is `among`. NaN has none. */
+export function Bar({ size, among, kind = "" }: { size: number; among: number[]; kind?: string }) {
+  const known = among.filter(Number.isFinite);
+  const least = Math.min(0, ...known);
+  const share = (length: number) => `${(100 * length) / (Math.max(0, ...known) - least || 1)}%`;
+  const style = { marginLeft: share(Math.min(0, size) - least), width: share(Math.abs(size)) };
+  return (
+    <span class="axis">
+      {least < 0 && <b style={{ left: share(-least) }} />}
+      {Number.isFinite(size) && <i class={size < 0 ? `negative ${kind}` : kind} style={style} />}
+    </span>
+  );
+}
+
 /** The first `words` columns are text, and the rest are numbers. */
 export function Table(props: { label: string; columns: string[]; words: number; rows: ComponentChildren[][] }) {
   const kind = (column: number) => (column < props.words ? undefined : "number");

@@ -3,7 +3,7 @@
 import { useState } from "preact/hooks";
 import { type Excluded, type Job, type Listed, type Question, follow, latestQuestions } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
-import { Answer } from "./answer.tsx";
+import { Answer, kindOf } from "./answer.tsx";
 import { t } from "./language.ts";
 import { type Meanings, meaningsOf, title } from "./titles.ts";
 import { moment, short } from "./words.ts";
@@ -26,8 +26,8 @@ export function Questions({ pool }: { pool: Pool }) {
 
 export function wording(question: Question): string {
   if ("sql" in question) return question.sql;
-  const { formula, filter } = question.regression;
-  return filter ? `${formula} where ${filter}` : formula;
+  const { formula, filter, errors } = question.regression;
+  return `${filter ? `${formula} where ${filter}` : formula} (${kindOf(errors)})`;
 }
 
 function Asked({ pool, listed, first }: { pool: Pool; listed: Listed; first: boolean }) {
@@ -41,7 +41,9 @@ function Asked({ pool, listed, first }: { pool: Pool; listed: Listed; first: boo
       <details open={open} onToggle={(event) => setOpen(event.currentTarget.open)}>
         <summary>{t("What it found")}</summary>
         <div class="stack">
-          {open && <Outcome pool={pool} job={listed.job} meanings={meaningsOf(listed.question)} />}
+          {open && (
+            <Outcome pool={pool} job={listed.job} question={listed.question} meanings={meaningsOf(listed.question)} />
+          )}
         </div>
       </details>
       <details>
@@ -80,17 +82,19 @@ function Exclusions({ excluded }: { excluded: Excluded[] }) {
   );
 }
 
-/** Follows a job to its answer. `onRevert` offers a waiting job's analyst the last version instead. */
+/** Follows a job to its answer. `onCancel` lets its analyst give it up, perhaps to ask about an earlier version instead. */
 export function Outcome({
   pool,
   job,
+  question,
   meanings,
-  onRevert,
+  onCancel,
 }: {
   pool: Pool;
   job: string;
+  question: Question;
   meanings?: Meanings;
-  onRevert?(version: number): void;
+  onCancel?(version?: number): void;
 }) {
   const [state, setState] = useState<Job>();
   const [, work] = useLoaded((watch) => follow(pool, watch, job, setState), job);
@@ -98,15 +102,20 @@ export function Outcome({
   return (
     <>
       <Doing work={work}>{doing(state)}</Doing>
-      {onRevert && last !== null && (
-        <p>
-          <button onClick={() => onRevert(last)}>Ask about version {last} instead</button>
-        </p>
+      {onCancel && state && work.busy && (
+        <div class="row">
+          {last !== null && <button onClick={() => onCancel(last)}>Ask about version {last} instead</button>}
+          <button onClick={() => onCancel()}>Cancel this question</button>
+        </div>
       )}
       {state?.stage === "refused" && <p class="notice warn">{t("There is no answer: {0}.", state.reason)}</p>}
       {state?.stage === "done" && (
         <>
-          <Answer answer={state.answer} meanings={meanings} />
+          <Answer
+            answer={state.answer}
+            meanings={meanings}
+            errors={"regression" in question ? question.regression.errors : undefined}
+          />
           <p class="faint" role="status">
             {state.excluded.length > 0
               ? t(
@@ -144,7 +153,7 @@ function doing(job?: Job): string {
     case "queued":
       return t("Waiting for its turn behind other questions…");
     case "running":
-      return t("The volunteers are working it out, on version {0}: pass {1}…", job.version, job.rounds_done + 1);
+      return t("The volunteers are working it out: pass {0}…", job.rounds_done + 1);
     default:
       return t("Looking it up…");
   }

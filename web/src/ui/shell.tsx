@@ -6,6 +6,7 @@ import { Pool } from "../pool/pool.ts";
 import { Refusal } from "../pool/trouble.ts";
 import { locale, t } from "./language.ts";
 import { Languages, preferred, switchTo } from "./languages.tsx";
+import { watchLinks } from "./secrets.ts";
 import { short } from "./words.ts";
 import { Doing, useLoaded } from "./work.tsx";
 
@@ -16,15 +17,9 @@ type Page = ComponentType<{ pool: Pool }>;
 
 /** Only the driver's page is translated. */
 export async function start(address: Address, Page: Page) {
+  watchLinks();
   if (address === "./") await switchTo(preferred());
   render(<Shell address={address} Page={Page} />, document.body);
-}
-
-/** A secret that a link brought. It is taken out of the address bar. */
-export function fromLink(name: string): string | undefined {
-  const value = new URLSearchParams(location.hash.slice(1)).get(name);
-  if (value) history.replaceState(null, "", location.pathname);
-  return value ?? undefined;
 }
 
 function Shell({ address, Page }: { address: Address; Page: Page }) {

@@ -59,14 +59,14 @@ export function useWork(): Work {
   return { ...state, start, stop };
 }
 
-/** Loads something when its component appears, and again whenever `key` changes. */
+/** Loads something when its component appears, and again whenever `key` changes. What another key loaded is never returned. */
 export function useLoaded<T>(load: (watch: Watch) => Promise<T>, key?: unknown): [T | undefined, Work] {
-  const [[loaded, setLoaded], work] = [useState<T>(), useWork()];
+  const [[loaded, setLoaded], work] = [useState<{ key: unknown; found: T }>(), useWork()];
   useEffect(() => {
     setLoaded(undefined);
-    work.start((watch) => load(watch).then((found) => watch.signal.aborted || setLoaded(found)));
+    work.start((watch) => load(watch).then((found) => watch.signal.aborted || setLoaded({ key, found })));
   }, [key]);
-  return [loaded, work];
+  return [loaded?.key === key ? loaded?.found : undefined, work];
 }
 
 /** Keeps something up to date for as long as its component is there. */

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import { DESKTOP, PHONE, device, inspect, press, see } from "../support/browser.ts";
+import { DESKTOP, PHONE, device, download, inspect, press, see } from "../support/browser.ts";
 import { type Stage, answer, researcher } from "./stage.ts";
 
 export function others(stage: Stage) {
@@ -19,7 +19,14 @@ export function others(stage: Stage) {
 
     const sql = "SELECT platform, avg(hourly_pay) FROM trips GROUP BY platform ORDER BY 2 DESC";
     const [csv, { columns, rows }] = [await answer(page, sql), (await network.run("query", sql)).at(-1)];
-    assert.equal(csv, `${[columns, ...rows].join("\n")}\n`);
+    const quotient = (exact: string) =>
+      exact
+        .split("/")
+        .map(Number)
+        .reduce((above, below) => above / below);
+    const decimals = rows.map(([platform, mean]: string[]) => [platform, quotient(mean)]);
+    assert.equal(csv, `${[columns, ...decimals].join("\n")}\n`);
+    assert.deepEqual(JSON.parse(await download(page, "as JSON")).rows, rows);
     assert.equal(await page.locator(".bars i").count(), rows.length);
     await inspect(page, "desktop-research");
 
@@ -28,7 +35,8 @@ export function others(stage: Stage) {
     await fitting.getByLabel("Standard errors").selectOption("hc1");
     const fit = await answer(fitting, `${formula} WHERE service = 'ride'`);
     const { coef, se } = (await network.run("regress", formula, "--se", "hc1", "--where", "service = 'ride'")).at(-1);
-    assert.match(fit, new RegExp(`^distance_m,.*,${se.distance_m},${coef.distance_m}$`, "m"));
+    assert.match(fit, new RegExp(`^distance_m,.*,${se.distance_m},hc1,0$`, "m"));
+    assert.deepEqual(JSON.parse(await download(fitting, "as JSON")).coef, coef);
     await inspect(fitting, "phone-regression");
   });
 

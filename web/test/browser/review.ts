@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import { it } from "node:test";
 import { inspect, press, see } from "../support/browser.ts";
 import { startNetwork } from "../support/network.ts";
@@ -45,5 +46,16 @@ export function review(stage: Stage) {
     await see(asking, "Waiting until 9 more drivers have added trips");
     await press(asking, `Ask about version ${version} instead`);
     await see(asking, `Answered on every trip saved up to position ${version}`);
+    const states = async () => (await network.run("jobs")).map(({ state }) => state);
+    assert.deepEqual(await states(), ["done", "cancelled", "done"]);
+
+    // A gateway that drops a cancellation is not believed.
+    await press(asking, "Run it");
+    await see(asking, "Waiting until 9 more drivers have added trips");
+    await inspect(asking, "desktop-waiting");
+    await asking.route("**/v1/cancellations", (route) => route.fulfill({ json: {} }), { times: 1 });
+    await press(asking, "Cancel this question");
+    await see(asking, "its analyst cancelled it");
+    assert.deepEqual(await states(), ["cancelled", "done", "cancelled", "done"]);
   });
 }

@@ -1,11 +1,25 @@
 import { readFileSync } from "node:fs";
+import { after, afterEach, before } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { DESKTOP, device, download, press } from "../support/browser.ts";
-import type { Network } from "../support/network.ts";
+import { DESKTOP, device, download, launch, press } from "../support/browser.ts";
+import { type Network, startNetwork } from "../support/network.ts";
 
 export interface Stage {
   browser: Browser;
   network: Network;
+}
+
+/** A browser and a network for the tests of one file. `options` are those of `local up`. */
+export function ownStage(options: string, prepare?: (network: Network) => Promise<void>): Stage {
+  const stage = {} as Stage;
+  before(async () => {
+    stage.browser = await launch();
+    stage.network = await startNetwork(options);
+    await prepare?.(stage.network);
+  });
+  afterEach(() => Promise.all(stage.browser.contexts().map((context) => context.close())));
+  after(() => Promise.all([stage.browser?.close(), stage.network?.stop()]));
+  return stage;
 }
 
 /** The researcher's page, with the analyst's key. */

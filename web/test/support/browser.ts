@@ -2,9 +2,10 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdirSync, readFileSync } from "node:fs";
+import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import type { TestContext } from "node:test";
 import axe from "axe-core";
-import { type Browser, type Page, chromium } from "playwright-core";
+import { type Browser, type BrowserContext, type Page, chromium } from "playwright-core";
 import type { Network } from "./network.ts";
 
 export const PHONE = { viewport: { width: 375, height: 720 }, isMobile: true, hasTouch: true };
@@ -13,17 +14,41 @@ export const DESKTOP = { viewport: { width: 1100, height: 760 } };
 /** For what should take a second or two, on a small and busy machine. */
 const DEADLINE_MS = 180_000;
 
-export function launch(): Promise<Browser> {
-  const find = () => execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
-  return chromium.launch({ executablePath: process.env.CHROMIUM ?? find(), timeout: DEADLINE_MS });
+const find = () => execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
+const program = () => ({ executablePath: process.env.CHROMIUM ?? find(), timeout: DEADLINE_MS });
+
+export const launch = (): Promise<Browser> => chromium.launch(program());
+
+function firstTab(context: BrowserContext): Promise<Page> {
+  context.setDefaultTimeout(DEADLINE_MS);
+  context.on("weberror", (failure) => assert.fail(failure.error()));
+  return context.newPage();
 }
 
 /** A device that has never seen the site. */
 export async function device(browser: Browser, kind: typeof DESKTOP, locale = "en-US"): Promise<Page> {
-  const page = await (await browser.newContext({ ...kind, locale, timezoneId: "America/New_York" })).newPage();
-  page.setDefaultTimeout(DEADLINE_MS);
-  page.on("pageerror", (error) => assert.fail(error));
-  return page;
+  return firstTab(await browser.newContext({ ...kind, locale, timezoneId: "America/New_York" }));
+}
+
+/** A browser of one test's own, which keeps its data in a folder. */
+export async function profile(test: TestContext, folder: string, preferences = {}) {
+  mkdirSync(`${folder}/Default`, { recursive: true });
+  writeFileSync(`${folder}/Default/Preferences`, JSON.stringify(preferences));
+  const context = await chromium.launchPersistentContext(folder, {
+    ...program(),
+    ...PHONE,
+    locale: "en-US",
+    timezoneId: "America/New_York",
+  });
+  test.after(() => context.close());
+  const session = await context.browser()!.newBrowserCDPSession();
+  const kill = async () => {
+    const { processInfo } = await session.send("SystemInfo.getProcessInfo");
+    // The browser leads a process group of its own.
+    process.kill(-processInfo.find(({ type }) => type === "browser")!.id, "SIGKILL");
+    await context.waitForEvent("close");
+  };
+  return { page: await firstTab(context), kill };
 }
 
 export const press = (page: Page, name: string | RegExp) => page.getByRole("button", { name }).first().click();

@@ -1,0 +1,65 @@
+// Where a wallet is kept: in IndexedDB, whose strict transactions end only when the disk has them. Chromium writes
+// localStorage seconds late. See journal/a-browsers-store.md.
+
+import { openDB } from "idb";
+import type { Drafted, Receipt } from "../saving/courier.ts";
+import { stash, stashed } from "../ui/stash.ts";
+
+const DATABASE = "ledgerline";
+/** By the name of the network. */
+const WALLETS = "wallets";
+
+/** What this device keeps for a driver: the key and the receipts, and never a trip. */
+export interface Wallet {
+  /** Kept before the invitation is spent, so that a lost answer loses nothing. */
+  secret?: string;
+  enrolment?: string;
+  backedUp?: boolean;
+  /** The latest comes first. */
+  receipts?: Receipt[];
+  /** Uploads that have no receipt, and may be saved. Each is kept before its first share leaves. */
+  unconfirmed?: Drafted[];
+  /** While a withdrawal is unconfirmed, the position of the last upload that the driver had been shown. */
+  withdrawing?: number;
+  /** Goes up as a withdrawal begins and ends here, which stops any sending and clears its receipt from the screen. */
+  resets?: number;
+}
+
+export function withReceipt(wallet: Wallet, receipt: Receipt): Wallet {
+  const { receipts = [] } = wallet;
+  const isKnown = receipts.some(({ position, trips }) => position === receipt.position && trips === receipt.trips);
+  return isKnown || receipt.trips === 0 ? wallet : { ...wallet, receipts: [receipt, ...receipts] };
+}
+
+/** Returns a network's wallet, after any `change`. That starts from what is stored, which another tab may have added to. */
+export async function transact(network: string, change?: (wallet: Wallet) => Wallet): Promise<Wallet> {
+  const database = await openDB(DATABASE, 1, { upgrade: (empty) => void empty.createObjectStore(WALLETS) });
+  try {
+    const { store, done } = database.transaction(WALLETS, "readwrite", { durability: "strict" });
+    const work = async () => {
+      const found = migrated(await store.get(network), network);
+      if (!change) return found;
+      const changed = change(found);
+      await store.put(changed, network);
+      return changed;
+    };
+    const [wallet] = await Promise.all([work(), done]);
+    if (change && !wallet.secret) stash("localStorage", formerName(network));
+    return wallet;
+  } finally {
+    database.close();
+  }
+}
+
+const formerName = (network: string) => `ledgerline ${network}`;
+
+/**
+ * The first release kept the wallet in localStorage. That copy stays until the driver removes the key, since the older
+ * page may still be open in a tab, or be served again. So any receipts that it has gained are taken in too.
+ */
+function migrated(stored: Wallet | undefined, network: string): Wallet {
+  const former: Wallet = JSON.parse(stashed("localStorage", formerName(network)) ?? "{}");
+  if (!stored) return former;
+  if (!stored.secret || stored.secret !== former.secret) return stored;
+  return (former.receipts ?? []).reduceRight(withReceipt, { ...former, ...stored });
+}

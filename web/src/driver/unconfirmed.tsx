@@ -1,0 +1,79 @@
+// Uploads whose sending was stopped, by the driver or with the page. Shares that have left cannot be called back, so the
+// trips may be saved all the same. The driver is told either way, and gets the receipt.
+
+import { useState } from "preact/hooks";
+import { backoff, sleep } from "../pool/trouble.ts";
+import { Courier, type Drafted, type Receipt } from "../saving/courier.ts";
+import { t } from "../ui/language.ts";
+import { useLoaded } from "../ui/work.tsx";
+import { type Wallet, withReceipt } from "./store.ts";
+import { type Amend, type Own, driverOf } from "./wallet.ts";
+
+const FIRST_PAUSE_MS = 500;
+const LONGEST_PAUSE_MS = 60_000;
+
+/** Keeps note of an upload. Until its sending has `ended`, or its tab is gone, a lock tells every tab to leave it alone. */
+export function note(amend: Amend, drafted: Drafted, ended: Promise<unknown>): Promise<void> {
+  navigator.locks.request(drafted.nonce, () => ended);
+  return amend((kept) => ({ ...kept, unconfirmed: [...(kept.unconfirmed ?? []), drafted] }));
+}
+
+/** Puts any receipt in the place of the notes of some uploads. */
+export function settled(wallet: Wallet, nonces: string[], receipt?: Receipt): Wallet {
+  const rest = { ...wallet, unconfirmed: wallet.unconfirmed?.filter(({ nonce }) => !nonces.includes(nonce)) };
+  return receipt ? withReceipt(rest, receipt) : rest;
+}
+
+export function Unconfirmed({ pool, wallet, amend }: Own) {
+  const { unconfirmed = [] } = wallet;
+  const nonces = unconfirmed.map(({ nonce }) => nonce).join();
+  const [news, setNews] = useState<{ of: string; is: "asking" | "unsaved" }>();
+  const [found, setFound] = useState<Receipt>();
+  const [dismissed, setDismissed] = useState<string>();
+  const [, work] = useLoaded(async (watch) => {
+    if (unconfirmed.length === 0) return;
+    for (const { nonce } of unconfirmed) await navigator.locks.request(nonce, { signal: watch.signal }, () => {});
+    setNews({ of: nonces, is: "asking" });
+    const driver = driverOf(wallet);
+    const courier = new Courier(pool, driver, watch);
+    for (let tries = 0; ; tries++) {
+      const receipt = await courier.receiptFor(unconfirmed);
+      const isSettled = ({ sequence, nonce }: Drafted) =>
+        driver.uploads[sequence]?.nonce === nonce
+          ? receipt?.uploads.some((upload) => upload.nonce === nonce)
+          : sequence < driver.uploads.length;
+      const over = unconfirmed.filter(isSettled).map(({ nonce }) => nonce);
+      if (over.length > 0) {
+        await amend((kept) => settled(kept, over, receipt));
+        return receipt && setFound(receipt);
+      }
+      setNews({ of: nonces, is: "unsaved" });
+      await sleep(backoff(tries, FIRST_PAUSE_MS, LONGEST_PAUSE_MS), watch.signal);
+    }
+  }, nonces);
+  const stage = news?.of === nonces && dismissed !== nonces ? news.is : undefined;
+  const words = {
+    asking: t("Your sending was stopped, but may have been saved. Asking the volunteers…"),
+    unsaved: t(
+      "The trips that were on their way when your sending stopped are not saved. If their shares still arrive, you will get a receipt here. To be sure, send the same file again.",
+    ),
+  };
+  const hide = () => {
+    setFound(undefined);
+    if (stage) setDismissed(nonces);
+  };
+  if (!found && !stage) return null;
+  return (
+    <p class={`notice pinned ${stage ? "warn" : "good"}`} role="alert">
+      {found &&
+        t(
+          "Your sending was stopped, but it saved {0} {0|trip|trips}. The receipt is under Receipts.",
+          found.trips,
+        )}{" "}
+      {stage && (work.failure ?? words[stage])}{" "}
+      <button class="quiet" onClick={hide}>
+        {t("Hide this")}
+      </button>
+    </p>
+  );
+}

@@ -1,0 +1,126 @@
+// A driver leaves, or stops the page, while something is on its way. They must learn how it ended.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { ownStage } from "./browser/stage.ts";
+import { PHONE, device, download, inspect, join, pick, press, see } from "./support/browser.ts";
+import { uberExport } from "./support/week.ts";
+
+const stage = ownStage("--nodes 4 --committee 4 --min-drivers 3 --version-gap 0 --reviewers 0");
+
+async function joined(): Promise<Page> {
+  const page = await device(stage.browser, PHONE);
+  await join(page, stage.network);
+  return page;
+}
+
+async function send(page: Page, trips: number) {
+  await pick(page, stage.network.write(`${trips}.zip`, uberExport("Miami", trips).zip));
+  await press(page, `Contribute ${trips} trips`);
+}
+
+async function reopened(page: Page): Promise<Page> {
+  await page.close();
+  await page.context().setOffline(false);
+  const next = await page.context().newPage();
+  await next.goto(stage.network.url);
+  return next;
+}
+
+const seeSaved = (page: Page, trips: number) =>
+  page.locator(`div:has(> dt:text-is('trips saved')) > dd:text-is('${trips}')`).waitFor();
+
+async function withdrawingOffline(): Promise<Page> {
+  const page = await joined();
+  await send(page, 5);
+  await see(page, "5 trips saved");
+  await press(page, "Receipts");
+  await page.getByText("Take back or correct my trips").click();
+  await page.context().setOffline(true);
+  await press(page, "Take back 5 trips");
+  await press(page, "Yes, take them back");
+  await press(page, "My key");
+  await see(page, "Your trips have not been taken back yet");
+  await see(page, "The network cannot be reached");
+  return page;
+}
+
+test("a withdrawal goes on when the driver opens another section", async () => {
+  const page = await withdrawingOffline();
+  await inspect(page, "withdrawing");
+  await page.context().setOffline(false);
+  await see(page, "Your trips have been taken back");
+  await press(page, "Receipts");
+  await seeSaved(page, 0);
+});
+
+test("it goes on when the page is next opened, and spares trips that were sent from elsewhere since", async () => {
+  const [page, { network }] = [await withdrawingOffline(), stage];
+  const key = network.write("driver.key", await download(page, "Download the key file"));
+  await network.run("contribute", network.write("later.zip", uberExport("Miami", 8).zip), "--key", key);
+  const next = await reopened(page);
+  await see(next, "Your trips have been taken back");
+  await press(next, "Receipts");
+  await seeSaved(next, 3);
+});
+
+/** Sends 5 trips over a link that delays every member's share, and returns what lets them arrive. */
+async function sendDelayed(page: Page): Promise<() => Promise<unknown>> {
+  const offers = new Map<string, { url: string; body: Uint8Array<ArrayBuffer> }>();
+  let haveLeft = () => {};
+  const leaving = new Promise<void>((wake) => (haveLeft = wake));
+  await page.route("**/offer", (_, request) => {
+    const url = request.url();
+    offers.set(new URL(url).pathname, { url, body: new Uint8Array(request.postDataBuffer()!) });
+    if (offers.size === 4) haveLeft();
+  });
+  await send(page, 5);
+  await leaving;
+  return () => Promise.all([...offers.values()].map(({ url, body }) => fetch(url, { method: "POST", body })));
+}
+
+async function seeReceipt(page: Page) {
+  await see(page, "Your sending was stopped, but it saved 5 trips");
+  await press(page, "Receipts");
+  await see(page, "Still saved");
+  const { trips, new_trips, testimony } = JSON.parse(await download(page, "Download the receipt"));
+  assert.deepEqual([trips, new_trips, await page.locator("article").count()], [5, 5, 1]);
+  assert.ok(Object.keys(testimony[0].signatures).length >= 3);
+  assert.equal(await page.getByText("are not saved").count(), 0);
+}
+
+test("a driver who stops is told that nothing is saved yet, and gets a receipt when the shares arrive", async () => {
+  const page = await joined();
+  const arrive = await sendDelayed(page);
+  assert.equal(await page.getByText("sending was stopped").count(), 0);
+  await press(page, "Stop for now");
+  await see(page, "are not saved. If their shares still arrive");
+  await inspect(page, "stopped");
+  await arrive();
+  await seeReceipt(page);
+  await inspect(page, "stopped-but-saved");
+});
+
+test("a driver who closes the page gets the receipt when it is next opened", async () => {
+  const page = await joined();
+  const arrive = await sendDelayed(page);
+  const next = await reopened(page);
+  await arrive();
+  await seeReceipt(next);
+});
+
+test("a driver who stops and sends again has one receipt, and no warning", async () => {
+  const page = await joined();
+  await page.route("**/offer", (route) => route.abort());
+  await Promise.all([page.waitForRequest("**/offer"), send(page, 5)]);
+  await press(page, "Stop for now");
+  await see(page, "are not saved");
+  await page.unroute("**/offer");
+  await press(page, "Contribute 5 trips");
+  await see(page, /^5 trips saved$/);
+  await page.getByText(/sending (was )?stopped/).waitFor({ state: "detached" });
+  await press(page, "Receipts");
+  await see(page, "Still saved");
+  assert.equal(await page.locator("article").count(), 1);
+});
