@@ -151,8 +151,9 @@ pub struct Draft {
     term: u32,
     members: Vec<Councillor>,
     unpledged: BTreeSet<PartitionId>,
-    from: Snapshot,
     pedigree: Pedigree,
+    /// It comes last, since a state is read to the end of its input.
+    from: Snapshot,
 }
 
 impl Draft {
