@@ -96,6 +96,8 @@ test("a driver who stops is told that nothing is saved yet, and gets a receipt w
   assert.equal(await page.getByText("sending was stopped").count(), 0);
   await press(page, "Stop for now");
   await see(page, "are not saved. If their shares still arrive");
+  const { y } = (await page.getByText("are not saved").boundingBox())!;
+  assert.ok(y >= 0, "the news is off the screen");
   await inspect(page, "stopped");
   await arrive();
   await seeReceipt(page);

@@ -61,5 +61,5 @@ function migrated(stored: Wallet | undefined, network: string): Wallet {
   const former: Wallet = JSON.parse(stashed("localStorage", formerName(network)) ?? "{}");
   if (!stored) return former;
   if (!stored.secret || stored.secret !== former.secret) return stored;
-  return (former.receipts ?? []).reduceRight(withReceipt, { ...former, ...stored });
+  return (former.receipts ?? []).reduceRight(withReceipt, { enrolment: former.enrolment, ...stored });
 }

@@ -6,7 +6,7 @@ import { backoff, sleep } from "../pool/trouble.ts";
 import { Courier, type Drafted, type Receipt } from "../saving/courier.ts";
 import { t } from "../ui/language.ts";
 import { useLoaded } from "../ui/work.tsx";
-import { type Wallet, withReceipt } from "./store.ts";
+import { type Wallet, transact, withReceipt } from "./store.ts";
 import { type Amend, type Own, driverOf } from "./wallet.ts";
 
 const FIRST_PAUSE_MS = 500;
@@ -24,15 +24,19 @@ export function settled(wallet: Wallet, nonces: string[], receipt?: Receipt): Wa
   return receipt ? withReceipt(rest, receipt) : rest;
 }
 
+const noncesOf = ({ unconfirmed = [] }: Wallet) => unconfirmed.map(({ nonce }) => nonce).join();
+
 export function Unconfirmed({ pool, wallet, amend }: Own) {
   const { unconfirmed = [] } = wallet;
-  const nonces = unconfirmed.map(({ nonce }) => nonce).join();
+  const nonces = noncesOf(wallet);
   const [news, setNews] = useState<{ of: string; is: "asking" | "unsaved" }>();
   const [found, setFound] = useState<Receipt>();
   const [dismissed, setDismissed] = useState<string>();
   const [, work] = useLoaded(async (watch) => {
     if (unconfirmed.length === 0) return;
     for (const { nonce } of unconfirmed) await navigator.locks.request(nonce, { signal: watch.signal }, () => {});
+    // A sending that ends with its receipt frees the lock too, and a tab in the background hears of that late.
+    if (noncesOf(await transact(pool.charter.network)) !== nonces) return;
     setNews({ of: nonces, is: "asking" });
     const driver = driverOf(wallet);
     const courier = new Courier(pool, driver, watch);
