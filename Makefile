@@ -1,46 +1,89 @@
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 SEED ?= 1
-PYTEST := checks/python -m pytest --quiet --binary=$(TARGET)/debug/ledgerline
+export LOGS := $(abspath $(TARGET))/test-logs
+export PATH := $(abspath $(TARGET))/tools/bin:$(PATH)
 
-.PHONY: demo pages test test-programs test-checks test-web test-open-bugs lint package release check check-planted check-privacy check-slow check-prying check-cases check-ordeal check-web
+SUITES := test-network test-simulated test-units test-doc test-python test-checks test-web
+.PHONY: demo pages test $(SUITES) test-programs test-open-bugs setup-nextest setup-checks setup-web setup-browser \
+	lint lint-rust lint-python lint-web package release check check-planted check-privacy check-slow check-prying check-cases check-web
 
 demo:
 	cargo build --release --locked -p ledgerline-cli
 	@$(MAKE) --no-print-directory pages || echo "Going on without the web pages."
-	target/release/ledgerline demo
+	$(TARGET)/release/ledgerline demo
 
-pages:
-	web/setup
-	cd web && npm run --silent build
+pages: setup-web
+	@.ci/stage pages npm --prefix web run --silent build
 
+# One build, and then all suites side by side, each with its share of the machine: see docs/testing.md.
 test:
-	cargo test --workspace --locked -- --skip open_bugs::
-	python/test
-	@$(MAKE) --jobs=2 --output-sync --no-print-directory test-checks test-web
-	@$(MAKE) --no-print-directory test-open-bugs
+	@.ci/report $(MAKE) --jobs --keep-going --no-print-directory $(SUITES) $(ALSO)
 
-# The next two run one network at a time each, so they go side by side, once nothing will replace the programs under them.
+# All that any suite runs, the Python module too. No later call of cargo then replaces a program under a test.
 test-programs:
-	cargo build --workspace --locked --bins --example import_exports
+	@.ci/stage build cargo build --workspace --locked --lib --bins --tests --examples
 
-test-checks: test-programs
-	$(PYTEST) checks --ignore=checks/tests/open_bugs
+# Every Rust test is in just one of the next three suites. The simulated ones read no real clock, so they can take what
+# time the others leave, on one thread each.
+NEXTEST := cargo nextest run --workspace --locked
+NETWORK := package(ledgerline-cli) & kind(test)
+SIMULATED := package(ledgerline-lab) & kind(test) | package(/^ledgerline-(sharing|committee|query|ledger|engine|forecast)$$/)
 
-# The README's known issues. Each test shows its bug by failing in just one way, and counts as failed if it does not.
-test-open-bugs:
-	cargo test --workspace --locked --tests open_bugs::
-	$(if $(wildcard checks/tests/open_bugs/test_*.py),$(PYTEST) checks/tests/open_bugs)
-	$(if $(wildcard web/test/open-bugs.test.ts),web/setup && cd web && LEDGERLINE=$(abspath $(TARGET))/debug/ledgerline npm run --silent test-open-bugs)
+test-network: test-programs setup-nextest
+	@TMPDIR=$$(.ci/scratch) .ci/stage network $(NEXTEST) -j $$(.ci/slots 100 2000) -E '$(NETWORK)'
 
-test-web: pages test-programs
-	web/setup --browser
-	cd web && LEDGERLINE=$(abspath $(TARGET))/debug/ledgerline npm test --silent
+test-simulated: test-programs setup-nextest
+	@LEDGERLINE_LAB_THREADS=1 .ci/stage simulated nice -n 15 $(NEXTEST) -j $$(.ci/slots 100 2000) -E '$(SIMULATED)'
 
-lint:
-	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
-	web/setup
-	cd web && npm run --silent lint
+test-units: test-programs setup-nextest
+	@.ci/stage units $(NEXTEST) -j $$(.ci/slots 500 4000) -E 'not ($(NETWORK) | $(SIMULATED))'
+
+test-doc: test-programs
+	@.ci/stage doc cargo test --workspace --locked --doc
+
+test-python: test-programs
+	@TMPDIR=$$(.ci/scratch) .ci/stage python python/test --built
+
+PYTEST := checks/python -m pytest --verbose --binary=$(TARGET)/debug/ledgerline
+
+test-checks: test-programs setup-checks
+	@.ci/stage checks $(PYTEST) -n $$(.ci/slots 500 8000) --durations=20 checks
+
+test-web: test-programs pages setup-browser
+	@LEDGERLINE=$(abspath $(TARGET))/debug/ledgerline FILES_AT_ONCE=$$(.ci/slots 1000 8000) TMPDIR=$$(.ci/scratch) \
+		.ci/stage web npm --prefix web test --silent
+
+# The known issues alone, which the suites run too. Each test shows its bug by failing in just one way, and counts as
+# failed if it does not.
+test-open-bugs: test-programs setup-nextest setup-checks
+	$(NEXTEST) open_bugs::
+	$(PYTEST) checks/tests/open_bugs
+
+setup-nextest:
+	@cargo nextest show-config version >/dev/null 2>&1 || \
+		.ci/stage setup-nextest env -u CARGO_TARGET_DIR cargo install --quiet --locked --debug --root $(TARGET)/tools cargo-nextest@0.9.143
+
+setup-checks:
+	@.ci/stage setup-checks checks/python --version
+
+setup-web:
+	@.ci/stage setup-web web/setup
+
+setup-browser: setup-web
+	@.ci/stage setup-browser web/setup --browser
+
+lint: lint-rust lint-python lint-web
+
+# Cargo locks its folder, so clippy has one of its own in which to work beside the build.
+lint-rust:
+	@.ci/stage rustfmt cargo fmt --all --check
+	@.ci/stage clippy nice -n 10 cargo clippy --quiet --workspace --all-targets --locked --target-dir $(TARGET)/clippy -- -D warnings
+
+lint-python: setup-checks
+	@.ci/stage lint-python checks/lint
+
+lint-web: setup-web
+	@.ci/stage lint-web npm --prefix web run --silent lint
 
 # The stripped program, a Debian package and the Python wheel. It needs Debian's dpkg-dev.
 package: pages

@@ -2,6 +2,8 @@ from pathlib import Path
 
 import pytest
 
+LONGEST = ["test_soak", "test_answers", "test_editions", "test_exclusions", "test_against_duckdb", "test_sizes"]
+
 
 def pytest_addoption(parser):
     parser.addoption("--binary", type=Path, required=True, help="the ledgerline program")
@@ -18,7 +20,23 @@ def committee(request):
     return request.config.getoption("committee")
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Starts the longest files first, and keeps the tests that share a module's fixture in one process."""
+    for item in items:
+        if any(definitions[-1].scope == "module" for definitions in item._fixtureinfo.name2fixturedefs.values()):
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+    items.sort(key=lambda item: LONGEST.index(item.path.stem) if item.path.stem in LONGEST else len(LONGEST))
+
+
+def pytest_runtest_logreport(report):
+    if report.failed:
+        print(f"\n{report.longreprtext}", flush=True)
+
+
 def pytest_unconfigure(config):
+    if hasattr(config, "workerinput"):
+        return
     stats = config.pluginmanager.get_plugin("terminalreporter").stats
     passed, failed, errors, skipped = (len(stats.get(kind, [])) for kind in ["passed", "failed", "error", "skipped"])
     print(f"{passed} passed, {failed + errors} failed" + (f", {skipped} skipped" if skipped else ""))

@@ -10,30 +10,35 @@ use std::process::Command;
 use std::time::Duration;
 
 use ledgerline_council::Block;
+use libtest_mimic::{Arguments, Trial};
 use processes::{Printed, Processes};
 
 const SIZE: usize = 4;
 const ALL: &[usize] = &[0, 1, 2, 3];
 const VICTIMS: [&[usize]; 6] = [ALL, &[1], &[0, 2], ALL, &[3], ALL];
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() {
-    processes::be_member_if_asked().await;
-    // It has no harness to read a filter, and none of its tests is of an open bug.
-    if std::env::args().nth(1).is_some_and(|filter| filter.contains("open_bugs")) {
-        return;
-    }
+fn main() {
+    block_on(processes::be_member_if_asked());
     // More rounds make a soak of it.
     let rounds = std::env::var("COUNCIL_CRASH_ROUNDS").map_or(VICTIMS.len(), |rounds| rounds.parse().unwrap());
-    let blocks = killing_any_or_all_members_under_load_loses_no_final_block(rounds).await;
-    println!(
-        "test killing_any_or_all_members_under_load_loses_no_final_block ... ok ({rounds} rounds, {blocks} blocks)"
-    );
-    a_paused_member_holds_nobody_up_and_catches_up().await;
-    println!("test a_paused_member_holds_nobody_up_and_catches_up ... ok");
+    let tests = vec![
+        Trial::test("killing_any_or_all_members_under_load_loses_no_final_block", move || {
+            block_on(killing_any_or_all_members_under_load_loses_no_final_block(rounds));
+            Ok(())
+        }),
+        Trial::test("a_paused_member_holds_nobody_up_and_catches_up", || {
+            block_on(a_paused_member_holds_nobody_up_and_catches_up());
+            Ok(())
+        }),
+    ];
+    libtest_mimic::run(&Arguments::from_args(), tests).exit()
 }
 
-async fn killing_any_or_all_members_under_load_loses_no_final_block(rounds: usize) -> usize {
+fn block_on(work: impl Future<Output = ()>) {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(work);
+}
+
+async fn killing_any_or_all_members_under_load_loses_no_final_block(rounds: usize) {
     let mut council = Processes::found(SIZE);
     let mut log = BTreeMap::<u64, Block>::new();
     let mut witness = |(member, group, certified): &Printed| {
@@ -54,7 +59,6 @@ async fn killing_any_or_all_members_under_load_loses_no_final_block(rounds: usiz
         victims.iter().for_each(|&victim| council.start(victim));
     }
     commit_through_each(&mut council, rounds, &mut witness).await;
-    log.len()
 }
 
 async fn a_paused_member_holds_nobody_up_and_catches_up() {

@@ -2,13 +2,10 @@
 
 mod interpose;
 
-use std::ffi::OsString;
 use std::fmt::Display;
 use std::num::NonZero;
-use std::os::unix::process::CommandExt as _;
-use std::process;
 
-use anyhow::{Context as _, ensure};
+use anyhow::ensure;
 use clap::Parser;
 use ledgerline_cli::LINK_THREADS;
 use ledgerline_lab::bench::{core, jobs};
@@ -60,13 +57,6 @@ enum Command {
     },
     /// Simulate whole networks with their clients and faults, one for each seed, and check the promises
     World(world::Options),
-    /// Contribute and ask while nodes fail, and check the clients' record against docs/promises.md
-    #[command(disable_help_flag = true)]
-    Soak {
-        /// The checker's options; `soak --help` lists them
-        #[arg(allow_hyphen_values = true)]
-        options: Vec<OsString>,
-    },
     /// Measure the figures of docs/performance.md: whole jobs on a real network, unless a part is named
     Bench {
         #[command(subcommand)]
@@ -108,15 +98,6 @@ fn print(report: &(impl Display + Serialize), json: bool) -> serde_json::Result<
     Ok(())
 }
 
-/// Becomes the checker, which is in Python so that it shares no code with what it checks. Returns only if it cannot.
-fn soak(options: &[OsString]) -> anyhow::Result<()> {
-    let python = concat!(env!("CARGO_MANIFEST_DIR"), "/../../checks/python");
-    let binary = std::env::current_exe()?.with_file_name("ledgerline");
-    let error =
-        process::Command::new(python).args(["-m", "checker", "soak", "--binary"]).arg(binary).args(options).exec();
-    Err(error).with_context(|| format!("cannot run {python}; the soak needs the source tree that built this program"))
-}
-
 fn block_on(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(LINK_THREADS).enable_all().build()?;
     let outcome = runtime.block_on(work);
@@ -154,7 +135,6 @@ fn run(command: Command) -> anyhow::Result<()> {
             println!("{:?}", trial.run()?);
         }
         Command::World(options) => options.run()?,
-        Command::Soak { options } => soak(&options)?,
         Command::Bench { part: Some(BenchPart::Core(options)), json, .. } => {
             print(&core::Report::measure(&options)?, json)?
         }
