@@ -1,7 +1,6 @@
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 SEED ?= 1
 export LOGS := $(abspath $(TARGET))/test-logs
-export PATH := $(abspath $(TARGET))/tools/bin:$(PATH)
 
 SUITES := test-network test-simulated test-units test-doc test-python test-checks test-web
 .PHONY: demo pages test $(SUITES) test-programs test-open-bugs setup-nextest setup-checks setup-web setup-browser \
@@ -61,7 +60,7 @@ test-open-bugs: test-programs setup-nextest setup-checks
 
 setup-nextest:
 	@cargo nextest show-config version >/dev/null 2>&1 || \
-		.ci/stage setup-nextest env -u CARGO_TARGET_DIR cargo install --quiet --locked --debug --root $(TARGET)/tools cargo-nextest@0.9.143
+		.ci/stage setup-nextest env -u CARGO_TARGET_DIR cargo install --quiet --locked --debug cargo-nextest@0.9.143
 
 setup-checks:
 	@.ci/stage setup-checks checks/python --version

@@ -14,3 +14,12 @@ pub mod sim;
 pub mod sweep;
 pub mod trial;
 pub mod world;
+
+/// How many seeds a sweep runs at once unless it is told: one for each core, or `LEDGERLINE_LAB_THREADS`, which a test
+/// runner sets when it fills the cores itself.
+pub fn default_threads() -> std::num::NonZero<usize> {
+    match std::env::var("LEDGERLINE_LAB_THREADS") {
+        Ok(count) => count.parse().expect("LEDGERLINE_LAB_THREADS is a number above 0"),
+        Err(_) => std::thread::available_parallelism().unwrap_or(std::num::NonZero::<usize>::MIN),
+    }
+}

@@ -124,7 +124,7 @@ fn run(command: Command) -> anyhow::Result<()> {
             Ok(())
         })?,
         Command::Simulate { committee, seeds, from, threads } => {
-            let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
+            let threads = threads.unwrap_or_else(ledgerline_lab::default_threads);
             let sweep = Sweep::run(committee, from..from + seeds, threads.get());
             println!("{sweep}");
             ensure!(sweep.failures.is_empty(), "a promise was broken");

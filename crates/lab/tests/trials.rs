@@ -14,7 +14,7 @@ use ledgerline_lab::trial::{Running, Trial, Workload};
 const SOON: Duration = Duration::from_secs(120);
 
 fn sweep(n: usize, seeds: u64) {
-    let sweep = Sweep::run(n, 0..seeds, std::thread::available_parallelism().map_or(1, usize::from));
+    let sweep = Sweep::run(n, 0..seeds, ledgerline_lab::default_threads().get());
     assert!(sweep.failures.is_empty() && !sweep.named.is_empty(), "{sweep}");
     assert!(sweep.slowest.0 < SOON, "{sweep}");
 }
@@ -42,7 +42,7 @@ fn thirty_one_members_keep_the_promises() {
 #[test]
 fn kings_keep_the_promises() {
     for (n, seeds) in [(4, 150), (7, 60), (13, 25), (31, 2)] {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = ledgerline_lab::default_threads().get();
         let sweep = Sweep::run(n, Trial::KINGS..Trial::KINGS + seeds, threads);
         assert!(sweep.failures.is_empty() && (n == 31 || sweep.named.contains_key(&Offence::WrongProduct)), "{sweep}");
     }
@@ -51,7 +51,7 @@ fn kings_keep_the_promises() {
 #[test]
 fn transfers_through_kings_keep_the_promises() {
     for (n, seeds) in [(4, 150), (7, 60), (13, 25), (31, 2)] {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = ledgerline_lab::default_threads().get();
         let sweep = Sweep::run(n, Trial::KING_TRANSFERS..Trial::KING_TRANSFERS + seeds, threads);
         assert!(sweep.failures.is_empty() && (n == 31 || sweep.named.contains_key(&Offence::WrongTransfer)), "{sweep}");
     }
@@ -60,7 +60,7 @@ fn transfers_through_kings_keep_the_promises() {
 #[test]
 fn deserters_and_scribblers_are_named_in_products_transfers_and_rescues() {
     for (n, seeds) in [(4, 150), (7, 60), (13, 15)] {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = ledgerline_lab::default_threads().get();
         let sweep = Sweep::run(n, Trial::DESERTERS..Trial::DESERTERS + seeds, threads);
         let offences = [Offence::WrongProduct, Offence::WrongTransfer, Offence::BadNote];
         assert!(sweep.failures.is_empty() && offences.iter().all(|it| sweep.named.contains_key(it)), "{sweep}");

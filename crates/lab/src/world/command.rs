@@ -109,7 +109,7 @@ impl Options {
         let (program, seeds) = (std::env::current_exe()?, Mutex::new(self.from..self.from + self.seeds));
         let work =
             || std::iter::from_fn(|| lock(&seeds).next()).map(|seed| self.in_a_process(&program, seed)).collect();
-        let threads = self.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+        let threads = self.threads.unwrap_or_else(crate::default_threads);
         let shares: anyhow::Result<Vec<Vec<Report>>> = std::thread::scope(|scope| {
             let threads = Vec::from_iter((0..threads.get()).map(|_| scope.spawn(work)));
             threads.into_iter().map(|thread| thread.join().expect("it only waits for processes")).collect()
