@@ -24,10 +24,12 @@ pub struct Rivals {
     committee: Committee,
     bench: Bench,
     leaders: BTreeMap<PublicKey, Rival>,
-    /// When a part of any of their errands last arrived.
+    /// When a part of any errand last arrived, its own included.
     arrival: Option<Instant>,
-    /// How many have arrived, its own included.
+    /// How many have.
     pub parts: u64,
+    /// When one of a fellow's last did.
+    rivals_arrival: Option<Instant>,
     /// What each owes for waits since this member last lacked nothing.
     debts: BTreeMap<PublicKey, Duration>,
     /// Those who owe too much to be waited for.
@@ -38,8 +40,6 @@ struct Rival {
     /// The re-sharing that its convoy is to follow.
     previous: Position,
     heard: Instant,
-    /// When a part of that convoy last arrived.
-    arrival: Option<Instant>,
     /// How long this member has waited for that convoy, and how much of that since a part arrived.
     waited: Duration,
     idled: Duration,
@@ -57,6 +57,7 @@ impl Rivals {
             leaders: BTreeMap::new(),
             arrival: None,
             parts: 0,
+            rivals_arrival: None,
             debts: BTreeMap::new(),
             defaulters: Vec::new(),
         }
@@ -67,7 +68,6 @@ impl Rivals {
         let fresh = Rival {
             previous,
             heard: now,
-            arrival: None,
             waited: Duration::ZERO,
             idled: Duration::ZERO,
             is_marked: false,
@@ -80,8 +80,9 @@ impl Rivals {
     /// Notes that the part has arrived.
     pub fn credit(&mut self, leader: &PublicKey, now: Instant) {
         self.parts += 1;
+        self.arrival = Some(now);
         if let Some(rival) = self.leaders.get_mut(leader) {
-            (rival.heard, rival.idled, rival.arrival, self.arrival) = (now, Duration::ZERO, Some(now), Some(now));
+            (rival.heard, rival.idled, self.rivals_arrival) = (now, Duration::ZERO, Some(now));
         }
     }
 
@@ -115,13 +116,12 @@ impl Rivals {
     }
 
     pub fn have_advanced_since(&self, moment: Instant) -> bool {
-        self.arrival > Some(moment)
+        self.rivals_arrival > Some(moment)
     }
 
-    /// Whether a convoy that is to follow `previous` is getting anywhere.
-    pub fn are_advancing(&self, previous: Position, now: Instant) -> bool {
-        let mut live = self.leaders.values().filter(|rival| rival.previous >= previous && !rival.has_given_up);
-        live.any(|rival| rival.arrival.is_some_and(|arrival| now < arrival + COURTESY))
+    /// Whether parts are still arriving. Between two convoys, the last one's count.
+    pub fn are_advancing(&self, now: Instant) -> bool {
+        self.arrival.is_some_and(|arrival| now < arrival + COURTESY)
     }
 
     /// Whether to leave the successor of `previous` to others for a further `pause`, which is charged to them.
@@ -206,6 +206,18 @@ mod tests {
             rivals.give_way(began, 10 * SECOND, |_| true)
         };
         assert_eq!((0..100).take_while(gives_way).count(), 4);
+    }
+
+    #[test]
+    fn a_top_up_advances_between_its_convoys_whoever_leads_them() {
+        for has_called in [true, false] {
+            let (mut rivals, now, leader) = (rivals(), Instant::now(), PublicKey([1; 32]));
+            has_called.then(|| rivals.hear(leader, Position(0), now));
+            assert!(!rivals.are_advancing(now));
+            rivals.credit(&leader, now);
+            rivals.hear(leader, Position(1), now);
+            assert!(rivals.are_advancing(now + SECOND) && !rivals.are_advancing(now + COURTESY));
+        }
     }
 
     #[test]

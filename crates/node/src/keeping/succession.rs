@@ -198,7 +198,7 @@ impl Keeper {
         let (signers, batches) = partition.demands(handover.stride, current.state.roster())?;
         let holds =
             signers.tenure == handover.tenure && lacking(&self.seat, batches.clone(), Depth::Listing).await?.is_empty();
-        let holds = holds && (handover.stride == Stride::Seat || !self.awaits_top_up(signers, &batches));
+        let holds = holds && (handover.stride == Stride::Seat || !self.awaits_top_up(&current, signers, &batches));
         match handover.stride {
             Stride::Seat if holds => self.await_lasting_draw().await,
             Stride::Release(_) if holds => {
@@ -218,9 +218,10 @@ impl Keeper {
 
     /// Whether fellows who lack some batches are about to get them. A lying leader can leave t honest members out of a handoff,
     /// and its accomplices can then make their own errands outlast the grace period.
-    fn awaits_top_up(&self, own: &Custody, batches: &Ranges) -> bool {
-        own.holders_of_all(batches).count() < own.committee.n()
-            && lock(&self.rivals).are_advancing(own.reshared, Instant::now())
+    fn awaits_top_up(&self, current: &Snapshot, own: &Custody, batches: &Ranges) -> bool {
+        let holders = own.holders_of_all(batches);
+        current.state.roster().serving(&own.committee).iter().any(|seat| !holders.contains(seat))
+            && lock(&self.rivals).are_advancing(self.clock.now())
             && self.awaited_top_ups.get_or_init(Instant::now).elapsed() < FOR_TOP_UPS
     }
 
