@@ -80,6 +80,9 @@ impl Config {
     }
 }
 
+/// The usual [`Config::stall`].
+pub(crate) const STALL: Duration = Duration::from_secs(30);
+
 impl Default for Config {
     fn default() -> Self {
         Self {
@@ -111,7 +114,7 @@ impl Default for Config {
             queue: 128 * MB,
             connect: Duration::from_secs(10),
             idle: Duration::from_secs(30),
-            stall: Duration::from_secs(30),
+            stall: STALL,
             patience: Duration::from_secs(5),
             upload: None,
         }

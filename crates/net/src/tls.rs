@@ -116,8 +116,9 @@ fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     #[cfg(target_os = "linux")]
     {
         // Both only improve matters, so a kernel without them is no error. The first ends a link whose retransmissions
-        // have backed off; the second keeps the queue in the outbox, where short frames can overtake.
-        let _ = options.set_tcp_user_timeout(Some(Duration::from_secs(20)));
+        // have backed off, but also one whose reader pauses, so it waits as long as a writer does.
+        // The second keeps the queue in the outbox, where short frames can overtake.
+        let _ = options.set_tcp_user_timeout(Some(crate::config::STALL));
         let _ = options.set_tcp_notsent_lowat(4 * CHUNK as u32);
     }
     Ok(BufReader::with_capacity(READ_BUFFER, socket))

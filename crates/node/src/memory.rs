@@ -37,13 +37,13 @@ pub(crate) fn allowed() -> Option<u64> {
 fn allowed_in(root: &Path, groups: &str) -> Option<u64> {
     let limit = |line: &str| {
         let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
-        let (root, name) = match controllers {
-            "" => (root.to_owned(), "memory.max"),
-            "memory" => (root.join("memory"), "memory.limit_in_bytes"),
+        let (root, names): (_, &[_]) = match controllers {
+            "" => (root.to_owned(), &["memory.high", "memory.max"]),
+            "memory" => (root.join("memory"), &["memory.limit_in_bytes"]),
             _ => return None,
         };
-        let of = |group: &Path| fs::read_to_string(root.join(group).join(name)).ok()?.trim().parse().ok();
-        Path::new(group).ancestors().filter_map(of).min()
+        let files = Path::new(group).ancestors().flat_map(|group| names.iter().map(move |name| group.join(name)));
+        files.filter_map(|file| fs::read_to_string(root.join(file)).ok()?.trim().parse().ok()).min()
     };
     groups.lines().filter_map(limit).min()
 }
@@ -67,12 +67,17 @@ mod tests {
     #[test]
     fn the_limit_is_the_least_of_any_control_group_that_the_process_is_in() {
         let root = tempfile::tempdir().unwrap();
-        for (file, limit) in [("a/memory.max", "70"), ("a/b/memory.max", "max"), ("memory/memory.limit_in_bytes", "50")]
-        {
+        for (file, limit) in [
+            ("a/memory.max", "70"),
+            ("a/b/memory.max", "max"),
+            ("a/d/memory.high", "60"),
+            ("memory/memory.limit_in_bytes", "50"),
+        ] {
             fs::create_dir_all(root.path().join(file).parent().unwrap()).unwrap();
             fs::write(root.path().join(file), format!("{limit}\n")).unwrap();
         }
-        let found = ["0::/a/b\n", "4:memory:/unseen\n3:cpu:/a\n0::/", "0::/c"].map(|it| allowed_in(root.path(), it));
-        assert_eq!(found, [Some(70), Some(50), None]);
+        let found =
+            ["0::/a/b\n", "4:memory:/unseen\n3:cpu:/a\n0::/", "0::/c", "0::/a/d"].map(|it| allowed_in(root.path(), it));
+        assert_eq!(found, [Some(70), Some(50), None, Some(60)]);
     }
 }

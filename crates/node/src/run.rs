@@ -86,6 +86,11 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     // Every link is a file, and the usual soft limit is lower than the links that strangers alone may hold.
     let most = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+    // A crash dump would have shares in the clear, and one that is piped to a program obeys no limit on its size.
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable) {
+        tracing::warn!(%error, "cannot turn crash dumps off");
+    }
     let (vouch, dispatch) = (folder.vouch()?, Arc::<Dispatch>::default());
     let node = open(folder, dispatch.clone(), tap)?;
     node.tap.started(&node);

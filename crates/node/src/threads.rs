@@ -2,7 +2,7 @@
 //!
 //! Jobs take whatever processor time there is. On equal terms with them, the log and saving fall behind for as long as any is queued.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
@@ -29,11 +29,11 @@ static JOBS: LazyLock<Runtime> = LazyLock::new(|| {
     runtime.build().expect("it has no driver that could fail")
 });
 
-pub(crate) struct Threads(Semaphore);
+pub(crate) struct Threads(Arc<Semaphore>);
 
 impl Default for Threads {
     fn default() -> Self {
-        Self(Semaphore::new(WORKERS))
+        Self(Semaphore::new(WORKERS).into())
     }
 }
 
@@ -41,8 +41,13 @@ impl Threads {
     /// Runs a step of a worker.
     pub async fn compute<T: Send + 'static>(&self, is_bulky: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
         if !is_bulky || ledgerline_net::simulator::installed().is_some() {
-            let _turn = self.0.acquire().await;
-            return blocking(work).await;
+            // The work goes on if its caller gives up, and so must its turn.
+            let turn = self.0.clone().acquire_owned().await;
+            return blocking(move || {
+                let _turn = turn;
+                work()
+            })
+            .await;
         }
         let node = Handle::current();
         let done = JOBS.spawn_blocking(move || {
@@ -59,9 +64,17 @@ mod tests {
     use std::thread;
     use std::time::Duration;
 
+    use futures::FutureExt;
     use futures::future::join_all;
 
     use super::*;
+
+    #[tokio::test]
+    async fn work_keeps_its_turn_after_its_caller_has_given_up() {
+        let (threads, (_finish, finished)) = (Threads::default(), std::sync::mpsc::channel::<()>());
+        assert!(threads.compute(false, move || finished.recv()).now_or_never().is_none());
+        assert_eq!(threads.0.available_permits(), WORKERS - 1);
+    }
 
     #[tokio::test]
     async fn a_thousand_workers_that_wake_at_once_take_only_so_many_threads() {
