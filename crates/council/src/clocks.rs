@@ -2,8 +2,8 @@
 //! its own blocks, and no wait that needs f+1 leaders would ever end.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
-use std::time::SystemTime;
+use std::sync::{LazyLock, Mutex};
+use std::time::{Instant, SystemTime};
 
 use crate::config::Peer;
 
@@ -39,6 +39,12 @@ impl Clocks {
 /// This machine's clock. Proposals are dated by it alone, so that no error is passed round and grows.
 pub fn own_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}
+
+/// A time that is never put back or forward. The engine's deadlines and rate limits are dates, and would else wait out any step back.
+pub fn steady() -> SystemTime {
+    static ORIGIN: LazyLock<(SystemTime, Instant)> = LazyLock::new(|| (SystemTime::now(), Instant::now()));
+    ORIGIN.0 + ORIGIN.1.elapsed()
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_sharing::{Digest, Seed};
 
-const FILES: &str = "log";
+pub const FILES: &str = "log";
 const MEMORY: &str = "/dev/shm";
 
 pub struct Door {

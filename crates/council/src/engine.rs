@@ -119,6 +119,8 @@ impl Engine {
         let settler = Settler { pool: pool.clone(), settled: settler };
         let (me, position, epoch) = (seats.me(), self.position.clone(), self.epoch());
         let storage = Storage {
+            folder: config.folder.clone(),
+            applied: from_height - 1,
             me,
             epoch,
             opening,

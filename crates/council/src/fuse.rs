@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::future::pending;
+use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};
@@ -27,6 +28,8 @@ pub struct Fuse {
     blow: mpsc::Sender<String>,
     /// For whoever listens behind this fuse.
     pub rations: Rations,
+    /// Whether the caller is told of bytes that were read and are wrong.
+    reports_damage: bool,
 }
 
 impl Fuse {
@@ -34,6 +37,15 @@ impl Fuse {
         let Err(error) = outcome else { return outcome };
         _ = self.blow.try_send(error.to_string());
         pending().await
+    }
+
+    async fn guard_read<T>(&self, outcome: Result<T, Error>) -> Result<T, Error> {
+        let is_damage = match &outcome {
+            Err(Error::Io(error)) => error.kind() == ErrorKind::UnexpectedEof,
+            Err(Error::BlobCorrupt(..) | Error::PartitionCorrupt(_) | Error::BlobInsufficientLength) => true,
+            _ => false,
+        };
+        if is_damage && self.reports_damage { outcome } else { self.guard(outcome).await }
     }
 }
 
@@ -47,12 +59,17 @@ impl Fused<Bare> {
     /// Returns the context, and where the failure that blows its fuse arrives.
     pub fn new(inner: Bare) -> (Self, mpsc::Receiver<String>) {
         let (blow, blown) = mpsc::channel(1);
-        (Self { inner, fuse: Fuse { blow, rations: Rations::default() } }, blown)
+        (Self { inner, fuse: Fuse { blow, rations: Rations::default(), reports_damage: false } }, blown)
     }
 
     /// Puts something else behind the same fuse.
     pub fn fused<T>(&self, inner: T) -> Fused<T> {
         Fused { inner, fuse: self.fuse.clone() }
+    }
+
+    /// The same context, for a caller that does not panic on damage.
+    pub fn reporting_damage(self) -> Self {
+        Self { fuse: Fuse { reports_damage: true, ..self.fuse }, ..self }
     }
 
     fn map(self, change: impl FnOnce(Bare) -> Bare) -> Self {
@@ -69,7 +86,8 @@ impl Storage for Fused<Bare> {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        let (inner, len, version) = self.fuse.guard(self.inner.open_versioned(partition, name, versions).await).await?;
+        let (inner, len, version) =
+            self.fuse.guard_read(self.inner.open_versioned(partition, name, versions).await).await?;
         Ok((self.fused(self.fuse.guard(Checked::new(inner, partition, len).await).await?), len, version))
     }
 
@@ -83,7 +101,7 @@ impl Storage for Fused<Bare> {
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         match self.inner.scan(partition).await {
             expected @ Err(Error::PartitionMissing(_)) => expected,
-            outcome => self.fuse.guard(outcome).await,
+            outcome => self.fuse.guard_read(outcome).await,
         }
     }
 }
@@ -96,11 +114,11 @@ impl<B: Blob> Blob for Fused<B> {
         bufs: impl Into<IoBufsMut> + Send,
         options: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        self.fuse.guard(self.inner.read_at_buf(offset, len, bufs, options).await).await
+        self.fuse.guard_read(self.inner.read_at_buf(offset, len, bufs, options).await).await
     }
 
     async fn read_at(&self, offset: u64, len: usize, options: ReadOptions) -> Result<IoBufsMut, Error> {
-        self.fuse.guard(self.inner.read_at(offset, len, options).await).await
+        self.fuse.guard_read(self.inner.read_at(offset, len, options).await).await
     }
 
     async fn write_at(&self, offset: u64, bufs: impl Into<IoBufs> + Send, options: WriteOptions) -> Result<(), Error> {
@@ -190,7 +208,7 @@ impl Metrics for Fused<Bare> {
 
 impl Clock for Fused<Bare> {
     fn current(&self) -> SystemTime {
-        self.inner.current()
+        crate::clocks::steady()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
@@ -198,7 +216,7 @@ impl Clock for Fused<Bare> {
     }
 
     fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
-        self.inner.sleep_until(deadline)
+        self.inner.sleep(deadline.duration_since(self.current()).unwrap_or_default())
     }
 }
 

@@ -31,6 +31,7 @@ mod feed;
 mod founding;
 mod fuse;
 mod greeting;
+mod handshake;
 #[cfg(test)]
 mod hostile;
 mod informant;
@@ -47,6 +48,7 @@ mod rejoin;
 mod repair;
 mod resharing;
 mod runtime;
+mod salvage;
 mod scheme;
 mod spread;
 mod storage;

@@ -4,17 +4,16 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use commonware_cryptography::{ChaCha20Poly1305, ed25519};
+use commonware_cryptography::ChaCha20Poly1305;
 use commonware_p2p::AddressableManager;
 use commonware_p2p::authenticated::lookup::{self, Network};
 use commonware_runtime::{Handle, Quota, Supervisor};
-use commonware_stream::SakeCups;
 use commonware_stream::cups::{self, Cups};
-use commonware_stream::sake::{self, Sake};
 use commonware_utils::{NZU32, NZUsize};
 
 use crate::MAX_BLOCK_BYTES;
 use crate::config::{Peer, Seats};
+use crate::handshake::Dated;
 use crate::runtime::Context;
 
 /// A full block, with its lengths, its header and a certificate.
@@ -56,20 +55,14 @@ impl Channel {
 }
 
 pub struct Mesh {
-    network: Network<Context, SakeCups<ed25519::PrivateKey, ChaCha20Poly1305>>,
+    network: Network<Context, Cups<Dated, ChaCha20Poly1305>>,
     pub oracle: Oracle,
 }
 
 impl Mesh {
     /// Prepares links to the members that use the same `namespace`.
     pub fn new(context: &Context, seats: &Seats, listen: SocketAddr, namespace: &[u8]) -> Self {
-        let sake = Sake {
-            signer: seats.signer.clone(),
-            synchrony_bound: Duration::from_secs(10),
-            max_handshake_age: Duration::from_secs(20),
-            version: sake::Version::V1,
-        };
-        let handshake = Cups::new(sake, cups::Version::V1);
+        let handshake = Cups::new(Dated::new(context, seats.signer.clone()), cups::Version::V1);
         let members = seats.count().try_into().expect("a usize holds a u32");
         let rate = context.fuse.rations.share_among(seats);
         let config = lookup::Config {

@@ -266,7 +266,8 @@ impl Rejoin<'_> {
                 }
                 _ if bar != Bar::ALL && hearing.may_resume(news.elapsed() > self.patience) => {
                     tracing::info!("the council does not run without this member, which resumes from its journal");
-                    break bar.and(after);
+                    // The engine cuts a view's votes short where they have rotted, and says nothing. The others hand back only the last.
+                    break bar.and(after).and(Bar::through(self.past.view.saturating_sub(1)));
                 }
                 _ => {}
             }

@@ -1,25 +1,23 @@
 //! The marshal: it spreads proposed blocks, fetches missing ones, and keeps the final ones on disk.
 
+use std::io;
 use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use commonware_broadcast::buffered;
-use commonware_codec::CodecShared;
 use commonware_consensus::marshal::{self, Start, core::Actor, resolver};
-use commonware_consensus::simplex::types::{Artifact, Notarization};
+use commonware_consensus::simplex::types::Notarization;
 use commonware_consensus::types::{Epoch, ViewDelta};
+use commonware_cryptography::Digestible;
 use commonware_cryptography::blake3::Digest;
 use commonware_cryptography::certificate::ConstantProvider;
 use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::{self, CacheRef};
-use commonware_runtime::{Handle, ReadOptions, Supervisor};
-use commonware_storage::archive::prunable::{self, Archive};
-use commonware_storage::archive::{self, MultiArchive};
-use commonware_storage::journal::{self, segmented::variable};
+use commonware_runtime::{Handle, Supervisor};
 use commonware_storage::translator::EightCap;
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 
-use crate::Opening;
 use crate::chain::{Finalization, Link, Marshal};
 use crate::config::Peer;
 use crate::feed::Settler;
@@ -27,7 +25,9 @@ use crate::keys::Scheme;
 use crate::mesh::{MAILBOX, Oracle, Receiver, Sender};
 use crate::past::Past;
 use crate::runtime::Context;
+use crate::salvage::{Archive, ArchiveConfig, Salvage};
 use crate::term::Endless;
+use crate::{Opening, cache};
 
 pub const BUFFER: NonZeroUsize = NZUsize!(64 << 10);
 /// How many views back votes and unfinalized blocks are kept, for members that lag.
@@ -44,6 +44,9 @@ pub fn page_cache() -> CacheRef {
 }
 
 pub struct Storage {
+    pub folder: PathBuf,
+    /// The height of the last block that the node has.
+    pub applied: u64,
     pub me: Peer,
     pub epoch: Endless,
     pub opening: Opening,
@@ -58,20 +61,12 @@ pub struct Storage {
 
 impl Storage {
     /// Opens the disk, and adds the tasks that it starts to `tasks`.
-    pub async fn start(
-        self,
-        context: &Context,
-        tasks: &mut Vec<Handle<()>>,
-    ) -> Result<(Marshal, Past), std::io::Error> {
-        self.try_caches(context).await?;
-        let past = try_votes(context).await.map_err(std::io::Error::other)?;
+    pub async fn start(self, context: &Context, tasks: &mut Vec<Handle<()>>) -> io::Result<(Marshal, Past)> {
+        let past = self.salvage(Salvage::new(context, &self.folder)).await?;
         let cache = page_cache();
-        let finalizations =
-            Archive::init(context.child("finalizations"), archive("finalizations", &cache, self.section, ()));
-        let finalizations = read_through(finalizations.await).await.map_err(std::io::Error::other)?;
-        let blocks =
-            Archive::init(context.child("blocks"), archive("blocks", &cache, self.section, self.opening.height));
-        let blocks = read_through(blocks.await).await.map_err(std::io::Error::other)?;
+        let finalizations = Archive::init(context.child("finalizations"), self.finalizations(&cache)).await;
+        let blocks = Archive::init(context.child("blocks"), self.blocks(&cache)).await;
+        let (finalizations, blocks) = (finalizations.map_err(io::Error::other)?, blocks.map_err(io::Error::other)?);
         let (finalizations, blocks) = (context.fused(finalizations), context.fused(blocks));
         let (actor, marshal, _) =
             Actor::init(context.child("marshal"), finalizations, blocks, self.marshal(cache)).await;
@@ -88,30 +83,40 @@ impl Storage {
         Ok((marshal, past))
     }
 
-    /// The marshal panics if it cannot open one of its caches. So each is opened here first, where damage is an error.
-    async fn try_caches(&self, context: &Context) -> Result<(), std::io::Error> {
+    /// Leaves only sound files for the engine to open. Returns the end of this member's votes.
+    async fn salvage(&self, salvage: Salvage<'_>) -> io::Result<Past> {
+        let (base, pages) = (self.opening.height, page_cache());
         for name in ["verified", "notarized", "certified"] {
-            self.try_cache::<Link>(context, name, self.opening.height).await?;
+            salvage.archive(self.cache(name, base), Link::digest).await?;
         }
-        self.try_cache::<Notarization<Scheme, Digest>>(context, "notarizations", ()).await?;
-        self.try_cache::<Finalization>(context, "finalizations", ()).await
+        let notarized = |it: &Notarization<Scheme, Digest>| it.proposal.payload;
+        salvage.archive(self.cache("notarizations", ()), notarized).await?;
+        for config in [self.cache("finalizations", ()), self.finalizations(&pages)] {
+            salvage.archive(config, |it: &Finalization| it.proposal.payload).await?;
+        }
+        salvage.metadata::<u8, (Epoch, Epoch)>(&format!("{}-metadata", cache::PREFIX), ((), ())).await?;
+        let held = salvage.archive(self.blocks(&pages), Link::digest).await?;
+        salvage.rewind(&held, self.applied - base).await?;
+        salvage.votes().await
     }
 
-    async fn try_cache<T: CodecShared>(
-        &self,
-        context: &Context,
-        name: &'static str,
-        codec: T::Cfg,
-    ) -> Result<(), std::io::Error> {
-        let partition = |kind| format!("{}-cache-{}-{name}-{kind}", crate::cache::PREFIX, self.epoch.0);
-        let config = prunable::Config {
+    fn blocks(&self, pages: &CacheRef) -> ArchiveConfig<u64> {
+        archive("blocks", pages, self.section, self.opening.height)
+    }
+
+    fn finalizations(&self, pages: &CacheRef) -> ArchiveConfig<()> {
+        archive("finalizations", pages, self.section, ())
+    }
+
+    /// One of the archives that the marshal opens for itself.
+    fn cache<C>(&self, name: &str, codec: C) -> ArchiveConfig<C> {
+        let partition = |kind| format!("{}-cache-{}-{name}-{kind}", cache::PREFIX, self.epoch.0);
+        ArchiveConfig {
             metadata_partition: partition("metadata"),
             key_partition: partition("key"),
             value_partition: partition("value"),
             ..archive(name, &page_cache(), CACHE_SECTION, codec)
-        };
-        let opened = Archive::<_, _, Digest, T>::init(context.child("trial").child(name), config).await;
-        read_through(opened).await.map(drop).map_err(std::io::Error::other)
+        }
     }
 
     fn marshal(&self, page_cache: CacheRef) -> MarshalConfig {
@@ -160,35 +165,6 @@ impl Storage {
     }
 }
 
-/// An archive opens without reading its values, and the marshal panics on one that has rotted.
-async fn read_through<A: MultiArchive>(opened: Result<A, archive::Error>) -> Result<A, archive::Error> {
-    let archive = opened?;
-    for index in Vec::from_iter(archive.ranges()).into_iter().flat_map(|(first, last)| first..=last) {
-        archive.get_all(index).await?;
-    }
-    Ok(archive)
-}
-
-/// The voter likewise panics on a journal that it cannot read to the end.
-async fn try_votes(context: &Context) -> Result<Past, journal::Error> {
-    let config = variable::Config {
-        partition: VOTES.into(),
-        compression: None,
-        codec_config: (),
-        page_cache: page_cache(),
-        write_buffer: BUFFER,
-    };
-    let journal =
-        variable::Journal::<_, Artifact<Scheme, Digest>>::init(context.child("trial").child(VOTES), config).await?;
-    let mut replay = journal.replay(0, 0, BUFFER, ReadOptions::DONT_CACHE).await?;
-    let mut past = Past::default();
-    while let Some(item) = replay.next().await {
-        let (.., artifact) = item?;
-        past.read(artifact);
-    }
-    replay.finish().map(|_| past)
-}
-
 type MarshalConfig = marshal::Config<
     ConstantProvider<Scheme, Epoch>,
     Endless,
@@ -197,13 +173,8 @@ type MarshalConfig = marshal::Config<
     commonware_cryptography::Digested<Link>,
 >;
 
-fn archive<C>(
-    name: &str,
-    cache: &CacheRef,
-    items_per_section: NonZeroU64,
-    codec_config: C,
-) -> prunable::Config<EightCap, C> {
-    prunable::Config {
+fn archive<C>(name: &str, cache: &CacheRef, items_per_section: NonZeroU64, codec_config: C) -> ArchiveConfig<C> {
+    ArchiveConfig {
         translator: EightCap,
         metadata_partition: format!("{name}-metadata"),
         key_partition: format!("{name}-keys"),
@@ -223,7 +194,7 @@ mod tests {
     use std::os::unix::fs::FileExt;
 
     use commonware_codec::{Decode, Encode};
-    use commonware_cryptography::{Digested, Digestible};
+    use commonware_cryptography::Digested;
     use ledgerline_committee::SigningKey;
     use ledgerline_sharing::Seed;
 
@@ -245,6 +216,8 @@ mod tests {
         let outcome = runtime::run(folder.path(), async |context| {
             let mut mesh = Mesh::new(&context, &seats, address, b"test");
             let storage = Storage {
+                folder: folder.path().into(),
+                applied: 0,
                 me: seats.me(),
                 epoch: Endless(Epoch::zero()),
                 opening: Opening::genesis(&GroupKey([0; 96])),

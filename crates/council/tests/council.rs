@@ -1,5 +1,7 @@
 //! The council's promises, seen from outside.
 
+#[path = "council/damage.rs"]
+mod damage;
 #[path = "support/plan.rs"]
 mod plan;
 #[path = "support/threads.rs"]
@@ -82,26 +84,6 @@ async fn a_member_refuses_settings_that_are_not_its_councils() {
     assert_eq!(stopped.submit("late".into()), Err(Rejected::Stopped));
     assert!(matches!(start(council.config(0), GroupKey([0; 96])), Error::OtherCouncil));
     assert!(matches!(start(council.config(1), council.group), Error::NotAMember));
-}
-
-#[tokio::test]
-async fn a_member_with_one_rotten_block_stops_before_anybody_can_ask_for_it() {
-    let mut council = Threads::found(1).await;
-    council.commit(0, "to rot").await;
-    // An archive checks each value at the first start after it was written, and never again.
-    council.stop(0).await;
-    council.start(0, 1).await;
-    council.commit(0, "later").await;
-    council.stop(0).await;
-    let file = council.config(0).folder.join("log/blocks-values/0000000000000000");
-    let mut bytes = fs::read(&file).unwrap();
-    let at = bytes.windows(6).position(|window| window == b"to rot").unwrap();
-    bytes[at] ^= 1;
-    fs::write(file, bytes).unwrap();
-    let (convened, opening) =
-        (Convened::resume(council.config(0), council.group).unwrap(), Opening::genesis(&council.group));
-    let (_member, mut blocks) = convened.open(opening, council.log.len() as u64 + 1);
-    assert!(timeout(DEADLINE, blocks.next()).await.unwrap().is_none());
 }
 
 /// Tells whether any thread has since panicked in some file of the engine's.

@@ -48,7 +48,7 @@ pub async fn run(node: Arc<Node>) -> Result<(), NodeError> {
         usher.rotate(&node, &current).await;
         let secured_height = *secured.borrow_and_update();
         usher.tidy(&node, &current, secured_height).await;
-        let retry = usher.setback.map(|setback| setback.retry);
+        let retry = usher.retry;
         tokio::select! {
             _ = states.changed() => {}
             _ = secured.changed() => {}
@@ -62,16 +62,6 @@ pub async fn run(node: Arc<Node>) -> Result<(), NodeError> {
     }
 }
 
-/// A failure of this node's seat.
-#[derive(Clone, Copy)]
-struct Setback {
-    retry: Instant,
-    /// The tip when the engine stopped.
-    height: u64,
-    /// Whether the term's folder may be to blame.
-    suspect: bool,
-}
-
 #[derive(Default)]
 struct Usher {
     term: Option<u32>,
@@ -81,7 +71,8 @@ struct Usher {
     feed: JoinSet<()>,
     bearings: JoinSet<()>,
     failures: u32,
-    setback: Option<Setback>,
+    /// When to take a seat that has failed again.
+    retry: Option<Instant>,
     /// The term before, which goes on voting in case others still lack its last block.
     outgoing: Option<Council>,
     step: Option<(u32, Discriminant<Rotation>)>,
@@ -99,7 +90,7 @@ impl Usher {
         self.feed.shutdown().await;
         self.bearings.shutdown().await;
         self.dismiss().await;
-        (self.failures, self.setback) = (0, None);
+        (self.failures, self.retry) = (0, None);
         self.outgoing = node.chamber.council();
         let seated = council.has(node.network(), &node.id());
         tracing::info!(term = council.term(), height = current.tip.height, seated, "a council sits");
@@ -164,26 +155,18 @@ impl Usher {
             seat.stop().await;
         }
         node.chamber.pulse.send_replace(());
-        let suspect = self.failures > 0 && !matches!(error, NodeError::Council(Error::Listen(..)));
-        let retry = Instant::now() + RETRY * (1 << self.failures.min(5));
-        self.setback = Some(Setback { retry, height: node.replica().current().tip.height, suspect });
+        self.retry = Some(Instant::now() + RETRY * (1 << self.failures.min(5)));
         self.failures += 1;
     }
 
-    /// A folder that has failed twice is given up, but only while the log is seen to grow without it. If the disks of
-    /// more than f members failed together, and each of them threw its own away, the log would be lost.
+    /// Nothing is thrown away for a failure: the engine sets damaged files aside as it starts, and the rest may be sound.
     async fn retry(&mut self, node: &Arc<Node>) {
         let current = node.replica().current();
-        let Some(setback) = self.setback.take().filter(|_| self.term == Some(current.state.council().term())) else {
+        self.retry = None;
+        if self.term != Some(current.state.council().term()) {
             return;
-        };
-        if node.folder.free_bytes().is_ok_and(|free| free < ROOM) {
-            // The files are not to blame, and a share that was thrown away could not be saved again.
-            return self.setback = Some(Setback { retry: Instant::now() + RETRY, suspect: false, ..setback });
-        }
-        if setback.suspect && is_fresh(current.tip) && current.tip.height > setback.height + 2 {
-            let (node, failed) = (node.clone(), current.state.council().term());
-            blocking(move || erase(&node, |term| term == failed)).await;
+        } else if node.folder.free_bytes().is_ok_and(|free| free < ROOM) {
+            return self.retry = Some(Instant::now() + RETRY);
         }
         self.sit(node, &current).await;
     }
