@@ -125,6 +125,9 @@ pub enum Error {
     /// The folder cannot be used, or a thread cannot be started.
     #[error("cannot use the council's folder or start its thread")]
     Io(#[from] io::Error),
+    /// One of its files cannot be used just now.
+    #[error(transparent)]
+    File(#[from] ledgerline_disk::FileError),
     /// The engine's thread panicked, and said why as it did.
     #[error("the council's engine stopped")]
     Crashed,

@@ -3,9 +3,7 @@
 //! The *lasting* key is handed on from term to term, so that a newcomer need know nothing of who sat. Every past quorum could sign with
 //! it, so blocks are certified under a key that is made afresh for each *term*. For founders the two are the same.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io;
 use std::path::Path;
 
 use commonware_codec::{Copying, Decode, Encode, EncodeFixed};
@@ -13,6 +11,7 @@ use commonware_cryptography::bls12381::dkg::feldman_desmedt::Output;
 use commonware_cryptography::bls12381::primitives::group::Share;
 use commonware_cryptography::bls12381::primitives::sharing::ModeVersion;
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
+use ledgerline_disk::Dir;
 use ledgerline_sharing::Digest;
 use zeroize::Zeroizing;
 
@@ -73,10 +72,10 @@ impl Keyring {
 
     /// Reads the keys in `folder`. A damaged file counts as none, since the other members can make up for it.
     pub fn load(folder: &Path, seats: &Seats) -> Result<Option<Self>, Error> {
-        let file = match fs::read(folder.join(FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            other => Zeroizing::new(other?),
-        };
+        if !folder.try_exists()? {
+            return Ok(None);
+        }
+        let Some(file) = Dir::open(folder)?.read(FILE)?.map(Zeroizing::new) else { return Ok(None) };
         let Some((_, body)) = file.split_first_chunk().filter(|(sum, body)| **sum == checksum(body)) else {
             return Ok(None);
         };
@@ -93,27 +92,18 @@ impl Keyring {
     pub fn save(&self, folder: &Path) -> io::Result<()> {
         let [lasting, term] = self.both().map(|keys| (keys.outcome.clone(), keys.share.clone()));
         let body = Zeroizing::new(Vec::from((lasting, term).encode()));
-        fs::create_dir_all(folder)?;
-        let draft = folder.join(FILE).with_extension("new");
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        file.write_all(&checksum(&body))?;
-        file.write_all(&body)?;
-        file.sync_all()?;
-        fs::rename(draft, folder.join(FILE))?;
-        // A new folder is not on disk until those above it say so.
-        folder.ancestors().take(3).filter_map(|folder| File::open(folder).ok()).try_for_each(|folder| folder.sync_all())
+        let file = Zeroizing::new([&checksum(&body)[..], &body].concat());
+        Ok(Dir::make(folder)?.replace(FILE, &file)?)
     }
 }
 
 /// Erases what a member kept of a term that is over, its share first. The member must have stopped.
-pub fn erase(folder: &Path) -> io::Result<()> {
-    for path in [folder.join(FILE), folder.join(FILE).with_extension("new")] {
-        if let Ok(mut file) = OpenOptions::new().write(true).open(path) {
-            file.write_all(&vec![0; file.metadata()?.len() as usize])?;
-            file.sync_all()?;
-        }
+pub fn erase(terms: &Dir, term: &str) -> io::Result<()> {
+    if let Some(folder) = terms.folder(term)? {
+        let mut shares = folder.list()?.into_iter().filter(|entry| entry.name.starts_with(FILE));
+        shares.try_for_each(|entry| folder.shred(entry.name))?;
     }
-    fs::remove_dir_all(folder)
+    Ok(terms.remove_folder(term)?)
 }
 
 /// The keys of a whole council, from a trusted dealer.

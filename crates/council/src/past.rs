@@ -1,7 +1,6 @@
 //! What a member's disk says of its earlier votes: the engine's journal, and a bar over those that the journal may lack.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,6 +8,7 @@ use commonware_codec::Encode;
 use commonware_consensus::Viewable;
 use commonware_consensus::simplex::types::{self, Artifact};
 use commonware_cryptography::blake3;
+use ledgerline_disk::{Dir, Found};
 use ledgerline_sharing::Digest;
 
 use crate::inquiry::encode;
@@ -51,29 +51,21 @@ impl Bar {
 
     /// A damaged file may have said anything.
     pub fn load(folder: &Path) -> io::Result<Self> {
-        match fs::read(folder.join(FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
-            file => Ok(borsh::from_slice(&file?).ok().filter(is_whole).map_or(Self::ALL, |(bar, _)| bar)),
-        }
+        Ok(match Dir::open(folder)?.decode::<(Self, Digest)>(FILE)? {
+            Found::Absent => Self::default(),
+            Found::Sound((bar, checksum)) if bar.checksum() == checksum => bar,
+            _ => Self::ALL,
+        })
     }
 
     /// Writes it durably, whole or not at all.
     pub fn save(self, folder: &Path) -> io::Result<()> {
-        let draft = folder.join(FILE).with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(&encode(&(self, self.checksum())))?;
-        file.sync_all()?;
-        fs::rename(draft, folder.join(FILE))?;
-        File::open(folder)?.sync_all()
+        Ok(Dir::open(folder)?.replace(FILE, &encode(&(self, self.checksum())))?)
     }
 
     fn checksum(self) -> Digest {
         Digest::of("council bar file", &self)
     }
-}
-
-fn is_whole((bar, checksum): &(Bar, Digest)) -> bool {
-    bar.checksum() == *checksum
 }
 
 /// The end of the engine's journal. A vote is in the journal before it is sent.
@@ -113,6 +105,8 @@ impl Past {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

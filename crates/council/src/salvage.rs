@@ -4,8 +4,8 @@
 //! bytes were read and are wrong. Such files are set aside until the term is erased, and all that is sound in them is copied back.
 //! Every member may have a bad block, and the log still goes on if each block that it needs has one good copy.
 
+use std::io;
 use std::path::Path;
-use std::{fs, io};
 
 use commonware_codec::varint::UInt;
 use commonware_codec::{Codec, CodecShared};
@@ -18,6 +18,7 @@ use commonware_storage::metadata::{self, Metadata};
 use commonware_storage::translator::EightCap;
 use commonware_utils::Span;
 use commonware_utils::sequence::U64;
+use ledgerline_disk::Dir;
 use ledgerline_sharing::Seed;
 
 use crate::door::FILES;
@@ -127,10 +128,9 @@ impl<'a> Salvage<'a> {
                 Err(error) => error,
             };
             tracing::warn!(%error, "this member's votes are damaged");
-            let files = fs::read_dir(self.folder.join(FILES).join(VOTES))?;
-            let names = files.map(|file| Ok(file?.file_name())).collect::<io::Result<Vec<_>>>()?;
-            let oldest = names.iter().min().ok_or_else(|| io::Error::other(error))?.to_string_lossy();
-            let view = u64::from_str_radix(&oldest, 16).ok().filter(|_| names.len() > 1);
+            let files = Dir::open(&self.folder.join(FILES).join(VOTES))?.list()?;
+            let oldest = &files.first().ok_or_else(|| io::Error::other(error))?.name;
+            let view = u64::from_str_radix(oldest, 16).ok().filter(|_| files.len() > 1);
             Bar::load(self.folder)?.and(view.map_or(Bar::ALL, Bar::through)).save(self.folder)?;
             self.set_aside(&format!("{VOTES}/{oldest}"))?;
         }
@@ -156,12 +156,12 @@ impl<'a> Salvage<'a> {
 
     /// Moves a partition or one of its files out of the engine's sight. Returns its new name.
     fn set_aside(&self, name: &str) -> io::Result<String> {
-        let files = self.folder.join(FILES);
+        let files = Dir::open(&self.folder.join(FILES))?;
         let aside = format!("damaged-{}-{}", name.replace('/', "-"), hex::encode(&Seed::fresh().0[..8]));
-        match fs::rename(files.join(name), files.join(&aside)) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Ok(aside),
+        if files.has(name)? {
+            files.rename(name, &aside)?;
         }
+        Ok(aside)
     }
 }
 

@@ -9,10 +9,11 @@ mod engine;
 mod referee;
 mod seats;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use ledgerline_council::{Config, Convened, Council, Member, Successor};
+use ledgerline_disk::FileError;
 use ledgerline_ledger::{Councillor, Decree, Era};
 use tokio::sync::watch;
 
@@ -50,37 +51,39 @@ impl Chamber {
 }
 
 /// Holds a folder for each term of which this node still has something.
-fn terms_path(folder: &Folder) -> PathBuf {
-    folder.data().join("council")
-}
+const TERMS: &str = "council";
 
 /// A decree gives the numbers of the terms that it drops out again, so after one a term's folder has its era too.
-fn term_path(folder: &Folder, era: Era, term: u32) -> PathBuf {
-    terms_path(folder).join(if era == Era::default() { term.to_string() } else { format!("{term}.{ERA}{}", era.0) })
+fn term_name(era: Era, term: u32) -> String {
+    if era == Era::default() { term.to_string() } else { format!("{term}.{ERA}{}", era.0) }
 }
 
 const ERA: &str = "era-";
 
 /// The era of a term's folder. A draft's has none.
-fn era_of(path: &Path) -> Option<Era> {
-    let Some(suffix) = path.extension() else { return Some(Era::default()) };
-    suffix.to_str()?.strip_prefix(ERA)?.parse().ok().map(Era)
+fn era_of(name: &str) -> Option<Era> {
+    let Some((_, suffix)) = name.split_once('.') else { return Some(Era::default()) };
+    suffix.strip_prefix(ERA)?.parse().ok().map(Era)
 }
 
 /// Where the share that was made for a draft waits, until its decree is in force.
 pub(crate) fn draft_path(folder: &Folder, decree: &Decree) -> PathBuf {
-    terms_path(folder).join(format!("{}.{}", decree.term, decree.draft()))
+    folder.data().join(TERMS).join(draft_name(decree))
 }
 
-/// Each term of which this node still has something, with its folder. A draft's has its term's number too, before any dot.
-fn terms_on_disk(folder: &Folder) -> impl Iterator<Item = (u32, PathBuf)> {
-    let entries = std::fs::read_dir(terms_path(folder)).into_iter().flatten().flatten();
-    entries.filter_map(|entry| Some((entry.path().file_stem()?.to_str()?.parse().ok()?, entry.path())))
+fn draft_name(decree: &Decree) -> String {
+    format!("{}.{}", decree.term, decree.draft())
 }
 
-/// Whether there is any such term. A draft is none: it has no blocks, and its share is of a key that nobody trusts.
+/// Each term of which this node still has something, with its folder's name. A draft's has its term's number too, before any dot.
+fn terms_on_disk(folder: &Folder) -> Result<Vec<(u32, String)>, FileError> {
+    let entries = folder.data_dir()?.folder(TERMS)?.map(|terms| terms.list()).transpose()?.unwrap_or_default();
+    Ok(entries.into_iter().filter_map(|it| Some((it.name.split('.').next()?.parse().ok()?, it.name))).collect())
+}
+
+/// Whether there may be any such term. A draft is none: it has no blocks, and its share is of a key that nobody trusts.
 pub(crate) fn is_on_disk(folder: &Folder) -> bool {
-    terms_on_disk(folder).any(|(_, path)| era_of(&path).is_some())
+    terms_on_disk(folder).map_or(true, |terms| terms.iter().any(|(_, name)| era_of(name).is_some()))
 }
 
 /// This node's settings as one of the `members` of a term.
@@ -90,7 +93,7 @@ pub(crate) fn settings(folder: &Folder, era: Era, term: u32, members: &[Councill
         members.iter().find(|member| member.id == id).ok_or(ledgerline_council::Error::NotAMember)?.address;
     listen.set_ip(folder.config()?.interface(listen.ip()));
     let members = members.iter().map(|member| Member { key: member.id, address: member.address }).collect();
-    let usual = Config::new(term_path(folder, era, term), folder.identity()?, listen, members);
+    let usual = Config::new(folder.data().join(TERMS).join(term_name(era, term)), folder.identity()?, listen, members);
     Ok(Config { term, weigh: ledgerline_client::wire::weight, backlog: BACKLOG, ..usual })
 }
 

@@ -1,10 +1,8 @@
 //! Taking a seat, leaving it, and erasing what is left of it.
 
 use std::collections::{BTreeMap, HashSet};
-use std::fs::{self, File};
 use std::io;
 use std::mem::{Discriminant, discriminant};
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,8 +16,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::referee::referee;
-use super::{bearings, draft_path, duties, era_of, settings, sitting_members, terms_on_disk};
-use crate::{Node, NodeError, blocking, lock};
+use super::{
+    TERMS, bearings, draft_name, draft_path, duties, era_of, settings, sitting_members, term_name, terms_on_disk,
+};
+use crate::{Folder, Node, NodeError, blocking, lock};
 
 /// The pause before a seat that failed is taken again. It doubles with each failure in a term, five times at most.
 const RETRY: Duration = Duration::from_millis(500);
@@ -136,7 +136,8 @@ impl Usher {
             // The members may have founded the draft once more since, with another key.
             let draft = Config { folder: draft_path(&node.folder, decree), ..config.clone() };
             if ledgerline_council::founded(&draft)? == Some(GroupKey(decree.key)) {
-                adopt(&draft.folder, &config.folder).map_err(Error::from)?;
+                adopt(&node.folder, &draft_name(decree), &term_name(current.state.era(), council.term()))
+                    .map_err(Error::from)?;
             }
         }
         let (tell, outside) = watch::channel(Outside::Unknown);
@@ -219,7 +220,10 @@ impl Usher {
         if self.swept != Some(sweep) {
             let (node, current) = (node.clone(), current.clone());
             let is_over = move |term| term < sweep.1 || current.state.council().has_given_up(term);
-            self.swept = blocking(move || erase(&node, is_over)).await.then_some(sweep);
+            match blocking(move || erase(&node, is_over)).await {
+                Ok(()) => self.swept = Some(sweep),
+                Err(error) => tracing::warn!(%error, "cannot yet erase a term's share and blocks"),
+            }
         }
         if is_fresh(current.tip) {
             self.leave_hints(node, current).await;
@@ -242,12 +246,11 @@ impl Usher {
 }
 
 /// Makes a draft's folder its term's. Whatever is there already has no share of it.
-fn adopt(draft: &Path, term: &Path) -> io::Result<()> {
-    if term.exists() {
-        ledgerline_council::erase(term)?;
-    }
-    fs::rename(draft, term)?;
-    term.parent().map_or(Ok(()), |terms| File::open(terms)?.sync_all())
+fn adopt(folder: &Folder, draft: &str, term: &str) -> io::Result<()> {
+    let terms = folder.data_dir()?.make_folder(TERMS)?;
+    ledgerline_council::erase(&terms, term)?;
+    terms.rename(draft, term)?;
+    Ok(terms.sync()?)
 }
 
 fn opening(node: &Node, current: &Snapshot) -> Opening {
@@ -279,18 +282,18 @@ async fn accuse(node: Arc<Node>, mut caught: watch::Receiver<BTreeMap<PublicKey,
     }
 }
 
-/// Erases some terms of this era, and all of earlier ones. Says whether they are gone. A node that has lost its log may have later ones.
-fn erase(node: &Node, is_over: impl Fn(u32) -> bool) -> bool {
-    let (now, mut is_clean) = (node.replica().current().state.era(), true);
+/// Erases some terms of this era, and all of earlier ones. A node that has lost its log may have later ones.
+fn erase(node: &Node, is_over: impl Fn(u32) -> bool) -> io::Result<()> {
+    let (now, mut outcome) = (node.replica().current().state.era(), Ok(()));
     let is_due = |term, era| era < now || (era == now && is_over(term));
-    for (term, folder) in terms_on_disk(&node.folder).filter(|it| is_due(it.0, era_of(&it.1).unwrap_or(now))) {
-        match ledgerline_council::erase(&folder) {
-            Ok(()) => tracing::info!(term, "erased a term's share and blocks"),
-            Err(error) => {
-                tracing::warn!(term, %error, "cannot yet erase a term's share and blocks");
-                is_clean = false;
+    let Some(terms) = node.folder.data_dir()?.folder(TERMS)? else { return Ok(()) };
+    for (term, name) in terms_on_disk(&node.folder)? {
+        if is_due(term, era_of(&name).unwrap_or(now)) {
+            match ledgerline_council::erase(&terms, &name) {
+                Ok(()) => tracing::info!(term, "erased a term's share and blocks"),
+                failed => outcome = failed,
             }
         }
     }
-    is_clean
+    outcome
 }
