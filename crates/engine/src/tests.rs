@@ -304,3 +304,17 @@ mod sizes {
         }
     }
 }
+
+#[test]
+fn a_rounds_layout_is_the_same_each_time_and_tells_the_order_of_its_sums() {
+    let schema = Schema::new(vec!["oslo".into()], vec!["uber".into()]).unwrap();
+    let layout = |sums: &str| {
+        let plan = Plan::new(&schema, &Question::Sql(format!("SELECT {sums} FROM trips"))).unwrap();
+        let terms = Terms { min_drivers: 1, rows: 8, seed: Default::default() };
+        let job = Job::new(Format::new(&schema).into(), plan, terms).unwrap();
+        job.round(&Progress::default()).unwrap().layout()
+    };
+    let [one, other] = ["sum(tip_cents), sum(wait_s)", "sum(wait_s), sum(tip_cents)"];
+    assert_eq!(layout(one), layout(one));
+    assert_ne!(layout(one), layout(other));
+}

@@ -87,8 +87,12 @@ impl Log {
     }
 
     pub fn founded_on(charter: Charter) -> Self {
-        let nodes = charter.parameters.founding_nodes;
-        let mut log = Self { network: Network::new(charter).unwrap(), ..Self::empty(nodes, 0) };
+        Self { network: Network::new(charter).unwrap(), ..Self::empty(4, 0) }.filled()
+    }
+
+    /// Gives an empty log its nodes, its committees and one analyst.
+    pub fn filled(self) -> Self {
+        let (nodes, mut log) = (self.network.parameters().founding_nodes, self);
         (0..nodes).for_each(|index| _ = log.apply(&log.join(index, 0)).unwrap());
         log.apply(&reveal(3)).unwrap();
         log.apply(&Entry::Analyst(log.vouch(0, key("analyst", 0).public(), Role::Analyst))).unwrap();

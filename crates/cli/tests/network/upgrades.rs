@@ -1,0 +1,184 @@
+//! A network that the first release left, at whatever moment, becomes this release's, and loses nothing.
+
+use ledgerline_cli::local::{self, folders};
+use ledgerline_ledger::{Rotation, Rules, State};
+use serde_json::{Value, json};
+
+use crate::books::await_full_strength;
+use crate::harness::{Cooperative, eventually};
+use crate::recorded::{Answer, Load, Recorded};
+
+/// The last line of a command that succeeds.
+#[track_caller]
+fn last(network: &Cooperative, arguments: &[&str]) -> Value {
+    network.run(&[arguments, &["--timeout", "180s"]].concat()).ok().pop().unwrap()
+}
+
+/// A line may have gained fields.
+#[track_caller]
+fn assert_says_all(now: &Value, then: &Value) {
+    then.as_object().unwrap().iter().for_each(|(field, value)| assert_eq!(&now[field], value, "{field} of {then}"));
+}
+
+impl Recorded {
+    fn check_exhibits(&self) {
+        let (stranger, charter) = (Cooperative::empty(), self.network.dir().join("charter"));
+        for Answer { exhibit, verified, .. } in &self.told.answers {
+            let exhibit = self.path(exhibit);
+            let verify = ["verify", exhibit.to_str().unwrap(), "--charter", charter.to_str().unwrap()];
+            assert_says_all(&last(&stranger, &verify), verified);
+        }
+    }
+
+    fn check_old_jobs(&self) {
+        for then in self.told.running.iter().chain(self.told.answers.iter().map(|it| &it.result)) {
+            assert_says_all(&last(&self.network, &["result", then["job"].as_str().unwrap()]), then);
+        }
+        let (first, path) = (&self.told.answers[0], self.path("new exhibit"));
+        last(&self.network, &["export", first.result["job"].as_str().unwrap(), "--out", path.to_str().unwrap()]);
+        assert_says_all(&last(&self.network, &["verify", path.to_str().unwrap()]), &first.verified);
+    }
+
+    fn check_old_versions(&self) {
+        for Answer { question, result, .. } in self.told.answers.iter().filter(|it| it.again) {
+            let version = result["version"].to_string();
+            let arguments = Vec::from_iter(question.iter().map(String::as_str).chain(["--version", &version]));
+            let mut now = last(&self.network, &arguments);
+            now["job"] = result["job"].clone();
+            assert_says_all(&now, result);
+        }
+    }
+
+    fn check_resent_trips(&self) {
+        for Load { file, receipts } in &self.told.loads {
+            let again = self.network.run(&["load", self.path(file).to_str().unwrap(), "--timeout", "180s"]).ok();
+            for then in receipts {
+                let now = again.iter().find(|now| now["driver_id"] == then["driver_id"]).unwrap();
+                assert_eq!(now["position"], then["position"]);
+            }
+        }
+    }
+
+    /// New drivers send the trips that the old ones did, with other durations, and a median is taken of them all.
+    fn check_new_trips(&self) {
+        let mut durations = Vec::new();
+        for Load { file, .. } in &self.told.loads {
+            let (text, copy) = (std::fs::read_to_string(self.path(file)).unwrap(), self.path("copy.csv"));
+            let mut rows = Vec::from_iter(text.lines().map(|line| Vec::from_iter(line.split(',').map(String::from))));
+            let column = rows[0].iter().position(|name| name == "duration_s").unwrap();
+            for row in &mut rows[1..] {
+                let duration: u64 = row[column].parse().unwrap();
+                durations.extend([duration, duration + 500]);
+                row[0] += " anew";
+                row[column] = (duration + 500).to_string();
+            }
+            std::fs::write(&copy, String::from_iter(rows.iter().map(|row| row.join(",") + "\n"))).unwrap();
+            last(&self.network, &["load", copy.to_str().unwrap()]);
+        }
+        durations.sort();
+        let answer = last(&self.network, &["query", "SELECT median(duration_s) FROM trips"]);
+        assert_eq!(answer["rows"], json!([[durations[(durations.len() - 1) / 2]]]));
+    }
+
+    fn check_verdicts(&self) {
+        assert_eq!(self.network.run(&["verdicts"]).ok(), self.told.verdicts);
+        for verdict in &self.told.verdicts {
+            let checked = last(&self.network, &["recheck", &verdict["position"].to_string()]);
+            assert_says_all(&checked, &json!({"node": verdict["node"], "evidence_checked": true}));
+        }
+    }
+
+    /// A member of the first committee makes way for a new node.
+    fn hand_over(&self) {
+        self.network.local("add", "1 --no-council").ok();
+        self.network.local("leave", &format!("{} --shares-only --timeout 180s", self.network.members(0)[0])).ok();
+        await_full_strength(&self.network);
+    }
+}
+
+fn upgrades(name: &str, was_stopped: impl Fn(&State) -> bool) -> Recorded {
+    let old = Recorded::unpack(name).reserved();
+    let state = &old.replay().state;
+    assert!(state.rules() == Rules::FIRST && was_stopped(state), "it was not stopped when its name says: {state:?}");
+    old.check_exhibits();
+
+    old.network.restart();
+    assert_eq!(old.network.status()["rules"], Rules::CURRENT.0);
+    assert!(old.formats().iter().all(|&format| format > 5));
+    old.check_old_jobs();
+    old.check_resent_trips();
+    old.hand_over();
+    old.check_old_versions();
+    old.check_resent_trips();
+    old.check_new_trips();
+    old.check_verdicts();
+    old
+}
+
+#[test]
+fn a_job_that_was_cut_short_begins_again_on_its_version() {
+    upgrades("job", |state| state.jobs().under_way().any(|(job, ..)| job.milestones > 0));
+}
+
+#[test]
+fn a_handoff_that_was_cut_short_loses_nothing() {
+    upgrades("handoff", |state| state.partitions().any(|it| it.custodies().count() > 1));
+}
+
+#[test]
+fn a_split_that_was_cut_short_loses_nothing() {
+    upgrades("split", |state| state.partitions().filter(|it| it.custodies().count() > 1).count() == 2);
+}
+
+#[test]
+fn a_council_that_was_dealing_its_key_goes_on_and_reviewed_answers_stand() {
+    upgrades("rotation", |state| {
+        matches!(state.council().rotation(), Rotation::Resharing { .. } | Rotation::Closing { .. })
+    });
+}
+
+#[test]
+fn a_verdict_can_still_be_checked_and_a_withdrawal_stands() {
+    upgrades("verdict", |state| !state.verdicts().is_empty());
+}
+
+#[test]
+fn a_council_that_was_decreed_goes_on() {
+    // Its recorded blocks are those before the decree.
+    let old = upgrades("decree", |state| state.council().decree().is_none());
+    let home = old.network.home();
+    assert_ne!(home.council_key().0, home.network().charter().council_key);
+}
+
+/// As volunteers and member groups do it, with nobody who has all the keys.
+#[test]
+fn until_the_groups_sign_nothing_is_computed_or_raised_and_a_late_node_catches_up() {
+    let old = Recorded::unpack("job").reserved();
+    let (network, job) = (&old.network, old.told.running[0]["job"].as_str().unwrap());
+    let start = |nodes| {
+        let program = env!("CARGO_BIN_EXE_ledgerline").as_ref();
+        tokio::runtime::Runtime::new().unwrap().block_on(local::start(program, nodes)).unwrap();
+    };
+    let (nodes, stopped_at) = (folders(network.dir()).unwrap(), old.replay().tip.height);
+    start(&nodes[..3]);
+    let sign = |group: usize| {
+        let (key, petition) = (network.dir().join(format!("keys/group-{group}.key")), old.path("petition"));
+        last(network, &["group", "--key", key.to_str().unwrap(), "upgrade", petition.to_str().unwrap()]);
+    };
+    (0..2).for_each(sign);
+    eventually("the log goes on", || network.status()["height"].as_u64() > Some(stopped_at + 8));
+    assert_says_all(&network.status(), &json!({"rules": 1, "open_jobs": 1}));
+    assert_eq!(old.formats(), [5; 4]);
+
+    sign(2);
+    assert_says_all(&last(network, &["result", job]), &old.told.running[0]);
+    assert_eq!(old.formats(), [6, 6, 6, 5]);
+    old.check_new_trips();
+    start(&nodes[3..]);
+    await_full_strength(network);
+    assert_eq!(old.formats(), [6; 4]);
+
+    network.local("upgrade", "").ok();
+    old.check_old_versions();
+    old.check_verdicts();
+}

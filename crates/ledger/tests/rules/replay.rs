@@ -1,0 +1,52 @@
+//! Every entry that the first release's own tests played has the same effect today, under its rules.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use borsh::BorshDeserialize;
+use ledgerline_ledger::*;
+
+use crate::fixture::{Plain, charter};
+use crate::trace::{Step, fingerprint};
+
+const TRACES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/rules-1/traces.xz");
+
+#[test]
+fn entries_of_every_kind_lead_to_the_states_that_the_first_release_reached() {
+    let unpacked = Command::new("xz").args(["--decompress", "--stdout", TRACES]).output().unwrap();
+    assert!(unpacked.status.success());
+    let first = |charter| Network::founded_under(charter, Rules::FIRST).unwrap().under(Rules::FIRST);
+    let (mut network, mut state) = (first(charter(4, 0)), State::default());
+    let (mut rest, mut counted) = (&unpacked.stdout[..], BTreeSet::new());
+    while !rest.is_empty() {
+        let (step, expected) = <(Step, [u8; 4])>::deserialize(&mut rest).unwrap();
+        let what = match step {
+            Step::Start(charter, bytes) => {
+                (network, state) = (first(*charter), borsh::from_slice(&bytes).unwrap());
+                "decoding a state".into()
+            }
+            Step::Apply { now, item, era, is_rubbish: was_rubbish } => {
+                let Ok(Item::Entry(entry)) = borsh::from_slice(&item) else { panic!("an entry no longer decodes") };
+                assert_eq!(is_rubbish(&network.in_era(era), &item), was_rubbish, "{entry:?}");
+                let outcome = state.apply(&network, &Plain, now, &entry).map(|_| counted.insert(item[1]));
+                format!("{entry:?}, which gave {outcome:?}")
+            }
+            Step::LedBy(leader, now) => {
+                state.led_by(&network, leader, now);
+                "a block's leader".into()
+            }
+            Step::EndBlock(now, last) => {
+                state.end_block(&network, now, last);
+                "a block's end".into()
+            }
+            Step::Jump(certified) => {
+                let known = Snapshot { tip: Tip::default(), state };
+                let reached = certified.verify(&network, &known, |key, digest, word| Plain.endorsed(key, digest, word));
+                state = reached.unwrap_or(known).state;
+                "a snapshot".into()
+            }
+        };
+        assert_eq!(fingerprint(&state), expected, "the state differs after {what}");
+    }
+    assert_eq!(counted, BTreeSet::from_iter(0..26));
+}

@@ -1,0 +1,155 @@
+//! The switch from one number of the rules to the next.
+
+use ledgerline_ledger::*;
+
+use crate::fixture::*;
+use crate::jobs::{outcome, weighing};
+use crate::resolutions::resolve;
+use crate::verdicts::wrong_opening;
+
+const UPGRADE: Resolution = Resolution::Upgrade { rules: Rules(2), not_before_ms: 0 };
+const MAJORITY: &[u32] = &[0, 1, 2];
+const QUORUM: &[u8] = &[0, 1, 2];
+
+/// A log of the first release, in which everybody signs as that did.
+fn old_log() -> Log {
+    let network = Network::founded_under(charter(4, 0), Rules::FIRST).unwrap().under(Rules::FIRST);
+    Log { state: State::founding(&network), network, ..Log::empty(4, 0) }.filled()
+}
+
+fn switch(log: &mut Log) {
+    resolve(log, UPGRADE, MAJORITY).unwrap();
+    log.network = log.network.clone().under(Rules(2));
+}
+
+fn petition(network: &Network, resolution: Resolution) -> Vec<u8> {
+    let sign = |resolved: Resolved, &group: &u32| resolved.signed_by(network, &key("group", group));
+    borsh::to_vec(&Item::Entry(MAJORITY.iter().fold(Resolved::new(resolution), sign).into())).unwrap()
+}
+
+#[test]
+fn a_majority_switches_the_rules_once_at_one_position_and_not_before_its_time() {
+    let mut log = old_log();
+    assert_eq!(resolve(&mut log, UPGRADE, &[0, 1]), Err(Rejection::TooFewSignatures { given: 2, needed: 3 }));
+    let timed = Resolution::Upgrade { rules: Rules(2), not_before_ms: log.now.unix_ms() + 1000 };
+    assert_eq!(resolve(&mut log, timed.clone(), MAJORITY), Err(Rejection::NotDue));
+    log.wait(1000);
+    resolve(&mut log, timed, MAJORITY).unwrap();
+
+    let at = log.state.position().0;
+    assert_eq!([1, at, at + 1].map(|at| log.state.rules_at(Position(at))), [1, 1, 2].map(Rules));
+    let to = |rules| Resolution::Upgrade { rules: Rules(rules), not_before_ms: 0 };
+    let outcomes = [1, 2, Rules::CURRENT.0 + 1].map(|rules| resolve(&mut log, to(rules), MAJORITY));
+    assert_eq!(outcomes, [Rejection::Repeated, Rejection::Repeated, Rejection::NeedsUpgrade].map(Err));
+}
+
+#[test]
+fn a_new_network_has_todays_rules_from_its_start_and_its_name_says_so() {
+    let (new, old) = (Network::new(charter(4, 0)).unwrap(), old_log().network);
+    assert_eq!([&new, &old].map(|it| State::founding(it).rules()), [Rules::CURRENT, Rules::FIRST]);
+    assert_ne!(new.id(), old.id());
+}
+
+#[test]
+fn a_state_keeps_its_rules_as_it_travels_and_one_of_later_rules_is_not_read() {
+    let mut log = old_log();
+    let old = borsh::to_vec(&log.state).unwrap();
+    assert_eq!(borsh::from_slice::<State>(&old).unwrap(), log.state);
+    switch(&mut log);
+    assert_eq!(borsh::from_slice::<State>(&borsh::to_vec(&log.state).unwrap()).unwrap(), log.state);
+
+    let [without, mut with] = [State::founding(&log.network), State::default()].map(|it| borsh::to_vec(&it).unwrap());
+    with[without.len()] += 1;
+    assert!(borsh::from_slice::<State>(&with).is_err());
+}
+
+/// A job with one round in the log, of which the home may open so many.
+fn under_way(log: &mut Log, openings: u32) -> JobId {
+    let request = weighing(log, 0, None, 1);
+    let job = request.id(&log.network);
+    log.apply(&Entry::Job(request)).unwrap();
+    log.apply(&Entry::Opening(log.attest(FIRST, QUORUM, Opening { job, round: openings - 1 }))).unwrap();
+    log.apply(&first_milestone(log, job)).unwrap();
+    job
+}
+
+fn first_milestone(log: &Log, job: JobId) -> Entry {
+    Entry::Milestone(log.attest(FIRST, QUORUM, Milestone { job, round: 0, progress: vec![7] }))
+}
+
+#[test]
+fn a_running_job_begins_again_on_its_version_however_late_and_nothing_of_the_old_engine_counts() {
+    let mut log = old_log();
+    let job = under_way(&mut log, 1);
+    let (stage, milestone) = (log.state.jobs().get(&job).unwrap().stage, first_milestone(&log, job));
+    let answer = Entry::Outcome(log.attest(FIRST, QUORUM, outcome(&log, job)));
+    log.save(0..3, QUORUM);
+    log.wait(400 * 86_400_000);
+    switch(&mut log);
+
+    let event = Event::Upgraded { rules: Rules(2), opened: vec![(job, vec![7])] };
+    assert_eq!(log.filed.last().unwrap().record.event, event);
+    let again = log.state.jobs().get(&job).unwrap();
+    assert_eq!((again.stage, again.milestones, again.progress.len()), (stage, 0, 0));
+    assert_eq!(log.state.jobs().to_abort(log.now), None);
+    assert_eq!([log.apply(&milestone), log.apply(&answer)], [Err(Rejection::BadSignature); 2]);
+    log.apply(&first_milestone(&log, job)).unwrap();
+    log.apply(&Entry::Outcome(log.attest(FIRST, QUORUM, outcome(&log, job)))).unwrap();
+}
+
+#[test]
+fn the_switch_lets_nobody_cancel_a_job_of_which_the_log_lacks_an_opened_round() {
+    let mut log = old_log();
+    let jobs = [1, 2].map(|openings| under_way(&mut log, openings));
+    switch(&mut log);
+    let cancel = |job| log.apply(&Entry::Cancel(Signed::new(&log.network, &key("analyst", 0), Cancellation(job)))).err();
+    assert_eq!(jobs.map(cancel), [None, Some(Rejection::BeingOpened)]);
+}
+
+#[test]
+fn evidence_counts_only_under_the_rules_of_its_signatures() {
+    let accusations = |log: &Log| {
+        let verdict = wrong_opening(log);
+        let finding = Finding::of(&log.network, &verdict).unwrap();
+        let jurors = [1, 2].map(|seat| log.member(FIRST, seat));
+        let jurors = jurors.map(|key| (key.public(), key.sign(&finding.digest(&log.network)))).into();
+        let warrant = Signed::new(&log.network, &key("node", 1), Warrant::of_block(&log.network, &[b"rubbish"]));
+        let breach = Accusation::Breach(Breach::new(warrant, b"rubbish").into());
+        [Accusation::Proved(verdict.into()), Accusation::Sworn { finding, jurors }, breach].map(Entry::Verdict)
+    };
+    let counts = |log: &Log, entry: &Entry| log.state.clone().apply(&log.network, &Plain, log.now, entry).is_ok();
+    let mut log = old_log();
+    let old = accusations(&log);
+    assert!(old.iter().all(|entry| counts(&log, entry)));
+    switch(&mut log);
+    assert!(!old.iter().any(|entry| counts(&log, entry)));
+    assert!(accusations(&log).iter().all(|entry| counts(&log, entry)));
+}
+
+#[test]
+fn whoever_proposes_the_upgrade_is_not_named_though_it_is_rubbish_under_the_old_rules() {
+    let mut log = old_log();
+    let entry = petition(&log.network, UPGRADE);
+    let [as_old_program, as_new] = [Rules::FIRST, Rules(2)].map(|rules| {
+        let network = log.network.clone().under(rules);
+        let warrant = Signed::new(&network, &key("node", rules.0.into()), Warrant::of_block(&network, &[&entry]));
+        Entry::Verdict(Accusation::Breach(Breach::new(warrant, &entry).into()))
+    });
+    assert_eq!(log.apply(&as_new), Err(Rejection::NotProved));
+    log.apply(&as_old_program).expect("the first release would have named it, and its blocks must replay alike");
+    switch(&mut log);
+    assert_eq!(log.apply(&as_new), Err(Rejection::NotProved));
+}
+
+#[test]
+fn an_entry_has_one_spelling_that_the_council_takes() {
+    const SIGNATURE_BYTES: usize = 32 + 64;
+    for (network, is_strict) in [(old_log().network, false), (Log::empty(4, 0).network, true)] {
+        let entry = petition(&network, Resolution::RaiseBound(1 << 30));
+        let (mut reordered, signatures) = (entry.clone(), entry.len() - 3 * SIGNATURE_BYTES);
+        reordered[signatures..].rotate_left(SIGNATURE_BYTES);
+        assert_eq!(borsh::from_slice::<Item>(&reordered).unwrap(), borsh::from_slice(&entry).unwrap());
+        assert_eq!([is_rubbish(&network, &entry), is_rubbish(&network, &reordered)], [false, is_strict]);
+        assert!(!is_unknown(&reordered));
+    }
+}
