@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use ledgerline_committee::gadget::{Masked, Place};
-use ledgerline_query::{Expr, Filter, Format, Grouping, LOG_FRACTION_BITS, LOG_REST_BITS, Op, Ranges, Schema};
+use ledgerline_query::{
+    Expr, Filter, Format, Grouping, LOG_FRACTION_BITS, LOG_REST_BITS, Op, Plan, Question, Ranges, Schema,
+};
 use ledgerline_sharing::{Field, Fp, Prg, Seed};
 
 use crate::circuit::{Circuit, Subject};
 use crate::wire::{Source, Wire, element};
+use crate::{Job, Progress, Terms};
 
 /// On cells of one row, so that each measure has the bounds that it is given.
 fn circuit() -> Circuit {

@@ -103,6 +103,9 @@ struct NoItem;
 fn read_head(entry: &[u8], rules: Rules) -> Result<Option<Item>, NoItem> {
     if entry.first() == Some(&u8::MAX) && entry.len() <= LONGEST_BLANK {
         return Ok(None);
+    } else if rules == Rules::FIRST && matches!(entry, [0, 26..=u8::MAX, ..] | [0, 16, 7..=u8::MAX, ..]) {
+        // The first release had 26 kinds of entry and 7 of resolution. It knew a later one for rubbish, however far that went on.
+        return Err(NoItem);
     }
     let mut reader = Reader { rest: head(entry), ran_out: false };
     match Item::deserialize_reader(&mut reader) {

@@ -3,14 +3,18 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::*;
-use ledgerline_sharing::Digest;
 
 /// A trace is a run of these, each with the fingerprint of the state after it.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Step {
     /// With the encoded state.
     Start(Box<Charter>, Vec<u8>),
-    Apply { now: Moment, item: Vec<u8>, era: Era, is_rubbish: bool },
+    Apply {
+        now: Moment,
+        item: Vec<u8>,
+        era: Era,
+        is_rubbish: bool,
+    },
     LedBy(PublicKey, Moment),
     EndBlock(Moment, Option<LastBlock>),
     /// It changes nothing unless the snapshot is believed.

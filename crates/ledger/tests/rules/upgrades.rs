@@ -102,7 +102,8 @@ fn the_switch_lets_nobody_cancel_a_job_of_which_the_log_lacks_an_opened_round() 
     let mut log = old_log();
     let jobs = [1, 2].map(|openings| under_way(&mut log, openings));
     switch(&mut log);
-    let cancel = |job| log.apply(&Entry::Cancel(Signed::new(&log.network, &key("analyst", 0), Cancellation(job)))).err();
+    let cancel =
+        |job| log.apply(&Entry::Cancel(Signed::new(&log.network, &key("analyst", 0), Cancellation(job)))).err();
     assert_eq!(jobs.map(cancel), [None, Some(Rejection::BeingOpened)]);
 }
 
@@ -139,6 +140,14 @@ fn whoever_proposes_the_upgrade_is_not_named_though_it_is_rubbish_under_the_old_
     log.apply(&as_old_program).expect("the first release would have named it, and its blocks must replay alike");
     switch(&mut log);
     assert_eq!(log.apply(&as_new), Err(Rejection::NotProved));
+}
+
+#[test]
+fn a_later_kind_of_entry_is_rubbish_under_the_old_rules_even_if_it_goes_on_beyond_its_head() {
+    let signatures = (0..1000).map(|group| (key("group", group).public(), ledgerline_committee::Signature([0; 64])));
+    let entry = Item::Entry(Resolved { resolution: UPGRADE, signatures: signatures.collect() }.into());
+    let judge = |log: Log| is_rubbish(&log.network, &borsh::to_vec(&entry).unwrap());
+    assert_eq!([old_log(), Log::empty(4, 0)].map(judge), [true, false]);
 }
 
 #[test]
