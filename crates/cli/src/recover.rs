@@ -151,9 +151,8 @@ pub struct Draft {
     term: u32,
     members: Vec<Councillor>,
     unpledged: BTreeSet<PartitionId>,
-    pedigree: Pedigree,
-    /// It comes last, since a state is read to the end of its input.
     from: Snapshot,
+    pedigree: Pedigree,
 }
 
 impl Draft {

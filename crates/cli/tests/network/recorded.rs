@@ -11,9 +11,10 @@ use ledgerline_client::{Replica, files};
 use ledgerline_ledger::Snapshot;
 use ledgerline_node::Config;
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::{Cooperative, eventually};
+use crate::trips::Row;
 
 #[derive(Deserialize)]
 pub struct Told {
@@ -60,6 +61,19 @@ impl Recorded {
 
     pub fn path(&self, name: &str) -> PathBuf {
         self.network.dir().join("recorded").join(name)
+    }
+
+    /// The trips of a file, read without the reader that `load` uses.
+    pub fn trips(&self, load: &Load) -> Vec<Row> {
+        let text = std::fs::read_to_string(self.path(&load.file)).unwrap();
+        let (header, lines) = text.split_once('\n').unwrap();
+        let value = |cell: &str| cell.parse::<u64>().map_or(json!(Some(cell).filter(|it| !it.is_empty())), Value::from);
+        let row = |line: &str| {
+            let (driver, cells) = line.split_once(',').unwrap();
+            let fields = header.split(',').skip(1).zip(cells.split(',').map(value));
+            (driver.to_owned(), serde_json::from_value(Value::from_iter(fields)).unwrap())
+        };
+        lines.lines().map(row).collect()
     }
 
     /// Waits for the network's addresses. They are signed, so all copies on a machine have the same, and take turns by the port below.

@@ -2,11 +2,13 @@
 
 use ledgerline_cli::local::{self, folders};
 use ledgerline_ledger::{Rotation, Rules, State};
+use ledgerline_query::Trip;
 use serde_json::{Value, json};
 
 use crate::books::await_full_strength;
 use crate::harness::{Cooperative, eventually};
 use crate::recorded::{Answer, Load, Recorded};
+use crate::trips::Row;
 
 /// The last line of a command that succeeds.
 #[track_caller]
@@ -59,25 +61,18 @@ impl Recorded {
         }
     }
 
-    /// New drivers send the trips that the old ones did, with other durations, and a median is taken of them all.
+    /// New drivers send the trips that the old ones did, for more pay, and the median must be that of them all.
     fn check_new_trips(&self) {
-        let mut durations = Vec::new();
-        for Load { file, .. } in &self.told.loads {
-            let (text, copy) = (std::fs::read_to_string(self.path(file)).unwrap(), self.path("copy.csv"));
-            let mut rows = Vec::from_iter(text.lines().map(|line| Vec::from_iter(line.split(',').map(String::from))));
-            let column = rows[0].iter().position(|name| name == "duration_s").unwrap();
-            for row in &mut rows[1..] {
-                let duration: u64 = row[column].parse().unwrap();
-                durations.extend([duration, duration + 500]);
-                row[0] += " anew";
-                row[column] = (duration + 500).to_string();
-            }
-            std::fs::write(&copy, String::from_iter(rows.iter().map(|row| row.join(",") + "\n"))).unwrap();
-            last(&self.network, &["load", copy.to_str().unwrap()]);
-        }
-        durations.sort();
-        let answer = last(&self.network, &["query", "SELECT median(duration_s) FROM trips"]);
-        assert_eq!(answer["rows"], json!([[durations[(durations.len() - 1) / 2]]]));
+        let old = Vec::from_iter(self.told.loads.iter().flat_map(|load| self.trips(load)));
+        let raised = |(driver, trip): &Row| (format!("{driver} anew"), Trip { bonus_cents: 500, ..trip.clone() });
+        let new = Vec::from_iter(old.iter().map(raised));
+        self.network.load(&new).ok();
+        let hourly = |(_, it): &Row| (it.base_pay_cents + it.tip_cents + it.bonus_cents) * 3600 / it.duration_s;
+        let mut pay = Vec::from_iter(old.iter().chain(&new).filter(|(_, trip)| trip.city == "boston").map(hourly));
+        pay.sort();
+        let answer = last(&self.network, &["query", "SELECT city, median(hourly_pay) FROM trips GROUP BY city"]);
+        let expected = json!(["boston", pay[(pay.len() - 1) / 2]]);
+        assert!(answer["rows"].as_array().unwrap().contains(&expected), "{answer} lacks {expected}");
     }
 
     fn check_verdicts(&self) {

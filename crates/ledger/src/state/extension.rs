@@ -1,6 +1,4 @@
-//! The state's last section, for all that rules 1 did not have. Under those it takes no bytes, so their checkpoints keep their hashes.
-
-use std::io::{self, Read, Write};
+//! The state's section for all that rules 1 did not have. Under those it takes no bytes, so their checkpoints keep their hashes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -18,25 +16,5 @@ pub(crate) struct Extension {
 impl Extension {
     pub fn under(rules: Rules) -> Self {
         Self { rules, ..Self::default() }
-    }
-
-    pub fn write(&self, writer: &mut impl Write) -> io::Result<()> {
-        if self.rules > Rules::FIRST {
-            return self.serialize(writer);
-        }
-        debug_assert!(*self == Self::under(Rules::FIRST), "a snapshot under rules 1 would lose this");
-        Ok(())
-    }
-
-    /// Only the end of the input shows that there is none, so a state must come last in whatever holds it.
-    pub fn read(reader: &mut impl Read) -> io::Result<Self> {
-        let mut rest = Vec::new();
-        if reader.read_to_end(&mut rest)? == 0 {
-            return Ok(Self::under(Rules::FIRST));
-        }
-        match Rules::deserialize(&mut &rest[..])? {
-            rules if Rules::FIRST < rules && rules <= Rules::CURRENT => borsh::from_slice(&rest),
-            rules => Err(io::Error::new(io::ErrorKind::InvalidData, format!("the state is of rules {rules}"))),
-        }
     }
 }

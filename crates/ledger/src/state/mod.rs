@@ -1,6 +1,7 @@
 //! The state, and what can be read from it.
 
 mod apply;
+mod encoding;
 mod exclude;
 mod extension;
 mod heirs;
@@ -10,7 +11,6 @@ mod upgrade;
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// What the log adds up to. A clone shares the large parts, and a change copies only the part that it touches.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct State {
     position: Position,
     changed_ms: u64,
@@ -47,7 +47,7 @@ pub struct State {
     verdicts: Arc<Vec<Named>>,
     pub(crate) witnesses: Arc<Witnesses>,
     public: Arc<Volumes>,
-    #[borsh(serialize_with = "Extension::write", deserialize_with = "Extension::read")]
+    /// Every new field goes in here.
     pub(crate) extension: Extension,
 }
 

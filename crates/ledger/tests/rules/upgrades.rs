@@ -53,14 +53,14 @@ fn a_new_network_has_todays_rules_from_its_start_and_its_name_says_so() {
 #[test]
 fn a_state_keeps_its_rules_as_it_travels_and_one_of_later_rules_is_not_read() {
     let mut log = old_log();
-    let old = borsh::to_vec(&log.state).unwrap();
-    assert_eq!(borsh::from_slice::<State>(&old).unwrap(), log.state);
+    let old = log.state.clone();
     switch(&mut log);
-    assert_eq!(borsh::from_slice::<State>(&borsh::to_vec(&log.state).unwrap()).unwrap(), log.state);
+    let states = [old.clone(), log.state.clone(), old];
+    assert_eq!(borsh::from_slice::<[State; 3]>(&borsh::to_vec(&states).unwrap()).unwrap(), states);
 
-    let [without, mut with] = [State::founding(&log.network), State::default()].map(|it| borsh::to_vec(&it).unwrap());
-    with[without.len()] += 1;
-    assert!(borsh::from_slice::<State>(&with).is_err());
+    let mut later = borsh::to_vec(&State::default()).unwrap();
+    later[size_of::<Position>()] += 1;
+    assert!(borsh::from_slice::<State>(&later).unwrap_err().to_string().contains("the state is of rules"));
 }
 
 /// A job with one round in the log, of which the home may open so many.

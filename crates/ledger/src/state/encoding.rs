@@ -1,0 +1,65 @@
+//! A state's bytes: those of the first release, and before them, under later rules, the [`Extension`].
+
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::State;
+use super::extension::Extension;
+use crate::{Position, Rules};
+
+/// Stands where the position would, and says that an extension comes first.
+const EXTENDED: Position = Position(u64::MAX);
+
+impl BorshSerialize for State {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.rules() == Rules::FIRST {
+            debug_assert!(self.extension == Extension::under(Rules::FIRST), "a snapshot would lose this");
+        } else {
+            (EXTENDED, &self.extension).serialize(writer)?;
+        }
+        (self.position, self.changed_ms, self.marked, &self.clock, &self.landmarks, &self.musters).serialize(writer)?;
+        (&self.roster, &self.cities, &self.council, &self.partitions, &self.searches).serialize(writer)?;
+        (&self.growth, &self.jobs, &self.exclusions, &self.verdicts, &self.witnesses, &self.public).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for State {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (extension, position) = match read(reader)? {
+            EXTENDED => (read_extension(reader)?, read(reader)?),
+            position => (Extension::under(Rules::FIRST), position),
+        };
+        Ok(Self {
+            extension,
+            position,
+            changed_ms: read(reader)?,
+            marked: read(reader)?,
+            clock: read(reader)?,
+            landmarks: read(reader)?,
+            musters: read(reader)?,
+            roster: read(reader)?,
+            cities: read(reader)?,
+            council: read(reader)?,
+            partitions: read(reader)?,
+            searches: read(reader)?,
+            growth: read(reader)?,
+            jobs: read(reader)?,
+            exclusions: read(reader)?,
+            verdicts: read(reader)?,
+            witnesses: read(reader)?,
+            public: read(reader)?,
+        })
+    }
+}
+
+fn read<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
+    T::deserialize_reader(reader)
+}
+
+fn read_extension(reader: &mut impl Read) -> io::Result<Extension> {
+    match read::<Rules>(reader)? {
+        rules if Rules::FIRST < rules && rules <= Rules::CURRENT => read(&mut borsh::to_vec(&rules)?.chain(reader)),
+        rules => Err(io::Error::new(io::ErrorKind::InvalidData, format!("the state is of rules {rules}"))),
+    }
+}
