@@ -13,3 +13,5 @@
 **Test.** `silent_holders_are_not_waited_for_beyond_the_timeout`, in `network/jobs.rs`.
 
 **Cost.** At a timeout, holders that are silent and not plainly down now give exit code 4, and the job stays open. A command can still end up to about two seconds late.
+
+**Since then** a timeout cancels nothing: see [why](../timeouts-and-cancellations.md).
