@@ -2,15 +2,19 @@
 
 import argparse
 import shutil
+import signal
 import sys
 import tempfile
 from dataclasses import replace
 from pathlib import Path
 
-from . import afar, faults, planted, record, runs
+from . import afar, faults, links, planted, record, runs
 from .audit import audit
 from .inspection import inspect
 from .network import DEFAULT_RULES, Network, Remote, Settings
+from .ordeal import cases
+from .ordeal import command as ordeal
+from .ordeal.plants import PLANTS
 
 
 def parse():
@@ -65,6 +69,11 @@ def parse():
     # Off by default, since it needs the lab and many nodes: each is named only once. Turn it on after a change to a
     # protocol, to try every lie. What it adds was not measured. journal/bugs-found-by-faults.md has what liars found.
     option("--liars", action="store_true", help="add every corrupt-KIND; needs ledgerline-lab beside it")
+    own = ordeal.parser()
+    command(ordeal.ordeal, own, add_help=False, description=own.description, epilog=own.epilog, formatter_class=own.formatter_class)
+    option = command(cases_, description=cases.__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    option("--binary", type=Path, required=True, help="the ledgerline program")
+    option("names", nargs="*", help="default: " + ", ".join(cases.CASES))
     option = command(planted_)
     option("folder", type=Path, help="what checks/planted/build made")
     option("bugs", nargs="*", help="default: " + ", ".join(planted.TRAPS))
@@ -78,6 +87,9 @@ def parse():
     option = command(audit_)
     option("records", type=Path, nargs="+")
     option("--faults", type=Path, help="those that struck from outside; see `drive --help`")
+    # Off by default, since it makes a clean record fail. Use it after a change to the judge, to show that it still can:
+    # it caught all four errors (docs/reliability.md). See journal/one-checker.md.
+    option("--plant", choices=PLANTS, help="first doctor an ordeal's record, in memory")
     return parser.parse_args()
 
 
@@ -117,13 +129,19 @@ def soak(options):
         if (aimed := {"strand", "exodus", *faults.COUNCILS} & set(menu)) and settings.epoch:
             sys.exit(f"a handoff may change the committees at which {aimed.pop()} is aimed: leave out --epoch")
         if faults.CUTS.keys() & menu:
-            faults.cuts.isolate()
+            links.isolate()
         if options.editions:
             return runs.editions(options.binary, folder, replace(settings, **DEFAULT_RULES), options.seed, options.rounds, menu)
         pace = runs.Pace(*options.pace, options.wide)
         runs.soak(options.binary, folder, settings, options.seed, options.rounds, menu, options.minutes, pace)
 
     return locally(options, run)
+
+
+def cases_(options):
+    """narrow orders of events that once broke a promise"""
+    links.isolate()
+    return all([cases.holds(options.binary, name) for name in options.names or cases.CASES])
 
 
 def planted_(options):
@@ -154,8 +172,11 @@ def inspect_(options):
 def audit_(options):
     """check a record that was kept"""
     entries = [entry for path in options.records for entry in record.read(path)]
+    if options.plant:
+        PLANTS[options.plant](entries)
     return judge(afar.with_faults(entries, record.read(options.faults)) if options.faults else entries)
 
 
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 options = parse()
 sys.exit(0 if options.run(options) else 1)

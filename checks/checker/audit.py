@@ -2,23 +2,18 @@
 
 import math
 import re
-from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from collections import defaultdict
 from typing import NamedTuple
 
 from . import diagnosis, editions, justice, memory, publicity, questions
 from .clients import EXPLAIN, FINISH, REFUSE, WAIT, first_rows, is_for_too_few
 from .exclusions import Exclusions, job_ids
+from .ordeal.judge import Judge
+from .promises import Report, Violation
 from .reference import Reference, Wrong
 from .trips import Trip
 
 CAUSE = "members of partition|council|disk is full"
-
-
-class Violation(NamedTuple):
-    promise: str
-    at: float
-    detail: str
 
 
 class Receipt(NamedTuple):
@@ -29,19 +24,9 @@ class Receipt(NamedTuple):
     first_sent: float  # when the newest of its trips first left any client
 
 
-@dataclass
-class Report:
-    violations: list[Violation] = field(default_factory=list)
-    counts: Counter = field(default_factory=Counter)
-
-    def __str__(self):
-        counts = [f"{count:>10}  {name}" for name, count in sorted(self.counts.items())]
-        found = [f"VIOLATION of {promise} at {at:.1f} s: {detail[:900]}" for promise, at, detail in self.violations]
-        return "\n".join([*counts, *found[:30], f"{len(self.violations):>10}  violations"])
-
-
 def audit(entries):
-    return Audit(entries).run()
+    """The ordeal has other questions and its own oracle, so its record has its own judge."""
+    return Judge(entries).report if entries[0]["kind"] == "ordeal" else Audit(entries).run()
 
 
 class Audit:
@@ -224,6 +209,10 @@ class Audit:
                 self.report.counts["packets dropped"] += heal["dropped"]
                 if not heal["dropped"]:
                     self.violate("coverage", heal["at"], "a cut dropped no packet")
+            if "failed" in heal:
+                self.report.counts["calls on a disk that failed"] += heal["failed"]
+                if not heal["failed"]:
+                    self.violate("coverage", heal["at"], "a failing disk failed no call")
         promises = {"holders": "holders", "handoffs": "handoffs", "stall": "progress", "impunity": "naming"}
         promises |= {"loss": "durability", "unheld": "quorum", "coverage": "coverage", "crash": "commands", "leak": "secrecy"}
         promises |= {"fork": "one-log"}

@@ -1,13 +1,10 @@
 """Drivers and analysts: real commands, of which all that goes in and comes out is recorded."""
 
 import itertools
-import json
-import subprocess
-import tempfile
 import threading
 from dataclasses import asdict
 
-from . import questions, trips
+from . import commands, questions, trips
 from .network import PATIENCE
 
 # What is expected of a command.
@@ -94,23 +91,8 @@ class Clients:
         return all(loads) and all(jobs)
 
     def _run(self, arguments, home=None, timeout=PATIENCE, kill_after=None):
-        began = self.record.now()
-        with tempfile.TemporaryFile("w+") as errors:
-            command = self.network.command(arguments, home, timeout)
-            pipes = {"stdout": subprocess.PIPE, "stderr": errors, "text": True}
-            with subprocess.Popen(command, group=self.group, **pipes) as process:
-                axe = threading.Timer(timeout + PATIENCE if kill_after is None else kill_after, process.kill)
-                axe.daemon = True
-                axe.start()
-                lines = []
-                for line in process.stdout:
-                    lines.append((self.record.now(), parse(line)))
-                    self._approve(lines[-1][1])
-                process.wait()
-                axe.cancel()
-            errors.seek(0)
-            ending = {"exit": process.returncode, "killed": kill_after is not None, "stderr": errors.read()}
-        return {"began": began, "lines": lines, **ending}
+        command = self.network.command(arguments, home, timeout)
+        return commands.run(command, self.record.now, timeout + PATIENCE, kill_after, self.group, self._approve)
 
     def _approve(self, line):
         """The groups sign for whatever is held for review."""
@@ -121,13 +103,6 @@ class Clients:
 
 def is_for_too_few(reason):
     return "too few drivers" in reason or "too few new trips" in reason
-
-
-def parse(line):
-    try:
-        return json.loads(line)
-    except ValueError:
-        return {"garbled": line}
 
 
 def first_rows(contributions):

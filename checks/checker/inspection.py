@@ -10,8 +10,12 @@ def inspect(record, folder):
     """Searches a folder of nodes, or of one node, for leaks, panics and the liars that they say they caught."""
     found, searched = leaks.search(folder)
     record.add("leak", found=found, searched=searched)
+    read_logs(record, folder.rglob("node.log"))
+
+
+def read_logs(record, logs):
     panics = []
-    for log in folder.rglob("node.log"):
+    for log in logs:
         finder = None
         for line in log.read_bytes().splitlines():
             if b"panicked" in line:

@@ -33,6 +33,8 @@ class Settings:
     reviewers: int = 0
     spare_cities: int = 0
     mbit: int | None = None  # every node's `upload_mbit_s`
+    edition: str | None = None
+    has_default_charter: bool = False  # leaves the rules, the cities and the platforms to `local up`
 
     @property
     def has_editions(self):
@@ -64,10 +66,10 @@ class Remote:
             path.write_text("\n".join(getattr(cls, name)) + "\n")
         return paths
 
-    def run(self, *arguments, home=None, timeout=PATIENCE, group=None):
+    def run(self, *arguments, home=None, timeout=PATIENCE):
         """Runs a command to its end, whatever its exit code."""
         command = self.command(arguments, home, timeout)
-        return subprocess.run(command, capture_output=True, text=True, timeout=timeout + PATIENCE, group=group)
+        return subprocess.run(command, capture_output=True, text=True, timeout=timeout + PATIENCE)
 
     def command(self, arguments, home, timeout):
         return [self.binary, "--network", home or self.home, "--json", f"--timeout={timeout}s", *map(str, arguments)]
@@ -129,12 +131,16 @@ class Network(Remote):
             "committee": n,
             "council": self.settings.council or n,
             "epoch": self.settings.epoch or "1000h",
-            "min-drivers": self.settings.min_drivers,
-            "version-gap": self.settings.version_gap,
-            "reviewers": self.settings.reviewers,
-            "spare-cities": self.settings.spare_cities,
         }
-        options |= self.write_lists(self.folder)
+        if self.settings.edition:
+            options["edition"] = self.settings.edition
+        if not self.settings.has_default_charter:
+            options |= self.write_lists(self.folder) | {
+                "min-drivers": self.settings.min_drivers,
+                "version-gap": self.settings.version_gap,
+                "reviewers": self.settings.reviewers,
+                "spare-cities": self.settings.spare_cities,
+            }
         self.local("up", *(f"--{name}={value}" for name, value in options.items()))
         self._cap(set(self.nodes()))
 
@@ -179,22 +185,22 @@ class Network(Remote):
         self.gone |= indexes
         self.kill(indexes)
 
-    def start(self, indexes, **how):
+    def start(self, indexes):
         if indexes:
-            self.local("start", *indexes, **how)
+            self.local("start", *indexes)
         self.down -= indexes
 
     def start_all(self):
         self.start({index for index, node in self.nodes().items() if not node["running"]} - self.gone)
 
-    def start_with_clock(self, index, offset):
-        data = self.data(index)
-        with open(data / "node.log", "a") as log:
-            streams = {"stdin": subprocess.DEVNULL, "stdout": subprocess.DEVNULL, "stderr": log}
-            subprocess.Popen([self.binary, "node", "run", data.parent], env=clock_ahead(offset), **streams)
-        if not eventually(lambda: self.pids({index})):
-            raise RuntimeError(f"node {index} does not start with its clock {offset} s ahead")
-        self.down.discard(index)
+    def start_directly(self, nodes):
+        """Each `Node` runs with its own Unix group and environment."""
+        indexes = {node.index for node in nodes}
+        for node in nodes:
+            node.start()
+        if not eventually(lambda: len(self.pids(indexes)) == len(indexes)):
+            raise RuntimeError(f"some of {indexes} do not start")
+        self.down -= indexes
 
     def add(self, count):
         before = set(self.nodes())

@@ -17,6 +17,8 @@
 | listing, exhibit | the jobs that a stranger is shown, and what an exported answer proves |
 | memory | the most that each node held |
 | status | the network's state at the end |
+
+An ordeal's record begins with `ordeal`, its options. It has an entry for every command, shaped like `load` and `job`.
 """
 
 import json

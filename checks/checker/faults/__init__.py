@@ -5,7 +5,7 @@ To add one, write a function of a `Stage` and list it here. Stay within what doc
 
 from functools import partial
 
-from . import burdens, cities, clocks, councils, crashes, cuts, liars, losses, membership, power, withdrawals
+from . import burdens, cities, clocks, councils, crashes, cuts, failures, liars, losses, membership, power, withdrawals
 
 
 def named(*strikes):
@@ -24,11 +24,18 @@ CHURN = named(membership.replace, membership.leave, membership.grow, crashes.sto
 COUNCILS = named(councils.decree, councils.decree_unseen, councils.old_council)
 # These need libfaketime.
 CLOCKS = named(clocks.slow_clock, clocks.wild_clocks, clocks.clocks_jump)
+# These need a C compiler.
+FAILING_DISKS = {
+    f"fail-{calls}-{span}-at-{victims}": partial(failures.fail, calls, span == "once", victims == "all")
+    for calls in ["reads", "writes", "syncs"]
+    for span in ["once", "a-while"]
+    for victims in ["t", "all"]
+}
 LIARS = {f"corrupt-{kind}": partial(liars.corrupt, kind) for kind in liars.OFFENCES}
 CRASHES_AMID_LIARS = {f"crash-amid-{kind}": partial(liars.crash_amid, kind) for kind in liars.OFFENCES}
 BULK = {f"bulk-amid-{kind}": partial(liars.bulk_amid, kind) for kind in ["wrong-product", "wrong-transfer", "needle", "deserter"]}
 
-GROUPS = {"crashes": CRASHES, "losses": LOSSES, "full-disks": FULL_DISKS, "cuts": CUTS, "churn": CHURN}
+GROUPS = {"crashes": CRASHES, "losses": LOSSES, "full-disks": FULL_DISKS, "failing-disks": FAILING_DISKS, "cuts": CUTS, "churn": CHURN}
 GROUPS |= {"liars": LIARS, "crashes-amid-liars": CRASHES_AMID_LIARS, "bulk-amid-liars": BULK, "councils": COUNCILS, "clocks": CLOCKS}
 MENU = {name: strike for group in GROUPS.values() for name, strike in group.items()}
 MENU |= named(losses.pull_the_plug, losses.new_disk, losses.old_disk, power.power_cuts)

@@ -3,6 +3,8 @@
 import time
 from contextlib import contextmanager
 
+from ..network import clock_ahead
+from ..node import Node
 from .crashes import killed
 
 HOUR = 3600
@@ -13,8 +15,10 @@ def wrong_clocks(stage, offsets):
     stage.record.add("strike", how="clocks", offsets=offsets)
     stage.network.kill(set(offsets))
     try:
-        for node, offset in offsets.items():
-            stage.network.start_with_clock(node, offset)
+        nodes = [Node(stage.network, index) for index in offsets]
+        for node in nodes:
+            node.environment = clock_ahead(offsets[node.index])
+        stage.network.start_directly(nodes)
         yield
         stage.look_for_crashes()
     finally:

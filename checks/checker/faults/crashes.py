@@ -8,12 +8,12 @@ from ..network import GRACE
 
 
 @contextmanager
-def killed(stage, nodes, **how):
+def killed(stage, nodes):
     stage.record.add("strike", how="kill", nodes=sorted(nodes))
     stage.network.kill(nodes)
     yield
     stage.record.add("strike", how="start", nodes=sorted(nodes))
-    stage.network.start(nodes, **how)
+    stage.network.start(nodes)
 
 
 @contextmanager

@@ -8,7 +8,7 @@ from fractions import Fraction
 
 COLUMNS = """started_at city platform service duration_s wait_s distance_m base_pay_cents tip_cents bonus_cents rider_fare_cents
     surge_pct""".split()
-PATIENCE, ENOUGH = 180, 10
+ENOUGH = 10
 TESTS = {">=": operator.ge, "<=": operator.le, ">": operator.gt, "in": lambda value, values: value in values}
 
 

@@ -12,8 +12,12 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 
-from .oracle import COLUMNS, PATIENCE
-from .processes import CLIENTS, OPERATOR, Node, command
+from .. import commands
+from ..links import CLIENTS, OPERATOR, as_group
+from ..network import PATIENCE
+from ..node import Node
+from ..stage import Stuck
+from .oracle import COLUMNS
 from .questions import CENSUS, MEDIANS, STANDARD, question
 
 CITIES = {"new-york": 40, "chicago": 20, "seattle": 10, "miami": 5, "denver": 2, "honolulu": 0.7}
@@ -25,14 +29,14 @@ def weighted(rng, weights):
     return rng.choices(list(weights), list(weights.values()))[0]
 
 
-class Stuck(Exception):
-    """The network did not recover, so there is no point in striking again."""
+def lacks_signatures(out):
+    return any(line["signatures"] < line["needed"] for line in out["lines"] if "needed" in line)
 
 
 class Run:
-    def __init__(self, options, root):
-        self.o, self.root, self.net = options, root, root / "net"
-        self.record, self.lock = open(root / "record.jsonl", "a", buffering=1), threading.RLock()
+    def __init__(self, options, network, record):
+        self.o, self.network, self.root = options, network, network.folder
+        self.record, self.lock = record, threading.RLock()
         self.n, self.t, self.f = options.committee, (options.committee - 1) // 3, (options.council - 1) // 3
         self.nodes, self.status, self.ailing, self.named, self.unscrubbed = [], None, {}, set(), set()
         self.quiet, self.over = threading.Event(), threading.Event()
@@ -41,14 +45,17 @@ class Run:
         self.versions, self.owner, self.has_lied = [], {}, False
         self.helpers, self.threads = ThreadPoolExecutor(64), []
 
-    def note(self, what, **fields):
-        with self.lock:
-            self.record.write(json.dumps({"what": what, "at": time.time()} | fields) + "\n")
+    def client(self, kind, folder, *args, extra=None, group=CLIENTS, timeout=60, **how):
+        """Runs a command in a client's folder, and records it unless `kind` is None."""
+        command = self.network.command(args, folder, max(1, round(timeout)))
+        out = commands.run(command, self.record.now, timeout + 45, group=as_group(group), **how)
+        if kind:
+            self.record.add(kind, args=list(map(str, args)), timeout=timeout, **out, **extra or {})
+        return commands.flattened(out)
 
-    def client(self, what, folder, *args, extra=None, group=CLIENTS, **how):
-        out = command("--network", folder, *args, group=group, **how)
-        self.note(what, **out, **extra or {})
-        return out
+    def operate(self, kind, *args, folder=None, **how):
+        """Likewise for the operator, whom no cut hinders, and by default with no folder to lean on."""
+        return self.client(kind, folder or self.root / "nowhere", *args, group=OPERATOR, **how)
 
     def guarded(self, work, *args):
         try:
@@ -56,14 +63,14 @@ class Run:
         except Stuck:
             raise
         except Exception:
-            self.note("own-error", trace=traceback.format_exc())
+            self.record.add("own-error", trace=traceback.format_exc())
 
     def folder(self, name, *keys):
         """A client's own folder, as on a machine of its own."""
         (place := self.root / name / "keys").mkdir(parents=True, exist_ok=True)
-        shutil.copy(self.net / "charter", place.parent)
+        shutil.copy(self.network.home / "charter", place.parent)
         for key in keys:
-            shutil.copy(self.net / "keys" / key, place)
+            shutil.copy(self.network.home / "keys" / key, place)
         self.hint(place.parent)
         return place.parent
 
@@ -73,37 +80,33 @@ class Run:
         (folder / "hints.new").replace(folder / "hints")
 
     def enlist(self):
-        for line in command("local", "nodes", self.net)["lines"]:
+        for line in self.operate(None, "local", "nodes", self.network.home)["lines"]:
             if line["index"] == len(self.nodes):
-                node = Node(self, line["index"])
+                node = Node(self.network, line["index"], self.root / "logs" / f"{line['index']}.log")
                 node.id, node.address = line["id"], line["address"]
                 node.adopt()
                 self.nodes.append(node)
-                self.note("node", index=node.index, id=node.id)
+                self.record.add("node", index=node.index, id=node.id)
 
     def set_up(self):
         o = self.o
         (self.root / "logs").mkdir()
-        sizes = ["--nodes", o.nodes, "--committee", o.committee, "--council", o.council, "--epoch", f"{o.epoch}s"]
-        sizes += ["--edition", f"{o.edition}s"] * bool(o.edition)
-        if (up := command("local", "up", self.net, *sizes, timeout=180))["code"]:
-            raise RuntimeError(up["errors"])
         self.enlist()
         for node in self.nodes:
             node.stop(), node.start()
-        self.groups = sorted((self.net / "keys").glob("group-*.key"))
+        self.groups = sorted((self.network.home / "keys").glob("group-*.key"))
         self.devices = [self.folder(f"device-{it}", "drivers.key", "enrolment.key") for it in range(3)]
         self.reader, self.watcher, self.office = self.folder("reader"), self.folder("watcher"), self.folder("office")
         self.analysts = []
         for name in ["analyst-0", "analyst-1", "analyst-2", "outsider"]:
-            key = command("charter", "adopt", self.net / "charter", self.root / name)["lines"][0]["analyst"]
+            key = self.operate(None, "charter", "adopt", self.network.home / "charter", self.root / name)["lines"][0]["analyst"]
             self.hint(self.root / name)
             if name != "outsider":
                 self.analysts.append(self.root / name)
-                if (out := command("--network", self.office, "group", "--key", self.groups[0], "vouch-analyst", key))["code"]:
-                    raise RuntimeError(out["errors"])
+                if (out := self.operate(None, "group", "--key", self.groups[0], "vouch-analyst", key, folder=self.office))["exit"]:
+                    raise RuntimeError(out["stderr"])
         rng = random.Random(f"{o.seed} first")
-        if not self.settle([self.fresh(rng, self.enrol(rng), 30) for _ in range(o.drivers)], rng, time.time() + PATIENCE):
+        if not self.settle([self.fresh(rng, self.enrol(rng), 30) for _ in range(o.drivers)], rng, self.record.now() + PATIENCE):
             raise RuntimeError("the first trips were not saved")
         self.idle = list(self.drivers)
         self.look()
@@ -112,7 +115,7 @@ class Run:
         """Whether one was answered and shown. It may be withheld for too few new drivers, and so may single columns."""
         sign = lambda job: [self.approve(job, key) for key in self.groups[:2]]  # noqa: E731
         out = self.ask(CENSUS, self.analysts[0], on_held=lambda job: self.helpers.submit(self.guarded, sign, job), **how)
-        rows = out["code"] == 0 and out["lines"][-1]["rows"]
+        rows = out["exit"] == 0 and out["lines"][-1]["rows"]
         return bool(rows) and not (whole and None in rows[0])
 
     # Drivers. A contribution is (driver, how often it has withdrawn, its trips' numbers).
@@ -137,7 +140,7 @@ class Run:
                 row[place] = rng.choice(ends)
             rows[number] = row
         self.trips.update(rows)
-        self.note("trips", driver=name, rows=rows)
+        self.record.add("trips", driver=name, rows=rows)
         driver["trips"] += rows
         return name, driver["era"], list(rows)
 
@@ -159,7 +162,7 @@ class Run:
 
     def settle(self, contributions, rng, deadline=None, **first):
         """Sends them until each has a receipt, since only that tells where its trips lie."""
-        while contributions and not self.over.is_set() and (deadline is None or time.time() < deadline):
+        while contributions and not self.over.is_set() and (deadline is None or self.record.now() < deadline):
             how, first = {"timeout": 40} | first, {}
             if contributions := self.send(contributions, rng.choice(self.devices), **how):
                 time.sleep(0.3)
@@ -200,19 +203,24 @@ class Run:
 
     def exclude(self, rng):
         """One at a time, so that their order is known. A driver who withdraws mostly sends a corrected file at once."""
-        if not (name := self.take(rng)):
-            return
-        driver, began, by_groups = self.drivers[name], time.time(), rng.random() < 0.1
+        if name := self.take(rng):
+            self.exclude_driver(rng, name, by_groups=rng.random() < 0.1)
+
+    def exclude_driver(self, rng, name, by_groups):
+        driver, began = self.drivers[name], self.record.now()
         if not driver["trips"] or driver["era"] > 10:
             return self.give_back(name)
-        self.note("exclusion", driver=name, era=driver["era"], by="groups" if by_groups else "driver", began=began)
-        petition = self.root / f"{name}.petition"
-        steps = [["group", "--key", key, "exclude", "--driver", driver["pseudonym"], petition] for key in self.groups]
-        for step in steps[: len(steps) // 2 + 1] if by_groups else [["withdraw", "--driver-id", name]]:
-            while self.client("exclude", rng.choice(self.devices), *step, extra={"driver": name, "era": driver["era"]}, timeout=30)["code"]:
+        signers, petition = self.groups[: len(self.groups) // 2 + 1] if by_groups else [], self.root / f"{name}.petition"
+        self.record.add("exclusion", driver=name, era=driver["era"], signers=len(signers), began=began)
+        steps = [["group", "--key", key, "exclude", "--driver", driver["pseudonym"], petition] for key in signers]
+        # A decree voids the signatures before it, so a petition goes round until it is carried out.
+        for step in itertools.cycle(steps or [["withdraw", "--driver-id", name]]):
+            while (out := self.client("exclude", rng.choice(self.devices), *step, extra={"driver": name, "era": driver["era"]}, timeout=30))["exit"]:
                 if self.over.wait(0.5):
                     return
-        self.note("excluded", driver=name, era=driver["era"])
+            if not lacks_signatures(out):
+                break
+        self.record.add("excluded", driver=name, era=driver["era"])
         if not by_groups:
             driver["era"] += 1
             driver["trips"] = [it for it in driver["trips"] if rng.random() < 0.8][:200] if rng.random() < 0.7 else []
@@ -242,8 +250,8 @@ class Run:
         """Returns whether it is still held."""
         while not self.over.is_set():
             out = self.client("approve", self.office, "group", "--key", key, "approve", job, extra={"job": job, "group": key.name})
-            if out["code"] != 4:
-                return out["code"] == 0 and out["lines"][0]["held"]
+            if out["exit"] != 4:
+                return out["exit"] == 0 and out["lines"][0]["held"]
 
     def cancel(self, job, analyst=None, what="cancel"):
         return self.client(what, analyst or self.owner[job], "cancel", job, extra={"job": job}, timeout=30)
@@ -295,11 +303,11 @@ class Run:
 
     def look(self):
         """The network's status, if the log is moving."""
-        out = command("--network", self.watcher, "status", timeout=5)
-        if out["code"] == 0:
+        out = self.operate(None, "status", folder=self.watcher, timeout=5)
+        if out["exit"] == 0:
             status = {key: value for key, value in out["lines"][0].items() if key != "cities"}
             short = json.loads(re.sub(r'"([0-9a-f]{8})[0-9a-f]{56}"', r'"\1"', json.dumps(status)))
-            self.note("status", began=out["began"], **short)
+            self.record.add("status", began=out["began"], **short)
             if status["age_ms"] < 3000:
                 self.status = status
                 return status
@@ -316,6 +324,6 @@ class Run:
             if self.has_lied:
                 self.named |= {line["node"] for line in self.client("verdicts", self.watcher, "verdicts", timeout=5, group=OPERATOR)["lines"]}
             for node in self.nodes:
-                if (pid := node.pid) and not node.is_alive(pid) and node.pid == pid:
+                if (pid := node.pid) and not node.is_alive(pid) and not node.may_stop and node.pid == pid:
                     code, _ = node.child and node.child.poll(), node.stop()
-                    self.note("died", node=node.index, code=code, last=node.log.read_text(errors="replace")[-500:])
+                    self.record.add("died", node=node.index, code=code, last=node.log.read_text(errors="replace")[-500:])

@@ -1,18 +1,16 @@
 """What is done to the nodes."""
 
-import ctypes
 import itertools
 import os
-import re
 import signal
-import subprocess
 import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from .. import commands, failing_disk
+from ..links import CLIENTS, NODES, as_group, dropping
+from ..network import PATIENCE, clock_ahead
 from .clients import Run
-from .oracle import PATIENCE
-from .processes import CLIENTS, LAB, NODES, command
 
 LIES = """wrong-product wrong-proof wrong-transfer wrong-opening bad-parcel two-faced grudging withholder garbler false-accuser staller
     mute tyrant babbler forgetful braggart forger stale-gateway false-home last-word usurper equivocator censor bad-proposer""".split()
@@ -22,41 +20,11 @@ ALONE = ["short", "plug", "leave", "grow", "decree"]
 BEARABLE = ["kill", "pause", "cut", "wipe", "rollback", "rot", "lie", "vanish"]
 DEFAULT = [it for it in dict.fromkeys(OVERLAPPING + SPOILING + ALONE) if it != "decree"]
 # Later kinds strike only if they are named, so that a seed keeps its faults.
-OVERLAPPING += ["clock"]
+OVERLAPPING += ["clock", "fail"]
 SPOILING += ["lies", "ruin"]
 ALONE += ["ruin"]
-BEARABLE += ["clock", "lies"]
+BEARABLE += ["clock", "lies", "fail"]
 FAULTS = list(dict.fromkeys(OVERLAPPING + SPOILING + ALONE))
-
-
-def nft(script):
-    return subprocess.run(["nft", "-f", "-"], input=script + "\n", text=True, check=True, stdout=subprocess.PIPE).stdout
-
-
-def isolate():
-    """Enters a network namespace with only a loopback, and marks each connection with the group that opened it."""
-    if ctypes.CDLL(None, use_errno=True).unshare(0x40000000):
-        raise RuntimeError(f"a network namespace needs root: {os.strerror(ctypes.get_errno())}")
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    marks = ", ".join(f"{it} : {it}" for it in range(CLIENTS, NODES + 300))
-    nft(f"table inet ordeal {{\n chain marks {{\n type filter hook output priority 0;\n ct state new ct mark set meta skgid map {{ {marks} }}\n}}\n}}")
-
-
-def narrow(mbit):
-    """Gives each node a line of its own, of which it is not told. What it sends waits in the kernel, as behind a home router."""
-    lines = range(NODES, NODES + 300)
-    script = ["qdisc add dev lo root handle 1: htb"]
-    for it in lines:
-        script += [f"class add dev lo parent 1: classid 1:{it:x} htb rate {mbit}mbit burst 80k quantum 65536"]
-        script += [f"qdisc add dev lo parent 1:{it:x} bfifo limit 1m"]
-    subprocess.run(["tc", "-batch", "-"], input="\n".join(script) + "\n", text=True, check=True)
-    classes = ", ".join(f"{it} : 1:{it:x}" for it in lines)
-    nft(f"add rule inet ordeal marks meta priority set meta skgid map {{ {classes} }}")
-
-
-def narrowed_bytes():
-    listed = subprocess.run(["tc", "-s", "class", "show", "dev", "lo"], text=True, check=True, stdout=subprocess.PIPE).stdout
-    return sum(map(int, re.findall(r"Sent (\d+) bytes", listed)))
 
 
 class Faults(Run):
@@ -71,12 +39,12 @@ class Faults(Run):
             victims = sorted(free, key=lambda it: rng.random() - 0.5 * (it.id in favoured))[:count]
             for node in victims:
                 node.is_claimed = True
-        fields |= {"nodes": [it.index for it in victims], "began": time.time()}
+        fields |= {"nodes": [it.index for it in victims], "began": self.record.now()}
         try:
             yield victims, fields
         finally:
             if victims:
-                self.note("fault", **fields)
+                self.record.add("fault", **fields)
             for node in victims:
                 node.is_claimed = False
 
@@ -92,7 +60,7 @@ class Faults(Run):
         """Nodes that may lie or lose data. If no more may, those that are not yet mended are struck again."""
         with self.lock:
             count = rng.choice([1, self.spare()]) if self.spare() > 0 else len(self.ailing)
-            claim = self.claim(rng, count, [it for it in among or self.nodes if (it in self.ailing) == (self.spare() <= 0)], do=do)
+            claim = self.claim(rng, count, [it for it in among or self.nodes if (it in self.ailing) == (self.spare() <= 0)], name=do)
             victims, fields = claim.__enter__()
             self.ailing |= dict.fromkeys(victims)
         try:
@@ -120,19 +88,19 @@ class Faults(Run):
 
     def kill(self, rng, meanwhile, is_bearable):
         """SIGKILL, and a restart with the disk as it was."""
-        with self.claim(rng, self.how_many(rng, is_bearable), do="kill") as (victims, _), self.down(victims):
+        with self.claim(rng, self.how_many(rng, is_bearable), name="kill") as (victims, _), self.down(victims):
             meanwhile()
 
     def crashloop(self, rng, meanwhile, is_bearable):
         """Nodes are killed again and again while they recover."""
         for _ in range(6):
-            with self.claim(rng, self.how_many(rng, is_bearable), do="crashloop") as (victims, _), self.down(victims):
+            with self.claim(rng, self.how_many(rng, is_bearable), name="crashloop") as (victims, _), self.down(victims):
                 time.sleep(rng.uniform(0, 0.5))
             time.sleep(rng.uniform(0.1, 2.5))
 
     def pause(self, rng, meanwhile, is_bearable):
         """SIGSTOP."""
-        with self.claim(rng, self.how_many(rng, is_bearable), do="pause") as (victims, _):
+        with self.claim(rng, self.how_many(rng, is_bearable), name="pause") as (victims, _):
             try:
                 [it.signal(signal.SIGSTOP) for it in victims]
                 meanwhile()
@@ -141,18 +109,41 @@ class Faults(Run):
 
     def clock(self, rng, meanwhile, is_bearable):
         """Nodes restart with clocks that are seconds, a minute, an hour or a day out. This needs libfaketime."""
-        with self.claim(rng, self.how_many(rng, is_bearable), do="clock") as (victims, fields):
+        with self.claim(rng, self.how_many(rng, is_bearable), name="clock") as (victims, fields):
             fields["offset"] = rng.choice([-1, 1]) * rng.choice([6, 50, 3600, 86400])
             try:
                 for offset in (fields["offset"], 0):
                     with self.down(victims):
                         for node in victims:
-                            node.offset = offset
+                            node.environment = clock_ahead(offset) if offset else None
                     if offset:
                         meanwhile()
             finally:
                 for node in victims:
-                    node.offset = 0
+                    node.environment = None
+
+    def fail(self, rng, meanwhile, is_bearable):
+        """Reads, writes or syncs fail, once or for a while, from a restart or later. This needs a C compiler."""
+        with self.claim(rng, self.how_many(rng, is_bearable), name="fail") as (victims, fields):
+            failure = failing_disk.some_failure(rng, rng.choice(list(failing_disk.ERRORS)), is_once=rng.random() < 0.5)
+            disks = [failing_disk.FailingDisk(it.folder, self.root) for it in victims]
+            try:
+                with self.down(victims):
+                    for node, disk in zip(victims, disks):
+                        node.environment, node.may_stop = disk.environment, True
+                    if not (delay := rng.choice([0, 5])):
+                        [it.fail(failure) for it in disks]
+                if delay:
+                    time.sleep(delay)
+                    [it.fail(failure) for it in disks]
+                meanwhile()
+            finally:
+                [it.mend() for it in disks]
+                fields |= failure._asdict() | {"failed": sum(it.failed for it in disks)}
+                time.sleep(failing_disk.TIME_TO_STOP)
+                with self.down([it for it in victims if not it.is_alive()]):
+                    for node in victims:
+                        node.environment, node.may_stop = None, False
 
     def cut(self, rng, meanwhile, is_bearable):
         """Packets are dropped around an island of running nodes: all of them, one way, some, or all but the clients'."""
@@ -171,7 +162,7 @@ class Faults(Run):
 
         def rule(callers, called, only="", clients=False):
             marks, ports = [NODES + it.index for it in callers] + [CLIENTS] * clients, [port for it in called for port in it.ports]
-            return f"meta l4proto tcp ct mark {set(marks)} ct original proto-dst {set(ports)} {only} counter drop"
+            return f"ct mark {set(marks)} ct original proto-dst {set(ports)} {only}"
 
         lossy = f"numgen random mod 100 < {loss}"
         out, back = rule(island, rest), rule(rest, island, clients=shape not in ("clients-cross", "clients-stranded", "bridge"))
@@ -182,14 +173,12 @@ class Faults(Run):
             "mute": [rule(island, rest, "ct direction original"), rule(rest, island, "ct direction reply", True)],
             "clients-stranded": [out, back, rule([], rest, clients=True)],
         }.get(shape, [out, back])
-        chain, began = f"cut{next(self.serial)}", time.time()
-        nft(f"table inet ordeal {{\n chain {chain} {{\n type filter hook input priority 0;\n" + "\n".join(rules) + "\n}\n}")
-        try:
-            yield
-        finally:
-            dropped = sum(map(int, re.findall(r"packets (\d+)", nft(f"list chain inet ordeal {chain}"))))
-            nft(f"flush chain inet ordeal {chain}\ndelete chain inet ordeal {chain}")
-            self.note("fault", do="cut", shape=shape, nodes=[it.index for it in island], began=began, dropped=dropped)
+        began = self.record.now()
+        with dropping(rules) as dropped:
+            try:
+                yield
+            finally:
+                self.record.add("fault", name="cut", shape=shape, nodes=[it.index for it in island], began=began, dropped=dropped())
 
     def wipe(self, rng, meanwhile, is_bearable):
         """A node comes back with an empty `data`, with only its identity, or without one part."""
@@ -226,12 +215,12 @@ class Faults(Run):
                             old = os.pread(file.fileno(), 512, at)
                             new = bytes(len(old)) if how == "zero" else bytes([old[0] ^ 1 << rng.randrange(8)])
                             file.truncate(at) if how == "cut" else os.pwrite(file.fileno(), new, at)
-                            fields["files"].append(f"{how} {path.relative_to(self.net)} at {at}")
+                            fields["files"].append(f"{how} {path.relative_to(self.network.home)} at {at}")
         meanwhile()
 
     def plug(self, rng, meanwhile, is_bearable):
         """Every node dies as a receipt arrives, and t lose their disks."""
-        with self.spoil(rng, "wipe") as (losers, _), self.claim(rng, len(self.nodes), do="plug") as (others, _):
+        with self.spoil(rng, "wipe") as (losers, _), self.claim(rng, len(self.nodes), name="plug") as (others, _):
             sent = [self.fresh(rng, self.enrol(rng)) for _ in range(3)]
             left = self.send(sent, self.devices[0], timeout=10)
             with self.down(losers + others):
@@ -245,26 +234,27 @@ class Faults(Run):
         ids = set()
         for members in self.seated(before):
             ids |= set(sorted(members, key=lambda it: (it not in ids, it in before["council"], it))[: self.t + 1])
-        with self.claim(rng, len(ids), [it for it in self.nodes if it.id in ids], do="short") as (victims, _):
+        with self.claim(rng, len(ids), [it for it in self.nodes if it.id in ids], name="short") as (victims, _):
             try:
                 [it.signal(signal.SIGSTOP) for it in victims]
                 time.sleep(0.3)
-                began, sent = time.time(), [self.fresh(rng, self.enrol(rng)) for _ in range(6)]
+                began, sent = self.record.now(), [self.fresh(rng, self.enrol(rng)) for _ in range(6)]
                 self.unsettled += self.send(sent, self.devices[1], timeout=4)
-                ended, after = time.time(), self.look() or before
+                ended, after = self.record.now(), self.look() or before
                 if len(victims) == len(ids) and self.seated(after) == self.seated(before):
-                    self.note("short", began=began, ended=ended)
+                    self.record.add("short", began=began, ended=ended)
             finally:
                 [it.signal(signal.SIGCONT) for it in victims]
 
     def lie(self, rng, meanwhile, is_bearable, is_mixed=False):
         """Nodes run as one of the liars of `ledgerline-lab`, and then come back honest."""
         with self.spoil(rng, "lie") as (victims, fields), self.down(victims):
-            fields["kind"], self.has_lied = rng.choice(rng.choice([LIES, LIES[:6]])), True
+            fields["lie"], self.has_lied = rng.choice(rng.choice([LIES, LIES[:6]])), True
             for node in victims:
-                kind = rng.choice([*LIES, "scribbler", "deserter", "misleader"]) if is_mixed else fields["kind"]
-                self.note("liar", id=node.id, kind=kind)
-                if not command("corrupt", self.net, node.index, kind, program=LAB, group=NODES + node.index)["code"]:
+                kind = rng.choice([*LIES, "scribbler", "deserter", "misleader"]) if is_mixed else fields["lie"]
+                self.record.add("liar", id=node.id, lie=kind)
+                command = [self.network.lab, "corrupt", self.network.home, str(node.index), kind]
+                if not commands.run(command, self.record.now, PATIENCE, group=as_group(NODES + node.index))["exit"]:
                     node.adopt(is_stray=False)
             try:
                 meanwhile(), time.sleep(5)
@@ -287,23 +277,22 @@ class Faults(Run):
     def leave(self, rng, meanwhile, is_bearable):
         """t+1 nodes give notice, and are destroyed the moment that `leave` returns."""
         self.add(self.t + 1)
-        with self.claim(rng, self.t + 1, [it for it in self.nodes if it not in self.ailing], do="leave") as (victims, _):
-            out = command("local", "leave", self.net, *(it.index for it in victims), timeout=PATIENCE + 60)
-            self.note("leave", **out)
-            with self.down([] if out["code"] else victims):
-                for node in [] if out["code"] else victims:
+        with self.claim(rng, self.t + 1, [it for it in self.nodes if it not in self.ailing], name="leave") as (victims, _):
+            out = self.operate("leave", "local", "leave", self.network.home, *(it.index for it in victims), timeout=PATIENCE + 60)
+            with self.down([] if out["exit"] else victims):
+                for node in [] if out["exit"] else victims:
                     node.is_gone = True
                     node.erase("data", "epoch-keys")
 
     def grow(self, rng, meanwhile, is_bearable):
         """Once in a run, enough nodes join for a partition to split."""
         self.o.size += self.n + 1
-        self.note("fault", do="grow", nodes=[], began=time.time())
+        self.record.add("fault", name="grow", nodes=[], began=self.record.now())
 
     def decree(self, rng, meanwhile, is_bearable):
         """f+1 of the council lose its files, and no shares of trips. All nodes run while the groups decree a new one."""
         council = [it for it in self.nodes if it.id in (self.look() or self.status)["council"]]
-        with self.claim(rng, self.f + 1, council, do="decree") as (victims, _):
+        with self.claim(rng, self.f + 1, council, name="decree") as (victims, _):
             with self.down(victims):
                 [it.erase("data/council") for it in victims]
             self.recover()
@@ -316,7 +305,7 @@ class Faults(Run):
             status = self.look() or self.status
             council = [it for it in self.nodes if it.id in status["council"]]
             spare = min(self.t - sum(it.is_gone for it in self.ailing), sum(bool(it.pid) for it in self.nodes) - len(council))
-            with self.claim(rng, self.f + 1, council, do="decree") as (victims, _), self.claim(rng, spare, do="kill") as (silent, _):
+            with self.claim(rng, self.f + 1, council, name="decree") as (victims, _), self.claim(rng, spare, name="kill") as (silent, _):
                 with self.down(silent):
                     with self.down(old + victims):
                         [it.erase("data/council") for it in victims]
@@ -328,7 +317,7 @@ class Faults(Run):
         running = {it: it.pid for it in self.nodes if it.pid}
         for node in running:
             node.pid = None
-        self.note("recover", **command("local", "recover", self.net, timeout=PATIENCE))
+        self.operate("recover", "local", "recover", self.network.home, timeout=PATIENCE)
         for node, pid in running.items():
             node.pid = pid
             if not node.is_alive():
@@ -337,7 +326,7 @@ class Faults(Run):
                 node.start()
 
     def add(self, count):
-        self.note("add", **command("local", "add", self.net, count, timeout=PATIENCE))
+        self.operate("add", "local", "add", self.network.home, count, timeout=PATIENCE)
         self.enlist()
         for folder in [*self.devices, *self.analysts, self.reader, self.watcher, self.office]:
             self.hint(folder)

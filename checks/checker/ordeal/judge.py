@@ -6,10 +6,12 @@ import math
 import re
 from collections import Counter, defaultdict
 
-from checker.memory import LIMIT_MB
-
-from .oracle import ENOUGH, PATIENCE, differences, fit, gains, trip
-from .plants import PLANTS
+from ..commands import flattened
+from ..memory import LIMIT_MB
+from ..network import PATIENCE
+from ..promises import Report, Violation, name_of
+from .clients import lacks_signatures
+from .oracle import ENOUGH, differences, fit, gains, trip
 from .questions import STANDARD
 
 
@@ -27,19 +29,30 @@ class Clock:
         return self.highest[at - 1] if at else -1
 
 
+def legible(event):
+    """Sets apart, as `noise`, what a command printed that is not JSON."""
+    lines = event.get("lines", [])
+    return event | {"lines": [it for it in lines if "garbled" not in it], "noise": [it for it in lines if "garbled" in it]}
+
+
 class Judge:
     def __init__(self, events):
-        self.of, self.found, self.counts = defaultdict(list), [], Counter()
+        self.of, self.report = defaultdict(list), Report()
+        self.counts = self.report.counts
         for event in events:
-            self.of[event["what"]].append(event)
+            self.of[event["kind"]].append(legible(flattened(event)))
         self.start, self.run = events[0]["at"], events[0]
         self.trips = {int(number): trip(it["driver"], row) for it in self.of["trips"] for number, row in it["rows"].items()}
         self.storms = [(it["began"], it["at"]) for it in self.of["round"] if not it["is_bearable"]]
-        for check in (self.receipts, self.exclusions, self.jobs, self.versions, self.editions, self.sums, self.exhibits, self.network, self.commands):
+        for check in (self.receipts, self.exclusions, self.jobs, self.versions, self.editions, self.sums, self.exhibits, self.network, self.commands, self.coverage):
             check()
+        self.report.violations.sort(key=lambda it: it.at)
 
     def broke(self, promise, when, text):
-        self.found.append((promise, when - self.start, text))
+        self.report.violations.append(Violation(name_of(promise), when, f"{promise}: {text}"))
+
+    def amid_decree(self, began, ended):
+        return any(it["began"] < ended and began < it["at"] for it in self.of["recover"])
 
     def in_storm(self, began, ended, after=0):
         return any(first < ended and began < last + after for first, last in self.storms)
@@ -85,7 +98,7 @@ class Judge:
                 name = self.trips[number]["driver"]
                 self.unknown[name] = min(self.seen.before(sent), self.unknown.get(name, math.inf))
         for load in self.of["bad-load"]:
-            if any("position" in it for it in load["lines"]) or load["code"] == 0:
+            if any("position" in it for it in load["lines"]) or load["exit"] == 0:
                 self.broke("P52", load["at"], "a contribution with a duration of 0 s was acknowledged")
 
     def exclusions(self):
@@ -99,6 +112,10 @@ class Judge:
             self.made.append(it | {"low": self.seen.before(it["began"]), "high": min(bounds, default=math.inf)})
             if tries and any(line.get("event") == "unchanged" for line in tries[0]["lines"]):
                 self.broke("P26", tries[0]["at"], f"{it['driver']} has saved trips, and `withdraw` said that it has none")
+            signed = [out for out in tries if out["exit"] == 0] if it["signers"] else []
+            for first, last in zip(signed, signed[it["signers"] - 1 :]):
+                if lacks_signatures(last) and not self.amid_decree(first["began"], last["at"]):
+                    self.broke("P26", last["at"], f"a majority signed to exclude {it['driver']}, with no decree between, and that was too few")
         self.counts["exclusions"] = len(confirmed)
 
     def eras(self, count):
@@ -138,10 +155,10 @@ class Judge:
                 job = self.job[name]
                 job["lines"] += [it for it in out["lines"] if it.get("job") == name]
                 job["refusals"] += [it | {"began": out["began"]} for it in out["lines"] if it["event"] == "refused"]
-                job |= {"ask": out, "question": out["question"]} if out["what"] == "ask" else {}
-            elif out["code"] == 3:
-                self.refusal(None, {"ask": out, "lines": []}, {"reason": out["errors"], "seen": out["at"], "began": out["began"]})
-        listings = [it for it in self.of["jobs"] if it["is_all"] and it["code"] == 0]
+                job |= {"ask": out, "question": out["question"]} if out["kind"] == "ask" else {}
+            elif out["exit"] == 3:
+                self.refusal(None, {"ask": out, "lines": []}, {"reason": out["stderr"], "seen": out["at"], "began": out["began"]})
+        listings = [it for it in self.of["jobs"] if it["is_all"] and it["exit"] == 0]
         self.listed = {it["job"]: it for it in listings[-1]["lines"]} if listings else {}
         for name, line in self.listed.items():
             asked = line["question"]
@@ -187,7 +204,7 @@ class Judge:
         if any(it != bare[0] for it in bare):
             self.broke("P16", answers[-1]["seen"], f"{label} has two different answers")
         cancels = [it for it in self.of["cancel"] if it["job"] == name]
-        is_cancelled = any(it["code"] == 0 for it in cancels)
+        is_cancelled = any(it["exit"] == 0 for it in cancels)
         if answers and (is_cancelled or line and line["state"] not in ("done", "published")):
             self.broke("P16", answers[0]["seen"], f"{label} gave its analyst an answer, and the log has it as {line['state'] if line else 'cancelled'}")
         elif is_cancelled and line and line["state"] in ("done", "published"):
@@ -195,7 +212,7 @@ class Judge:
         # That a level is thin is an output too, so the log has such a regression as done.
         if line and line["state"] == "done" and not answers and not any("too few drivers" in it["reason"] for it in job["refusals"]):
             self.broke("P34", line["seen"], f"{label} is done, and `result` did not give its answer")
-        if any(it["code"] == 0 for it in self.of["meddle"] if it["job"] == name):
+        if any(it["exit"] == 0 for it in self.of["meddle"] if it["job"] == name):
             self.broke("P44", job["lines"][0]["seen"], f"{label} was cancelled by another analyst")
 
     def refusal(self, name, job, line):
@@ -247,7 +264,7 @@ class Judge:
                 self.broke("P3", it["seen"], f"{label} has version {version}, and still waited at {it['as_of']}, after further trips")
         # A first signature that leaves a job held is in the log after every receipt that was seen before it was sent.
         proofs = [(out["began"], "it was asked")] + [(job["second"], "its last signature was sent")] * (kind not in STANDARD and len(firsts) > 1)
-        proofs += [(it["began"], "a signature that found it still held was sent") for it in firsts if it["code"] == 0 and it["lines"][0]["held"]]
+        proofs += [(it["began"], "a signature that found it still held was sent") for it in firsts if it["exit"] == 0 and it["lines"][0]["held"]]
         for when, why in proofs:
             if (position := self.acked.before(when)) > version:
                 missed = sum(len(rows) for (_, _, at), rows in self.uploads.items() if version < at <= position)
@@ -298,15 +315,15 @@ class Judge:
                         self.broke("P38", job["answer"]["seen"], f"job {name[:8]} ran unreviewed, though {pair} gained {trips} trips, or too few drivers")
 
     def exhibits(self):
-        for out in (it for it in self.of["export"] if it["code"]):
-            self.broke("P42", out["at"], f"job {out['job'][:8]} could not be exported: {out['errors']}")
+        for out in (it for it in self.of["export"] if it["exit"]):
+            self.broke("P42", out["at"], f"job {out['job'][:8]} could not be exported: {out['stderr']}")
         for out in self.of["verify"]:
             self.counts["exhibits"] += out["flip"] is None
             answer = self.job[out["job"]]["answer"] or {}
             shown = {"since": answer.get("since")} | (out["lines"] or [{}])[0]
-            if out["code"] and out["flip"] is None:
-                self.broke("P42", out["at"], f"the exhibit of job {out['job'][:8]} is refused: {out['errors']}")
-            elif not out["code"] and any(shown.get(key) != value for key, value in answer.items() if key not in ("event", "seen")):
+            if out["exit"] and out["flip"] is None:
+                self.broke("P42", out["at"], f"the exhibit of job {out['job'][:8]} is refused: {out['stderr']}")
+            elif not out["exit"] and any(shown.get(key) != value for key, value in answer.items() if key not in ("event", "seen")):
                 self.broke("P42", out["at"], f"the exhibit of job {out['job'][:8]}, with bit {out['flip']} changed, shows another answer")
 
     def network(self):
@@ -321,14 +338,14 @@ class Judge:
             if not it["met"] or it["promise"] == "P17" and it["at"] - it["began"] > PATIENCE:
                 self.broke(it["promise"], it["began"], f"not in {it['at'] - it['began']:.0f} s: {it['demand']}")
         for what, promise in (("leave", "P20"), ("add", "P21"), ("recover", "P49"), ("recheck", "P46")):
-            for out in (it for it in self.of[what] if it["code"]):
-                self.broke(promise, out["at"], f"`{what}` exited with {out['code']}: {out['errors'].strip()}")
+            for out in (it for it in self.of[what] if it["exit"]):
+                self.broke(promise, out["at"], f"`{what}` exited with {out['exit']}: {out['stderr'].strip()}")
         liars = {it["id"]: it["at"] for it in reversed(self.of["liar"])}
         named = {line["node"]: line["seen"] for out in reversed(self.of["verdicts"]) for line in out["lines"]}
         self.counts["verdicts"] = len(named)
         for node in (node for node, when in named.items() if when < liars.get(node, math.inf)):
             self.broke("P45", named[node], f"node {node[:8]} was named while honest")
-        caught = {it["id"]: it["when"] for it in sorted(self.of["caught"], key=lambda it: -it["when"]) if it["by"] not in liars}
+        caught = {it["node"]: it["when"] for it in sorted(self.of["caught"], key=lambda it: -it["when"]) if it["finder"] not in liars}
         for node, when in caught.items():
             by = next((seen for name, seen in named.items() if name.startswith(node)), math.inf)
             if not any(name.startswith(node) and since < when for name, since in liars.items()):
@@ -337,49 +354,41 @@ class Judge:
                 self.broke("P8", when, f"node {node[:8]} was caught, and named {'never' if by == math.inf else f'{by - when:.0f} s later'}")
         for it in self.of["died"]:
             self.broke("P50", it["at"], f"node {it['node']} stopped by itself, with {it['code']}: {it['last'].strip().splitlines()[-1:]}")
-        for it in {re.sub(r"\d+", "", it["text"])[:200]: it for it in self.of["panic"]}.values():
-            self.broke("P50", it["at"], f"node {it['node']} panicked: {it['text'].strip()}")
+        for it in self.of["crash"]:
+            for text in {re.sub(r"\d+", "", text)[:300]: text for text in it["found"]}.values():
+                self.broke("P50", it["at"], text)
         for it in self.of["memory"]:
             self.counts["most memory of a node, in MB"] = it["megabytes"]
             if it["megabytes"] > LIMIT_MB:
                 self.broke("P53", it["at"], f"a node had {it['megabytes']} MB")
 
     def commands(self):
-        for what, out in ((what, it) for what, events in self.of.items() for it in events if "noise" in it):
-            text = f"`{what}` exited with {out['code']}: {out['errors'].strip()[-200:]}"
-            if out.get("hung"):
+        for what, out in ((what, it) for what, events in self.of.items() for it in events if "stderr" in it):
+            text = f"`{what}` exited with {out['exit']}: {out['stderr'].strip()[-200:]}"
+            if out["exit"] == -9 and not out["killed"]:
                 self.broke("P50", out["at"], f"`{what}` was still running 45 s after its timeout of {out['timeout']} s")
-            elif out.get("killed"):
-                self.counts["clients killed"] += out["code"] < 0
-            elif out["noise"] or out["code"] not in (0, 2, 3, 4) or "panicked" in out["errors"]:
+            elif out["exit"] == -9:
+                self.counts["clients killed"] += 1
+            elif out["noise"] or out["exit"] not in (0, 2, 3, 4) or "panicked" in out["stderr"]:
                 self.broke("P51", out["at"], text)
-            elif out["code"] == 2 and what in ("load", "ask", "result", "exclude", "approve", "cancel"):
+            elif out["exit"] == 2 and what in ("load", "ask", "result", "exclude", "approve", "cancel"):
                 self.broke("P51", out["at"], f"on good input, {text}")
-            elif out["code"] == 3 and what in ("load", "exclude"):
+            elif (what, out["exit"]) == ("exclude", 3) and "signatures void" in out["stderr"] and self.amid_decree(out["began"], out["at"]):
+                self.counts["petitions that a decree overtook"] += 1
+            elif out["exit"] == 3 and what in ("load", "exclude"):
                 self.broke("P17", out["at"], f"on good input, {text}")
-            elif out["code"] in (3, 4) and not out["errors"].strip():
+            elif out["exit"] in (3, 4) and not out["stderr"].strip():
                 self.broke("P6", out["at"], f"`{what}` gave up without a reason")
             if what == "outsider" and any(it.get("event") in ("admitted", "held", "done") for it in out["lines"]):
                 self.broke("P47", out["at"], "an analyst for whom no group vouches had a job taken")
 
-
-def report(path, plant=None):
-    """Prints the violations by promise, and the run's figures last. Returns the exit code."""
-    with open(path) as file:
-        events = [json.loads(line) for line in file]
-    if plant:
-        PLANTS[plant](events)
-    judge = Judge(events)
-    by_promise = defaultdict(list)
-    for promise, when, text in sorted(judge.found, key=lambda it: (int(it[0][1:]), it[1])):
-        by_promise[promise].append(f"VIOLATION {promise} at {when:.0f} s: {text[:420]}")
-    for promise, texts in by_promise.items():
-        print(*texts[:5], *[f"  and {len(texts) - 5} more of {promise}"] * (len(texts) > 5), sep="\n")
-    for it in judge.of["own-error"][:3]:
-        print("the driver itself failed:", it["trace"])
-    last = judge.of["status"][-1] if judge.of["status"] else {"partitions": [], "epoch": 0, "term": 0}
-    print("faults:", ", ".join(f"{name} {count}" for name, count in Counter(it["do"] for it in judge.of["fault"]).most_common()) or "none")
-    print(f"epochs {last['epoch']}, terms {last['term']}, partitions {len(last['partitions'])}, handoffs {sum(it['handoffs'] for it in last['partitions'])},",
-          f"trips {len(judge.position)}, jobs {len(judge.job)},", ", ".join(f"{name} {count}" for name, count in sorted(judge.counts.items())))
-    print(f"{len(judge.found)} violations" + "".join(f", {len(texts)} of {promise}" for promise, texts in by_promise.items()))
-    return 1 if judge.found else 2 if judge.of["own-error"] else 0
+    def coverage(self):
+        self.counts.update(f"faults: {it['name']}" for it in self.of["fault"])
+        for field, name in (("dropped", "packets dropped"), ("failed", "calls on a disk that failed")):
+            self.counts[name] = sum(it.get(field, 0) for it in self.of["fault"])
+        self.counts.update(trips=len(self.position), jobs=len(self.job))
+        for last in self.of["status"][-1:]:
+            handoffs = [it["handoffs"] for it in last["partitions"]]
+            self.counts.update(epochs=last["epoch"], terms=last["term"], partitions=len(handoffs), handoffs=sum(handoffs))
+        for it in self.of["own-error"]:
+            self.report.violations.append(Violation("coverage", it["at"], f"the checker itself failed: {it['trace'][-800:]}"))

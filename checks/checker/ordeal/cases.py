@@ -1,6 +1,6 @@
 """Narrow orders of events that random faults seldom meet, each on a calm network under the default rules.
 
-    checks/python -m ordeal.cases [NAME...]
+    checks/python -m checker cases --binary PROGRAM [NAME...]
 
 Each case returns whether its promise held, and what it saw. They need root, `ip`, `nft` and libfaketime.
 """
@@ -11,28 +11,22 @@ import random
 import shutil
 import signal
 import subprocess
-import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from checker.network import clock_ahead
-
-from .__main__ import options
-from .faults import isolate
-from .oracle import PATIENCE
-from .processes import BIN
+from ..network import PATIENCE, clock_ahead
+from .command import parser, staged
 from .questions import CENSUS, MEDIANS, query
-from .rounds import Ordeal
 
 CASES = {}
 
 
 def case(nodes, council=4):
     def register(script):
-        CASES[script.__name__] = script, f"--nodes {nodes} --council {council} --epoch 14400 --edition 0"
+        CASES[script.__name__] = script, f"--nodes {nodes} --council {council} --epoch 4h --edition 0"
 
     return register
 
@@ -49,7 +43,7 @@ def event(out, name):
 
 def contribute(run, rng, drivers, trips):
     sent = [run.fresh(rng, run.enrol(rng), count=trips) for _ in range(drivers)]
-    need(run.settle(sent, rng, time.time() + PATIENCE), "some trips were not saved")
+    need(run.settle(sent, rng, run.record.now() + PATIENCE), "some trips were not saved")
     return sent
 
 
@@ -62,7 +56,7 @@ def missing(run, rng, *flags):
     """How many of all the trips that were ever sent a census lacks, and what it excludes."""
     contribute(run, rng, 12, 1)  # for its edition
     out = approved(run, *flags)
-    done = need(event(out, "done"), out["errors"])
+    done = need(event(out, "done"), out["stderr"])
     return len(run.trips) - done["rows"][0][0], done["excluded"]
 
 
@@ -94,10 +88,10 @@ def stale_receipt(run, rng):
 
     def withdraw():
         for driver in [name, *(it[0] for it in others)]:
-            need(run.client("exclude", run.devices[0], "withdraw", "--driver-id", driver)["code"] == 0, "a withdrawal failed")
+            need(run.client("exclude", run.devices[0], "withdraw", "--driver-id", driver)["exit"] == 0, "a withdrawal failed")
 
     unsaved = leave_alone(run, members(run)[0], withdraw, lambda _: run.send([(name, 1, numbers)], device, timeout=15))
-    need(run.settle(unsaved, rng, time.time() + PATIENCE), "the file was never saved")
+    need(run.settle(unsaved, rng, run.record.now() + PATIENCE), "the file was never saved")
     lost = missing(run, rng)[0] - 90
     return lost == 0, f"{50 - lost} of the 50 trips that were sent again are counted"
 
@@ -150,7 +144,7 @@ def answered_then_cancelled(run, rng):
         cancel = lambda job: cancels.append(run.helpers.submit(lambda: time.sleep(delay) or run.cancel(job)))  # noqa: E731
         done = event(run.ask(MEDIANS, run.analysts[0], on_job=cancel), "done")
         answered += [done["job"]] if done else []
-        was_late = any([it.result()["code"] for it in cancels])
+        was_late = any([it.result()["exit"] for it in cancels])
         delay *= 1.3 if not done else 0.8 if was_late else 1
     time.sleep(2)
     states = {line["job"]: line["state"] for line in run.listing()["lines"]}
@@ -168,29 +162,29 @@ def empty_disk(run, rng):
     time.sleep(10)
     is_whole = bool(run.demand("P19", "every partition has n holders", run.is_whole))
     with run.down([other]):
-        code = run.ask(MEDIANS, run.analysts[0], timeout=PATIENCE)["code"]
+        code = run.ask(MEDIANS, run.analysts[0], timeout=PATIENCE)["exit"]
     return is_whole and code == 0, f"its partition is {'whole' if is_whole else 'short'}, and with another member down a median exits with {code}"
 
 
 @case(nodes=5)
 def old_result(run, rng):
     """P34: an hour and 256 jobs later, `result` still gives an answer. To save the hour, the job is asked with a slow clock."""
-    command = [BIN, "--json", "--timeout", "30s", "--network", run.analysts[0], *MEDIANS["args"]]
+    command = run.network.command(MEDIANS["args"], run.analysts[0], 30)
     job = json.loads(subprocess.check_output(command, env=clock_ahead(-3585)).splitlines()[-1])["job"]
     need(event(run.collect(job), "done"), "no answer at first")
     time.sleep(16)
     with ThreadPoolExecutor(6) as pool:
-        need(not any(pool.map(lambda _: run.ask(MEDIANS, run.analysts[1])["code"], range(260))), "a later job failed")
+        need(not any(pool.map(lambda _: run.ask(MEDIANS, run.analysts[1])["exit"], range(260))), "a later job failed")
     time.sleep(1)
     out = run.collect(job)
-    return bool(event(out, "done")), f"`result` exits with {out['code']}"
+    return bool(event(out, "done")), f"`result` exits with {out['exit']}"
 
 
 @case(nodes=5)
 def stale_result(run, rng):
     """P34, P51: `result` can reach only a node that has missed the job. It may give up, but not say that there is none."""
     ask = lambda: need(event(run.ask(MEDIANS, run.analysts[0]), "done"), "no answer")["job"]  # noqa: E731
-    code = leave_alone(run, run.nodes[-1], ask, lambda job: run.collect(job, timeout=15))["code"]
+    code = leave_alone(run, run.nodes[-1], ask, lambda job: run.collect(job, timeout=15))["exit"]
     return code in (0, 4), f"`result` exits with {code}"
 
 
@@ -201,14 +195,14 @@ def lost_batches(run, rng):
     part = need(run.demand("P19", "every partition has n holders", run.is_whole), "a partition is short")["partitions"][0]
     with run.down(victims := [it for it in run.nodes if it.id in part["members"]][:3]):
         [it.erase("data/seats") for it in victims]
-    if approved(run, timeout=40)["code"] == 0:
+    if approved(run, timeout=40)["exit"] == 0:
         return False, "a census was answered with one holder left"
     for key in run.groups[: len(run.groups) // 2 + 1]:
-        if (out := run.client("exclude", run.office, "group", "--key", key, "exclude", "--lost", part["id"], run.root / "petition"))["code"]:
-            return False, f"the groups could not give the batches up: {out['errors']}"
+        if (out := run.client("exclude", run.office, "group", "--key", key, "exclude", "--lost", part["id"], run.root / "petition"))["exit"]:
+            return False, f"the groups could not give the batches up: {out['stderr']}"
     with run.down(rng.sample(run.nodes, 6)):
         pass
-    if approved(run)["code"] != 3:
+    if approved(run)["exit"] != 3:
         return False, "a job without --without-lost was not refused"
     lacks = []
     for _ in range(3):
@@ -216,7 +210,7 @@ def lost_batches(run, rng):
         if not any(it["reason"] == "lost" for it in excluded):
             return False, "an answer does not list the loss"
         lacks.append(count)
-        if not run.settle(files, rng, time.time() + PATIENCE):
+        if not run.settle(files, rng, run.record.now() + PATIENCE):
             return False, "the files could not be sent again"
         with run.down(rng.sample(run.nodes, 6)):
             time.sleep(2)
@@ -256,7 +250,7 @@ def lone_withdrawal(run, rng):
     """P26: a withdrawal that no other joins takes effect after a month, and not before."""
     with calendar(run, rng) as leap:
         [(name, *_)], seen = contribute(run, rng, 1, 50), []
-        need(run.client("exclude", run.devices[0], "withdraw", "--driver-id", name)["code"] == 0, "the withdrawal failed")
+        need(run.client("exclude", run.devices[0], "withdraw", "--driver-id", name)["exit"] == 0, "the withdrawal failed")
         for days in (29.5, 30.5):
             await_epoch(run, leap, 24 * days)
             count, excluded = missing(run, rng)
@@ -272,7 +266,7 @@ def overdue_job(run, rng):
         paused = members(run)[:3]
         [it.signal(signal.SIGSTOP) for it in paused]
         out = run.ask(MEDIANS, run.analysts[0], "--detach")
-        job = need(event(out, "admitted"), out["errors"])["job"]
+        job = need(event(out, "admitted"), out["stderr"])["job"]
         state = lambda: next((it["state"] for it in run.listing()["lines"] if it["job"] == job), None)  # noqa: E731
         need(run.demand("P17", "the job runs", lambda _: state() == "running"), "the job never began")
         leap(3.9)
@@ -282,27 +276,19 @@ def overdue_job(run, rng):
         run.demand("P44", "the job is refused", lambda _: state() == "refused")
         [it.signal(signal.SIGCONT) for it in paused]
         need(run.demand("P19", "every partition has n holders", run.is_whole), "a partition is short")
-        codes = run.ask(MEDIANS, run.analysts[0], timeout=PATIENCE)["code"], run.collect(job)["code"]
+        codes = run.ask(MEDIANS, run.analysts[0], timeout=PATIENCE)["exit"], run.collect(job)["exit"]
     return (early, codes) == ("running", (0, 3)), f"it is {early} after 3.9 hours. Later a new job and its `result` exit with {codes}"
 
 
-def holds(name):
+def holds(binary, name):
     script, arguments = CASES[name]
-    run = Ordeal(options(arguments.split()), Path(tempfile.mkdtemp(prefix=f"{name}-")))
+    folder = Path(tempfile.mkdtemp(prefix=f"ledgerline-{name}-"))
     try:
-        run.set_up()
-        has_held, seen = script(run, random.Random(1))
+        with staged(parser().parse_args([f"--binary={binary}", *arguments.split()]), folder) as run:
+            has_held, seen = script(run, random.Random(1))
         print(f"{name} {'passes' if has_held else 'FAILS'}: {seen}", flush=True)
         return has_held
     except RuntimeError as error:
         print(f"{name} has NO VERDICT: {error}", flush=True)
     finally:
-        run.stop()
-        run.helpers.shutdown(cancel_futures=True)
-        shutil.rmtree(run.root, ignore_errors=True)
-
-
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    isolate()
-    sys.exit(0 if all([holds(name) for name in sys.argv[1:] or CASES]) else 1)
+        shutil.rmtree(folder, ignore_errors=True)

@@ -1,27 +1,25 @@
 """Rounds of faults, and what is demanded after each and at the end."""
 
-import json
 import os
 import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
-from datetime import datetime
+from contextlib import contextmanager
 
-from .clients import Stuck
+from ..inspection import read_logs
+from ..network import PATIENCE
+from ..stage import Stuck
 from .faults import ALONE, BEARABLE, OVERLAPPING, SPOILING, Faults
-from .oracle import PATIENCE
-from .processes import command
 from .questions import MEDIANS
 
 
 class Ordeal(Faults):
     def demand(self, promise, what, holds, patience=PATIENCE):
-        began = time.time()
-        while not (met := holds(began + patience)) and time.time() < began + patience:
+        began = self.record.now()
+        while not (met := holds(began + patience)) and self.record.now() < began + patience:
             time.sleep(0.5)
-        self.note("demand", promise=promise, demand=what, began=began, met=bool(met))
+        self.record.add("demand", promise=promise, demand=what, began=began, met=bool(met))
         return met
 
     def demand_progress(self, rng, when):
@@ -33,8 +31,8 @@ class Ordeal(Faults):
                 self.unsettled += sent
                 return False
             self.give_back(*(it[0] for it in sent))
-            left = lambda: max(2, min(60, deadline - time.time()))  # noqa: E731
-            return self.census(self.quiet.is_set(), timeout=left()) and self.ask(MEDIANS, self.analysts[0], timeout=left())["code"] == 0
+            left = lambda: max(2, min(60, deadline - self.record.now()))  # noqa: E731
+            return self.census(self.quiet.is_set(), timeout=left()) and self.ask(MEDIANS, self.analysts[0], timeout=left())["exit"] == 0
 
         with self.trickle(rng):
             if not self.demand("P17", f"receipts, a census and a median {when}", answered):
@@ -45,7 +43,7 @@ class Ordeal(Faults):
         """An edition needs ten new drivers, so some must go on coming once the other traffic has stopped."""
         def flow(own=random.Random(rng.random())):
             while not ended.wait(1) and self.quiet.is_set():
-                self.settle([self.fresh(own, self.enrol(own), 4) for _ in range(12)], own, time.time() + PATIENCE)
+                self.settle([self.fresh(own, self.enrol(own), 4) for _ in range(12)], own, self.record.now() + PATIENCE)
 
         ended = threading.Event()
         flowing = self.helpers.submit(flow)
@@ -74,12 +72,12 @@ class Ordeal(Faults):
         if not (status := self.demand("P19", "every partition has n holders", self.is_whole)):
             return
         for node, since in list(self.ailing.items()):
-            self.ailing[node] = since = since or status | {"at": time.time()}
+            self.ailing[node] = since = since or status | {"at": self.record.now()}
             then = {(part["id"], it["tenure"]) for part in since["partitions"] for it in (part, part["incoming"]) if it}
             still = any(node.id in it["members"] and (part["id"], it["tenure"]) in then for part in status["partitions"] for it in (part, *part["outgoing"]))
             # A share of the council's key comes back with a new term. A node that was restarted has scrubbed its disk, so the
             # log's list of holders is then the truth. Otherwise only a new committee is sure to have everything.
-            has_settled = time.time() > since["at"] + 15
+            has_settled = self.record.now() > since["at"] + 15
             is_off_council = node.id not in since["council"] + status["council"] and has_settled
             has_key = is_off_council or status["term"] >= since["term"] + 2 and not (node.is_gone and node.id in status["council"])
             if has_key and (not still or has_settled and node not in self.unscrubbed):
@@ -98,7 +96,7 @@ class Ordeal(Faults):
         is_bearable = first in BEARABLE and self.spare() > 0 and rng.random() < 0.3
         others = [it for it in self.o.faults if it in OVERLAPPING]
         chosen = [first] + (rng.choices(others, k=rng.randint(0, 3)) if others and not is_bearable and first not in ALONE else [])
-        began, striking = time.time(), []
+        began, striking = self.record.now(), []
 
         def one(name, own, delay):
             length = own.choice([2, 5, 10, 15, 1.2 * min(self.o.epoch, 30)]) * own.uniform(0.7, 1.3)
@@ -106,32 +104,32 @@ class Ordeal(Faults):
             time.sleep(delay)
             self.guarded(getattr(self, name), own, demand if is_bearable else lambda: time.sleep(length), is_bearable)
 
-        print(f"{time.time() - self.began:4.0f} s  {'bearable' if is_bearable else 'storm'}: {', '.join(chosen)}", flush=True)
+        print(f"{self.record.now() - self.began:4.0f} s  {'bearable' if is_bearable else 'storm'}: {', '.join(chosen)}", flush=True)
         try:
             for name in chosen:
                 striking.append(self.helpers.submit(one, name, random.Random(rng.random()), rng.uniform(0, 8) * bool(striking)))
             [it.exception() for it in striking]
             [it.result() for it in striking]
         finally:
-            self.note("round", began=began, faults=chosen, is_bearable=is_bearable)
+            self.record.add("round", began=began, faults=chosen, is_bearable=is_bearable)
 
     def play(self):
-        rng, self.began = random.Random(f"{self.o.seed} faults"), time.time()
-        threading.Thread(target=self.watch, daemon=True).start()
+        rng, self.began = random.Random(f"{self.o.seed} faults"), self.record.now()
+        self.helpers.submit(self.guarded, self.watch)
         for number in range(6):
             self.keep(f"driver {number}", 1.5 / self.o.pace, self.contribute)
         self.keep("withdrawals", 3 / self.o.pace, self.exclude)
         for number in range(self.o.analysts):
             self.keep(f"analyst {number}", 2 / self.o.asking, self.analyse, self.analysts[number % 3])
         try:
-            while time.time() < self.began + 60 * self.o.minutes:
+            while self.record.now() < self.began + 60 * self.o.minutes:
                 time.sleep(rng.uniform(1, 6))
                 self.strike(random.Random(rng.random()))
                 self.calm(random.Random(rng.random()))
             self.finish(rng)
         except Stuck:
             print("the network is stuck", flush=True)
-            self.note("seats", seats=self.seats())
+            self.record.add("seats", seats=self.seats())
 
     def seats(self):
         return {it.index: sorted(os.listdir(place)) for it in self.nodes if it.pid and (place := it.folder / "data/seats").exists()}
@@ -140,7 +138,7 @@ class Ordeal(Faults):
         return self.client("jobs", self.folder(f"stranger-{next(self.serial)}"), "jobs", "--limit", 10**6, *options, extra={"is_all": not options})
 
     def finish(self, rng):
-        print(f"{time.time() - self.began:4.0f} s  last checks", flush=True)
+        print(f"{self.record.now() - self.began:4.0f} s  last checks", flush=True)
         self.quiet.set()
         self.demand("P17", "every driver's upload and withdrawal ends", lambda _: not any(it.is_alive() for it in self.threads))
         self.demand_progress(rng, "at the end")
@@ -149,7 +147,7 @@ class Ordeal(Faults):
                 [self.approve(line["job"], key) for key in self.groups[:2]]
         self.demand_progress(rng, "at the end")
         with self.trickle(rng):
-            self.demand("P13", "no job is open", lambda _: (out := self.listing("--open"))["code"] == 0 and not out["lines"])
+            self.demand("P13", "no job is open", lambda _: (out := self.listing("--open"))["exit"] == 0 and not out["lines"])
         if self.o.epoch <= 120 and (start := self.look() or self.status):
             was = {it["id"]: it["handoffs"] for it in start["partitions"]}
             moved = lambda _: (now := self.look()) and all(it["handoffs"] > was.get(it["id"], 0) for it in now["partitions"])  # noqa: E731
@@ -160,7 +158,7 @@ class Ordeal(Faults):
             seats, now = self.seats(), self.look()
             kept = now and {f"partition-{part['id']}-tenure-{it['tenure']}" for part in now["partitions"] for it in (part, part["incoming"], *part["outgoing"]) if it}
             if left := now and {index: sorted(set(names) - kept) for index, names in seats.items() if set(names) - kept}:
-                self.note("seats", seats=left)
+                self.record.add("seats", seats=left)
             return now and not left
 
         self.demand("P22", "no running node keeps the folder of a released seat", is_erased, 60)
@@ -171,7 +169,7 @@ class Ordeal(Faults):
         jobs = self.listing()["lines"]
         with ThreadPoolExecutor(4) as pool:
             results = list(pool.map(lambda line: self.collect(line["job"], timeout=20), jobs))
-        done, exhibits = [it["job"] for it, out in zip(jobs, results) if out["code"] == 0], {}
+        done, exhibits = [it["job"] for it, out in zip(jobs, results) if out["exit"] == 0], {}
         for job in rng.sample(done, min(12, len(done))):
             exhibits[job] = self.root / f"{job}.exhibit"
             self.client("export", self.reader, "export", job, "--out", exhibits[job], extra={"job": job})
@@ -182,7 +180,7 @@ class Ordeal(Faults):
             content = path.read_bytes()
             for flip in [None, *rng.sample(range(8 * len(content)), 4)]:
                 path.write_bytes(content if flip is None else content[: flip // 8] + bytes([content[flip // 8] ^ 1 << flip % 8]) + content[flip // 8 + 1 :])
-                self.note("verify", **command("verify", path, "--charter", self.net / "charter"), job=job, flip=flip)
+                self.operate("verify", "verify", path, "--charter", self.network.home / "charter", extra={"job": job, "flip": flip})
             path.unlink()
 
     def stop(self):
@@ -191,12 +189,5 @@ class Ordeal(Faults):
         self.quiet.set(), self.over.set()
         for node in self.nodes:
             node.stop()
-        command("local", "down", self.net)
-        for node in (it for it in self.nodes if it.log.exists()):
-            for text in open(node.log, errors="replace"):
-                if "panicked" in text:
-                    self.note("panic", node=node.index, text=text[:600])
-                elif "caught a liar" in text:
-                    with suppress(ValueError, KeyError):
-                        line = json.loads(text)
-                        self.note("caught", by=node.id, id=line["node"], when=datetime.fromisoformat(line["timestamp"]).timestamp())
+        self.operate(None, "local", "down", self.network.home)
+        read_logs(self.record, (self.root / "logs").glob("*.log"))
