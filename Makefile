@@ -92,11 +92,12 @@ package: pages
 
 # The long form of checks/: see docs/promises.md. `make -j4 check` runs its parts side by side.
 check:
-	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy slow prying cases $(ORDEALS))
+	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy slow prying cases)
 
 CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities withdrawals editions history \
 	new-disks old-disks liars-1 liars-2 liars-3 liars-epochs liars-crashes kings full-disks cuts-4 cuts-13 \
-	soak-22 two-lies councils aimed-decrees clocks queue narrow memory large storm power power-epochs
+	soak-22 two-lies councils aimed-decrees clocks queue narrow memory large storm power power-epochs \
+	failing-disks ordeal ordeal-decrees ordeal-disks ordeal-mixed ordeal-narrow
 answers-4 := answers --questions 600
 answers-13 := answers --questions 150 --committee 13
 wide := answers --questions 120 --wide 1
@@ -146,6 +147,14 @@ cuts-13 := soak --rounds 1 --epoch 60s --committee 13 --faults cuts
 full-disks := soak --rounds 2 --faults fill-t-disks fill-too-many-disks
 power := soak --rounds 2 --faults power-cuts
 power-epochs := soak --rounds 2 --epoch 20s --faults power-cuts
+# This needs a C compiler.
+failing-disks := soak --rounds 1 --faults failing-disks
+# Overlapping faults under the default rules. They need root, iproute2, `nft` and libfaketime.
+ordeal := ordeal
+ordeal-decrees := ordeal --pace 0.6 --faults decree ruin kill pause cut
+ordeal-disks := ordeal --pace 0.6 --faults fail kill wipe
+ordeal-mixed := ordeal --committee 7 --pace 0.4 --drivers 80 --faults lies clock kill cut rollback
+ordeal-narrow := ordeal --mbit 20 --epoch 2m --pace 0.4 --drivers 80
 
 # Not parts of `make check`: the first takes many cores, and the second over an hour.
 narrow-storm := $(storm) --mbit 20
@@ -166,17 +175,9 @@ check-privacy:
 check-slow:
 	cargo test --workspace --locked --no-fail-fast --test trials --test hostile --test network -- --ignored
 
-# Overlapping faults under the default rules, judged against docs/promise-list.md. They need root, iproute2, `nft` and libfaketime.
-ORDEALS := ordeal ordeal-decrees ordeal-mixed ordeal-narrow
-ordeal-decrees := --pace 0.6 --faults decree,ruin,kill,pause,cut
-ordeal-mixed := --committee 7 --pace 0.4 --drivers 80 --faults lies,clock,kill,cut,rollback
-ordeal-narrow := --mbit 20 --epoch 120 --pace 0.4 --drivers 80
-$(addprefix check-,$(ORDEALS)): check-%: release
-	LEDGERLINE=$(TARGET)/release/ledgerline checks/python -m ordeal $($*) --seed $(SEED)
-
-# The narrow orders of events that once broke a promise. They need the same.
+# The narrow orders of events that once broke a promise. They need what the ordeals do.
 check-cases: release
-	LEDGERLINE=$(TARGET)/release/ledgerline checks/python -m ordeal.cases
+	checks/python -m checker cases --binary $(TARGET)/release/ledgerline
 
 # An analyst tries to read one trip: see docs/privacy.md.
 check-prying: release

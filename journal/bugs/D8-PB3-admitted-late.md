@@ -13,7 +13,7 @@ The checker now also holds a version to all that the log had at any position whe
 
 **Tests.** `test_a_question_about_sums_counts_all_that_was_saved_before_its_admission` in `checks/tests/test_prying.py`;
 `a_sums_job_is_admitted_before_its_test_and_runs_only_once_that_has_passed` in the ledger's rules; `checks/tests/test_editions.py`.
-The script that first showed PB3 takes its census by a template, and so has no verdict now. `stale_sums_version` in `checks/ordeal/cases.py` stands for it:
+The script that first showed PB3 takes its census by a template, and so has no verdict now. `stale_sums_version` in `checks/checker/ordeal/cases.py` stands for it:
 it passes, and on db05a7c fails with none of 37 trips counted that came before the admission.
 
 **Cost.** A question that fails the test must be asked again. `jobs --json` has a new field, `as_of`.
