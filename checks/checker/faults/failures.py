@@ -9,48 +9,48 @@ import time
 from ..failing_disk import TIME_TO_STOP, FailingDisk, Failure, some_failure
 from ..node import Node
 from ..stage import Stage
-from .losses import demand_recovery
+from .crashes import killed
 
 
 def fail(calls: str, is_once: bool, at_all: bool, stage: Stage) -> None:
     victims = stage.alive() if at_all else stage.tolerable()
     nodes = [Node(stage.network, index) for index in sorted(victims)]
-    disks = [FailingDisk(node.folder, stage.network.folder) for node in nodes]
-    for node, disk in zip(nodes, disks, strict=True):
+    disks = {node: FailingDisk(node.folder, stage.network.folder) for node in nodes}
+    for node, disk in disks.items():
         node.environment = disk.environment
-
-    def start_the_stopped() -> None:
-        for node in nodes:
-            if not node.is_alive():
-                node.start()
-
-    def work_amid(failure: Failure, from_the_start: bool) -> None:
-        stage.record.add("strike", how="fail", nodes=sorted(victims), at_start=from_the_start, **failure._asdict())
-        for node, disk in zip(nodes, disks, strict=True):
-            if from_the_start:
-                node.stop()
-            disk.fail(failure)
-        try:
-            start_the_stopped()
-            if at_all:
-                stage.try_progress()
-            else:
-                stage.demand_progress()
-            stage.linger(5)
-        finally:
-            for disk in disks:
-                disk.mend()
-
     stage.network.kill(victims)
     stage.network.start_directly(nodes)
     stage.demand_progress()
-    # Most files are read only at a start, and most are written only under work.
-    for from_the_start in (False, True):
-        work_amid(failure := some_failure(stage.rng, calls, is_once), from_the_start)
-    if not any(disk.failed for disk in disks):
-        work_amid(failure._replace(part="data/", spared=0), from_the_start=True)
-    stage.record.add("strike", how="mend", nodes=sorted(victims), failed=sum(disk.failed for disk in disks))
+    # Most files are written only under work, and most are read only at a start.
+    for at_start in (False, True):
+        strike(stage, disks, failure := some_failure(stage.rng, calls, is_once), at_start, at_all)
+    if not any(disk.failed for disk in disks.values()):
+        strike(stage, disks, failure._replace(part="data/", spared=0), at_start=True, at_all=at_all)
+    stage.record.add("strike", how="mend", nodes=sorted(victims), failed=sum(disk.failed for disk in disks.values()))
+    # With t others down, work needs the victims' shares and votes.
+    with killed(stage, stage.tolerable(among=None if at_all else stage.alive() - victims)):
+        stage.demand_progress()
+    stage.demand_holders()
+
+
+def strike(stage: Stage, disks: dict[Node, FailingDisk], failure: Failure, at_start: bool, at_all: bool) -> None:
+    stage.record.add("strike", how="fail", nodes=[node.index for node in disks], at_start=at_start, **failure._asdict())
+    try:
+        for node, disk in disks.items():
+            if at_start:
+                node.stop()
+            disk.fail(failure)
+            if at_start:
+                node.start()
+        if at_all:
+            stage.try_progress()
+        else:
+            stage.demand_progress()
+        stage.linger(5)
+    finally:
+        for disk in disks.values():
+            disk.mend()
     time.sleep(TIME_TO_STOP)
-    stage.network.start({node.index for node in nodes if not node.is_alive()})
+    stage.network.start_directly([node for node in disks if not node.is_alive()])
     stage.demand_progress()
-    demand_recovery(stage, set() if at_all else victims)
+    stage.demand_holders()
