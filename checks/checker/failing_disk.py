@@ -16,7 +16,7 @@ ERRORS = {
     "writes": [errno.EIO, errno.ENOSPC, errno.EROFS],
     "syncs": [errno.EIO, errno.ENOSPC],
 }
-PARTS = ["data/", "data/", "data/seats", "data/seats", "data/log", "data/log", "data/council", "epoch-keys"]
+PARTS = ["data/seats", "data/log", "data/council", "epoch-keys", "data/"]
 ALWAYS = 1 << 62
 # A node that stops at a failure has done so within this many seconds. Any later, it has stopped by itself.
 TIME_TO_STOP = 5
