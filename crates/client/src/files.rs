@@ -80,16 +80,24 @@ pub fn write_hints(path: &Path, peers: &[Peer]) -> Result<(), FileError> {
 
 /// Reads a key, which is the first line of its file.
 pub fn read_key(path: &Path) -> Result<Seed, FileError> {
-    let parse = |text: String| {
-        hex::FromHex::from_hex(text.split_whitespace().next().unwrap_or_default()).map(Seed).map_err(io::Error::other)
-    };
-    fs::read_to_string(path).and_then(parse).map_err(FileError::at(path))
+    let parse = |bytes: Vec<u8>| parse_key(&bytes).map_err(io::Error::other);
+    fs::read(path).and_then(parse).map_err(FileError::at(path))
+}
+
+/// The key in a file's bytes.
+pub fn parse_key(bytes: &[u8]) -> Result<Seed, hex::FromHexError> {
+    hex::FromHex::from_hex(String::from_utf8_lossy(bytes).split_whitespace().next().unwrap_or_default()).map(Seed)
+}
+
+/// What a key's file holds.
+pub fn format_key(seed: &Seed) -> Vec<u8> {
+    format!("{}\n", hex::encode(seed.0)).into()
 }
 
 /// Makes a key, in a new file.
 pub fn create_key(path: &Path) -> Result<Seed, FileError> {
     let seed = Seed::fresh();
-    create(path, format!("{}\n", hex::encode(seed.0)).as_bytes()).map(|()| seed)
+    create(path, &format_key(&seed)).map(|()| seed)
 }
 
 /// Writes a new file that only its owner can read, and waits for the disk.

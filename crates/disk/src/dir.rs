@@ -73,6 +73,20 @@ impl Dir {
         Ok(found.is_some_and(|found| identity(&found) == self.identity))
     }
 
+    /// Whether both are reached through one mount of one file system.
+    pub fn shares_mount_with(&self, other: &Self) -> bool {
+        self.identity.0 == other.identity.0 && self.mount() == other.mount()
+    }
+
+    /// Only Linux tells, from 5.8 on.
+    fn mount(&self) -> Option<u64> {
+        #[cfg(target_os = "linux")]
+        if let Ok(found) = rustix::fs::statx(&self.handle, "", AtFlags::EMPTY_PATH, rustix::fs::StatxFlags::MNT_ID) {
+            return Some(found.stx_mnt_id);
+        }
+        None
+    }
+
     /// Claims the folder until the last clone is dropped. Returns false if another handle has it.
     pub fn try_lock(&self) -> Result<bool> {
         match self.handle.try_lock() {
@@ -198,13 +212,18 @@ impl Dir {
     pub fn set_aside(&self, name: &str) -> Result<String> {
         let mut number = 0;
         loop {
-            let aside = format!("{name}{ASIDE}{number}");
+            let aside = Self::name_aside(name, number);
             if !self.has(&aside)? {
                 self.rename(name, &aside)?;
                 return self.sync().map(|()| aside);
             }
             number += 1;
         }
+    }
+
+    /// A name that [`Entry::aside_from`] knows.
+    pub fn name_aside(name: &str, label: impl std::fmt::Display) -> String {
+        format!("{name}{ASIDE}{label}")
     }
 
     /// Deletes a file, if it is there. It is durable after [`Dir::sync`].

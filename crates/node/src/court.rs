@@ -4,17 +4,14 @@
 //! redrawn committees and its own restarts. So one honest finder is enough, however long the evidence.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::fs::{self, File};
-use std::io::{Read, Seek, SeekFrom};
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use ledgerline_client::files;
 use ledgerline_client::wire::{self, Exhibit, Judge};
 use ledgerline_committee::{Committee, PublicKey, Signature, Verdict};
+use ledgerline_disk::{FileError, Found};
 use ledgerline_ledger::{Accusation, Entry, Finding, Snapshot, Statement};
 use ledgerline_sharing::Digest;
 use tokio::sync::Semaphore;
@@ -22,6 +19,7 @@ use tokio::time::sleep;
 
 use crate::{Node, NodeError, blocking, lock};
 
+const EVIDENCE: &str = "evidence";
 /// How long each member leaves it to the one before it, and the first pause between tries.
 const TURN: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
@@ -55,12 +53,23 @@ impl Court {
     /// Takes up the cases that were open when the node last stopped.
     pub async fn reopen(self: Arc<Self>) -> Result<(), NodeError> {
         self.node.caught_up().await;
-        blocking(move || {
-            let kept = fs::read_dir(self.folder()).into_iter().flatten().flatten();
-            kept.filter_map(|file| files::read::<Verdict>(&file.path()).ok()).for_each(|it| self.accuse(it.into()));
-        })
-        .await;
-        Ok(())
+        loop {
+            let court = self.clone();
+            let Err(error) = blocking(move || court.accuse_all_kept()).await else { return Ok(()) };
+            tracing::warn!(%error, "cannot yet read all the evidence that was kept");
+            sleep(LONGEST_PAUSE).await;
+        }
+    }
+
+    fn accuse_all_kept(self: &Arc<Self>) -> Result<(), FileError> {
+        let Some(folder) = self.node.folder().data_dir()?.folder(EVIDENCE)? else { return Ok(()) };
+        let accuse = |name| {
+            if let Found::Sound(verdict) = folder.decode::<Verdict>(name)? {
+                self.accuse(verdict.into());
+            }
+            Ok(())
+        };
+        folder.list()?.into_iter().map(|file| accuse(file.name)).fold(Ok(()), Result::and)
     }
 
     /// Sees to it that the log names a verdict's culprit, if the evidence holds.
@@ -109,11 +118,12 @@ impl Court {
 
     /// Serves evidence to anybody. It holds only what a liar had seen, and would be in the log if it were short.
     pub async fn exhibit(&self, Exhibit { evidence, part }: Exhibit) -> Vec<u8> {
-        let (path, turn) = (self.folder().join(evidence.to_string()), self.reading.clone().acquire_owned().await);
+        let (node, turn) = (self.node.clone(), self.reading.clone().acquire_owned().await);
         let read = move || {
-            let (_turn, mut file, mut bytes) = (turn, File::open(path)?, Vec::new());
-            file.seek(SeekFrom::Start(u64::from(part) * Exhibit::PART as u64))?;
-            file.take(Exhibit::PART as u64).read_to_end(&mut bytes).map(|_| bytes)
+            let (_turn, start) = (turn, u64::from(part) * Exhibit::PART as u64);
+            let file = node.folder().data_dir().ok()?.file(format!("{EVIDENCE}/{evidence}")).ok()??;
+            let mut bytes = vec![0; Exhibit::PART.min(file.length().ok()?.saturating_sub(start) as usize)];
+            file.read_at(start, &mut bytes).ok()?.then_some(bytes)
         };
         blocking(read).await.unwrap_or_default()
     }
@@ -128,8 +138,8 @@ impl Court {
 
     /// Writes evidence down under its hash, for whoever wants to recheck a jury. Returns whether that worked.
     fn keep(&self, verdict: &Verdict, finding: &Finding) -> bool {
-        _ = fs::create_dir_all(self.folder());
-        let written = files::replace(&self.folder().join(finding.evidence.to_string()), &wire::encode(verdict));
+        let folder = self.node.folder().data_dir().and_then(|data| data.make_folder(EVIDENCE));
+        let written = folder.and_then(|it| it.replace_unsynced(finding.evidence.to_string(), &wire::encode(verdict)));
         written.inspect_err(|error| tracing::warn!(%error, "cannot keep evidence")).is_ok()
     }
 
@@ -171,10 +181,6 @@ impl Court {
             }
         }
         Some(Accusation::Sworn { finding, jurors })
-    }
-
-    fn folder(&self) -> PathBuf {
-        self.node.folder().data().join("evidence")
     }
 }
 

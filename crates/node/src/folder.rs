@@ -12,6 +12,7 @@
 //! decree                                                   the last replacement of a lost council
 //! pledge                                                   the decrees that it has promised to wait for
 //! lock                                                     held, with its process id, by the node that runs
+//! data-is-mounted                                          there while `data` is on a disk of its own
 //! data/                                                    all that it learns; may be lost or rolled back
 //! ```
 
@@ -31,6 +32,7 @@ use ledgerline_disk::Dir;
 use ledgerline_ledger::{Councillor, Network, Signed, Vouch};
 use ledgerline_sharing::Seed;
 
+use crate::keyring::IDENTITY;
 use crate::{Config, Keyring};
 
 /// Raise it with any change to what a node keeps on disk that an older program would misread.
@@ -51,7 +53,8 @@ impl Lock {
     pub(crate) fn start_again(self) -> io::Error {
         let mut words = std::env::args_os();
         let name = words.next().unwrap_or_default();
-        let program = std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| name.clone().into());
+        let program =
+            std::env::current_exe().ok().filter(|path| path.metadata().is_ok()).unwrap_or_else(|| name.clone().into());
         Command::new(program).arg0(name).args(words).env(HEIR, "1").stdin(self.file).exec()
     }
 }
@@ -104,11 +107,7 @@ impl Folder {
 
     /// Its key.
     pub fn identity_path(&self) -> PathBuf {
-        self.path.join("identity.key")
-    }
-
-    pub(crate) fn traffic(&self) -> PathBuf {
-        self.path.join("traffic")
+        self.path.join(IDENTITY)
     }
 
     /// Its copy of the charter.
@@ -132,16 +131,19 @@ impl Folder {
 
     /// Makes a new node, and returns its name. It keeps an identity key that is there already, as from a backup.
     pub fn create(&self) -> Result<PublicKey, FileError> {
-        let (identity, format) = (self.identity_path(), self.path.join("format"));
-        if format.exists() {
+        fs::create_dir_all(&self.path).map_err(FileError::at(&self.path))?;
+        let node = Dir::make(&self.path)?;
+        let has_format = node.has("format")?;
+        if has_format {
             self.check_format()?;
         }
-        if format.exists() || fs::read_dir(self.data()).is_ok_and(|mut data| data.next().is_some()) {
+        // A new file system has that folder.
+        if has_format || node.make_folder("data")?.list()?.iter().any(|it| it.name != "lost+found") {
             return Err(FileError::at(&self.path)(io::Error::other("it holds a node already")));
         }
-        fs::create_dir_all(self.data()).map_err(FileError::at(&self.path))?;
-        let seed = if identity.exists() { self.identity() } else { files::create_key(&identity) }?;
-        files::create(&format, format!("{FORMAT}\n").as_bytes())?;
+        let seed = if node.has(IDENTITY)? { self.identity() } else { files::create_key(&self.identity_path()) }?;
+        node.create("format", format!("{FORMAT}\n").as_bytes())?;
+        self.accept_data()?;
         Ok(SigningKey::new(&seed).public())
     }
 
@@ -188,7 +190,7 @@ impl Folder {
     /// The first council, if this node was on it.
     pub fn founders(&self) -> Result<Vec<Councillor>, FileError> {
         let path = self.path.join("founders");
-        if path.exists() { files::read(&path) } else { Ok(Vec::new()) }
+        if self.dir()?.has("founders")? { files::read(&path) } else { Ok(Vec::new()) }
     }
 
     /// Gives a node its network. It can never be given another.
@@ -206,8 +208,7 @@ impl Folder {
     }
 
     fn keep(&self, name: &str, bytes: &[u8]) -> Result<(), FileError> {
-        let path = self.path.join(name);
-        files::replace_durably(&path, bytes).map_err(FileError::at(&path))
+        self.dir()?.replace(name, bytes)
     }
 
     /// The node's name.
@@ -222,16 +223,16 @@ impl Folder {
 
     /// The node's secrets.
     pub fn keys(&self) -> Result<Keyring, FileError> {
-        Keyring::open(SigningKey::new(&self.identity()?), self.path.join("epoch-keys"))
+        Keyring::open(self.identity()?, self.dir()?.clone())
     }
 
     /// Has the node ask to be relieved of its seats. It should go on running until it has been.
     pub fn leave(&self) -> Result<(), FileError> {
-        files::replace(&self.path.join("leaving"), &[])
+        self.keep("leaving", &[])
     }
 
-    pub(crate) fn is_leaving(&self) -> bool {
-        self.path.join("leaving").exists()
+    pub(crate) fn is_leaving(&self) -> Result<bool, FileError> {
+        self.dir()?.has("leaving")
     }
 
     /// The network that it belongs to.

@@ -1,18 +1,17 @@
 //! A node's secrets: the key that names it, and an epoch key for each muster whose committees still need it.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use ledgerline_client::files::{self, FileError};
+use ledgerline_client::files::{format_key, parse_key};
 use ledgerline_committee::{EpochKey, EpochSecret, Keys, SigningKey};
-use ledgerline_sharing::Seed;
-use ledgerline_store::make_durably;
+use ledgerline_disk::{Dir, Result};
+use ledgerline_sharing::{Digest, Seed};
 
 use crate::lock;
+
+pub(crate) const IDENTITY: &str = "identity.key";
+pub(crate) const EPOCH_KEYS: &str = "epoch-keys";
 
 /// An epoch key, the secrets behind it, and what its file holds.
 #[derive(Clone)]
@@ -33,23 +32,26 @@ impl Epoch {
 pub struct Keyring {
     /// Signs all that the node says.
     pub signing: SigningKey,
-    folder: PathBuf,
-    /// A file that cannot be read is `None`, and is erased like the rest.
+    identity: Seed,
+    /// The node's folder.
+    node: Dir,
+    /// A damaged file is `None`, and is erased like the rest.
     epochs: Mutex<BTreeMap<u64, Option<Epoch>>>,
-    /// Held while mending or erasing, so that no key is written again behind the eraser.
+    /// Held while making, mending or erasing, so that no key is written again behind the eraser.
     writing: Mutex<()>,
 }
 
 impl Keyring {
-    pub(crate) fn open(signing: SigningKey, folder: PathBuf) -> Result<Self, FileError> {
-        let list = || make_durably(&folder).and_then(|()| fs::read_dir(&folder)?.collect::<io::Result<Vec<_>>>());
+    /// Fails if any key is unavailable, for the node would otherwise give up the seats that were drawn with it.
+    pub(crate) fn open(identity: Seed, node: Dir) -> Result<Self> {
+        let (signing, folder) = (SigningKey::new(&identity), node.make_folder(EPOCH_KEYS)?);
         let mut epochs = BTreeMap::new();
-        for file in list().map_err(FileError::at(&folder))? {
-            if let Some(muster) = file.file_name().to_str().and_then(|name| name.parse().ok()) {
-                epochs.insert(muster, files::read_key(&file.path()).ok().map(|seed| Epoch::new(&signing, seed)));
+        for file in folder.list()? {
+            if let Ok(muster) = file.name.parse() {
+                epochs.insert(muster, read(&folder, &file.name)?.map(|seed| Epoch::new(&signing, seed)));
             }
         }
-        Ok(Self { signing, folder, epochs: epochs.into(), writing: Mutex::default() })
+        Ok(Self { signing, identity, node, epochs: epochs.into(), writing: Mutex::default() })
     }
 
     /// The secrets for a seat that was drawn with this key, unless they have been erased.
@@ -58,15 +60,15 @@ impl Keyring {
     }
 
     /// The secrets with which the node answers a muster. They are on disk when this returns, so it blocks.
-    pub fn for_muster(&self, muster: u64) -> Result<Arc<Keys>, FileError> {
+    pub fn for_muster(&self, muster: u64) -> Result<Arc<Keys>> {
+        let _writing = lock(&self.writing);
         if let Some(Some(held)) = lock(&self.epochs).get(&muster) {
             return Ok(held.secrets.clone());
         }
-        let path = self.folder.join(muster.to_string());
-        // A crash or a full disk may have left half a key, which nobody was told of.
-        _ = fs::remove_file(&path);
-        let made = Epoch::new(&self.signing, files::create_key(&path)?);
-        self.sync().map_err(FileError::at(&self.folder))?;
+        let (folder, name) = (self.node.make_folder(EPOCH_KEYS)?, muster.to_string());
+        // An earlier try may have left half a key, or a whole one that it could not sync.
+        let made = Epoch::new(&self.signing, read(&folder, &name)?.unwrap_or_else(Seed::fresh));
+        folder.overwrite(&name, &format_key(&made.seed))?;
         lock(&self.epochs).insert(muster, Some(made.clone()));
         Ok(made.secrets)
     }
@@ -78,58 +80,97 @@ impl Keyring {
         spent.map(|(&muster, _)| muster).collect()
     }
 
-    /// Mends the files of its epoch keys. This blocks.
-    pub(crate) fn mend(&self) -> io::Result<()> {
+    /// Mends the files of all its keys. This blocks.
+    pub(crate) fn mend(&self) -> Result<()> {
         let _writing = lock(&self.writing);
+        let identity = mend(&self.node, IDENTITY, &self.identity);
+        let folder = self.node.folder(EPOCH_KEYS)?.map_or_else(|| self.node.make_folder(EPOCH_KEYS), Ok)?;
         let epochs = lock(&self.epochs).clone();
-        let mut held = epochs.iter().filter_map(|(muster, held)| Some((muster.to_string(), held.as_ref()?)));
-        held.try_for_each(|(name, held)| mend(&self.folder.join(name), &held.seed))
+        let held = epochs.iter().filter_map(|(muster, held)| Some((muster.to_string(), held.as_ref()?)));
+        held.map(|(name, held)| mend(&folder, &name, &held.seed)).fold(identity, Result::and)
     }
 
-    /// Overwrites a key where it lies, and deletes it. This blocks.
-    pub(crate) fn erase(&self, muster: u64) -> io::Result<()> {
+    /// Overwrites a key where it lies, and deletes it, with whatever was set aside from its file. This blocks.
+    pub(crate) fn erase(&self, muster: u64) -> Result<()> {
         let _writing = lock(&self.writing);
         lock(&self.epochs).insert(muster, None);
-        let path = self.folder.join(muster.to_string());
-        if path.exists() {
-            let mut file = File::options().write(true).open(&path)?;
-            file.write_all(&[0; 128]).and_then(|()| file.sync_all())?;
-            fs::remove_file(&path).and_then(|()| self.sync())?;
+        if let Some(folder) = self.node.folder(EPOCH_KEYS)? {
+            let name = muster.to_string();
+            for aside in folder.list()?.iter().filter(|file| file.aside_from() == Some(&name)) {
+                folder.shred(&aside.name)?;
+            }
+            folder.shred(&name)?;
         }
         lock(&self.epochs).remove(&muster);
         Ok(())
     }
-
-    fn sync(&self) -> io::Result<()> {
-        File::open(&self.folder)?.sync_all()
-    }
 }
 
-/// Writes a key again where it lies, unless its file still gives it. This blocks.
-pub(crate) fn mend(path: &Path, seed: &Seed) -> io::Result<()> {
-    if files::read_key(path).is_ok_and(|found| found.0 == seed.0) {
-        return Ok(());
-    }
-    tracing::warn!(path = %path.display(), "a key's file is damaged, and is written again");
-    let folder = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
-    make_durably(folder)?;
-    let mut file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
-    let text = format!("{}\n", hex::encode(seed.0));
-    file.write_all(text.as_bytes()).and_then(|()| file.set_len(text.len() as u64)).and_then(|()| file.sync_all())?;
-    File::open(folder)?.sync_all()
+/// `None` if the file is absent or damaged.
+fn read(folder: &Dir, name: &str) -> Result<Option<Seed>> {
+    Ok(folder.read_back(name)?.and_then(|bytes| parse_key(&bytes).ok()))
 }
 
-#[cfg(all(test, target_os = "linux"))]
+/// Writes a key again in the file that it came from, unless that still gives it.
+fn mend(folder: &Dir, name: &str, seed: &Seed) -> Result<()> {
+    match read(folder, name) {
+        Ok(Some(found)) if found == *seed => return Ok(()),
+        // The file has no checksum. This may be rot, or a key that somebody has put there.
+        Ok(Some(other)) => {
+            let aside = Dir::name_aside(name, hex::encode(&Digest::of("key set aside", &other).0[..8]));
+            folder.overwrite(aside, &format_key(&other))?;
+        }
+        // The same bytes do a sound file no harm, and writing makes a disk replace a bad sector.
+        Ok(None) | Err(_) => {}
+    }
+    tracing::warn!(path = %folder.path().join(name).display(), "a key's file does not give it, and is written again");
+    folder.overwrite(name, &format_key(seed))
+}
+
+#[cfg(test)]
 mod tests {
+    use ledgerline_disk::faults::{self, Call};
+
     use super::*;
+
+    fn open(node: &tempfile::TempDir) -> Result<Keyring> {
+        Keyring::open(Seed([1; 32]), Dir::open(node.path())?)
+    }
 
     #[test]
     fn an_epoch_key_and_the_whole_way_to_it_are_on_disk_before_anybody_is_told_of_it() {
-        let scratch = tempfile::tempdir().unwrap();
-        let node = scratch.path().canonicalize().unwrap();
-        let synced = crate::synced::by(|| {
-            Keyring::open(SigningKey::new(&Seed([1; 32])), node.join("keys")).unwrap().for_muster(7).unwrap();
+        let (node, (sender, synced)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
+        let _watching = faults::inject(node.path(), move |call, path| {
+            sender.send((call, path.to_owned())).map_err(std::io::Error::other)
         });
-        assert!([node.join("keys/7"), node.join("keys"), node].iter().all(|it| synced.contains(it)), "{synced:?}");
+        open(&node).unwrap().for_muster(7).unwrap();
+        let calls = Vec::from_iter(synced.try_iter());
+        let is_synced = |name| calls.contains(&(Call::Sync, node.path().join(name)));
+        assert!(["epoch-keys/7", "epoch-keys", ""].into_iter().all(is_synced), "{calls:?}");
+    }
+
+    #[test]
+    fn a_key_that_cannot_be_read_is_neither_passed_over_nor_replaced() {
+        let node = tempfile::tempdir().unwrap();
+        let key = open(&node).unwrap().for_muster(7).unwrap().epoch.public();
+        for call in [Call::Open, Call::Read] {
+            let _failing = faults::fail(&node.path().join("epoch-keys/7"), call);
+            assert!(open(&node).is_err());
+        }
+        assert!(open(&node).unwrap().behind(&key).is_some());
+    }
+
+    #[test]
+    fn another_key_in_a_keys_file_is_set_aside_and_erased_with_it() {
+        let node = tempfile::tempdir().unwrap();
+        let (keys, other) = (open(&node).unwrap(), Seed([2; 32]));
+        let key = keys.for_muster(7).unwrap().epoch.public();
+        let folder = keys.node.make_folder(EPOCH_KEYS).unwrap();
+        folder.overwrite("7", &format_key(&other)).unwrap();
+        keys.mend().unwrap();
+        assert!(open(&node).unwrap().behind(&key).is_some());
+        assert!(read(&folder, &folder.list().unwrap()[1].name).unwrap() == Some(other));
+        keys.erase(7).unwrap();
+        assert_eq!(folder.list().unwrap(), []);
     }
 }

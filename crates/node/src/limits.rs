@@ -10,14 +10,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{DateTime, Datelike};
-use ledgerline_client::{files, now_ms, wire};
+use ledgerline_client::{now_ms, wire};
+use ledgerline_disk::{FileError, Found};
 use serde::{Deserialize, Serialize};
 
-use crate::{Node, NodeError, blocking, lock};
+use crate::{Folder, Node, NodeError, blocking, lock};
 
 /// The part of a limit at which the node steps aside.
 pub(crate) const NEARLY: f64 = 0.8;
 const PAUSE: Duration = Duration::from_secs(5);
+const TRAFFIC: &str = "traffic";
 const GIGABYTE: f64 = 1e9;
 const USUAL_MEMORY_GB: f64 = 4.0;
 
@@ -100,8 +102,12 @@ fn is_near(limit_gb: Option<f64>, bytes: u64) -> bool {
 
 impl Consumption {
     /// As the node's last run left it.
-    pub fn recall(path: &Path) -> Self {
-        Self { month: files::read::<Month>(path).unwrap_or_default().plus(0, now_ms()), ..Self::default() }
+    pub fn recall(folder: &Folder) -> Result<Self, FileError> {
+        let month = match folder.dir()?.decode(TRAFFIC)? {
+            Found::Sound(month) => month,
+            Found::Absent | Found::Damaged => Month::default(),
+        };
+        Ok(Self { month: month.plus(0, now_ms()), ..Self::default() })
     }
 }
 
@@ -114,7 +120,7 @@ pub(crate) async fn meter(node: Arc<Node>) -> Result<(), NodeError> {
         let total = traffic.sent + traffic.received;
         let month = before.month.plus(total - std::mem::replace(&mut counted, total), now_ms());
         let disk_bytes = blocking(move || {
-            _ = files::replace(&folder.traffic(), &wire::encode(&month));
+            _ = folder.dir().and_then(|it| it.replace_unsynced(TRAFFIC, &wire::encode(&month)));
             size_of_tree(&folder.data())
         });
         let disk_bytes = disk_bytes.await;

@@ -15,12 +15,13 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// Sees to it that the roster has this node: at its present address, and with a key for the latest muster. A
 /// node that others cannot reach says nothing, and so is absent from the next muster on.
 pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), NodeError> {
-    let mut farewell = false;
+    let (mut farewell, mut wants_to_go) = (false, false);
     loop {
         let current = node.caught_up().await;
         let is_unfit = node.pressing_limit().is_some() || node.ailments.disk_fails();
         let must_go = is_unfit || current.state.roster().is_revoked(&node.id());
-        let (muster, leaving) = (current.state.muster(), must_go || node.folder().is_leaving());
+        wants_to_go = node.folder().is_leaving().unwrap_or(wants_to_go);
+        let (muster, leaving) = (current.state.muster(), must_go || wants_to_go);
         match announce(&node, &current, &vouch, leaving).await {
             Ok(()) | Err(Rejection::Repeated | Rejection::Premature | Rejection::Unreached) => {}
             // It has let go, and may still have shares to erase.

@@ -25,11 +25,14 @@ use crate::relay::Relay;
 use crate::seat::{Ailments, Seating};
 use crate::tap::{Tap, Untapped};
 use crate::tasks::Tasks;
-use crate::{Folder, Lock, Node, limits, lookout, membership, reach, status};
+use crate::{Folder, Lock, Node, limits, lookout, membership, mount, reach, status};
 
 /// A process that was just killed holds its folder for a moment longer.
 const LOCK_TRIES: u32 = 500;
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
+/// A call that fails at the start may not fail again, and nothing may be there to start the node anew.
+const START_TRIES: u32 = 5;
+const START_PAUSE: Duration = Duration::from_secs(1);
 
 /// Why a node cannot start or go on.
 #[derive(Debug, thiserror::Error)]
@@ -37,6 +40,9 @@ pub enum NodeError {
     /// A file that it cannot do without.
     #[error(transparent)]
     File(#[from] FileError),
+    /// A store that it does not understand.
+    #[error(transparent)]
+    Store(ledgerline_store::Error),
     /// Its folder is taken.
     #[error("another process is running this node")]
     AlreadyRunning,
@@ -55,6 +61,9 @@ pub enum NodeError {
     /// Likewise.
     #[error("it has rested until the end of a month whose traffic was spent, and must be started again")]
     Spent,
+    /// Likewise.
+    #[error("its data folder was moved, deleted, unmounted or mounted over, and the node must be started again")]
+    Moved,
     /// A bug.
     #[error("a part of the node panicked")]
     Panicked,
@@ -91,8 +100,8 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     if let Err(error) = rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable) {
         tracing::warn!(%error, "cannot turn crash dumps off");
     }
-    let (vouch, dispatch) = (folder.vouch()?, Arc::<Dispatch>::default());
-    let node = open(folder, dispatch.clone(), tap)?;
+    let (vouch, dispatch) = (patiently(async || folder.vouch()).await?, Arc::<Dispatch>::default());
+    let node = patiently(async || open(folder.clone(), dispatch.clone(), tap.clone())).await?;
     node.tap.started(&node);
     let address = node.config.listens_on();
     let listener = Listener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
@@ -131,6 +140,7 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     tasks.spawn(once_upgraded(node.clone(), lookout::run(node.clone(), parts.tasks.lags.clone())));
     tasks.spawn(serve_browsers(node.clone()));
     tasks.spawn(status::serve(node.clone(), parts.jobs.clone()));
+    tasks.spawn(mount::watch(folder.clone()));
     tasks.spawn(limits::meter(node.clone()));
     tasks.spawn(reach::watch(node.clone(), vouch.clone()));
     tasks.spawn(membership::attend(node.clone(), vouch));
@@ -143,7 +153,11 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
                 Err(error) = status::serve(node.clone(), parts.jobs.clone()) => return Err(error),
             }
         }
-        if let Err(why @ (NodeError::Decreed | NodeError::Spent)) = ended {
+        if let Err(why @ (NodeError::Decreed | NodeError::Spent | NodeError::Moved)) = ended {
+            // The lock that it would hand on is of this very folder.
+            if !folder.dir()?.is_in_place()? {
+                return Err(why);
+            }
             let error = lock.start_again();
             tracing::error!(%error, "cannot start again");
             return Err(why);
@@ -164,25 +178,46 @@ async fn serve_browsers(node: Arc<Node>) -> Result<(), NodeError> {
     match ledgerline_gateway::serve(listener, node).await {}
 }
 
-fn open(folder: Folder, dispatch: Arc<Dispatch>, tap: Arc<dyn Tap>) -> Result<Arc<Node>, NodeError> {
+fn open(folder: Folder, dispatch: Arc<Dispatch>, tap: Arc<dyn Tap>) -> Result<Arc<Node>, FileError> {
     let (config, network) = (folder.config()?, Arc::new(folder.network()?));
     let keys = folder.keys()?;
+    let used = limits::Consumption::recall(&folder)?.into();
     let key = &keys.signing;
     let replica = Replica::new(network.clone());
     let log = Log::open(&folder, key.public(), &replica)?;
     let network = Arc::new(network.in_era(replica.current().state.era()));
     let links = ledgerline_net::Config { upload: config.limits.upload_bytes_a_second(), ..Default::default() };
-    let (endpoint, used) = (Endpoint::new(key, links, dispatch), limits::Consumption::recall(&folder.traffic()).into());
+    let endpoint = Endpoint::new(key, links, dispatch);
     let follower = Follower::new(replica, endpoint, files::read_hints(&folder.hints()));
     let ailments = Ailments::new(network.parameters());
     let (chamber, reachability) = (Chamber::default(), Default::default());
     Ok(Arc::new(Node { folder, network, config, keys, follower, log, chamber, tap, ailments, used, reachability }))
 }
 
+/// Tries again after an error that the system gave, unless it takes a person to put it right.
+async fn patiently<T, F>(attempt: impl Fn() -> F) -> Result<T, FileError>
+where
+    F: Future<Output = Result<T, FileError>>,
+{
+    let needs_a_person = [io::ErrorKind::NotFound, io::ErrorKind::PermissionDenied];
+    for _ in 1..START_TRIES {
+        match attempt().await {
+            Err(error) if error.cause.raw_os_error().is_some() && !needs_a_person.contains(&error.cause.kind()) => {
+                tracing::warn!(%error, "cannot start yet");
+            }
+            done => return done,
+        }
+        tokio::time::sleep(START_PAUSE).await;
+    }
+    attempt().await
+}
+
+/// Claims the folder, and waits until its data is there.
 async fn lock(folder: &Folder) -> Result<Lock, NodeError> {
-    folder.check_format()?;
+    patiently(async || folder.check_format()).await?;
     for _ in 0..LOCK_TRIES {
-        if let Some(lock) = folder.try_lock()? {
+        if let Some(lock) = patiently(async || folder.try_lock()).await? {
+            patiently(|| mount::await_data(folder)).await?;
             return Ok(lock);
         }
         tokio::time::sleep(LOCK_PAUSE).await;

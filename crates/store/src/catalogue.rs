@@ -50,6 +50,10 @@ impl Catalogue {
         }
     }
 
+    pub fn has_forgotten(&self, id: &BatchId) -> bool {
+        self.forgotten.contains(id)
+    }
+
     /// Takes what is forgotten out of a survey.
     pub fn sift(&self, mut survey: Survey) -> Survey {
         survey.batches.retain(|id, _| !self.forgotten.contains(id));
@@ -71,14 +75,16 @@ impl Catalogue {
 pub(crate) struct Survey {
     /// Each sharing, in the newest readable segment that has it.
     pub batches: BTreeMap<BatchId, Stored>,
-    /// Segments whose directories have rotted.
+    /// Segments whose directories have rotted, or are unavailable.
     pub unreadable: Vec<SegmentName>,
+    /// Whether none is merely unavailable.
+    pub is_complete: bool,
 }
 
 impl Survey {
     /// `segments` come oldest first.
     pub fn of(segments: &[Arc<Segment>], sequences: &RangeInclusive<u64>) -> Result<Self, Error> {
-        let mut survey = Self { batches: BTreeMap::new(), unreadable: Vec::new() };
+        let mut survey = Self { batches: BTreeMap::new(), unreadable: Vec::new(), is_complete: true };
         for segment in segments.iter().filter(|segment| segment.overlaps(sequences)) {
             match segment.batches() {
                 Ok(batches) => {
@@ -86,6 +92,10 @@ impl Survey {
                     survey.batches.extend(wanted.map(|batch| (batch.id, batch)));
                 }
                 Err(Fault::Rot) => survey.unreadable.push(segment.name),
+                Err(Fault::Unavailable) => {
+                    survey.unreadable.push(segment.name);
+                    survey.is_complete = false;
+                }
                 Err(Fault::Other(error)) => return Err(error),
             }
         }

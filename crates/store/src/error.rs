@@ -2,6 +2,7 @@
 
 use std::io;
 
+use ledgerline_disk::FileError;
 use ledgerline_sharing::Digest;
 
 use crate::BatchId;
@@ -18,6 +19,9 @@ pub enum Error {
     /// The batch has rotted. Staging and committing it again repairs it.
     #[error("{0} is damaged on disk")]
     Damaged(BatchId),
+    /// The disk gave `EIO` for the batch. That may be a bad sector or may pass, so the batch is of no use now, and is kept.
+    #[error("the disk cannot read {0}")]
+    Unavailable(BatchId),
     /// Nothing is staged under this name.
     #[error("sharing {0:?} is not staged here")]
     NotStaged(Digest),
@@ -30,10 +34,15 @@ pub enum Error {
     /// Another process has the folder open.
     #[error("another process is using the store")]
     InUse,
-    /// The key is gone or damaged, so nothing can be read. [`Store::erase_folder`](crate::Store::erase_folder) clears
-    /// the way for an empty store.
+    /// Both copies of the key are absent or damaged, so nothing can be read.
     #[error("the store's key is lost")]
     KeyLost,
+    /// One of the key's files holds a sound key that is not the one in use. It is left as it is.
+    #[error("one of the store's files holds another store's key")]
+    OtherKey,
+    /// A later release wrote a segment.
+    #[error("a segment is in format {0}, which this program cannot read; use the release of ledgerline that wrote it")]
+    UnknownFormat(String),
     /// The store has been erased.
     #[error("the store has been erased")]
     Erased,
@@ -51,10 +60,18 @@ impl From<io::Error> for Error {
     }
 }
 
+impl From<FileError> for Error {
+    fn from(error: FileError) -> Self {
+        io::Error::from(error).into()
+    }
+}
+
 /// A failure to read a segment, before it is known whose batch that hurts.
 #[derive(Debug)]
 pub(crate) enum Fault {
+    /// Its bytes are wrong, or some or all of them are gone.
     Rot,
+    Unavailable,
     Other(Error),
 }
 
@@ -62,6 +79,7 @@ impl Fault {
     pub fn in_batch(self, batch: BatchId) -> Error {
         match self {
             Self::Rot => Error::Damaged(batch),
+            Self::Unavailable => Error::Unavailable(batch),
             Self::Other(error) => error,
         }
     }
@@ -74,10 +92,10 @@ impl From<Error> for Fault {
 }
 
 impl From<io::Error> for Fault {
-    /// A file that is gone, is short or has a bad sector has rotted. Running out of descriptors is another matter.
+    /// A bad sector must not keep the other segments from being read. Running out of descriptors is another matter.
     fn from(error: io::Error) -> Self {
         const EIO: i32 = 5;
-        let lost = matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof);
-        if lost || error.raw_os_error() == Some(EIO) { Self::Rot } else { Self::Other(error.into()) }
+        let cause = error.get_ref().and_then(|it| it.downcast_ref::<FileError>()).map_or(&error, |it| &it.cause);
+        if cause.raw_os_error() == Some(EIO) { Self::Unavailable } else { Self::Other(error.into()) }
     }
 }

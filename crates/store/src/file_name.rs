@@ -8,10 +8,13 @@ use ledgerline_sharing::{Digest, Seed};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FileName {
     Key,
+    KeyCopy,
     /// Still being written. Any that a crash leaves are deleted.
     Partial(Digest),
     Staged(Digest),
     Committed(SegmentName),
+    /// A segment that cannot say what it holds, so that nothing shows it to be spare. It stays until the store is erased.
+    Aside(Digest),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +46,10 @@ impl FileName {
         Self::Partial(Digest(Seed::fresh().0))
     }
 
+    pub fn fresh_aside() -> Self {
+        Self::Aside(Digest(Seed::fresh().0))
+    }
+
     /// `None` for a file that is not the store's.
     pub fn parse(name: &str) -> Option<Self> {
         let digest = |text| hex::FromHex::from_hex(text).ok().map(Digest);
@@ -51,6 +58,8 @@ impl FileName {
         };
         match name.split(['-', '.']).collect::<Vec<_>>()[..] {
             ["key"] => Some(Self::Key),
+            ["key2"] => Some(Self::KeyCopy),
+            [random, "aside"] => digest(random).map(Self::Aside),
             [random, "partial"] => digest(random).map(Self::Partial),
             [name, "staged"] => digest(name).map(Self::Staged),
             [sequence, "at", position, generation, "batch"] => committed(
@@ -69,6 +78,8 @@ impl fmt::Display for FileName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::Key => write!(f, "key"),
+            Self::KeyCopy => write!(f, "key2"),
+            Self::Aside(random) => write!(f, "{random}.aside"),
             Self::Partial(random) => write!(f, "{random}.partial"),
             Self::Staged(name) => write!(f, "{name}.staged"),
             Self::Committed(SegmentName { generation, contents }) => match contents {

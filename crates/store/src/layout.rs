@@ -18,6 +18,7 @@ use ledgerline_sharing::Digest;
 
 use crate::Shape;
 
+/// A later format must change only the last character, to a digit or a letter. Anything else is taken for rot.
 pub(crate) const FORMAT: [u8; 8] = *b"ledgseg2";
 pub(crate) const TAG: usize = 16;
 pub(crate) const ELEMENT: usize = 8;
@@ -38,6 +39,11 @@ pub(crate) struct Head {
 
 impl Head {
     pub const SIZE: usize = 48;
+
+    pub fn names_another_format(&self) -> bool {
+        let [family @ .., number] = self.format;
+        FORMAT.starts_with(&family) && number.is_ascii_alphanumeric() && self.format != FORMAT
+    }
 }
 
 /// One batch in a directory.

@@ -16,6 +16,7 @@ mod catalogue;
 mod disk;
 mod error;
 mod file_name;
+mod key;
 mod layout;
 mod segment;
 mod snapshot;
@@ -27,10 +28,9 @@ mod vault;
 mod writer;
 
 pub use batch::{BatchId, Held, Shape, Table};
-pub use disk::make_durably;
 pub use error::Error;
 pub use snapshot::{Columns, Selection, Snapshot};
-pub use store::Store;
+pub use store::{Listing, Store};
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

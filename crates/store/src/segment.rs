@@ -8,9 +8,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use crate::disk::DiskFile;
 use crate::error::Fault;
 use crate::file_name::{Contents, FileName, SegmentName};
-use crate::layout::{self, Entry, Head, Location, Piece, TAG};
+use crate::layout::{self, Entry, FORMAT, Head, Location, Piece, TAG};
 use crate::vault::{Cipher, Vault};
-use crate::{BatchId, Held};
+use crate::{BatchId, Error, Held};
 
 /// Keeps its file in being, though not open: a snapshot may span more files than a process has descriptors.
 pub(crate) struct Segment {
@@ -18,7 +18,7 @@ pub(crate) struct Segment {
     pub length: u64,
     /// Some of its batches may have been forgotten, or taken over by a newer segment, since it was last looked at.
     pub overlapped: AtomicBool,
-    /// Rot stopped a merge of it, and nothing in its range has been repaired since.
+    /// Rot or a failed read stopped a merge of it, and nothing in its range has been repaired since.
     pub stuck: AtomicBool,
     /// Its file is to be deleted, once nobody reads it.
     pub retired: AtomicBool,
@@ -52,7 +52,11 @@ impl Segment {
 
     pub fn open(&self) -> Result<Reader, Fault> {
         self.vault.check_alive()?;
-        Reader::new(&self.vault, self.vault.disk.open(&FileName::Committed(self.name).to_string())?, self.length)
+        Reader::new(&self.vault, self.file()?, self.length)
+    }
+
+    pub fn file(&self) -> Result<Box<dyn DiskFile>, Fault> {
+        self.vault.disk.open(&FileName::Committed(self.name).to_string())?.ok_or(Fault::Rot)
     }
 
     /// Every batch in the file, whether or not a newer segment has taken it over.
@@ -93,13 +97,23 @@ pub(crate) struct Reader {
 impl Reader {
     pub fn new(vault: &Vault, file: Box<dyn DiskFile>, length: u64) -> Result<Self, Fault> {
         let mut head = [0; Head::SIZE];
-        file.read(0, &mut head)?;
+        file.read(0, &mut head)?.then_some(()).ok_or(Fault::Rot)?;
         let head: Head = borsh::from_slice(&head).map_err(|_| Fault::Rot)?;
-        if head.directory as u64 > length {
-            return Err(Fault::Rot);
-        }
+        let fits = head.directory as u64 <= length;
         let directory = Piece { offset: Head::SIZE as u64, length: head.directory };
-        Ok(Self { file, cipher: vault.cipher(&head)?, directory, ahead: None })
+        let reader = Self { file, cipher: vault.cipher(&Head { format: FORMAT, ..head })?, directory, ahead: None };
+        // If the directory is authentic under this format, it is only the format's number that has rotted.
+        if head.names_another_format() && !(fits && reader.is_authentic()?) {
+            return Err(Error::UnknownFormat(head.format.escape_ascii().to_string()).into());
+        }
+        if fits && head.format == FORMAT { Ok(reader) } else { Err(Fault::Rot) }
+    }
+
+    fn is_authentic(&self) -> Result<bool, Fault> {
+        match self.read(self.directory) {
+            Err(Fault::Rot) => Ok(false),
+            read => read.map(|_| true),
+        }
     }
 
     /// The first and the last sequence number in the file, if it knows them.
@@ -125,7 +139,7 @@ impl Reader {
         self.ahead.get_or_insert_with(|| {
             let mut bytes = vec![0; length];
             let read = self.file.read(offset, &mut bytes);
-            (offset, read.map(|()| bytes).unwrap_or_default())
+            (offset, if matches!(read, Ok(true)) { bytes } else { Vec::new() })
         });
     }
 
@@ -146,7 +160,7 @@ impl Reader {
         buffer.resize(buffer.len().max(length), 0);
         match self.fetched(first.offset, length) {
             Some(bytes) => buffer[..length].copy_from_slice(bytes),
-            None => self.file.read(first.offset, &mut buffer[..length])?,
+            None => self.file.read(first.offset, &mut buffer[..length])?.then_some(()).ok_or(Fault::Rot)?,
         }
         for piece in pieces {
             let bytes = &mut buffer[(piece.offset - first.offset) as usize..][..piece.length + TAG];

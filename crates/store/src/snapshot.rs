@@ -74,6 +74,12 @@ pub(crate) fn metadata(batch: &Stored) -> Result<Vec<u8>, Error> {
     read.map_err(|fault| fault.in_batch(batch.id))
 }
 
+/// Reads every byte of some batches.
+pub(crate) fn check(batches: &[Stored]) -> Result<(), Error> {
+    batches.iter().try_for_each(|batch| metadata(batch).map(drop))?;
+    read_through(batches, |_, _| Ok(()))
+}
+
 /// Reads all the columns of `batches`, a window at a time, in the order in which one segment would hold them.
 /// `take` is also told the width of their table.
 pub(crate) fn read_through(

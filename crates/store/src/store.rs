@@ -4,10 +4,11 @@ use std::ops::{Bound, RangeBounds, RangeInclusive};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
+use ledgerline_disk::Dir;
 use ledgerline_sharing::{Digest, Fp};
 
 use crate::catalogue::{Catalogue, Survey};
-use crate::disk::{Disk, Folder, if_found};
+use crate::disk::Disk;
 use crate::error::Fault;
 use crate::file_name::{Contents, FileName, SegmentName};
 use crate::layout::{self, Entry};
@@ -28,28 +29,41 @@ pub struct Store {
     pub(crate) tidying: Arc<Mutex<()>>,
 }
 
+/// The committed sharings among some sequence numbers.
+pub struct Listing {
+    /// Those that can be found now, in order.
+    pub held: Vec<Held>,
+    /// Whether the disk answered for every segment. If not, there may be more.
+    pub is_complete: bool,
+}
+
 impl Store {
     /// Opens the store in `folder`, or makes an empty one with a fresh key.
     pub fn open(folder: impl AsRef<Path>) -> Result<Self, Error> {
-        Self::on(Arc::new(Folder::open(folder.as_ref())?))
+        Self::open_in(Dir::make(folder.as_ref())?)
+    }
+
+    /// The same in a folder that is open, and whose name is durable.
+    pub fn open_in(folder: Dir) -> Result<Self, Error> {
+        if folder.try_lock()? { Self::on(Arc::new(folder)) } else { Err(Error::InUse) }
     }
 
     pub(crate) fn on(disk: Arc<dyn Disk>) -> Result<Self, Error> {
-        let (mut segments, mut empty) = (Vec::new(), true);
-        for (name, length) in disk.list()? {
-            match FileName::parse(&name) {
-                Some(FileName::Partial(_)) => disk.remove(&name)?,
-                Some(FileName::Committed(segment)) => segments.push((segment, length)),
-                Some(FileName::Key | FileName::Staged(_)) => empty = false,
-                None => {}
-            }
+        let files = disk.list()?.into_iter().filter_map(|(name, length)| Some((FileName::parse(&name)?, length)));
+        let (segments, others): (Vec<_>, Vec<_>) =
+            files.partition(|(name, _)| matches!(name, FileName::Committed(_) | FileName::Staged(_)));
+        let vault = Arc::new(Vault::open(disk, segments.is_empty())?);
+        segments.iter().try_for_each(|&(name, length)| check_format(&vault, name, length))?;
+        for (name, _) in others.iter().filter(|(name, _)| matches!(name, FileName::Partial(_))) {
+            vault.disk.remove(&name.to_string())?;
         }
-        let vault = Arc::new(Vault::open(disk, empty && segments.is_empty())?);
         // After a kill, a name may be visible and not yet durable. Nobody may rely on it until it is.
         vault.disk.sync()?;
         let mut catalogue = Catalogue::default();
         for (name, length) in segments {
-            catalogue.insert(Segment::new(vault.clone(), name, length));
+            if let FileName::Committed(name) = name {
+                catalogue.insert(Segment::new(vault.clone(), name, length));
+            }
         }
         Ok(Self { vault, catalogue: Arc::new(catalogue.into()), naming: Arc::default(), tidying: Arc::default() })
     }
@@ -101,7 +115,7 @@ impl Store {
     fn name_staged(&self, name: &Digest, writer: Writer) -> Result<(), Error> {
         let (partial, _) = writer.finish()?;
         let (_naming, disk, staged) = (self.naming()?, &self.vault.disk, FileName::Staged(*name));
-        let repeated = if_found(disk.open(&staged.to_string()))?.is_some();
+        let repeated = disk.open(&staged.to_string())?.is_some();
         partial.rename(staged)?;
         let synced = disk.sync();
         if synced.is_err() && !repeated {
@@ -123,20 +137,19 @@ impl Store {
     /// Deletes a staged batch that the log will never take, if it is there. A power cut may bring it back.
     pub fn discard(&self, name: &Digest) -> Result<(), Error> {
         let _naming = self.naming()?;
-        if_found(self.vault.disk.remove(&FileName::Staged(*name).to_string()))?;
-        Ok(())
+        Ok(self.vault.disk.remove(&FileName::Staged(*name).to_string())?)
     }
 
     /// Puts a staged batch at its sequence number, beside any sharing that is there. Doing so again is harmless.
     /// `position` is the log position that saved its rows. Batches that were staged behind it go in too.
     pub fn commit(&self, batch: BatchId, position: u64) -> Result<(), Error> {
         let (_naming, disk, staged) = (self.naming()?, &self.vault.disk, FileName::Staged(batch.name).to_string());
-        if let Some(file) = if_found(disk.open(&staged))? {
+        if let Some(file) = disk.open(&staged)? {
             let length = file.length()?;
             let contents = match Reader::new(&self.vault, file, length).and_then(|reader| reader.sequences()) {
                 Ok(Some((first, last))) => Contents::Merged { first, last },
                 Ok(None) | Err(Fault::Rot) => Contents::Batch { sequence: batch.sequence, position },
-                Err(Fault::Other(error)) => return Err(error),
+                Err(fault) => return Err(fault.in_batch(batch)),
             };
             let name = SegmentName { generation: lock(&self.catalogue).next_generation(), contents };
             disk.rename(&staged, &FileName::Committed(name).to_string())?;
@@ -154,9 +167,21 @@ impl Store {
         sharings.into_iter().for_each(|id| catalogue.forget(id));
     }
 
-    /// The committed sharings among `sequences`, in order. One whose segment cannot be read at all is left out, like a hole.
+    /// Whether it has been told to forget a sharing since it was opened.
+    pub fn has_forgotten(&self, sharing: &BatchId) -> bool {
+        lock(&self.catalogue).has_forgotten(sharing)
+    }
+
+    /// The committed sharings among `sequences` that can be found now, in order. That one is left out does not show that it is
+    /// gone: ask [`Store::list`] before doing anything for that reason that cannot be undone.
     pub fn batches(&self, sequences: impl RangeBounds<u64>) -> Result<Vec<Held>, Error> {
-        Ok(self.current(sequences)?.iter().map(Stored::held).collect())
+        Ok(self.list(sequences)?.held)
+    }
+
+    /// The same, and whether those are all.
+    pub fn list(&self, sequences: impl RangeBounds<u64>) -> Result<Listing, Error> {
+        let survey = self.current(&sequences)?;
+        Ok(Listing { held: survey.batches.values().map(Stored::held).collect(), is_complete: survey.is_complete })
     }
 
     /// Takes hold of exactly these sharings of these batches, each named once, for reading.
@@ -164,18 +189,40 @@ impl Store {
         let sequences = batches.iter().map(|batch| batch.sequence);
         let mut survey = self.survey(&(sequences.clone().min().unwrap_or(0)..=sequences.max().unwrap_or(0)))?;
         let find = |&id: &BatchId| {
-            let absence = if survey.in_doubt(id.sequence, 0) { Error::Damaged(id) } else { Error::Missing(id) };
+            let absence = match survey.in_doubt(id.sequence, 0) {
+                true if survey.is_complete => Error::Damaged(id),
+                true => Error::Unavailable(id),
+                false => Error::Missing(id),
+            };
             survey.batches.remove(&id).ok_or(absence)
         };
         Ok(Snapshot { batches: batches.iter().map(find).collect::<Result<_, _>>()? })
     }
 
-    /// Reads every byte of the batches that [`Store::batches`] lists, and returns those that have rotted.
+    /// Reads every byte of the batches that [`Store::batches`] lists, and returns those that have rotted or are unavailable.
+    ///
+    /// A segment leaves the kernel's cache when its first batch is scrubbed. So a scrub of all, window by window, reads each byte
+    /// from the disk once, and leaves it cached.
     pub fn scrub(&self, sequences: impl RangeBounds<u64>) -> Result<Vec<BatchId>, Error> {
-        rotten(&self.current(sequences)?)
+        scrub(&Vec::from_iter(self.current(&sequences)?.batches.into_values()))
     }
 
-    /// Writes the key's file again if it has rotted. Nothing else reads it until the store is next opened.
+    /// The `wanted` sharings among `sequences` that are durable and pass a scrub. Another copy may be deleted on the strength of it.
+    pub fn read_back(
+        &self,
+        sequences: impl RangeBounds<u64>,
+        wanted: impl Fn(&BatchId) -> bool,
+    ) -> Result<Vec<BatchId>, Error> {
+        let batches = Vec::from_iter(self.current(&sequences)?.batches.into_values().filter(|it| wanted(&it.id)));
+        let unusable = scrub(&batches)?;
+        if !batches.is_empty() {
+            // A commit whose sync failed is in the catalogue all the same.
+            self.vault.disk.sync()?;
+        }
+        Ok(batches.iter().map(|batch| batch.id).filter(|id| !unusable.contains(id)).collect())
+    }
+
+    /// Writes the key again in each of its files that has rotted. Nothing else reads them until the store is next opened.
     pub fn mend_key(&self) -> Result<(), Error> {
         let _naming = lock(&self.naming);
         self.vault.mend()
@@ -188,10 +235,9 @@ impl Store {
         vault::erase(&*self.vault.disk)
     }
 
-    /// Erases a store that is not open, or cannot be, and removes its folder.
-    pub fn erase_folder(folder: impl AsRef<Path>) -> Result<(), Error> {
-        vault::erase(&Folder::open(folder.as_ref())?)?;
-        Ok(std::fs::remove_dir(folder)?)
+    /// Erases a store that is not open, or cannot be.
+    pub fn erase_folder(folder: &Dir) -> Result<(), Error> {
+        vault::erase(folder)
     }
 
     /// The right to change names, which ends with erasure.
@@ -206,24 +252,39 @@ impl Store {
         self.vault.check_alive().map(|()| lock(&self.catalogue).sift(survey))
     }
 
-    fn current(&self, sequences: impl RangeBounds<u64>) -> Result<Vec<Stored>, Error> {
+    fn current(&self, sequences: &impl RangeBounds<u64>) -> Result<Survey, Error> {
         let bound = |bound: Bound<&u64>, open| match bound {
             Bound::Included(&sequence) | Bound::Excluded(&sequence) => sequence,
             Bound::Unbounded => open,
         };
-        let survey = self.survey(&(bound(sequences.start_bound(), 0)..=bound(sequences.end_bound(), u64::MAX)))?;
-        Ok(survey.batches.into_values().filter(|batch| sequences.contains(&batch.id.sequence)).collect())
+        let mut survey = self.survey(&(bound(sequences.start_bound(), 0)..=bound(sequences.end_bound(), u64::MAX)))?;
+        survey.batches.retain(|id, _| sequences.contains(&id.sequence));
+        Ok(survey)
     }
 }
 
-/// Halves `batches` until the damage is found. Reading each alone would decrypt a block once for every batch in it.
-fn rotten(batches: &[Stored]) -> Result<Vec<BatchId>, Error> {
-    let metadata = batches.iter().try_for_each(|batch| snapshot::metadata(batch).map(drop));
-    match metadata.and_then(|()| snapshot::read_through(batches, |_, _| Ok(()))) {
-        Err(Error::Damaged(batch)) if batches.len() == 1 => Ok(vec![batch]),
-        Err(Error::Damaged(_)) => {
+/// Fails only for a segment of an unknown format. Any other fault is met again by whoever reads the segment.
+fn check_format(vault: &Vault, name: FileName, length: u64) -> Result<(), Error> {
+    let Ok(Some(file)) = vault.disk.open(&name.to_string()) else { return Ok(()) };
+    match Reader::new(vault, file, length) {
+        Err(Fault::Other(error @ Error::UnknownFormat(_))) => Err(error),
+        _ => Ok(()),
+    }
+}
+
+fn scrub(batches: &[Stored]) -> Result<Vec<BatchId>, Error> {
+    let firsts = batches.iter().filter(|batch| batch.id.sequence == *batch.segment.name.sequences().start());
+    firsts.flat_map(|batch| batch.segment.file()).for_each(|file| file.drop_cache());
+    unusable(batches)
+}
+
+/// Halves `batches` until the faults are found. Reading each alone would decrypt a block once for every batch in it.
+fn unusable(batches: &[Stored]) -> Result<Vec<BatchId>, Error> {
+    match snapshot::check(batches) {
+        Err(Error::Damaged(batch) | Error::Unavailable(batch)) if batches.len() == 1 => Ok(vec![batch]),
+        Err(Error::Damaged(_) | Error::Unavailable(_)) => {
             let (left, right) = batches.split_at(batches.len() / 2);
-            Ok([rotten(left)?, rotten(right)?].concat())
+            Ok([unusable(left)?, unusable(right)?].concat())
         }
         other => other.map(|()| Vec::new()),
     }

@@ -4,6 +4,7 @@
 //! segments are short of full. The result takes its generation before its inputs are read: a batch that is repaired
 //! during the merge has a higher one, and still counts.
 
+use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, PoisonError, RwLock, TryLockError};
 
@@ -58,7 +59,7 @@ impl Store {
         }
     }
 
-    /// Rewrites or deletes a segment of which half or more no longer counts.
+    /// Rewrites or deletes a segment of which half or more no longer counts, and sets aside a rotten one that was replaced.
     fn review(&self, segment: &Arc<Segment>) -> Result<(), Error> {
         let mut sequences = segment.name.sequences();
         let survey = self.survey(&sequences)?;
@@ -73,9 +74,14 @@ impl Store {
             Err(Fault::Rot) => {
                 let newer = |batch: &Stored| batch.segment.name.generation > segment.name.generation;
                 if sequences.all(|sequence| survey.at(sequence).any(newer)) {
+                    let (_naming, name) = (self.naming()?, FileName::Committed(segment.name).to_string());
+                    if self.vault.disk.open(&name)?.is_some() {
+                        self.vault.disk.rename(&name, &FileName::fresh_aside().to_string())?;
+                    }
                     self.retire(std::slice::from_ref(segment))?;
                 }
             }
+            Err(Fault::Unavailable) => {}
             Err(Fault::Other(error)) => return Err(error),
         }
         Ok(())
@@ -103,7 +109,7 @@ impl Store {
         }
         let live: Vec<_> = survey.batches.into_values().filter(|batch| is_input(&batch.segment)).collect();
         match self.rewrite(&live, generation) {
-            Err(Error::Damaged(id)) => {
+            Err(Error::Damaged(id) | Error::Unavailable(id)) => {
                 live.iter().filter(|batch| batch.id == id).for_each(|batch| batch.segment.stuck.store(true, SeqCst));
                 Ok(())
             }
@@ -121,8 +127,12 @@ impl Store {
 
         let contents = Contents::Merged { first: first.id.sequence, last: last.id.sequence };
         let name = SegmentName { generation, contents };
-        let _naming = self.naming()?;
-        partial.rename(FileName::Committed(name))?;
+        self.naming().and_then(|_naming| partial.rename(FileName::Committed(name)))?;
+        let written = Arc::new(Segment::new(self.vault.clone(), name, length));
+        if !reads_back(&written) {
+            written.retired.store(true, SeqCst);
+            return self.vault.check_alive().and(Err(io::Error::other("a merged segment does not read back").into()));
+        }
         lock(&self.catalogue).insert(Segment::new(self.vault.clone(), name, length));
         Ok(())
     }
@@ -134,6 +144,12 @@ impl Store {
         segments.iter().for_each(|segment| catalogue.retire(segment));
         Ok(())
     }
+}
+
+/// Whether the disk gives every byte of a segment.
+fn reads_back(segment: &Arc<Segment>) -> bool {
+    let batches = segment.file().map(|file| file.drop_cache()).and_then(|()| segment.batches());
+    batches.is_ok_and(|batches| snapshot::check(&batches).is_ok())
 }
 
 /// The earliest segments of the lowest tier that has enough.

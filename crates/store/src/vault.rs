@@ -3,28 +3,26 @@
 use std::sync::{Arc, Mutex};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use ledgerline_sharing::{Digest, Seed};
-use zeroize::Zeroizing;
+use ledgerline_sharing::Seed;
 
-use crate::disk::{Disk, DiskFile, if_found};
+use crate::disk::{Disk, DiskFile};
 use crate::error::Fault;
 use crate::file_name::FileName;
+use crate::key::{self, KeyFiles};
 use crate::layout::{Head, TAG};
 use crate::{Error, lock};
-
-/// The key and its hash.
-const KEY_FILE: usize = 64;
 
 pub(crate) struct Vault {
     pub disk: Arc<dyn Disk>,
     key: Mutex<Option<Seed>>,
+    key_files: Mutex<KeyFiles>,
 }
 
 impl Vault {
-    /// Reads the key, or makes one if the folder is `empty`.
+    /// Reads the key, or makes one if the folder is `empty` and has none.
     pub fn open(disk: Arc<dyn Disk>, empty: bool) -> Result<Self, Error> {
-        let key = if empty { make_key(&disk)? } else { read_key(&*disk)? };
-        Ok(Self { disk, key: Mutex::new(Some(key)) })
+        let (key_files, key) = KeyFiles::open(&*disk, empty)?;
+        Ok(Self { disk, key: Mutex::new(Some(key)), key_files: key_files.into() })
     }
 
     /// The cipher of the segment that begins with `head`.
@@ -33,17 +31,10 @@ impl Vault {
         Ok(Cipher(LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key.0).expect("a seed is 32 bytes"))))
     }
 
-    /// Writes the key again where it lies, if its file no longer gives it.
+    /// Writes the key again where it lies, in each file that no longer gives it.
     pub fn mend(&self) -> Result<(), Error> {
         let Some(key) = lock(&self.key).clone() else { return Ok(()) };
-        match read_key(&*self.disk) {
-            Ok(found) if found.0 == key.0 => Ok(()),
-            Ok(_) | Err(Error::KeyLost) => {
-                write_key(&*self.disk.create(&FileName::Key.to_string())?, &key)?;
-                Ok(self.disk.sync()?)
-            }
-            Err(error) => Err(error),
-        }
+        lock(&self.key_files).mend(&*self.disk, &key)
     }
 
     pub fn check_alive(&self) -> Result<(), Error> {
@@ -55,47 +46,12 @@ impl Vault {
     }
 }
 
-fn key_check(key: &Seed) -> Digest {
-    Digest::of("store key", key)
-}
-
-fn make_key(disk: &Arc<dyn Disk>) -> Result<Seed, Error> {
-    let key = Seed::fresh();
-    let partial = Partial::create(disk)?;
-    write_key(&*partial.file, &key)?;
-    partial.rename(FileName::Key)?;
-    Ok(key)
-}
-
-fn write_key(file: &dyn DiskFile, key: &Seed) -> Result<(), Error> {
-    file.write(0, &Zeroizing::new([key.0, key_check(key).0].concat()))?;
-    Ok(file.sync()?)
-}
-
-fn read_key(disk: &dyn Disk) -> Result<Seed, Error> {
-    let (mut key, mut check) = (Seed([0; 32]), Digest::default());
-    let read = disk.open(&FileName::Key.to_string()).and_then(|file| {
-        file.read(0, &mut key.0)?;
-        file.read(32, &mut check.0)
-    });
-    match read.map_err(Fault::from) {
-        Ok(()) if key_check(&key) == check => Ok(key),
-        Ok(()) | Err(Fault::Rot) => Err(Error::KeyLost),
-        Err(Fault::Other(error)) => Err(error),
-    }
-}
-
 /// Overwrites the key where it lies, and only then deletes the files that it unlocked.
 pub(crate) fn erase(disk: &dyn Disk) -> Result<(), Error> {
-    let key = FileName::Key.to_string();
-    if if_found(disk.open(&key))?.is_some() {
-        let file = disk.create(&key)?;
-        file.write(0, &[0; KEY_FILE])?;
-        file.sync()?;
-    }
+    key::destroy(disk)?;
     for (name, _) in disk.list()? {
         if FileName::parse(&name).is_some() {
-            if_found(disk.remove(&name))?;
+            disk.remove(&name)?;
         }
     }
     Ok(disk.sync()?)

@@ -35,8 +35,9 @@ fn is_doomed(pid: u32) -> bool {
 
 /// `program node VERB FOLDER`, with its log in the folder, and out of reach of the terminal's Ctrl-C.
 pub(super) fn command(program: &Path, verb: &str, folder: &Folder) -> anyhow::Result<Command> {
+    folder.accept_data()?;
     let log = folder.data().join("node.log");
-    let file = fs::create_dir_all(folder.data()).and_then(|()| File::options().create(true).append(true).open(&log));
+    let file = File::options().create(true).append(true).open(&log);
     let file = file.with_context(|| format!("cannot write {}", log.display()))?;
     let mut command = Command::new(program);
     command.args(["node", verb]).arg(folder.path()).current_dir(folder.path()).process_group(0);

@@ -89,7 +89,7 @@ fn a_member_that_cannot_open_its_seat_is_no_holder_and_is_replaced_once_there_is
 fn a_member_that_cannot_read_its_shares_is_no_holder_until_it_can() {
     let (network, books) = apart_from_the_council(4..8, 300);
     let (shares, aside) = (seat_folder(&network, 4).join("shares"), network.dir().join("aside"));
-    let segment = shares.join(names_in(&shares).into_iter().find(|name| name != "key").unwrap());
+    let segment = shares.join(names_in(&shares).into_iter().find(|name| !name.starts_with("key")).unwrap());
     network.kill(&[4]);
     // A link to itself cannot be opened, and not for a reason that counts as rot.
     fs::rename(&segment, &aside).and_then(|()| std::os::unix::fs::symlink(&segment, &segment)).unwrap();

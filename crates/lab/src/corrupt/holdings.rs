@@ -38,7 +38,8 @@ pub async fn keep_losing_in_virtual_time(data: PathBuf) {
 
 fn segments(data: &Path) -> impl Iterator<Item = DirEntry> {
     let list = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten();
-    list(data.join("seats")).flat_map(move |seat| list(seat.path().join("shares"))).filter(|it| it.file_name() != "key")
+    let files = list(data.join("seats")).flat_map(move |seat| list(seat.path().join("shares")));
+    files.filter(|it| !it.file_name().to_string_lossy().starts_with("key"))
 }
 
 /// Finds out what others hold by calling the roll itself, and offers the same.

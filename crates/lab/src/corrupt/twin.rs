@@ -17,7 +17,6 @@ fn copy_of(original: &Folder) -> anyhow::Result<Folder> {
     let (twin, id, mut config) = (Folder::new(original.data().join("twin")), original.id()?, original.config()?);
     _ = fs::remove_dir_all(twin.path());
     copy(original.path(), twin.path())?;
-    fs::create_dir(twin.data())?;
     let free = |beside: SocketAddr| TcpListener::bind((beside.ip(), 0))?.local_addr();
     (config.address, config.listen, config.council_ports) = (free(config.address)?, None, None);
     config.status = None;
@@ -35,7 +34,7 @@ fn copy(from: &Path, to: &Path) -> std::io::Result<()> {
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         match entry.file_name().to_str() {
-            Some("data" | "lock") | None => {}
+            Some("data" | "data-is-mounted" | "lock") | None => {}
             Some(name) if entry.file_type()?.is_dir() => copy(&entry.path(), &to.join(name))?,
             Some(name) => _ = fs::copy(entry.path(), to.join(name))?,
         }

@@ -98,6 +98,8 @@ impl Nodes {
         let Some(image) = node.at_rest.take() else { return };
         std::fs::remove_dir_all(&node.path).expect("the folder is there");
         image.write(&node.path);
+        // Data that is wiped is deleted, for a node would wait to see whether a disk is mounted on an empty folder.
+        _ = std::fs::remove_dir(node.path.join("data"));
         if self.network.is_founder(&node.id) {
             // A real engine leaves this, and by it the node knows that its snapshots must be durable.
             std::fs::create_dir_all(node.path.join("data/council/0")).expect("there is room in memory");

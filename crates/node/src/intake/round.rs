@@ -183,7 +183,7 @@ impl Round {
     async fn renew(&mut self) {
         let (seat, store) = (&self.desk.seat, self.desk.seat.store.clone());
         if self.ballots.iter().any(|ballot| ballot.is_ageing(seat)) {
-            let staged = blocking(move || store.staged()).await.unwrap_or_default();
+            let Ok(staged) = blocking(move || store.staged()).await else { return };
             self.ballots.retain(|ballot| staged.contains(&ballot.batch.sharing));
             self.ballots.iter_mut().for_each(|ballot| ballot.renew(seat));
             self.count();

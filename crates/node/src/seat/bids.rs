@@ -3,11 +3,9 @@
 //! A bid is an empty file, made before its sharing is staged and never synced. Losing one wastes some space, since a
 //! sharing without a bid is never discarded.
 
-use std::fs::{self, File};
-use std::io;
-use std::path::PathBuf;
-
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_client::wire;
+use ledgerline_disk::{Dir, Entry, Result};
 use ledgerline_sharing::Digest;
 
 use super::Index;
@@ -34,29 +32,33 @@ impl Bid {
     }
 }
 
-pub(super) struct Bids(PathBuf);
+/// Those in a seat's folder.
+pub(super) struct Bids(Dir);
 
 impl Bids {
-    pub fn open(folder: PathBuf) -> io::Result<Self> {
-        fs::create_dir_all(&folder).map(|()| Self(folder))
+    pub fn open(seat: Dir) -> Result<Self> {
+        let bids = Self(seat);
+        bids.folder().map(|_| bids)
     }
 
-    pub fn add(&self, bid: Bid, name: Digest) -> io::Result<()> {
-        File::create(self.path(bid, name)?).map(drop)
+    pub fn add(&self, bid: Bid, name: Digest) -> Result<()> {
+        self.folder()?.file_to_write(file_name(bid, name)).map(drop)
     }
 
-    pub fn remove(&self, bid: Bid, name: Digest) -> io::Result<()> {
-        fs::remove_file(self.path(bid, name)?)
+    pub fn remove(&self, bid: Bid, name: Digest) -> Result<()> {
+        self.folder()?.remove(file_name(bid, name))
     }
 
-    pub fn list(&self) -> io::Result<Vec<(Bid, Digest)>> {
-        let parse = |entry: io::Result<fs::DirEntry>| {
-            borsh::from_slice(&hex::decode(entry.ok()?.file_name().as_encoded_bytes()).ok()?).ok()
-        };
-        Ok(fs::read_dir(&self.0)?.filter_map(parse).collect())
+    pub fn list(&self) -> Result<Vec<(Bid, Digest)>> {
+        let parse = |entry: Entry| borsh::from_slice(&hex::decode(entry.name).ok()?).ok();
+        Ok(self.folder()?.list()?.into_iter().filter_map(parse).collect())
     }
 
-    fn path(&self, bid: Bid, name: Digest) -> io::Result<PathBuf> {
-        Ok(self.0.join(hex::encode(borsh::to_vec(&(bid, name))?)))
+    fn folder(&self) -> Result<Dir> {
+        self.0.folder("bids")?.map_or_else(|| self.0.make_folder("bids"), Ok)
     }
+}
+
+fn file_name(bid: Bid, name: Digest) -> String {
+    hex::encode(wire::encode(&(bid, name)))
 }

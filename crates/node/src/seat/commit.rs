@@ -1,44 +1,71 @@
 //! Which sharings go into the store, and which leave it.
 //!
 //! A member may be the last of t+1 honest holders of any sharing that the log has taken, current or not. So each goes in,
-//! in whatever order they come, and none leaves until it is [spent](super::formers), in a block that no decree can drop.
+//! in whatever order they come, and none leaves until it is [spent](super::formers), in a block that no decree can drop, and
+//! a later sharing of its batch has been read back from this disk.
+
+use std::collections::BTreeSet;
 
 use ledgerline_ledger::Position;
 use ledgerline_sharing::Digest;
-use ledgerline_store::{Error, Store};
+use ledgerline_store::{BatchId, Error, Store};
 use tokio::sync::watch;
 
 use super::Index;
 
+/// How many batches are read back together.
+const WINDOW: u64 = 256;
+
 /// Commits those of the `staged` files that the log has taken. This blocks.
 pub(super) fn commit_taken(index: &watch::Sender<Index>, store: &Store, staged: &[Digest]) -> Result<(), Error> {
     let taken = index.borrow().taken(staged);
-    taken.into_iter().try_for_each(|file| store.commit(file.first, file.saved_at.0))
+    taken.into_iter().map(|file| store.commit(file.first, file.saved_at.0)).fold(Ok(()), Result::and)
 }
 
-/// Has the store forget the sharings that were spent up to a position.
-pub(super) fn forget_spent(index: &watch::Sender<Index>, store: &Store, through: Position) {
+/// Has the store forget the sharings that were spent up to a position, as far as it can spare them. Returns whether it could
+/// spare all. This blocks.
+pub(super) fn forget_spent(index: &watch::Sender<Index>, store: &Store, through: Position) -> bool {
+    let spent = index.borrow().spent.clone();
+    let mut due = Vec::from_iter(spent.iter().filter(|(at, _)| *at <= through).map(|&(_, id)| id));
+    due.sort();
+    let spent = BTreeSet::from_iter(spent.into_iter().map(|(_, id)| id));
+    let is_named = |id: &BatchId| index.borrow().knows(id);
+    let spare_among = |ids: &[BatchId]| {
+        let sequences = ids[0].sequence..=ids[ids.len() - 1].sequence;
+        let listing = store.list(sequences.clone()).ok()?;
+        let may_be_held = |id: &BatchId| !listing.is_complete || listing.held.iter().any(|held| held.id == *id);
+        let (at_stake, mut spare): (Vec<_>, Vec<_>) = ids.iter().partition(|id| is_named(id) && may_be_held(id));
+        let has_batch = |ids: &[BatchId], id: &BatchId| ids.iter().any(|other| other.sequence == id.sequence);
+        let is_later = |id: &BatchId| has_batch(&at_stake, id) && is_named(id) && !spent.contains(id);
+        let sound = store.read_back(sequences, is_later).ok()?;
+        spare.extend(at_stake.iter().filter(|id| has_batch(&sound, id)));
+        Some(spare)
+    };
+    let runs = due.chunk_by(|a, b| b.sequence - a.sequence <= 1 && a.sequence / WINDOW == b.sequence / WINDOW);
+    let spare = BTreeSet::from_iter(runs.filter_map(spare_among).flatten());
+    store.forget(spare.iter().copied());
     index.send_if_modified(|index| {
-        let count = index.spent.partition_point(|&(at, _)| at <= through);
-        store.forget(index.spent.drain(..count).map(|(_, id)| id));
+        index.spent.retain(|(_, id)| !spare.contains(id));
         false
     });
+    due.iter().all(|id| spare.contains(id))
 }
 
 #[cfg(test)]
 mod tests {
     use std::ops::Range;
 
+    use ledgerline_disk::faults::{self, Call};
     use ledgerline_ledger::{Load, PartitionId, Resharing, Seats};
     use ledgerline_sharing::Fp;
-    use ledgerline_store::{BatchId, Held, Shape};
+    use ledgerline_store::{Held, Shape};
 
     use super::*;
 
     struct Member {
         index: watch::Sender<Index>,
         store: Store,
-        _folder: tempfile::TempDir,
+        folder: tempfile::TempDir,
     }
 
     /// A re-sharing of one load, which the log takes at the position after `previous`.
@@ -58,7 +85,7 @@ mod tests {
         /// It knows of three batches, and holds none.
         fn new() -> Self {
             let (folder, index) = (tempfile::tempdir().unwrap(), Index::after(3));
-            Self { index: watch::Sender::new(index), store: Store::open(folder.path()).unwrap(), _folder: folder }
+            Self { index: watch::Sender::new(index), store: Store::open(folder.path()).unwrap(), folder }
         }
 
         fn stage(&self, resharing: &Resharing) {
@@ -132,6 +159,23 @@ mod tests {
             assert_eq!(member.read(&[&resharing]), [0, 1, 2]);
             assert_eq!(member.store.batches(..).unwrap().len(), 3);
         }
+    }
+
+    #[test]
+    fn a_spent_sharing_stays_until_the_one_that_replaced_it_reads_back() {
+        let (member, earlier, later) = (Member::new(), resharing(0, 0..3), resharing(1, 0..3));
+        member.stage(&earlier);
+        member.read(&[&earlier]);
+        member.stage(&later);
+        let sharings = |of: &Resharing| Vec::from_iter(of.sharings(&of.loads[0]).map(|(_, name)| name));
+        let held = || Vec::from_iter(member.store.batches(..).unwrap().into_iter().map(|held| held.id.name));
+        let failing = faults::fail(&member.folder.path().join("0-to-2.2.merged"), Call::Read);
+        member.read(&[&later]);
+        member.store.tidy().unwrap();
+        assert_eq!(held(), sharings(&earlier));
+        drop(failing);
+        member.read(&[]);
+        assert_eq!(held(), sharings(&later));
     }
 
     #[test]

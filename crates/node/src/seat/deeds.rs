@@ -5,18 +5,20 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::{files, wire};
+use ledgerline_client::wire;
 use ledgerline_council::GroupKey;
+use ledgerline_disk::{FileError, Found};
 use ledgerline_ledger::{Bequest, Descent, Entry, Origin, Rejection, State};
 use tokio::time::sleep;
 
 use super::{Seat, Tenure};
 use crate::{Node, blocking};
 
+/// The file has the entries that show it, in their order.
+const DEED: &str = "deed";
 const PAUSE: Duration = Duration::from_secs(1);
 
 impl From<Origin> for Tenure {
@@ -25,22 +27,21 @@ impl From<Origin> for Tenure {
     }
 }
 
-fn path(node: &Node, tenure: Tenure) -> PathBuf {
-    Tenure::folders(node).join(tenure.folder_name()).join("deed")
-}
-
-/// The entries that show it, in their order.
+/// It is asked again and again, so a deed that is unavailable is only shown later.
 fn read(node: &Node, tenure: Tenure) -> Option<Vec<Entry>> {
-    files::read(&path(node, tenure)).ok()
+    match tenure.folder(node).ok()??.decode(DEED).ok()? {
+        Found::Sound(entries) => Some(entries),
+        Found::Absent | Found::Damaged => None,
+    }
 }
 
-fn orphans(node: &Node, state: &State) -> impl Iterator<Item = Tenure> {
-    Tenure::on_disk(node).filter(|it| state.is_orphan(it.partition, it.number))
+fn orphans(node: &Node, state: &State) -> Result<Vec<Tenure>, FileError> {
+    Ok(Tenure::on_disk(node)?.into_iter().filter(|it| state.is_orphan(it.partition, it.number)).collect())
 }
 
-/// Whether a node has any. It must then keep the books too, for the committee before may have been the last that had them.
+/// Whether a node may have any. It must then keep the books too, for the committee before may have been the last that had them.
 pub(crate) fn has_orphans(node: &Node, state: &State) -> bool {
-    state.seeks_heirs() && orphans(node, state).next().is_some()
+    state.seeks_heirs() && !orphans(node, state).is_ok_and(|orphans| orphans.is_empty())
 }
 
 /// Puts the orphans' deeds in the log, whenever it would take them.
@@ -49,7 +50,10 @@ pub(super) async fn show(node: &Arc<Node>) -> Infallible {
     loop {
         let current = node.replica().until(|now| now.state.seeks_heirs().then(|| now.clone())).await;
         let own = node.clone();
-        let entries = move || Vec::from_iter(orphans(&own, &current.state).filter_map(|it| read(&own, it)).flatten());
+        let entries = move || {
+            let orphans = orphans(&own, &current.state).unwrap_or_default();
+            Vec::from_iter(orphans.into_iter().filter_map(|it| read(&own, it)).flatten())
+        };
         for entry in blocking(entries).await {
             let outcome = match node.replica().rehearse(&entry) {
                 Ok(()) => node.submit(&entry).await.map(drop),
@@ -76,25 +80,33 @@ impl Seat {
         let mut saved = self.node.log.secured.subscribe();
         while self.origin.is_none() {
             let seat = self.clone();
-            if blocking(move || seat.write_deed()).await.is_some() {
-                break;
+            match blocking(move || seat.write_deed()).await {
+                Ok(true) => break,
+                Ok(false) => _ = saved.changed().await,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot keep a committee's deed yet");
+                    sleep(PAUSE).await;
+                }
             }
-            _ = saved.changed().await;
         }
         self.has_deed.send_replace(true);
     }
 
-    /// This blocks.
-    fn write_deed(&self) -> Option<()> {
-        let (node, tenure) = (&self.node, self.tenure);
-        if read(node, tenure).is_none() {
-            let certified = node.log.certified()?;
-            let pages = Bequest::of(node.network(), &certified, tenure.partition, tenure.number)?;
-            let descents = Descent::of(node.network(), &certified).into_iter().map(|it| Entry::Descent(it.into()));
-            let entries = Vec::from_iter(descents.chain(pages.into_iter().map(|page| Entry::Bequest(page.into()))));
-            files::replace_durably(&path(node, tenure), &wire::encode(&entries)).ok()?;
+    /// Returns whether it is on disk, which takes a snapshot that has it. This blocks.
+    fn write_deed(&self) -> Result<bool, FileError> {
+        if let Found::Sound(_) = self.folder.decode::<Vec<Entry>>(DEED)? {
+            // Whoever wrote it may not have got as far as this.
+            return self.folder.sync().map(|()| true);
         }
-        Some(())
+        let Some(entries) = self.deed() else { return Ok(false) };
+        self.folder.replace(DEED, &wire::encode(&entries)).map(|()| true)
+    }
+
+    fn deed(&self) -> Option<Vec<Entry>> {
+        let (network, certified) = (self.node.network(), self.node.log.certified()?);
+        let pages = Bequest::of(network, &certified, self.tenure.partition, self.tenure.number)?;
+        let descents = Descent::of(network, &certified).into_iter().map(|it| Entry::Descent(it.into()));
+        Some(descents.chain(pages.into_iter().map(|page| Entry::Bequest(page.into()))).collect())
     }
 
     /// Waits until this member could show the deed. Until then nothing may be erased on its word.

@@ -4,14 +4,14 @@
 //! of the state stays true once it is true, so an old state erases less and never more.
 
 use std::convert::Infallible;
-use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_disk::Dir;
 use ledgerline_ledger::{Snapshot, State};
 use ledgerline_store::{Error, Store};
 
-use super::{Seating, Tenure};
+use super::{SEATS, SHARES, Seating, Tenure};
 use crate::{Node, blocking};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -52,9 +52,9 @@ impl Seating {
     }
 }
 
-/// Whether a node has anything of any seat.
+/// Whether a node may have anything of any seat.
 pub(crate) fn is_on_disk(node: &Node) -> bool {
-    Tenure::on_disk(node).next().is_some()
+    !Tenure::on_disk(node).is_ok_and(|tenures| tenures.is_empty())
 }
 
 fn releases(state: &State) -> u64 {
@@ -74,20 +74,62 @@ fn is_spent(state: &State, estates: &[Tenure], tenure: Tenure) -> bool {
 fn erase(node: &Node, state: &State, estates: &[Tenure]) -> Result<(), Error> {
     let needed: Vec<_> =
         state.custodies_of(node.id()).map(|(_, it, seat)| it.committee.members[seat].epoch_key).collect();
-    node.keys().spent(state.muster(), &needed).into_iter().try_for_each(|muster| node.keys().erase(muster))?;
+    let spent = node.keys().spent(state.muster(), &needed).into_iter();
+    // What cannot be erased yet must not keep the rest on the disk.
+    let keys = spent.map(|muster| Ok(node.keys().erase(muster)?)).fold(Ok(()), Result::and);
+    let Some(seats) = node.folder().data_dir()?.folder(SEATS)? else { return keys };
+    let spent = Tenure::on_disk(node)?.into_iter().filter(|&tenure| is_spent(state, estates, tenure));
+    spent.map(|tenure| erase_seat(&seats, tenure)).fold(keys, Result::and)
+}
 
-    let Ok(folders) = fs::read_dir(Tenure::folders(node)) else { return Ok(()) };
-    for folder in folders {
-        let folder = folder?;
-        if let Some(tenure) =
-            folder.file_name().to_str().and_then(Tenure::parse).filter(|it| is_spent(state, estates, *it))
-        {
-            if folder.path().join("shares/key").exists() {
-                Store::erase_folder(folder.path().join("shares"))?;
-            }
-            fs::remove_dir_all(folder.path())?;
-            tracing::info!(?tenure, "erased the shares of a committee that was released");
-        }
+fn erase_seat(seats: &Dir, tenure: Tenure) -> Result<(), Error> {
+    let Some(seat) = seats.folder(tenure.folder_name())? else { return Ok(()) };
+    for entry in seat.list()?.iter().filter(|it| it.is_folder && it.aside_from().unwrap_or(&it.name) == SHARES) {
+        seat.folder(&entry.name)?.iter().try_for_each(Store::erase_folder)?;
     }
+    seats.remove_folder(tenure.folder_name())?;
+    tracing::info!(?tenure, "erased the shares of a committee that was released");
     Ok(())
+}
+
+/// Opens the store in a seat's folder. One whose key is lost is set aside until Release, since the key may yet be found.
+pub(super) fn open_store(seat: &Dir) -> Result<Store, Error> {
+    let open = || Store::open_in(seat.make_folder(SHARES)?);
+    match open() {
+        Err(Error::KeyLost) => {
+            let aside = seat.path().join(seat.set_aside(SHARES)?);
+            tracing::error!(aside = %aside.display(), "both copies of a store's key are lost; the seat starts empty");
+            open()
+        }
+        opened => opened,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_disk::faults::{self, Call};
+    use ledgerline_ledger::PartitionId;
+    use ledgerline_sharing::Digest;
+
+    use super::*;
+
+    #[test]
+    fn a_store_outlasts_failed_reads_of_its_key_and_if_that_is_lost_it_lies_aside_until_release() {
+        let (scratch, tenure) = (tempfile::tempdir().unwrap(), Tenure { partition: PartitionId(0), number: 0 });
+        let seats = Dir::open(scratch.path()).unwrap();
+        let seat = seats.make_folder(tenure.folder_name()).unwrap();
+        open_store(&seat).unwrap().stage(&Digest::default(), &[], &[]).unwrap();
+        let shares = seat.make_folder(SHARES).unwrap();
+        let failing = ["key", "key2"].map(|name| faults::fail(&shares.path().join(name), Call::Read));
+        assert!(open_store(&seat).is_err());
+        drop(failing);
+        assert_eq!(open_store(&seat).unwrap().staged().unwrap().len(), 1);
+
+        let (files, keys) = (shares.list().unwrap(), ["key", "key2"].map(|name| shares.file_to_write(name).unwrap()));
+        keys.iter().for_each(|key| key.write_at(40, b"some rot").unwrap());
+        assert_eq!(open_store(&seat).unwrap().staged().unwrap(), []);
+        assert_eq!(seat.make_folder("shares.aside-0").unwrap().list().unwrap(), files);
+        erase_seat(&seats, tenure).unwrap();
+        assert!(seats.list().unwrap().is_empty() && keys.iter().all(|key| key.read().unwrap() == [0; 64]));
+    }
 }

@@ -4,21 +4,25 @@
 //! store of the whole. The same rows of the same sharing are a sharing too, and every row has its own seal, so this needs
 //! no other member. After a restart they go on with what they lack. The estate is erased when both have finished, and no decree can
 //! undo the split.
+//!
+//! Batches that the disk cannot read are passed over at first, so that a bad sector holds up no other. They are tried again for as
+//! long as the seat lasts, and the estate stays until they are copied.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::saving::Papers;
-use ledgerline_ledger::{Forebear, State};
+use ledgerline_ledger::{Forebear, Ranges, State};
 use ledgerline_sharing::Shares;
-use ledgerline_store::{BatchId, Error, Store};
+use ledgerline_store::{BatchId, Error, Listing, Store};
 use tokio::time::{Instant, sleep};
 
 use super::{Duty, Read, Saved, Seat, Seating, Shape, Tenure, commit_taken, papers};
 use crate::{blocking, lock};
 
 const RETRY: Duration = Duration::from_secs(1);
+const LONGEST_RETRY: Duration = Duration::from_secs(16);
 /// The most batches, and about the most elements, that are read and written in one go.
 const WINDOW: u64 = 256;
 const ELEMENTS: usize = 1 << 20;
@@ -33,8 +37,9 @@ impl Seating {
     /// Gives a seat its share of an estate, if it has one coming.
     pub(super) async fn bequeath(self: Arc<Self>, heir: Arc<Seat>) {
         let began = Instant::now();
+        let mut unread = Ranges::default();
         if let Some(forebear) = heir.forebear {
-            while let Err(error) = self.divide(&heir, forebear).await {
+            while let Err(error) = self.divide(&heir, forebear, &mut unread).await {
                 tracing::warn!(tenure = ?heir.tenure, %error, "cannot yet divide a store");
                 // A member that only lacks room is still a holder.
                 let can_send = matches!(error, Error::Full) && heir.estate().is_some();
@@ -46,6 +51,9 @@ impl Seating {
             tracing::info!(tenure = ?heir.tenure, took = ?began.elapsed(), "took this half's rows from the whole");
         }
         heir.inherited.send_replace(u64::MAX);
+        if let Some(estate) = heir.estate() {
+            heir.inherit_in_the_end(estate, unread).await;
+        }
         heir.estate.send_replace(None);
         if heir.forebear.is_some() {
             heir.await_deed().await;
@@ -67,27 +75,24 @@ impl Seating {
                 continue;
             };
             half.reach(&self.node.replica().current()).await;
-            let (seat, store) = (half.clone(), whole.store.clone());
-            match blocking(move || seat.inherit_all(&store)).await {
-                Ok(()) | Err(Error::Erased) => done.push(whole.tenure),
-                Err(error) => {
-                    tracing::warn!(tenure = ?half.tenure, %error, "cannot yet divide a store");
-                    sleep(RETRY).await;
-                }
-            }
+            let all = Ranges::from(0..half.index.borrow().batches.len() as u64);
+            half.inherit_in_the_end(whole.store.clone(), all).await;
+            done.push(whole.tenure);
         }
     }
 
     /// The tenures that ended in a split, and whose stores some seat has yet to copy from, or may have to go back to.
     pub(super) fn estates(&self, state: &State) -> Vec<Tenure> {
         let seats = self.seats.borrow();
-        let is_done = |seat: &Seat| *seat.inherited.borrow() == u64::MAX && *seat.secured.borrow() >= seat.opened_at;
+        let is_done = |seat: &Seat| {
+            *seat.inherited.borrow() == u64::MAX && seat.estate().is_none() && *seat.secured.borrow() >= seat.opened_at
+        };
         let has_all = |heir| matches!(seats.get(&heir), Some(Some(seat)) if is_done(seat));
         let heirs = state.custodies_of(self.node.id()).filter(|(partition, it, _)| !has_all(Tenure::of(partition, it)));
         heirs.filter_map(|(_, custody, _)| custody.forebear.map(Tenure::from)).collect()
     }
 
-    async fn divide(&self, heir: &Arc<Seat>, forebear: Forebear) -> Result<(), Error> {
+    async fn divide(&self, heir: &Arc<Seat>, forebear: Forebear, unread: &mut Ranges) -> Result<(), Error> {
         let Some(estate) = self.estate(heir, forebear.into()).await? else { return Ok(()) };
         heir.reach_records(Read { batches: forebear.batches, resharings: forebear.resharings }).await;
         let (seat, store) = (heir.clone(), estate.clone());
@@ -95,7 +100,11 @@ impl Seating {
         heir.estate.send_replace(Some(estate.clone()));
         while *heir.inherited.borrow() < forebear.batches {
             let (seat, estate, first) = (heir.clone(), estate.clone(), *heir.inherited.borrow());
-            let next = blocking(move || seat.inherit(&estate, first..forebear.batches.min(first + WINDOW))).await?;
+            let (next, is_whole) =
+                blocking(move || seat.inherit(&estate, first..forebear.batches.min(first + WINDOW))).await?;
+            if !is_whole {
+                unread.insert(first..next);
+            }
             heir.inherited.send_replace(next);
         }
         Ok(())
@@ -106,7 +115,7 @@ impl Seating {
         let _opening = self.changing.lock().await;
         if let Some(Some(seat)) = self.seats.borrow().get(&tenure) {
             return Ok(Some(seat.store.clone()));
-        } else if !Tenure::folders(&self.node).join(tenure.folder_name()).exists() {
+        } else if tenure.folder(&self.node)?.is_none() {
             return Ok(None);
         }
         let (node, format, committee, range) =
@@ -143,18 +152,44 @@ impl Seat {
         commit_taken(&self.index, estate, &estate.staged()?)
     }
 
-    /// Copies this half of every batch. This blocks.
-    fn inherit_all(&self, estate: &Store) -> Result<(), Error> {
-        let (mut next, batches) = (0, self.index.borrow().batches.len() as u64);
-        while next < batches {
-            next = self.inherit(estate, next..batches.min(next + WINDOW))?;
+    /// Copies this half of some batches, however often that has to be tried.
+    async fn inherit_in_the_end(self: &Arc<Self>, estate: Store, mut unread: Ranges) {
+        let mut pause = RETRY;
+        while !unread.is_empty() {
+            let (seat, estate, wanted) = (self.clone(), estate.clone(), unread.clone());
+            match blocking(move || seat.inherit_all(&estate, &wanted)).await {
+                Ok(left) => unread = left,
+                Err(Error::Erased) => return,
+                Err(error) => tracing::warn!(tenure = ?self.tenure, %error, "cannot yet divide a store"),
+            }
+            if !unread.is_empty() {
+                tracing::warn!(tenure = ?self.tenure, batches = unread.count(), "cannot yet read all of the whole");
+                sleep(pause).await;
+                pause = LONGEST_RETRY.min(2 * pause);
+            }
         }
-        Ok(())
     }
 
-    /// Copies this half of the first few of some batches, and returns the number of the next. This blocks.
-    fn inherit(&self, estate: &Store, numbers: Range<u64>) -> Result<u64, Error> {
-        let (mut wholes, mut elements) = (estate.batches(numbers.clone())?, 0);
+    /// Tries once, and returns the batches among which some were unavailable. This blocks.
+    fn inherit_all(&self, estate: &Store, batches: &Ranges) -> Result<Ranges, Error> {
+        let mut unread = Ranges::default();
+        for &Range { mut start, end } in batches.as_slice() {
+            while start < end {
+                let (next, is_whole) = self.inherit(estate, start..end.min(start + WINDOW))?;
+                if !is_whole {
+                    unread.insert(start..next);
+                }
+                start = next;
+            }
+        }
+        Ok(unread)
+    }
+
+    /// Copies this half of the first few of some batches. Returns the number of the next, and whether all before it that are
+    /// sound in the estate read back here. This blocks.
+    fn inherit(&self, estate: &Store, numbers: Range<u64>) -> Result<(u64, bool), Error> {
+        let Listing { held: mut wholes, mut is_complete } = estate.list(numbers.clone())?;
+        let mut elements = 0;
         let fitting = wholes.iter().take_while(|whole| {
             let before = elements;
             elements += whole.shapes.iter().map(|table| table.rows * table.columns).sum::<usize>();
@@ -163,19 +198,28 @@ impl Seat {
         // A batch's sharings go together.
         let next = fitting.last().map_or(numbers.end, |last| last.id.sequence + 1);
         wholes.retain(|whole| whole.id.sequence < next);
-        let copied = self.store.batches(numbers)?;
-        let mut ids = Vec::from_iter(wholes.iter().map(|it| it.id).filter(|id| copied.iter().all(|it| it.id != *id)));
-        ids.retain(|&id| self.is_true_sharing(estate, id, |papers| self.range.covers(&papers.manifest.driver)));
-        loop {
-            if ids.is_empty() {
-                return Ok(next);
-            }
-            match self.copy(estate, &ids) {
+        let copied = self.store.read_back(numbers.start..next, |_| true)?;
+        let mut ids = Vec::from_iter(wholes.iter().map(|it| it.id).filter(|id| !copied.contains(id)));
+        ids.retain(|id| !self.store.has_forgotten(id));
+        ids.retain(|&id| {
+            let is_true = self.is_true_sharing(estate, id, |papers| self.range.covers(&papers.manifest.driver));
+            is_complete &= is_true.is_some();
+            is_true == Some(true)
+        });
+        while !ids.is_empty() {
+            let Err(error) = self.copy(estate, &ids) else { break };
+            is_complete &= !matches!(error, Error::Unavailable(_));
+            match error {
                 // The audit finds what is lacking, and it is topped up like anything else.
-                Err(Error::Missing(lost) | Error::Damaged(lost)) if ids.contains(&lost) => ids.retain(|&id| id != lost),
-                done => return done.map(|()| next),
+                Error::Missing(id) | Error::Damaged(id) | Error::Unavailable(id) if ids.contains(&id) => {
+                    ids.retain(|&other| other != id);
+                }
+                _ => return Err(error),
             }
         }
+        let is_wanted = |id: &BatchId| ids.contains(id) && !self.store.has_forgotten(id);
+        let sound = self.store.read_back(numbers.start..next, is_wanted)?;
+        Ok((next, is_complete && ids.iter().all(|id| sound.contains(id) || !is_wanted(id))))
     }
 
     /// Reads this half's papers and elements of some sharings of the whole. This blocks.

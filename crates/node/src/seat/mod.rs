@@ -18,7 +18,6 @@ mod seating;
 mod securing;
 
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -26,6 +25,7 @@ use bytes::Bytes;
 use ledgerline_client::saving::Papers;
 use ledgerline_client::wire;
 use ledgerline_committee::{Committee, Keys, Place};
+use ledgerline_disk::{Dir, FileError};
 use ledgerline_ledger::{
     Custody, Event, Forebear, History, Origin, Partition, PartitionId, Position, Ranges, Record, Seats, Snapshot, Span,
 };
@@ -33,7 +33,7 @@ use ledgerline_query::Format;
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
 use ledgerline_store::{BatchId, Error, Held, Store};
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 pub use self::bids::Bid;
 use self::bids::Bids;
@@ -46,6 +46,11 @@ pub use self::index::{Index, Saved, Selection};
 pub use self::seating::Seating;
 use crate::{Node, blocking, lock};
 
+/// The folder in `data` that has one for each seat, and the folder in each of those that has its store.
+const SEATS: &str = "seats";
+const SHARES: &str = "shares";
+/// How soon a commit that failed is tried again.
+const RETRY: Duration = Duration::from_secs(1);
 /// How many records are read before the store is brought up to date with them.
 const STRIDE: u64 = 2048;
 /// A wait for the next records that is longer than this counts as a failure.
@@ -78,15 +83,15 @@ impl Tenure {
         Self { partition: partition.id, number: custody.tenure }
     }
 
-    /// Where a node has a folder for each of its seats.
-    fn folders(node: &Node) -> PathBuf {
-        node.folder().data().join("seats")
+    /// Its folder at a node, unless that is absent.
+    fn folder(self, node: &Node) -> Result<Option<Dir>, FileError> {
+        node.folder().data_dir()?.folder(format!("{SEATS}/{}", self.folder_name()))
     }
 
     /// Those that a node has a folder for.
-    fn on_disk(node: &Node) -> impl Iterator<Item = Self> {
-        let folders = std::fs::read_dir(Self::folders(node)).into_iter().flatten().flatten();
-        folders.filter_map(|folder| Self::parse(folder.file_name().to_str()?))
+    fn on_disk(node: &Node) -> Result<Vec<Self>, FileError> {
+        let Some(seats) = node.folder().data_dir()?.folder(SEATS)? else { return Ok(Vec::new()) };
+        Ok(seats.list()?.iter().filter_map(|folder| Self::parse(&folder.name)).collect())
     }
 
     fn folder_name(self) -> String {
@@ -121,6 +126,7 @@ pub struct Seat {
     pub format: Arc<Format>,
     /// The shares. A batch's number is its sequence, and its metadata is the papers of its uploads.
     pub store: Store,
+    folder: Dir,
     bids: Bids,
     index: watch::Sender<Index>,
     /// How many of the index's records the store has been brought up to date with.
@@ -153,12 +159,9 @@ impl Seat {
     ) -> Result<Self, Error> {
         let place = committee.seat_of(&node.id()).expect("the log gave the node this seat");
         let keys = node.keys().behind(&committee.members[place].epoch_key);
-        let folder = Tenure::folders(&node).join(origin.map_or(tenure, Tenure::from).folder_name());
-        let (bids, shares) = (Bids::open(folder.join("bids"))?, folder.join("shares"));
-        let store = match Store::open(&shares) {
-            Err(Error::KeyLost) => Store::erase_folder(&shares).and_then(|()| Store::open(&shares)),
-            opened => opened,
-        }?;
+        let seats = node.folder().data_dir()?.make_folder(SEATS)?;
+        let folder = seats.make_folder(origin.map_or(tenure, Tenure::from).folder_name())?;
+        let (bids, store) = (Bids::open(folder.clone())?, erasure::open_store(&folder)?);
         let forgotten = node.replica().current().state.partition(tenure.partition).map_or(0, |it| it.forgotten.count());
         let index = watch::Sender::new(Index::after(forgotten));
         let settled = watch::Sender::new(Read { batches: forgotten, resharings: 0 });
@@ -175,6 +178,7 @@ impl Seat {
             keys,
             format,
             store,
+            folder,
             bids,
             index,
             settled,
@@ -237,7 +241,7 @@ impl Seat {
         for range in batches.as_slice() {
             ids.extend(self.store.batches(range.clone())?.into_iter().map(|held| held.id));
         }
-        ids.retain(|&id| self.is_true_sharing(&self.store, id, |_| true));
+        ids.retain(|&id| self.is_true_sharing(&self.store, id, |_| true) == Some(true));
         Ok(ids)
     }
 
@@ -353,13 +357,15 @@ impl Seat {
 
     async fn follow(self: Arc<Self>) {
         let Tenure { partition, number } = self.tenure;
+        let mut is_settled = true;
         loop {
             let read = *self.settled.borrow();
-            let due = self
-                .node
-                .replica()
-                .until(|current| Some(self.records_in(current)).filter(|&due| !read.covers(due)))
-                .await;
+            let news = |current: &Arc<Snapshot>| Some(self.records_in(current)).filter(|&due| !read.covers(due));
+            let due = tokio::select! {
+                biased;
+                due = self.node.replica().until(news) => due,
+                () = sleep(RETRY), if !is_settled => read,
+            };
             // A re-sharing speaks of batches, so it waits until all those of the same state have been read.
             let records = self.read(History::Partition(partition), read.batches..due.batches).await;
             let resharings = match read.batches + records.len() as u64 >= due.batches {
@@ -367,7 +373,7 @@ impl Seat {
                 false => Vec::new(),
             };
             let seat = self.clone();
-            blocking(move || seat.take(records, resharings)).await;
+            is_settled = blocking(move || seat.take(records, resharings)).await;
             self.tidy();
         }
     }
@@ -392,7 +398,8 @@ impl Seat {
         }
     }
 
-    fn take(&self, mut records: Vec<Record>, resharings: Vec<Record>) {
+    /// Returns whether the store is up to date with them.
+    fn take(&self, mut records: Vec<Record>, resharings: Vec<Record>) -> bool {
         let (batches, more) = (records.len() as u64, resharings.len() as u64);
         records.extend(resharings);
         let is_own = |tenure| tenure == self.tenure.number || self.forebear.is_some_and(|it| it.tenure == tenure);
@@ -400,15 +407,16 @@ impl Seat {
         let read = Read { batches: before.batches + batches, resharings: before.resharings + more };
         self.index.send_modify(|index| records.iter().for_each(|record| index.apply(self.range, is_own, record)));
         let settled = self.settle(lock(&self.settling));
-        self.note(Duty::Commit, !matches!(settled, Err(Error::Full | Error::Io(_))));
-        match settled {
-            Ok(()) | Err(Error::Erased) => {}
-            Err(error) => tracing::error!(%error, "cannot commit a batch; it stays staged until the next"),
+        self.note(Duty::Commit, !matches!(settled, Err(Error::Full | Error::Io(_) | Error::Unavailable(_))));
+        let failure = settled.err().filter(|error| !matches!(error, Error::Erased));
+        if let Some(error) = &failure {
+            tracing::error!(%error, "cannot commit a batch yet; it stays staged");
         }
         self.settled.send_replace(read);
         if records.iter().any(|record| self.belies(&record.event)) {
             self.doubt();
         }
+        failure.is_none()
     }
 
     /// Whether the disk lacks what this member signed for. The signature may be older than the loss, and reach the log or

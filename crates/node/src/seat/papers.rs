@@ -77,19 +77,23 @@ impl Seat {
     }
 
     /// Whether a sharing in some store is of the batch that the log has under its number, as far as the uploads that `count` go.
-    /// The log has named it, or else it is from blocks that a decree dropped and has that batch's papers. This blocks.
-    pub(super) fn is_true_sharing(&self, store: &Store, id: BatchId, counts: impl Fn(&Papers) -> bool) -> bool {
+    /// The log has named it, or else it is from blocks that a decree dropped and has that batch's papers. It is `None` if
+    /// those or the batch's record cannot be read now. This blocks.
+    pub(super) fn is_true_sharing(&self, store: &Store, id: BatchId, counts: impl Fn(&Papers) -> bool) -> Option<bool> {
         if self.index.borrow().knows(&id) {
-            return true;
+            return Some(true);
         }
         let current = self.node.replica().current();
         let custody = current.state.partition(self.tenure.partition).ok().and_then(|it| it.custody(self.tenure.number));
-        let has_its_papers = |papers: Vec<Papers>| {
-            let digests = Vec::from_iter(papers.iter().filter(|it| counts(it)).map(Papers::digest));
-            self.listed(&(id.sequence..id.sequence + 1).into()) == [digests]
+        if custody.is_none_or(|custody| id.sequence >= custody.decreed_after) {
+            return Some(false);
+        }
+        let papers = match store.snapshot(&[id]).and_then(|snapshot| read(&snapshot, 0, id)) {
+            Err(Error::Missing(_) | Error::Damaged(_)) => return Some(false),
+            read => read.ok()?,
         };
-        custody.is_some_and(|custody| id.sequence < custody.decreed_after)
-            && store.snapshot(&[id]).and_then(|snapshot| read(&snapshot, 0, id)).is_ok_and(has_its_papers)
+        let digests = Vec::from_iter(papers.iter().filter(|it| counts(it)).map(Papers::digest));
+        Some(self.listed(&(id.sequence..id.sequence + 1).into()).pop()? == digests)
     }
 
     /// Asks the members of all the partition's committees, likely holders first.

@@ -9,14 +9,13 @@ use futures::FutureExt;
 use futures::future::OptionFuture;
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, State};
 use ledgerline_query::Format;
-use ledgerline_sharing::Seed;
 use ledgerline_store::Error;
 use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::erasure::is_released;
 use super::{Duty, Seat, Tenure, deeds, fitness};
-use crate::{Node, NodeError, blocking, keyring};
+use crate::{Node, NodeError, blocking};
 
 const RETRY: Duration = Duration::from_secs(1);
 const MENDING: Duration = Duration::from_secs(10);
@@ -94,7 +93,6 @@ impl Seating {
 
     /// Opens each seat, has it follow its partition's history, and erases it in the end.
     pub(crate) async fn run(self: Arc<Self>) -> Result<(), NodeError> {
-        let identity = self.node.folder().identity()?;
         tokio::select! {
             ended = self.each_held(Seat::follow) => ended,
             ended = self.each_held(|seat| self.clone().bequeath(seat)) => ended,
@@ -104,22 +102,22 @@ impl Seating {
             ended = self.each_held(|seat| self.clone().complete(seat)) => ended,
             never = deeds::show(&self.node) => match never {},
             never = fitness::disclaim(&self.node) => match never {},
-            never = self.mend_keys(&identity) => match never {},
-            never = self.open_all() => match never {},
+            never = self.mend_keys() => match never {},
+            error = self.open_all() => Err(error),
             never = self.erase_all() => match never {},
         }
     }
 
     /// Keys are read only at the start. Rot in their files would add up unseen, and cost many seats at one restart.
-    async fn mend_keys(&self, identity: &Seed) -> Infallible {
+    async fn mend_keys(&self) -> Infallible {
         loop {
             tokio::time::sleep(MENDING).await;
-            let (node, identity) = (self.node.clone(), identity.clone());
+            let node = self.node.clone();
             let seats = Vec::from_iter(self.seats.borrow().values().flatten().cloned());
             let mend = move || {
                 // Whoever deletes the node's folder must not find its keys back.
-                node.folder().check_format().map_err(|error| error.cause)?;
-                let own = keyring::mend(&node.folder().identity_path(), &identity).and(node.keys().mend());
+                node.folder().check_format()?;
+                let own = node.keys().mend();
                 seats.iter().map(|seat| seat.store.mend_key()).fold(own.map_err(Error::from), Result::and)
             };
             if let Err(error) = blocking(mend).await {
@@ -128,7 +126,8 @@ impl Seating {
         }
     }
 
-    async fn open_all(&self) -> Infallible {
+    /// Ends only at a store that a later release wrote.
+    async fn open_all(&self) -> NodeError {
         let format = Arc::new(Format::new(&self.node.network().charter().schema));
         loop {
             let closed = |current: &Arc<Snapshot>| {
@@ -151,6 +150,9 @@ impl Seating {
                 let (node, format) = (self.node.clone(), format.clone());
                 let opened =
                     blocking(move || Seat::open(node, format, tenure, committee, range, forebear, origin)).await;
+                if let Err(error @ Error::UnknownFormat(_)) = opened {
+                    return NodeError::Store(error);
+                }
                 let seat = opened.inspect_err(|error| tracing::warn!(?tenure, %error, "cannot open a seat")).ok();
                 self.node.ailments.note(Duty::Open(tenure), seat.is_some());
                 failed |= seat.is_none();

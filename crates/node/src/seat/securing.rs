@@ -4,6 +4,7 @@
 //! keeps every block that 2t+1 have on disk. Up to t honest members may have seen one that it drops.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_client::securing::await_quorum;
 use ledgerline_client::wire::Secured;
@@ -13,6 +14,9 @@ use ledgerline_ledger::Position;
 use super::Seat;
 use super::commit::forget_spent;
 use crate::{Node, blocking, log};
+
+/// How soon a sharing that could not be spared is looked at again.
+const RETRY: Duration = Duration::from_secs(5);
 
 impl Node {
     /// Whether a node, which may be this one, has the log on disk up to a position.
@@ -37,8 +41,11 @@ impl Seat {
             self.reach(&self.node.replica().current()).await;
             self.secure(position).await;
             let seat = self.clone();
-            blocking(move || forget_spent(&seat.index, &seat.store, position)).await;
+            let is_done = blocking(move || forget_spent(&seat.index, &seat.store, position)).await;
             self.tidy();
+            if !is_done {
+                tokio::time::sleep(RETRY).await;
+            }
         }
     }
 

@@ -123,7 +123,7 @@ fn a_batch_refused_by_a_full_disk_leaves_nothing_and_is_taken_once_there_is_room
     for point in 0..5 {
         disk.fail_after(point, Fault::Full);
         assert!(matches!(sample.stage(&store), Err(Error::Full)));
-        assert_eq!(disk.names(""), ["key"]);
+        assert_eq!(disk.names(""), ["key", "key2"]);
     }
     disk.heal();
     sample.save(&store).unwrap();

@@ -121,8 +121,8 @@ impl Disk for FaultyDisk {
         Ok(state.names.iter().map(|(name, &file)| (name.clone(), state.files[file].now.len() as u64)).collect())
     }
 
-    fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        Ok(Box::new(Handle(self.clone(), *lock(&self.0).names.get(name).ok_or(ErrorKind::NotFound)?)))
+    fn open(&self, name: &str) -> io::Result<Option<Box<dyn DiskFile>>> {
+        Ok(lock(&self.0).names.get(name).map(|&file| Box::new(Handle(self.clone(), file)) as _))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
@@ -149,7 +149,7 @@ impl Disk for FaultyDisk {
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut state = lock(&self.0);
         state.step(false)?;
-        state.names.remove(name).ok_or(ErrorKind::NotFound)?;
+        state.names.remove(name);
         state.unsynced.push((Some(name.into()), None));
         Ok(())
     }
@@ -170,10 +170,9 @@ impl DiskFile for Handle {
         Ok(lock(&self.0.0).files[self.1].now.len() as u64)
     }
 
-    fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<bool> {
         let (state, range) = (lock(&self.0.0), offset as usize..offset as usize + bytes.len());
-        bytes.copy_from_slice(state.files[self.1].now.get(range).ok_or(ErrorKind::UnexpectedEof)?);
-        Ok(())
+        Ok(state.files[self.1].now.get(range).map(|found| bytes.copy_from_slice(found)).is_some())
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -9,8 +9,9 @@ fn fresh() -> (tempfile::TempDir, Store) {
     (folder, store)
 }
 
+/// The key counts once.
 fn files(folder: &tempfile::TempDir) -> usize {
-    std::fs::read_dir(folder).unwrap().count()
+    std::fs::read_dir(folder).unwrap().filter(|file| file.as_ref().unwrap().file_name() != "key2").count()
 }
 
 #[test]
@@ -138,9 +139,9 @@ fn a_folder_has_one_store_at_a_time_and_can_be_erased_without_its_key() {
     fill(&store, [5]);
     assert!(matches!(Store::open(&folder), Err(Error::InUse)));
     drop(store);
-    std::fs::remove_file(folder.path().join("key")).unwrap();
+    ["key", "key2"].iter().for_each(|name| std::fs::remove_file(folder.path().join(name)).unwrap());
     assert!(matches!(Store::open(&folder), Err(Error::KeyLost)));
-    Store::erase_folder(&folder).unwrap();
+    Store::erase_folder(&ledgerline_disk::Dir::open(folder.path()).unwrap()).unwrap();
     assert_eq!(held(&Store::open(&folder).unwrap()), []);
 }
 

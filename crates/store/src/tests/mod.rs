@@ -1,6 +1,7 @@
 //! The store on real folders, and on a disk that fails.
 
 mod crashes;
+mod failures;
 mod faulty_disk;
 mod folders;
 mod rot;

@@ -81,7 +81,7 @@ fn a_replacement_that_is_unreadable_for_a_while_is_not_undone_by_a_merge() {
 #[test]
 fn a_damaged_key_is_reported_and_not_replaced() {
     let (disk, ..) = merged([5; 8]);
-    disk.edit("key", |bytes| bytes[0] ^= 1);
+    ["key", "key2"].iter().for_each(|name| disk.edit(name, |bytes| bytes[0] ^= 1));
     assert!(matches!(disk.store(), Err(Error::KeyLost)));
 }
 

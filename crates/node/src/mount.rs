@@ -1,0 +1,148 @@
+//! Telling a `data` folder that was wiped from one whose disk is not mounted yet.
+//!
+//! A wiped node must start afresh by itself. One that started under a late disk would save trips where the mount then hides them.
+//! So while `data` is on a disk of its own, an empty file says so both in it and beside it.
+
+use std::time::Duration;
+
+use ledgerline_disk::{Dir, FileError};
+use tokio::time::{Instant, sleep};
+
+use crate::keyring::EPOCH_KEYS;
+use crate::{Folder, NodeError, blocking};
+
+const MARK: &str = "data-is-mounted";
+const LOOK: Duration = Duration::from_secs(1);
+/// How long an empty folder is taken for the place of a disk that the node has not seen there before.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Data {
+    /// It holds what the node has, even if that is nothing.
+    Ready,
+    /// It is there and empty, though the node has run.
+    Empty,
+    /// It was on a disk of its own, and that is not there.
+    Unmounted,
+}
+
+impl Folder {
+    /// Takes `data` for the node's own, whatever it holds, and notes whether it is on a disk of its own.
+    pub fn accept_data(&self) -> Result<(), FileError> {
+        let node = Dir::open(self.path())?;
+        mark(&node, &node.make_folder("data")?)
+    }
+}
+
+fn mark(node: &Dir, data: &Dir) -> Result<(), FileError> {
+    let is_mounted = !data.shares_mount_with(node);
+    // The mark inside comes first and goes last, so that a crash in between leaves nothing to wait for.
+    for folder in if is_mounted { [data, node] } else { [node, data] } {
+        match (folder.has(MARK)?, is_mounted) {
+            (false, true) => folder.create(MARK, &[])?,
+            (true, false) => folder.remove(MARK).and_then(|()| folder.sync())?,
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn examine(node: &Dir) -> Result<Data, FileError> {
+    let was_mounted = node.has(MARK)?;
+    let Some(data) = node.folder("data")? else {
+        return Ok(if was_mounted { Data::Unmounted } else { Data::Ready });
+    };
+    // Behind a link, the folder above may be one that this user cannot open.
+    let is_mount_point = Dir::open(&data.path().join("..")).is_ok_and(|above| !data.shares_mount_with(&above));
+    Ok(match () {
+        () if is_mount_point || data.has(MARK)? => Data::Ready,
+        () if was_mounted => Data::Unmounted,
+        () if data.list()?.is_empty() && has_run(node)? => Data::Empty,
+        () => Data::Ready,
+    })
+}
+
+fn has_run(node: &Dir) -> Result<bool, FileError> {
+    node.folder(EPOCH_KEYS)?.map_or(Ok(false), |keys| Ok(!keys.list()?.is_empty()))
+}
+
+/// Waits for the disk that `data` may be on, and opens it.
+pub(crate) async fn await_data(folder: &Folder) -> Result<(), FileError> {
+    let (node, began, mut told) = (folder.dir()?, Instant::now(), None);
+    loop {
+        let data = examine(node)?;
+        match data {
+            Data::Ready => break,
+            Data::Empty if began.elapsed() >= PATIENCE => break,
+            _ if told.replace(data) == Some(data) => {}
+            Data::Empty => tracing::warn!(?PATIENCE, "`data` is empty; waiting in case a disk is mounted there"),
+            Data::Unmounted => tracing::error!(
+                "waiting for the disk that `data` was on; if it is gone for good, delete {}",
+                node.path().join(MARK).display()
+            ),
+        }
+        sleep(LOOK).await;
+    }
+    mark(node, folder.data_dir()?)
+}
+
+/// Ends when `data` is no longer the folder that the node opened.
+pub(crate) async fn watch(folder: Folder) -> Result<(), NodeError> {
+    loop {
+        sleep(LOOK).await;
+        let data = folder.data_dir()?.clone();
+        if matches!(blocking(move || data.is_in_place()).await, Ok(false)) {
+            tracing::warn!("`data` was moved, deleted, unmounted or mounted over");
+            return Err(NodeError::Moved);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn node_that_has_run() -> (tempfile::TempDir, Folder) {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = Folder::new(scratch.path().into());
+        folder.create().unwrap();
+        assert_eq!(examine(folder.dir().unwrap()).unwrap(), Data::Ready);
+        folder.keys().unwrap().for_muster(0).unwrap();
+        (scratch, folder)
+    }
+
+    #[test]
+    fn an_empty_folder_may_be_waiting_for_a_disk_and_a_deleted_one_is_not() {
+        let (_scratch, folder) = node_that_has_run();
+        let node = folder.dir().unwrap();
+        assert_eq!(examine(node).unwrap(), Data::Empty);
+        node.remove_folder("data").unwrap();
+        assert_eq!(examine(node).unwrap(), Data::Ready);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_node_whose_data_was_on_another_disk_waits_for_it_whatever_lies_in_its_place() {
+        let ((_scratch, folder), disk) = (node_that_has_run(), tempfile::tempdir_in("/dev/shm").unwrap());
+        let node = folder.dir().unwrap();
+        node.make_folder("data").unwrap().make_folder("log").unwrap();
+        let swap = |out, back| node.rename("data", out).and_then(|()| node.rename(back, "data")).unwrap();
+        std::os::unix::fs::symlink(disk.path(), node.path().join("disk")).unwrap();
+        swap("covered", "disk");
+        folder.accept_data().unwrap();
+        assert_eq!(examine(node).unwrap(), Data::Ready);
+        swap("disk", "covered");
+        assert_eq!(examine(node).unwrap(), Data::Unmounted);
+        folder.accept_data().unwrap();
+        assert_eq!(examine(node).unwrap(), Data::Ready);
+    }
+
+    #[tokio::test]
+    async fn a_node_notices_that_another_folder_has_taken_the_place_of_its_data() {
+        let (_scratch, folder) = node_that_has_run();
+        folder.data_dir().unwrap();
+        folder.dir().unwrap().set_aside("data").unwrap();
+        folder.accept_data().unwrap();
+        assert!(matches!(watch(folder).await, Err(NodeError::Moved)));
+    }
+}
