@@ -18,6 +18,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
 use super::disk::Disk;
+use super::failures::Failure;
 use super::links::{self, Line, Meter, Port};
 use super::system::{self, now};
 
@@ -58,6 +59,11 @@ pub struct Machine {
     pub is_paused: bool,
     /// No file but a key's can be synced on its disk.
     pub is_full: bool,
+    pub(super) failures: Vec<Failure>,
+    /// How many calls they have struck.
+    pub failed_calls: usize,
+    /// Its process has ended for that.
+    pub has_exited: bool,
     /// Bytes that it has received, and not yet paid for in work.
     pub undigested: u32,
     /// How many others it shares its processor with.
@@ -126,6 +132,7 @@ pub fn start(machine: usize, process: impl Future<Output = ()> + Send + 'static)
         let it = &mut kernel.machines[machine];
         assert!(it.runtime.replace(Rc::new(runtime)).is_none(), "a machine has one process");
         (it.life, it.has_power, it.is_paused) = (it.life + 1, true, false);
+        it.has_exited = false;
         kernel.wake(machine);
     });
 }
@@ -201,7 +208,7 @@ impl Kernel {
 impl Machine {
     /// Whether its process gets turns.
     pub fn is_running(&self) -> bool {
-        self.runtime.is_some() && self.has_power && !self.is_paused
+        self.runtime.is_some() && self.has_power && !self.is_paused && !self.has_exited
     }
 }
 

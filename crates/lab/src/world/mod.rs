@@ -8,6 +8,7 @@ mod clients;
 mod command;
 mod council;
 mod disk;
+mod failures;
 mod heckler;
 mod kernel;
 mod links;

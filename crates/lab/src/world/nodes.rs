@@ -8,7 +8,7 @@ use ledgerline_client::lock;
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::Notary;
 use ledgerline_ledger::{Charter, CouncilSeat, Network, Parameters, Role, Signed, Vouch};
-use ledgerline_node::{Config, Folder, Tap, Untapped};
+use ledgerline_node::{Config, Folder, NodeError, Tap, Untapped};
 use ledgerline_query::Schema;
 use ledgerline_sharing::Seed;
 
@@ -119,6 +119,9 @@ impl Nodes {
             Watcher { machine: index, is_honest, inner, council: self.council.clone(), sightings: sightings.clone() };
         kernel::start(index, async move {
             let Err(error) = ledgerline_node::run_tapped(folder, Arc::new(tap)).await;
+            if matches!(error, NodeError::File(_)) && kernel::with(|it| !it.machines[index].failures.is_empty()) {
+                return kernel::with(|kernel| kernel.machines[index].has_exited = true);
+            }
             lock(&sightings).failures.push(format!("node {index} stopped: {:#}", anyhow::Error::from(error)));
         });
     }
@@ -142,6 +145,15 @@ impl Nodes {
         self.kill(index);
         self.all[index].is_mended = true;
         self.start(index);
+    }
+
+    /// Has every call on a node's files work again, and starts the node if it has stopped.
+    pub fn end_failures(&mut self, index: usize) {
+        kernel::with(|kernel| kernel.machines[index].failures.clear());
+        if kernel::with(|kernel| kernel.machines[index].has_exited) {
+            self.kill(index);
+            self.start(index);
+        }
     }
 
     pub fn cut_power(&mut self, index: usize) {
