@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use ledgerline_client::saving::{Courier, Driver};
+use ledgerline_client::saving::{ContributeError, Courier, Driver, Refusal};
 use ledgerline_client::{Client, Holdup, Scope, lock};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Enrolment, Entry, Position, Role, Signed, Span, Vouch};
@@ -11,14 +11,16 @@ use ledgerline_net::Peer;
 use ledgerline_query::{Answer, Question, Trip};
 use ledgerline_sharing::Seed;
 
-use super::kernel;
 use super::links::{self, Line};
 use super::nodes::Nodes;
 use super::promises::Query;
 use super::system::now;
+use super::{failures, kernel};
 
 /// How many machines the drivers use.
 const PHONES: usize = 2;
+/// How soon a driver sends trips again that failing disks have refused.
+const RESEND: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Record {
@@ -138,7 +140,15 @@ impl Clients {
         kernel::spawn(phone.machine, async move {
             let (client, courier) = phone.parts();
             client.ready().await;
-            let outcome = courier.contribute(&mut driver, trips).await.map(|receipt| receipt.position);
+            let outcome = loop {
+                match courier.contribute(&mut driver, trips.clone()).await {
+                    // That is a fair answer once calls have been made to fail, but the trips must be saved in the end.
+                    Err(ContributeError::Refused(Refusal::DiskFull | Refusal::DiskFailed)) if failures::count() > 0 => {
+                        tokio::time::sleep(RESEND).await;
+                    }
+                    outcome => break outcome.map(|receipt| receipt.position),
+                }
+            };
             lock(&record).contributions[index].outcome = Some((now(), outcome.map_err(|error| error.to_string())));
         });
     }

@@ -53,3 +53,8 @@ pub(super) fn install(root: &Path) -> Injected {
         })
     })
 }
+
+/// How many calls have been made to fail.
+pub(super) fn count() -> usize {
+    kernel::with(|kernel| kernel.machines.iter().map(|machine| machine.failed_calls).sum())
+}
