@@ -10,6 +10,8 @@ use ledgerline_sharing::Digest;
 
 use super::Index;
 
+const FOLDER: &str = "bids";
+
 /// What a sharing is staged for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Bid {
@@ -37,28 +39,24 @@ pub(super) struct Bids(Dir);
 
 impl Bids {
     pub fn open(seat: Dir) -> Result<Self> {
-        let bids = Self(seat);
-        bids.folder().map(|_| bids)
+        seat.make_folder(FOLDER).map(|_| Self(seat))
     }
 
     pub fn add(&self, bid: Bid, name: Digest) -> Result<()> {
-        self.folder()?.file_to_write(file_name(bid, name)).map(drop)
+        self.0.file_to_write(path(bid, name)).map(drop)
     }
 
     pub fn remove(&self, bid: Bid, name: Digest) -> Result<()> {
-        self.folder()?.remove(file_name(bid, name))
+        self.0.remove(path(bid, name))
     }
 
     pub fn list(&self) -> Result<Vec<(Bid, Digest)>> {
+        let Some(folder) = self.0.folder(FOLDER)? else { return Ok(Vec::new()) };
         let parse = |entry: Entry| borsh::from_slice(&hex::decode(entry.name).ok()?).ok();
-        Ok(self.folder()?.list()?.into_iter().filter_map(parse).collect())
-    }
-
-    fn folder(&self) -> Result<Dir> {
-        self.0.folder("bids")?.map_or_else(|| self.0.make_folder("bids"), Ok)
+        Ok(folder.list()?.into_iter().filter_map(parse).collect())
     }
 }
 
-fn file_name(bid: Bid, name: Digest) -> String {
-    hex::encode(wire::encode(&(bid, name)))
+fn path(bid: Bid, name: Digest) -> String {
+    format!("{FOLDER}/{}", hex::encode(wire::encode(&(bid, name))))
 }
