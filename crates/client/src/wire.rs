@@ -11,8 +11,8 @@ use ledgerline_committee::message::{Envelope, Pouch};
 use ledgerline_committee::{PublicKey, Signature, Verdict};
 use ledgerline_council::{CertifiedBlock, Letter};
 use ledgerline_ledger::{
-    CertifiedSnapshot, DatedSignature, Decree, Entry, Era, History, Item, PartitionId, Position, Proved, Snapshot, Tip,
-    Trail,
+    CertifiedSnapshot, DatedSignature, Decree, Entry, Era, History, Item, PartitionId, Position, Proved, Record,
+    Snapshot, Tip, Trail,
 };
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
@@ -112,6 +112,7 @@ calls! {
     Secured => bool,
     Summon => Option<Signature>,
     Piece => Option<Vec<u8>>,
+    Unproved => Option<Record>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.
@@ -183,6 +184,15 @@ pub struct Records {
     pub limit: u32,
     /// The history's length in the caller's state, against which they are to be proved.
     pub of: u64,
+}
+
+/// Asks for one record without its proof, which a node whose book has a hole cannot make.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Unproved {
+    /// Which history.
+    pub history: History,
+    /// The record's index.
+    pub index: u64,
 }
 
 /// Asks a member of the council to put a mark in the log. It answers with a trail to the item that it has offered.

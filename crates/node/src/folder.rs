@@ -125,10 +125,6 @@ impl Folder {
         self.path.join("decree")
     }
 
-    pub(crate) fn pledge(&self) -> PathBuf {
-        self.path.join("pledge")
-    }
-
     /// Makes a new node, and returns its name. It keeps an identity key that is there already, as from a backup.
     pub fn create(&self) -> Result<PublicKey, FileError> {
         fs::create_dir_all(&self.path).map_err(FileError::at(&self.path))?;

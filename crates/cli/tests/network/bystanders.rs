@@ -16,7 +16,7 @@ use crate::trips::{Row, totals};
 const BYSTANDER: usize = 8;
 
 /// Waits until some nodes have saved a snapshot of all that the log has now. After a restart they have no block from before it.
-fn await_snapshots(network: &Cooperative, indices: &[usize]) {
+pub fn await_snapshots(network: &Cooperative, indices: &[usize]) {
     let position = network.status()["position"].as_u64();
     eventually("they have a snapshot", || indices.iter().all(|&index| snapshot_position(network, index) >= position));
 }

@@ -100,7 +100,7 @@ impl Follower {
     }
 
     /// The nodes that should have a record, those known to be alive first.
-    fn keepers(&self, history: History, index: u64) -> Vec<Peer> {
+    pub fn keepers(&self, history: History, index: u64) -> Vec<Peer> {
         let state = &self.replica.current().state;
         let members = |partition: Option<&Partition>| {
             let members = partition.into_iter().flat_map(Partition::custodies).flat_map(|it| &it.committee.members);

@@ -1,13 +1,14 @@
 //! One history, or the latest part of one: its records on disk, and their Merkle tree in memory.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io;
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::wire::Records;
+use ledgerline_disk::{Dir, Result};
 use ledgerline_ledger::{Accumulator, Position, Proved, Record, Tree};
+use ledgerline_sharing::Digest;
 
 use super::frames::Frames;
 
@@ -21,11 +22,28 @@ enum Page {
     Record(Box<Record>),
 }
 
+/// The positions that decrees have dropped. No book takes or keeps a record that has one.
+#[derive(Clone, Debug, Default)]
+pub struct Dropped(pub Arc<[Range<Position>]>);
+
+impl Dropped {
+    pub fn has(&self, position: Position) -> bool {
+        self.0.iter().any(|range| range.contains(&position))
+    }
+}
+
 pub struct Book {
-    path: PathBuf,
+    dir: Dir,
+    name: String,
+    dropped: Dropped,
     pages: Frames,
+    /// It ends at the first record that was found damaged when the book was opened, whose leaf is unknown.
     tree: Tree,
-    /// The records that did not read back. The tree still has their leaves, so all others can be proved meanwhile.
+    /// The leaves from there on.
+    detached: VecDeque<Option<Digest>>,
+    /// Whether the first page is known not to be a base. Otherwise, if it is damaged, the others have no indices.
+    starts_at_zero: bool,
+    /// The records that did not read back.
     rotten: BTreeSet<u64>,
     /// The next record to be scrubbed.
     scrubbed: u64,
@@ -35,77 +53,158 @@ pub struct Book {
 }
 
 impl Book {
-    pub fn open(path: &Path) -> io::Result<Self> {
-        let mut tree = Tree::default();
-        let pages = Frames::open(path, |page| match page {
-            Page::Base(base) => tree = Tree::after(&base),
-            Page::Record(record) => tree.push(record.leaf()),
-        })?;
-        Ok(Self { path: path.into(), pages, tree, rotten: BTreeSet::new(), scrubbed: 0, sought: 0, unsynced: true })
+    pub fn open(dir: &Dir, name: &str, dropped: Dropped) -> Result<Self> {
+        let mut book = Self {
+            dir: dir.clone(),
+            name: name.into(),
+            dropped,
+            pages: Frames::open(dir, name)?,
+            tree: Tree::default(),
+            detached: VecDeque::new(),
+            starts_at_zero: false,
+            rotten: BTreeSet::new(),
+            scrubbed: 0,
+            sought: 0,
+            unsynced: true,
+        };
+        book.read_on().map(|()| book)
     }
 
-    /// Drops the records after a position from a book that is not open.
-    pub fn cut(path: &Path, after: Position) -> io::Result<()> {
-        let (mut pages, mut kept) = (0, None);
-        let mut frames = Frames::open(path, |page| {
-            if matches!(page, Page::Record(record) if record.position > after) {
-                kept.get_or_insert(pages);
+    /// Takes in the pages that lie beyond the book's end, as far as their indices can be told.
+    fn read_on(&mut self) -> Result<()> {
+        loop {
+            let known = self.pages.count();
+            match self.pages.advance()? {
+                Some((0, Page::Base(base))) if known == 0 => self.tree = Tree::after(&base),
+                Some((_, Page::Record(record))) if self.dropped.has(record.position) => {
+                    let cut = self.pages.truncate(self.pages.count() - 1);
+                    self.pages.rewind(known);
+                    return cut;
+                }
+                Some((damaged, Page::Record(record))) if damaged == 0 || known > 0 || self.starts_at_zero => {
+                    for _ in 0..damaged {
+                        self.note_rot(self.end());
+                        self.push(None);
+                    }
+                    self.push(Some(record.leaf()));
+                }
+                _ => {
+                    self.pages.rewind(known);
+                    return Ok(());
+                }
             }
-            pages += 1;
-        })?;
-        frames.truncate(kept.unwrap_or(pages))
+        }
+    }
+
+    fn push(&mut self, leaf: Option<Digest>) {
+        self.detached.push_back(leaf);
+        self.attach();
+    }
+
+    fn attach(&mut self) {
+        while let Some(&Some(leaf)) = self.detached.front() {
+            self.tree.push(leaf);
+            self.detached.pop_front();
+        }
+    }
+
+    fn leaf(&self, index: u64) -> Option<Digest> {
+        self.tree.leaf(index).or_else(|| *self.detached.get(index.checked_sub(self.tree.count())? as usize)?)
     }
 
     /// The index of the next record.
     pub fn end(&self) -> u64 {
-        self.tree.count()
+        self.tree.count() + self.detached.len() as u64
     }
 
-    /// Whether no record is known to have rotted.
-    pub fn is_sound(&self) -> bool {
-        self.rotten.is_empty()
+    /// The records before its end that are known not to read back.
+    pub fn rotten(&self) -> &BTreeSet<u64> {
+        &self.rotten
     }
 
-    /// Writes a record if it is the next, or one that has rotted. Says whether it was.
-    pub fn put(&mut self, index: u64, record: &Record) -> io::Result<bool> {
-        let page = || Page::Record(record.clone().into());
-        if index == self.end() {
-            self.pages.append(&page())?;
-            self.tree.push(record.leaf());
-        } else if self.rotten.contains(&index) && self.tree.leaf(index) == Some(record.leaf()) {
-            self.pages.rewrite(self.page_of(index), &page())?;
-            self.rotten.remove(&index);
-        } else {
+    /// Whether the book once had a record that it lacks now.
+    pub fn has_lost(&self, index: u64) -> bool {
+        self.rotten.contains(&index) || (index == self.end() && self.pages.has_more())
+    }
+
+    /// A rotten record, if only the head of its frame is damaged.
+    pub fn recover(&self, index: u64) -> Result<Option<Record>> {
+        let page = self.rotten.contains(&index).then(|| self.pages.recover(self.page_of(index))).transpose()?;
+        Ok(if let Some(Page::Record(record)) = page.flatten() { Some(*record) } else { None })
+    }
+
+    /// Whether this is the very record that the book has lost, by its leaf or by what is left of its page.
+    pub fn recognises(&self, index: u64, record: &Record) -> Result<bool> {
+        let was = || self.pages.was(self.page_of(index), &Page::Record(record.clone().into()));
+        Ok(self.has_lost(index) && (self.leaf(index) == Some(record.leaf()) || was()?))
+    }
+
+    /// Writes a record if it is the next, or one that the book has had. Says whether it did.
+    ///
+    /// One that reads back is written again too: after a failed sync it may be in the system's memory alone.
+    pub fn put(&mut self, index: u64, record: &Record) -> Result<bool> {
+        let (page, leaf) = (Page::Record(record.clone().into()), record.leaf());
+        let is_foreign = self.dropped.has(record.position) || self.leaf(index).is_some_and(|held| held != leaf);
+        if is_foreign || !(self.tree.start()..=self.end()).contains(&index) {
             return Ok(false);
         }
         self.unsynced = true;
-        Ok(true)
+        let place = index.checked_sub(self.tree.count()).map(|place| place as usize);
+        if index < self.end() && self.pages.rewrite(self.page_of(index), &page)? {
+            place.into_iter().for_each(|place| self.detached[place] = Some(leaf));
+            self.rotten.remove(&index);
+            self.attach();
+        } else if let Some(place) = place {
+            // If it does not fit the damaged page, the pages from there on were miscounted.
+            self.pages.rewind(self.page_of(index));
+            self.detached.truncate(place);
+            self.rotten.split_off(&index);
+            self.pages.append(&page)?;
+            self.push(Some(leaf));
+        }
+        self.read_on().map(|()| true)
     }
 
-    /// A record that has rotted is missing from then on, to be fetched again.
+    /// A record that does not read back is missing until it does, or has been fetched again. Writing it also mends a bad sector.
     pub fn read(&mut self, index: u64) -> Option<Record> {
         if !(self.tree.start()..self.end()).contains(&index) {
             return None;
-        } else if let Ok(Page::Record(record)) = self.pages.read(self.page_of(index)) {
+        } else if let Ok(Some(Page::Record(record))) = self.pages.read(self.page_of(index))
+            && self.leaf(index).is_some()
+        {
             self.rotten.remove(&index);
             return Some(*record);
-        } else if self.rotten.insert(index) {
-            tracing::warn!(path = %self.path.display(), index, "a record has rotted");
         }
+        self.note_rot(index);
         None
+    }
+
+    fn note_rot(&mut self, index: u64) {
+        if self.rotten.insert(index) {
+            tracing::warn!(book = self.name, index, "a record has rotted, or cannot be read for now");
+        }
     }
 
     fn page_of(&self, index: u64) -> usize {
         (index - self.tree.start()) as usize + usize::from(self.tree.start() > 0)
     }
 
+    /// Has the next reads go to the disk.
+    pub fn drop_cache(&self) {
+        self.pages.drop_cache();
+    }
+
     /// Reads back the next few records, round and round, and mends the base. Says whether it has come to the end.
-    pub fn scrub(&mut self, records: u64) -> io::Result<bool> {
+    pub fn scrub(&mut self, records: u64) -> Result<bool> {
         let (start, end) = (self.tree.start(), self.end());
         let first = if (start..end).contains(&self.scrubbed) { self.scrubbed } else { start };
+        if first == start {
+            self.pages.drop_cache();
+        }
         self.scrubbed = end.min(first + records);
         (first..self.scrubbed).for_each(|index| _ = self.read(index));
-        if let Some(base) = self.tree.accumulator(start).filter(|_| start > 0 && self.pages.read::<Page>(0).is_err()) {
+        let is_damaged = start > 0 && !matches!(self.pages.read::<Page>(0), Ok(Some(_)));
+        if let Some(base) = self.tree.accumulator(start).filter(|_| is_damaged) {
             self.pages.rewrite(0, &Page::Base(base))?;
             self.unsynced = true;
         }
@@ -113,10 +212,10 @@ impl Book {
     }
 
     /// A record that `wanted` has and this book lacks. The next and those that have rotted take turns, since some may be lost
-    /// everywhere. If the book contradicts `wanted` it is thrown away.
-    pub fn next_missing(&mut self, wanted: &Accumulator) -> io::Result<Option<u64>> {
+    /// everywhere. If the book contradicts `wanted` it is set aside.
+    pub fn next_missing(&mut self, wanted: &Accumulator) -> Result<Option<u64>> {
         if self.tree.accumulator(wanted.count()).is_some_and(|held| held != *wanted) {
-            self.clear()?;
+            self.set_aside()?;
         }
         let first_from = |from: u64| {
             let missing = self.rotten.range(from..).copied().chain([self.end()]);
@@ -128,38 +227,53 @@ impl Book {
     }
 
     /// As many of the records asked for as it can prove, and as fit a reply.
-    pub fn prove(&mut self, request: Records) -> io::Result<Vec<Proved>> {
+    pub fn prove(&mut self, request: Records) -> Vec<Proved> {
         let (mut proofs, mut bytes) = (Vec::new(), 0);
         for index in (request.from..request.of).take(request.limit as usize) {
             let Some(path) = self.tree.path(index, request.of).filter(|_| bytes < REPLY_BYTES) else { break };
             let Some(record) = self.read(index) else { break };
             let proved = Proved { record, path };
-            bytes += borsh::object_length(&proved)?;
+            bytes += borsh::object_length(&proved).unwrap_or(REPLY_BYTES);
             proofs.push(proved);
         }
-        Ok(proofs)
+        proofs
     }
 
-    /// Drops the records that `base` commits to. A crash meanwhile leaves the book as it was.
-    pub fn trim(&mut self, base: &Accumulator) -> io::Result<()> {
-        if base.count() <= self.tree.start() {
+    /// Has the book begin after the records that `base` commits to. A crash or an error meanwhile leaves it as it was.
+    pub fn trim(&mut self, base: &Accumulator) -> Result<()> {
+        if base.count() == 0 && !self.starts_at_zero {
+            self.starts_at_zero = true;
+            return self.read_on().inspect_err(|_| self.starts_at_zero = false);
+        } else if base.count() <= self.tree.start() {
             return Ok(());
         }
-        let draft = self.path.with_extension("draft");
-        File::create(&draft)?;
-        let mut pages = Frames::open(&draft, |_: Page| ())?;
-        pages.append(&Page::Base(base.clone()))?;
-        for index in base.count()..self.end() {
-            let record = self.read(index).ok_or_else(|| io::Error::other("a record must be fetched again first"))?;
-            pages.append(&Page::Record(record.into()))?;
+        let page = Page::Base(base.clone());
+        if self.pages.count() == 0 && self.pages.was(0, &page)? {
+            Frames::open(&self.dir, &self.name)?.append(&page)?;
+            return self.reopen();
+        } else if base.count() > self.end() && self.pages.has_more() {
+            self.set_aside()?;
         }
-        File::open(&draft)?.sync_data()?;
-        fs::rename(draft, &self.path)?;
-        Self::open(&self.path).map(|trimmed| *self = trimmed)
+        self.pages.replace_front(&self.dir, &self.name, self.page_of(base.count().min(self.end())), &page)?;
+        self.detached = (base.count()..self.end()).map(|index| self.leaf(index)).collect();
+        self.rotten = self.rotten.split_off(&base.count());
+        self.tree = Tree::after(base);
+        self.unsynced = true;
+        self.attach();
+        Ok(())
     }
 
-    fn clear(&mut self) -> io::Result<()> {
-        (self.tree, self.rotten) = Default::default();
-        self.pages.clear()
+    /// Begins afresh, and leaves the old file for a person to look at.
+    fn set_aside(&mut self) -> Result<()> {
+        // An earlier try may have got half way.
+        if self.dir.has(&self.name)? {
+            let aside = self.dir.set_aside(&self.name)?;
+            tracing::warn!(aside, "a book does not fit the log, and is set aside");
+        }
+        self.reopen()
+    }
+
+    fn reopen(&mut self) -> Result<()> {
+        Self::open(&self.dir, &self.name, self.dropped.clone()).map(|book| *self = book)
     }
 }

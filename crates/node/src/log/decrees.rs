@@ -11,15 +11,21 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_client::wire::{self, Follow, Health, Message, Probe, Secured, Summon, Update};
-use ledgerline_client::{Replica, files, is_fresh, now_ms};
+use ledgerline_client::{Replica, is_fresh, now_ms};
 use ledgerline_committee::{PublicKey, Signature};
+use ledgerline_disk::{Dir, FileError, Found};
 use ledgerline_ledger::{CertifiedSnapshot, Decree, Era, History, Pledge, Position, Restart, State, Statement};
 use ledgerline_net::Peer;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::{Log, Title};
+use super::book::Dropped;
+use super::copies::{self, Copies};
+use super::{Log, Title, saved};
 use crate::{Node, blocking, lock};
+
+const DECREE: &str = "decree";
+const PLEDGE: &str = "pledge";
 
 /// How often the nodes that are not known to have the decree are asked.
 const PROCLAIMING: Duration = Duration::from_secs(2);
@@ -49,10 +55,14 @@ pub async fn pledge(node: Arc<Node>, Summon { decree, signatures }: Summon) -> O
 }
 
 fn bind(node: &Node, decree: Decree) -> Option<()> {
-    let (_writer, log) = (lock(&node.log.writer), &node.log);
+    let (writer, log) = (lock(&node.log.writer), &node.log);
     if log.pledged.borrow().last() != Some(&decree) {
         let is_latest = log.pledged_era() < decree.restart.era;
-        (is_latest && decree.keeps(&node.replica().current().state)).then_some(())?;
+        let state = &node.replica().current().state;
+        // It may have vouched for the blocks that wait behind a damaged one.
+        let keeps_saved = state.era() < decree.restart.ended
+            || writer.saved.iter().all(|certified| certified.block.header.height <= decree.from.height);
+        (is_latest && decree.keeps(state) && keeps_saved).then_some(())?;
         let (position, mut all) = (decree.restart.position, log.pledged.borrow().clone());
         all.push(decree);
         log.save_pledges(&all)?;
@@ -140,9 +150,10 @@ impl Log {
 
     /// The caller holds `writer`.
     fn save_pledges(&self, all: &[Decree]) -> Option<()> {
+        let home = self.folder.dir().ok()?;
         match all.is_empty() {
-            true => std::fs::remove_file(self.folder.pledge()).ok(),
-            false => files::replace_durably(&self.folder.pledge(), &wire::encode(&all)).ok(),
+            true => copies::remove(home, PLEDGE).ok(),
+            false => copies::write(home, PLEDGE, &all).ok(),
         }
     }
 }
@@ -163,36 +174,66 @@ pub(super) fn keep(log: &Log, decreed: &CertifiedSnapshot) {
     if !log.may_obey(decreed) {
         return;
     }
-    match files::replace_durably(&log.folder.decree(), &wire::encode(decreed)) {
+    match log.folder.dir().and_then(|home| home.replace(DECREE, &wire::encode(decreed))) {
         Ok(()) => log.superseded.notify_one(),
         Err(error) => tracing::error!(%error, "cannot keep a decree"),
     }
 }
 
 /// Obeys the decree and the pledges in the folder of a node that is starting.
-pub(super) fn obey(log: &Log, replica: &Replica) -> io::Result<()> {
-    let (before, path) = (replica.current(), log.folder.pledge());
-    log.pledged.send_replace(files::read(&path).unwrap_or_default());
+pub(super) fn obey(log: &Log, replica: &Replica) -> Result<(), FileError> {
+    let (before, path) = (replica.current(), log.folder.decree());
+    log.pledged.send_replace(read_pledges(log.folder.dir()?)?);
+    // A decree that is damaged is heard again from the others, and the pledges hold until then.
     let is_due = |it: &CertifiedSnapshot| it.era() > before.state.era() && log.may_obey(it);
-    let snapshot = files::read(&log.folder.decree()).ok().filter(is_due);
-    match replica.verify(Update { snapshot, ..Update::default() }) {
-        Ok(verified) => log.advance(&mut lock(&log.writer), replica, verified),
-        Err(error) => tracing::error!(%error, "the decree in this node's folder cannot be obeyed"),
+    if let Found::Sound(decreed) = log.folder.dir()?.decode(DECREE)?
+        && is_due(&decreed)
+        && let Some(verified) = saved::verify(decreed, &path, replica)?
+    {
+        log.advance(&mut lock(&log.writer), replica, verified);
     }
     let current = replica.current();
     log.pledged.send_modify(|pledged| pledged.retain(|decree| decree.restart.era > current.state.era()));
-    let Some(kept) = last_in_common(before.state.council().restarts(), current.state.council().restarts()) else {
+    let (ours, theirs) = (before.state.council().restarts(), current.state.council().restarts());
+    if ours == theirs {
         return Ok(());
-    };
-    tracing::warn!(position = %kept, had = %before.state.position(), "the member groups have restarted the log");
-    // The books may be ahead of the blocks. Until the disk takes the new snapshot, they are cut again at each start.
-    log.histories.cut(kept)
+    }
+    tracing::warn!(had = %before.state.position(), "the member groups have restarted the log");
+    // Without a snapshot it may have obeyed this decree long ago, and have the blocks that came after.
+    if before.tip.height > 0 {
+        lock(&log.writer).saved.clear();
+    }
+    if !theirs.starts_with(ours) {
+        log.histories.cut(&dropped(ours, theirs))?;
+    }
+    log.histories.drop_positions(dropped(&[], theirs));
+    Ok(())
 }
 
-/// The last position that two logs are sure to share, unless they have had the same decrees.
-fn last_in_common(ours: &[Restart], theirs: &[Restart]) -> Option<Position> {
-    let shared = ours.iter().zip(theirs).take_while(|(ours, theirs)| ours == theirs).count();
-    ours.get(shared).into_iter().chain(theirs.get(shared)).map(|restart| restart.position).min()
+/// A node that cannot tell what it has promised does not start.
+pub(super) fn read_pledges(home: &Dir) -> Result<Vec<Decree>, FileError> {
+    match copies::read::<Vec<Decree>>(home, PLEDGE)? {
+        // A volunteer deletes it when the groups have given a decree up.
+        Copies { is_absent: true, .. } => copies::remove(home, PLEDGE).map(|()| Vec::new()),
+        // The plain copy is written first, and no damage adds a decree to it.
+        Copies { plain: Some(plain), checked: Some(checked), .. } if plain.len() > checked.len() => Ok(plain),
+        Copies { checked: Some(all), .. } => Ok(all),
+        Copies { plain: Some(all), .. } if !all.is_empty() => Ok(all),
+        _ => Err(FileError::at(&home.path().join(PLEDGE))(io::Error::other(
+            "it is damaged, so this node cannot tell which decree it has promised to wait for; once the member groups \
+             say that none is under way, put their last `decree` in this folder, and delete `pledge`",
+        ))),
+    }
+}
+
+/// What a node's books must lose when it goes from a log with some decrees to one with others.
+///
+/// The log goes on far beyond the positions that a decree drops, so each record tells its own era, and to obey a decree again cuts
+/// nothing. Only a rival decree may have given out the same positions, and then all since the rival goes.
+pub(super) fn dropped(ours: &[Restart], theirs: &[Restart]) -> Dropped {
+    let after = |restart: &Restart| Position(restart.position.0.saturating_add(1));
+    let rivals = ours.iter().filter(|restart| !theirs.contains(restart)).map(|rival| after(rival)..Position(u64::MAX));
+    Dropped(theirs.iter().map(|restart| after(restart)..restart.resumed()).chain(rivals).collect())
 }
 
 /// A council member's duty after a decree. A node that hears the old council's blocks asks nobody else, and so must be told.
@@ -232,11 +273,18 @@ mod tests {
             position: Position(position),
             unpledged: BTreeSet::new(),
         };
-        let (first, second, rival) = (restart(1, 10), restart(3, 30), restart(2, 20));
+        let first = restart(1, 10);
+        let resumed = first.resumed().0;
+        let (second, rival) = (restart(3, resumed + 30), restart(2, resumed + 20));
+        let latest = second.resumed().0 + 1;
         let both = [first.clone(), second];
-        assert_eq!(last_in_common(&both, &both), None);
-        assert_eq!(last_in_common(&[], &both), Some(Position(10)));
-        assert_eq!(last_in_common(&both[..1], &both), Some(Position(30)));
-        assert_eq!(last_in_common(&[first, rival], &both), Some(Position(20)));
+        let lost = |ours: &[Restart]| {
+            let positions = [10, 11, resumed + 20, resumed + 21, resumed + 30, resumed + 31, latest];
+            Vec::from_iter(positions.into_iter().filter(|&position| dropped(ours, &both).has(Position(position))))
+        };
+        for ours in [&[], &both[..1], &both] {
+            assert_eq!(lost(ours), [11, resumed + 31]);
+        }
+        assert_eq!(lost(&[first, rival]), [11, resumed + 21, resumed + 30, resumed + 31, latest]);
     }
 }

@@ -5,21 +5,21 @@
 //! public history are left to [`super::volumes`].
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
-use std::fs::{self, File};
-use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use ledgerline_client::wire::Records;
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{History, PartitionId, Position, Proved, Record, State, Volumes};
+use ledgerline_disk::{Dir, FileError, Result};
+use ledgerline_ledger::{Accumulator, History, PartitionId, Proved, Record, State, Volumes};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::book::Book;
+use super::book::{Book, Dropped};
+use super::buffered::BufferedBook;
+use super::frames::Unknown;
 use crate::lock;
 
 /// For how long a volume that has read back is taken to be whole.
@@ -97,8 +97,17 @@ const PREFIX: &str = "history-";
 const VOLUME: &str = "volume-";
 
 pub struct Histories {
-    folder: PathBuf,
-    books: Mutex<BTreeMap<Title, Book>>,
+    folder: Dir,
+    dropped: Mutex<Dropped>,
+    /// Held while a book is synced or deleted. It is taken before `books`.
+    syncing: Mutex<()>,
+    books: Mutex<BTreeMap<Title, BufferedBook>>,
+    /// Whether some book has been synced, and the folder not since.
+    names_unsynced: AtomicBool,
+    /// Whether the last look for volumes failed.
+    is_unlisted: AtomicBool,
+    /// A book that this program cannot read.
+    unknown: watch::Sender<Option<Title>>,
     /// What was kept when the folder was last swept.
     swept: Mutex<Vec<Title>>,
     /// When each volume was last found whole on disk, unless it has been fetched again since.
@@ -107,10 +116,15 @@ pub struct Histories {
 }
 
 impl Histories {
-    pub fn new(folder: PathBuf) -> Self {
+    pub fn new(folder: Dir) -> Self {
         Self {
             folder,
+            dropped: Mutex::default(),
+            syncing: Mutex::default(),
             books: Mutex::default(),
+            names_unsynced: false.into(),
+            is_unlisted: false.into(),
+            unknown: watch::Sender::default(),
             swept: Mutex::default(),
             safe: Mutex::default(),
             grown: watch::Sender::default(),
@@ -122,31 +136,56 @@ impl Histories {
         self.grown.subscribe()
     }
 
-    /// Adds a verified record if it is the next or has rotted, and says whether the book has now got that far.
+    /// Returns once a book has turned out to be sound, and beyond this program.
+    pub async fn meet_unknown(&self) -> FileError {
+        let title = self.unknown.subscribe().wait_for(Option::is_some).await.ok().and_then(|title| *title);
+        Unknown::at(&self.folder.path().join(title.expect("this holds the sender").file_name()))
+    }
+
+    /// Adds a verified record, and says whether it can now be read. If not, it is written later, and until then [`Self::sync`] fails.
     pub fn append(&self, title: Title, index: u64, record: &Record) -> bool {
-        let held = self.with_book(title, |book| {
-            if book.put(index, record)? {
-                lock(&self.safe).remove(&title);
-                self.grown.send_replace(());
-            }
-            Ok(index < book.end())
+        let put = self.with_buffered(title, |buffered| {
+            buffered.put(index, record)?;
+            let is_held = buffered.open().map(|book| index < book.end() && !book.rotten().contains(&index))?;
+            Ok((is_held, buffered.is_due()))
         });
-        held == Some(true)
+        lock(&self.safe).remove(&title);
+        put.is_ok_and(|(is_held, is_due)| is_held && (!is_due || self.sync_file(title).is_ok()))
+    }
+
+    /// Whether a book once had a record that it lacks now.
+    pub fn has_lost(&self, title: Title, index: u64) -> bool {
+        self.has(title) && self.with_book(title, |book| Ok(book.has_lost(index))) == Some(true)
+    }
+
+    /// Such a record, if what is left of it is enough.
+    pub fn recover(&self, title: Title, index: u64) -> Option<Record> {
+        self.with_book(title, |book| book.recover(index))?
+    }
+
+    /// Whether what is left of such a record shows that it was this one.
+    pub fn recognises(&self, title: Title, index: u64, record: &Record) -> bool {
+        self.with_book(title, |book| book.recognises(index, record)) == Some(true)
+    }
+
+    /// One record, whether or not it can be proved.
+    pub fn record(&self, title: Title, index: u64) -> Option<Record> {
+        self.with_book(title, |book| Ok(book.read(index)))?
     }
 
     /// Has a book begin where it should: after what is archived or forgotten, and with what this node has from before a split.
     pub fn prepare(&self, title: Title, state: &State) {
-        if let History::Partition(id) = title.history()
-            && let Ok(partition) = state.partition(id)
-        {
-            let base = if title == Title::Latest(id) { partition.archived() } else { &partition.forgotten };
-            self.with_book(title, |book| book.trim(base));
-        }
+        let base = match title {
+            Title::Latest(id) => state.partition(id).ok().map(|partition| partition.archived()),
+            Title::Whole(History::Partition(id)) => state.partition(id).ok().map(|partition| &partition.forgotten),
+            Title::Whole(_) => Some(&Accumulator::default()),
+        };
+        base.and_then(|base| self.with_book(title, |book| book.trim(base)));
         if let Some((source, common)) = title.forebear(state)
             && let Some(end) = self.with_book(title, |book| Ok(book.end()))
         {
-            let read = |index| self.with_book(source, |book| Ok(book.read(index)))?;
-            (end..common).all(|index| read(index).is_some_and(|record| self.append(title, index, &record)));
+            (end..common)
+                .all(|index| self.record(source, index).is_some_and(|record| self.append(title, index, &record)));
         }
     }
 
@@ -158,13 +197,13 @@ impl Histories {
 
     /// As many of some consecutive records as this node has.
     pub fn read(&self, history: History, indices: Range<u64>) -> Vec<Record> {
-        indices.map_while(|index| self.with_book(Title::Whole(history), |book| Ok(book.read(index)))?).collect()
+        indices.map_while(|index| self.record(Title::Whole(history), index)).collect()
     }
 
     /// Others delete a volume once its keepers have proved its last record. So that is proved only if all of the volume
     /// reads back, and has reached the disk.
     pub fn prove(&self, title: Title, request: Records) -> Vec<Proved> {
-        let mut proofs = self.with_book(title, |book| book.prove(request)).unwrap_or_default();
+        let mut proofs = self.with_book(title, |book| Ok(book.prove(request))).unwrap_or_default();
         let ends_volume = title.is_volume() && request.from.saturating_add(proofs.len() as u64) == Volumes::RECORDS;
         if ends_volume && !proofs.is_empty() && !self.is_safe(title) {
             proofs.pop();
@@ -188,20 +227,20 @@ impl Histories {
 
     /// Reads a finished volume back, and says whether it is all there. What has rotted is fetched again.
     pub fn scrub(&self, volume: Title) -> bool {
-        let reads_back = |&index: &u64| self.with_book(volume, |book| Ok(book.read(index))).flatten().is_some();
+        _ = self.with_buffered(volume, |book| book.open().map(|book| book.drop_cache()));
+        let reads_back = |&index: &u64| self.record(volume, index).is_some();
         (0..Volumes::RECORDS).filter(reads_back).count() as u64 == Volumes::RECORDS
     }
 
     /// Waits until all that this node has of a history is on disk, and says whether it is.
     pub fn secure(&self, history: History) -> bool {
         let title = Title::Whole(history);
-        self.with_book(title, |book| Ok(book.is_sound())) == Some(true) && self.sync_file(title).is_ok()
+        self.with_book(title, |book| Ok(book.rotten().is_empty())) == Some(true) && self.sync_file(title).is_ok()
     }
 
     /// Waits until a book is on disk, and its name too.
-    fn sync_file(&self, title: Title) -> io::Result<()> {
-        File::open(self.folder.join(title.file_name()))?.sync_data()?;
-        File::open(&self.folder)?.sync_all()
+    fn sync_file(&self, title: Title) -> Result<()> {
+        self.sync_where(|other, _| other == title)
     }
 
     /// Whether a book is open.
@@ -209,40 +248,62 @@ impl Histories {
         lock(&self.books).contains_key(&title)
     }
 
-    /// Whether any volume before this one is open.
+    /// Whether it may have any volume before this one.
     pub fn has_volume_before(&self, volume: u64) -> bool {
-        lock(&self.books).range(Title::volume(0)..Title::volume(volume)).next().is_some()
+        self.is_unlisted.load(Ordering::SeqCst)
+            || lock(&self.books).range(Title::volume(0)..Title::volume(volume)).next().is_some()
     }
 
     /// The volumes that are on disk, whole or not.
-    pub fn volumes(&self) -> Vec<u64> {
-        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        files.filter_map(|file| file.file_name().to_str()?.strip_prefix(VOLUME)?.parse().ok()).collect()
+    pub fn volumes(&self) -> Result<Vec<u64>> {
+        let names = self.names();
+        self.is_unlisted.store(names.is_err(), Ordering::SeqCst);
+        Ok(names?.iter().filter_map(|name| name.strip_prefix(VOLUME)?.parse().ok()).collect())
     }
 
-    pub fn remove(&self, title: Title) {
-        let mut books = lock(&self.books);
+    fn names(&self) -> Result<Vec<String>> {
+        Ok(self.folder.list()?.into_iter().map(|entry| entry.name).collect())
+    }
+
+    /// Whether a book is known to hold nothing.
+    pub fn is_empty(&self, title: Title) -> bool {
+        self.with_book(title, |book| Ok(book.end() == 0 && !book.has_lost(0))) == Some(true)
+    }
+
+    pub fn remove(&self, title: Title) -> Result<()> {
+        let (_syncing, mut books) = (lock(&self.syncing), lock(&self.books));
         books.remove(&title);
-        _ = fs::remove_file(self.folder.join(title.file_name()));
+        self.remove_files(|book| book == title.file_name())
     }
 
-    /// The book that `heir` was forked from, if it is on disk and the heir's copy of it is not yet all there too.
+    /// Deletes the books that have some names, with the files that go with them.
+    fn remove_files(&self, is_spare: impl Fn(&str) -> bool) -> Result<()> {
+        let mut spare = self.names()?.into_iter().filter(|name| name.split('.').next().is_some_and(&is_spare));
+        spare.try_for_each(|name| self.folder.remove(name))
+    }
+
+    /// The book that `heir` was forked from, if it may be on disk and the heir's copy of it is not yet all there too.
     fn unsecured_forebear(&self, heir: Title, kept: &[Title], state: &State) -> Option<Title> {
         let (source, common) = heir.forebear(state)?;
-        let is_at_stake = !kept.contains(&source) && self.folder.join(source.file_name()).exists();
-        let is_copied = || self.with_book(heir, |book| Ok(book.end() >= common && book.is_sound())) == Some(true);
+        let is_at_stake = !kept.contains(&source) && self.folder.has(source.file_name()).unwrap_or(true);
+        let is_copied =
+            || self.with_book(heir, |book| Ok(book.end() >= common && book.rotten().is_empty())) == Some(true);
         (is_at_stake && !(is_copied() && self.sync_file(heir).is_ok())).then_some(source)
     }
 
-    /// Drops the records after a position from every book on disk.
-    pub fn cut(&self, after: Position) -> io::Result<()> {
+    /// Has each book lose the records at some positions, as soon as it comes upon them.
+    pub fn drop_positions(&self, dropped: Dropped) {
         let mut books = lock(&self.books);
-        books.clear();
-        for file in fs::read_dir(&self.folder)? {
-            let file = file?;
-            if file.file_name().to_str().is_some_and(|name| name.starts_with(PREFIX) || name.starts_with(VOLUME)) {
-                Book::cut(&file.path(), after)?;
-            }
+        books.values_mut().for_each(|book| book.drop_positions(dropped.clone()));
+        *lock(&self.dropped) = dropped;
+    }
+
+    /// Has every book on disk lose them now. No book may be in use.
+    pub fn cut(&self, dropped: &Dropped) -> Result<()> {
+        let is_book = |name: &String| (name.starts_with(PREFIX) || name.starts_with(VOLUME)) && !name.contains('.');
+        self.drop_positions(dropped.clone());
+        for name in self.names()?.into_iter().filter(is_book) {
+            BufferedBook::new(self.folder.clone(), name, dropped.clone()).begin_sync()?.run()?;
         }
         Ok(())
     }
@@ -252,46 +313,72 @@ impl Histories {
     pub fn keep_only(&self, kept: &[Title], state: &State) {
         let forebears = kept.iter().filter_map(|&heir| self.unsecured_forebear(heir, kept, state));
         let kept = Vec::from_iter(kept.iter().copied().chain(forebears));
-        let mut books = lock(&self.books);
-        let closed = books.extract_if(.., |title, _| !kept.contains(title) && !title.is_volume()).count();
-        if std::mem::replace(&mut *lock(&self.swept), kept.clone()) == kept && closed == 0 {
+        let is_spare = |title: &Title| !kept.contains(title) && !title.is_volume();
+        if !lock(&self.books).keys().any(is_spare) && *lock(&self.swept) == kept {
             return;
         }
+        let (_syncing, mut books) = (lock(&self.syncing), lock(&self.books));
+        books.retain(|title, _| !is_spare(title));
         let names = Vec::from_iter(kept.iter().map(|title| title.file_name()));
-        for file in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
-            if file.file_name().into_string().is_ok_and(|name| name.starts_with(PREFIX) && !names.contains(&name)) {
-                _ = fs::remove_file(file.path());
-            }
-        }
+        let swept = self.remove_files(|book| book.starts_with(PREFIX) && !names.iter().any(|name| name == book));
+        *lock(&self.swept) = if swept.is_ok() { kept } else { Vec::new() };
     }
 
     /// Waits until all that was appended is on disk, and the books' names too, without holding up further appends.
-    pub fn sync(&self) -> io::Result<()> {
-        let unsynced = |(&title, book): (&Title, &mut Book)| std::mem::take(&mut book.unsynced).then_some(title);
-        let titles: Vec<_> = lock(&self.books).iter_mut().filter_map(unsynced).collect();
-        let synced = titles.iter().try_for_each(|title| match File::open(self.folder.join(title.file_name())) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            file => file?.sync_data(),
-        });
-        let synced =
-            synced.and_then(|()| if titles.is_empty() { Ok(()) } else { File::open(&self.folder)?.sync_all() });
-        synced.inspect_err(|_| lock(&self.books).values_mut().for_each(|book| book.unsynced = true))
+    pub fn sync(&self) -> Result<()> {
+        self.sync_where(|_, book| book.is_dirty())
     }
 
-    fn with_book<T>(&self, title: Title, work: impl FnOnce(&mut Book) -> io::Result<T>) -> Option<T> {
-        let done = match lock(&self.books).entry(title) {
-            Entry::Occupied(book) => work(book.into_mut()),
-            Entry::Vacant(place) => {
-                Book::open(&self.folder.join(title.file_name())).and_then(|book| work(place.insert(book)))
-            }
+    /// A book that fails keeps no other from the disk.
+    fn sync_where(&self, is_wanted: impl Fn(Title, &BufferedBook) -> bool) -> Result<()> {
+        let _syncing = lock(&self.syncing);
+        let titles = Vec::from_iter(lock(&self.books).iter().filter(|it| is_wanted(*it.0, it.1)).map(|it| *it.0));
+        self.names_unsynced.fetch_or(!titles.is_empty(), Ordering::SeqCst);
+        let sync = |title| {
+            let syncing = self.with_buffered(title, BufferedBook::begin_sync)?;
+            let outcome = syncing.run();
+            self.with_buffered(title, |book| book.end_sync(syncing, outcome))
         };
-        done.inspect_err(|error| tracing::warn!(?title, %error, "cannot use a history on disk")).ok()
+        let outcomes = Vec::from_iter(titles.into_iter().map(sync));
+        if self.names_unsynced.load(Ordering::SeqCst) {
+            self.folder.sync()?;
+            self.names_unsynced.store(false, Ordering::SeqCst);
+        }
+        outcomes.into_iter().collect()
+    }
+
+    fn with_book<T>(&self, title: Title, work: impl FnOnce(&mut Book) -> Result<T>) -> Option<T> {
+        let work = |buffered: &mut BufferedBook| {
+            buffered.open()?;
+            // A book that cannot be written can still be read, and its next sync reports this.
+            let flushed = buffered.flush();
+            flushed.or_else(|error| if Unknown::is_cause_of(&error) { Err(error) } else { Ok(()) })?;
+            work(buffered.open()?)
+        };
+        self.with_buffered(title, work).ok()
+    }
+
+    fn with_buffered<T>(&self, title: Title, work: impl FnOnce(&mut BufferedBook) -> Result<T>) -> Result<T> {
+        let mut books = lock(&self.books);
+        let new = || BufferedBook::new(self.folder.clone(), title.file_name(), lock(&self.dropped).clone());
+        let book = books.entry(title).or_insert_with(new);
+        let readable = book.readable();
+        let done = work(book);
+        if book.readable() > readable {
+            self.grown.send_replace(());
+        }
+        if done.as_ref().is_err_and(Unknown::is_cause_of) {
+            self.unknown.send_replace(Some(title));
+        }
+        done.inspect_err(|error| tracing::warn!(?title, %error, "cannot use a history on disk"))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs::{self, File};
     use std::os::unix::fs::{FileExt, symlink};
+    use std::path::PathBuf;
 
     use ledgerline_ledger::{Event, JobId, Position};
     use ledgerline_sharing::Digest;
@@ -301,7 +388,7 @@ mod tests {
     /// Whether a node proves the last record of a volume that it has just fetched, after `harm` has come to its file.
     fn vouches_after(harm: impl FnOnce(PathBuf)) -> bool {
         let (folder, title, of) = (tempfile::tempdir().unwrap(), Title::volume(0), Volumes::RECORDS);
-        let histories = Histories::new(folder.path().into());
+        let histories = Histories::new(Dir::open(folder.path()).unwrap());
         for index in 0..of {
             let event = Event::Cancelled { job: JobId(Digest::default()), version: None, opened: Vec::new() };
             assert!(histories.append(title, index, &Record { position: Position(index), time_ms: 0, event }));
@@ -315,7 +402,8 @@ mod tests {
         let (folder, title) = (tempfile::tempdir().unwrap(), Title::Whole(History::Partition(PartitionId(0))));
         let event = Event::Cancelled { job: JobId(Digest::default()), version: None, opened: Vec::new() };
         let record = |index| Record { position: Position(index), time_ms: 0, event: event.clone() };
-        let (histories, mut tree) = (Histories::new(folder.path().into()), ledgerline_ledger::Tree::default());
+        let (histories, mut tree) =
+            (Histories::new(Dir::open(folder.path()).unwrap()), ledgerline_ledger::Tree::default());
         for index in 0..5 {
             histories.append(title, index, &record(index));
             tree.push(record(index).leaf());
@@ -344,7 +432,7 @@ mod tests {
         let records = [0, 1, 2, 3].map(|index| Record { position: Position(index), time_ms: 0, event: event.clone() });
         records.iter().for_each(|record| tree.push(record.leaf()));
         let path = folder.path().join("book");
-        let mut book = Book::open(&path).unwrap();
+        let mut book = Book::open(&Dir::open(folder.path()).unwrap(), "book", Dropped::default()).unwrap();
         (0..3).for_each(|index| assert!(book.put(index, &records[index as usize]).unwrap()));
         let mut bytes = fs::read(&path).unwrap();
         [0, bytes.len() - 1].into_iter().for_each(|at| bytes[at] ^= 1);

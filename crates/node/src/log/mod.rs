@@ -1,12 +1,15 @@
 //! A node's part in the log: following it, keeping what it needs of it, and serving that to others.
 //!
-//! The disk holds the last certified snapshot, the blocks since, and some histories. All of it is checked when it is read
-//! and can be had again from other nodes, so a disk that is full, damaged or old costs time and nothing else.
+//! The disk holds the last certified snapshot, the blocks since, and some histories. One fault may strike every node alike, so
+//! none counts on the others' copies. What is absent or damaged is fetched, and all around it is kept. What cannot be read now is
+//! tried again, or the node does not start. What is sound and beyond this program stops it.
 //!
 //! If the council is lost, these disks are all that is left of the log. So a block with entries is on disk before the rest of
 //! the node sees it, and signs, replaces or erases anything for its sake.
 
 mod book;
+mod buffered;
+mod copies;
 mod decrees;
 mod follow;
 mod frames;
@@ -14,26 +17,27 @@ mod histories;
 mod jumps;
 mod loans;
 mod marks;
+mod mending;
+mod saved;
 mod serve;
 mod snapshots;
 mod tail;
+#[cfg(test)]
+mod tests;
 mod upkeep;
 mod volumes;
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use ledgerline_client::files::{self, FileError};
 use ledgerline_client::wire::{self, Piece, Update};
 use ledgerline_client::{BadUpdate, Replica, Step, Verified};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::CertifiedBlock;
+use ledgerline_disk::{Dir, FileError};
 use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, Decree, Item, Rules, State};
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -41,7 +45,8 @@ pub(crate) use self::decrees::{hear_decree, pledge};
 use self::frames::Frames;
 use self::histories::{Histories, Title};
 use self::marks::Marks;
-pub(crate) use self::serve::{serve_records, serve_secured, serve_update};
+use self::saved::{BLOCKS, SNAPSHOT, SavedBlocks};
+pub(crate) use self::serve::{serve_records, serve_secured, serve_unproved, serve_update};
 use self::snapshots::Candidates;
 use self::tail::Tail;
 use crate::{Folder, Node, NodeError, lock};
@@ -52,7 +57,9 @@ const READERS: usize = 2;
 /// What a node keeps of the log, besides the state.
 pub(crate) struct Log {
     me: PublicKey,
+    /// The node's folder, and the log's own.
     folder: Folder,
+    dir: Dir,
     /// Held by whoever moves the replica.
     writer: Mutex<Writer>,
     /// Held while the snapshot is written. It is taken after `writer`.
@@ -77,24 +84,20 @@ pub(crate) struct Log {
 struct Writer {
     /// The blocks since the snapshot on disk.
     blocks: Frames,
+    saved: SavedBlocks,
     candidates: Candidates,
-}
-
-fn path(node: &Folder, name: &str) -> PathBuf {
-    node.data().join("log").join(name)
 }
 
 impl Log {
     /// Brings `replica` as far as the disk allows.
     pub fn open(node: &Folder, me: PublicKey, replica: &Replica) -> Result<Self, FileError> {
-        let (folder, blocks_path, mut blocks) = (node.data().join("log"), path(node, "blocks"), Vec::new());
-        std::fs::create_dir_all(&folder).map_err(FileError::at(&folder))?;
-        let frames = Frames::open(&blocks_path, |block| blocks.push(block)).map_err(FileError::at(&blocks_path))?;
-        folder.ancestors().skip(1).take(2).for_each(|above| _ = File::open(above).and_then(|above| above.sync_all()));
+        let dir = node.data_dir()?.make_folder("log")?;
+        let (blocks, saved) = SavedBlocks::read(&dir)?;
         let log = Self {
             me,
             folder: node.clone(),
-            writer: Mutex::new(Writer { blocks: frames, candidates: Candidates::default() }),
+            dir: dir.clone(),
+            writer: Mutex::new(Writer { blocks, saved, candidates: Candidates::default() }),
             saving: Mutex::default(),
             is_on_disk: false.into(),
             tail: Mutex::default(),
@@ -104,19 +107,28 @@ impl Log {
             pledged: watch::Sender::default(),
             superseded: Notify::new(),
             readers: Arc::new(Semaphore::new(READERS)),
-            histories: Histories::new(folder.clone()),
+            histories: Histories::new(dir),
             marks: Marks::default(),
         };
-        let snapshot = files::read(&path(node, "snapshot")).ok();
-        for update in [Update { snapshot, ..Update::default() }, Update { blocks, ..Update::default() }] {
-            match replica.verify_own(update) {
-                Ok(verified) => log.advance(&mut lock(&log.writer), replica, verified),
-                Err(error) => tracing::warn!(%error, "part of the log on disk is unusable, and will be fetched again"),
-            }
+        let replay = || log.replay(&mut lock(&log.writer), replica);
+        if let Some(snapshot) = saved::snapshot(&log.dir, replica)? {
+            log.advance(&mut lock(&log.writer), replica, snapshot);
+            log.histories.drop_positions(decrees::dropped(&[], replica.current().state.council().restarts()));
         }
-        decrees::obey(&log, replica).map_err(FileError::at(&folder))?;
+        replay()?;
+        decrees::obey(&log, replica)?;
+        replay()?;
         log.note(log.write_snapshot().and_then(|()| log.rewrite_blocks(&mut lock(&log.writer))));
         Ok(log)
+    }
+
+    /// Applies those of the blocks from the disk that the replica has come up to.
+    fn replay(&self, writer: &mut Writer, replica: &Replica) -> Result<(), FileError> {
+        while let Some(mut verified) = writer.saved.next(replica)? {
+            self.keep_to_pledge(replica, &mut verified);
+            self.advance(writer, replica, verified);
+        }
+        Ok(())
     }
 
     /// The last snapshot that is known to be certified.
@@ -159,6 +171,7 @@ impl Log {
         }
         self.write_blocks(&mut writer, &verified.blocks);
         self.advance(&mut writer, replica, verified);
+        self.go_on(&mut writer, replica);
         Ok(())
     }
 
@@ -185,6 +198,7 @@ impl Log {
         if self.may_store(replica, None, std::slice::from_ref(&block)) {
             self.write_blocks(&mut writer, std::slice::from_ref(&block));
             self.apply(&mut writer, replica, block);
+            self.go_on(&mut writer, replica);
         }
     }
 
@@ -195,6 +209,13 @@ impl Log {
         let upgrades = rules < Rules::CURRENT
             && (state.is_some_and(|state| state.rules() > rules) || entries.any(|entry| wire::is_upgrade(entry)));
         !upgrades || self.folder.raise_format().inspect_err(|error| tracing::error!(?error, "cannot upgrade")).is_ok()
+    }
+
+    /// Takes up the blocks from the disk that were waiting for what has just come. It stays before one that it cannot read.
+    fn go_on(&self, writer: &mut Writer, replica: &Replica) {
+        if self.replay(writer, replica).is_ok() {
+            writer.saved.expire(replica);
+        }
     }
 
     fn advance(&self, writer: &mut Writer, replica: &Replica, Verified { snapshot, blocks }: Verified) {
@@ -231,20 +252,23 @@ impl Log {
     }
 
     /// Lets go of the blocks that the snapshot on disk stands in for, and makes up for any that could not be written.
-    fn rewrite_blocks(&self, writer: &mut Writer) -> io::Result<()> {
+    fn rewrite_blocks(&self, writer: &mut Writer) -> Result<(), FileError> {
         let (tail, secured) = (lock(&self.tail), *self.secured.borrow());
         if !tail.reaches_back_to(secured) {
-            return Err(io::Error::other("the snapshot on disk is too old"));
+            return Err(FileError::at(&self.dir.path().join(SNAPSHOT))(std::io::Error::other("it is too old")));
         }
-        let later = Vec::from_iter(tail.after(secured).cloned());
+        let later = Vec::from_iter(tail.after(secured).chain(writer.saved.iter()).cloned());
         drop(tail);
-        Frames::replace(&path(&self.folder, "blocks"), &later).map(|frames| writer.blocks = frames)
+        Frames::replace(&self.dir, BLOCKS, &later).map(|frames| writer.blocks = frames)
     }
 
     /// Takes note of how a write went that was to bring the disk level with the replica. The caller holds `writer`.
-    fn note(&self, written: io::Result<()>) {
+    fn note(&self, written: Result<(), FileError>) {
         let written = written.inspect_err(|error| tracing::warn!(%error, "cannot write the log"));
         self.is_on_disk.store(written.is_ok(), Ordering::SeqCst);
+        if written.is_err() {
+            self.unsaved.notify_one();
+        }
     }
 
     fn file(&self, replica: &Replica, step: &Step) {
@@ -267,22 +291,24 @@ impl Log {
     }
 
     /// Writes the last snapshot, and lets go of the blocks before it.
-    fn save_snapshot(&self) -> io::Result<()> {
+    fn save_snapshot(&self) -> Result<(), FileError> {
         self.write_snapshot()?;
         let mut writer = lock(&self.writer);
         // If a later snapshot has come meanwhile, the blocks are left until that is written.
         if lock(&self.tail).reaches_back_to(*self.secured.borrow()) {
-            self.note(self.rewrite_blocks(&mut writer));
+            let written = self.rewrite_blocks(&mut writer);
+            self.is_on_disk.store(written.is_ok(), Ordering::SeqCst);
+            written?;
         }
         Ok(())
     }
 
-    fn write_snapshot(&self) -> io::Result<()> {
+    fn write_snapshot(&self) -> Result<(), FileError> {
         let _saving = lock(&self.saving);
         let Some(snapshot) = lock(&self.tail).snapshot() else { return Ok(()) };
         // The records must be safe before the blocks that they came from are gone.
         self.histories.sync()?;
-        files::replace_durably(&path(&self.folder, "snapshot"), &wire::encode(&*snapshot))?;
+        copies::write(&self.dir, SNAPSHOT, &*snapshot)?;
         self.secured.send_replace(snapshot.height);
         Ok(())
     }
@@ -292,6 +318,7 @@ impl Log {
 pub(crate) async fn run(node: Arc<Node>) -> Result<(), NodeError> {
     tokio::select! {
         () = node.log.superseded.notified() => Err(NodeError::Decreed),
+        error = node.log.histories.meet_unknown() => Err(error.into()),
         never = decrees::proclaim(&node) => match never {},
         () = decrees::await_failure(&node) => Err(NodeError::Decreed),
         never = follow::follow(&node) => match never {},

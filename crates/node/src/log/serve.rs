@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use ledgerline_client::wire::{Follow, Records, Secured, Update};
-use ledgerline_ledger::Proved;
+use ledgerline_client::wire::{Follow, Records, Secured, Unproved, Update};
+use ledgerline_ledger::{History, Proved, Record};
 
-use super::histories::Title;
+use super::histories::{Histories, Title};
 use crate::{Node, blocking, lock};
 
 pub async fn serve_update(node: &Node, follow: Follow) -> Update {
@@ -24,13 +24,26 @@ pub async fn serve_secured(node: &Node, Secured { era, position }: Secured) -> b
 }
 
 pub async fn serve_records(node: Arc<Node>, request: Records) -> Vec<Proved> {
-    let mut kept = Title::kept_by(&node.id(), &node.replica().current().state);
-    kept.extend(Some(Title::Whole(request.history)).filter(|&it| !kept.contains(&it) && node.log.histories.has(it)));
-    let titles = Vec::from_iter(kept.into_iter().filter(|title| title.history() == request.history));
+    let prove = move |histories: &Histories, title| Some(histories.prove(title, request)).filter(|it| !it.is_empty());
+    look_up(node, request.history, prove).await.unwrap_or_default()
+}
+
+pub async fn serve_unproved(node: Arc<Node>, Unproved { history, index }: Unproved) -> Option<Record> {
+    look_up(node, history, move |histories, title| histories.record(title, index)).await
+}
+
+/// What `read` finds in the first of the node's books of a history that has it.
+async fn look_up<T: Send + 'static>(
+    node: Arc<Node>,
+    history: History,
+    read: impl Fn(&Histories, Title) -> Option<T> + Send + 'static,
+) -> Option<T> {
+    let mut titles = Title::kept_by(&node.id(), &node.replica().current().state);
+    titles.extend(Some(Title::Whole(history)).filter(|&it| !titles.contains(&it) && node.log.histories.has(it)));
+    titles.retain(|title| title.history() == history);
     if titles.is_empty() {
-        return Vec::new();
+        return None;
     }
     let turn = node.log.readers.clone().acquire_owned().await;
-    let prove = move |title| Some(node.log.histories.prove(title, request)).filter(|proofs| !proofs.is_empty());
-    blocking(move || turn.ok().and_then(|_turn| titles.into_iter().find_map(prove)).unwrap_or_default()).await
+    blocking(move || turn.ok().and_then(|_turn| titles.into_iter().find_map(|it| read(&node.log.histories, it)))).await
 }

@@ -12,6 +12,7 @@ use ledgerline_ledger::{History, Record, Snapshot};
 use tokio::time::{sleep, timeout};
 
 use super::histories::Title;
+use super::mending;
 use crate::seat::Duty;
 use crate::{Node, blocking};
 
@@ -22,13 +23,17 @@ const SEARCH: Duration = Duration::from_secs(600);
 /// How many records of one book are looked for at once.
 const SEARCHES: usize = 16;
 const SCRUB_PAUSE: Duration = Duration::from_secs(10);
+/// How soon a snapshot that the disk did not take is tried again.
+const RETRY: Duration = Duration::from_secs(4);
 
 pub async fn save_snapshots(node: &Arc<Node>) -> Infallible {
     loop {
         node.log.unsaved.notified().await;
-        let node = node.clone();
-        if let Err(error) = blocking(move || node.log.save_snapshot()).await {
+        let own = node.clone();
+        if let Err(error) = blocking(move || own.log.save_snapshot()).await {
             tracing::warn!(%error, "cannot write a snapshot");
+            sleep(RETRY).await;
+            node.log.unsaved.notify_one();
         }
     }
 }
@@ -58,7 +63,7 @@ pub async fn repair_histories(node: &Arc<Node>) -> Infallible {
     }
 }
 
-/// Finds rot in the books while their trees are in memory and others have good copies. A restart would cut a book off there.
+/// Finds rot in the books while others have good copies.
 pub async fn scrub_histories(node: &Arc<Node>) -> Infallible {
     loop {
         sleep(SCRUB_PAUSE).await;
@@ -89,6 +94,7 @@ pub async fn fetch(node: Arc<Node>, title: Title, from: u64) -> bool {
     };
     let records = tokio::select! {
         records = node.follower.records(history, from, PAGE) => records,
+        record = mending::find(&node, title, from) => vec![record],
         _ = node.replica().until(is_dropped) => return false,
     };
     file_page(&node, title, from, records).await

@@ -34,13 +34,12 @@ pub async fn keep(node: &Arc<Node>) -> Infallible {
     let mut scrubber = Scrubber { turns: 0, due: Instant::now() };
     loop {
         let (current, own) = (node.caught_up().await, node.clone());
-        let (state, on_disk) = (&current.state, blocking(move || own.log.histories.volumes()).await);
+        let (state, on_disk) =
+            (&current.state, blocking(move || own.log.histories.volumes().unwrap_or_default()).await);
         let mut wanted = Vec::new();
         for volume in 0..state.public().recent().start {
-            if is_keeper(node, state, volume) {
+            if is_keeper(node, state, volume) || (on_disk.contains(&volume) && !let_go(node, volume).await) {
                 wanted.push(volume);
-            } else if on_disk.contains(&volume) {
-                let_go(node, &node.replica().current(), volume).await;
             }
         }
         scrubber.take_turn(node, &wanted).await;
@@ -76,7 +75,11 @@ fn is_keeper(node: &Node, state: &State, volume: u64) -> bool {
 /// A record of a volume that the disk lacks. This opens it, and from then on it is served.
 async fn next_missing(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) -> Option<u64> {
     let (node, current) = (node.clone(), current.clone());
-    blocking(move || node.log.histories.next_missing(Title::volume(volume), &current.state)).await
+    let look = move || {
+        node.log.histories.prepare(Title::volume(volume), &current.state);
+        node.log.histories.next_missing(Title::volume(volume), &current.state)
+    };
+    blocking(look).await
 }
 
 async fn complete(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) {
@@ -85,14 +88,15 @@ async fn complete(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) {
     {}
 }
 
-/// Deletes a volume that has fallen to others, unless they may yet need this copy.
-async fn let_go(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) {
-    let is_spare = next_missing(node, current, volume).await.is_some() || is_kept(node, &current.state, volume).await;
+/// Deletes a volume that has fallen to others, unless they may yet need any of this copy. Says whether it is gone.
+async fn let_go(node: &Arc<Node>, volume: u64) -> bool {
+    let (title, reader, remover) = (Title::volume(volume), node.clone(), node.clone());
+    let is_spare = blocking(move || reader.log.histories.is_empty(title)).await
+        || is_kept(node, &node.replica().current().state, volume).await;
     // A draw may have given it back meanwhile, and others may have let go on this node's word.
-    if is_spare && !is_keeper(node, &node.replica().current().state, volume) {
-        let node = node.clone();
-        blocking(move || node.log.histories.remove(Title::volume(volume))).await;
-    }
+    is_spare
+        && !is_keeper(node, &node.replica().current().state, volume)
+        && blocking(move || remover.log.histories.remove(title)).await.is_ok()
 }
 
 /// Whether most of a volume's keepers have it.

@@ -1,0 +1,76 @@
+//! Damage that strikes every node's log files at once costs nothing of which a copy is left.
+
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+
+use crate::bystanders::await_snapshots;
+use crate::decrees::{FOUNDERS, answer, recover, start};
+use crate::handoffs::names_in;
+use crate::harness::{Cooperative, eventually};
+use crate::trips::{Row, UNGUARDED, totals};
+
+/// Where each of a book's frames lies: a length, a checksum of 32 bytes, and the value.
+fn frames(bytes: &[u8]) -> Vec<Range<usize>> {
+    let at = |start: usize| Some(start..start + 36 + u32::from_le_bytes(*bytes[start..].first_chunk()?) as usize);
+    std::iter::successors(at(0), |last| at(last.end)).collect()
+}
+
+pub fn harm_frame(book: &Path, index: usize, harm: impl FnOnce(&mut [u8])) {
+    let mut bytes = fs::read(book).unwrap();
+    let frame = frames(&bytes).swap_remove(index);
+    harm(&mut bytes[frame]);
+    fs::write(book, bytes).unwrap();
+}
+
+fn load(network: &Cooperative, seed: u64) -> Vec<Row> {
+    let rows = network.synthesize(2, seed);
+    network.load(&rows).ok();
+    rows
+}
+
+#[test]
+fn members_that_start_with_another_hole_in_each_book_mend_them_all() {
+    let network = Cooperative::up(&format!("{UNGUARDED} --nodes 4 --committee 4"));
+    let rows = [1, 2, 3, 4].map(|seed| load(&network, seed)).concat();
+    // In the first, each record has one copy left. In the second, no checksum is left of the lost one.
+    let harms: [fn(&Path, usize); 2] = [
+        |book, node| (0..4).filter(|&index| index != node).for_each(|index| harm_frame(book, index, |it| it[60] ^= 1)),
+        |book, node| harm_frame(book, node, |frame| frame.fill(0)),
+    ];
+    for harm in harms {
+        await_snapshots(&network, &FOUNDERS);
+        network.kill(&FOUNDERS);
+        for node in FOUNDERS {
+            let log = network.data(node).join("log");
+            let is_book = |name: &String| name.trim_end_matches("-latest") == "history-partition-0";
+            names_in(&log).into_iter().filter(is_book).for_each(|name| harm(&log.join(name), node));
+        }
+        network.restart();
+        assert_eq!(answer(&network)["rows"], totals(&rows));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_lost_its_snapshot_does_not_cut_its_books_for_an_old_decree() {
+    let network = Cooperative::up(&format!("{UNGUARDED} --nodes 4 --committee 4"));
+    let mut rows = load(&network, 1);
+    network.kill(&FOUNDERS);
+    FOUNDERS.into_iter().for_each(|node| fs::remove_dir_all(network.data(node).join("council")).unwrap());
+    start(&network, &FOUNDERS);
+    recover(&network, "");
+    rows.extend(load(&network, 2));
+    await_snapshots(&network, &FOUNDERS);
+    network.kill(&FOUNDERS);
+
+    let file = |name| network.data(0).join("log").join(name);
+    let starts = || fs::read_to_string(network.log(0)).unwrap().matches(r#""message":"started""#).count();
+    let (book, earlier) = (fs::read(file("history-partition-0")).unwrap(), starts());
+    ["snapshot", "snapshot.copy", "blocks"].into_iter().for_each(|name| fs::write(file(name), "rot").unwrap());
+    start(&network, &[0]);
+    eventually("it has obeyed the decree again", || starts() > earlier);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(fs::read(file("history-partition-0")).unwrap() == book, "it has cut its book");
+    network.restart();
+    assert_eq!(answer(&network)["rows"], totals(&rows));
+}

@@ -1,0 +1,90 @@
+//! What a node that starts finds of the log on its disk.
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+
+use ledgerline_client::wire::Update;
+use ledgerline_client::{BadUpdate, Replica, Verified, now_ms};
+use ledgerline_council::CertifiedBlock;
+use ledgerline_disk::{Dir, Result};
+use ledgerline_ledger::{CertifiedSnapshot, SnapshotError};
+
+use super::copies::{self, Copies};
+use super::frames::{Frames, Unknown};
+
+pub const SNAPSHOT: &str = "snapshot";
+pub const BLOCKS: &str = "blocks";
+
+/// The later of the snapshot's two copies, of those that are genuine.
+pub fn snapshot(dir: &Dir, replica: &Replica) -> Result<Option<Verified>> {
+    let Copies::<CertifiedSnapshot> { plain, checked, is_absent } = copies::read(dir, SNAPSHOT)?;
+    let path = &dir.path().join(SNAPSHOT);
+    let mut copies = Vec::from_iter(plain.into_iter().chain(checked));
+    copies.sort_by_key(|copy| (copy.era(), copy.height));
+    let genuine = copies.into_iter().rev().find_map(|copy| verify(copy, path, replica).transpose()).transpose()?;
+    if genuine.is_none() && !is_absent {
+        tracing::warn!(path = %path.display(), "the snapshot on disk is damaged, and will be fetched again");
+    }
+    Ok(genuine)
+}
+
+/// Checks a snapshot from a file. It is an error only if it is genuine, and this program cannot read it.
+pub fn verify(snapshot: CertifiedSnapshot, path: &Path, replica: &Replica) -> Result<Option<Verified>> {
+    match replica.verify(Update { snapshot: Some(snapshot), ..Update::default() }) {
+        Ok(verified) => Ok(verified.snapshot.is_some().then_some(verified)),
+        Err(BadUpdate::Snapshot(SnapshotError::Unreadable)) => Err(Unknown::at(path)),
+        Err(error) => {
+            tracing::warn!(path = %path.display(), %error, "a state on disk is not believed");
+            Ok(None)
+        }
+    }
+}
+
+/// The blocks from the disk that the replica has yet to reach, in order. Behind a damaged block or snapshot they wait until that is fetched.
+pub struct SavedBlocks {
+    path: PathBuf,
+    blocks: VecDeque<CertifiedBlock>,
+    read_ms: u64,
+}
+
+impl SavedBlocks {
+    pub fn read(dir: &Dir) -> Result<(Frames, Self)> {
+        let mut frames = Frames::open(dir, BLOCKS)?;
+        let mut blocks: Vec<CertifiedBlock> = frames.read_on()?;
+        blocks.extend(frames.search()?);
+        blocks.sort_by_key(|certified| certified.block.header.height);
+        Ok((frames, Self { path: dir.path().join(BLOCKS), blocks: blocks.into(), read_ms: now_ms() }))
+    }
+
+    /// Takes the block that the replica needs next, if that is here.
+    pub fn next(&mut self, replica: &Replica) -> Result<Option<Verified>> {
+        let tip = replica.current().tip;
+        while let Some(block) = self.blocks.front().filter(|it| it.block.header.height <= tip.height + 1) {
+            let verified = replica.verify_own(Update { blocks: vec![block.clone()], ..Update::default() });
+            if let Err(BadUpdate::Unknown(_)) = verified {
+                return Err(Unknown::at(&self.path));
+            }
+            self.blocks.pop_front();
+            match verified {
+                Ok(verified) => return Ok(Some(verified)),
+                Err(error) => tracing::warn!(%error, "a block on disk is not of this log"),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Lets go of them once the log has a block that was made since they were read. Any that are left then are not of this log.
+    pub fn expire(&mut self, replica: &Replica) {
+        if replica.current().tip.moment.unix_ms() > self.read_ms {
+            self.clear();
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.blocks = VecDeque::new();
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &CertifiedBlock> {
+        self.blocks.iter()
+    }
+}

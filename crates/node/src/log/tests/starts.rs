@@ -1,0 +1,243 @@
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use ledgerline_client::Replica;
+use ledgerline_client::wire::{self, Update};
+use ledgerline_committee::{PublicKey, SigningKey};
+use ledgerline_council::{Block, CertifiedBlock, Header, Notary, Stage};
+use ledgerline_disk::faults::{self, Call};
+use ledgerline_disk::{Dir, Result};
+use ledgerline_ledger::{CertifiedSnapshot, Statement};
+use ledgerline_ledger::{Charter, CouncilSeat, Decree, Era, Network, Parameters, Position, Restart};
+use ledgerline_query::Schema;
+use ledgerline_sharing::{Digest, Seed};
+use tempfile::TempDir;
+
+use super::{NAME, TITLE, edit, fail_call, record};
+use crate::Folder;
+use crate::log::decrees::read_pledges;
+use crate::log::frames::Frames;
+use crate::log::{Log, copies};
+
+const SNAPSHOT: u64 = 2;
+const TIP: u64 = 6;
+
+fn key(number: u8) -> PublicKey {
+    SigningKey::new(&Seed([number; 32])).public()
+}
+
+pub fn network(notary: &Notary) -> Arc<Network> {
+    let parameters = Parameters {
+        committee_size: 4,
+        epoch_ms: 1000,
+        grace_ms: 1000,
+        min_drivers: 1,
+        version_gap: 0,
+        edition_ms: 0,
+        reviewers: 0,
+        founding_nodes: 4,
+        partition_rows: 1 << 22,
+    };
+    let charter = Charter {
+        schema: Schema::new(vec!["oakland".into()], vec!["lyft".into()]).unwrap(),
+        parameters,
+        groups: vec![key(9)],
+        enrolment: key(9),
+        council: (0..4).map(|it| CouncilSeat { id: key(it), address: ([127, 0, 0, 1], 1).into() }).collect(),
+        council_key: notary.group_key().0,
+    };
+    Network::new(charter).unwrap().into()
+}
+
+/// The folder of a stopped node that has a snapshot, and some blocks after it.
+struct Stopped {
+    scratch: TempDir,
+    notary: Notary,
+    blocks: Vec<CertifiedBlock>,
+}
+
+impl Stopped {
+    fn new() -> Self {
+        let (notary, mut parent) = (Notary::fresh(), Digest::default());
+        let next = |height| {
+            let (stage, entries) = (Stage::Within, Header::commit(&[]));
+            let header = Header { height, round: height, parent, time_ms: height, stage, entries };
+            parent = header.digest();
+            notary.certify(Block { header, entries: Vec::new() })
+        };
+        let node = Self { scratch: tempfile::tempdir().unwrap(), blocks: (1..=TIP).map(next).collect(), notary };
+        node.folder().create().unwrap();
+        let (log, replica) = node.start().unwrap();
+        log.take(&replica, Update { snapshot: Some(node.snapshot(SNAPSHOT)), ..node.update(1..=TIP) }).unwrap();
+        node
+    }
+
+    fn folder(&self) -> Folder {
+        Folder::new(self.scratch.path().into())
+    }
+
+    fn file(&self, name: &str) -> PathBuf {
+        self.scratch.path().join("data/log").join(name)
+    }
+
+    fn start(&self) -> Result<(Log, Replica)> {
+        let replica = Replica::new(network(&self.notary));
+        Ok((Log::open(&self.folder(), key(0), &replica)?, replica))
+    }
+
+    fn height(&self) -> u64 {
+        self.start().unwrap().1.current().tip.height
+    }
+
+    fn update(&self, heights: RangeInclusive<u64>) -> Update {
+        Update { blocks: heights.map(|height| self.blocks[height as usize - 1].clone()).collect(), ..Update::default() }
+    }
+
+    fn snapshot(&self, height: u64) -> CertifiedSnapshot {
+        let replica = Replica::new(network(&self.notary));
+        replica.take(self.update(1..=height)).unwrap();
+        self.endorse(replica.current().encode())
+    }
+
+    fn endorse(&self, snapshot: CertifiedSnapshot) -> CertifiedSnapshot {
+        let digest = snapshot.checkpoint().digest(&network(&self.notary));
+        CertifiedSnapshot { endorsement: Some(self.notary.endorse(&digest)), ..snapshot }
+    }
+
+    fn decree(&self) -> Decree {
+        let restart = Restart { era: Era(7), ended: Era(0), position: Position(5), unpledged: [].into() };
+        let (from, pedigree) = (self.snapshot(TIP).checkpoint(), Digest::default());
+        Decree { from, restart, term: 1, members: Vec::new(), key: [3; 96], acceptors: Vec::new(), pedigree }
+    }
+}
+
+#[test]
+fn a_start_at_which_any_call_fails_is_whole_or_refused_and_loses_nothing() {
+    let node = Stopped::new();
+    copies::write(node.folder().dir().unwrap(), "pledge", &vec![node.decree()]).unwrap();
+    for number in 0.. {
+        let (failing, has_struck) = fail_call(node.scratch.path(), number);
+        if let Ok((log, replica)) = node.start() {
+            assert_eq!((replica.current().tip.height, log.pledged.borrow().len()), (TIP, 1), "call {number}");
+        }
+        drop(failing);
+        assert_eq!(node.height(), TIP, "call {number}");
+        if !has_struck() {
+            return assert!(number > 20);
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_outlasts_a_flipped_bit_in_either_copy_and_in_both() {
+    let node = Stopped::new();
+    let whole = fs::read(node.file("snapshot")).unwrap();
+    for names in [&["snapshot"][..], &["snapshot.copy"], &["snapshot", "snapshot.copy"]] {
+        for at in [0, 9, 40, whole.len() / 2, whole.len() - 1] {
+            names.iter().for_each(|name| edit(&node.file(name), |bytes| bytes[at] ^= 4));
+            assert!(node.height() == TIP && fs::read(node.file("snapshot")).unwrap() == whole, "{names:?} at {at}");
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_needs_no_second_copy_and_is_not_held_back_by_an_old_one() {
+    let node = Stopped::new();
+    fs::remove_file(node.file("snapshot.copy")).unwrap();
+    assert_eq!(node.height(), TIP);
+    fs::write(node.file("snapshot"), wire::encode(&node.snapshot(TIP))).unwrap();
+    fs::write(node.file("blocks"), []).unwrap();
+    assert_eq!(node.height(), TIP);
+}
+
+#[test]
+fn blocks_wait_on_disk_for_a_snapshot_that_is_lost() {
+    let node = Stopped::new();
+    ["snapshot", "snapshot.copy"].into_iter().for_each(|name| edit(&node.file(name), |bytes| bytes.truncate(50)));
+    assert_eq!(node.height(), 0);
+    let (log, replica) = node.start().unwrap();
+    log.take(&replica, Update { snapshot: Some(node.snapshot(SNAPSHOT)), ..Update::default() }).unwrap();
+    assert_eq!((replica.current().tip.height, node.height()), (TIP, TIP));
+}
+
+#[test]
+fn blocks_behind_a_damaged_one_wait_on_disk_until_it_is_fetched() {
+    let harms: [fn(&mut [u8]); 2] = [|frame| frame[60] ^= 1, |frame| frame[..80].fill(0)];
+    for harm in harms {
+        let node = Stopped::new();
+        let second = fs::read(node.file("blocks")).unwrap().len() / 4;
+        edit(&node.file("blocks"), |bytes| harm(&mut bytes[second..]));
+        assert_eq!(node.height(), 3);
+        let (log, replica) = node.start().unwrap();
+        log.take(&replica, node.update(4..=4)).unwrap();
+        assert_eq!((replica.current().tip.height, node.height()), (TIP, TIP));
+    }
+}
+
+#[test]
+fn blocks_are_kept_until_their_records_are_on_disk() {
+    for call in [Call::Write, Call::Sync] {
+        let node = Stopped::new();
+        let ((log, _), failing) = (node.start().unwrap(), faults::fail(&node.file(NAME), call));
+        let blocks = || fs::read(node.file("blocks")).unwrap();
+        let before = blocks();
+        log.histories.append(TITLE, 0, &record(0));
+        log.rest_on(node.snapshot(TIP));
+        assert!(log.save_snapshot().is_err() && *log.secured.borrow() == SNAPSHOT && blocks() == before);
+        drop(failing);
+        log.save_snapshot().unwrap();
+        assert!(blocks().is_empty());
+        assert_eq!(node.start().unwrap().0.histories.record(TITLE, 0), Some(record(0)));
+    }
+}
+
+#[test]
+fn no_flipped_bit_changes_a_pledge_but_its_volunteer_can_delete_it() {
+    let node = Stopped::new();
+    let (home, pledges) = (Dir::open(node.scratch.path()).unwrap(), vec![node.decree()]);
+    copies::write(&home, "pledge", &pledges).unwrap();
+    for name in ["pledge", "pledge.copy"] {
+        let file = home.file_to_write(name).unwrap();
+        for (at, byte) in (0..).zip(file.read().unwrap()) {
+            file.write_at(at, &[byte ^ 1]).unwrap();
+            assert_eq!(read_pledges(&home).unwrap(), pledges, "{name} at {at}");
+            file.write_at(at, &[byte]).unwrap();
+        }
+    }
+    home.remove("pledge").unwrap();
+    assert!(read_pledges(&home).unwrap().is_empty() && !home.has("pledge.copy").unwrap());
+}
+
+#[test]
+fn a_pledge_without_a_second_copy_binds_and_stops_the_node_if_it_is_damaged() {
+    let node = Stopped::new();
+    let (path, bytes) = (node.scratch.path().join("pledge"), wire::encode(&vec![node.decree()]));
+    for length in [0, 4, bytes.len() - 1] {
+        fs::write(&path, &bytes[..length]).unwrap();
+        assert!(node.start().err().unwrap().to_string().contains("cannot tell which decree"));
+    }
+    fs::write(&path, &bytes).unwrap();
+    assert_eq!(*node.start().unwrap().0.pledged.borrow(), [node.decree()]);
+}
+
+#[test]
+fn what_a_later_release_wrote_stops_the_node_and_stays_as_it_is() {
+    let later_state = |node: &Stopped| node.endorse(CertifiedSnapshot { bytes: vec![9], ..node.snapshot(TIP) });
+    for case in 0..4 {
+        let node = Stopped::new();
+        let (home, log) = (Dir::open(node.scratch.path()).unwrap(), Dir::open(&node.file("")).unwrap());
+        match case {
+            0 => Frames::replace(&log, "blocks", &[9u8]).map(drop),
+            1 => copies::write(&log, "snapshot", &9u8),
+            2 => log.replace("snapshot", &wire::encode(&later_state(&node))),
+            _ => copies::write(&home, "pledge", &9u8),
+        }
+        .unwrap();
+        let files = || ["blocks", "snapshot", "snapshot.copy"].map(|name| log.read(name).unwrap());
+        let before = files();
+        assert!(node.start().err().unwrap().to_string().contains("this program cannot read it"), "case {case}");
+        assert!(files() == before, "case {case}");
+    }
+}
