@@ -1,6 +1,6 @@
 # Q9. Liars can see a round of a job that is then refused
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by.** Somebody who read the code. Who it was is not on record.
 
@@ -17,8 +17,23 @@ Without either change, that round had not ended after 50 s, and the first node w
 - The member took its part in the home up again while a round was being opened. The round still did not end, and the node stayed at 109 MB. It needs the round's totals again, and without it and the liar too few senders are left.
 - The member gave up only its part in the partition, and kept that in the home. The round ended, and the node reached 193 MB where it had 70. That is [E2](E2-W1-poison-job.md) again: the job would have had it killed.
 
-Both were left out. Either would also need the log to wait longer on the liars' word. Drawing the home anew has not been built.
+Both were left out. Either would also need the log to wait longer on the liars' word.
 
-**Test.** `open_bugs` in `rules/schedule.rs`.
+**Fix.** Nothing can keep the round from the liars, who need one honest share. What can change is that it is published in the end. From rules 2 on, the log *postpones* a job that is due to be refused while it is being opened.
+The job frees its lane at once, and runs again later, at whichever home has its turn. Those who gave it up try afresh. If it was given up, it is refused as soon as the log has that round, or answered if that was the last.
+The same goes for a job that is overdue, since a member that is down does what one that gave up does.
 
-**Cost.** None, since nothing was changed.
+| Choice | Why |
+| --- | --- |
+| Pauses that double from a minute to a day, and not one try after each draw | A shortage of memory often passes in seconds, and a draw may be a day off, or seat the same nodes. With short epochs it would be thousands of tries, and this is about forty. |
+| A job that was given up does not go on after its round | The state keeps only the first reason to stop a job. To clear that would also forget a revocation. |
+| No new try once 2t+1 have given up | More than t of them are honest, so the job is too large, and its analyst should hear that now. |
+| An erasure waits for one more try | Otherwise t liars could keep a driver's withdrawn trips for a month. |
+| Memory is not reserved when a job begins | Not built. The planner's count is what was wrong when a member gave up midway, and it does nothing about one that crashes. |
+
+**What is left.** The round is never published if no try succeeds in a month, if more than t honest members give the job up, or if its trips are lost. Liars with a driver's key can also withdraw a trip, and then need to spoil only the tries until the next draw and one after it.
+
+**Test.** `rules/postponing.rs`, whose first test was the expected failure, and the last of `network/memory.rs`.
+
+**Cost.** A job that from t+1 to 2t members cannot do, and that fails while it is being opened, was refused in 30 s. It now stays open for up to a month, and cannot be cancelled. The log cannot tell it from the attack.
+Each try can make those members short of memory again.

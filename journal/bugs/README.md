@@ -7,7 +7,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 
 - [K66. No one commit has passed every long check](K66-unrun-checks.md)
 - [K74. Stallers slow the first job by more than three times](K74-stallers-slow-a-first-job.md)
-- [Q9. Liars can see a round of a job that is then refused](Q9-liars-alone-see-a-round.md)
 
 ## Partly fixed
 
@@ -28,6 +27,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K56, K59. Exclusions narrow the first two promises](K56-K59-exclusions.md)
 - [K61. Smaller broken promises](K61-smaller-promises.md)
 - [K78. The packages had never been built](K78-packages.md)
+- [Q9. Liars can see a round of a job that is then refused](Q9-liars-alone-see-a-round.md)
 - [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
 - [X3. A decree started beyond a record that nobody had](X3-decree-beyond-the-records.md)
 - [X3b. Members pledged to a start whose records they lacked](X3b-pledges-without-records.md)

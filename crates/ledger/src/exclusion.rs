@@ -312,14 +312,19 @@ impl Exclusions {
 
     /// Keeps withdrawn uploads from the committees that have just been `drawn`, which gives a driver's new tenure, if any.
     ///
-    /// That is put off for an open job that needs them, unless it named its version: those could follow one another for ever.
+    /// That is put off for an open job that needs them, unless it was postponed or named its version: those could go on for months.
     /// One of those that is being opened may need its sums again. It puts the erasure off once, and its version is barred at once.
-    pub(crate) fn erase(&mut self, open: &[Job], drawn: impl Fn(&PublicKey) -> Option<u64>) {
-        let versions_of = |wanted: fn(&&Job) -> bool| -> Ranges {
+    pub(crate) fn erase(
+        &mut self,
+        open: &[Job],
+        was_postponed: impl Fn(&Job) -> bool,
+        drawn: impl Fn(&PublicKey) -> Option<u64>,
+    ) {
+        let versions_of = |wanted: &dyn Fn(&&Job) -> bool| -> Ranges {
             open.iter().filter(wanted).filter_map(|job| Some(job.stage.version()?.position.0)).collect()
         };
-        let in_use = versions_of(|job| job.request.version.is_none());
-        let being_opened = versions_of(|job| job.is_being_opened());
+        let in_use = versions_of(&|job| job.request.version.is_none() && !was_postponed(job));
+        let being_opened = versions_of(&|job| job.is_being_opened());
         for (driver, removals) in &mut self.drivers {
             for removal in removals.iter_mut().filter(|it| it.ground == Ground::Withdrawn && it.erased.is_none()) {
                 let Some((effective, tenure)) = removal.effective.zip(drawn(driver)) else { continue };

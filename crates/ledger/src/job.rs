@@ -48,7 +48,7 @@ pub enum Stage {
     Held,
     /// No version may be made for it yet.
     Waiting,
-    /// Admitted at this version, but its [`Lane`] is full, or it has yet to pass the sums test.
+    /// Admitted at this version, but its [`Lane`] is full, it has yet to pass the sums test, or it is postponed.
     Queued(Version),
     /// Being worked on.
     Running {
@@ -103,8 +103,8 @@ pub struct Job {
     pub(crate) aborted: Option<Abort>,
     /// For a partition, a tenure and those of its committee who have given the job up.
     pub(crate) unable: BTreeMap<PartitionId, (u64, Seats)>,
-    /// When it began to run.
-    pub(crate) began_ms: u64,
+    /// When it last began to run, or may again if it is postponed.
+    pub began_ms: u64,
     pub(crate) charge_ms: u64,
     pub(crate) tenant: Tenant,
 }
@@ -150,13 +150,24 @@ impl Job {
         self.openings > self.milestones
     }
 
+    /// When it may run again, if it has failed while it was being opened.
+    pub fn postponed_until_ms(&self) -> Option<u64> {
+        (matches!(self.stage, Stage::Queued(_)) && self.is_being_opened()).then_some(self.began_ms)
+    }
+
+    /// Whether it waits for nothing but a place.
+    pub(crate) fn is_ready(&self, now_ms: u64) -> bool {
+        let is_new = matches!(self.stage, Stage::Queued(_)) && self.aborted.is_none() && !self.awaits_test();
+        self.postponed_until_ms().map_or(is_new, |until_ms| now_ms >= until_ms)
+    }
+
     /// Why nobody works on it any more, if that is so.
     fn stopped(&self) -> Option<Abort> {
         self.aborted.filter(|_| !self.is_being_opened())
     }
 
     /// Why the log should refuse it now, if it should.
-    fn abort(&self, now: Moment) -> Option<Abort> {
+    pub(crate) fn abort(&self, now: Moment) -> Option<Abort> {
         let late = match self.stage {
             Stage::Held => Abort::Unapproved,
             Stage::Waiting => Abort::NoNewTrips,
@@ -499,13 +510,16 @@ impl Jobs {
     /// Has the jobs under way begin afresh on their versions, since their progress is another engine's. Returns what they had opened.
     pub(crate) fn restart(&mut self, now: Moment) -> Vec<(JobId, Vec<u8>)> {
         self.sums.restart(&mut self.open, now);
-        let is_under_way = |job: &&mut Job| matches!(job.stage, Stage::Running { .. }) && job.stopped().is_none();
+        let runs = |job: &Job| matches!(job.stage, Stage::Running { .. }) && job.stopped().is_none();
+        let is_under_way = |job: &&mut Job| runs(job) || job.postponed_until_ms().is_some();
         let restart = |job: &mut Job| {
             // A round that somebody may have seen, and that the log has not, must still reach it.
             job.openings = if job.is_being_opened() { job.openings } else { 0 };
             job.milestones = 0;
             job.unable.clear();
-            job.begin(now.time_ms);
+            if runs(job) {
+                job.begin(now.time_ms);
+            }
             (job.id, std::mem::take(&mut job.progress).to_vec())
         };
         self.open.iter_mut().filter(is_under_way).map(restart).collect()
@@ -560,6 +574,16 @@ impl Jobs {
         Ok(())
     }
 
+    /// Puts a running job back in the queue until some time, and gives its place to the next.
+    pub(crate) fn postpone(&mut self, id: &JobId, until_ms: u64, present: Present) {
+        for job in self.open.iter_mut().filter(|job| job.id == *id) {
+            job.stage = Stage::Queued(job.stage.version().expect("a running job is admitted"));
+            (job.began_ms, job.deadline_ms) = (until_ms, None);
+            job.unable.clear();
+        }
+        self.fill_places(present);
+    }
+
     /// Takes note that something of a version has been opened, so that it can be asked about again.
     pub(crate) fn keep(&mut self, version: Position) {
         self.versions.keep(version);
@@ -594,7 +618,8 @@ impl Jobs {
     pub(crate) fn withdraw(&mut self, id: &JobId, analyst: PublicKey) -> Result<Option<Position>, Rejection> {
         let job = Some(self.named(id)?).filter(|job| job.analyst == analyst).ok_or(Rejection::NotTheAnalyst)?;
         let version = job.stage.version().map(|version| version.position);
-        if !matches!(job.stage, Stage::Running { .. }) && matches!(job.testing, Testing::Needless | Testing::Due) {
+        let has_run = matches!(job.stage, Stage::Running { .. }) || job.began_ms > 0;
+        if !has_run && matches!(job.testing, Testing::Needless | Testing::Due) {
             self.accounts.refund(analyst, job.charge_ms);
         }
         Ok(version)

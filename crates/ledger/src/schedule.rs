@@ -102,9 +102,7 @@ impl Accounts {
             let late = own().filter(|job| now_ms >= job.began_ms + job.charge_ms.max(LEAST_TURN_MS)).count();
             own().count() < lane.places() + late.min(lane.spare_places())
         };
-        let is_queued =
-            |job: &Job| matches!(job.stage, Stage::Queued(_)) && job.aborted.is_none() && !job.awaits_test();
-        let ready = open.iter().enumerate().filter(|(_, job)| is_queued(job) && has_room(job.lane()));
+        let ready = open.iter().enumerate().filter(|(_, job)| job.is_ready(now_ms) && has_room(job.lane()));
         let due_ms = |job: &Job| job.request.made_ms + GIVING_WAY * job.charge_ms;
         let last_turns = |job: &Job| job.tenant.takers().map(|taker| self.turns.get(&(taker, job.lane())));
         ready.min_by_key(|(_, job)| (last_turns(job), due_ms(job))).map(|(index, _)| index)

@@ -1,10 +1,14 @@
 //! A job that a node has no room for is given up, and never ends the node.
 
+use std::sync::Arc;
+
 use ledgerline_cli::local::folders;
+use ledgerline_ledger::{Event, Snapshot, Volumes};
 use ledgerline_node::{Config, Limits};
 
-use crate::harness::{Cooperative, eventually};
+use crate::harness::{Cooperative, eventually, in_time};
 use crate::jobs::{Quantiles, loaded, logged};
+use crate::log::connect;
 use crate::trips::totals;
 
 const GIVES_UP: &str = "the node cannot do this job, and takes no more part in it";
@@ -82,4 +86,23 @@ fn a_job_whose_messages_no_link_carries_is_refused_with_the_reason_and_the_next_
         network.run(&["query", sql, "--timeout", "600s"]).fails(3, "longer than their links carry");
     }
     assert_eq!(network.totals(), totals(&rows));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_that_t_plus_one_members_gave_up_as_it_was_opened_reaches_the_log_once_they_can_do_it() {
+    let (network, rows) = loaded("--nodes 4", 500);
+    (0..2).for_each(|index| network.corrupt(index, &format!("{HONEST} --longest 100000")));
+    let (client, job) = (connect(&network).await, Quantiles(8).begin(&network));
+    let is_postponed = |now: &Arc<Snapshot>| {
+        now.state.jobs().open().first().and_then(|job| job.postponed_until_ms().and(Some(job.id)))
+    };
+    let id = in_time("it is postponed", client.replica().until(is_postponed)).await;
+    // One of the two is enough.
+    restart_with(&network, 0, None);
+    assert_eq!(network.totals(), totals(&rows));
+    network.run(&["result", &job, "--timeout", "600s"]).fails(3, "longer than their links carry");
+    let record = client.replica().until(|now| now.state.jobs().finished(&id).map(|it| it.record));
+    let (history, index) = Volumes::locate(in_time("the client sees its end", record).await);
+    let end = in_time("a node has its end", client.follower().records(history, index, 1)).await.remove(0);
+    assert!(matches!(end.event, Event::Aborted { opened, .. } if !opened.is_empty()), "its round is not in the log");
 }

@@ -57,6 +57,10 @@ pub enum Holdup {
     Held(String),
     #[error("it is queued behind other jobs")]
     Queue,
+    #[error(
+        "it failed while a round was being opened, and is tried again for up to a month, until that round is published"
+    )]
+    Postponed,
     #[error("it has yet to pass the sums test")]
     Test,
     #[error("it is still being worked on")]
@@ -111,6 +115,7 @@ impl Client {
                 .or((abreast < needed).then_some(Holdup::Behind { partition, abreast, needed }))
         });
         let otherwise = match job.and_then(|job| jobs.get(&job)) {
+            Some(job) if job.postponed_until_ms().is_some() => Holdup::Postponed,
             Some(job) if job.awaits_test() => Holdup::Test,
             Some(job) if matches!(job.stage, Stage::Queued(_)) => Holdup::Queue,
             _ => Holdup::Working,

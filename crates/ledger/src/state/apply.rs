@@ -336,12 +336,16 @@ impl State {
     }
 
     fn abort(&mut self, network: &Network, now: Moment, job: JobId) -> Result<Filing, Rejection> {
+        if self.postpone(network, now, job) {
+            return Ok(None);
+        }
         let (version, why) = Arc::make_mut(&mut self.jobs).abort(&job, now)?;
         Ok(self.close(network, now, job, Event::Aborted { job, version, why, opened: self.jobs.opened(&job) }))
     }
 
     pub(super) fn close(&mut self, network: &Network, now: Moment, job: JobId, end: Event) -> Filing {
         let present = self.present(network, now);
+        self.extension.postponed.remove(&job);
         Arc::make_mut(&mut self.jobs).finish(job, self.public.count(), now, present);
         self.publish(end)
     }

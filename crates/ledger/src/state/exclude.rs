@@ -78,7 +78,7 @@ impl State {
             before.get(partition.id.0 as usize).is_none_or(|it| it.custody(tenure).is_none()).then_some(tenure)
         };
         exclusions.settle(at, now, network.parameters().version_gap as usize);
-        exclusions.erase(self.jobs.open(), drawn);
+        exclusions.erase(self.jobs.open(), |job| self.extension.postponed.contains_key(&job.id), drawn);
         self.exclusions = exclusions.into();
         self.recount_contributors(network);
         self.stop_barred_jobs();

@@ -1,8 +1,10 @@
 //! The state's section for all that rules 1 did not have. Under those it takes no bytes, so their checkpoints keep their hashes.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Position, Rules};
+use crate::{JobId, Position, Rules};
 
 /// Under rules 1 every field but the first must keep its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -11,6 +13,8 @@ pub(crate) struct Extension {
     pub rules: Rules,
     /// The earlier rules, each with the position of the upgrade that ended it.
     pub ended: Vec<(Rules, Position)>,
+    /// The open jobs that have been postponed, each with the time when it first was.
+    pub postponed: BTreeMap<JobId, u64>,
 }
 
 impl Extension {

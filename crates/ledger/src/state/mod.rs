@@ -7,6 +7,7 @@ mod extension;
 mod heirs;
 mod holding;
 mod mustering;
+mod postponing;
 mod upgrade;
 
 use std::sync::Arc;

@@ -11,6 +11,7 @@ mod jobs;
 mod membership;
 mod minorities;
 mod obstruction;
+mod postponing;
 mod replay;
 mod resolutions;
 mod schedule;

@@ -4,8 +4,8 @@ use crate::fixture::*;
 use crate::jobs::{outcome, weighing};
 use crate::resolutions::resolve;
 
-const HEAVY: u32 = 100;
-const HOUR_MS: u64 = 3_600_000;
+pub const HEAVY: u32 = 100;
+pub const HOUR_MS: u64 = 3_600_000;
 
 fn with_two_analysts() -> Log {
     let mut log = Log::founded(4, 0);
@@ -13,16 +13,16 @@ fn with_two_analysts() -> Log {
     log
 }
 
-fn ask(log: &mut Log, analyst: u32, weight: u32) -> Result<JobId, Rejection> {
+pub fn ask(log: &mut Log, analyst: u32, weight: u32) -> Result<JobId, Rejection> {
     let request = weighing(log, analyst, None, weight);
     log.apply(&Entry::Job(request.clone())).map(|_| request.id(&log.network))
 }
 
-fn cancel(log: &mut Log, analyst: u32, job: JobId) -> Result<(), Rejection> {
+pub fn cancel(log: &mut Log, analyst: u32, job: JobId) -> Result<(), Rejection> {
     log.apply(&Entry::Cancel(Signed::new(&log.network, &key("analyst", analyst), Cancellation(job)))).map(drop)
 }
 
-fn running(log: &Log) -> Vec<JobId> {
+pub fn running(log: &Log) -> Vec<JobId> {
     let open = log.state.jobs().open().iter();
     open.filter(|job| matches!(job.stage, Stage::Running { .. })).map(|job| job.id).collect()
 }
@@ -172,12 +172,15 @@ fn the_log_has_every_round_of_a_job_that_opens_megabytes_and_keeps_only_one() {
 
 /// Posts what the council would, and returns each job that it ends with the reason.
 pub fn abort_all(log: &mut Log) -> Vec<(JobId, Abort)> {
-    let abort = || {
-        log.apply(&Entry::Abort(log.state.jobs().to_abort(log.now)?)).unwrap();
-        let Event::Aborted { job, why, .. } = log.filed.last().unwrap().record.event else { panic!() };
-        Some((job, why))
+    let earlier = log.filed.len();
+    while let Some(job) = log.state.jobs().to_abort(log.now) {
+        log.apply(&Entry::Abort(job)).unwrap();
+    }
+    let refusal = |filed: &Filed| {
+        let Event::Aborted { job, why, .. } = filed.record.event else { panic!() };
+        (job, why)
     };
-    std::iter::from_fn(abort).collect()
+    log.filed[earlier..].iter().map(refusal).collect()
 }
 
 #[test]
@@ -292,8 +295,9 @@ fn a_job_is_refused_once_more_than_t_members_of_a_committee_have_given_it_up_and
 }
 
 #[test]
-fn a_job_that_is_given_up_while_it_is_being_opened_waits_for_what_came_out_but_only_briefly_if_its_home_gave_it_up() {
-    let mut log = Log::founded(14, 0);
+fn under_rules_1_a_job_that_is_given_up_while_it_is_being_opened_waits_but_only_briefly_if_its_home_gave_it_up() {
+    let network = Network::founded_under(charter(14, 0), Rules::FIRST).unwrap().under(Rules::FIRST);
+    let mut log = Log { state: State::founding(&network), network, ..Log::empty(14, 0) }.filled();
     let jobs = [1, 1, 10].map(|weight| ask(&mut log, 0, weight).unwrap());
     let [at_home, answered, refused] = jobs;
     let homes = Vec::from_iter(log.state.jobs().under_way().map(|(.., home)| home));
@@ -315,19 +319,6 @@ fn a_job_that_is_given_up_while_it_is_being_opened_waits_for_what_came_out_but_o
 
 mod open_bugs {
     use super::*;
-
-    /// Q9. Seat 0 is honest, and has given the job up. Seat 1 lies, and has the others' shares of the round.
-    #[test]
-    #[should_panic(expected = "liars have seen an answer that the log will never have")]
-    fn a_job_that_is_being_opened_is_not_refused_on_the_word_of_t_liars_and_one_honest_member() {
-        let mut log = Log::founded(4, 0);
-        let job = ask(&mut log, 0, 1).unwrap();
-        give_up(&mut log, job, 0).unwrap();
-        log.apply(&Entry::Opening(log.attest(FIRST, &[2, 3], Opening { job, round: 0 }))).unwrap();
-        give_up(&mut log, job, 1).unwrap();
-        log.now.time_ms += 180_000;
-        assert_eq!(abort_all(&mut log), [], "liars have seen an answer that the log will never have");
-    }
 
     /// Q1. Each job takes ten seconds, and none fails.
     #[test]

@@ -116,12 +116,14 @@ impl Jobs {
         let mut current = self.node.caught_up().await;
         let mut wariness = Wariness::recall(self.node.folder.data().join("jobs")).await;
         let suspects = Suspects::recall(self.node.folder.data().join("suspects")).await;
-        let fatal = suspects.jobs();
+        let mut fatal = suspects.jobs();
         playing.spawn(pressure::watch(self.clone(), intake, suspects));
         playing.spawn(pulse::keep(self.node.clone(), self.tasks.clone()));
         // The first jobs may be far along by now.
         let mut pace = Pace::Behind;
         loop {
+            // A job that was postponed gets another chance.
+            fatal.retain(|id| current.state.jobs().under_way().any(|(job, ..)| job.id == *id));
             self.cast(&current, (pace, &wariness), &fatal, &mut playing);
             let has_seat = current.state.custodies_of(self.node.id()).next().is_some();
             let under_way = current.state.jobs().under_way().filter(|_| has_seat);
@@ -184,7 +186,11 @@ impl Jobs {
         let mut roles = lock(&self.roles);
         let (mut old, mut works) = (std::mem::take(&mut *roles), BTreeMap::new());
         for (job, version, home) in current.state.jobs().under_way() {
-            let known = lock(&self.works).get(&job.id).cloned();
+            let known = lock(&self.works).get(&job.id).filter(|work| work.began_ms == job.began_ms).cloned();
+            if known.is_none() {
+                // A node that jumps in the log may go straight from one try of a postponed job to the next.
+                old.extract_if(.., |key, _| key.0 == job.id).for_each(|(_, role)| role.playing.abort());
+            }
             let work = known.unwrap_or_else(|| Work::new(self, job, version, home));
             if fatal.contains(&job.id) {
                 work.give_up(Hindrance::Memory);

@@ -35,6 +35,8 @@ pub(super) struct Work {
     /// Whether this is only a job's sums test.
     pub is_test: bool,
     widest: Extent,
+    /// When the log began it, which tells one try of a postponed job from the next.
+    pub began_ms: u64,
     /// When this node saw it begin.
     pub began: Instant,
     pub gauge: Gauge,
@@ -82,6 +84,7 @@ impl Work {
             home,
             is_test: job.is_test,
             widest: job.widest,
+            began_ms: job.began_ms,
             began: Instant::now(),
             gauge,
             hindrance: OnceLock::new(),

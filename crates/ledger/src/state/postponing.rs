@@ -1,0 +1,40 @@
+//! Postponing a job that fails while a round is being opened.
+//!
+//! t liars can open a round with one honest share, and the honest need 2t+1 shares. So with one honest member out of the job, the liars
+//! alone may know the round. Such a job is not refused: it gives up its place, and runs again until the log has the round too.
+
+use std::sync::Arc;
+
+use super::State;
+use crate::{Job, JobId, Moment, Network, Rules};
+
+const DAY_MS: u64 = 86_400_000;
+/// Between these, each pause is as long as all the time since the first began.
+const SHORTEST_PAUSE_MS: u64 = 60_000;
+const LONGEST_PAUSE_MS: u64 = DAY_MS;
+/// No pause begins later than this after the first.
+const PATIENCE_MS: u64 = 30 * DAY_MS;
+
+impl State {
+    /// Postpones a job that is due to be refused, if it should be. Says whether it did.
+    pub(super) fn postpone(&mut self, network: &Network, now: Moment, id: JobId) -> bool {
+        let first_ms = self.extension.postponed.get(&id).copied().unwrap_or(now.time_ms);
+        let waited_ms = now.time_ms - first_ms;
+        let is_owed = |job: &Job| job.is_being_opened() && job.abort(now).is_some() && !self.is_hopeless(job);
+        if self.rules() < Rules(2) || waited_ms >= PATIENCE_MS || !self.jobs.get(&id).is_some_and(is_owed) {
+            return false;
+        }
+        self.extension.postponed.insert(id, first_ms);
+        let until_ms = now.time_ms + waited_ms.clamp(SHORTEST_PAUSE_MS, LONGEST_PAUSE_MS);
+        let present = self.present(network, now);
+        Arc::make_mut(&mut self.jobs).postpone(&id, until_ms, present);
+        true
+    }
+
+    /// Whether its version must go, or more than t honest members of a committee cannot do it.
+    fn is_hopeless(&self, job: &Job) -> bool {
+        let bar = job.stage.version().and_then(|it| self.exclusions.bars(it.position, job.request.without_lost));
+        let is_quorum = |id, count| self.partition(id).is_ok_and(|partition| count >= partition.committee.quorum());
+        bar.is_some() || job.unable.iter().any(|(&id, (_, seats))| is_quorum(id, seats.count()))
+    }
+}
