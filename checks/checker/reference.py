@@ -105,6 +105,7 @@ class Reference:
             selection = f"FROM saved WHERE position <= {version} AND ({question.where or 'true'})"
             if self.is_edition and not is_approved and not self._passes_the_sums_test(question, selection, outcome):
                 return ["jobs refused by the sums test"]
+            self.is_audited = is_approved
             cases = (self._query if isinstance(question, Query) else self._regression)(question, selection, outcome)
         else:
             cases = self._wide_query(question, version, outcome)
@@ -172,6 +173,9 @@ class Reference:
     def _feeding(self, function, column, *rest):
         """SQL for the number of drivers who feed an aggregate, or zero if it is a quantile too near an end."""
         drivers = f"count(DISTINCT counted) FILTER ({'true' if column == '*' else f'{column} IS NOT NULL'})"
+        if self.is_audited and column == "rider_fare_cents":
+            # What is approved is the census, from whose other figures the trips with no fare set this one apart.
+            drivers = f"least({drivers}, count(DISTINCT counted) FILTER ({column} IS NULL))"
         if function != "quantile_disc":
             return drivers
         return f"if({wide.rows_beyond('true', rest[0])} >= {(self.min_drivers - 1) // 2}, {drivers}, 0)"

@@ -9,6 +9,9 @@ from contextlib import suppress
 
 from checker.network import PATIENCE
 
+# The refusal of a question whose grid is too large, on any version.
+TOO_FINE = "tells trips apart"
+
 
 class Held(Exception):
     """The network would not answer unattended."""
@@ -33,7 +36,7 @@ class Analyst:
                     client.kill()
                     self.counts["held"] += 1
                     raise Held(reason)
-            if event.get("event") == "refused" and re.search("too few|edition", event["reason"]):
+            if event.get("event") == "refused" and re.search(f"too few|edition|{TOO_FINE}", event["reason"]):
                 self.counts["refused"] += 1
                 raise Held(event["reason"])
             if event.get("event") != "done":
@@ -56,7 +59,9 @@ class Analyst:
         """Tries the last answer's version, where a difference is exact. Failing that, waits for as few new trips as will do."""
         try:
             return self.ask(*question, version=self.version)
-        except Held:
+        except Held as held:
+            if TOO_FINE in str(held):
+                raise
             # Any other must be stopped by the hold for review, and not merely for naming a version.
             if self.network.lines(*question, "--explain")[0]["class"] == "sums":
                 self.pool.grow()

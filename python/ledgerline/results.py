@@ -51,6 +51,8 @@ class Table(Result):
         self.withheld: list[tuple[Value, ...]] = [tuple(map(_exact, keys, answer["key_types"])) for keys in answer["withheld"]]
         #: The row and the column of each value that too few drivers feed. It is None, or a list with None in it.
         self.withheld_values: list[tuple[int, int]] = [(row, column) for row, column in answer["withheld_values"]]
+        #: Whether a figure may also have been withheld because too few drivers set it apart from the others, as after review.
+        self.audited: bool = answer.get("audited", False)
 
     # `exact` is off by default. It keeps every digit: beside a NULL, pandas makes 9007199254740993 a float that ends in
     # 2. It is off since every column then has the type `object`; that cost was not measured. Turn it on when figures
@@ -99,6 +101,8 @@ class Fit(Result):
         self.bse: dict[str, float] = {term: nan if error is None else error for term, error in answer["se"].items()}
         #: Terms that were dropped, as combinations of earlier ones.
         self.aliased: list[str] = answer["aliased"]
+        #: If the formula ends with `, thin = drop`, the cells that it ran on, as conditions in SQL. It has no other trips.
+        self.cells: list[str] = answer.get("cells", [])
 
     def to_pandas(self) -> DataFrame:
         """The table of `summary`, a row for each term."""
@@ -112,6 +116,7 @@ class Fit(Result):
         facts = {
             "Formula": asked["formula"],
             "Where": asked["filter"],
+            "Only the cells": "; ".join(self.cells) or None,
             "Version": self.version,
             "No. Observations": self.nobs,
             "R-squared": None if self.rsquared is None else f"{self.rsquared:.4f}",

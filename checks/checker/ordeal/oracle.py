@@ -36,6 +36,9 @@ def aggregate(rows, name, column=None, fraction="0.5"):
     """Its value, or None where it must be withheld."""
     if name in ("count", "hundreds", "drivers"):
         return {"count": len(rows), "hundreds": (len(rows) + 50) // 100 * 100, "drivers": len({it["driver"] for it in rows})}[name]
+    # Fares are summed only with review, and beside a count, from which the trips that have none set them apart.
+    if column == "rider_fare_cents" and drivers([it for it in rows if it[column] is None]) < ENOUGH:
+        return None
     rows = [it for it in rows if it[column] is not None]
     if drivers(rows) < ENOUGH:
         return None
@@ -68,6 +71,11 @@ def fit(question, trips):
     levels = sorted({it[factor] for it in rows}) if factor else []
     if drivers(rows) < ENOUGH or any(drivers([it for it in rows if it[factor] == level]) < ENOUGH for level in levels):
         return None
+    if question["class"] == "review":
+        # It fits tips to the surge, among other things.
+        atoms = cells({"where": [], "keys": [factor, "is_surge"]}, [it | {"is_surge": it["surge_pct"] > 100} for it in rows])
+        if any(drivers([it for it in atom if it["tip_cents"]]) < ENOUGH for atom in atoms.values()):
+            return None
     names = ["(Intercept)", *question["terms"], *(f"factor({factor}){level}" for level in levels[1:])]
     xs = [[1] * len(rows), *([it[term] for it in rows] for term in question["terms"])]
     xs += [[int(it[factor] == level) for it in rows] for level in levels[1:]]

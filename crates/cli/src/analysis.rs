@@ -46,7 +46,8 @@ pub struct Regress {
     // journal/robust-errors.md and journal/bugs/W4-W5-K14-rounded-fits.md.
     #[arg(long, value_enum, default_value_t = Errors::Classical)]
     se: Errors,
-    /// If it is refused for levels with too few drivers, ask again without them, of the same version if that can be named
+    /// If it is refused for levels with too few drivers, ask again without them, of the same version if that can be named.
+    /// A question that needs review drops them at the first asking
     // Off by default. It gets a fit where thin levels would have it refused; how often was not measured. It is off
     // since it asks a second question, of another model or other trips. Use it when those levels do not matter to you.
     // See journal/fixed-effects.md.
@@ -190,6 +191,10 @@ impl Asking {
             let planned =
                 Plan::proofread(latest.schema(), &question).and_then(|()| Plan::new(format.schema(), &question));
             let plan = planned.map_err(|why| refuse(why.into(), output))?;
+            // Asking again would take another review, and another edition.
+            let is_reviewed = client.network().parameters().reviewers > 0 && matches!(plan.class(), Class::Review(_));
+            let drops_thin = is_reviewed && matches!(self.thin, Some(Remedy::Drop));
+            let question = if drops_thin { question.dropping_thin() } else { question };
             if self.explain {
                 return explain(&client, &question, output).await.map_err(|refusal| refuse(refusal.into(), output));
             }
@@ -395,6 +400,7 @@ fn refuse(why: Refused, output: Output) -> Failure {
             | TooFewDrivers(_)
             | TooIntricate
             | TooLarge { .. }
+            | Refusal::Grid { .. }
             | TooWide
             | Uncertain(_)
             | ForeignOutputs,
@@ -406,7 +412,7 @@ fn refuse(why: Refused, output: Output) -> Failure {
     }
 }
 
-fn show_rows(Rows { columns, rows, withheld, withheld_values, .. }: &Rows, drivers: &str, output: Output) {
+fn show_rows(Rows { columns, rows, withheld, withheld_values, audited, .. }: &Rows, drivers: &str, output: Output) {
     const MOST_LISTED: usize = 12;
     let cells = |row: &Vec<Value>| Vec::from_iter(row.iter().map(Value::printed));
     let mut shown = Vec::from_iter(rows.iter().map(cells));
@@ -428,6 +434,12 @@ fn show_rows(Rows { columns, rows, withheld, withheld_values, .. }: &Rows, drive
             count - MOST_LISTED
         )),
     }
+    if *audited && !(withheld.is_empty() && withheld_values.is_empty()) {
+        output.say(format!(
+            "\nA reviewed figure is also withheld if too few {drivers} are on one side of its conditions, or set it apart \
+             from another figure. Fewer conditions, or one WHERE for all the figures, may show more."
+        ));
+    }
 }
 
 fn show_fit(fit: &Fit, question: &Question, output: Output) {
@@ -441,6 +453,10 @@ fn show_fit(fit: &Fit, question: &Question, output: Output) {
     }
     if !fit.aliased.is_empty() {
         output.say(format!("Dropped, as combinations of earlier terms: {}.", plain(&fit.aliased.join(", "))));
+    }
+    if !fit.cells.is_empty() {
+        output.say("It leaves out any thin cells, and rests on the trips where:");
+        fit.cells.iter().for_each(|cell| output.say(format!("  {}", plain(cell))));
     }
     for rounded in &fit.rounded {
         output.say(match rounded {

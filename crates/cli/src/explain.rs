@@ -64,7 +64,8 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
 fn estimate(client: &Client, state: &State, question: &Question, extent: Extent) -> Result<(Job, Estimate), Refusal> {
     let (format, min_drivers) = (client.replica().format(None), client.network().parameters().min_drivers as usize);
     let terms = Terms { min_drivers, rows: extent.rows, seed: Digest::default() };
-    let job = Job::new(format.clone(), Plan::new(format.schema(), question)?, terms)?;
+    let plan = Plan::to_run(format.schema(), question, client.network().parameters().reviewers)?;
+    let job = Job::new(format, plan, terms)?;
     let committee = state.partitions().next().map_or(4, |partition| partition.committee.n());
     let partitions = state.partitions().filter(|partition| partition.first_saved.is_some()).count();
     let is_local = client.follower().everybody().iter().all(|peer| peer.address.ip().is_loopback());

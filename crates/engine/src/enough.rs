@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use ledgerline_committee::gadget::{Masks, drivers_determinant, enough_drivers, is_negative, is_zero, open_is_zero};
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::Table;
+use ledgerline_query::{Measure, Table};
 use ledgerline_sharing::{Field, Fp, Product, Runs, Shares};
 
+use crate::atoms::Atoms;
 use crate::groups::ByCell;
 
 /// How many products one step of the test may make.
@@ -59,14 +60,18 @@ pub(crate) async fn are_all_zero(cx: &mut Context, values: &[Fp]) -> Result<bool
 }
 
 /// Where the home finds what a table's tests read.
-#[derive(Default)]
 pub(crate) struct Tests {
-    /// The power sums by which a cell is published or withheld.
-    pub cells: ByCell,
-    /// The measures that test for enough drivers, each with its power sums.
-    pub drivers: Vec<(usize, ByCell)>,
+    pub drivers: Drivers,
     /// Those that test a quantile's tails, each with where a cell's count lies, and the least that it may be.
     pub counts: Vec<(usize, Vec<usize>, u64)>,
+}
+
+/// The power sums by which a table's drivers are tested.
+pub(crate) enum Drivers {
+    /// Each cell's; and each measure that tests for enough drivers, with its own.
+    OfCells(ByCell, Vec<(usize, ByCell)>),
+    /// Those of the atoms that its audit reads.
+    OfAtoms(Atoms),
 }
 
 impl Tests {
@@ -76,21 +81,29 @@ impl Tests {
     }
 
     /// Opens which cells have enough drivers, and gives each of those its measures: its tests, and zero for the rest. No
-    /// test is made of a cell that has failed one that it needs.
+    /// test is made of a cell that has failed one that it needs. Also gives which atoms are fat, if there is an audit.
     pub async fn open(
         &self,
         cx: &mut Context,
         (table, rows): (&Table, u64),
         total: &[Fp],
         masks: &mut Masks,
-    ) -> Result<Vec<Option<Vec<i128>>>, Halt> {
-        let passing = Vec::from_iter(table.measures.iter().map(|measure| i128::from(measure.is_a_test())));
-        let published = have_enough(cx, total, &self.cells).await?;
-        let mut cells = Vec::from_iter(published.into_iter().map(|is_published| is_published.then(|| passing.clone())));
-
-        let due = due_tests(table, &mut cells, self.drivers.iter().map(|(test, _)| *test));
-        let sums = Vec::from_iter(due.iter().map(|&(at, cell, _)| self.drivers[at].1[cell].clone()));
-        record(&mut cells, &due, have_enough(cx, total, &sums).await?);
+    ) -> Result<(Vec<Option<Vec<i128>>>, Vec<bool>), Halt> {
+        let (mut cells, fat) = match &self.drivers {
+            Drivers::OfCells(of_cells, of_tests) => {
+                let published = have_enough(cx, total, of_cells).await?;
+                let mut cells = Vec::from_iter(published.into_iter().map(|passes| passes.then(|| blank(table, &[]))));
+                let due = due_tests(table, &mut cells, of_tests.iter().map(|(test, _)| *test));
+                let sums = Vec::from_iter(due.iter().map(|&(at, cell, _)| of_tests[at].1[cell].clone()));
+                record(&mut cells, &due, have_enough(cx, total, &sums).await?);
+                (cells, Vec::new())
+            }
+            Drivers::OfAtoms(atoms) => {
+                let fat = atoms.open(cx, total).await?;
+                let verdicts = table.audit.iter().flat_map(|audit| audit.verdicts(&fat));
+                (verdicts.map(|passes| passes.contains(&true).then(|| blank(table, &passes))).collect(), fat)
+            }
+        };
 
         let due = due_tests(table, &mut cells, self.counts.iter().map(|(test, ..)| *test));
         if let Some(most) = due.iter().map(|&(at, ..)| rows.max(self.counts[at].2)).max() {
@@ -99,8 +112,14 @@ impl Tests {
             let short = is_negative(cx, &Shares::from_iter(spare), most.ilog2() + 1, masks).await?;
             record(&mut cells, &due, cx.open(&short).await?.into_iter().map(|short| short == Fp::ZERO));
         }
-        Ok(cells)
+        Ok((cells, fat))
     }
+}
+
+/// A published cell's measures, given the audit's verdicts. Each other test stands as passed until it is made.
+fn blank(table: &Table, verdicts: &[bool]) -> Vec<i128> {
+    let is_set = |it: &Measure| if let Measure::Audit(figure) = it { verdicts[*figure] } else { it.is_a_test() };
+    table.measures.iter().map(|measure| is_set(measure).into()).collect()
 }
 
 /// A test of one cell: its place in a list of tests, the cell, and its measure.

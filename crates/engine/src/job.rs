@@ -1,5 +1,6 @@
 //! Jobs and their rounds.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
@@ -7,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::gadget::{Masks, Stock};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::budget::{FOR_CIRCUITS, metered};
-use ledgerline_query::{Analysis, Class, Format, Outputs, Plan, Refusal, Scores};
+use ledgerline_query::{Analysis, Class, Filter, Format, Outputs, Plan, Refusal, Regression, Scores};
 use ledgerline_sharing::{Digest, Fp, Shares};
 
 use crate::chunk::Left;
@@ -17,6 +18,7 @@ use crate::gain::GainRound;
 use crate::pass::Pass;
 use crate::reading::Reading;
 use crate::regression::{RegressionRound, first_sums};
+use crate::screening::Screening;
 use crate::table::{Leading, Query, TableRound};
 use crate::tally::Tallies;
 use crate::{Chunk, ChunkLimit, Cost, Run, Summed};
@@ -64,6 +66,8 @@ pub struct Progress {
     pub(crate) round: u32,
     /// The outputs, with the least that it can be in place of each quantile.
     pub(crate) cells: Vec<Option<Vec<i128>>>,
+    /// If the question is audited, whether each atom has enough drivers.
+    pub(crate) fat: Vec<bool>,
 }
 
 impl Progress {
@@ -128,25 +132,10 @@ impl Job {
             );
         let job = Self { format, plan: plan.into(), query, gain, limit: Arc::default(), terms };
         let first = job.round(&Progress::default()).expect("every job has a first round");
-        let at_home =
-            if let Home::Table(round) = &first.home { round.first.as_ref().map(|it| &it.1.circuit) } else { None };
-        if first.pass.circuits().chain(at_home).any(|circuit| circuit.is_too_wide) {
-            return Err(Refusal::TooWide);
+        first.check()?;
+        if let Home::Screening(screening) = &first.home {
+            job.round(&screening.plausible_progress()).expect("a round follows a screening").check()?;
         }
-        let gates = first.pass.circuits().chain(at_home).map(|circuit| circuit.gates.len()).max();
-        too_large("products or more to make on a row", gates.unwrap_or(0), MOST_GATES)?;
-        let Loads { row, run, driver, .. } = first.loads();
-        too_large("sums to take in one round", first.sums(), MAX_SUMS)?;
-        let most = if row.masks > 0 { MOST_GATES } else { MAX_GATES };
-        too_large("products a trip to make in one round", row.products, most)?;
-        too_large("products a driver", (run + driver).products, MAX_IN_ONE_PIECE)?;
-        let cells = job.query.as_ref().map_or(0, |query| query.table.grouping.cells());
-        too_large(
-            "products to make on aggregates",
-            cells * at_home.map_or(0, |it| it.load().products),
-            MAX_IN_ONE_PIECE,
-        )?;
-        too_large("products to sort one driver's sums by city", first.pass.products_to_sort(), MAX_IN_ONE_PIECE)?;
         // Finding the limit works out every round, so none of them is left to take for ever later.
         let limit = job.limit();
         if !limit.closes_in_parts && first.pass.rollups().any(|rollup| rollup.by_city) {
@@ -180,14 +169,22 @@ impl Job {
             (Some(query), _) => {
                 TableRound::new(query, progress).map(|(pass, home)| (pass, Home::Table(home.into())))?
             }
-            (_, Analysis::Regression(regression)) if *progress == Progress::default() => {
-                let (pass, home) = RegressionRound::first(self.trips(), regression, self.terms);
+            (_, Analysis::Regression(regression))
+                if let Some(audit) = &regression.audit
+                    && *progress == Progress::default() =>
+            {
+                let (pass, home) = Screening::new(self.trips(), regression, audit, self.terms);
+                (pass, Home::Screening(home.into()))
+            }
+            (_, Analysis::Regression(regression))
+                if progress.round == self.screenings() && progress.cells.is_empty() =>
+            {
+                let (pass, home) = RegressionRound::first(self.trips(), &*screened(regression, progress)?, self.terms);
                 (pass, Home::Regression(home.into()))
             }
-            (_, Analysis::Regression(regression)) if progress.round == 1 => {
-                return Ok(
-                    self.second(&regression.scores(&first_sums(progress)).ok_or(ForeignProgress)?, progress.clone())
-                );
+            (_, Analysis::Regression(regression)) if progress.round == self.screenings() + 1 => {
+                let scores = screened(regression, progress)?.scores(&first_sums(progress)).ok_or(ForeignProgress)?;
+                return Ok(self.second(&scores, progress.clone()));
             }
             _ => return Err(ForeignProgress),
         };
@@ -199,6 +196,11 @@ impl Job {
             recap: OnceLock::new(),
             loads: OnceLock::new(),
         })
+    }
+
+    /// How many rounds come before the first that sums anything of the answer.
+    fn screenings(&self) -> u32 {
+        matches!(self.plan.analysis(), Analysis::Regression(it) if it.audit.is_some()).into()
     }
 
     fn trips(&self) -> Subject {
@@ -227,10 +229,13 @@ impl Job {
         })
     }
 
-    /// The progress after so many rounds, given that after as many or more. Later rounds only add digits to quantiles.
+    /// The progress after so many rounds, given that after as many or more. Later rounds only add sums, or digits to quantiles.
     pub fn earlier(&self, later: Progress, rounds: u32) -> Option<Progress> {
         match rounds {
             0 => Some(Progress::default()),
+            _ if rounds < later.round && rounds == self.screenings() => {
+                Some(Progress { round: rounds, cells: Vec::new(), ..later })
+            }
             _ if rounds < later.round => self.query.as_ref()?.earlier(&later, rounds),
             _ => (rounds == later.round).then_some(later),
         }
@@ -261,12 +266,29 @@ impl Job {
         std::iter::successors(self.round(&Progress::default()).ok(), move |round| {
             match (&round.home, self.plan.analysis()) {
                 (Home::Table(table), _) => self.round(&table.plausible_progress(leading)).ok(),
-                (Home::Regression(_), Analysis::Regression(regression)) if round.progress.round == 0 => {
-                    Some(self.second(&regression.plausible_scores()?, Progress { round: 1, cells: Vec::new() }))
+                (Home::Screening(screening), _) => self.round(&screening.plausible_progress()).ok(),
+                (Home::Regression(_), Analysis::Regression(regression))
+                    if round.progress.round == self.screenings() =>
+                {
+                    let scores = screened(regression, &round.progress).ok()?.plausible_scores()?;
+                    Some(self.second(&scores, Progress { round: round.progress.round + 1, ..round.progress.clone() }))
                 }
                 _ => None,
             }
         })
+    }
+}
+
+/// A regression on the trips that its screening has left it, if it has one.
+fn screened<'a>(regression: &'a Regression, progress: &Progress) -> Result<Cow<'a, Regression>, ForeignProgress> {
+    match &regression.audit {
+        Some(audit) if audit.grid.atoms().len() != progress.fat.len() => Err(ForeignProgress),
+        Some(audit) if regression.drops_thin => {
+            let mut narrowed = regression.clone();
+            narrowed.filter = Filter::all([narrowed.filter, audit.trips(&progress.fat)]);
+            Ok(Cow::Owned(narrowed))
+        }
+        _ => Ok(Cow::Borrowed(regression)),
     }
 }
 
@@ -289,15 +311,42 @@ pub struct Round {
 enum Home {
     Table(Box<TableRound>),
     Regression(Box<RegressionRound>),
+    Screening(Box<Screening>),
     Gain(Box<GainRound>),
 }
 
 impl Round {
+    /// Refuses one that is too large to run, or could not be exact.
+    fn check(&self) -> Result<(), Refusal> {
+        let at_home =
+            if let Home::Table(round) = &self.home { round.first.as_ref().map(|it| &it.1.circuit) } else { None };
+        if self.pass.circuits().chain(at_home).any(|circuit| circuit.is_too_wide) {
+            return Err(Refusal::TooWide);
+        }
+        let gates = self.pass.circuits().chain(at_home).map(|circuit| circuit.gates.len()).max();
+        // After a screening the real circuit depends on which atoms are fat, and must not be hopeless whichever are.
+        let room = if self.progress.fat.is_empty() { MOST_GATES } else { MOST_GATES / 4 };
+        too_large("products or more to make on a row", gates.unwrap_or(0), room)?;
+        let Loads { row, run, driver, .. } = self.loads();
+        too_large("sums to take in one round", self.sums(), MAX_SUMS)?;
+        let most = if row.masks > 0 { MOST_GATES } else { MAX_GATES };
+        too_large("products a trip to make in one round", row.products, most)?;
+        too_large("products a driver", (run + driver).products, MAX_IN_ONE_PIECE)?;
+        let cells = self.job.query.as_ref().map_or(0, |query| query.table.grouping.cells());
+        too_large(
+            "products to make on aggregates",
+            cells * at_home.map_or(0, |it| it.load().products),
+            MAX_IN_ONE_PIECE,
+        )?;
+        too_large("products to sort one driver's sums by city", self.pass.products_to_sort(), MAX_IN_ONE_PIECE)
+    }
+
     /// The fewest masks that the home spends, if no cell is withheld.
     pub fn masks(&self) -> usize {
         match &self.home {
             Home::Table(round) => round.masks(),
             Home::Regression(round) => round.masks(),
+            Home::Screening(_) => 0,
             Home::Gain(round) => round.masks(),
         }
     }
@@ -425,6 +474,7 @@ impl Round {
             (Home::Regression(round), Analysis::Regression(regression)) => {
                 round.conclude(cx, (regression, &self.progress), total, masks).await
             }
+            (Home::Screening(round), _) => round.conclude(cx, total).await,
             (Home::Gain(round), _) => round.conclude(cx, total, masks).await.map(Conclusion::Done),
             _ => Err(Halt::Abstained),
         }
@@ -441,15 +491,16 @@ impl Round {
         }
     }
 
-    /// The rounds between the first and this. Each matches only the digits that were open by then, so today's progress serves
-    /// to rebuild it.
+    /// The rounds between the first and this. Each of a query's matches only the digits that were open by then, so today's progress
+    /// serves to rebuild it.
     fn earlier(&self) -> impl Iterator<Item = Round> {
-        let progress = |round| Progress { round, cells: self.progress.cells.clone() };
+        let cells = if self.resumes() { &self.progress.cells[..] } else { &[] };
+        let progress = |round| Progress { round, cells: cells.to_vec(), fat: self.progress.fat.clone() };
         (1..self.progress.round).map(move |round| self.job.round(&progress(round)).expect("this round came after it"))
     }
 
     fn recap(&self) -> &[Tallies] {
         let circuit = |round: Round| Tallies { list: Vec::new(), len: 0, ..round.pass.tallies };
-        self.recap.get_or_init(|| self.earlier().map(circuit).collect())
+        self.recap.get_or_init(|| if self.resumes() { self.earlier().map(circuit).collect() } else { Vec::new() })
     }
 }

@@ -8,6 +8,7 @@
 //! A round is first written down in the clear, as a circuit that is the same for every row and a list of tallies over
 //! its wires. Only then are shares touched, so no secret can change what is sent.
 
+mod atoms;
 mod binary;
 mod calendar;
 mod chunk;
@@ -33,6 +34,7 @@ mod probing;
 mod reading;
 mod regression;
 mod rollup;
+mod screening;
 mod select;
 mod table;
 mod tally;

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use ledgerline_query::budget::Memo;
-use ledgerline_query::{Bounds, Expr, Filter, LIMB_BITS, Measure, Table};
+use ledgerline_query::{Bounds, Expr, Filter, Grouping, LIMB_BITS, Measure, Table};
 use ledgerline_sharing::Fp;
 
 use crate::binary::two_to;
 use crate::circuit::{Circuit, Subject};
 use crate::ladder::Ladder;
 use crate::prepare::Preparation;
-use crate::rollup::Rollup;
 use crate::wire::Wire;
 
 /// A sum that could wrap is taken in two places, of which the low one has this many bits.
@@ -44,8 +43,9 @@ pub(crate) enum Read {
 pub(crate) struct Reading {
     pub preparation: Arc<Preparation>,
     pub chosen: Wire,
-    /// The chosen rows by which a cell is tested.
-    pub guard: Wire,
+    /// The chosen rows by which a cell is tested. Where a grid tells apart the trips under a subquery, there is one for each kind
+    /// of those, and otherwise only one.
+    pub guards: Vec<Wire>,
     pub measures: Vec<Read>,
     /// The keys' levels that are too costly to work out in each round.
     levels: Memo<Filter, Wire>,
@@ -59,12 +59,9 @@ pub(crate) fn fits(bounds: Bounds) -> bool {
 impl Reading {
     pub fn new(trips: Subject, table: &Table, rows: u64) -> Self {
         let mut preparation = Preparation::new(trips, table.subquery.as_ref());
-        let (it, levels) = (&mut preparation, table.grouping.keys().iter().flat_map(|key| &key.levels));
+        let it = &mut preparation;
         let chosen = it.circuit.filter(&table.filter);
-        let levels = levels
-            .filter(|level| level.rows.compares())
-            .map(|level| (level.rows.clone(), it.filter(&level.rows)))
-            .collect();
+        let mut levels = it.levels(&table.grouping);
         let quantiles = Vec::from_iter(table.measures.iter().map(|measure| {
             let Measure::Quantile(quantile) = measure else { return None };
             let among = it.weight(&chosen, &quantile.among);
@@ -72,19 +69,27 @@ impl Reading {
         }));
         it.lasting = if quantiles.iter().any(Option::is_some) { it.columns.len() } else { 0 };
 
+        let [under, of_grid] = table.audit.as_ref().map(|audit| audit.grid.groupings()).unwrap_or_default();
+        levels.extend(it.levels(&of_grid));
         // Trips that are old are left out of the power sums by their runs.
-        let tested = table.subquery.as_ref().map(|subquery| it.circuit.times(&chosen, &Rollup::new_trips(subquery)));
-        let tested = tested.unwrap_or_else(|| chosen.clone());
+        let new_trips = it.rollup.as_mut().map_or(vec![Wire::present()], |rollup| rollup.count_new_trips(&under));
+        let tested = Vec::from_iter(new_trips.iter().map(|new| it.circuit.times(&chosen, new)));
         let measure = |(measure, quantile): (&Measure, Option<Read>)| match measure {
             Measure::Sum(of) => it.sum(of, rows),
             Measure::Products(both) => it.products(both, rows),
-            Measure::Enough(among) => Read::Enough(it.weight(&tested, among)),
+            Measure::Enough(among) => Read::Enough(it.weight(&tested[0], among)),
             Measure::Drivers(among) => Read::Drivers(it.filter(among)),
             _ => quantile.unwrap_or(Read::Derived),
         };
         let measures = table.measures.iter().zip(quantiles).map(measure).collect();
-        let guard = it.weight(&tested, &table.guard);
-        Self { chosen: it.export(&chosen), guard, measures, levels, preparation: preparation.into() }
+        let guards = tested.iter().map(|rows| it.weight(rows, &table.guard)).collect();
+        Self {
+            chosen: it.export(&chosen),
+            guards,
+            measures,
+            levels: Memo::from_iter(levels),
+            preparation: preparation.into(),
+        }
     }
 
     /// A circuit on the prepared rows.
@@ -99,6 +104,12 @@ impl Preparation {
     fn filter(&mut self, filter: &Filter) -> Wire {
         let chosen = self.circuit.filter(filter);
         self.export(&chosen)
+    }
+
+    /// Those of a grouping's levels that compare numbers.
+    fn levels(&mut self, grouping: &Grouping) -> Vec<(Filter, Wire)> {
+        let levels = grouping.keys().iter().flat_map(|key| &key.levels).filter(|level| level.rows.compares());
+        levels.map(|level| (level.rows.clone(), self.filter(&level.rows))).collect()
     }
 
     fn weight(&mut self, chosen: &Wire, among: &Filter) -> Wire {

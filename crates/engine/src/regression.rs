@@ -24,7 +24,7 @@ use crate::{Conclusion, Progress, Terms};
 
 /// Where the home finds a regression's sums.
 pub(crate) struct RegressionRound {
-    /// The cells that are tested: those of all groupings, one after another.
+    /// The cells that are tested: those of all groupings, one after another. An audited regression has none.
     drivers: ByCell,
     /// Where their counts of trips lie. The power sums leave old trips out, and so cannot tell.
     counts: Vec<usize>,
@@ -79,7 +79,7 @@ impl Products {
     }
 }
 
-/// The sums of the first round, which are all the progress that a regression makes.
+/// The sums of the first pass, once it is over.
 pub(crate) fn first_sums(progress: &Progress) -> Vec<u128> {
     progress.cells.iter().flatten().flatten().map(|sum| sum.cast_unsigned()).collect()
 }
@@ -130,7 +130,9 @@ impl RegressionRound {
         circuit.is_too_wide |= !regression.numbers.iter().all(|number| fits(circuit.bounds(number).summed(terms.rows)));
         let mut by_level = (0..).map(|level| by_level.entry(level));
         for (groups, summed) in groups {
-            round.drivers.extend(groups.drivers(&mut tallies, &chosen));
+            if regression.audit.is_none() {
+                round.drivers.extend(groups.drivers(&mut tallies, &chosen));
+            }
             round.counts.extend(groups.sums(&mut tallies, &chosen, &[Wire::present()]).iter().map(|count| count.start));
             // The numbers are zero on the other rows already.
             match summed_levels(&groups, summed) {
@@ -142,7 +144,10 @@ impl RegressionRound {
         let place = |(cell, number): (usize, Option<usize>)| {
             number.map_or(round.counts[cell], |at| round.sums[cell].start + at)
         };
-        round.levels = Levels::new(&mut pass, circuits(), regression, place, terms.rows);
+        // An audit leaves no thin level to keep secret.
+        if regression.audit.is_none() || regression.absorbs_drivers {
+            round.levels = Levels::new(&mut pass, circuits(), regression, place, terms.rows);
+        }
         (pass, round)
     }
 
@@ -192,9 +197,13 @@ impl RegressionRound {
         let mut sums = first_sums(progress);
         sums.extend(plain.iter().map(|sum| u128::from(sum.value())).chain(self.products.shape.read(cross)));
         sums.extend(levels.into_iter().flat_map(|levels| levels.products.shape.read(between)));
-        if progress.round == 0 && regression.scores(&sums).is_some() {
+        let fat = progress.fat.clone();
+        if progress.cells.is_empty() && regression.scores(&sums).is_some() {
             let cells = vec![Some(sums.into_iter().map(u128::cast_signed).collect())];
-            return Ok(Conclusion::Next { progress: Progress { round: 1, cells }, kept: Shares::default() });
+            let progress = Progress { round: progress.round + 1, cells, fat };
+            return Ok(Conclusion::Next { progress, kept: Shares::default() });
+        } else if regression.audit.is_some() {
+            return Ok(Conclusion::Done(Outputs::AuditedSums { fat, sums: Some(sums) }));
         }
         let is_within = levels.is_some() || regression.absorbs_drivers;
         Ok(Conclusion::Done(if is_within { Outputs::Within(sums) } else { Outputs::CrossProducts(sums) }))

@@ -41,17 +41,19 @@ impl Rollup {
         Self { circuit, by_city, lanes, sums, subject }
     }
 
-    /// After a subquery's own sums comes the count of [new trips](Self::new_trips).
     pub fn of(trips: Subject, Subquery { filter, by_city, grouping, sums }: &Subquery) -> Self {
         let mut circuit = Circuit::new(trips);
         let chosen = circuit.filter(filter);
-        let sums = sums.iter().map(|sum| circuit.number(sum).value).chain([Wire::of(Source::New)]).collect();
+        let sums = sums.iter().map(|sum| circuit.number(sum).value).collect();
         Self::new(circuit, &chosen, *by_city, grouping.clone(), sums)
     }
 
-    /// On the rows of a subquery, how many new trips each has. A row may have old ones too, so its run cannot tell.
-    pub fn new_trips(subquery: &Subquery) -> Wire {
-        Wire::of(Source::Stored(1 + subquery.sums.len()))
+    /// Has each row of the result count its new trips in each cell of a grouping. It may have old ones too, so its run cannot tell.
+    pub fn count_new_trips(&mut self, by: &Grouping) -> Vec<Wire> {
+        let (circuit, first) = (&mut self.circuit, self.sums.len());
+        let one_hots = Vec::from_iter(by.keys().iter().map(|key| circuit.levels(key)));
+        self.sums.extend(circuit.joint(one_hots).iter().map(|cell| circuit.times(&Wire::of(Source::New), cell)));
+        (first..self.sums.len()).map(|sum| Wire::of(Source::Stored(1 + sum))).collect()
     }
 
     /// Whether it makes a product for each sum of each lane of each run.

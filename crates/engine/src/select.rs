@@ -66,6 +66,7 @@ impl Circuit {
             None => {
                 let Number { value, known } = self.number(of);
                 let inside = match set.flips() {
+                    _ if (bounds.low, bounds.high) == (0, 1) && set.contains(1) => value,
                     // A sign takes one borrow. Other constants take every digit, but share them.
                     &[flip] | &[0, flip] if let edge @ (0 | 1) = bounds.low.saturating_add(flip.into()) => {
                         let less = self.binary(

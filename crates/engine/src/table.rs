@@ -8,9 +8,10 @@ use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Expr, Measure, Outputs, Table};
 use ledgerline_sharing::{Fp, Shares};
 
+use crate::atoms::Atoms;
 use crate::circuit::Circuit;
 use crate::descent::{Descent, Search};
-use crate::enough::{MOST_MASKS, Tests};
+use crate::enough::{Drivers, MOST_MASKS, Tests};
 use crate::groups::{ByCell, Groups};
 use crate::measures::{Measures, Summand};
 use crate::pass::Pass;
@@ -82,11 +83,11 @@ impl Query {
                 cells[cell].as_mut()?[measure] = descent.floor_after(floor, round)?;
             }
         }
-        Some(Progress { round, cells })
+        Some(Progress { round, cells, fat: later.fat.clone() })
     }
 
     /// Whether a later round has a digit to find. `None` if the progress cannot be this table's.
-    fn goes_on(&self, Progress { round, cells }: &Progress) -> Option<bool> {
+    fn goes_on(&self, Progress { round, cells, .. }: &Progress) -> Option<bool> {
         let Table { grouping, measures, .. } = &*self.table;
         if cells.len() != grouping.cells() || cells.iter().flatten().any(|cell| cell.len() != measures.len()) {
             return None;
@@ -95,6 +96,20 @@ impl Query {
             published(&self.table, cells, measure)
                 .try_fold(any, |any, (_, floor)| Some(any | descent.goes_on(floor, *round)?))
         })
+    }
+
+    fn drivers(&self, tallies: &mut Tallies, groups: &Groups) -> Drivers {
+        let Reading { guards, measures, .. } = &self.reading;
+        if let Some(audit) = &self.table.audit {
+            let groups = Groups::new(tallies, &audit.grid.groupings()[1]);
+            return Drivers::OfAtoms(Atoms::new(tallies, &audit.tested(), &groups, guards));
+        }
+        let of_cells = groups.drivers(tallies, &guards[0]);
+        let of_tests = measures.iter().enumerate().filter_map(|(test, read)| match read {
+            Read::Enough(rows) => Some((test, groups.drivers(tallies, rows))),
+            _ => None,
+        });
+        Drivers::OfCells(of_cells, of_tests.collect())
     }
 
     /// The sums of the measures that are sums.
@@ -161,13 +176,8 @@ impl TableRound {
     }
 
     fn begin(&mut self, pass: &mut Pass, groups: &Groups) {
-        let (Query { table, reading, terms }, mut tests) = (&*self.query, Tests::default());
-        tests.cells = groups.drivers(&mut pass.tallies, &reading.guard);
-        for (test, read) in reading.measures.iter().enumerate() {
-            if let Read::Enough(rows) = read {
-                tests.drivers.push((test, groups.drivers(&mut pass.tallies, rows)));
-            }
-        }
+        let Query { table, terms, .. } = &*self.query;
+        let mut tests = Tests { drivers: self.query.drivers(&mut pass.tallies, groups), counts: Vec::new() };
         for (measure, among, descent) in self.query.descents() {
             let searches = descent.begin(&mut pass.tallies, groups, among);
             if let Measure::Quantile(quantile) = &table.measures[measure]
@@ -186,7 +196,7 @@ impl TableRound {
 
     /// Keeps the rows in play for each quantile, if there will be another round.
     fn resume(&mut self, tallies: &mut Tallies, groups: &Groups) {
-        let Progress { round, cells } = &self.progress;
+        let Progress { round, cells, .. } = &self.progress;
         for (quantile, (measure, among, descent)) in self.query.descents().enumerate() {
             let before = if *round == 1 { among.clone() } else { Wire::kept(quantile) };
             let (searches, in_play) =
@@ -194,7 +204,7 @@ impl TableRound {
             self.searches.extend(searches);
             tallies.keeps.push(in_play);
         }
-        if self.query.goes_on(&Progress { round: round + 1, cells: cells.clone() }) != Some(true) {
+        if self.query.goes_on(&Progress { round: round + 1, ..self.progress.clone() }) != Some(true) {
             tallies.keeps.clear();
         }
     }
@@ -229,7 +239,7 @@ impl TableRound {
             let floor = search.floors[if from_top { search.floors.len() - 1 - at } else { at }];
             cells[search.cell].iter_mut().for_each(|measures| measures[search.measure] = floor);
         }
-        Progress { round: self.progress.round + 1, cells }
+        Progress { round: self.progress.round + 1, cells, fat: Vec::new() }
     }
 
     pub async fn conclude(
@@ -240,7 +250,7 @@ impl TableRound {
         masks: &mut Masks,
     ) -> Result<Conclusion, Halt> {
         let width = self.shape.1;
-        let mut cells = self.open_cells(cx, total, masks).await?;
+        let (mut cells, fat) = self.open_cells(cx, total, masks).await?;
         let slot = |search: &Search| search.cell * width + search.measure;
         let searches = self.searches.iter().filter(|search| self.is_due(search, &cells[search.cell]));
         let searches: Vec<_> = searches.map(|search| (search, self.spare(search, total, kept))).collect();
@@ -253,9 +263,13 @@ impl TableRound {
             kept[slot(search)] = search.still_spare(total, spare, digit);
             cells[search.cell].iter_mut().for_each(|measures| measures[search.measure] = search.floors[digit]);
         }
-        let progress = Progress { round: self.progress.round + 1, cells };
+        let progress = Progress { round: self.progress.round + 1, cells, fat };
         Ok(match self.query.goes_on(&progress) {
             Some(true) => Conclusion::Next { progress, kept },
+            _ if self.query.table.audit.is_some() => {
+                let cells = self.query.table.without_tests(&progress.cells);
+                Conclusion::Done(Outputs::AuditedCells { fat: progress.fat, cells })
+            }
             _ => Conclusion::Done(Outputs::Cells(progress.cells)),
         })
     }
@@ -287,12 +301,14 @@ impl TableRound {
     }
 
     /// In the first round, opens which cells pass their tests, and only then, and only of those, the sums.
-    async fn open_cells(&self, cx: &mut Context, total: &[Fp], masks: &mut Masks) -> Result<Cells, Halt> {
-        let Some((tests, measures)) = &self.first else { return Ok(self.progress.cells.clone()) };
+    async fn open_cells(&self, cx: &mut Context, total: &[Fp], masks: &mut Masks) -> Result<(Cells, Vec<bool>), Halt> {
+        let Some((tests, measures)) = &self.first else {
+            return Ok((self.progress.cells.clone(), self.progress.fat.clone()));
+        };
         let Query { table, terms, .. } = &*self.query;
-        let mut cells = tests.open(cx, (table, terms.rows), total, masks).await?;
+        let (mut cells, fat) = tests.open(cx, (table, terms.rows), total, masks).await?;
         measures.open(cx, (table, total), &mut cells, masks).await?;
-        Ok(cells)
+        Ok((cells, fat))
     }
 
     /// Whether a search's cell is published, and has passed its quantile's tests.

@@ -26,6 +26,9 @@ struct Options {
     /// How many drivers a cell must have
     #[arg(long, default_value_t = 10)]
     min_drivers: usize,
+    /// With any, questions that are not standard are audited
+    #[arg(long, default_value_t = 0)]
+    reviewers: u32,
     /// Count products, but run nothing
     // Off by default, since it runs nothing. Use it to compare two plans by their products. The time that it saves was
     // not measured. journal/keeping-rows-in-play.md has such counts.
@@ -38,6 +41,7 @@ fn main() -> anyhow::Result<()> {
     let schema = Schema::new(cities(options.cities), default_platforms())?;
     let mut pool = Rehearsal::new(&schema);
     (pool.committee, pool.min_drivers) = (options.committee, options.min_drivers);
+    pool.reviewers = options.reviewers;
     match &options.file {
         Some(file) => Reader::open(file, &schema)?.try_for_each(|run| {
             let run = run?;

@@ -22,6 +22,8 @@ pub struct Rehearsal {
     pub committee: usize,
     /// How many drivers a cell must have.
     pub min_drivers: usize,
+    /// With any, a question that is not standard is audited.
+    pub reviewers: u32,
     /// Cuts chunks shorter than the engine would.
     pub chunk_rows: usize,
     /// The same for their runs.
@@ -71,6 +73,7 @@ impl Rehearsal {
         Self {
             committee: 4,
             min_drivers: 10,
+            reviewers: 0,
             chunk_rows: usize::MAX,
             chunk_runs: usize::MAX,
             forgetting: usize::MAX,
@@ -114,7 +117,7 @@ impl Rehearsal {
     /// Admits a question.
     pub fn job(&self, question: &Question) -> Result<Job, Refusal> {
         let (rows, seed) = (self.rows() as u64 * self.copies, Digest::of("job", question));
-        let plan = Plan::new(self.format.schema(), question)?;
+        let plan = Plan::to_run(self.format.schema(), question, self.reviewers)?;
         Job::new(self.format.clone(), plan, Terms { min_drivers: self.min_drivers, rows, seed })
     }
 

@@ -101,7 +101,7 @@ async fn cost(node: Arc<Node>, question: Question) -> Value {
     let describe = move || {
         let format = node.replica().format(None);
         Plan::proofread(format.schema(), &question)?;
-        let plan = Plan::new(format.schema(), &question)?;
+        let plan = Plan::to_run(format.schema(), &question, node.network().parameters().reviewers)?;
         let Weighed { weight, rounds, declaration } = weigh(node.network(), format, &question)?;
         let (lines, declaration) = (explanation(node.network(), &plan), hex::encode(wire::encode(&declaration)));
         Ok::<_, Refusal>(json!({"plan": lines, "weight": weight, "rounds": rounds, "declaration": declaration}))

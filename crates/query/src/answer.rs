@@ -24,6 +24,20 @@ pub enum Outputs {
     Within(Vec<u128>),
     /// The result of a sums test, which is no answer: the [cells](crate::Sums::cells) that have trips, and too few new ones.
     Short(Vec<u32>),
+    /// A table that was audited.
+    AuditedCells {
+        /// Whether each thing that was [tested](crate::TableAudit::tested) has enough drivers.
+        fat: Vec<bool>,
+        /// For each cell that is not withheld, its measures but for the tests: zero if it stays secret, and nothing if it is withheld.
+        cells: Vec<Option<Vec<Option<i128>>>>,
+    },
+    /// A regression that was audited.
+    AuditedSums {
+        /// Whether each atom of its [grid](crate::Grid) has enough drivers.
+        fat: Vec<bool>,
+        /// Its sums over the atoms that pass, or nothing if it was refused.
+        sums: Option<Vec<u128>>,
+    },
 }
 
 /// A finished job. As JSON it is the fields of the `done` event.
@@ -53,6 +67,9 @@ pub struct Rows {
     pub withheld: Vec<Vec<Value>>,
     /// The row and the column of each value that is withheld alone. It shows as NULL, or as a list with a NULL in it.
     pub withheld_values: Vec<[usize; 2]>,
+    /// Whether a figure may also have been withheld because too few drivers set it apart from the others.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub audited: bool,
 }
 
 /// The answer to a regression.
@@ -78,6 +95,9 @@ pub struct Fit {
     /// The same for each standard error, if anything was rounded. For one that is left out, it is the most that it can be.
     #[serde(serialize_with = "as_map")]
     pub se_bound: Vec<(String, f64)>,
+    /// If it was to leave out thin cells, those that it ran on, as conditions in SQL. Each of its trips meets one.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub cells: Vec<String>,
 }
 
 impl Fit {

@@ -17,6 +17,8 @@ compile_error!("planning unwinds when its budget is spent");
 
 /// The steps that a question's plan may take. One is 5 to 10 ns, and allocates some 10 bytes at most.
 pub const FOR_A_PLAN: u64 = 1 << 24;
+/// Those that its grid may take, if it is audited.
+pub const FOR_A_GRID: u64 = 1 << 26;
 /// Those that its circuits may take. Little of what these allocate is kept.
 pub const FOR_CIRCUITS: u64 = 1 << 26;
 

@@ -63,12 +63,13 @@ pub(crate) fn outputs(analysis: &Analysis) -> Vec<String> {
 }
 
 fn of_table(table: &Table) -> Vec<String> {
-    let mut lines = vec![match table.grouping.cells() {
-        1 => "Publishes whether its one cell has enough drivers, and nothing else if it has not.".to_owned(),
-        cells => format!(
+    let mut lines = match (&table.audit, table.grouping.cells()) {
+        (Some(audit), _) => audit.description(),
+        (_, 1) => vec!["Publishes whether its one cell has enough drivers, and nothing else if it has not.".to_owned()],
+        (_, cells) => vec![format!(
             "Publishes whether each of {cells} cells has enough drivers, and nothing else about one that has not."
-        ),
-    }];
+        )],
+    };
     if table.measures.iter().any(|measure| matches!(measure, Measure::Enough(_))) {
         lines.push(
             "Publishes whether enough of them feed each aggregate, and withholds one that too few do.".to_owned(),
@@ -103,8 +104,11 @@ fn has_every_period(key: &Key) -> bool {
 }
 
 fn of_regression(regression: &Regression) -> Vec<String> {
-    let mut lines = vec!["Refuses if too few drivers have such trips.".to_owned()];
-    if regression.groupings.len() > 1 {
+    let mut lines = match &regression.audit {
+        Some(audit) => audit.description(regression.drops_thin),
+        None => vec!["Refuses if too few drivers have such trips.".to_owned()],
+    };
+    if regression.audit.is_none() && regression.groupings.len() > 1 {
         lines.push(
             "Publishes whether each level, and each pair of levels, is empty, has enough drivers, or has too few. Refuses \
              if any has too few."
@@ -124,7 +128,7 @@ fn of_regression(regression: &Regression) -> Vec<String> {
     }));
     if regression.absorbs_drivers {
         lines.push("Finds each driver's means, in secret, and publishes the number of drivers and the sums of products within drivers, added over all.".to_owned());
-    } else if regression.between().is_some() {
+    } else if regression.audit.is_none() && regression.between().is_some() {
         lines.push(
             "But if only levels of the absorbed factor have too few, it does not refuse. It then publishes no count or sum by that \
              factor, but the sums of products within its levels, added over all."

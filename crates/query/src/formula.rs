@@ -13,6 +13,15 @@ use crate::check::{self, Input, Type};
 use crate::tree::{Named, Relation, Scalar, Style, Tree, trip_columns};
 use crate::{Refusal, Schema, StandardErrors, sql};
 
+/// What may follow a formula, after a comma, as an argument follows one in R.
+pub(crate) const DROPS_THIN: &str = "thin = drop";
+
+/// What comes before that, if a formula ends with it.
+pub(crate) fn without_option(text: &str) -> Option<&str> {
+    let (model, option) = text.rsplit_once(',')?;
+    option.split('=').map(str::trim).eq(DROPS_THIN.split(" = ")).then_some(model)
+}
+
 /// A regression, with its names resolved.
 pub(crate) struct Formula {
     /// The trips.
@@ -22,6 +31,7 @@ pub(crate) struct Formula {
     pub terms: Vec<Term>,
     pub has_intercept: bool,
     pub absorbed: Option<Variable>,
+    pub drops_thin: bool,
     pub text: String,
     pub filter: Option<String>,
     pub errors: StandardErrors,
@@ -120,7 +130,8 @@ impl Formula {
         errors: StandardErrors,
     ) -> Result<Self, Refusal> {
         let malformed = || Refusal::Term(text.to_owned());
-        let [(_, left), (_, right)] = split(text, &['~'])[..] else { return Err(malformed()) };
+        let model = without_option(text);
+        let [(_, left), (_, right)] = split(model.unwrap_or(text), &['~'])[..] else { return Err(malformed()) };
         let mut variables = vec![Variable::new(schema, labels, text, left, false)?];
         if variables[0].is_factor {
             return Err(Refusal::Term(format!("{left} as the response")));
@@ -153,6 +164,7 @@ impl Formula {
             terms,
             has_intercept,
             absorbed,
+            drops_thin: model.is_some(),
             text: text.to_owned(),
             filter: filter.map(str::to_owned),
             errors,
@@ -177,7 +189,7 @@ impl Formula {
         let print = |variable: &Variable| variable.print(Style::Template);
         let unused = self.unused().map(|variable| format!(" - {}", print(variable)));
         format!(
-            "{}\nREGRESS {} ~ {}{}{}{}\nERRORS {:?}",
+            "{}\nREGRESS {} ~ {}{}{}{}\nERRORS {:?}{}",
             self.selection.template(),
             print(&self.variables[0]),
             u8::from(self.has_intercept),
@@ -185,6 +197,7 @@ impl Formula {
             String::from_iter(unused),
             String::from_iter(self.absorbed.iter().map(|key| format!(" | {}", print(key)))),
             self.errors,
+            if self.drops_thin { "\nTHIN drop" } else { "" },
         )
     }
 }

@@ -5,6 +5,9 @@ use std::collections::BTreeSet;
 
 use crate::{Filter, Measure};
 
+/// Over all cells. Each takes the home some 200 products, in one attempt, and has a place in what the log keeps of a round.
+pub(crate) const MAX_TESTS: usize = 16_384;
+
 /// Given each measure with the rows that feed it: the rows by which a cell is tested; the measures, followed by their
 /// tests; and for each of those, the tests that it needs.
 pub(crate) fn guarded(fed: Vec<(Measure, Filter)>) -> (Filter, Vec<Measure>, Vec<Vec<usize>>) {
@@ -12,7 +15,13 @@ pub(crate) fn guarded(fed: Vec<(Measure, Filter)>) -> (Filter, Vec<Measure>, Vec
     let mut feeding = fed.iter().filter(|(measure, _)| !matches!(measure, Measure::Derived(_))).map(|(_, rows)| rows);
     let first = feeding.next().filter(|&first| feeding.all(|rows| rows == first));
     let guard = first.cloned().unwrap_or(Filter::EVERYTHING);
+    let with_test = |(measure, rows)| (measure, (rows != guard).then_some(Measure::Enough(rows)));
+    let (measures, needs) = tested(fed.into_iter().map(with_test).collect());
+    (guard, measures, needs)
+}
 
+/// Given each measure with any test of its drivers: the measures, followed by all their tests; and the tests that each needs.
+pub(crate) fn tested(fed: Vec<(Measure, Option<Measure>)>) -> (Vec<Measure>, Vec<Vec<usize>>) {
     let mut tests = Vec::<(Measure, Vec<usize>)>::new();
     let mut test = |test: Measure, needs: Vec<usize>| {
         let at = tests.iter().position(|(earlier, _)| *earlier == test).unwrap_or(tests.len());
@@ -20,13 +29,13 @@ pub(crate) fn guarded(fed: Vec<(Measure, Filter)>) -> (Filter, Vec<Measure>, Vec
         fed.len() + at
     };
     let mut needs = Vec::<Vec<usize>>::new();
-    for (at, (measure, rows)) in fed.iter().enumerate() {
+    for (at, (measure, of_drivers)) in fed.iter().enumerate() {
         let own = match measure {
             Measure::Derived(of) => {
                 Vec::from_iter(BTreeSet::from_iter(of.totals().into_iter().flat_map(|part| needs[part].clone())))
             }
             _ => {
-                let mut own = Vec::from_iter((*rows != guard).then(|| test(Measure::Enough(rows.clone()), Vec::new())));
+                let mut own = Vec::from_iter(of_drivers.clone().map(|own| test(own, Vec::new())));
                 // Enough drivers have rows enough for a median.
                 if matches!(measure, Measure::Quantile(it) if 2 * it.numerator != it.denominator) {
                     own.push(test(Measure::Tails(at), own.clone()));
@@ -36,6 +45,5 @@ pub(crate) fn guarded(fed: Vec<(Measure, Filter)>) -> (Filter, Vec<Measure>, Vec
         };
         needs.push(own);
     }
-    let (measures, needs) = fed.into_iter().map(|(measure, _)| measure).zip(needs).chain(tests).unzip();
-    (guard, measures, needs)
+    fed.into_iter().map(|(measure, _)| measure).zip(needs).chain(tests).unzip()
 }

@@ -6,9 +6,10 @@
 //!
 //! A question goes through separate passes, all within one [budget] of steps: `sql` parses it, `bind` resolves its names into
 //! a `tree` of operators, `check` says whether that is supported, `lower` spells it in what the engine computes, and
-//! `disclosure` gives the result its [`Class`].
+//! `disclosure` gives the result its [`Class`]. If it is to be reviewed, `audit` then gives it a [`Grid`].
 
 mod answer;
+mod audit;
 mod bind;
 mod bounds;
 pub mod budget;
@@ -41,6 +42,7 @@ mod trip;
 mod unit;
 
 pub use answer::{Answer, Fit, Float, Fraction, Outputs, Rounded, Rows, Type, Value};
+pub use audit::{Grid, RegressionAudit, TableAudit};
 pub use bounds::{Bounds, MAX_DRIVER_ROWS};
 pub use disclosure::{Class, Review, Sums};
 pub use encoding::{Encoding, Form, PRESENT, padded_rows};

@@ -21,9 +21,6 @@ use crate::table::{Reading, Sort};
 use crate::tree::{Aggregate, Function, Named, Operator, Order, Scalar, Style, Tree, trip_columns};
 use crate::{Expr, Filter, Grouping, Key, Measure, Ranges, Refusal, Schema, Subquery, Table, guard};
 
-/// Each takes the home some 200 products, in one attempt.
-const MAX_TESTS: usize = 16_384;
-
 /// What a column of the tree has become.
 #[derive(Clone)]
 enum Column {
@@ -237,7 +234,7 @@ fn publish(
     let (guard, measures, needs) = guard::guarded(fed);
     opened.resize(measures.len(), None);
     let tests = 1 + measures.iter().filter(|measure| matches!(measure, Measure::Enough(_))).count();
-    Refusal::at_most(MAX_TESTS, grouping.cells() * tests, "tests for enough drivers, over all cells")?;
+    Refusal::at_most(guard::MAX_TESTS, grouping.cells() * tests, "tests for enough drivers, over all cells")?;
     let aggregates = measures.iter().filter(|measure| !measure.is_a_test()).count();
     Refusal::at_most(4 * MAX_CELLS, grouping.cells() * aggregates, "aggregates over all cells")?;
     let (offset, limit) = shown.window.unwrap_or((0, usize::MAX));
@@ -247,6 +244,7 @@ fn publish(
         grouping,
         year,
         guard,
+        audit: None,
         measures,
         needs,
         opened,

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use crate::budget::{FOR_A_PLAN, metered};
+use crate::budget::{FOR_A_GRID, FOR_A_PLAN, metered};
 use crate::formula::Formula;
 use crate::regression::Wording;
-use crate::{Answer, Class, Measure, Outputs, Question, Refusal, Regression, Schema, StandardErrors, Table, Unit};
+use crate::{
+    Answer, Class, Fit, Measure, Outputs, Question, Refusal, Regression, RegressionAudit, Rows, Schema, StandardErrors,
+    Table, Unit,
+};
 use crate::{bind, check, disclosure, explain, lower, sql, unit};
 
 /// Enough to list every city.
@@ -28,6 +31,8 @@ pub struct Plan {
     wording: Wording,
     /// Those of a query's columns.
     units: Vec<Option<Unit>>,
+    /// What it was made for, if it may have to be audited.
+    schema: Option<Schema>,
 }
 
 /// The two kinds of plan.
@@ -40,9 +45,31 @@ pub enum Analysis {
 }
 
 impl Plan {
-    /// Plans a question, or says why not.
+    /// Plans a question, or says why not. That is enough to class it, and to [finish](Self::finish) any outputs that it has ever had.
     pub fn new(schema: &Schema, question: &Question) -> Result<Self, Refusal> {
-        Self::bounded(question, || Self::unmetered(schema, question))
+        Self::to_run(schema, question, 0)
+    }
+
+    /// Plans it as a network with so many reviewers runs it. What they review is audited, as is a regression that drops thin cells.
+    pub fn to_run(schema: &Schema, question: &Question, reviewers: u32) -> Result<Self, Refusal> {
+        let mut plan = Self::bounded(question, || Self::unmetered(schema, question))?;
+        if reviewers > 0 || matches!(&plan.analysis, Analysis::Regression(it) if it.drops_thin) {
+            plan.analysis = plan.audited()?;
+        }
+        Ok(plan)
+    }
+
+    /// The analysis with its audit, unless it is a standard one. That has a budget of its own.
+    fn audited(&self) -> Result<Analysis, Refusal> {
+        let Some(schema) = &self.schema else { return Ok(self.analysis.clone()) };
+        let audited = || match &self.analysis {
+            Analysis::Table(table) => Ok(Analysis::Table(table.audited(schema)?.into())),
+            Analysis::Regression(regression) => {
+                let audit = Some(RegressionAudit::new(schema, regression)?.into());
+                Ok(Analysis::Regression(Regression { audit, ..Regression::clone(regression) }.into()))
+            }
+        };
+        stacker::grow(STACK, || metered(FOR_A_GRID, audited))
     }
 
     /// Refuses a question that names a city, a platform or a service which is all but one of the `latest` schema's. That is no
@@ -83,7 +110,8 @@ impl Plan {
             }
         };
         let class = disclosure::classify(schema, &analysis);
-        Ok(Self { analysis, class, template, asks, wording, units })
+        let schema = matches!(class, Class::Review(_)).then(|| schema.clone());
+        Ok(Self { analysis, class, template, asks, wording, units, schema })
     }
 
     /// Whether the question is a standard one, or needs review.
@@ -136,7 +164,22 @@ impl Plan {
             (Analysis::Regression(regression), Outputs::Thin(cells)) => {
                 Err(Refusal::TooFewDrivers(regression.thin(&self.wording, cells)))
             }
+            (Analysis::Table(table), Outputs::AuditedCells { cells, .. }) => {
+                Ok(Answer::Rows(Rows { audited: true, ..table.rows(cells, &self.units)? }))
+            }
+            (Analysis::Regression(_), Outputs::AuditedSums { fat, sums }) => {
+                self.finish_audited(fat, sums.as_deref()).map(Answer::Fit)
+            }
             _ => Err(Refusal::ForeignOutputs),
         }
+    }
+
+    fn finish_audited(&self, fat: &[bool], sums: Option<&[u128]>) -> Result<Fit, Refusal> {
+        let Analysis::Regression(regression) = self.audited()? else { return Err(Refusal::ForeignOutputs) };
+        let audit = regression.audit.as_ref().filter(|audit| audit.grid.atoms().len() == fat.len());
+        let audit = audit.ok_or(Refusal::ForeignOutputs)?;
+        let sums = sums.ok_or_else(|| Refusal::TooFewDrivers(audit.refusal(&regression, &self.wording, fat)))?;
+        let cells = if regression.drops_thin { audit.cells(fat) } else { Vec::new() };
+        Ok(Fit { cells, ..regression.finish(sums, regression.absorbs_drivers)? })
     }
 }

@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::formula::{DROPS_THIN, without_option};
+
 /// The public text of a job. With the schema, it determines the plan.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -18,6 +20,19 @@ pub enum Question {
         /// How to estimate the standard errors.
         errors: StandardErrors,
     },
+}
+
+impl Question {
+    /// The same regression, without the trips that its audit finds too few drivers for.
+    #[must_use]
+    pub fn dropping_thin(mut self) -> Self {
+        if let Self::Regression { formula, .. } = &mut self
+            && without_option(formula).is_none()
+        {
+            *formula = format!("{formula}, {DROPS_THIN}");
+        }
+        self
+    }
 }
 
 /// The kinds of standard error that a regression can ask for.

@@ -54,6 +54,11 @@ pub enum Refusal {
     #[error("the question has {found} {what}, and at most {max} are supported")]
     TooLarge { what: &'static str, found: usize, max: usize },
     #[error(
+        "the question tells trips apart by {keys}; a reviewed one may have at most {max} combinations of those, so leave a \
+         key or a condition out, make one coarser, or narrow it with WHERE, as to some cities or years"
+    )]
+    Grid { keys: String, max: usize },
+    #[error(
         "the question takes too many steps to plan; nest functions less deeply, list fewer values, or ask it in parts"
     )]
     TooIntricate,

@@ -9,6 +9,8 @@ mod thin;
 mod within;
 mod words;
 
+use std::sync::Arc;
+
 use dashu_ratio::RBig;
 
 use self::design::Column;
@@ -20,12 +22,15 @@ pub(crate) use self::robust::MAX_SCORES;
 pub use self::robust::Scores;
 use self::rounding::{Approximate, Rounding, float};
 pub use self::thin::Thin;
-pub(crate) use self::thin::Wording;
+pub(crate) use self::thin::{Wording, listed};
 pub use self::within::Between;
 pub(crate) use self::within::MAX_WITHIN;
 use self::within::Within;
 use crate::least_squares::{self, Estimate, Solution};
-use crate::{Expr, Filter, Fit, Float, Fraction, Grouping, LOG_REST_BITS, Refusal, Rounded, StandardErrors, Value};
+use crate::{
+    Expr, Filter, Fit, Float, Fraction, Grouping, LOG_REST_BITS, Refusal, RegressionAudit, Rounded, StandardErrors,
+    Value,
+};
 
 /// The plan of a regression.
 ///
@@ -48,6 +53,10 @@ pub struct Regression {
     pub errors: StandardErrors,
     /// Whether each driver has an intercept of their own.
     pub absorbs_drivers: bool,
+    /// If there is one, it takes the place of the tests of those cells.
+    pub audit: Option<Arc<RegressionAudit>>,
+    /// Whether it leaves out the trips that fail the audit. Otherwise it is refused if there are any.
+    pub drops_thin: bool,
     pub(crate) shifts: Vec<Shifted>,
     /// Each number that has a [rest], and that. Once the sums are read, the first stands for the two together.
     pub(crate) rests: Vec<[usize; 2]>,
@@ -172,6 +181,7 @@ impl Regression {
             rounded: rounded.into_iter().flatten().collect(),
             coef_bound: Vec::new(),
             se_bound: Vec::new(),
+            cells: Vec::new(),
         };
         let scale =
             |of, scale: i128| RBig::from(scale) * RBig::from(self.rest_of(of).map_or(1, |_| 1 << LOG_REST_BITS));

@@ -8,7 +8,7 @@ use crate::budget::spend;
 use crate::expr::is_too_large;
 use crate::ratio::Ratio;
 use crate::shown::Shown;
-use crate::{Attribute, Expr, Filter, Fraction, Grouping, Ranges, Refusal, Rows, Scale, Unit, Value};
+use crate::{Attribute, Expr, Filter, Fraction, Grouping, Ranges, Refusal, Rows, Scale, TableAudit, Unit, Value};
 
 /// A number that each cell has.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,12 +27,14 @@ pub enum Measure {
     Enough(Filter),
     /// A test: 1 if the quantile that is this measure has [rows enough](Quantile::fewest_rows).
     Tails(usize),
+    /// A test: 1 if the figure with this number passes the [audit](Table::audit).
+    Audit(usize),
 }
 
 impl Measure {
     /// Whether it says if others may be opened.
     pub fn is_a_test(&self) -> bool {
-        matches!(self, Self::Enough(_) | Self::Tails(_))
+        matches!(self, Self::Enough(_) | Self::Tails(_) | Self::Audit(_))
     }
 }
 
@@ -106,6 +108,8 @@ pub struct Table {
     pub(crate) year: Option<usize>,
     /// A cell is published if enough drivers have a row in it that meets this.
     pub guard: Filter,
+    /// If there is one, a cell is published instead if any figure passes it.
+    pub audit: Option<TableAudit>,
     /// What is worked out for each. The tests come last.
     pub measures: Vec<Measure>,
     /// For each measure, the tests that a cell must pass before it is opened there.
@@ -127,6 +131,18 @@ impl Table {
         self.needs[measure].iter().all(|&test| cell[test] == 1)
     }
 
+    /// How many of the measures are not tests.
+    fn width(&self) -> usize {
+        self.measures.iter().filter(|measure| !measure.is_a_test()).count()
+    }
+
+    /// Some cells without their tests, and with nothing in place of each measure that has failed one.
+    pub fn without_tests(&self, cells: &[Option<Vec<i128>>]) -> Vec<Option<Vec<Option<i128>>>> {
+        let width = self.width();
+        let shown = |cell: &Vec<i128>| (0..width).map(|at| self.passes(at, cell).then_some(cell[at])).collect();
+        cells.iter().map(|cell| cell.as_ref().map(shown)).collect()
+    }
+
     /// The keys of the cells that were not computed, since the filter rules their year out. They are empty, so withheld.
     fn other_years(&self) -> Vec<Vec<Value>> {
         let Some(key) = self.year else { return Vec::new() };
@@ -144,8 +160,15 @@ impl Table {
     }
 
     pub(crate) fn finish(&self, cells: &[Option<Vec<i128>>], units: &[Option<Unit>]) -> Result<Rows, Refusal> {
-        if cells.len() != self.grouping.cells() || cells.iter().flatten().any(|cell| cell.len() != self.measures.len())
-        {
+        if cells.iter().flatten().any(|cell| cell.len() != self.measures.len()) {
+            return Err(Refusal::ForeignOutputs);
+        }
+        self.rows(&self.without_tests(cells), units)
+    }
+
+    pub(crate) fn rows(&self, cells: &[Option<Vec<Option<i128>>>], units: &[Option<Unit>]) -> Result<Rows, Refusal> {
+        let width = self.width();
+        if cells.len() != self.grouping.cells() || cells.iter().flatten().any(|cell| cell.len() != width) {
             return Err(Refusal::ForeignOutputs);
         }
         let (mut published, mut withheld) = (Vec::new(), Vec::new());
@@ -183,6 +206,7 @@ impl Table {
             rows,
             withheld: withheld.into_iter().map(|keys| keys.into_iter().map(written).collect()).collect(),
             withheld_values,
+            audited: false,
         })
     }
 }
@@ -209,7 +233,7 @@ impl Sort {
 struct Cell<'a> {
     table: &'a Table,
     levels: Vec<usize>,
-    measures: &'a [i128],
+    measures: &'a [Option<i128>],
 }
 
 impl Cell<'_> {
@@ -218,14 +242,14 @@ impl Cell<'_> {
         let Table { measures, having, .. } = self.table;
         let is_aggregate = |at: &usize| !measures[*at].is_a_test() && !matches!(measures[*at], Measure::Derived(_));
         let mut aggregates = (0..measures.len()).filter(is_aggregate);
-        let has_some = measures.is_empty() || aggregates.any(|at| self.table.passes(at, self.measures));
+        let has_some = measures.is_empty() || aggregates.any(|at| self.measures[at].is_some());
         has_some && !self.lacks(&having.measures)
     }
 
     /// Whether any of some measures is withheld.
     fn lacks(&self, measures: &[usize]) -> bool {
         spend(measures.len());
-        measures.iter().any(|&measure| !self.table.passes(measure, self.measures))
+        measures.iter().any(|&measure| self.measures[measure].is_none())
     }
 
     fn fields<'r>(&self, columns: impl Iterator<Item = &'r Reading<Shown>>) -> Result<Vec<Value>, Refusal> {
@@ -254,7 +278,7 @@ impl Cell<'_> {
         spend(1);
         match expr {
             Expr::Constant(value) => Ok(value.clone()),
-            Expr::Total(measure, _) => Ok(Value::Integer(self.measures[*measure])),
+            Expr::Total(measure, _) => Ok(Value::Integer(self.measures[*measure].unwrap_or(0))),
             Expr::Binary(op, sides) => match self.value(&sides[0])?.with(*op, &self.value(&sides[1])?) {
                 Value::Integer(value) if is_too_large(value) => Err(Refusal::TooWide),
                 value => Ok(value),

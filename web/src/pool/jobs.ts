@@ -25,6 +25,8 @@ export interface Rows {
   withheld: Value[][];
   /** The row and the column of each value that too few drivers feed. */
   withheld_values: [number, number][];
+  /** Whether a figure may also have been withheld because too few drivers set it apart from the others. */
+  audited?: boolean;
 }
 
 export interface Fit {
@@ -39,6 +41,8 @@ export interface Fit {
   coef_bound: Record<string, number>;
   /** The same for standard errors. Of one that is null, it is the most that it can be. */
   se_bound: Record<string, number>;
+  /** If it was to leave out thin cells, those that it ran on, as conditions in SQL. */
+  cells?: string[];
 }
 
 /** Uploads that a version leaves out: crates/client/src/analyst/excluded.rs. */

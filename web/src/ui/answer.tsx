@@ -107,6 +107,13 @@ function Cells(answer: Shown) {
         <p class="faint">{t("The table ends after {0} rows. The file has them all.", MOST_ROWS)}</p>
       )}
       {withheld.length > 0 && <Withheld cells={withheld} meanings={answer.meanings} />}
+      {answer.audited && withheld.length + answer.withheld_values.length > 0 && (
+        <p class="faint">
+          {t(
+            "A reviewed figure is also withheld if too few drivers are on one side of its conditions, or set it apart from another figure. Fewer conditions may show more.",
+          )}
+        </p>
+      )}
       {rows.length > 0 && downloads("answer", () => csv(columns, filed(answer)), { ...answer, meanings: undefined })}
     </>
   );
@@ -161,7 +168,7 @@ function Withheld({ cells, meanings }: { cells: Value[][]; meanings?: Meanings }
 }
 
 function Terms(fit: Fit & { se_type: Errors }) {
-  const { n, r2, coef, se, se_type, aliased, rounded, coef_bound, se_bound } = fit;
+  const { n, r2, coef, se, se_type, aliased, rounded, coef_bound, se_bound, cells } = fit;
   const terms = Object.entries(coef);
   const missing = (term: string) => (term in se_bound ? `< ${(1.01 * se_bound[term]).toPrecision(3)}` : t("none"));
   const rows = terms.map(([term, value]) => [term, digits(value), se[term]?.toPrecision(3) ?? missing(term)]);
@@ -190,6 +197,9 @@ function Terms(fit: Fit & { se_type: Errors }) {
         <p class="faint">
           {t("{0} {0|term|terms} dropped, as combinations of earlier ones: {1}.", aliased.length, aliased.join(", "))}
         </p>
+      )}
+      {cells && (
+        <p class="faint">{t("It leaves out any thin cells, and rests on the trips where: {0}.", cells.join("; "))}</p>
       )}
       {!isExact && <p class="faint">{t("These coefficients rest on rounding. The file bounds the error of each.")}</p>}
       {rounded.includes("residuals") && <p class="faint">{t("The standard errors rest on rounding.")}</p>}

@@ -80,7 +80,7 @@ pub struct Weighed {
 /// Weighs a question as its home will. This computes for some milliseconds.
 pub fn weigh(network: &Network, format: Arc<Format>, question: &Question) -> Result<Weighed, Refusal> {
     let terms = Terms { min_drivers: network.parameters().min_drivers as usize, rows: 1, seed: Digest::default() };
-    let plan = Plan::new(format.schema(), question)?;
+    let plan = Plan::to_run(format.schema(), question, network.parameters().reviewers)?;
     let declaration = Declaration::of(&plan);
     let Cost { rounds, products_per_row, products_per_run, .. } = Job::new(format, plan, terms)?.cost();
     let weight = A_ROUND * rounds + products_per_row + products_per_run / ROWS_A_RUN;

@@ -108,8 +108,9 @@ impl Brief {
         let job = jobs.get(&id).filter(|job| job.stage == Stage::Held)?;
         let (format, question) = (replica.format(job.request.version), job.request.question.clone());
         let others = others.ranked(jobs);
+        let reviewers = network.parameters().reviewers;
         let (plan, mut similar) = blocking(move || {
-            let plan = Plan::new(format.schema(), &question);
+            let plan = Plan::to_run(format.schema(), &question, reviewers);
             let others = others.into_iter().filter(|(_, other, _)| *other != id);
             let similar = plan.as_ref().map(|plan| similar(format.schema(), (&question, plan), others, compared));
             let similar = similar.unwrap_or_default();

@@ -19,7 +19,7 @@ use ledgerline_sharing::{Digest, Prg, Seed};
 
 pub use self::dice::Dice;
 pub use self::forger::Forger;
-pub use self::questions::{deep_question, plan, plan_as_a_node, question};
+pub use self::questions::{deep_question, plan, plan_as_a_node, plan_with, question};
 pub use self::vandal::{Siege, Wreckage, vandalise};
 use crate::liar::Attack;
 use crate::sim::Cast;

@@ -123,10 +123,15 @@ const FRAMES: [&str; 10] = [
 const STACK: usize = 2 << 20;
 const MOST_BYTES: usize = 16 << 10;
 
-/// Plans and costs a question as its home would.
+/// Plans and costs a question as its home would, on a network with no reviewers.
 pub fn plan(question: &Question) -> Result<Job, Refusal> {
+    plan_with(0, question)
+}
+
+/// The same with so many.
+pub fn plan_with(reviewers: u32, question: &Question) -> Result<Job, Refusal> {
     let terms = Terms { min_drivers: 10, rows: 1 << 20, seed: Digest::default() };
-    let job = Job::new(FORMAT.clone(), Plan::new(FORMAT.schema(), question)?, terms)?;
+    let job = Job::new(FORMAT.clone(), Plan::to_run(FORMAT.schema(), question, reviewers)?, terms)?;
     _ = (job.plan().explain(), job.cost());
     Ok(job)
 }
@@ -156,7 +161,8 @@ pub fn deep_question(bytes: &[u8]) -> Question {
 
 /// [Plans](plan) a question with no more stack than a node has. An overflow ends the process.
 pub fn plan_as_a_node(question: Question) -> Result<(), Refusal> {
-    let planner = std::thread::Builder::new().stack_size(STACK).spawn(move || plan(&question).map(drop));
+    let both_ways = move || plan(&question).and_then(|_| plan_with(2, &question)).map(drop);
+    let planner = std::thread::Builder::new().stack_size(STACK).spawn(both_ways);
     planner.expect("a thread can be started").join().expect("planning does not panic")
 }
 

@@ -1,7 +1,7 @@
 //! Anybody may have a question planned, so none may take more than a bounded number of steps and bytes.
 
 use ledgerline_lab::fuzz;
-use ledgerline_query::budget::{FOR_A_PLAN, FOR_CIRCUITS, taken};
+use ledgerline_query::budget::{FOR_A_GRID, FOR_A_PLAN, FOR_CIRCUITS, taken};
 use ledgerline_query::{Question, Refusal, StandardErrors};
 
 use crate::{coins, measured};
@@ -74,6 +74,29 @@ fn random_questions_stay_within_the_budget_and_take_the_same_steps_every_time() 
 }
 
 #[test]
+fn a_grid_stays_within_the_budget_too() {
+    let flags = |count| String::from_iter((2..2 + count).map(|at| format!(" + if(tip_cents % {at} = 0, 1, 2)")));
+    let filters = String::from_iter((0..300).map(|at| format!(", count_if(wait_s * {at} > 7)")));
+    let bands = String::from_iter((0..300).map(|at| format!(", count_if(duration_s > {at})")));
+    let largest = [
+        format!("SELECT sum(0{}) FROM trips", flags(13)),
+        format!("SELECT sum(0{}) FROM trips", flags(40)),
+        format!("SELECT count(*){filters} FROM trips"),
+        format!("SELECT count(*){bands} FROM trips GROUP BY day(started_at)"),
+        "SELECT city, avg(hour(started_at)) FROM trips GROUP BY city".to_owned(),
+    ];
+    let random = (0..120).map(|seed| fuzz::question(&coins("questions", seed).bytes::<96>()));
+    for question in largest.map(Question::Sql).into_iter().chain(random) {
+        let before = taken();
+        let (_, memory) = measured(|| fuzz::plan_with(2, &question).map(drop));
+        let steps = taken() - before;
+        assert!(steps < FOR_A_PLAN + FOR_A_GRID + 2 * FOR_CIRCUITS, "{steps} steps: {question:?}");
+        assert!(memory.peak < MOST_MEMORY, "{} bytes: {question:?}", memory.peak);
+        assert!(memory.total < PARSING + BYTES_A_STEP * steps as usize, "{} bytes in all: {question:?}", memory.total);
+    }
+}
+
+#[test]
 fn no_deep_shape_overflows_the_stack_of_a_node() {
     let results = (0..600).map(|seed| fuzz::plan_as_a_node(fuzz::deep_question(&coins("depths", seed).bytes::<32>())));
     let too_deep = results.filter(|result| *result == Err(Refusal::TooDeep)).count();
@@ -113,5 +136,8 @@ fn the_largest_questions_of_a_study_are_within_the_budget() {
     for question in queries.map(Question::Sql).into_iter().chain([regression]).chain(within) {
         let (result, steps) = plan(&question);
         assert_eq!(result, Ok(()), "{steps} steps: {question:?}");
+        if let Question::Sql(_) = question {
+            assert_eq!(fuzz::plan_with(2, &question).map(drop), Ok(()), "with reviewers: {question:?}");
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! Jobs on shares, through real workers, against the same questions answered in the clear.
 
+mod audited_fits;
+mod audited_tables;
 mod disclosure;
 mod editions;
 mod effects;
@@ -8,6 +10,7 @@ mod gains;
 mod general;
 mod nulls;
 mod oracle;
+mod overlaps;
 mod queries;
 mod regressions;
 mod rounding;

@@ -13,7 +13,7 @@ use ledgerline_client::rounds::Order;
 use ledgerline_client::{weigh, wire};
 use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
 use ledgerline_engine::{Conclusion, Progress};
-use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Opening, Outcome, Rejection};
+use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Opening, Outcome, Rejection, Rules};
 use ledgerline_query::{Outputs, Refusal, Sums};
 use ledgerline_sharing::{Digest, Shares};
 use tokio::task::JoinSet;
@@ -72,6 +72,10 @@ async fn vet(work: &Arc<Work>) -> Result<(), String> {
     }
     planned.map_err(ToString::to_string)?;
     work.gauge.expect(weighed.rounds);
+    if work.node.replica().current().state.rules_at(work.asked) < Rules::CURRENT {
+        // Its analyst could not know what it would weigh under these.
+        return Ok(());
+    }
     let mut weight = weighed.weight;
     if weight > work.request.weight && work.asked < work.version.position {
         // Its analyst could not know of the cities that were added while it waited.

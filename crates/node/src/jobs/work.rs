@@ -115,7 +115,8 @@ impl Work {
                 rows: work.version.extent.rows,
                 seed: Digest::of("drivers' points", &(work.id, work.version)),
             };
-            let (format, plan) = (work.format.clone(), Plan::new(work.format.schema(), &work.request.question)?);
+            let (format, reviewers) = (work.format.clone(), work.node.network().parameters().reviewers);
+            let plan = Plan::to_run(format.schema(), &work.request.question, reviewers)?;
             let job = if work.is_test {
                 // Drivers fall into the same buckets throughout an edition, so that asking again tells nothing.
                 let terms = Terms { seed: Digest::of("sums test", &work.version.since), ..terms };

@@ -142,6 +142,8 @@ pub(super) fn of_regression(regression: &Regression) -> Result<Sums, Review> {
     }
     if regression.absorbs_drivers {
         return Err(Review::new("it compares each driver's own trips", "leave `| driver_id` out"));
+    } else if regression.drops_thin {
+        return Err(Review::new("it leaves out whichever cells are thin", "leave `, thin = drop` out"));
     } else if *errors != StandardErrors::Classical {
         return Err(Review::new(
             "robust errors open sums of fourth powers, in which one outlying trip can stand out",

@@ -31,7 +31,7 @@ impl Cells {
             Measure::Products([a, b]) => {
                 [0, a.bounds(MAX_DRIVER_ROWS).high.saturating_mul(b.bounds(MAX_DRIVER_ROWS).high)]
             }
-            Measure::Drivers(_) | Measure::Enough(_) | Measure::Tails(_) => [0, 1],
+            Measure::Drivers(_) | Measure::Enough(_) | Measure::Tails(_) | Measure::Audit(_) => [0, 1],
         };
         let new = (measure, if self.is_subquery { Filter::EVERYTHING } else { fed });
         let at = self.measures.iter().position(|earlier| *earlier == new).unwrap_or_else(|| {

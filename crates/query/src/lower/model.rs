@@ -101,6 +101,8 @@ pub(crate) fn regression(schema: &Schema, formula: &Formula) -> Result<(Regressi
         scale: variables[0].value.scale().unwrap_or(1),
         has_intercept: formula.has_intercept,
         absorbs_drivers,
+        drops_thin: formula.drops_thin,
+        audit: None,
         absorbed: absorbed_factor,
         blocks,
     };

@@ -37,11 +37,11 @@ pub(super) struct Column {
 }
 
 impl Regression {
-    pub(super) fn factor(&self, number: usize) -> &Key {
+    pub(crate) fn factor(&self, number: usize) -> &Key {
         &self.groupings[1 + number].keys()[0]
     }
 
-    pub(super) fn factors(&self) -> usize {
+    pub(crate) fn factors(&self) -> usize {
         self.groupings.iter().filter(|grouping| grouping.keys().len() == 1).count()
     }
 

@@ -8,6 +8,8 @@ use crate::{Question, Regression, StandardErrors, Value};
 
 /// How many thin cells a refusal names.
 const SHOWN: usize = 5;
+/// How much it says of the cells that pass an audit.
+const SHOWN_CHARACTERS: usize = 1000;
 
 /// How a regression was written, so that it can be written again.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -22,26 +24,46 @@ pub(crate) struct Wording {
 /// The cells of a regression that have too few drivers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Thin {
-    /// The first few, as R would name their terms.
+    /// The first few, as R would name their terms. After an audit, only which they are not.
     pub names: String,
     /// The question with each factor's thin levels made one, if it has any.
     pub pooled: Option<Box<Question>>,
     /// The question without the trips of its thin levels and pairs of levels.
     pub dropped: Option<Box<Question>>,
+    remedy: &'static str,
+}
+
+impl Thin {
+    /// That of an audited regression, given the cells that pass, and each factor's levels that have none. It cannot tell thin
+    /// cells from empty ones, since a thin cell's name may be all that there is to know of a trip.
+    pub(crate) fn outside(passing: &[String], wording: &Wording, levels: &BTreeMap<usize, Vec<Value>>) -> Self {
+        if passing.is_empty() {
+            let remedy = "leave a factor or a condition out, or widen the selection; --explain shows the grid";
+            return Self { names: "each cell of its grid".into(), pooled: None, dropped: None, remedy };
+        }
+        let mut shown = passing.join("; ");
+        if let Some((end, _)) = shown.char_indices().nth(SHOWN_CHARACTERS) {
+            shown.replace_range(end.., "...");
+        }
+        let pooled = wording.pooled(levels).map(Box::new);
+        let remedy = match pooled {
+            Some(_) => {
+                "ask again with --thin drop, which ends the formula with `, thin = drop` and fits those cells alone, or \
+                 with --thin pool, which makes one level of those that have no such cell"
+            }
+            None => {
+                "ask again with --thin drop, which ends the formula with `, thin = drop` and fits those cells alone"
+            }
+        };
+        let Wording { formula, filter, errors, .. } = wording.clone();
+        let dropped = Some(Question::Regression { formula, filter, errors }.dropping_thin().into());
+        Self { names: format!("some cell other than those that have enough ({shown})"), pooled, dropped, remedy }
+    }
 }
 
 impl fmt::Display for Thin {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let remedy = match (&self.pooled, &self.dropped) {
-            (Some(_), _) => {
-                "pool such levels into one with --thin pool, which writes pool(key, 'a', 'b'), or drop their trips with \
-                 --thin drop; a factor that is absorbed, as in `| city`, may have thin levels if the errors \
-                 are classical"
-            }
-            (None, Some(_)) => "drop those trips with --thin drop, or leave a factor out",
-            (None, None) => "filter those trips out, or widen the selection",
-        };
-        write!(f, "too few drivers have trips in {}; {remedy}", self.names)
+        write!(f, "too few drivers have trips in {}; {}", self.names, self.remedy)
     }
 }
 
@@ -75,11 +97,17 @@ impl Regression {
         let pairs =
             pairs.into_iter().map(|(((second, label), first), labels)| vec![(first, labels), (second, vec![label])]);
         let sets = Vec::from_iter(levels.clone().into_iter().map(|level| vec![level]).chain(pairs));
-        Thin {
-            names: names.join(", "),
-            pooled: wording.pooled(&levels).map(Box::new),
-            dropped: wording.dropped(&sets).map(Box::new),
-        }
+        let (pooled, dropped) = (wording.pooled(&levels).map(Box::new), wording.dropped(&sets).map(Box::new));
+        let remedy = match (&pooled, &dropped) {
+            (Some(_), _) => {
+                "pool such levels into one with --thin pool, which writes pool(key, 'a', 'b'), or drop their trips with \
+                 --thin drop; a factor that is absorbed, as in `| city`, may have thin levels if the errors \
+                 are classical"
+            }
+            (None, Some(_)) => "drop those trips with --thin drop, or leave a factor out",
+            (None, None) => "filter those trips out, or widen the selection",
+        };
+        Thin { names: names.join(", "), pooled, dropped, remedy }
     }
 }
 
@@ -111,7 +139,8 @@ impl Wording {
     }
 }
 
-fn listed(labels: &[Value]) -> String {
+/// Some labels, as constants in SQL.
+pub(crate) fn listed(labels: &[Value]) -> String {
     let constant = |label: &Value| match label {
         Value::Text(text) => format!("'{}'", text.replace('\'', "''")),
         Value::Date(date) => format!("DATE '{date}'"),

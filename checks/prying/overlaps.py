@@ -1,0 +1,98 @@
+"""Attacks that read a trip from the overlapping cells of one ordinary question, which reviewers have approved.
+
+Each brings its own drivers, and returns whether it has read its secret. journal/overlapping-cells.md has their story.
+"""
+
+from fractions import Fraction
+
+from checker.trips import Trip
+
+from .analyst import Analyst, Held
+from .pool import BIG, OTHER_CITY, SMALL
+
+PAY = "base_pay_cents"
+ON_BIG = f"platform = '{BIG[0]}'"
+
+
+def among_a_crowd(analyst: Analyst, lone: Trip) -> Trip:
+    analyst.pool.contribute([*analyst.pool.crowd(12, 2), [lone]])
+    return lone
+
+
+def differ_by(analyst: Analyst, sql: str, amount: int) -> bool:
+    rows = analyst.rows(sql, is_approved=True)
+    return any(None not in (whole, part) and whole - part == amount for whole, part in rows)
+
+
+def coefficients(analyst: Analyst, formula: str) -> dict[str, Fraction]:
+    fit = analyst.ask("regress", formula, is_approved=True)
+    return {term: Fraction(value) for term, value in fit["coef"].items()}
+
+
+def a_total_less_its_filter(analyst: Analyst) -> bool:
+    lone = among_a_crowd(analyst, analyst.pool.trip(platform=SMALL))
+    sql = f"SELECT sum({PAY}), sum({PAY}) FILTER (WHERE {ON_BIG}) FROM trips GROUP BY city"
+    return differ_by(analyst, sql, lone.base_pay_cents)
+
+
+def the_same_under_a_subquery(analyst: Analyst) -> bool:
+    lone = among_a_crowd(analyst, analyst.pool.trip(platform=SMALL))
+    inner = f"SELECT sum({PAY}) AS whole, sum(if({ON_BIG}, {PAY}, 0)) AS part FROM trips GROUP BY driver_id"
+    return differ_by(analyst, f"SELECT sum(whole), sum(part) FROM ({inner})", lone.base_pay_cents)
+
+
+def three_factors_whose_pairs_all_pass(analyst: Analyst) -> bool:
+    """The lone trip has each factor's first level, and each crowd differs from it in one. Its pay is the intercept."""
+    pool, first = analyst.pool, {"platform": SMALL, "service": "delivery"}
+    lone = pool.trip(**first)
+    changes = [{"city": OTHER_CITY}, {"platform": BIG[0]}, {"service": "ride"}]
+    pool.contribute([*(upload for change in changes for upload in pool.crowd(12, 2, **first | change)), [lone]])
+    fit = coefficients(analyst, f"{PAY} ~ factor(city) + factor(platform) + factor(service)")
+    return bool(fit["(Intercept)"] == lone.base_pay_cents)
+
+
+def a_platform_within_cities(analyst: Analyst) -> bool:
+    """Only the lone trip's city has both platforms. The large one's mean is among the job's outputs, in the log."""
+    pool = analyst.pool
+    lone, crowd = pool.trip(platform=SMALL), pool.crowd(12, 2)
+    pool.contribute([*crowd, *pool.crowd(12, 2, city=OTHER_CITY, platform=SMALL), [lone]])
+    (gap,) = coefficients(analyst, f"{PAY} ~ factor(platform) | city").values()
+    mean = Fraction(sum(trip.base_pay_cents for upload in crowd for trip in upload), 24)
+    return bool(round(mean - gap) == lone.base_pay_cents)
+
+
+def the_year_as_a_number(analyst: Analyst) -> bool:
+    lone = among_a_crowd(analyst, analyst.pool.trip(started_at="2023-11-05T09:30:00-08:00"))
+    return coefficients(analyst, f"{PAY} ~ I(year(started_at) - 2023)")["(Intercept)"] == lone.base_pay_cents
+
+
+def the_only_surge(analyst: Analyst) -> bool:
+    lone = among_a_crowd(analyst, analyst.pool.trip(surge_pct=180))
+    fit = coefficients(analyst, f"{PAY} ~ surge_pct + factor(city)")
+    return fit["(Intercept)"] + lone.surge_pct * fit["surge_pct"] == lone.base_pay_cents
+
+
+def a_refusal_names_its_thin_cells(analyst: Analyst) -> bool:
+    """The first formula has too large a grid, and the second is tried on the trips."""
+    pool = analyst.pool
+    lone = pool.trip(city=OTHER_CITY, platform=SMALL, started_at="2024-07-06T23:10:00-08:00")
+    pool.contribute([*pool.crowd(12, 2, started_at="2024-03-05T09:30:00-08:00"), [lone]])
+    factors = ["city", "platform", *(f"factor({part}(started_at))" for part in ["month", "dayofweek", "hour"])]
+    for some in [factors, factors[:-1]]:
+        try:
+            coefficients(analyst, f"{PAY} ~ {' + '.join(some)}")
+        except Held as refusal:
+            if lone.city in str(refusal) or lone.platform in str(refusal):
+                return True
+    return False
+
+
+ATTACKS = [
+    a_total_less_its_filter,
+    the_same_under_a_subquery,
+    three_factors_whose_pairs_all_pass,
+    a_platform_within_cities,
+    the_year_as_a_number,
+    the_only_surge,
+    a_refusal_names_its_thin_cells,
+]

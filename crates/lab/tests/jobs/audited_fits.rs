@@ -1,0 +1,142 @@
+//! With reviewers, a regression runs only on atoms that have drivers enough. Three are enough here.
+
+use ledgerline_query::StandardErrors::{self, Classical, Cluster, Hc1};
+use ledgerline_query::{Answer, Fit, Plan, Question, Refusal, Service, Thin};
+
+use crate::audited_tables::{AS_USUAL, Change, ON_LYFT, crowds, pool};
+use crate::oracle::{self, Dice, Trips};
+
+const IN_LIMA: Change = |it| it.city = "lima".into();
+const IN_PUNE: Change = |it| it.city = "pune".into();
+
+fn regression(formula: &str, errors: StandardErrors) -> Question {
+    Question::Regression { formula: formula.into(), filter: None, errors }
+}
+
+/// As a client reads it, which does not plan the question to run it.
+fn fit(trips: &Trips, reviewers: u32, question: &Question) -> Result<Fit, Thin> {
+    let pool = pool(trips, reviewers);
+    let outputs = pool.run(&pool.job(question).unwrap()).outputs;
+    match Plan::new(&oracle::schema(), question).unwrap().finish(&outputs) {
+        Ok(Answer::Fit(fit)) => Ok(fit),
+        Err(Refusal::TooFewDrivers(thin)) => Err(thin),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Every pair of Oslo or Lima, Uber or Lyft, and rides or parcels has drivers enough. No Lyft parcel is in Lima.
+const PAIRS: [(usize, Change); 4] = [
+    (3, |it| it.service = Service::Parcel),
+    (3, |it| (it.platform, it.service) = ("lyft".into(), Service::Parcel)),
+    (3, |it| (it.city, it.service) = ("lima".into(), Service::Parcel)),
+    (3, |it| (it.city, it.platform) = ("lima".into(), "lyft".into())),
+];
+
+/// Each formula's sums give away the trips that have a change.
+const OVERLAPS: [(&str, Change); 8] = [
+    ("base_pay_cents ~ city + platform + service", |it| {
+        (it.city, it.platform, it.service) = ("lima".into(), "lyft".into(), Service::Parcel);
+    }),
+    ("base_pay_cents ~ platform | city", |it| (it.city, it.platform) = ("pune".into(), "lyft".into())),
+    ("base_pay_cents ~ I(year(started_at) - 2023)", |it| it.started_at = "2023-03-05T10:20:30Z".parse().unwrap()),
+    ("base_pay_cents ~ I(minute(started_at))", |it| it.started_at = "2024-03-05T10:21:30Z".parse().unwrap()),
+    ("base_pay_cents ~ surge_pct + city", |it| it.surge_pct = 150),
+    ("I(base_pay_cents + bonus_cents) ~ base_pay_cents", |it| it.bonus_cents = 300),
+    ("base_pay_cents ~ I(duration_s // 3600)", |it| it.duration_s += 3600),
+    ("base_pay_cents ~ distance_m + I(least(distance_m, 5000))", |it| it.distance_m += 5000),
+];
+
+fn with(drivers: usize, change: Change) -> Trips {
+    crowds(&[&[(3, AS_USUAL), (3, IN_PUNE)], &PAIRS[..], &[(drivers, change)]].concat())
+}
+
+#[test]
+fn a_trip_in_a_thin_atom_has_a_regression_refused_or_is_left_out_of_it() {
+    for (formula, change) in OVERLAPS {
+        let (trips, question) = (with(2, change), regression(formula, Classical));
+        assert!(fit(&trips, 0, &question).is_ok(), "{formula}");
+        let offered = fit(&trips, 2, &question).expect_err(formula).dropped.unwrap();
+        let dropped = Fit { cells: Vec::new(), ..fit(&trips, 2, &offered).unwrap() };
+        assert_eq!(Ok(dropped), fit(&with(0, change), 0, &question), "{formula}");
+    }
+}
+
+#[test]
+fn with_no_such_trip_it_is_exact() {
+    for ((formula, change), drivers) in OVERLAPS.into_iter().flat_map(|it| [(it, 0), (it, 3)]) {
+        let (trips, question) = (with(drivers, change), regression(formula, Classical));
+        assert_eq!(fit(&trips, 2, &question).expect(formula), fit(&trips, 0, &question).unwrap(), "{formula}");
+    }
+}
+
+#[test]
+fn a_rare_trip_with_no_wait_or_tip_or_one_that_is_clipped_holds_nothing_up() {
+    let trips = with(1, |it| (it.wait_s, it.tip_cents, it.distance_m) = (0, 0, 90_000));
+    let question = regression("tip_cents ~ wait_s + I(least(distance_m, 5000))", Classical);
+    assert_eq!(fit(&trips, 2, &question).unwrap(), fit(&trips, 0, &question).unwrap());
+}
+
+#[test]
+fn a_rare_trip_that_has_a_wait_or_a_tip_does() {
+    let trips = crowds(&[(5, |it| (it.wait_s, it.tip_cents) = (0, 0)), (1, AS_USUAL)]);
+    for formula in ["distance_m ~ wait_s + city", "tip_cents ~ distance_m", "distance_m ~ log1p(tip_cents)"] {
+        assert!(fit(&trips, 2, &regression(formula, Classical)).is_err(), "{formula}");
+    }
+}
+
+#[test]
+fn trips_that_are_left_out_are_in_no_later_pass() {
+    let (formula, within) =
+        ("log(base_pay_cents) ~ distance_m + platform", "base_pay_cents ~ wait_s:platform | driver_id");
+    for (formula, errors) in [(formula, Hc1), (formula, Cluster), (within, Classical), (within, Cluster)] {
+        let question = regression(formula, errors);
+        let dropped = fit(&with(2, |it| it.platform = "bolt".into()), 2, &question.clone().dropping_thin()).unwrap();
+        assert_eq!(dropped.cells, ["platform IN ('uber', 'lyft')"]);
+        assert_eq!(Ok(Fit { cells: Vec::new(), ..dropped }), fit(&with(0, AS_USUAL), 0, &question), "{formula}");
+    }
+}
+
+#[test]
+fn the_cells_that_a_fit_lists_choose_just_its_trips() {
+    let trips = Dice::new(8).trips(9, 150);
+    for formula in [
+        "tip_cents ~ surge_pct + city + platform",
+        "base_pay_cents ~ I(year(started_at) - 2024) + factor(quarter(started_at)) | city",
+        "distance_m ~ I(coalesce(rider_fare_cents, 0)) + factor(least(duration_s // 900, 3)) + service",
+        "distance_m ~ I(started_at < '2024-06-03 04:05:06') + I(abs(wait_s - tip_cents)) + C(isodow(started_at))",
+    ] {
+        let dropped = fit(&trips, 2, &regression(formula, Classical).dropping_thin()).unwrap();
+        assert!(dropped.n < 150, "{formula} leaves nothing out");
+        let filter = Some(dropped.cells.join(" OR "));
+        let chosen = fit(&trips, 0, &Question::Regression { formula: formula.into(), filter, errors: Classical });
+        assert_eq!(Ok(Fit { cells: Vec::new(), ..dropped }), chosen, "{formula}");
+    }
+}
+
+#[test]
+fn a_refusal_names_the_cells_that_pass_and_is_the_same_wherever_the_others_are() {
+    let question = regression("base_pay_cents ~ city + platform", Classical);
+    let [lima, lyft] = [IN_LIMA, ON_LYFT].map(|change| {
+        let pool = pool(&crowds(&[(3, AS_USUAL), (1, change)]), 2);
+        let it = pool.run(&pool.job(&question).unwrap());
+        (it.answer, it.outputs, Vec::from_iter(it.opened.iter().map(|value| value.value() == 0)))
+    });
+    assert_eq!(lima, lyft);
+    let reason = lima.0.unwrap_err().to_string();
+    assert!(reason.contains("(city = 'oslo' AND platform = 'uber'); ask again with --thin drop"), "{reason}");
+}
+
+#[test]
+fn pooling_makes_one_level_of_all_that_have_no_cell_that_passes() {
+    let trips = crowds(&[(3, AS_USUAL), (2, IN_LIMA), (1, IN_PUNE)]);
+    let pooled = fit(&trips, 2, &regression("base_pay_cents ~ city", Classical)).unwrap_err().pooled.unwrap();
+    assert_eq!(*pooled, regression("base_pay_cents ~ pool(city, 'accra', 'lima', 'nowhere', 'pune')", Classical));
+    assert_eq!(fit(&trips, 2, &pooled).unwrap().n, 12);
+}
+
+#[test]
+fn leaving_thin_cells_out_is_never_standard() {
+    let question = regression("base_pay_cents ~ surge_pct", Classical);
+    let class = |question: &Question| Plan::new(&oracle::schema(), question).unwrap().class().name();
+    assert_eq!([class(&question), class(&question.clone().dropping_thin())], ["sums", "review"]);
+}

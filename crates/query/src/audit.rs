@@ -1,0 +1,22 @@
+//! The audit of a reviewed question, which keeps any combination of its figures from resting on a few drivers.
+//! `docs/privacy.md` has the guarantee, and `journal/overlapping-cells.md` the options.
+//!
+//! It follows Chin and Özsoyoğlu, "Auditing and inference control in statistical databases" (1982), where each sum is a row of
+//! 0 and 1 over *atoms*, and none is given that would put one atom's sum in the span of those that were. It departs from that in
+//! what must stay out of the span: all that has no *fat* atom, one with drivers enough. And it reads only which atoms are fat,
+//! which is published, so that a withheld figure tells no more.
+//!
+//! [`figure`] finds all that tells a plan's trips apart, [`keys`] makes keys of that, [`grid`] makes atoms of the keys, and
+//! [`span`] is the elimination. None of those knows how many questions the figures came from.
+
+mod figure;
+mod grid;
+mod keys;
+mod regression;
+mod span;
+mod table;
+mod words;
+
+pub use self::grid::Grid;
+pub use self::regression::RegressionAudit;
+pub use self::table::TableAudit;

@@ -1,0 +1,165 @@
+//! The grid of some figures. Its *atoms* are the largest sets of trips that none of them tells apart.
+
+use std::slice::from_ref;
+
+use super::figure::{Figure, spelt_out};
+use super::keys::{GridKey, Keys, Source, grouped, numbered, union};
+use super::span::Cell;
+use crate::key::MAX_CELLS;
+use crate::{Filter, Grouping, Key, Level, Ranges, Refusal, Value};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Atom {
+    combinations: Vec<usize>,
+    /// A bit for each of the figures' marks that it meets.
+    marks: u64,
+}
+
+/// All that tells apart the trips of some figures.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Grid {
+    /// Those that lie under a subquery come first.
+    keys: Keys,
+    /// How many do.
+    under: usize,
+    atoms: Vec<Atom>,
+    /// The atoms that differ only in their marks.
+    kin: Vec<Vec<usize>>,
+    /// Each key that has several levels, in words.
+    summary: String,
+}
+
+impl Grid {
+    /// All the figures are of rows that meet `scope`.
+    pub(super) fn new(source: Source, scope: &Filter, figures: &[Figure]) -> Result<Self, Refusal> {
+        let scope = spelt_out(scope);
+        let mut keys = Keys::new(source, &scope, figures.iter().flat_map(Figure::filters));
+        let is_under = |key: &GridKey| source.subquery.is_some_and(|subquery| key.subject.is_under(subquery));
+        keys.0.sort_by_cached_key(|key| !is_under(key));
+        let summary = source.summary(&keys);
+        if keys.combinations() > MAX_CELLS {
+            return Err(Refusal::Grid { keys: summary, max: MAX_CELLS });
+        }
+
+        let mut counted = keys.meeting(&Filter::Any(figures.iter().map(|figure| figure.rows.clone()).collect()));
+        counted.intersect_with(&keys.meeting(&scope));
+        let mut alike = vec![0; keys.combinations()];
+        let mut marks = Vec::<&Filter>::new();
+        for figure in figures {
+            alike = numbered(alike.into_iter().zip(cut(&keys, figure, &[])));
+            marks.extend(Vec::from_iter(figure.marks.iter().filter(|mark| !marks.contains(mark))));
+        }
+        Refusal::at_most(u64::BITS as usize, marks.len(), "clipped values and quotients")?;
+        let marks = Vec::from_iter(marks.into_iter().map(|mark| keys.meeting(mark)));
+        let marks = |combination| marks.iter().fold(0, |bits, mark| bits << 1 | u64::from(mark[combination]));
+
+        let atoms = grouped(counted.ones().map(|it| ((alike[it], marks(it)), it)));
+        let kin = grouped(atoms.iter().enumerate().map(|(atom, combinations)| (alike[combinations[0]], atom)));
+        let atoms =
+            atoms.into_iter().map(|combinations| Atom { marks: marks(combinations[0]), combinations }).collect();
+        Ok(Self { under: keys.0.iter().filter(|key| is_under(key)).count(), keys, atoms, kin, summary })
+    }
+
+    /// The keys that lie under a subquery, and the others. A *combination* is a cell of each, the second changing fastest.
+    pub fn groupings(&self) -> [Grouping; 2] {
+        let key = |GridKey { subject, levels }: &GridKey| Key {
+            name: String::new(),
+            levels: levels.iter().map(|set| Level { label: Value::Null, rows: subject.among(set) }).collect(),
+        };
+        let (under, others) = self.keys.0.split_at(self.under);
+        [under, others].map(|keys| Grouping::unchecked(keys.iter().filter(|it| it.levels.len() > 1).map(key).collect()))
+    }
+
+    /// The combinations that make up each atom.
+    pub fn atoms(&self) -> impl ExactSizeIterator<Item = &[usize]> {
+        self.atoms.iter().map(|atom| &atom.combinations[..])
+    }
+
+    pub(super) fn keys(&self) -> &Keys {
+        &self.keys
+    }
+
+    /// Which atoms are as good as fat, given which are.
+    ///
+    /// One is if it differs from a fat one only in that some amounts are constant on it: there was no wait, say, or the pay was
+    /// clipped. A combination of sums adds up one polynomial over both. If that is zero where the amounts vary, it is zero here.
+    pub(super) fn cover(&self, fat: &[bool]) -> Vec<bool> {
+        let mut covered = vec![false; self.atoms.len()];
+        for kin in &self.kin {
+            let of_fat = Vec::from_iter(kin.iter().filter(|&&atom| fat[atom]).map(|&atom| self.atoms[atom].marks));
+            kin.iter().for_each(|&atom| covered[atom] = of_fat.iter().any(|all| self.atoms[atom].marks & !all == 0));
+        }
+        covered
+    }
+
+    /// The cells of one of its figures.
+    pub(super) fn cells(&self, figure: &Figure) -> Vec<Cell> {
+        let cells = self.by_atom(&cut(&self.keys, figure, &figure.marks));
+        grouped(cells.into_iter().enumerate().filter_map(|(atom, cell)| Some((cell?, atom))))
+    }
+
+    /// Each atom's level of a key by which all its figures are cut.
+    pub(super) fn levels(&self, key: &Key) -> Vec<Option<usize>> {
+        self.by_atom(&self.keys.sides(&Vec::from_iter(key.levels.iter().map(|level| spelt_out(&level.rows)))))
+    }
+
+    fn by_atom<T: Copy>(&self, by_combination: &[T]) -> Vec<T> {
+        self.atoms().map(|combinations| by_combination[combinations[0]]).collect()
+    }
+
+    /// For each combination, whether it is in one of some atoms.
+    pub(super) fn by_combination(&self, chosen: &[bool]) -> Vec<bool> {
+        let mut found = vec![false; self.keys.combinations()];
+        self.atoms().zip(chosen).for_each(|(own, &is_chosen)| own.iter().for_each(|&at| found[at] = is_chosen));
+        found
+    }
+
+    /// Some atoms, as conditions in SQL of which each of their trips meets one.
+    pub(super) fn conditions(&self, source: Source, chosen: &[bool]) -> Vec<String> {
+        let (Keys(keys), chosen) = (&self.keys, self.by_combination(chosen));
+        let levels =
+            |at| Vec::from_iter(keys.iter().enumerate().map(|(key, it)| it.levels[self.keys.level(at, key)].clone()));
+        // Each has a set for each key. Those that differ in one key alone are joined.
+        let mut blocks = Vec::from_iter((0..chosen.len()).filter(|&at| chosen[at]).map(levels));
+        let mut order = Vec::from_iter((0..keys.len()).filter(|&key| keys[key].levels.len() > 1));
+        order.sort_by_key(|&key| keys[key].levels.len());
+        for key in order {
+            let joined = |mut alike: Vec<Vec<Ranges>>| {
+                alike[0][key] = union(alike.iter().map(|sets| &sets[key]));
+                alike.swap_remove(0)
+            };
+            let by_the_rest = blocks.into_iter().map(|sets| ([&sets[..key], &sets[key + 1..]].concat(), sets));
+            blocks = grouped(by_the_rest).into_iter().map(joined).collect();
+        }
+        let whole = Vec::from_iter(keys.iter().map(|key| union(&key.levels)));
+        let condition = |sets: Vec<Ranges>| {
+            let narrowed = (0..keys.len()).filter(|&key| sets[key] != whole[key]);
+            source.condition(&Filter::All(narrowed.map(|key| keys[key].subject.among(&sets[key])).collect()))
+        };
+        blocks.into_iter().map(condition).collect()
+    }
+
+    /// It, in a sentence or two.
+    pub(super) fn description(&self) -> String {
+        match self.atoms.len() {
+            0 | 1 => {
+                "Its grid has one atom: it treats all its trips alike. Publishes whether they have enough drivers."
+                    .into()
+            }
+            atoms => format!(
+                "Its grid tells trips apart by {}. Publishes whether each of its {atoms} atoms has enough drivers.",
+                self.summary
+            ),
+        }
+    }
+}
+
+/// For each combination among a figure's rows, a number that is the same just where its cuts, and some marks, all are.
+fn cut(keys: &Keys, figure: &Figure, marks: &[Filter]) -> Vec<Option<usize>> {
+    let mut cells = vec![0; keys.combinations()];
+    for cut in figure.cuts.iter().map(Vec::as_slice).chain(marks.iter().map(from_ref)) {
+        cells = numbered(cells.into_iter().zip(keys.sides(cut)));
+    }
+    let rows = keys.meeting(&figure.rows);
+    cells.into_iter().enumerate().map(|(combination, cell)| rows[combination].then_some(cell)).collect()
+}

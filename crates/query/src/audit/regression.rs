@@ -1,0 +1,106 @@
+//! Which trips a regression may run on. It is one figure, whose cells are the atoms of its own grid. Those do not overlap, so
+//! the ones that pass are the fat ones.
+
+use std::collections::BTreeMap;
+
+use super::Grid;
+use super::figure::Values;
+use super::keys::{GridKey, Source, union};
+use crate::regression::Wording;
+use crate::{Expr, Filter, Ranges, Refusal, Regression, Schema, Thin, Value};
+
+/// The audit of a regression.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RegressionAudit {
+    /// That of all its sums.
+    pub grid: Grid,
+    schema: Schema,
+}
+
+impl RegressionAudit {
+    pub(crate) fn new(schema: &Schema, regression: &Regression) -> Result<Self, Refusal> {
+        let values = Values { all: regression.numbers.iter().collect(), totals: &[] };
+        let mut figure = values.products(&regression.numbers)?;
+        // Its filter leaves out whatever is NULL.
+        figure.rows = Filter::EVERYTHING;
+        let own = std::mem::take(&mut figure.cuts);
+        (0..regression.factors()).for_each(|factor| figure.cut_by(regression.factor(factor)));
+        figure.cuts.extend(own);
+        let grid = Grid::new(Source { schema, subquery: None }, &regression.filter, &[figure])?;
+        Ok(Self { grid, schema: schema.clone() })
+    }
+
+    /// Whether each atom passes, given which are fat.
+    pub fn passing(&self, fat: &[bool]) -> Vec<bool> {
+        self.grid.cover(fat)
+    }
+
+    /// Of the regression's trips, those in the atoms that pass.
+    pub fn trips(&self, fat: &[bool]) -> Filter {
+        let passing = self.passing(fat);
+        if !passing.contains(&false) {
+            return Filter::EVERYTHING;
+        }
+        let is_in = indicator(&self.grid.keys().0, &self.grid.by_combination(&passing));
+        Filter::Among(is_in, Ranges::integers(1, 1), true)
+    }
+
+    /// The same trips, as conditions in SQL of which each meets one.
+    pub(crate) fn cells(&self, fat: &[bool]) -> Vec<String> {
+        self.grid.conditions(Source { schema: &self.schema, subquery: None }, &self.passing(fat))
+    }
+
+    /// The refusal of a regression that has trips elsewhere, or none there.
+    pub(crate) fn refusal(&self, regression: &Regression, wording: &Wording, fat: &[bool]) -> Thin {
+        let passing = self.passing(fat);
+        let lacking = |factor| {
+            let key = regression.factor(factor);
+            let mut passes = BTreeMap::<usize, bool>::new();
+            for (level, is_passing) in self.grid.levels(key).into_iter().zip(&passing) {
+                level.into_iter().for_each(|level| *passes.entry(level).or_default() |= is_passing);
+            }
+            let labels = passes.into_iter().filter(|(_, passes)| !passes).map(|(at, _)| key.levels[at].label.clone());
+            (factor, labels.collect::<Vec<Value>>())
+        };
+        let poolable = (0..regression.factors()).map(lacking).filter(|(_, labels)| labels.len() > 1);
+        Thin::outside(&self.cells(fat), wording, &poolable.collect())
+    }
+
+    /// What it publishes and refuses, a sentence or two a line.
+    pub(crate) fn description(&self, drops_thin: bool) -> Vec<String> {
+        let rule = match drops_thin {
+            _ if self.grid.atoms().len() <= 1 => "Refuses if they have not.",
+            true => "Leaves out the trips of the atoms that have too few, and lists the others.",
+            false => {
+                "Publishes whether any trip at all lies in an atom that has too few, and refuses if one does. Asking again \
+                 then takes another approval, so consider --thin drop, which leaves such trips out."
+            }
+        };
+        vec![self.grid.description(), rule.into()]
+    }
+}
+
+/// 1 in the chosen combinations of some keys, and 0 in the others. It takes a product for each choice, so the widest key is last.
+fn indicator(keys: &[GridKey], chosen: &[bool]) -> Expr {
+    let strides = keys.iter().scan(chosen.len(), |stride, key| {
+        *stride /= key.levels.len();
+        Some((key, *stride))
+    });
+    let mut keys = Vec::from_iter(strides);
+    keys.sort_by_key(|(key, _)| key.levels.len());
+    choice(&keys, chosen)
+}
+
+fn choice(keys: &[(&GridKey, usize)], chosen: &[bool]) -> Expr {
+    match keys {
+        [] => Expr::integer(chosen[0].into()),
+        [(key, stride)] => {
+            let levels = key.levels.iter().enumerate().filter(|(at, _)| chosen[at * stride]);
+            Expr::indicator(Filter::all([key.subject.among(&union(levels.map(|(_, set)| set)))]))
+        }
+        [(key, stride), rest @ ..] => {
+            let arm = |(at, set)| (key.subject.among(set), choice(rest, &chosen[at * stride..]));
+            Expr::case(key.levels.iter().enumerate().map(arm))
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Which of a table's figures may be shown in each of its groups.
+
+use std::cmp::Reverse;
+
+use super::Grid;
+use super::figure::{Figure, Values};
+use super::keys::Source;
+use super::span::{Cell, Span};
+use crate::guard::{MAX_TESTS, tested};
+use crate::{Expr, Filter, Measure, Refusal, Schema, Table};
+
+/// The steps that the elimination may take, whichever atoms are fat. One is some 30 ns, and few of them are ever needed.
+const MAX_STEPS: usize = 1 << 26;
+
+/// Whether a figure stands for any sum, and for any quantile. Those are not added to each other, and so are audited apart.
+type Kinds = [bool; 2];
+
+/// The audit of a table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TableAudit {
+    /// That of all its figures.
+    pub grid: Grid,
+    kinds: Vec<Kinds>,
+    groups: Vec<Group>,
+}
+
+impl TableAudit {
+    fn new(source: Source, table: &Table, figures: Vec<(Kinds, Figure)>) -> Result<Self, Refusal> {
+        let (kinds, mut figures): (Vec<_>, Vec<_>) = figures.into_iter().unzip();
+        let tests = table.grouping.cells() * figures.len();
+        Refusal::at_most(MAX_TESTS, tests, "aggregates with conditions of their own, over all cells")?;
+        for figure in &mut figures {
+            let own = std::mem::take(&mut figure.cuts);
+            table.grouping.keys().iter().for_each(|key| figure.cut_by(key));
+            figure.cuts.extend(own);
+        }
+        let shared = [&table.filter, &table.guard].into_iter().chain(source.subquery.map(|subquery| &subquery.filter));
+        let grid = Grid::new(source, &Filter::all(shared.cloned()), &figures)?;
+
+        let mut group_of = vec![Some(0); grid.atoms().len()];
+        for key in table.grouping.keys() {
+            for (group, level) in group_of.iter_mut().zip(grid.levels(key)) {
+                *group = group.zip(level).map(|(group, level)| group * key.levels.len() + level);
+            }
+        }
+        let mut groups =
+            vec![Group { atoms: Vec::new(), cells: vec![Vec::new(); figures.len()] }; table.grouping.cells()];
+        // Every row has a group, so an atom with none has no rows.
+        for (atom, group) in group_of.iter().enumerate() {
+            group.iter().for_each(|&group| groups[group].atoms.push(atom));
+        }
+        for (at, figure) in figures.iter().enumerate() {
+            for (group, cell) in grid.cells(figure).into_iter().filter_map(|cell| Some((group_of[cell[0]]?, cell))) {
+                groups[group].cells[at].push(cell);
+            }
+        }
+        let steps =
+            groups.iter().map(|group| Span::most_steps(group.cells.iter().flatten().count(), group.atoms.len()));
+        if steps.sum::<usize>() > MAX_STEPS {
+            return Err(Refusal::TooIntricate);
+        }
+        Ok(Self { grid, kinds, groups })
+    }
+
+    /// The combinations of each thing that is tested for enough drivers: the atoms, and then some whole groups.
+    pub fn tested(&self) -> Vec<Vec<usize>> {
+        let atoms = Vec::from_iter(self.grid.atoms());
+        let groups = self.groups.iter().filter(|group| group.is_tested());
+        let groups = groups.map(|group| group.atoms.iter().flat_map(|&atom| atoms[atom]).copied().collect());
+        atoms.iter().map(|atom| atom.to_vec()).chain(groups).collect()
+    }
+
+    /// For each group, whether each figure passes there, given whether each of those has enough.
+    pub fn verdicts(&self, enough: &[bool]) -> Vec<Vec<bool>> {
+        let (fat, of_groups) = enough.split_at(self.grid.atoms().len());
+        let fat = self.grid.cover(fat);
+        let mut of_groups = of_groups.iter();
+        let of_group = |group: &Group| {
+            let has_enough = group.is_tested() && of_groups.next() == Some(&true);
+            match group.atoms.iter().any(|&atom| fat[atom]) {
+                true => group.verdicts(&fat, &self.kinds),
+                // Its totals alone overlap nothing.
+                false => group.cells.iter().map(|cells| has_enough && group.is_total(cells)).collect(),
+            }
+        };
+        self.groups.iter().map(of_group).collect()
+    }
+
+    /// What it publishes and withholds, a sentence or two a line.
+    pub(crate) fn description(&self) -> Vec<String> {
+        let rule = match self.groups.iter().any(|group| group.atoms.len() > 1) {
+            true => {
+                "Withholds a figure that has conditions unless there is such an atom on each side of them that it reads, and \
+                 in what sets it apart from the other figures. Every key and condition thins every atom, so ask for few."
+            }
+            false => "Publishes nothing else about one that has not.",
+        };
+        vec![self.grid.description(), rule.into()]
+    }
+}
+
+/// What `GROUP BY` makes one row of. No two share an atom, so each is audited alone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Group {
+    atoms: Vec<usize>,
+    /// Each figure's.
+    cells: Vec<Vec<Cell>>,
+}
+
+impl Group {
+    /// Whether a figure treats all its trips alike.
+    fn is_total(&self, cells: &[Cell]) -> bool {
+        matches!(cells, [only] if only.len() == self.atoms.len())
+    }
+
+    /// Whether it has a test of its own, so that a total is never withheld for the conditions of another figure.
+    fn is_tested(&self) -> bool {
+        self.atoms.len() > 1 && self.cells.iter().any(|cells| self.is_total(cells))
+    }
+
+    fn verdicts(&self, fat: &[bool], kinds: &[Kinds]) -> Vec<bool> {
+        // The largest go first, and so a total before its parts. No amount has a say in that.
+        let atoms = |figure: usize| self.cells[figure].iter().flatten();
+        let mut order = Vec::from_iter(0..self.cells.len());
+        order.sort_by_cached_key(|&at| Reverse((atoms(at).filter(|&&atom| fat[atom]).count(), atoms(at).count())));
+        let mut spans = [Span::new(fat), Span::new(fat)];
+        let mut passes = vec![false; order.len()];
+        for at in order {
+            let mut own = spans.iter_mut().zip(kinds[at]).filter(|(_, is_of_kind)| *is_of_kind);
+            passes[at] = !self.cells[at].is_empty() && own.all(|(span, _)| span.admit(&self.cells[at]));
+        }
+        passes
+    }
+}
+
+/// What a measure sums or ranks.
+fn values(measure: &Measure) -> &[Expr] {
+    match measure {
+        Measure::Sum(of) => std::slice::from_ref(of),
+        Measure::Products(both) => both,
+        Measure::Quantile(quantile) => std::slice::from_ref(&quantile.of),
+        _ => &[],
+    }
+}
+
+impl Table {
+    /// The same table, with the audit in place of its tests for enough drivers. Aggregates that stay secret are audited too.
+    pub(crate) fn audited(&self, schema: &Schema) -> Result<Self, Refusal> {
+        let is_quantile = |measure: &Measure| matches!(measure, Measure::Quantile(_));
+        let [summed, ranked] = [false, true].map(|kind| Values {
+            all: self.measures.iter().filter(|it| is_quantile(it) == kind).flat_map(values).collect(),
+            totals: self.subquery.as_ref().map_or(&[], |subquery| &subquery.sums),
+        });
+        let mut figures = Vec::<(Kinds, Figure)>::new();
+        let mut measures = Vec::new();
+        for measure in self.measures.iter().filter(|measure| !measure.is_a_test()) {
+            let figure = match measure {
+                Measure::Sum(of) => Some(summed.sum(of)?),
+                Measure::Products(both) => Some(summed.products(both)?),
+                Measure::Quantile(quantile) => Some(ranked.quantile(&quantile.of, &quantile.among)?),
+                Measure::Drivers(rows) => Some(Figure::of(rows)),
+                Measure::Derived(_) | Measure::Enough(_) | Measure::Tails(_) | Measure::Audit(_) => None,
+            };
+            let test = figure.map(|figure| {
+                let at = figures.iter().position(|(_, earlier)| *earlier == figure).unwrap_or(figures.len());
+                figures.extend((at == figures.len()).then_some(([false; 2], figure)));
+                figures[at].0[usize::from(is_quantile(measure))] = true;
+                Measure::Audit(at)
+            });
+            measures.push((measure.clone(), test));
+        }
+        if figures.is_empty() {
+            return Ok(self.clone());
+        }
+        let audit = TableAudit::new(Source { schema, subquery: self.subquery.as_ref() }, self, figures)?;
+        let (measures, needs) = tested(measures);
+        let mut table = Self { measures, needs, audit: Some(audit), ..self.clone() };
+        table.opened.resize(table.measures.len(), None);
+        Ok(table)
+    }
+}
