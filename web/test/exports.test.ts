@@ -1,31 +1,35 @@
 // The page's importer, on the files and the expectations that hold the Rust one.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { zipSync } from "fflate";
-import expected from "../../crates/trips/tests/exports/expected.json";
 import { type Picked, openExport } from "../src/trips/export.ts";
 import { importTrips } from "../src/trips/import.ts";
-import { type Recipe, lacking } from "../src/trips/recipe.ts";
+import type { Recipe } from "../src/trips/recipe.ts";
 import { Unusable, attempt } from "../src/trips/table.ts";
+import { cases } from "./support/cases.ts";
 import { schema, told } from "./support/reading.ts";
 
-const file = (name: string) => ({ name, bytes: readFileSync(`../crates/trips/tests/exports/${name}`) });
 const zip = (files: Picked[]) => [
   { name: "export.zip", bytes: zipSync(Object.fromEntries(files.map(({ name, bytes }) => [name, bytes]))) },
 ];
 
-for (const { about, files, zipped, name, fields = {}, renames, lacks, refused, ...outcome } of expected.cases) {
+for (const { about, picked, zipped, name, fields = {}, ignored, renames, lacks, asks, refused, ...outcome } of cases) {
   test(about, () => {
-    const opened = attempt(() => openExport(zipped ? zip(files.map(file)) : files.map(file)));
+    const opened = attempt(() => openExport(zipped ? zip(picked) : picked));
     if (opened instanceof Unusable) return assert.equal(opened.message, refused);
-    const recipe = { ...told(opened, fields), renames } as Recipe;
-    assert.deepEqual([recipe.name, lacking(recipe, opened.table)], [name ?? recipe.name, lacks?.[0] ?? []]);
+    const recipe = { ...told(opened, fields, ignored), renames } as Recipe;
+    const { trips, skipped, payments, refusal, ...open } = importTrips(opened, recipe, schema);
+    assert.deepEqual([recipe.name, open.lacks], [name ?? recipe.name, lacks?.[0] ?? []]);
     if (lacks) return;
-    const { trips, skipped, payments, refusal } = importTrips(opened, recipe, schema);
+    if (!refused)
+      assert.deepEqual(
+        open.questions.map(({ column, field }) => [column, field]),
+        asks ?? [],
+      );
+    if (asks) return assert.deepEqual(trips, []);
     assert.deepEqual(
-      [refusal, trips.map(({ span_s, shortest_leg_s, is_platform_told, ...stored }) => stored)],
+      [refusal, trips.map(({ span_s, shortest_leg_s, is_platform_told, is_typed, other_starts, ...stored }) => stored)],
       [refused, outcome.trips ?? []],
     );
     if (!refused) assert.deepEqual([skipped, payments], [outcome.skipped, outcome.payments]);

@@ -8,27 +8,33 @@ import { isDeepStrictEqual } from "node:util";
 import { strToU8, zipSync } from "fflate";
 import { type Picked, openExport } from "../src/trips/export.ts";
 import { importTrips } from "../src/trips/import.ts";
-import { lacking } from "../src/trips/recipe.ts";
 import { Unusable, attempt, parseTable } from "../src/trips/table.ts";
+import { added, ignoring } from "../src/trips/telling.ts";
+import { questions } from "../src/trips/unused.ts";
 import { PROGRAM } from "./support/network.ts";
 import { Odd } from "./support/odd.ts";
 import { schema, told } from "./support/reading.ts";
 
-type Case = { files: Picked[]; fields: object };
+type Case = { files: Picked[]; fields: object; answer?: string };
 
-function byPage({ files, fields }: Case) {
+function byPage({ files, fields, answer }: Case) {
   const opened = attempt(() => openExport(files));
   if (opened instanceof Unusable) return { refused: opened.message };
-  const recipe = told(opened, fields);
-  if (lacking(recipe, opened.table).length > 0) return { asks: true };
-  const { trips, skipped, payments, refusal } = importTrips(opened, recipe, schema);
+  let recipe = told(opened, fields);
+  for (const { column, field } of answer ? questions(opened.table, recipe) : []) {
+    const isAdded = answer === "add" && /_(cents|s)$/.test(field);
+    recipe = isAdded ? added(recipe, opened.table, field, { column }) : ignoring(recipe, column);
+  }
+  const { trips, skipped, payments, refusal, lacks, questions: asks } = importTrips(opened, recipe, schema);
+  if (lacks.length > 0) return { asks: true };
+  if (asks.length > 0 && !refusal) return { asks };
   return refusal ? { refused: refusal } : JSON.parse(JSON.stringify({ trips, skipped, payments }));
 }
 
 function byCommand(cases: Case[]) {
   const { cities, platforms } = schema;
-  const line = ({ files, fields }: Case) =>
-    JSON.stringify({ cities, platforms, fields, files: files.map(({ name, bytes }) => [name, [...bytes]]) });
+  const line = ({ files, fields, answer }: Case) =>
+    JSON.stringify({ cities, platforms, fields, answer, files: files.map(({ name, bytes }) => [name, [...bytes]]) });
   const options = { input: cases.map(line).join("\n"), encoding: "utf8", maxBuffer: Infinity } as const;
   const lines = execFileSync(`${dirname(PROGRAM)}/examples/import_exports`, options).trimEnd();
   return lines.split("\n").map((it) => JSON.parse(it));

@@ -1,13 +1,18 @@
 //! How `ledgerline contribute` reads a file that some app wrote.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use clap::Args;
-use ledgerline_query::Schema;
-use ledgerline_trips::import::{Export, ImportError, Imported, Payments, Skipped, Source, import};
+use ledgerline_query::{Schema, Trip};
+use ledgerline_trips::import::{
+    Export, File, ImportError, Imported, Payments, Question, Skipped, Source, dollars, import, oddity,
+};
 use serde_json::json;
 
+use crate::output::plain;
 use crate::{Failure, Output};
 
 /// What the driver knows of the file that the file does not say.
@@ -17,20 +22,24 @@ pub struct Mapping {
     /// Find a field in this column, such as distance_m=Distance:miles. Units: dollars, seconds, minutes, hours, miles, km, times, month-first, day-first, year-first
     #[arg(long = "map", value_name = "FIELD=COLUMN[:UNIT]", value_parser = pair)]
     columns: Vec<(String, String)>,
+    /// Add a column that no other includes to a field, such as "tip_cents=Cash tip"
+    #[arg(long = "add", value_name = "FIELD=COLUMN[:UNIT]", value_parser = pair)]
+    added: Vec<(String, String)>,
+    /// Take a column off a field, such as base_pay_cents=Commission
+    #[arg(long = "subtract", value_name = "FIELD=COLUMN[:UNIT]", value_parser = pair)]
+    subtracted: Vec<(String, String)>,
+    /// Leave a column unread, such as Tolls
+    #[arg(long = "ignore", value_name = "COLUMN")]
+    ignored: Vec<String>,
     /// Give a field one value wherever the file has none, such as city=chicago or currency=usd
     #[arg(long = "set", value_name = "FIELD=VALUE", value_parser = pair)]
     values: Vec<(String, String)>,
-    /// Read the file's name for a city, platform or service as the cooperative's, such as "New York City=new-york"
+    /// Read the file's name for a city, platform, service or status as the cooperative's, such as "New York City=new-york"
     #[arg(long = "rename", value_name = "THEIRS=OURS", value_parser = pair)]
     renames: Vec<(String, String)>,
     /// The time zone that you drove in, such as America/Chicago
     #[arg(long, value_name = "ZONE")]
     timezone: Option<String>,
-    /// Say what would be sent, and send nothing
-    // Off by default, since it saves nothing. Use it on a new kind of file, to see the rows that cannot be used before
-    // any is sent. That gain was not measured, and no journal entry covers it.
-    #[arg(long)]
-    pub dry_run: bool,
 }
 
 fn pair(text: &str) -> Result<(String, String), &'static str> {
@@ -39,48 +48,59 @@ fn pair(text: &str) -> Result<(String, String), &'static str> {
 
 impl Mapping {
     /// The usable trips of an export, after listing the other rows. A file in Ledgerline's own columns is no export, unless
-    /// some of these options are given: it is held to the stricter rules of `load`.
+    /// some of these options are given or needed: it is held to the stricter rules of `load`.
     pub fn read(&self, files: &[PathBuf], schema: &Schema, output: Output) -> Result<Option<Imported>, Failure> {
-        let unusable = |why: String| Failure::BadInput(format!("{}: {why}. Nothing was sent", files[0].display()));
-        let read = |file: &PathBuf| Ok((file.display().to_string(), std::fs::read(file)?));
-        let given = files.iter().map(read).collect::<std::io::Result<_>>().map_err(|why| unusable(why.to_string()))?;
-        let is_plain = *self == Self::default() && files.len() == 1;
-        let mut export = match Export::open(given) {
-            Ok(export) if is_plain && export.table.is_canonical() => return Ok(None),
-            // Parquet, for one.
-            Err(ImportError::NoTable | ImportError::TooLarge) if is_plain && !is_zip(&files[0]) => return Ok(None),
-            opened => opened.map_err(|why| unusable(why.to_string()))?,
+        let unusable = |why: &dyn Display, advice: &[String]| {
+            let first = format!("{}: {why}. Nothing was sent", files[0].display());
+            Failure::BadInput(Vec::from_iter([&first].into_iter().chain(advice).map(|line| plain(line))).join("\n"))
         };
-        self.amend(&mut export).map_err(|why| unusable(format!("{why}; see --map{}", columns(&export))))?;
-        output.say(reading(&export));
-        if export.recipe.guessed {
-            let columns = export.recipe.fields.iter().filter(|(_, source)| source.column.is_some());
-            let guesses = columns.map(|(field, it)| (field, json!({"column": it.column, "unit": it.unit})));
-            output.record(&json!({"event": "guessed", "fields": BTreeMap::from_iter(guesses)}));
+        let read = |file: &PathBuf| Ok((file.display().to_string(), std::fs::read(file)?));
+        let given: Vec<File> =
+            files.iter().map(read).collect::<std::io::Result<_>>().map_err(|why| unusable(&why, &[]))?;
+        let is_plain = *self == Self::default() && files.len() == 1;
+        if given[0].1.starts_with(b"PAR1") {
+            let why = "a Parquet file is read by itself and as it is, with no options that change it";
+            return if is_plain { Ok(None) } else { Err(unusable(&why, &[])) };
         }
-        let imported = import(&export, schema).map_err(|why| match why {
-            ImportError::Implausible(why) => unusable(why),
-            _ => unusable(format!("{why}; see --map, --set and --timezone{}", columns(&export))),
-        })?;
-        report(&imported, output);
+        let names_own_columns = given[0].1.windows(10).any(|it| it.eq_ignore_ascii_case(b"started_at"));
+        let mut export = match Export::open(given) {
+            Ok(export) if is_plain && export.table.is_canonical() && !needs_answers(&export) => return Ok(None),
+            Err(ImportError::NoTable | ImportError::TooLarge) if is_plain && names_own_columns => return Ok(None),
+            opened => opened.map_err(|why| unusable(&why, &[]))?,
+        };
+        self.amend(&mut export).map_err(|why| unusable(&why, &columns(&export)))?;
+        explain(&export, output);
+        let imported = import(&export, schema).map_err(|why| unusable(&why, &advice(&export, &why, output)))?;
+        report(&export, &imported, output);
         if imported.trips.is_empty() {
-            return Err(unusable("it has no trip that can be used".into()));
+            let first = imported.skipped.first().map(|it| format!("Row {}, for one: {}", it.place.row, it.reason));
+            return Err(unusable(&"it has no trip that can be used", first.as_slice()));
         }
         Ok(Some(imported))
     }
 
     fn amend(&self, export: &mut Export) -> anyhow::Result<()> {
-        let mut mapped = BTreeMap::new();
-        for (field, place) in &self.columns {
-            let is_column = export.table.header().iter().any(|it| it.to_lowercase() == place.to_lowercase());
+        let header = Vec::from_iter(export.table.header().iter().map(|it| it.to_lowercase()));
+        let mut named = BTreeMap::from_iter(self.ignored.iter().map(|it| (it.to_lowercase(), "--ignore".to_owned())));
+        let mut source = |field: &String, place: &String| {
             let (column, unit) = match place.rsplit_once(':') {
-                Some((column, unit)) if !is_column => (column, Some(unit.into())),
+                Some((column, unit)) if !header.contains(&place.to_lowercase()) => (column, Some(unit.into())),
                 _ => (&place[..], None),
             };
-            if let Some(other) = mapped.insert(column.to_lowercase(), field).filter(|&other| other != field) {
+            if let Some(other) = named.insert(column.to_lowercase(), field.clone()).filter(|other| other != field) {
                 anyhow::bail!("the column {column} is mapped to both {other} and {field}");
             }
-            export.tell(field.clone(), Source { column: Some(column.into()), unit, ..Source::default() })?;
+            Ok(Source { column: Some(column.into()), unit, ..Source::default() })
+        };
+        self.ignored.iter().try_for_each(|column| export.ignore(column))?;
+        for (field, place) in &self.columns {
+            export.tell(field.clone(), source(field, place)?)?;
+        }
+        for (parts, is_subtracted) in [(&self.added, false), (&self.subtracted, true)] {
+            for (field, place) in parts {
+                let plus = vec![Source { is_subtracted, ..source(field, place)? }];
+                export.tell(field.clone(), Source { plus, ..Source::default() })?;
+            }
         }
         for (field, value) in &self.values {
             export.tell(field.clone(), Source { value: Some(value.clone()), ..Source::default() })?;
@@ -91,33 +111,91 @@ impl Mapping {
     }
 }
 
-fn is_zip(file: &Path) -> bool {
-    file.extension().is_some_and(|it| it == "zip" || it == "xlsx")
+/// Whether a file has all of Ledgerline's own columns, and another that could change its trips.
+fn needs_answers(export: &Export) -> bool {
+    export.recipe.own_columns && !export.questions().is_empty()
 }
 
-/// What the file is taken for. Headings that were guessed at are listed, to be checked.
-fn reading(Export { recipe, .. }: &Export) -> String {
-    let mut text = format!("Read as {}. {}", recipe.name, recipe.note.as_deref().unwrap_or_default());
-    for (field, Source { column, unit, .. }) in recipe.fields.iter().filter(|_| recipe.guessed) {
-        if let Some(column) = column {
+/// Says what the file is taken for. Headings that were guessed at are listed, to be checked.
+fn explain(Export { recipe, table, .. }: &Export, output: Output) {
+    output.say(format!("Read as {}. {}", recipe.name, recipe.note.as_deref().unwrap_or_default()));
+    if !recipe.guessed {
+        return;
+    }
+    let mut guesses = BTreeMap::new();
+    for (field, source) in
+        recipe.fields.iter().filter(|(field, it)| it.column.is_some() && !recipe.is_outranked(table, field))
+    {
+        let described = |it: &Source| json!({"column": it.column, "unit": it.unit});
+        let guess = guesses.entry(field).or_insert(described(source));
+        if !source.plus.is_empty() {
+            guess["plus"] = source.plus.iter().map(described).collect();
+        }
+        for (at, Source { column, unit, is_subtracted, .. }) in source.parts().enumerate() {
+            let option = match (at, is_subtracted) {
+                (0, _) => "map",
+                (_, false) => "add",
+                (_, true) => "subtract",
+            };
             let unit = unit.as_ref().map(|it| format!(":{it}")).unwrap_or_default();
-            text += &format!("\n  --map \"{field}={column}{unit}\"");
+            output.say(format!(
+                "  --{option} {}",
+                quoted(&format!("{field}={}{unit}", column.as_deref().unwrap_or_default()))
+            ));
         }
     }
-    text
+    output.record(&json!({"event": "guessed", "fields": guesses}));
 }
 
-fn columns(Export { table, recipe, .. }: &Export) -> String {
-    if recipe.guessed { format!(". Its columns are {}", table.header().join(", ")) } else { String::new() }
+/// A word that can be pasted into a shell, whatever a file's headings have in them.
+fn quoted(word: &str) -> String {
+    format!("'{}'", plain(word).replace('\'', r"'\''"))
 }
 
-fn report(Imported { trips, skipped, payments, .. }: &Imported, output: Output) {
+fn columns(Export { table, recipe, .. }: &Export) -> Vec<String> {
+    Vec::from_iter(recipe.guessed.then(|| format!("Its columns are {}.", table.header().join(", "))))
+}
+
+/// How to answer. All that is open is asked at once.
+fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String> {
+    let ask = |question: &Question| {
+        let Question { column, field, sample } = question;
+        output.record(&json!({"event": "question", "column": column, "field": field, "sample": sample}));
+        let option = if field.ends_with("_cents") || field.ends_with("_s") { "add" } else { "map" };
+        let answer = quoted(&format!("{field}={column}"));
+        format!(
+            "{column} (such as {sample:.40}) is not used. Give --ignore {} if it does not count or is counted already, \
+             or say where it belongs, as in --{option} {answer}",
+            quoted(column)
+        )
+    };
+    match why {
+        ImportError::Unused(questions) => questions.iter().map(ask).collect(),
+        ImportError::Unmapped(_) | ImportError::MissingColumn(_) | ImportError::UnknownField(_) => {
+            let options = "Give each by --map FIELD=COLUMN[:UNIT], --set FIELD=VALUE or --timezone ZONE.".to_owned();
+            [vec![options], columns(export), export.questions().iter().map(ask).collect()].concat()
+        }
+        ImportError::Total { column, .. } => {
+            vec![format!(
+                "Correct the file or the options. If that column is not what a trip earned, give --ignore {}",
+                quoted(column)
+            )]
+        }
+        ImportError::MayBeShifts => vec!["If each row is one trip after all, give --set rows_are_trips=yes".into()],
+        _ => Vec::new(),
+    }
+}
+
+fn report(export: &Export, Imported { trips, skipped, payments, .. }: &Imported, output: Output) {
+    let unused = Vec::from_iter(export.unused().into_iter().map(|it| plain(it)));
+    if export.recipe.guessed && !unused.is_empty() {
+        output.say(format!("Not needed: {}.", unused.join(", ")));
+    }
     for Skipped { place, reason } in skipped {
         output.record(&json!({"event": "skipped", "file": place.file, "row": place.row, "reason": reason}));
-        output.say(format!("Left out row {} of {}: {reason}", place.row, place.file));
+        output.say(plain(&format!("Left out row {} of {}: {reason}", place.row, place.file)));
     }
     if let Some(Payments { all, imported }) = payments {
-        let dollars = |cents: i128| format!("${:.2}", cents as f64 / 100.0);
         output.record(&json!({"event": "payments", "all": all, "imported": imported}));
         output.say(format!(
             "These trips paid {}, with {} of tips, after {} of commission. Another {} in the payments is for none of them.",
@@ -127,6 +205,31 @@ fn report(Imported { trips, skipped, payments, .. }: &Imported, output: Output) 
             dollars(all.earned() - imported.earned()),
         ));
     }
+    sum_up(trips, output);
     output.record(&json!({"event": "read", "trips": trips.len(), "skipped": skipped.len()}));
     output.say(format!("{} trips can be used, and {} rows cannot.", trips.len(), skipped.len()));
+}
+
+/// Prints the figures by which a driver can tell that their file was read rightly.
+pub fn sum_up(trips: &[Trip], output: Output) {
+    let starts = || trips.iter().map(|trip| trip.started_at.local());
+    let Some((first, last)) = starts().min().zip(starts().max()) else { return };
+    let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
+    for (start, why) in trips.iter().filter_map(|trip| Some((trip.started_at, oddity(trip, now_s)?))) {
+        output.record(&json!({"event": "odd", "started_at": start, "reason": why}));
+        output.say(format!("Check the trip of {}: {why}", start.local()));
+    }
+    let sum = |of: fn(&Trip) -> u32| trips.iter().map(|trip| i128::from(of(trip))).sum::<i128>();
+    let (seconds, metres) = (sum(|it| it.duration_s), sum(|it| it.distance_m));
+    let (tips, bonuses) = (sum(|it| it.tip_cents), sum(|it| it.bonus_cents));
+    let pay = sum(|it| it.base_pay_cents) + tips + bonuses;
+    let hourly = (pay * 3600 + seconds / 2) / seconds;
+    output.record(&json!({
+        "event": "figures", "trips": trips.len(), "first": first.to_string(), "last": last.to_string(), "duration_s": seconds,
+        "distance_m": metres, "pay_cents": pay, "tip_cents": tips, "bonus_cents": bonuses, "hourly_pay": hourly,
+    }));
+    let (hours, miles) = (seconds as f64 / 3600.0, metres as f64 / 1609.344);
+    output.say(format!("{} trips, from {first} to {last}: {hours:.2} hours and {miles:.1} miles.", trips.len()));
+    let [pay, tips, bonuses, hourly] = [pay, tips, bonuses, hourly].map(dollars);
+    output.say(format!("Pay of {pay}, with {tips} of tips and {bonuses} of bonuses in it: {hourly} an hour."));
 }

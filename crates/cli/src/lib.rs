@@ -3,6 +3,7 @@
 mod analysis;
 mod blueprint;
 mod charter;
+mod contribute;
 mod demo;
 mod exhibit;
 mod explain;
@@ -106,7 +107,7 @@ enum Command {
     /// Check such a file against the charter, with no network
     Verify(exhibit::Verify),
     /// Contribute your own trips
-    Contribute(load::Contribute),
+    Contribute(contribute::Contribute),
     /// Take back all the trips that you have contributed, and have their shares erased
     Withdraw(withdraw::Command),
     /// Contribute the trips of many drivers, each under a key of their own

@@ -1,4 +1,4 @@
-//! `ledgerline load` and `ledgerline contribute`
+//! `ledgerline load`, and the sending that `ledgerline contribute` shares with it
 //!
 //! A file that is malformed anywhere changes nothing, so it is read to its end before anything is sent. In a well-formed
 //! file, a value that the charter does not allow spoils only its own contribution.
@@ -13,37 +13,25 @@ use ledgerline_client::{Holdup, files};
 use ledgerline_committee::Signature;
 use ledgerline_query::Schema;
 use ledgerline_sharing::Seed;
-use ledgerline_trips::import::{Imported, Place};
+use ledgerline_trips::import::Place;
 use ledgerline_trips::{ReadError, Reader, Run};
 use serde_json::json;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::export::Mapping;
 use crate::home::{self, key_path};
 use crate::{Failure, Home, LoadError, Loaded, Loader, Options, Output, Progress};
 
 /// Without `--timeout`, the command gives up when nothing has been acknowledged for this long, the time of sending aside.
 const STALL: Duration = Duration::from_secs(300);
 const ADVICE: &str = "It is safe to send the file again: no trip counts twice";
-const RIVAL: &str = "you have sent a trip at that time before, and it differs. To correct it, withdraw and send again";
+const RIVAL: &str = "you have sent a trip at that time before, and it differs. To correct it, withdraw and send again. \
+                     If it is another trip, see --other-trips";
 
 #[derive(Args)]
 pub struct Load {
     /// CSV or Parquet. Each run of rows with one driver_id is one contribution
     file: PathBuf,
-}
-
-#[derive(Args)]
-pub struct Contribute {
-    /// Uber's zip (or its trips and payments files), Argyle's activities, Ledgerline's columns as CSV or Parquet, or any table
-    #[arg(required = true, value_name = "FILE")]
-    files: Vec<PathBuf>,
-    /// Your key file, as the driver's page gives it, if it is not the one in the network's folder
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
-    #[command(flatten)]
-    mapping: Mapping,
 }
 
 impl Load {
@@ -55,30 +43,8 @@ impl Load {
     }
 }
 
-impl Contribute {
-    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
-        let home = options.home()?;
-        let loader = own_loader(&home, self.key)?;
-        if self.mapping.dry_run {
-            let schema = home::trial_schema(loader.client(), options.timeout).await;
-            self.mapping.read(&self.files, &schema, options.output())?;
-            return Ok(());
-        }
-        let (schema, options) = &learn_schema(&loader, options).await?;
-        let Some(Imported { trips, places, origin, .. }) = self.mapping.read(&self.files, schema, options.output())?
-        else {
-            return send(options, &home, loader, &self.files[0], |path| Reader::own(path, schema)).await;
-        };
-        let rows = trips.len() as u64;
-        let run = Run { driver_id: String::new(), first_row: 0, rows, trips: Ok(trips), origin };
-        let tally = Tally { places, ..Tally::new(options.output(), rows) };
-        let (tally, holdup) = deliver(options, &home, &loader, tally, std::iter::once(run)).await;
-        Ok(tally.conclude(holdup)?)
-    }
-}
-
 /// What a trip is now, and the options with what is then left of `--timeout`.
-async fn learn_schema(loader: &Loader, options: &Options) -> Result<(Schema, Options), Failure> {
+pub(crate) async fn learn_schema(loader: &Loader, options: &Options) -> Result<(Schema, Options), Failure> {
     const AWAITED: &str = "the log could not be reached, to learn which cities there are. Nothing was sent";
     let began = Instant::now();
     let schema = options.within(STALL, AWAITED, home::schema(loader.client())).await?;
@@ -100,7 +66,7 @@ fn read_own_key(path: &Path) -> Result<(Seed, Option<Signature>), Failure> {
     Ok((secret, enrolment.map_err(|_| Failure::BadInput(format!("{} is damaged", path.display())))?.map(Signature)))
 }
 
-async fn send(
+pub(crate) async fn send(
     options: &Options,
     home: &Home,
     loader: Loader,
@@ -108,18 +74,12 @@ async fn send(
     open: impl Fn(&Path) -> Result<Reader, ReadError>,
 ) -> anyhow::Result<()> {
     let output = options.output();
-    let unusable = |error: &ReadError| Failure::BadInput(format!("{}: {error}. Nothing was sent", file.display()));
-    if std::fs::metadata(file).is_ok_and(|it| !it.is_file()) {
-        let why = "it must be a plain file, since it is read twice. Nothing was sent";
-        return Err(Failure::BadInput(format!("{}: {why}", file.display())).into());
-    }
-    let rows = open(file).and_then(|reader| survey(reader, output)).map_err(|error| unusable(&error))?;
-
+    let rows = surveyed(file, &open, output)?;
     let changed = Arc::new(OnceLock::new());
     let note = changed.clone();
-    let runs = open(file).map_err(|error| unusable(&error))?;
+    let runs = open(file).map_err(|error| unusable(file, error))?;
     let runs = runs.map_while(move |run| run.map_err(|error| note.set(error)).ok());
-    let (tally, holdup) = deliver(options, home, &loader, Tally::new(output, rows), runs).await;
+    let (tally, holdup) = deliver(options, home, &loader, Tally::new(output, rows, Vec::new()), runs).await;
     if let Some(error) = changed.get() {
         return Err(Failure::BadInput(format!("{} changed while it was sent: {error}", file.display())).into());
     }
@@ -127,7 +87,7 @@ async fn send(
 }
 
 /// Contributes runs, and tallies them. If time runs out first, it also says why.
-async fn deliver(
+pub(crate) async fn deliver(
     options: &Options,
     home: &Home,
     loader: &Loader,
@@ -163,7 +123,22 @@ async fn stall(patience: Duration, heard: &Notify, is_sending: impl Fn() -> bool
     }
 }
 
+fn unusable(file: &Path, why: impl std::fmt::Display) -> Failure {
+    Failure::BadInput(format!("{}: {why}. Nothing was sent", file.display()))
+}
+
 /// Counts a file's rows, unless it is malformed.
+pub(crate) fn surveyed(
+    file: &Path,
+    open: impl Fn(&Path) -> Result<Reader, ReadError>,
+    output: Output,
+) -> Result<u64, Failure> {
+    if std::fs::metadata(file).is_ok_and(|it| !it.is_file()) {
+        return Err(unusable(file, "it must be a plain file, since it is read twice"));
+    }
+    open(file).and_then(|reader| survey(reader, output)).map_err(|error| unusable(file, error))
+}
+
 fn survey(reader: Reader, output: Output) -> Result<u64, ReadError> {
     let mut total = 0;
     for run in reader {
@@ -181,7 +156,7 @@ fn survey(reader: Reader, output: Output) -> Result<u64, ReadError> {
 }
 
 /// What has been acknowledged, and what has not.
-struct Tally {
+pub(crate) struct Tally {
     output: Output,
     progress: Progress,
     rows: u64,
@@ -197,13 +172,13 @@ struct Tally {
 }
 
 impl Tally {
-    fn new(output: Output, rows: u64) -> Self {
+    pub(crate) fn new(output: Output, rows: u64, places: Vec<Vec<Place>>) -> Self {
         let progress = Progress::new(output, rows, "trips");
         Self {
             output,
             progress,
             rows,
-            places: Vec::new(),
+            places,
             saved_rows: 0,
             left_out: 0,
             new_trips: 0,
@@ -224,6 +199,11 @@ impl Tally {
                 self.saved_rows += rows;
                 self.new_trips += receipt.new_trips as u64;
             }
+            Err(ref error @ LoadError::Contribute(ContributeError::InDoubt(ref indices))) => {
+                line["error"] = error.to_string().into();
+                self.failed += 1;
+                line["in_doubt"] = self.ask(indices.iter().map(|index| first_row as usize + index)).into();
+            }
             Err(error) => {
                 line["error"] = error.to_string().into();
                 self.failed += 1;
@@ -241,6 +221,19 @@ impl Tally {
         self.output.record(&line);
     }
 
+    /// Puts some trips to the driver, and returns the numbers of their rows.
+    fn ask(&mut self, indices: impl Iterator<Item = usize>) -> Vec<usize> {
+        let rows = Vec::from_iter(indices.map(|index| self.places.get(index).map_or(index, |it| it[0].row)));
+        let list = Vec::from_iter(rows.iter().map(usize::to_string)).join(",");
+        let counting = if self.places.is_empty() { ", counting from 0," } else { "" };
+        let question = format!(
+            "row {list}{counting} may be work that you have sent before: a saved trip overlaps it, or differs only in when it \
+             began. To save it as another trip, give --other-trips {list}. To leave it out, give --other-trips none"
+        );
+        self.failure.get_or_insert((false, question));
+        rows
+    }
+
     fn leave_out(&mut self, row: u64) {
         self.left_out += 1;
         if let Some(places) = self.places.get(row as usize) {
@@ -253,7 +246,7 @@ impl Tally {
         }
     }
 
-    fn conclude(self, holdup: Option<Holdup>) -> Result<(), Failure> {
+    pub(crate) fn conclude(self, holdup: Option<Holdup>) -> Result<(), Failure> {
         let Self { output, progress, rows, saved_rows, left_out, new_trips, saved, failed, failure, .. } = self;
         drop(progress);
         let repeats = match saved_rows.saturating_sub(new_trips + left_out) {

@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use ledgerline_client::Client;
-use ledgerline_client::saving::{ContributeError, Courier, Driver, Receipt};
+use ledgerline_client::saving::{ContributeError, Courier, Driver, Overlaps, Receipt};
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
 use ledgerline_ledger::{Enrolment, Rejection};
 use ledgerline_sharing::Seed;
@@ -59,6 +59,7 @@ enum Keys {
 pub struct Loader {
     client: Client,
     shared: Arc<Shared>,
+    overlaps: Overlaps,
 }
 
 /// Gives the cooperative's word for a pseudonym.
@@ -90,7 +91,22 @@ impl Loader {
     fn new(home: &Home, link_key: &SigningKey, keys: Keys, enrol: Enrol) -> Self {
         let client = home.client(link_key);
         let courier = Courier::new(client.clone(), enrol(link_key.public()));
-        Self { client, shared: Arc::new(Shared { courier, enrol, keys }) }
+        Self { client, shared: Arc::new(Shared { courier, enrol, keys }), overlaps: Overlaps::Unattended }
+    }
+
+    /// For a driver who is there to be asked. Any indices are those of the whole file.
+    pub fn with_overlaps(self, overlaps: Overlaps) -> Self {
+        Self { overlaps, ..self }
+    }
+
+    fn contribute(&self, driver: Option<Driver>, run: Run) -> impl Future<Output = (Driver, Loaded)> + use<> {
+        let overlaps = match &self.overlaps {
+            Overlaps::Others(all) => Overlaps::Others(
+                (0..run.rows as usize).filter(|at| all.contains(&(run.first_row as usize + at))).collect(),
+            ),
+            other => other.clone(),
+        };
+        self.shared.clone().contribute(driver, run, overlaps)
     }
 
     /// Its view of the log.
@@ -133,7 +149,7 @@ impl Loader {
                     let (driver, loaded): (Driver, Loaded) = ended.expect("contributing does not panic");
                     let name = self.shared.keys.name(&loaded.driver_id);
                     match queues.get_mut(name).and_then(VecDeque::pop_front) {
-                        Some(run) => _ = tasks.spawn(self.shared.clone().contribute(Some(driver), run)),
+                        Some(run) => _ = tasks.spawn(self.contribute(Some(driver), run)),
                         None => _ = queues.remove(name),
                     }
                     weight -= loaded.rows.max(LEAST_WEIGHT);
@@ -146,7 +162,7 @@ impl Loader {
                         queue.push_back(run);
                     } else {
                         queues.insert(name.to_owned(), VecDeque::new());
-                        tasks.spawn(self.shared.clone().contribute(None, run));
+                        tasks.spawn(self.contribute(None, run));
                     }
                 }
                 else => return,
@@ -178,10 +194,10 @@ impl Keys {
 }
 
 impl Shared {
-    async fn contribute(self: Arc<Self>, driver: Option<Driver>, run: Run) -> (Driver, Loaded) {
+    async fn contribute(self: Arc<Self>, driver: Option<Driver>, run: Run, overlaps: Overlaps) -> (Driver, Loaded) {
         let Run { driver_id, first_row, rows, trips, origin } = run;
         let mut driver = driver.unwrap_or_else(|| Driver::new(&self.keys.of(&driver_id), &self.enrol));
-        let outcome = async { Ok(self.courier.contribute_from(&mut driver, trips?, &origin).await?) }.await;
+        let outcome = async { Ok(self.courier.contribute_from(&mut driver, trips?, &origin, &overlaps).await?) }.await;
         let left_out = outcome.iter().flat_map(|(_, rivals)| rivals).map(|&index| first_row + index as u64).collect();
         let outcome = outcome.map(|(receipt, _)| receipt);
         let loaded = Loaded { driver_id, pseudonym: driver.pseudonym(), first_row, rows, outcome, left_out };

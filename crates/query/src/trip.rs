@@ -70,7 +70,7 @@ impl Trip {
 /// What kind of file some trips were read from, which says how far they can be told from others.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Origin {
-    /// Ledgerline's own columns. Trips that differ in any of them are distinct.
+    /// Ledgerline's own columns, which state each trip as it is to be stored.
     #[default]
     Columns,
     /// The same, with times that have no offset.
@@ -82,8 +82,15 @@ pub enum Origin {
     },
 }
 
+impl Origin {
+    /// Those of the trip at `index`, if it has any.
+    pub fn traits(&self, index: usize) -> Option<&Traits> {
+        if let Self::Export { traits } = self { traits[index].as_ref() } else { None }
+    }
+}
+
 /// What an export says of a trip that is not stored, but helps to know the same work again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Traits {
     /// From its start to its end, which may include pauses that its duration does not.
     pub span_s: u32,
@@ -92,6 +99,10 @@ pub struct Traits {
     pub shortest_leg_s: Option<u32>,
     /// Whether its platform is the driver's word, and not the file's.
     pub is_platform_told: bool,
+    /// Whether it is from the driver's own notes, where a date may be mistyped.
+    pub is_typed: bool,
+    /// The seconds from its start to the other times of its row that another reading may have taken for the start.
+    pub other_starts: Vec<i64>,
 }
 
 /// The kind of work.

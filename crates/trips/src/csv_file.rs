@@ -1,26 +1,45 @@
 //! CSV, with a header line.
 
-use std::io::{self, Read};
+use std::io::{self, Cursor, Read};
 
 use csv::{ByteRecord, ReaderBuilder, Terminator};
 
 use crate::columns::{self, Positions, Record, Source};
 use crate::quoting::{Checked, Quoting};
-use crate::{Place, ReadError};
+use crate::{Place, ReadError, header};
+
+/// The header is looked for in so many bytes.
+const OPENING: u64 = 1 << 16;
+
+/// The opening of a file, and the rest.
+type Resumed<R> = io::Chain<Cursor<Vec<u8>>, R>;
 
 pub(crate) struct CsvSource<R> {
-    reader: csv::Reader<io::Chain<Checked<R>, &'static [u8]>>,
+    reader: csv::Reader<io::Chain<Checked<Resumed<R>>, &'static [u8]>>,
     record: ByteRecord,
     header: Vec<String>,
     positions: Positions,
 }
 
 impl<R: Read> CsvSource<R> {
-    pub fn new(input: R, needs_driver: bool) -> Result<Self, ReadError> {
+    pub fn new(mut input: R, needs_driver: bool) -> Result<Self, ReadError> {
+        let mut opening = Vec::new();
+        input.by_ref().take(OPENING).read_to_end(&mut opening)?;
+        let found = header::find(&opening);
+        if found.strays.is_empty() {
+            // A title's lines still count.
+            let breaks = Vec::from_iter(opening[..found.offset].iter().copied().filter(|&byte| byte == b'\n'));
+            opening.splice(..found.offset, breaks);
+        }
         // When every record ends just after a line feed, the reader's count of lines says where the record was.
-        let input = Checked(input, Quoting::new(b',')).chain(b"\n".as_slice());
-        let mut reader = ReaderBuilder::new().flexible(true).terminator(Terminator::Any(b'\n')).from_reader(input);
+        let input = Checked(Cursor::new(opening).chain(input), Quoting::new(found.separator)).chain(b"\n".as_slice());
+        let mut builder = ReaderBuilder::new();
+        let mut reader =
+            builder.delimiter(found.separator).flexible(true).terminator(Terminator::Any(b'\n')).from_reader(input);
         let header = reader.byte_headers().map_err(io::Error::from)?;
+        if header.as_slice().contains(&0) {
+            return Err(ReadError::NotText);
+        }
         if header.as_slice().trim_ascii_end().windows(2).any(|pair| pair[0] == b'\r' && pair[1] != b'\n') {
             return Err(ReadError::BareReturn);
         }
@@ -42,7 +61,7 @@ impl<R: Read + Send> Source for CsvSource<R> {
             if !self.reader.read_byte_record(&mut self.record).map_err(io::Error::from)? {
                 return Ok(None);
             }
-            if self.record.len() > 1 || !self.record.as_slice().trim_ascii().is_empty() {
+            if !self.record.as_slice().trim_ascii().is_empty() {
                 break;
             }
         }

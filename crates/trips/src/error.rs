@@ -36,6 +36,8 @@ pub enum ReadError {
     Damaged,
     #[error("its lines end in a carriage return alone; save it with line feeds")]
     BareReturn,
+    #[error("it is not UTF-8 text; save it as CSV in UTF-8")]
+    NotText,
     #[error("there is no column {0}; a file of trips has the columns {all}", all = COLUMNS.join(", "))]
     MissingColumn(&'static str),
     #[error("there are two columns named {0}")]

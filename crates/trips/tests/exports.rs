@@ -26,6 +26,23 @@ fn expected() -> (Schema, Vec<Value>) {
     (Schema::new(decode(&expected["cities"]), decode(&expected["platforms"])).unwrap(), decode(&expected["cases"]))
 }
 
+/// The cases of `tables.json`, each of which gives only how it differs from the usual answers and the usual trip.
+fn tables() -> Vec<Value> {
+    let tables: Value = serde_json::from_slice(&std::fs::read(path("tables.json")).unwrap()).unwrap();
+    let over = |usual: &Value, own: &Value| {
+        Value::from_iter([usual, own].into_iter().flat_map(decode::<BTreeMap<String, Value>>))
+    };
+    let spelt_out = |mut case: Value| {
+        let file = case["files"][0].as_str().unwrap_or("table.csv").to_owned();
+        let skipped = decode::<Vec<(usize, String)>>(&case["skipped"]).into_iter();
+        case["skipped"] = skipped.map(|(row, reason)| json!({"file": file, "row": row, "reason": reason})).collect();
+        case["fields"] = over(&tables["fields"], &case["fields"]);
+        case["trips"].as_array_mut().into_iter().flatten().for_each(|trip| *trip = over(&tables["trip"], trip));
+        case
+    };
+    decode::<Vec<Value>>(&tables["cases"]).into_iter().map(spelt_out).collect()
+}
+
 fn zipped(files: Vec<File>) -> Vec<File> {
     let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
     for (name, bytes) in files {
@@ -38,10 +55,14 @@ fn zipped(files: Vec<File>) -> Vec<File> {
 /// Reads a case's files, with what its driver says of them.
 fn read(case: &Value, schema: &Schema) -> Result<Imported, ImportError> {
     let names: Vec<String> = decode(&case["files"]);
-    let files = names.iter().map(|name| (name.clone(), std::fs::read(path(name)).unwrap())).collect();
+    let mut files: Vec<File> = names.iter().map(|name| (name.clone(), std::fs::read(path(name)).unwrap())).collect();
+    files.extend(
+        decode::<Option<Vec<String>>>(&case["lines"]).map(|lines| ("table.csv".into(), lines.join("\n").into())),
+    );
     let mut export = Export::open(if case["zipped"] == true { zipped(files) } else { files })?;
     assert!(case["name"].is_null() || case["name"] == export.recipe.name);
     export.recipe.renames = decode(&case["renames"]);
+    decode::<Vec<String>>(&case["ignored"]).iter().try_for_each(|column| export.ignore(column))?;
     for (field, said) in decode::<BTreeMap<String, Source>>(&case["fields"]) {
         export.tell(field, said)?;
     }
@@ -51,7 +72,7 @@ fn read(case: &Value, schema: &Schema) -> Result<Imported, ImportError> {
 #[test]
 fn each_export_gives_its_trips_and_the_reason_for_every_other_row_or_is_refused_whole() {
     let (schema, cases) = expected();
-    for case in cases {
+    for case in cases.into_iter().chain(tables()) {
         let about = &case["about"];
         match read(&case, &schema) {
             Ok(imported) => {
@@ -60,6 +81,13 @@ fn each_export_gives_its_trips_and_the_reason_for_every_other_row_or_is_refused_
                 }
             }
             Err(ImportError::Unmapped(unsaid)) => assert_eq!(unsaid.join(", "), case["lacks"][1], "{about}"),
+            Err(ImportError::Unused(questions)) => {
+                assert_eq!(
+                    Value::from_iter(questions.iter().map(|it| json!([it.column, it.field]))),
+                    case["asks"],
+                    "{about}"
+                );
+            }
             Err(why) => assert_eq!(why.to_string(), case["refused"], "{about}"),
         }
     }

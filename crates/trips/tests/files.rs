@@ -158,6 +158,15 @@ fn a_spreadsheets_habits_are_tolerated() {
 }
 
 #[test]
+fn a_title_another_separator_and_empty_rows_change_neither_the_trips_nor_their_lines() {
+    for separator in [",", ";", "\t"] {
+        let file = |row: &str| csv(["My trips,,", "", HEADER, ",,,", row].join("\r\n").replace(',', separator));
+        assert_eq!(first_trip(file(ROW)), first_trip(csv([HEADER, ROW].join("\n"))));
+        assert!(complaint(file(&row_with("wait_s", "x"))).starts_with("line 5, column wait_s"));
+    }
+}
+
+#[test]
 fn every_column_must_come_once_except_a_drivers_own_id() {
     assert!(complaint(csv("")).starts_with("there is no column driver_id"));
     assert!(complaint(csv(HEADER.replace("tip_", "tips_"))).starts_with("there is no column tip_cents"));

@@ -1,13 +1,14 @@
 // Sending trips, and showing how that is going.
 
 import { useEffect, useState } from "preact/hooks";
-import { Courier, PART, type Progress, type Receipt } from "../saving/courier.ts";
+import { Courier, InDoubt, PART, type Progress, type Receipt } from "../saving/courier.ts";
 import { paddedRows } from "../saving/row.ts";
 import { tolerated } from "../sharing/dealing.ts";
 import type { Trip } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
 import { Arrival } from "../ui/parts.tsx";
 import { Doing, useWork } from "../ui/work.tsx";
+import { Overlaps } from "./overlaps.tsx";
 import { KeepReceipt } from "./receipts.tsx";
 import { note, settled } from "./unconfirmed.tsx";
 import { type Own, driverOf } from "./wallet.ts";
@@ -40,10 +41,13 @@ export function Contribute({
   // See journal/bugs/K61-smaller-promises.md.
   const [inParts, setInParts] = useState(false);
   const [leftOut, setLeftOut] = useState<Trip[]>([]);
+  const [inDoubt, setInDoubt] = useState<Trip[]>();
   useEffect(() => onSending(work.busy), [work.busy]);
-  const send = () =>
+  const send = (others?: Set<Trip>) =>
     work.start(async (watch) => {
+      setInDoubt(undefined);
       const courier = new Courier(pool, driverOf(wallet), watch);
+      courier.others = others;
       let end = () => {};
       const ended = new Promise<void>((wake) => (end = wake));
       watch.signal.addEventListener("abort", end);
@@ -54,10 +58,14 @@ export function Contribute({
         await amend((kept) => settled(kept, [...courier.drafted], got)).catch(() => setKept(false));
         setLeftOut(courier.leftOut);
         setReceipt(got);
+      } catch (error) {
+        if (!(error instanceof InDoubt)) throw error;
+        setInDoubt(error.trips);
       } finally {
         end();
       }
     });
+  if (inDoubt) return <Overlaps trips={inDoubt} onAnswer={send} />;
   if (receipt) {
     return (
       <>
@@ -92,7 +100,7 @@ export function Contribute({
       <button
         class={work.busy ? undefined : "main"}
         disabled={wallet.withdrawing !== undefined}
-        onClick={work.busy ? work.stop : send}
+        onClick={work.busy ? work.stop : () => send()}
       >
         {work.busy ? t("Stop for now") : t("Contribute {0} {0|trip|trips}", trips.length)}
       </button>

@@ -3,10 +3,12 @@
 import type { Charter } from "../pool/charter.ts";
 import { unitsOf } from "../trips/amount.ts";
 import { ORDERS } from "../trips/clock.ts";
-import { sourceOf } from "../trips/guess.ts";
-import { type Imported, choicesOf } from "../trips/import.ts";
-import { type Field, OTHER, type Recipe, type Source, amended, lacking } from "../trips/recipe.ts";
+import type { Imported } from "../trips/import.ts";
+import { type Field, NEEDED, OTHER, type Recipe, isOutranked, withSource } from "../trips/recipe.ts";
+import { choicesOf } from "../trips/row.ts";
+import { type Source, partsOf } from "../trips/source.ts";
 import { type Table, filled } from "../trips/table.ts";
+import { mapped } from "../trips/telling.ts";
 import { t } from "../ui/language.ts";
 import { Choice } from "../ui/parts.tsx";
 import { named } from "../ui/words.ts";
@@ -26,27 +28,47 @@ const names = (): Record<Field, string> => ({
   tip_cents: t("Tip"),
   pay_has_tips: t("Whether the pay includes the tip"),
   bonus_cents: t("Bonus"),
+  pay_has_bonus: t("Whether the pay includes the bonus"),
+  total_cents: t("Total, to check against"),
+  status: t("Whether it was completed"),
   rider_fare_cents: t("What the customer paid"),
   wait_s: t("Unpaid wait before it"),
   surge_pct: t("Surge"),
+  rows_are_trips: t("What a row is"),
 });
 const OWN_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 const ZONES = [...new Set([OWN_ZONE, ...Intl.supportedValuesOf("timeZone")])];
 
-export const zoned = (source: Source): Source => (source.zone === "" ? { ...source, zone: OWN_ZONE } : source);
+/** Offers the device's time zone, if the file needs one. */
+export function zoned(recipe: Recipe): Recipe {
+  const start = recipe.fields.started_at;
+  return start?.zone === "" ? withSource(recipe, "started_at", { ...start, zone: OWN_ZONE }) : recipe;
+}
 
-interface Editing {
+export interface Editing {
   schema: Charter;
   recipe: Recipe;
   onChange(recipe: Recipe): void;
 }
 
+interface Asking {
+  table: Table;
+  known: Recipe;
+  /** The fields that lack an answer now, and all that ever have. */
+  lacks: Field[];
+  asked: Field[];
+}
+
 /** Asks for what the `known` recipe lacks. If it was guessed, the guesses are shown too, and the rest is offered. */
-export function Mapping({ table, known, ...editing }: Editing & { table: Table; known: Recipe }) {
-  const [fields, needed] = [Object.keys(names()) as Field[], lacking(known, table)];
-  const shown = fields.filter((field) => needed.includes(field) || (known.guessed && known.fields[field]?.column));
-  const ask = (field: Field) => <Origin key={field} {...editing} table={table} field={field} />;
-  const left = lacking(editing.recipe, table).map((field) => names()[field].toLowerCase());
+export function Mapping({ table, known, lacks, asked, ...editing }: Editing & Asking) {
+  const fields = Object.keys(names()) as Field[];
+  const isGuessed = (field: Field) =>
+    known.guessed && known.fields[field]?.column && !isOutranked(editing.recipe, table, field);
+  const shown = fields.filter((field) => asked.includes(field) || isGuessed(field));
+  const ask = (field: Field) => (
+    <Origin key={field} {...editing} table={table} field={field} isOpen={lacks.includes(field)} />
+  );
+  const left = lacks.map((field) => names()[field].toLowerCase());
   return (
     <section class="card">
       <h2>{known.guessed ? t("Check what is where") : t("What the file does not say")}</h2>
@@ -74,17 +96,36 @@ function answers(field: Field, schema: Charter): string[][] {
       ["no", t("No, the tip is extra")],
       ["yes", t("Yes, it is included")],
     ];
+  if (field === "pay_has_bonus")
+    return [
+      ["no", t("No, the bonus is extra")],
+      ["yes", t("Yes, it is included")],
+    ];
+  if (field === "rows_are_trips")
+    return [
+      ["no", t("A shift or a day")],
+      ["yes", t("One trip")],
+    ];
+  if (field === "distance_m") return [["0", t("Not in this file")]];
   return [...(choicesOf(field, schema) ?? [])].sort().map((value) => [value, t("Always {0}", named(value))]);
 }
 
-function Origin({ schema, recipe, onChange, table, field }: Editing & { table: Table; field: Field }) {
-  const [source, usual] = [recipe.fields[field] ?? {}, OTHER.fields[field]];
-  const set = (next?: Source) => onChange(amended(recipe, field, next));
+function Origin({
+  schema,
+  recipe,
+  onChange,
+  table,
+  field,
+  isOpen,
+}: Editing & { table: Table; field: Field; isOpen: boolean }) {
+  const source = recipe.fields[field] ?? {};
+  const set = (next?: Source) => onChange(withSource(recipe, field, next));
   const choices = answers(field, schema);
+  const isYesOrNo = choices[0]?.[0] === "no";
   const sample = (column: string) => filled(table, column)[0]?.slice(0, 24) ?? "";
-  const columns = (recipe.guessed || recipe.marks) && field !== "pay_has_tips" ? table.header.filter(Boolean) : [];
-  const isNeeded = lacking({ ...recipe, fields: { ...recipe.fields, [field]: usual } }, table).includes(field);
-  const isInDoubt = !isNeeded && source.column === undefined && lacking(recipe, table).includes(field);
+  const columns = (recipe.guessed || recipe.marks) && !isYesOrNo ? table.header : [];
+  const isNeeded = isYesOrNo || (NEEDED.includes(field) && !OTHER.fields[field]);
+  const isInDoubt = !isNeeded && source.column === undefined && isOpen;
   const options = [
     ...(isInDoubt ? [["?", t("Choose…")]] : []),
     ["", isNeeded ? t("Choose…") : t("Not in this file")],
@@ -93,11 +134,11 @@ function Origin({ schema, recipe, onChange, table, field }: Editing & { table: T
   ];
   const choose = (option: string) => {
     const name = option.slice(option.indexOf(" ") + 1);
-    if (option.startsWith("column")) set({ ...usual, ...zoned(sourceOf(table, field, name)) });
-    else set(option ? { value: name } : usual);
+    if (option.startsWith("column")) onChange(mapped(recipe, table, field, name));
+    else set(option ? { value: name } : OTHER.fields[field]);
   };
   const value = choices.length > 0 && source.value ? `value ${source.value}` : isInDoubt ? "?" : "";
-  const units = unitsOf(field).length > 0 ? unitsOf(field).map(({ name }) => name) : ORDERS;
+  const guessedParts = source.plus?.filter((it) => !it.is_told).map((it) => it.column) ?? [];
   return (
     <div class="origin">
       {options.length > 1 && (
@@ -108,14 +149,17 @@ function Origin({ schema, recipe, onChange, table, field }: Editing & { table: T
           onChoose={choose}
         />
       )}
-      {source.unit !== undefined && (
-        <Choice
-          label={t("{0}: its unit", names()[field])}
-          unseen
-          value={source.unit}
-          options={[["", t("Choose its unit…")], ...units.map((unit) => [unit, named(unit)])]}
-          onChoose={(unit) => set({ ...source, unit })}
-        />
+      {source.unit !== undefined && <Unit name={names()[field]} {...{ recipe, onChange, field }} part={source} />}
+      {guessedParts.length > 0 && <p class="faint">{t("Added to it: {0}.", guessedParts.join(", "))}</p>}
+      {field === "started_on" && !source.column && (
+        <label>
+          {t("Or the day of all these trips")}
+          <input
+            type="date"
+            value={source.value}
+            onChange={({ currentTarget: { value } }) => set(value ? { value } : undefined)}
+          />
+        </label>
       )}
       {source.zone && (
         <Choice
@@ -129,13 +173,32 @@ function Origin({ schema, recipe, onChange, table, field }: Editing & { table: T
   );
 }
 
+/** Asks for the unit of one of a field's columns. */
+export function Unit({
+  name,
+  recipe,
+  onChange,
+  field,
+  part,
+}: Omit<Editing, "schema"> & { name: string; field: Field; part: Source }) {
+  const units = unitsOf(field).length > 0 ? unitsOf(field).map(({ name }) => name) : ORDERS;
+  const choose = (unit: string) => {
+    const [first, ...plus] = partsOf(recipe.fields[field]).map((it) => (it === part ? { ...it, unit } : it));
+    onChange(withSource(recipe, field, { ...first, plus }));
+  };
+  const options = [["", t("Choose its unit…")], ...units.map((unit) => [unit, named(unit)])];
+  return <Choice label={t("{0}: its unit", name)} unseen value={part.unit} options={options} onChoose={choose} />;
+}
+
 const MOST_RENAMED = 20;
 
 export function Renames({ schema, recipe, onChange, strangers }: Editing & Pick<Imported, "strangers">) {
   const ask = ([name, field]: [string, Field]) => {
     const options = [
       ["", t("Leave these trips out")],
-      ...[...choicesOf(field, schema)!].sort().map((it) => [it, named(it)]),
+      ...(choicesOf(field, schema)
+        ?.map((it) => [it, named(it)])
+        .sort() ?? [["completed", t("It means completed")]]),
     ];
     const rename = (ours: string) => onChange({ ...recipe, renames: { ...recipe.renames, [name]: ours } });
     return (

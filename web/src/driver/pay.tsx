@@ -45,6 +45,10 @@ function Cut({ trips }: { trips: Trip[] }) {
   const cut = fares - total(priced, (trip) => trip.base_pay_cents + trip.bonus_cents);
   if (fares === 0)
     return <p class="faint">{t("This file does not say what customers paid, so the app's cut is not known.")}</p>;
+  if (cut < 0)
+    return (
+      <p>{t("With bonuses, the app paid you {0} more than customers paid it, so it kept no cut.", money(-cut))}</p>
+    );
   return (
     <div>
       <h3>{t("The app's cut: {0}%", Math.round((100 * cut) / fares))}</h3>

@@ -11,7 +11,7 @@ import { t } from "../ui/language.ts";
 import { Delivery } from "./delivery.ts";
 import { MAX_ROWS, draft, rowsOf } from "./draft.ts";
 import { type Driver, type Saved, isGone } from "./driver.ts";
-import { type Sifted, sift } from "./tag.ts";
+import { type Sifted, sift } from "./sifting.ts";
 
 /** How long the log is watched for an upload before it is pressed again, through another gateway. */
 const WATCH_MS = 8000;
@@ -61,7 +61,16 @@ interface Account {
   revoked: boolean;
 }
 
+/** Nothing is sent until the driver has said which of these trips are other work than the saved ones that they resemble. */
+export class InDoubt extends Error {
+  constructor(readonly trips: Trip[]) {
+    super(`${trips.length} trips may have been sent before`);
+  }
+}
+
 export class Courier {
+  /** The driver's answer to `InDoubt`. */
+  others?: Set<Trip>;
   /** The trips that the last receipt is not for, because the driver had sent that work in another form. */
   leftOut: Trip[] = [];
   /** The nonces of the uploads that were made here. */
@@ -84,8 +93,13 @@ export class Courier {
   async contribute(trips: Trip[], report: (progress: Progress) => void, inParts = false): Promise<Receipt> {
     const { pool, driver } = this;
     const tagged = new Map(trips.map((trip) => [driver.tag(pool.charter, trip), trip]));
-    const sifted = () => sift(driver.saved, [...tagged.keys()]);
-    const unsaved = () => sifted().fresh.map((tag) => tagged.get(tag)!);
+    const others = new Set([...(this.others ?? [])].map((trip) => driver.tag(pool.charter, trip)));
+    const sifted = () => sift(driver.saved, tagged, others);
+    const unsaved = () => {
+      const { fresh, doubtful } = sifted();
+      if (doubtful.length > 0 && !this.others) throw new InDoubt(doubtful.map((tag) => tagged.get(tag)!));
+      return fresh.map((tag) => tagged.get(tag)!);
+    };
     report({ step: "recalling", saved: 0, moving: 0, sent: 0 });
     await this.recall();
     for (let left = unsaved(); left.length > 0; left = unsaved()) {

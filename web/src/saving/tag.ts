@@ -1,4 +1,4 @@
-// How a driver knows the trips that it has sent before: crates/client/src/saving/tag.rs, which explains the rules.
+// How a driver knows the trips that it has sent before: crates/client/src/saving/tag.rs.
 
 import { type Bytes, hex, u32, unhex } from "../sharing/borsh.ts";
 import { digest } from "../sharing/digest.ts";
@@ -8,7 +8,6 @@ export const TAG_BYTES = 16;
 const EXPORT = 0x80;
 const TOLD = 0x40;
 const NO_OFFSET = -0x8000;
-const DAY_S = 86_400;
 
 export function tagOf(key: Bytes, platforms: string[], trip: Trip): string {
   const [clock, ahead] = [trip.started_at.slice(0, -6), trip.started_at.slice(-6)];
@@ -25,58 +24,23 @@ export function tagOf(key: Bytes, platforms: string[], trip: Trip): string {
   return hex(tag);
 }
 
-/** One file's tags. Each that is not new comes with the sequence number of the upload that has it, or has its rival. */
-export interface Sifted {
-  fresh: string[];
-  saved: Map<string, number>;
-  /** These differ from a saved trip, but would count the same work again. */
-  rivals: Map<string, number>;
-}
+export type Work = ReturnType<typeof workOf>;
 
-export function sift(saved: Map<string, number>, file: string[]): Sifted {
-  const [repeated, byDay] = [new Set(file), new Map<number, [Work, number][]>()];
-  for (const [tag, sequence] of saved) {
-    if (repeated.has(tag)) continue;
-    const other = workOf(tag);
-    (byDay.get(other.day) ?? byDay.set(other.day, []).get(other.day)!).push([other, sequence]);
-  }
-  const sifted: Sifted = { fresh: [], saved: new Map(), rivals: new Map() };
-  const rivalsOf = (work: Work) =>
-    [-2, -1, 0, 1, 2].flatMap((days) => byDay.get(work.day + days) ?? []).filter(([other]) => areRivals(work, other));
-  for (const tag of repeated) {
-    const rivals = saved.has(tag) || byDay.size === 0 ? [] : rivalsOf(workOf(tag));
-    if (saved.has(tag)) sifted.saved.set(tag, saved.get(tag)!);
-    else if (rivals.length > 0) sifted.rivals.set(tag, Math.min(...rivals.map(([, sequence]) => sequence)));
-    else sifted.fresh.push(tag);
-  }
-  return sifted;
-}
-
-type Work = ReturnType<typeof workOf>;
-
-function workOf(tag: string) {
+/** What a tag says. */
+export function workOf(tag: string) {
   const view = new DataView(Uint8Array.from(unhex(tag)).buffer);
   const [start, offset] = [view.getUint32(1, true), view.getInt16(14, true)];
+  const platform = view.getUint8(0) & ~(EXPORT | TOLD);
   return {
     isExport: (view.getUint8(0) & EXPORT) !== 0,
     isTold: (view.getUint8(0) & TOLD) !== 0,
-    platform: view.getUint8(0) & ~(EXPORT | TOLD),
+    platform,
     start,
-    day: Math.floor(start / DAY_S),
     span: view.getUint16(5, true),
     legMinutes: view.getUint8(7),
     amounts: view.getUint16(8),
     instant: offset === NO_OFFSET ? undefined : start - 60 * offset,
-    stored: tag.slice(0, 28),
+    /** The same for equal trips, however they were read. */
+    identity: `${platform} ${start} ${tag.slice(16)}`,
   };
-}
-
-function areRivals(a: Work, b: Work): boolean {
-  if (!a.isExport && !b.isExport) return a.stored === b.stored && [a.instant, b.instant].includes(undefined);
-  const shared = Math.min(a.start + a.span, b.start + b.span) - Math.max(a.start, b.start);
-  if (a.platform !== b.platform)
-    return a.amounts === b.amounts && (a.instant === b.instant || a.start === b.start) && (a.isTold || b.isTold);
-  const later = a.start > b.start ? a : b;
-  const mayShareALeg = Math.min(a.legMinutes, b.legMinutes) > 0 && shared > 60 * (later.legMinutes - 1);
-  return 2 * shared > Math.min(a.span, b.span) || a.instant === b.instant || mayShareALeg;
 }

@@ -4,12 +4,15 @@ import UNITS from "../../../crates/trips/recipes/units.json";
 import { t } from "../ui/language.ts";
 import { type Table, Unusable, doubts } from "./table.ts";
 
-const DECIMAL = /^\$?([1-9]\d{0,2}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$/;
+const DECIMAL = /^([1-9]\d{0,2}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$/;
 const WITH_UNITS = /^([$\d.,]+ ?[a-z]+ ?)+$/;
 const STOPWATCH = /^\d{1,3}(:[0-5]\d){1,2}$/;
 const DECIMAL_COMMA = /^[^.]*(\.\d{3})*,\d+\D*$/;
 /** A number whose one mark could part the thousands or the fraction. */
 const EITHER_MARK = /(?:^|[^\d.,])[1-9]\d{0,2}([.,])\d{3}(?:$|[^\d.,])/;
+const DOLLAR_SIGN = /^(?:(?:US ?)?\$|USD) *([\d.,]+)$|^([\d.,]+) ?\$$/i;
+/** With a minus, or in an accountant's brackets. */
+const NEGATIVE = /^(\$?) *(?:[-−]([^()]+)|\(([^()]+)\))$/;
 
 type Unit = (typeof UNITS.s)[number];
 
@@ -32,6 +35,10 @@ export function amountIn(table: Table, text: string, field: string, unit?: strin
   return amount(isContinental ? text.replaceAll(".", "").replace(",", ".") : text, field, unit);
 }
 
+/** The same for a cell that may be negative. */
+export const signedIn = (table: Table, text: string, field: string, unit?: string) =>
+  (NEGATIVE.test(text) ? -1 : 1) * amountIn(table, text.replace(NEGATIVE, "$1$2$3"), field, unit);
+
 /** A value that the driver has set is in its field's unit, unless it names another. 2.00 was hardly meant as cents. */
 export function standIn(text: string, field: string): number {
   const unit = text.startsWith("$") ? "dollars" : undefined;
@@ -53,7 +60,10 @@ export function ownParts(text: string, field: string, unit?: string): [string, s
 }
 
 function convert(text: string, field: string, unit?: string): number {
-  const [, whole = "", part = ""] = DECIMAL.exec(text) ?? [];
+  const bare = text.replace(DOLLAR_SIGN, "$1$2");
+  // A dollar sign outranks a heading, and is no unit of time or distance.
+  if (bare !== text) unit = "dollars";
+  const [, whole = "", part = ""] = DECIMAL.exec(bare) ?? [];
   if (whole + part === "") throw new Unusable(t('"{0}" is not a number of zero or more', text));
   const [digits, scale] = [BigInt(whole.replaceAll(",", "") + part), 10n ** BigInt(part.length)];
   if (unit === undefined && digits % scale !== 0n) throw new Unusable(t('"{0}" is not a whole number', text));

@@ -1,11 +1,15 @@
 // Working out the driver's own clock from the ways in which exports write times: crates/trips/src/import/clock.rs.
 
+import CELLS from "../../../crates/trips/recipes/cells.json";
 import { t } from "../ui/language.ts";
 import { Unusable, attempt } from "./table.ts";
 
 const TIME =
   /^((?:19[7-9]|20\d)\d-\d\d-\d\d)[T ](\d\d:\d\d)(?:(:[0-5]\d)(?:\.(\d{1,9}))?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$/i;
-const LOOSE = /^(\d{1,4})[/.-](\d\d?)[/.-](\d{1,4}),? (\d\d?):(\d\d?)(:\d\d)? ?(?:([AP])\.? ?M\.?)?$/i;
+const LOOSE = /^(\d{1,4})[/.-](\d\d?)[/.-](\d{1,4}),? (\d\d?):(\d\d?)(:\d\d)? ?(?:([AP])\.? ?M?\.?)?$/i;
+const REWRITES = CELLS.rewrites.map(([from, to]) => [new RegExp(from, "g"), to] as const);
+const NAMED_MONTH = /^(\d\d?) ([a-z]{3,}) (\d{4}|\d\d)(?=[ ,]|$)/;
+const CLOCK = /(?:^|\dt|\d,? )(\d\d?):(\d\d?)(?::(\d\d))? ?(?:([ap])\.? ?m?\.?$)?/;
 const MINUTE = 60_000;
 const DAY = 24 * 60 * MINUTE;
 const MAX_OFFSET_MINUTES = 14 * 60;
@@ -69,9 +73,29 @@ function read(text: string, order: Order = "month-first"): Reading {
   return { wall, fraction, offset: offset === undefined ? undefined : minutes(offset) };
 }
 
+/** A date or a time in figures: "Wed, Dec 16, 2026 at 5pm" is "2026-12-16 5:00 p". */
+export function respelt(text: string): string {
+  if (TIME.test(text)) return text.toLowerCase();
+  const rewritten = REWRITES.reduce((text, [from, to]) => text.replace(from, to), text.toLowerCase());
+  return rewritten.replace(NAMED_MONTH, (whole, day: string, name: string, year: string) => {
+    const month = 1 + CELLS.months.findIndex((names) => names.some((it) => it.startsWith(name)));
+    return month > 0 ? `${year.padStart(4, "20")}-${month}-${day}` : whole;
+  });
+}
+
+/** Whether it is a time of day alone. */
+export const isDateless = (text: string) => /^\d\d?:/.test(respelt(text));
+
+/** The seconds since midnight, whatever the date and the zone, or NaN. */
+export function timeOfDay(text: string): number {
+  const [, shown = NaN, minute = NaN, second = 0, half] = CLOCK.exec(respelt(text)) ?? [];
+  const hour = half ? (+shown % 12) + (half === "p" ? 12 : 0) : +shown;
+  return 3600 * hour + 60 * +minute + +second;
+}
+
 /** Rewrites such as 6/1/24 7:00 PM. */
 function yearFirst(text: string, order: Order): string | undefined {
-  const [, a, b, c, shown, minute, second = "", half] = LOOSE.exec(text) ?? [];
+  const [, a, b, c, shown, minute, second = "", half] = LOOSE.exec(respelt(text)) ?? [];
   if (!a || (half && (+shown < 1 || +shown > 12))) return undefined;
   const [year, month, day] =
     a.length === 4 || order === "year-first" ? [a, b, c] : order === "day-first" ? [c, b, a] : [c, a, b];

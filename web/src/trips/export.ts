@@ -3,8 +3,9 @@
 import { unzipSync } from "fflate";
 import FILES from "../../../crates/trips/recipes/uber-files.json";
 import { t } from "../ui/language.ts";
-import { type Recipe, recipeOf } from "./recipe.ts";
-import { type Place, type Table, Unusable, parseTable } from "./table.ts";
+import { recipeOf } from "./known.ts";
+import type { Recipe } from "./recipe.ts";
+import { type Place, type Skipped, type Table, Unusable, parseTable, skippedOf } from "./table.ts";
 import { isUbers, joinUbers } from "./uber/join.ts";
 import type { Sums } from "./uber/payments.ts";
 
@@ -13,10 +14,6 @@ const MOST_MEGABYTES = 100;
 export interface Picked {
   name: string;
   bytes: Uint8Array;
-}
-
-export interface Skipped extends Place {
-  reason: string;
 }
 
 export interface Export {
@@ -41,7 +38,7 @@ export interface Span {
 
 export function openExport(picked: Picked[]): Export {
   const texts = new Map<string, string>();
-  const noTable = new Unusable(t("it holds no table of trips. Save a spreadsheet as CSV first"));
+  const noTable = new Unusable(t("it holds no table of trips. Save a spreadsheet as CSV first, in UTF-8"));
   for (const { name, bytes } of picked.flatMap(unzipped)) {
     const text = new TextDecoder().decode(bytes);
     if (text.includes("\0") && /\.csv$/i.test(name)) throw noTable;
@@ -52,7 +49,7 @@ export function openExport(picked: Picked[]): Export {
   if (tables.some(isUbers)) return joinUbers(tables);
   if (tables.length > 1) throw new Unusable(t("it has several tables, and is not Uber's. Choose one at a time"));
   if (!tables[0]?.rows.length) throw noTable;
-  return { table: tables[0], recipe: recipeOf(tables[0]), skipped: [] };
+  return { table: tables[0], recipe: recipeOf(tables[0]), skipped: skippedOf(tables[0]) };
 }
 
 /** Most of a zip is places and devices, which are never unpacked. */

@@ -2,74 +2,105 @@
 
 import HEADINGS from "../../../crates/trips/recipes/headings.json";
 import { amountIn, ownParts, unitCalled, unitsOf } from "./amount.ts";
-import type { Field, Recipe, Source } from "./recipe.ts";
+import { respelt, timeOfDay } from "./clock.ts";
+import { type Field, type Recipe, withPart } from "./recipe.ts";
+import type { Source } from "./source.ts";
 import { type Table, Unusable, attempt, filled } from "./table.ts";
+import { allAddUp } from "./totals.ts";
+import { isCompleted, isRate, looks, most, namesOtherMoney, says, usualName, words } from "./words.ts";
 
-const OTHER_MONEY = new RegExp(`(^| )(${HEADINGS.other_money})( |$)`);
-const NO_MONEY = new RegExp(HEADINGS.no_money);
-const BARE_SECONDS = new RegExp(HEADINGS.bare_seconds);
 const SHORT_YEAR_FIRST = /^[1-9]\d[/.-]\d\d?[/.-]\d\d?(\D|$)/;
-const MENTIONS: Partial<Record<Field, string>> = HEADINGS.mentions;
-
-/** A heading as lower-case words: "TripDistance (km)" is "trip distance km". */
-function words(heading: string): string {
-  const parted = heading.replace(/([a-z])([A-Z])/g, "$1 $2").toLowerCase();
-  return (parted.match(/[a-z0-9à-ž]+|[%$£¥฿₠-₿]/g) ?? []).join(" ");
-}
-
-export const namesOtherMoney = (text: string) => OTHER_MONEY.test(words(text));
-
-/** Whether a heading says that its times are not on the driver's clock. */
-export const namesUtc = (heading: string) => /(^| )(utc|gmt)( |$)/.test(words(heading));
 
 /** Adds to a recipe each column whose heading leaves no doubt. A field that is in doubt is left for the driver to give. */
 export function guess(table: Table, recipe: Recipe): Recipe {
   const fields = { ...recipe.fields };
   let free = table.header;
+  let other_starts: string[] = [];
   for (const [field, patterns] of HEADINGS.fields as [Field, string[]][]) {
-    // A table's own duration often leaves out the drive to the pickup, and its two times do not.
-    if ((field === "duration_s" || field === "added_s") && fields.ended_at?.column !== undefined) continue;
-    if (field === "added_s") free = free.filter((column) => !isWholeDuration(table, column));
-    const columns = patterns.map((it) => fitting(field, it, free)).find((it) => it.length > 0) ?? [];
-    const isMentioned = MENTIONS[field] && fitting(field, MENTIONS[field], free).length > 0;
-    if (columns.length === 1 && !(field === "added_s" && isInDoubt(table, columns[0]))) {
-      fields[field] = { ...fields[field], ...sourceOf(table, field, columns[0]), guessed: true };
+    const byPattern = patterns.map((it) => fitting(table, field, it, free));
+    if (field === "started_at") other_starts = byPattern.flat();
+    let columns = byPattern.find((it) => it.length > 0) ?? [];
+    if (columns.length === 1 && !(field === "added_s" && hasMostlyMinutes(table, columns[0], () => true))) {
+      fields[field] = { value: fields[field]?.value, ...sourceOf(table, field, columns[0]) };
       free = free.filter((it) => it !== columns[0]);
-    } else if (columns.length > 0 || isMentioned) fields[field] = {};
+      continue;
+    }
+    if (columns.length === 0 && (field === "tip_cents" || field === "bonus_cents"))
+      columns = free.filter((it) => says(it, field));
+    // No value for one of these answers for its columns, so each is asked about by itself.
+    if (columns.length > 0 && !["status", "total_cents", "city", "platform", "service"].includes(field))
+      fields[field] = { candidates: columns };
   }
   if (/ usd$/.test(words(fields.base_pay_cents?.column ?? ""))) fields.currency ??= { value: "usd" };
-  return { ...recipe, fields, checks: currencyChecks(table) };
+  const zone_column = free.find((it) => says(it, "zone") && most(filled(table, it), (cell) => cell.includes("/")));
+  fields.started_at &&= { ...fields.started_at, zone_column };
+  const guessed = withHours(table, { ...recipe, fields, other_starts, checks: currencyChecks(table) }, free);
+  return withPartsOfTotal(table, guessed, free) ?? guessed;
+}
+
+/** Whole hours beside fewer than 60 minutes are one length. */
+function withHours(table: Table, recipe: Recipe, free: string[]): Recipe {
+  const areBelow = (column: string, limit: number) =>
+    filled(table, column).every((it) => /^\+?\d+$/.test(it) && +it < limit);
+  const { column, unit } = recipe.fields.duration_s ?? {};
+  const hours = unit === "minutes" && areBelow(column!, 60) && free.find((it) => says(it, "hours") && areBelow(it, 24));
+  return hours ? withPart(recipe, "duration_s", sourceOf(table, "duration_s", hours)) : recipe;
+}
+
+/** The recipe with every other column of tips or incentives, if the table's own totals bear that out. */
+function withPartsOfTotal(table: Table, recipe: Recipe, free: string[]): Recipe | undefined {
+  for (const column of free.filter((it) => !isRate(it) && (says(it, "tip_cents") || says(it, "incentive")))) {
+    const field = says(column, "tip_cents") ? "tip_cents" : "bonus_cents";
+    recipe = withPart(recipe, field, sourceOf(table, field, column));
+  }
+  return allAddUp(table, recipe) ? recipe : undefined;
 }
 
 /** These stay, whatever the driver then says of the currency. */
-export function currencyChecks({ header }: Table): Recipe["checks"] {
+export function currencyChecks(table: Table): Recipe["checks"] {
   const [, [pattern]] = HEADINGS.fields.find(([field]) => field === "currency")!;
-  const columns = fitting("currency", pattern, header);
+  const columns = fitting(table, "currency", pattern, table.header);
   return columns.map((column) => ({ column, allowed: ["usd", ""], otherwise: "the pay is not in US dollars" }));
 }
 
 /** Whether a column of bare seconds has too many to be those beyond the minutes. */
-const isWholeDuration = (table: Table, column: string) => hasMostlyMinutes(table, column, (cell) => !/\d/.test(cell));
-
-/** Whether it would have too many, were numbers that cannot be read counted against it. */
-const isInDoubt = (table: Table, column: string) => hasMostlyMinutes(table, column, () => true);
-
 function hasMostlyMinutes(table: Table, column: string, ifUnread: (cell: string) => boolean): boolean {
-  const cells = BARE_SECONDS.test(words(column)) ? filled(table, column) : [];
   const isUnfit = (cell: string) => {
     const seconds = attempt(() => amountIn(table, cell, "added_s", "seconds"));
     return seconds instanceof Unusable ? ifUnread(cell) : seconds >= 60;
   };
-  return 2 * cells.filter(isUnfit).length > cells.length;
+  return says(column, "bare_seconds") && most(filled(table, column), isUnfit);
 }
 
-/** The headings that fit one of a field's patterns. One in another currency gives way to any that is not. */
-function fitting(field: Field, pattern: string, headings: string[]): string[] {
+/** The columns that fit one of a field's patterns. One in another currency gives way to any that is not. */
+function fitting(table: Table, field: Field, pattern: string, headings: string[]): string[] {
   const units = unitsOf(field).flatMap((unit) => unit.words);
   if (field.endsWith("_cents")) units.push("us|\\$", HEADINGS.other_money);
   const fits = new RegExp(pattern.replace("{unit}", () => units.join("|")));
-  const all = headings.filter((it) => fits.test(words(it)));
-  return all.every(namesOtherMoney) ? all : all.filter((it) => !namesOtherMoney(it));
+  const all = headings.filter((it) => fits.test(words(it)) && couldGive(table, field, it));
+  return all.every(namesOtherMoney) && field !== "total_cents" ? all : all.filter((it) => !namesOtherMoney(it));
+}
+
+/** Whether a column's cells are of a field's kind. Under "Dropoff" there may be times, or streets. */
+function couldGive(table: Table, field: Field, column: string): boolean {
+  const cells = filled(table, column);
+  switch (field) {
+    case "ended_at":
+      return cells.some((it) => !isNaN(timeOfDay(it)));
+    case "started_at":
+      return cells.some((it) => !isNaN(timeOfDay(it)) || looks(it, "figures"));
+    case "started_on":
+    case "total_cents":
+      return cells.some((it) => looks(it, "digit"));
+    case "status":
+      return cells.length > 0 && cells.every((it) => isCompleted(column, it) !== undefined);
+    case "service":
+      return cells.length > 0 && cells.every((it) => usualName(field, it));
+    case "added_s":
+      return !hasMostlyMinutes(table, column, (cell) => !looks(cell, "digit"));
+    default:
+      return true;
+  }
 }
 
 /** A column as the source of a field, with whatever it says of its unit. */
@@ -77,17 +108,31 @@ export function sourceOf(table: Table, field: Field, column: string): Source {
   const cells = filled(table, column);
   if (field === "started_on") return { column, unit: dateOrder(cells) };
   if (field === "started_at") {
-    const isLocal = /:\d\d(\.\d+)? ?[+-](0[1-9]|1\d):?\d\d$/.test(cells[0] ?? "");
-    return { column, unit: dateOrder(cells), zone: isLocal ? undefined : "" };
+    const zone = /:\d\d(\.\d+)? ?[+-](0[1-9]|1\d):?\d\d$/.test(cells[0] ?? "") ? undefined : "";
+    return { column, unit: dateOrder(cells), zone, has_half_days: cells.some((it) => looks(it, "half_day")) };
   }
-  if (unitsOf(field).length === 0) return { column };
-  const called = [...words(column).split(" ").reverse(), ownParts(cells[0] ?? "", field)?.[0][1] ?? ""];
-  const usual = field.endsWith("_cents") && !NO_MONEY.test(words(column)) ? "dollars" : "";
-  return { column, unit: called.map((word) => unitCalled(field, word)).find(Boolean)?.name ?? usual };
+  // Some mark only the trips that fell through.
+  if (field === "status" && (says(column, "undone") || cells.every((it) => isCompleted(column, it) === false)))
+    return { column, value: "completed" };
+  return unitsOf(field).length === 0 ? { column } : { column, unit: unitOf(field, column, cells) };
+}
+
+/** The unit of a column's bare numbers, or nothing if that is open. */
+function unitOf(field: Field, heading: string, cells: string[]): string {
+  const called = (word: string) => unitCalled(field, word)?.name ?? [];
+  const inHeading = words(heading).split(" ").flatMap(called).at(-1);
+  if (inHeading) return inHeading;
+  if (field.endsWith("_cents")) return says(heading, "no_money") || isRate(heading) ? "" : "dollars";
+  const parts = cells.filter((it) => looks(it, "digit")).map((it) => ownParts(it, field));
+  const named = [...new Set(parts.flatMap((it) => it ?? []).flatMap(([, word]) => called(word)))].sort();
+  // Beside "20 min" a bare 15 is minutes. Beside "1 hr" it is hardly hours.
+  const isPlain = parts.every(Boolean) || (named.length === 1 && (named[0] === "minutes" || field.endsWith("_m")));
+  return isPlain ? (named[0] ?? "") : "";
 }
 
 /** Empty unless the dates allow just one order. */
-export function dateOrder(cells: string[]): string | undefined {
+export function dateOrder(written: string[]): string | undefined {
+  const cells = written.map(respelt);
   const pairs = cells.map((cell) => /^(\d\d?)[/.-](\d\d?)[/.-]/.exec(cell)).filter((it) => it !== null);
   const beyond = (at: number) => pairs.some((pair) => Number(pair[at]) > 12);
   if (pairs.length === 0) return undefined;

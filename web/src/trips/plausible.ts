@@ -1,7 +1,38 @@
 // Whether a file's usual trip could have happened: crates/trips/src/import/plausible.rs.
 
 import { t } from "../ui/language.ts";
-import { type Trip, hourlyPay } from "./trip.ts";
+import { amount } from "./amount.ts";
+import { type Recipe, answerTo } from "./recipe.ts";
+import { type Table, filled, orNaN } from "./table.ts";
+import { type Trip, hourlyPay, pay, wallClock } from "./trip.ts";
+import { most, says } from "./words.ts";
+
+export const MOST_AT_ONCE = 4;
+const SHIFT_S = 90 * 60;
+
+/** The refusal of a table that itself counts several trips in its usual row. */
+export function countsShifts(table: Table, { guessed, count_column }: Recipe): string | undefined {
+  const areSeveral = (cell: string) => orNaN(() => amount(cell, "count")) > 2;
+  if (!guessed || !count_column || !most(filled(table, count_column), areSeveral)) return undefined;
+  return t(
+    "its rows are shifts or days, since {0} counts several trips in each. The pool takes a row for each trip",
+    count_column,
+  );
+}
+
+/** Whether a driver's own rows are as long as shifts, or are called so, and the driver has not said that they are trips. */
+export function mayBeShifts(recipe: Recipe, trips: Trip[]): boolean {
+  const isCalledSo = [recipe.fields.started_at, recipe.fields.duration_s].some((it) => says(it?.column, "shift"));
+  const looksSo = !!recipe.guessed && (isCalledSo || most(trips, (trip) => trip.duration_s >= SHIFT_S));
+  return !(answerTo(recipe, "rows_are_trips") ?? !looksSo);
+}
+
+/** Why the driver should look at a trip again, though it is just as the file has it. */
+export function oddity(trip: Trip): string | undefined {
+  if (wallClock(trip).getTime() > Date.now() + 86_400_000) return t("it is in the future");
+  if (hourlyPay(trip) > 30_000 && pay(trip) > 10_000) return t("it pays over $300 an hour");
+  return trip.duration_s > 6 * 3600 ? t("it lasts over 6 hours") : undefined;
+}
 
 export function median(numbers: number[]): number {
   return [...numbers].sort((a, b) => a - b)[(numbers.length - 1) >> 1];

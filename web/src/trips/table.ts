@@ -2,16 +2,25 @@
 
 import Papa from "papaparse";
 import { t } from "../ui/language.ts";
+import { findHeader } from "./header.ts";
 import { strayQuote } from "./quoting.ts";
+import { looks } from "./words.ts";
 
+const MOST_COLUMNS = 1000;
 /** A number whose mark can only be a decimal one. */
-const FRACTION = /^\$?\d+([.,])\d\d?( ?[a-z]+)?$/;
+const FRACTION = /^\$? ?\d+([.,])\d\d?( ?[a-z]+)?$/;
 const JSON_VALUE = /"[^"\\]*(?:\\.[^"\\]*)*"|-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][+-]?\d+)?/g;
 
 export interface Table {
   file: string;
   header: string[];
+  /** Where each heading is, in lower case. */
+  positions: Map<string, number[]>;
   rows: Row[];
+  /** The rows that add up others. */
+  totals: Row[];
+  /** The rows above the header that may be more than a title. */
+  strays: number[];
   /** Where semicolons part the cells, a comma is a decimal point. */
   decimalComma: boolean;
   /** The decimal marks that its cells show. */
@@ -21,6 +30,10 @@ export interface Table {
 export interface Place {
   file: string;
   row: number;
+}
+
+export interface Skipped extends Place {
+  reason: string;
 }
 
 export interface Row {
@@ -41,43 +54,59 @@ export function attempt<T>(read: () => T): T | Unusable {
   }
 }
 
+export function orNaN(read: () => number): number {
+  const number = attempt(read);
+  return number instanceof Unusable ? NaN : number;
+}
+
+/** One with no rows yet. A column that has no heading is called by its number. */
+export function newTable(file: string, headings: string[]): Table {
+  if (headings.length > MOST_COLUMNS) throw new Unusable(t("it has over {0} columns", String(MOST_COLUMNS)));
+  const header = headings.map((name, at) => name || `column ${at + 1}`);
+  const positions = new Map<string, number[]>(header.map((name) => [name.toLowerCase(), []]));
+  header.forEach((name, at) => positions.get(name.toLowerCase())!.push(at));
+  return { file, header, positions, rows: [], totals: [], strays: [], decimalComma: false, marks: "" };
+}
+
 export function parseTable(file: string, whole: string): Table {
   const text = whole.trim();
   return /^[[{]/.test(text) ? fromJson(file, text) : fromCsv(file, whole);
 }
 
-export const find = (table: Table, column: string) =>
-  table.header.findIndex((name) => name.toLowerCase() === column.toLowerCase());
+const positionsOf = (table: Table, column: string) => table.positions.get(column.toLowerCase()) ?? [];
 
-export function checkSingle({ header }: Table, column: string) {
-  if (header.filter((name) => name.toLowerCase() === column.toLowerCase()).length > 1)
-    throw new Unusable(t("there are two columns named {0}", column));
+export const find = (table: Table, column: string) => positionsOf(table, column)[0] ?? -1;
+
+/** Empty if there is no such column. */
+export const cellAt = (table: Table, row: Row, column = "") => row.cells[find(table, column)] ?? "";
+
+/** The rows that have figures, and are not among `rows`. */
+export const skippedOf = ({ file, strays, totals }: Table): Skipped[] => [
+  ...strays.map((row) => ({ file, row, reason: t("it is above the headings") })),
+  ...totals.map(({ place }) => ({ ...place, reason: t("it is a row of totals") })),
+];
+
+export function checkSingle(table: Table, column: string) {
+  if (positionsOf(table, column).length > 1) throw new Unusable(t("there are two columns named {0}", column));
 }
 
 /** Whether the table leaves it open what this mark means in such as 4.800. */
 export const doubts = ({ decimalComma, marks }: Table, mark: string) => (decimalComma ? marks !== mark : marks === ",");
 
-/** A column's cells, without the empty ones. */
-export function filled(table: Table, column: string): string[] {
-  const at = find(table, column);
-  return table.rows.map(({ cells }) => cells[at]).filter(Boolean);
-}
+/** The cells under a heading, without the empty ones. */
+export const filled = (table: Table, column: string): string[] =>
+  positionsOf(table, column).flatMap((at) => table.rows.map(({ cells }) => cells[at]).filter(Boolean));
 
 export function checkWidth({ header }: Table, { cells }: Row) {
   if (cells.length === header.length) return;
   throw new Unusable(t("it has {0} cells, and the header has {1}", cells.length, header.length));
 }
 
-/** The one that the header has most of, outside quotes. */
-function separator(text: string): string {
-  const header = text.split("\n", 1)[0].replace(/"[^"]*"?/g, "");
-  return [",", ";", "\t", "|"].reduce((best, it) => (header.split(it).length > header.split(best).length ? it : best));
-}
-
 function fromCsv(file: string, whole: string): Table {
-  const text = whole.replace(/\r\n?/g, "\n").replace(/^\ufeff+/, "");
-  const delimiter = separator(text.trim());
-  const line = strayQuote(text, delimiter);
+  const titled = whole.replace(/\r\n?/g, "\n").replace(/^\ufeff+/, "");
+  const { offset, rowsAbove, strays, separator: delimiter } = findHeader(titled);
+  const text = titled.slice(offset);
+  const line = strayQuote(titled.slice(0, offset).replace(/[^\n]/g, "") + text, delimiter);
   if (line) {
     throw new Unusable(
       t(
@@ -86,11 +115,32 @@ function fromCsv(file: string, whole: string): Table {
       ),
     );
   }
-  const [header = [], ...rows] = Papa.parse<string[]>(`${text}\n`, { delimiter, newline: "\n" })
-    .data.map((row) => row.map((cell) => cell.trim()))
-    .filter((row) => row.some(Boolean));
-  const marks = [...new Set(rows.flat().map((cell) => FRACTION.exec(cell)?.[1]))].join("");
-  return { file, header, rows: numbered(file, 2, rows), decimalComma: delimiter === ";", marks };
+  const { data } = Papa.parse<string[]>(`${text}\n`, { delimiter, newline: "\n" });
+  const [header = [], ...rows] = data.map((row) => row.map((cell) => cell.trim()));
+  const table = { ...newTable(file, header), strays, decimalComma: delimiter === ";" };
+  const marks = new Set<string | undefined>();
+  rows.forEach((cells, index) => {
+    const row = rowsAbove + 2 + index;
+    if (cells.length === header.length && cells.every((cell, at) => cell === header[at])) return;
+    const headings = new Set(cells.map((cell) => find(table, cell)).filter((at) => at >= 0));
+    if (headings.size >= 3 && !cells.some((cell) => looks(cell, "digit")))
+      throw new Unusable(t("row {0} has other headings. Put each table in a file of its own", String(row)));
+    cells.forEach((cell) => marks.add(FRACTION.exec(cell)?.[1]));
+    push(table, row, cells);
+  });
+  return { ...table, marks: [...marks].join("") };
+}
+
+function push(table: Table, row: number, written: string[]) {
+  const cells = written.map(cleaned);
+  const rows = cells.some((cell) => looks(cell, "total")) ? table.totals : table.rows;
+  if (cells.some(Boolean)) rows.push({ place: { file: table.file, row }, cells });
+}
+
+/** A cell with plain spaces, and without the ways in which people write that there is nothing. */
+function cleaned(written: string): string {
+  const cell = written.replace(/[\u00a0\u2009\u202f]/g, " ");
+  return looks(cell, "nothing") ? "" : looks(cell, "accountants_zero") ? "$0" : cell;
 }
 
 function fromJson(file: string, text: string): Table {
@@ -102,8 +152,15 @@ function fromJson(file: string, text: string): Table {
     throw new Unusable(t("it is not a JSON list of activities"));
   }
   const header = [...new Set(items.flatMap((item) => [...item.keys()]))].sort();
-  const rows = items.map((item) => header.map((name) => item.get(name) ?? ""));
-  return { file, header, rows: numbered(file, 1, rows), decimalComma: false, marks: "" };
+  const table = newTable(file, header);
+  items.forEach((item, index) =>
+    push(
+      table,
+      index + 1,
+      header.map((name) => item.get(name) ?? ""),
+    ),
+  );
+  return table;
 }
 
 /** Numbers are put in quotes, so that they keep their digits and meet no float. Half a character is no text. */
@@ -117,9 +174,6 @@ function byName(values: [string, string][]): Map<string, string> {
   if (named.size < values.length) throw new SyntaxError("two values have one name");
   return named;
 }
-
-const numbered = (file: string, first: number, rows: string[][]): Row[] =>
-  rows.map((cells, index) => ({ place: { file, row: first + index }, cells }));
 
 /** Each value within an object, under a name such as `income.pay`. */
 function flatten(name: string, value: unknown): [string, string][] {

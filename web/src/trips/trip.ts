@@ -24,6 +24,10 @@ export interface Trip {
   shortest_leg_s?: number;
   /** Nor this: whether its platform is the driver's word, and not the file's. */
   is_platform_told?: boolean;
+  /** Nor whether it is from the driver's own notes. */
+  is_typed?: boolean;
+  /** Nor the seconds from its start to the other times of its row that could be taken for the start. */
+  other_starts?: number[];
 }
 
 export const pay = (trip: Trip) => trip.base_pay_cents + trip.tip_cents + trip.bonus_cents;

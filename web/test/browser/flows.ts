@@ -104,7 +104,7 @@ export function flows(stage: Stage, language: string, [city, otherCity]: string[
       await page.getByRole("combobox", { name, exact: true }).selectOption(`value ${value}`);
     }
     await see(page, "$18.25");
-    await page.getByText(t("{0} {0|row|rows} cannot be used", 1)).click();
+    await see(page, t("{0} {0|row|rows} cannot be used", 1));
     await see(page, t("the pay is not in US dollars"));
     await look(page, "table");
     await contribute(page, 2);

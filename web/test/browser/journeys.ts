@@ -88,8 +88,8 @@ export function journeys(stage: Stage) {
       const chosen = () => page.locator(":focus option:checked").textContent();
       while (!(await chosen())?.startsWith(option)) await page.keyboard.press("ArrowDown");
     }
-    await keyboard(page, "5 rows cannot be used", "Enter");
-    await see(page, 'Row 7: Earned: "9,50" is not a number');
+    await see(page, "5 rows cannot be used");
+    await see(page, 'Row 8: Earned: "9,50" is not a number');
     await inspect(page, "desktop-mapping");
     await keyboard(page, "Contribute 4 trips", "Enter");
     await page.locator(":focus", { hasText: "4 trips saved" }).waitFor();

@@ -10,15 +10,17 @@ const TIMES = split(
   "2024-03-10 02:30|2024-11-03 01:30|2024-11-03T06:30:00.5Z|2024-06-01T10:00:00-05:00|2024-06-01 10:00 utc|" +
     "2024-06-01T10:00:00.123456789+0545|2024-06-01T10:00+15:00|2024-06-01T10:00-00:00|2024-06-01 24:00|2024-02-30 10:00|" +
     "2024-06-01 10:00:60|6/1/24 7:00 PM|13/1/2024 7:5|1.6.2024 19:00|6-13-2024, 0:10 a.m.|2009-12-31 23:59|2042-01-01 00:00|" +
-    "0000-01-01 00:00|9999-12-31 23:59Z|1:10|12:50|1:50|11:59 pm|25:00|0:00:01|10:20 UTC|2024/6/1 10:00|today",
+    "0000-01-01 00:00|9999-12-31 23:59Z|1:10|12:50|1:50|11:59 pm|25:00|0:00:01|10:20 UTC|2024/6/1 10:00|today|" +
+    "5pm|5.30 p|Sun, June 2nd, 2024 at 5:05\u202fPM|2-Jun-24 10:00|2 de junio de 2024 10:00|Fri 6/14/2024 9 AM|Juny 2 2024 1:00",
 );
 const NUMBERS = split(
   "0|0.005|0.9949999999999999|1e1|-5|+5|$12.50|US$ 5|€6,00|25 zł|25 PLN|15%|4.800|4,800|0,500|10,50|1.234,5|1,234.50|1.2,5|.5|5.|" +
-    "12 min 30 s|1h 5m|16:55|0:12:00|3 km|2 leagues|5 cents|999999999999|1310.715|1.0000000000000000009|٣|NaN|null",
+    "12 min 30 s|1h 5m|16:55|0:12:00|3 km|2 leagues|5 cents|999999999999|1310.715|1.0000000000000000009|٣|NaN|null|" +
+    "$-|-|none|$ 16.00|(2.00)|-$1|1 hr 5 min|Total",
 );
 const WORDS = split(
   "Chicago|new york|New-York|İzmir|LYFT|amazon_flex|USD|usd|EUR|constructor|__proto__|completed|Completed|rideshare|" +
-    "America/Chicago|america/new_york|US/Central|UTC|CST|Central|Europe/Nowhere|+05:00|miles|KM|ß|a;b|a,b|two\nlines",
+    "America/Chicago|america/new_york|US/Central|UTC|CST|Central|Europe/Nowhere|+05:00|miles|KM|ß|a;b|a,b|Declined|Chicago, IL|two\nlines",
 );
 const DEBRIS = [...'""""\n\n\r,,;\t \0\ufeff\u0085\u00a0\u2028\\{}[]:.-0179é😀', "\r\n", '""', "\\ud83d", "\\u0041"];
 
@@ -34,6 +36,8 @@ const EXTRAS: [string[], string[]][] = [
   [split("Date|Fecha"), split("2024-11-03|6/13/2024|13.06.2024")],
   [split("Currency|Moneda|App|City"), split("USD||lyft|chicago")],
   [split("Note||Time to pickup"), split("|5 min|fine")],
+  [split("Peak pay|Total|Tolls|Hours|Deliveries|Rating|Base|Wait|Order #"), split("0|1|2|")],
+  [split("Status|Cancelled|Service|Type|Arrived|Time accepted"), split("Completed|done|done|no|food|10:05|")],
 ];
 const FIXTURES = [
   ["argyle.json"],
@@ -49,7 +53,7 @@ export class Odd {
   constructor(private state: number) {}
 
   /** Some files, and what their driver says of them. */
-  next(): { files: Picked[]; fields: object } {
+  next(): { files: Picked[]; fields: object; answer?: string } {
     const texts = this.chance(0.5) ? [["trips.csv", this.table()]] : this.pick(FIXTURES).map(this.swapCells);
     const files = texts.map(([name, text]) => ({ name, bytes: this.damage(Buffer.from(this.litter(text))) }));
     const zone = this.chance(0.9) ? { zone: this.pick(["America/Chicago", "America/New_York"]) } : {};
@@ -61,7 +65,11 @@ export class Odd {
       currency: { value: "usd" },
       pay_has_tips: { value: this.pick(["yes", "no"]) },
     };
-    return { files: this.chance(0.15) ? [this.zip(files)] : files, fields };
+    return {
+      files: this.chance(0.15) ? [this.zip(files)] : files,
+      fields,
+      answer: this.pick(["add", "add", "ignore", "ignore", undefined]),
+    };
   }
 
   private table(): string {

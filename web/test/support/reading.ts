@@ -3,8 +3,9 @@
 import expected from "../../../crates/trips/tests/exports/expected.json";
 import type { RowFormat } from "../../src/saving/row.ts";
 import type { Export } from "../../src/trips/export.ts";
-import { sourceOf } from "../../src/trips/guess.ts";
-import { type Field, type Recipe, type Source, amended } from "../../src/trips/recipe.ts";
+import { type Field, type Recipe, withSource } from "../../src/trips/recipe.ts";
+import type { Source } from "../../src/trips/source.ts";
+import { added, ignoring, mapped } from "../../src/trips/telling.ts";
 import vectors from "../../vectors.json";
 
 const { cities, platforms } = expected;
@@ -12,11 +13,12 @@ const { cities, platforms } = expected;
 export const schema = { cities, platforms, row: vectors.terms.row as unknown as RowFormat };
 
 /** An export's recipe, with what its driver says of each field. */
-export function told(opened: Export, fields: object): Recipe {
-  let recipe = opened.recipe;
-  for (const [field, said] of Object.entries(fields) as [Field, Source][]) {
-    const known = said.column ? sourceOf(opened.table, field, said.column) : recipe.fields[field];
-    recipe = amended(recipe, field, { ...known, ...said });
+export function told({ table, recipe: known }: Export, fields: object, ignored: string[] = []): Recipe {
+  let recipe = ignored.reduce(ignoring, known);
+  for (const [field, { plus = [], ...said }] of Object.entries(fields) as [Field, Source][]) {
+    if (said.column) recipe = mapped(recipe, table, field, said.column);
+    recipe = withSource(recipe, field, { ...recipe.fields[field], ...said });
+    for (const part of plus) recipe = added(recipe, table, field, part);
   }
   return recipe;
 }

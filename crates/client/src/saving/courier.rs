@@ -23,7 +23,8 @@ use super::draft::Draft;
 use super::links::Links;
 use super::receipts::Receipts;
 use super::securing::Securing;
-use super::tag::{Standing, Tag};
+use super::sifting::{Overlaps, Sent, Standing};
+use super::tag::Tag;
 use super::{Driver, Filing, MAX_ROWS, Recall, Refusal};
 use crate::wire::Secured;
 use crate::{Client, lock, now_ms};
@@ -58,6 +59,9 @@ pub enum ContributeError {
     /// It has this many new trips, which with their padding are over [`MAX_ROWS`].
     #[error("{0} new trips are too many for one contribution; send 100,000 at most")]
     TooLarge(usize),
+    /// The driver must say whether the trips at these indices are other work than some that are saved.
+    #[error("{} trips may have been sent before", .0.len())]
+    InDoubt(Vec<usize>),
     /// t+1 members refuse it, so at least one honest member does.
     #[error("the committee refuses it: {0}")]
     Refused(Refusal),
@@ -84,7 +88,7 @@ impl Courier {
     /// Saves, all together or not at all, those of `trips` that the driver has not sent before. It waits for as long as the
     /// committee or the log is out of reach. It may be dropped, and tried again from any device, at any moment.
     pub async fn contribute(&self, driver: &mut Driver, trips: Vec<Trip>) -> Result<Receipt, ContributeError> {
-        Ok(self.contribute_from(driver, trips, &Origin::Columns).await?.0)
+        Ok(self.contribute_from(driver, trips, &Origin::Columns, &Overlaps::Unattended).await?.0)
     }
 
     /// The same for any kind of file. It also gives the indices of the trips that it has left out because the driver has
@@ -94,11 +98,12 @@ impl Courier {
         driver: &mut Driver,
         trips: Vec<Trip>,
         origin: &Origin,
+        overlaps: &Overlaps,
     ) -> Result<(Receipt, Vec<usize>), ContributeError> {
         loop {
             let era = self.enter(driver);
             let attempt = async {
-                let (receipt, left_out) = self.have_saved(driver, &trips, origin).await?;
+                let (receipt, left_out) = self.have_saved(driver, &trips, origin, overlaps).await?;
                 self.secure(driver, Secured { era, position: receipt.position }).await;
                 Ok((receipt, left_out))
             };
@@ -147,6 +152,7 @@ impl Courier {
         driver: &mut Driver,
         trips: &[Trip],
         origin: &Origin,
+        overlaps: &Overlaps,
     ) -> Result<(Receipt, Vec<usize>), ContributeError> {
         let format = self.client.replica().format(None);
         trips.iter().try_for_each(|trip| format.schema().check(trip)).map_err(ContributeError::Trip)?;
@@ -154,6 +160,8 @@ impl Courier {
         let tagged = |(index, trip)| (index, (driver.tag(format.schema(), &trip, origin, index), trip));
         let trips = trips.iter().cloned().enumerate().map(tagged);
         let (indices, trips): (Vec<_>, Vec<_>) = trips.filter(|(_, (tag, _))| seen.insert(*tag)).unzip();
+        let sent = |(index, &(tag, _)): (usize, &(Tag, Trip))| Sent { index, tag, traits: origin.traits(index) };
+        let file = Vec::from_iter(indices.into_iter().zip(&trips).map(sent));
         let (pseudonym, replica) = (driver.pseudonym(), self.client.replica());
         loop {
             let seated = |current: &Arc<Snapshot>| {
@@ -171,9 +179,9 @@ impl Courier {
             let _window = self.window(partition, trips.len()).await;
             tokio::select! {
                 biased;
-                outcome = self.save(partition, &committee, driver, &trips) => {
-                    let rivals = indices.iter().zip(driver.sift(&trips)).filter(|it| matches!(it.1, Standing::Rival(_)));
-                    return Ok((outcome?, rivals.map(|it| *it.0).collect()));
+                outcome = self.save(partition, &committee, driver, &trips, &file, overlaps) => {
+                    let rivals = file.iter().zip(driver.sift(&file, overlaps)).filter(|it| matches!(it.1, Standing::Rival(_)));
+                    return Ok((outcome?, rivals.map(|it| it.0.index).collect()));
                 }
                 () = replica.until(reseated) => {}
             }
@@ -268,6 +276,8 @@ impl Courier {
         committee: &Committee,
         driver: &mut Driver,
         trips: &[(Tag, Trip)],
+        file: &[Sent<'_>],
+        overlaps: &Overlaps,
     ) -> Result<Receipt, ContributeError> {
         let (replica, mut new_trips, mut own) = (self.client.replica(), 0, None);
         // Whether the state is known to be later than this call: by an upload of its own, or else by a mark.
@@ -278,7 +288,17 @@ impl Courier {
             if current.state.exclusions().is_revoked(&driver.pseudonym()) {
                 return Err(ContributeError::Refused(Refusal::Revoked));
             }
-            let standings = driver.sift(trips);
+            let standings = driver.sift(file, overlaps);
+            let doubtful = file.iter().zip(&standings).filter(|it| matches!(it.1, Standing::Doubtful(_)));
+            let doubtful = Vec::from_iter(doubtful.map(|it| it.0.index));
+            if !doubtful.is_empty() {
+                // The trips that they resemble may just have been withdrawn.
+                if std::mem::replace(&mut is_current, true) {
+                    return Err(ContributeError::InDoubt(doubtful));
+                }
+                self.client.catch_up().await;
+                continue;
+            }
             let new: Vec<_> = trips.iter().zip(&standings).filter(|it| *it.1 == Standing::New).map(|it| it.0).collect();
             if new.is_empty() {
                 let positions = BTreeSet::from_iter(standings.into_iter().filter_map(Standing::place));

@@ -12,7 +12,8 @@ use ledgerline_ledger::{Enrolment, Era, Exclusions, Partition, Position};
 use ledgerline_query::{Origin, Schema, Trip};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
-use super::tag::{Standing, Tag, sift, tag};
+use super::sifting::{Overlaps, Sent, Standing, sift};
+use super::tag::{Tag, tag};
 use super::{Filing, TAG_BYTES};
 
 const PADDING: Tag = [0; TAG_BYTES];
@@ -73,8 +74,8 @@ impl Driver {
     }
 
     /// Which of a file's trips are new.
-    pub(super) fn sift(&self, trips: &[(Tag, Trip)]) -> Vec<Standing<Position>> {
-        sift(&self.saved, &Vec::from_iter(trips.iter().map(|(tag, _)| *tag)))
+    pub(super) fn sift(&self, file: &[Sent], overlaps: &Overlaps) -> Vec<Standing<Position>> {
+        sift(&self.saved, file, overlaps)
     }
 
     /// The tags of an upload of `rows` rows, as its papers have them.

@@ -9,6 +9,7 @@ mod links;
 mod papers;
 mod receipts;
 mod securing;
+mod sifting;
 mod tag;
 #[cfg(test)]
 mod vectors;
@@ -17,3 +18,4 @@ pub use self::calls::{Fate, FetchPapers, Filing, Inquire, Introduce, Offer, Reca
 pub use self::courier::{ContributeError, Courier, Receipt};
 pub use self::driver::Driver;
 pub use self::papers::{DRIVERS_ROWS, DRIVERS_UPLOADS, MAX_ROWS, Manifest, PIECE, Papers, TAG_BYTES};
+pub use self::sifting::Overlaps;

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use regex_lite::Regex;
 use serde::Deserialize;
 
-use super::{embedded, pattern};
+use super::{Table, embedded, pattern};
 
 #[derive(Deserialize)]
 pub struct Unit {
@@ -21,10 +21,17 @@ pub struct Unit {
 static UNITS: LazyLock<HashMap<String, Vec<Unit>>> =
     LazyLock::new(|| embedded(include_str!("../../recipes/units.json")));
 static DECIMAL: LazyLock<Regex> =
-    LazyLock::new(|| pattern(r"^\$?([1-9]\d{0,2}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$"));
+    LazyLock::new(|| pattern(r"^([1-9]\d{0,2}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$"));
 static WITH_UNITS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^([$\d.,]+ ?[a-z]+ ?)+$"));
 static WITH_UNIT: LazyLock<Regex> = LazyLock::new(|| pattern(r"([$\d.,]+) ?([a-z]+)"));
 static STOPWATCH: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d{1,3}(:[0-5]\d){1,2}$"));
+static DECIMAL_COMMA: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[^.]*(\.\d{3})*,\d+\D*$"));
+/// A number whose one mark could part the thousands or the fraction.
+static EITHER_MARK: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?:^|[^\d.,])[1-9]\d{0,2}([.,])\d{3}(?:$|[^\d.,])"));
+static DOLLAR_SIGN: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r"(?i)^(?:(?:US ?)?\$|USD) *([\d.,]+)$|^([\d.,]+) ?\$$"));
+/// With a minus, or in an accountant's brackets.
+static NEGATIVE: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\$?) *(?:[-−]([^()]+)|\(([^()]+)\))$"));
 
 pub fn units_of(field: &str) -> &'static [Unit] {
     field.rsplit('_').next().and_then(|kind| UNITS.get(kind)).map_or(&[], Vec::as_slice)
@@ -40,6 +47,33 @@ pub fn amount(text: &str, field: &str, unit: Option<&str>) -> Result<u128, Strin
         Some(parts) => parts.iter().map(|(number, unit)| convert(number, field, Some(unit))).sum(),
         None => convert(text, field, unit),
     }
+}
+
+/// A value that the driver has set is in its field's unit, unless it names another. 2.00 was hardly meant as cents.
+pub fn stand_in(text: &str, field: &str) -> Result<u128, String> {
+    let unit = text.starts_with('$').then_some("dollars");
+    if field.ends_with("_cents") && text.contains('.') && unit.is_none() && own_parts(text, field, None).is_none() {
+        return Err(format!("\"{text}\" is not a whole number"));
+    }
+    amount(text, field, unit)
+}
+
+/// A cell's amount, by the decimal mark of its table.
+pub fn amount_in(table: &Table, text: &str, field: &str, unit: Option<&str>) -> Result<u128, String> {
+    let mark = EITHER_MARK.captures(text).map(|it| it[1].to_owned());
+    if mark.is_some_and(|mark| table.doubts(&mark)) {
+        return Err(format!("\"{text}\" could be thousands, or a fraction"));
+    }
+    if table.decimal_comma && DECIMAL_COMMA.is_match(text) {
+        return amount(&text.replace('.', "").replacen(',', ".", 1), field, unit);
+    }
+    amount(text, field, unit)
+}
+
+/// The same for a cell that may be negative.
+pub fn signed_in(table: &Table, text: &str, field: &str, unit: Option<&str>) -> Result<i128, String> {
+    let sign = if NEGATIVE.is_match(text) { -1 } else { 1 };
+    Ok(sign * amount_in(table, &NEGATIVE.replace(text, "$1$2$3"), field, unit)? as i128)
 }
 
 /// The numbers of a text that names its own units, each with its unit. 16:55 needs `unit` to say what the 16 is.
@@ -59,7 +93,10 @@ pub fn own_parts(text: &str, field: &str, unit: Option<&str>) -> Option<Vec<(Str
 }
 
 fn convert(text: &str, field: &str, unit: Option<&str>) -> Result<u128, String> {
-    let parts = DECIMAL.captures(text).map(|it| (it[1].replace(',', ""), it.get(2).map_or("", |it| it.as_str())));
+    let bare = DOLLAR_SIGN.replace(text, "$1$2");
+    // A dollar sign outranks a heading, and is no unit of time or distance.
+    let unit = if bare == text { unit } else { Some("dollars") };
+    let parts = DECIMAL.captures(&bare).map(|it| (it[1].replace(',', ""), it.get(2).map_or("", |it| it.as_str())));
     let digits = parts.and_then(|(whole, part)| Some(((whole + part).parse::<u128>().ok()?, part.len() as u32)));
     let (digits, places) = digits.ok_or_else(|| format!("\"{text}\" is not a number of zero or more"))?;
     let (times, over) = match unit {

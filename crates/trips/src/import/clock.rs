@@ -8,14 +8,22 @@ use ledgerline_query::Timestamp;
 use regex_lite::Regex;
 
 use super::pattern;
+use super::words::CELLS;
 
 static TIME: LazyLock<Regex> = LazyLock::new(|| {
     pattern(r"(?i)^((?:19[7-9]|20\d)\d-\d\d-\d\d)[T ](\d\d:\d\d)(:[0-5]\d(?:\.\d{1,9})?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$")
 });
 
 static LOOSE: LazyLock<Regex> = LazyLock::new(|| {
-    pattern(r"(?i)^(\d{1,4})[/.-](\d\d?)[/.-](\d{1,4}),? (\d\d?):(\d\d?)(:\d\d)? ?(?:([AP])\.? ?M\.?)?$")
+    pattern(r"(?i)^(\d{1,4})[/.-](\d\d?)[/.-](\d{1,4}),? (\d\d?):(\d\d?)(:\d\d)? ?(?:([AP])\.? ?M?\.?)?$")
 });
+
+static REWRITES: LazyLock<Vec<(Regex, &str)>> =
+    LazyLock::new(|| CELLS.rewrites.iter().map(|(from, to)| (pattern(from), to.as_str())).collect());
+static NAMED_MONTH: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d\d?) ([a-z]{3,}) (\d{4}|\d\d)([ ,]|$)"));
+static CLOCK: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r"(?:^|\dt|\d,? )(\d\d?):(\d\d?)(?::(\d\d))? ?(?:([ap])\.? ?m?\.?$)?"));
+static DATELESS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d\d?:"));
 
 /// No clock is further from UTC.
 const MAX_OFFSET_MINUTES: i64 = 14 * 60;
@@ -113,9 +121,39 @@ fn read(text: &str, order: Order) -> Result<(NaiveDateTime, Option<i64>), String
     parse().ok_or_else(|| format!("\"{text}\" is not a date and time, such as 2024-03-01 17:30"))
 }
 
+/// A date or a time in figures: "Wed, Dec 16, 2026 at 5pm" is "2026-12-16 5:00 p".
+pub fn respelt(text: &str) -> String {
+    let rewrite = |text: String, (from, to): &(Regex, &str)| from.replace_all(&text, *to).into_owned();
+    if TIME.is_match(text) {
+        return text.to_lowercase();
+    }
+    let text = REWRITES.iter().fold(text.to_lowercase(), rewrite);
+    let numbered = NAMED_MONTH.captures(&text).and_then(|parts| {
+        let month = 1 + CELLS.months.iter().position(|names| names.iter().any(|it| it.starts_with(&parts[2])))?;
+        let century = if parts[3].len() == 2 { "20" } else { "" };
+        Some(format!("{century}{}-{month}-{}{}", &parts[3], &parts[1], &text[parts.get(3)?.end()..]))
+    });
+    numbered.unwrap_or(text)
+}
+
+/// Whether it is a time of day alone.
+pub fn is_dateless(text: &str) -> bool {
+    DATELESS.is_match(text) || DATELESS.is_match(&respelt(text))
+}
+
+/// The seconds since midnight, whatever the date and the zone.
+pub fn time_of_day(text: &str) -> Option<i64> {
+    let text = respelt(text);
+    let parts = CLOCK.captures(&text)?;
+    let number = |at| parts.get(at).and_then(|it| it.as_str().parse().ok()).unwrap_or(0);
+    let hour = parts.get(4).map_or(number(1), |half| number(1) % 12 + 12 * i64::from(half.as_str() == "p"));
+    Some(3600 * hour + 60 * number(2) + number(3))
+}
+
 /// Rewrites such as 6/1/24 7:00 PM.
 fn year_first(text: &str, order: Order) -> Option<String> {
-    let parts = LOOSE.captures(text)?;
+    let text = respelt(text);
+    let parts = LOOSE.captures(&text)?;
     let (year, month, day) = match (&parts[1], &parts[2], &parts[3]) {
         (year, month, day) if year.len() == 4 || order == Order::Year => (year, month, day),
         (day, month, year) if order == Order::Day => (year, month, day),

@@ -5,8 +5,9 @@ use std::io::{Cursor, Read};
 use zip::ZipArchive;
 use zip::result::ZipResult;
 
+use super::amount::units_of;
 use super::uber::{self, Sums};
-use super::{ImportError, Place, Recipe, Skipped, Source, Table};
+use super::{ImportError, Place, Question, Recipe, Skipped, Source, Table, unused};
 
 pub const MOST_MEGABYTES: u64 = 100;
 
@@ -63,25 +64,67 @@ impl Export {
         }
         let table = tables.pop().filter(|table| !table.rows.is_empty()).ok_or(ImportError::NoTable)?;
         let recipe = Recipe::of(&table);
-        Ok(Self { untold: recipe.clone(), recipe, table, skipped: Vec::new(), payments: None, spans: None })
+        let skipped = table.skipped().collect();
+        Ok(Self { untold: recipe.clone(), recipe, table, skipped, payments: None, spans: None })
     }
 
     /// Adds what the driver says of a field to the recipe: its column, its value, its unit or its zone.
     pub fn tell(&mut self, field: String, said: Source) -> Result<(), ImportError> {
         if let Some(column) = &said.column {
             self.table.find(column).ok_or_else(|| ImportError::MissingColumn(column.clone()))?;
-            self.recipe.free(column, &field);
+            self.recipe.free(column, Some(&field));
             self.recipe.retract_length(column, &field);
         }
         let mapped = said.column.map(|column| Source::of(&self.table, &field, &column));
-        let source = self.recipe.fields.entry(field).or_default();
+        // What an empty status means depends on its column.
+        let is_status = field == "status";
+        let source = self.recipe.fields.entry(field.clone()).or_default();
         if let Some(mapped) = mapped {
-            *source = Source { value: source.value.take(), ..mapped };
+            let Source { value, zone, zone_column, .. } = std::mem::take(source);
+            let zone = if zone_column.is_some() { zone } else { mapped.zone.clone() };
+            let value = if is_status { mapped.value.clone() } else { value };
+            *source = Source { value, zone, zone_column, is_told: true, ..mapped };
         }
         source.value = said.value.or(source.value.take());
         source.unit = said.unit.or(source.unit.take());
         source.zone = said.zone.or(source.zone.take());
+        said.plus.into_iter().try_for_each(|part| self.add(&field, part))
+    }
+
+    fn add(&mut self, field: &str, said: Source) -> Result<(), ImportError> {
+        let column = said.column.unwrap_or_default();
+        self.table.find(&column).ok_or_else(|| ImportError::MissingColumn(column.clone()))?;
+        if units_of(field).is_empty() || field == "surge_pct" {
+            return Err(ImportError::NoSum(field.into()));
+        }
+        self.recipe.free(&column, None);
+        // Time is added to a trip's length however that is known, and an end is not asked to give way to it.
+        let field = if field == "duration_s" && self.recipe.column("ended_at").is_some() { "added_s" } else { field };
+        if field == "added_s" && self.recipe.column("ended_at").is_some() {
+            self.recipe.fields.retain(|name, source| name != field || source.is_told);
+        }
+        let part = Source::of(&self.table, field, &column);
+        let unit = said.unit.or(part.unit.clone());
+        self.recipe.add(field, Source { unit, is_subtracted: said.is_subtracted, is_told: true, ..part });
         Ok(())
+    }
+
+    /// Leaves a column unread, on the driver's word.
+    pub fn ignore(&mut self, column: &str) -> Result<(), ImportError> {
+        self.table.find(column).ok_or_else(|| ImportError::MissingColumn(column.into()))?;
+        self.recipe.free(column, None);
+        self.recipe.ignored.push(column.into());
+        Ok(())
+    }
+
+    /// The columns that nothing reads, but for those that the driver has said to ignore.
+    pub fn unused(&self) -> Vec<&String> {
+        unused::unused(&self.table, &self.recipe)
+    }
+
+    /// Those of them that could change a trip.
+    pub fn questions(&self) -> Vec<Question> {
+        unused::questions(&self.table, &self.recipe)
     }
 }
 

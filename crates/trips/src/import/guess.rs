@@ -1,87 +1,83 @@
 //! What a table's headings and cells say of themselves. A unit that they do not give is never assumed, but for dollars
 //! rather than cents.
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use regex_lite::Regex;
-use serde::Deserialize;
 
-use super::amount::{own_parts, unit_called, units_of};
-use super::clock::Order;
-use super::recipe::{Check, NOT_DOLLARS, Recipe, Source};
-use super::row::amount_in;
-use super::{Table, embedded, pattern};
+use super::amount::{amount_in, own_parts, unit_called, units_of};
+use super::clock::{Order, respelt, time_of_day};
+use super::recipe::{Check, NOT_DOLLARS, Recipe};
+use super::words::{HEADINGS, is_completed, is_rate, looks, most, names_other_money, says, usual_name, words};
+use super::{Source, Table, pattern, totals};
 use crate::columns::is_currency;
 
-#[derive(Deserialize)]
-struct Headings {
-    /// Each field in turn takes a column that is still free, by the first of its patterns that fits any. `{unit}` stands for
-    /// the names of its units.
-    fields: Vec<(String, Vec<String>)>,
-    /// A field that would count as none is asked for instead, if a free column mentions it.
-    mentions: HashMap<String, String>,
-    /// Fits the heading of the seconds beyond a duration's minutes, and also that of the whole duration.
-    bare_seconds: String,
-    /// Fits the heading of a share or a rate.
-    no_money: String,
-    /// The codes, names and signs of other currencies.
-    other_money: String,
-}
-
-static HEADINGS: LazyLock<Headings> = LazyLock::new(|| embedded(include_str!("../../recipes/headings.json")));
-static OTHER_MONEY: LazyLock<Regex> = LazyLock::new(|| pattern(&format!("(^| )({})( |$)", HEADINGS.other_money)));
-static NO_MONEY: LazyLock<Regex> = LazyLock::new(|| pattern(&HEADINGS.no_money));
-static BARE_SECONDS: LazyLock<Regex> = LazyLock::new(|| pattern(&HEADINGS.bare_seconds));
-static HUMP: LazyLock<Regex> = LazyLock::new(|| pattern("([a-z])([A-Z])"));
-static WORD: LazyLock<Regex> = LazyLock::new(|| pattern("[a-z0-9à-ž]+|[%$£¥฿₠-₿]"));
 static LOCAL_TIME: LazyLock<Regex> = LazyLock::new(|| pattern(r":\d\d(\.\d+)? ?[+-](0[1-9]|1\d):?\d\d$"));
 static YEAR_LAST: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d\d?)[/.-](\d\d?)[/.-]"));
 static SHORT_YEAR_FIRST: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[1-9]\d[/.-]\d\d?[/.-]\d\d?(\D|$)"));
-
-/// A heading as lower-case words: "TripDistance (km)" is "trip distance km".
-pub fn words(heading: &str) -> String {
-    let parted = HUMP.replace_all(heading, "$1 $2").to_lowercase();
-    WORD.find_iter(&parted).map(|it| it.as_str()).collect::<Vec<_>>().join(" ")
-}
-
-pub fn names_other_money(text: &str) -> bool {
-    OTHER_MONEY.is_match(&words(text))
-}
-
-/// Whether a heading says that its times are not on the driver's clock.
-pub fn names_utc(heading: &str) -> bool {
-    words(heading).split(' ').any(|word| word == "utc" || word == "gmt")
-}
 
 /// Adds to a recipe each column whose heading leaves no doubt. A field that is in doubt is left for the driver to give.
 pub fn guess(table: &Table, mut recipe: Recipe) -> Recipe {
     let mut free: Vec<_> = table.header.iter().collect();
     for (field, patterns) in &HEADINGS.fields {
-        // A table's own duration often leaves out the drive to the pickup, and its two times do not.
-        if matches!(field.as_str(), "duration_s" | "added_s") && recipe.column("ended_at").is_some() {
+        let by_pattern = Vec::from_iter(patterns.iter().map(|it| fitting(table, field, it, &free)));
+        if field == "started_at" {
+            recipe.other_starts = by_pattern.concat();
+        }
+        let mut columns = by_pattern.into_iter().find(|it| !it.is_empty()).unwrap_or_default();
+        if let [column] = &columns[..]
+            && !(field == "added_s" && has_mostly_minutes(table, column, |_| true))
+        {
+            let source = Source::of(table, field, column);
+            let value = recipe.fields.remove(field).and_then(|it| it.value).or(source.value.clone());
+            recipe.fields.insert(field.clone(), Source { value, ..source });
+            free.retain(|&it| it != column);
             continue;
         }
-        if field == "added_s" {
-            free.retain(|column| !is_whole_duration(table, column));
+        if columns.is_empty() && matches!(field.as_str(), "tip_cents" | "bonus_cents") {
+            columns = free.iter().filter(|it| says(it, field)).map(|&it| it.clone()).collect();
         }
-        let columns = patterns.iter().map(|it| fitting(field, it, &free)).find(|it| !it.is_empty()).unwrap_or_default();
-        let is_mentioned = HEADINGS.mentions.get(field).is_some_and(|it| !fitting(field, it, &free).is_empty());
-        if let [column] = columns[..]
-            && !(field == "added_s" && is_in_doubt(table, column))
+        // No value for one of these answers for its columns, so each is asked about by itself.
+        if !columns.is_empty() && !matches!(field.as_str(), "status" | "total_cents" | "city" | "platform" | "service")
         {
-            let value = recipe.fields.remove(field).and_then(|it| it.value);
-            recipe.fields.insert(field.clone(), Source { value, guessed: true, ..Source::of(table, field, column) });
-            free.retain(|&it| it != column);
-        } else if !columns.is_empty() || is_mentioned {
-            recipe.fields.insert(field.clone(), Source::default());
+            recipe.fields.insert(field.clone(), Source { candidates: columns, ..Source::default() });
         }
     }
     if recipe.column("base_pay_cents").is_some_and(|column| words(column).ends_with(" usd")) {
         recipe.fields.entry("currency".into()).or_insert(Source { value: Some("usd".into()), ..Source::default() });
     }
+    if let Some(start) = recipe.fields.get_mut("started_at") {
+        let has_zones = |it: &&String| says(it, "zone") && most(&table.filled(it), |cell| cell.contains('/'));
+        start.zone_column = free.iter().copied().find(has_zones).cloned();
+    }
     recipe.checks = currency_checks(table);
-    recipe
+    add_hours(table, &mut recipe, &free);
+    with_parts_of_total(table, &recipe, &free).unwrap_or(recipe)
+}
+
+/// Whole hours beside fewer than 60 minutes are one length.
+fn add_hours(table: &Table, recipe: &mut Recipe, free: &[&String]) {
+    let are_below =
+        |column: &str, limit| table.filled(column).iter().all(|it| it.parse().is_ok_and(|it: u8| it < limit));
+    let minutes = recipe.fields.get("duration_s").filter(|it| it.unit.as_deref() == Some("minutes"));
+    if minutes.and_then(|it| it.column.as_ref()).is_some_and(|column| are_below(column, 60))
+        && let Some(hours) = free.iter().find(|it| says(it, "hours") && are_below(it, 24))
+    {
+        recipe.add("duration_s", Source::of(table, "duration_s", hours));
+    }
+}
+
+/// The recipe with every other column of tips or incentives, if the table's own totals bear that out.
+fn with_parts_of_total(table: &Table, recipe: &Recipe, free: &[&String]) -> Option<Recipe> {
+    let mut fuller = recipe.clone();
+    for column in free.iter().filter(|it| !is_rate(it)) {
+        let field = if says(column, "tip_cents") { "tip_cents" } else { "bonus_cents" };
+        if says(column, "tip_cents") || says(column, "incentive") {
+            fuller.add(field, Source::of(table, field, column));
+        }
+    }
+    totals::all_add_up(table, &fuller).then_some(fuller)
 }
 
 /// These stay, whatever the driver then says of the currency.
@@ -94,60 +90,83 @@ pub(super) fn currency_checks(table: &Table) -> Vec<Check> {
     table.header.iter().filter(|it| is_currency(it)).map(check).collect()
 }
 
-/// Whether a column of bare seconds has too many to be those beyond the minutes. A number that cannot be read does not
-/// count against it: its row is then listed, and not saved short.
-fn is_whole_duration(table: &Table, column: &str) -> bool {
-    has_mostly_minutes(table, column, |cell| !cell.contains(|it: char| it.is_ascii_digit()))
-}
-
-/// Whether it would have too many, were such numbers counted against it.
-fn is_in_doubt(table: &Table, column: &str) -> bool {
-    has_mostly_minutes(table, column, |_| true)
-}
-
+/// Whether a column of bare seconds has too many to be those beyond the minutes.
 fn has_mostly_minutes(table: &Table, column: &str, if_unread: fn(&str) -> bool) -> bool {
-    let cells = if BARE_SECONDS.is_match(&words(column)) { table.filled(column) } else { Vec::new() };
     let is_unfit =
-        |cell: &str| amount_in(table, cell, "added_s", Some("seconds")).map_or(if_unread(cell), |it| it >= 60);
-    2 * cells.iter().filter(|cell| is_unfit(cell)).count() > cells.len()
+        |cell: &&str| amount_in(table, cell, "added_s", Some("seconds")).map_or(if_unread(cell), |it| it >= 60);
+    says(column, "bare_seconds") && most(&table.filled(column), is_unfit)
 }
 
-/// The headings that fit one of a field's patterns. One in another currency gives way to any that is not.
-fn fitting<'a>(field: &str, text: &str, headings: &[&'a String]) -> Vec<&'a String> {
+/// The columns that fit one of a field's patterns. One in another currency gives way to any that is not.
+fn fitting(table: &Table, field: &str, text: &str, headings: &[&String]) -> Vec<String> {
     let mut units = Vec::from_iter(units_of(field).iter().flat_map(|unit| &unit.words).map(String::as_str));
     if field.ends_with("_cents") {
         units.extend([r"us|\$", &HEADINGS.other_money]);
     }
     let fits = pattern(&text.replace("{unit}", &units.join("|")));
-    let fitting = headings.iter().copied().filter(|it| fits.is_match(&words(it)));
-    let (foreign, others): (Vec<_>, Vec<_>) = fitting.partition(|it| names_other_money(it));
-    if others.is_empty() { foreign } else { others }
+    let fitting = headings.iter().copied().filter(|it| fits.is_match(&words(it)) && could_give(table, field, it));
+    let (foreign, others): (Vec<_>, Vec<_>) = fitting.cloned().partition(|it| names_other_money(it));
+    if others.is_empty() && field != "total_cents" { foreign } else { others }
+}
+
+/// Whether a column's cells are of a field's kind. Under "Dropoff" there may be times, or streets.
+fn could_give(table: &Table, field: &str, column: &str) -> bool {
+    let cells = table.filled(column);
+    match field {
+        "ended_at" => cells.iter().any(|it| time_of_day(it).is_some()),
+        "started_at" => cells.iter().any(|it| time_of_day(it).is_some() || looks(it, "figures")),
+        "started_on" | "total_cents" => cells.iter().any(|it| looks(it, "digit")),
+        "status" => !cells.is_empty() && cells.iter().all(|it| is_completed(column, it).is_some()),
+        "service" => !cells.is_empty() && cells.iter().all(|it| usual_name(field, it).is_some()),
+        // A number that cannot be read does not count against it: its row is then listed, and not saved short.
+        "added_s" => !has_mostly_minutes(table, column, |cell| !looks(cell, "digit")),
+        _ => true,
+    }
 }
 
 impl Source {
     /// A column as the source of a field, with whatever it says of its unit.
     pub fn of(table: &Table, field: &str, column: &str) -> Self {
         let cells = table.filled(column);
-        let first = cells.first().copied().unwrap_or_default();
-        let unit = match field {
-            "started_at" | "started_on" => date_order(&cells),
-            _ if units_of(field).is_empty() => None,
-            _ => Some(unit(field, column, first)),
-        };
-        let zone = (field == "started_at" && !LOCAL_TIME.is_match(first)).then(String::new);
-        Self { column: Some(column.into()), unit: unit.map(String::from), zone, ..Self::default() }
+        let mut source = Self { column: Some(column.into()), ..Self::default() };
+        match field {
+            "started_on" => source.unit = date_order(&cells).map(String::from),
+            "started_at" => {
+                source.unit = date_order(&cells).map(String::from);
+                source.zone = (!cells.first().is_some_and(|it| LOCAL_TIME.is_match(it))).then(String::new);
+                source.has_half_days = cells.iter().any(|it| looks(it, "half_day"));
+            }
+            // Some mark only the trips that fell through.
+            "status" if says(column, "undone") || cells.iter().all(|it| is_completed(column, it) == Some(false)) => {
+                source.value = Some("completed".into());
+            }
+            _ if units_of(field).is_empty() => {}
+            _ => source.unit = Some(unit(field, column, &cells).into()),
+        }
+        source
     }
 }
 
-fn unit(field: &str, heading: &str, cell: &str) -> &'static str {
-    let in_heading = words(heading).rsplit(' ').find_map(|word| unit_called(field, word));
-    let named = in_heading.or_else(|| unit_called(field, &own_parts(cell, field, None)?[0].1));
-    let is_money = field.ends_with("_cents") && !NO_MONEY.is_match(&words(heading));
-    named.map_or(if is_money { "dollars" } else { "" }, |unit| &unit.name)
+/// The unit of a column's bare numbers, or nothing if that is open.
+fn unit(field: &str, heading: &str, cells: &[&str]) -> &'static str {
+    if let Some(unit) = words(heading).rsplit(' ').find_map(|word| unit_called(field, word)) {
+        return &unit.name;
+    }
+    if field.ends_with("_cents") {
+        return if says(heading, "no_money") || is_rate(heading) { "" } else { "dollars" };
+    }
+    let parts = Vec::from_iter(cells.iter().filter(|it| looks(it, "digit")).map(|it| own_parts(it, field, None)));
+    let units = parts.iter().flatten().flatten().filter_map(|(_, word)| unit_called(field, word));
+    let named = BTreeSet::from_iter(units.map(|unit| unit.name.as_str()));
+    // Beside "20 min" a bare 15 is minutes. Beside "1 hr" it is hardly hours.
+    let is_plain =
+        parts.iter().all(Option::is_some) || named.len() == 1 && (named.contains("minutes") || field.ends_with("_m"));
+    named.first().filter(|_| is_plain).unwrap_or(&"")
 }
 
 /// Empty unless the dates allow just one order. A default could be overturned by a longer file, which would then count twice.
 pub fn date_order(cells: &[&str]) -> Option<&'static str> {
+    let cells = Vec::from_iter(cells.iter().map(|cell| respelt(cell)));
     let pairs: Vec<_> = cells.iter().filter_map(|cell| YEAR_LAST.captures(cell)).collect();
     let beyond = |at: usize| pairs.iter().any(|pair| pair[at].parse().is_ok_and(|it: u8| it > 12));
     let may_be_years = cells.iter().filter(|cell| SHORT_YEAR_FIRST.is_match(cell)).count() == pairs.len();

@@ -11,8 +11,12 @@ mod guess;
 mod plausible;
 mod recipe;
 mod row;
+mod source;
 mod table;
+mod totals;
 mod uber;
+mod unused;
+mod words;
 
 use std::collections::HashSet;
 
@@ -22,12 +26,16 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::export::{Export, File};
-pub(crate) use self::guess::words;
-pub use self::recipe::{Recipe, Source};
+pub use self::plausible::oddity;
+pub use self::recipe::Recipe;
 use self::row::RowReader;
-pub use self::row::slug;
+pub use self::source::Source;
 pub use self::table::{Place, Table};
+pub use self::totals::dollars;
 pub use self::uber::Sums;
+pub use self::unused::Question;
+pub use self::words::slug;
+pub(crate) use self::words::words;
 use crate::StrayQuote;
 
 /// Why nothing can be read from an export.
@@ -46,7 +54,11 @@ pub enum ImportError {
     Zip,
     #[error("its tables are over {} MB", export::MOST_MEGABYTES)]
     TooLarge,
-    #[error("it holds no table of trips. Save a spreadsheet as CSV first")]
+    #[error("it has over {} columns", table::MOST_COLUMNS)]
+    TooWide,
+    #[error("row {0} has other headings. Put each table in a file of its own")]
+    OtherHeadings(usize),
+    #[error("it holds no table of trips. Save a spreadsheet as CSV first, in UTF-8")]
     NoTable,
     #[error("it has several tables, and is not Uber's. Choose one at a time")]
     Several,
@@ -66,6 +78,20 @@ pub enum ImportError {
     MissingColumn(String),
     #[error("it does not give {}", .0.join(", "))]
     Unmapped(Vec<String>),
+    #[error("{0} is not an amount that columns can be added to")]
+    NoSum(String),
+    #[error("it is not known what to do with {}", Vec::from_iter(.0.iter().map(|it| it.column.as_str())).join(", "))]
+    Unused(Vec<Question>),
+    #[error("in row {row}, {column} is {stated}, but the pay, the tip and the bonus come to {found}")]
+    Total { row: usize, column: String, stated: String, found: String },
+    #[error(
+        "row {row} gives {stated} as the total of {column}, but the rows above it come to {found}. Correct it, or delete that row"
+    )]
+    Sum { row: usize, column: String, stated: String, found: String },
+    #[error("its rows are shifts or days, since {0} counts several trips in each. The pool takes a row for each trip")]
+    Shifts(String),
+    #[error("its rows look like shifts or days. The pool takes a row for each trip")]
+    MayBeShifts,
 }
 
 /// What an export holds.
@@ -107,8 +133,16 @@ pub struct Skipped {
 
 /// Reads every row, unless something has yet to be said about them or the trips make no sense.
 pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError> {
-    let Export { table, recipe, skipped, payments, spans, untold } = export;
+    let Export { table, recipe, skipped, payments, spans, .. } = export;
+    if recipe.guessed {
+        plausible::check_counts(table, recipe)?;
+    }
     recipe.check(table)?;
+    let questions = export.questions();
+    if !questions.is_empty() {
+        return Err(ImportError::Unused(questions));
+    }
+    totals::check_columns(table, recipe)?;
     let mut imported = Imported { skipped: skipped.clone(), ..Imported::default() };
     let (mut used, mut seen) = (Vec::new(), HashSet::new());
     for (index, row) in table.rows.iter().enumerate() {
@@ -116,6 +150,12 @@ pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError>
         let once = |trip: Trip| if seen.insert(trip.clone()) { Ok(trip) } else { Err("it repeats another row".into()) };
         match (RowReader { table, row, recipe }).trip(schema).and_then(once) {
             Ok(trip) => {
+                totals::check_row(
+                    table,
+                    recipe,
+                    row,
+                    (trip.base_pay_cents + trip.tip_cents + trip.bonus_cents).into(),
+                )?;
                 imported.places.push(places);
                 imported.trips.push(trip);
                 used.push(index);
@@ -125,22 +165,30 @@ pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError>
             }
         }
     }
-    // A trip that rests on the driver's word may come again with another word, and so is known by its time, as an export's is.
-    let traits = |(&index, trip): (&usize, &Trip)| {
-        let stated = RowReader { table, row: &table.rows[index], recipe: untold };
-        let span = spans.as_ref().map(|spans| &spans[index]);
-        (!recipe.own_columns || stated.trip(schema).as_ref() != Ok(trip)).then(|| Traits {
-            span_s: span.map_or(trip.duration_s, |it| it.seconds),
-            shortest_leg_s: span.and_then(|it| it.shortest_leg_s),
-            is_platform_told: stated.platform(schema) != Some(&trip.platform),
-        })
-    };
+    let traits = |(&index, trip)| traits(export, schema, index, trip);
     imported.origin = Origin::Export { traits: used.iter().zip(&imported.trips).map(traits).collect() };
     imported.skipped.sort_by(|a, b| a.place.cmp(&b.place));
     imported.payments = payments
         .as_ref()
         .map(|(all, by_row)| Payments { all: *all, imported: used.iter().map(|&index| by_row[index]).sum() });
-    plausible::doubt(&imported.trips).map_or(Ok(imported), |why| Err(ImportError::Implausible(why)))
+    if let Some(why) = plausible::doubt(&imported.trips) {
+        return Err(ImportError::Implausible(why));
+    }
+    if plausible::may_be_shifts(recipe, &imported.trips) { Err(ImportError::MayBeShifts) } else { Ok(imported) }
+}
+
+/// A trip that rests on the driver's word may come again with another word, and so is known by its time, as an export's is.
+fn traits(export: &Export, schema: &Schema, index: usize, trip: &Trip) -> Option<Traits> {
+    let Export { table, recipe, spans, untold, .. } = export;
+    let stated = RowReader { table, row: &table.rows[index], recipe: untold };
+    let span = spans.as_ref().map(|spans| &spans[index]);
+    (!recipe.own_columns || stated.trip(schema).as_ref() != Ok(trip)).then(|| Traits {
+        span_s: span.map_or(trip.duration_s, |it| it.seconds),
+        shortest_leg_s: span.and_then(|it| it.shortest_leg_s),
+        is_platform_told: stated.platform(schema) != Some(&trip.platform),
+        is_typed: recipe.guessed,
+        other_starts: RowReader { recipe, ..stated }.other_starts(trip.started_at),
+    })
 }
 
 fn embedded<T: DeserializeOwned>(json: &str) -> T {

@@ -3,6 +3,40 @@
 
 use ledgerline_query::Trip;
 
+use super::amount::amount;
+use super::words::{most, says};
+use super::{ImportError, Recipe, Table};
+
+/// No more orders or riders than these are carried together.
+pub const MOST_AT_ONCE: u128 = 4;
+/// Few drivers' usual trip is as long, and few shifts are shorter.
+const SHIFT_S: u32 = 90 * 60;
+
+/// Refuses a table that itself counts several trips in its usual row.
+pub fn check_counts(table: &Table, recipe: &Recipe) -> Result<(), ImportError> {
+    let are_several = |it: &&String| most(&table.filled(it), |cell| amount(cell, "count", None).is_ok_and(|it| it > 2));
+    recipe.count_column.as_ref().filter(are_several).map_or(Ok(()), |column| Err(ImportError::Shifts(column.clone())))
+}
+
+/// Whether a driver's own rows are as long as shifts, or are called so, and the driver has not said that they are trips.
+pub fn may_be_shifts(recipe: &Recipe, trips: &[Trip]) -> bool {
+    let is_called_so =
+        ["started_at", "duration_s"].iter().filter_map(|it| recipe.column(it)).any(|it| says(it, "shift"));
+    let looks_so = recipe.guessed && (is_called_so || most(trips, |trip| trip.duration_s >= SHIFT_S));
+    recipe.answer("rows_are_trips").map_or(looks_so, |are_trips| !are_trips)
+}
+
+/// Why the driver should look at a trip again, though it is just as the file has it. `now_s` is the Unix time.
+pub fn oddity(trip: &Trip, now_s: i64) -> Option<&'static str> {
+    if trip.started_at.local().and_utc().timestamp() > now_s + 86_400 {
+        Some("it is in the future")
+    } else if trip.hourly_pay() > 30_000 && trip.base_pay_cents + trip.tip_cents + trip.bonus_cents > 10_000 {
+        Some("it pays over $300 an hour")
+    } else {
+        (trip.duration_s > 6 * 3600).then_some("it lasts over 6 hours")
+    }
+}
+
 /// Why these trips must not be sent, if there is a reason.
 pub fn doubt(trips: &[Trip]) -> Option<String> {
     let usual = |of: fn(&Trip) -> Option<u64>| {

@@ -4,18 +4,21 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
-use super::clock::Order;
+use super::clock::{Order, is_dateless};
 use super::guess::{currency_checks, date_order, guess};
-use super::{ImportError, Table, embedded};
+use super::words::{looks, most, says};
+use super::{ImportError, Source, Table, embedded, totals};
 use crate::columns::{COLUMNS, STARTED_AT};
 
 /// The first whose marks a table has is taken.
 const MARKED: [&str; 2] = [include_str!("../../recipes/canonical.json"), include_str!("../../recipes/argyle.json")];
 
 /// Beside a trip's own fields and its `currency`, a recipe may give: the date, where `started_at` is only a time of day;
-/// the end, in place of `duration_s`; and time that the duration leaves out, such as the drive to the pickup. A guessed
-/// recipe with a column of tips must also say, yes or no, whether the column of pay includes them.
-const OPTIONAL: [&str; 4] = ["started_on", "ended_at", "added_s", "pay_has_tips"];
+/// the end, in place of `duration_s`; time that the duration leaves out, such as the drive to the pickup; whether the trip
+/// was completed; and all that it earned, as a check.
+const OPTIONAL: [&str; 5] = ["started_on", "ended_at", "added_s", "status", "total_cents"];
+/// What a driver may have to answer with yes or no.
+const ANSWERS: [&str; 3] = ["pay_has_tips", "pay_has_bonus", "rows_are_trips"];
 
 pub(super) const NOT_DOLLARS: &str = "the pay is not in US dollars";
 
@@ -38,6 +41,20 @@ pub struct Recipe {
     marks: Vec<String>,
     #[serde(default)]
     pub(super) checks: Vec<Check>,
+    /// A pattern for the columns that may be asked about. The others are known not to matter.
+    #[serde(default)]
+    pub(super) asked: String,
+    /// The columns that are to be left unread.
+    #[serde(default)]
+    pub(super) ignored: Vec<String>,
+    /// The start and the end of a row's shift. A row that lasts from one to the other is that shift.
+    pub(super) shift_columns: Option<[String; 2]>,
+    /// The column that says how many trips a row stands for.
+    #[serde(skip)]
+    pub(super) count_column: Option<String>,
+    /// The columns that another reading of the file may have taken for the start.
+    #[serde(default)]
+    pub(super) other_starts: Vec<String>,
     /// By the field's name.
     pub fields: BTreeMap<String, Source>,
     /// The cooperative's names for the file's cities, platforms and services, where they differ.
@@ -53,73 +70,84 @@ pub(super) struct Check {
     pub otherwise: String,
 }
 
-/// Where one field comes from. With neither a column nor a value, the driver has yet to say.
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Source {
-    /// The column that has it.
-    pub column: Option<String>,
-    /// What stands in where there is no column, or the cell is empty. It is in the field's own unit, and not in `unit`.
-    pub value: Option<String>,
-    /// One of `recipes/units.json`. Without any, a number must be whole. Empty while the driver has yet to say.
-    pub unit: Option<String>,
-    /// The column that names each row's unit.
-    pub unit_column: Option<String>,
-    /// A cell that contains the first of a pair is read as the second.
-    pub words: Vec<(String, String)>,
-    /// What a cell is read as if it contains none of those.
-    pub unmatched: Option<String>,
-    /// The time zone, such as America/Chicago. Empty while the driver has yet to say.
-    pub zone: Option<String>,
-    /// The column that names each row's time zone.
-    pub zone_column: Option<String>,
-    /// The column with the same moment in UTC. The time's own offset is then ignored.
-    pub utc_column: Option<String>,
-    /// Whether the column was found by its heading alone.
-    #[serde(skip)]
-    pub guessed: bool,
-}
-
 impl Recipe {
     /// The recipe for a table, which may yet lack some fields.
     pub(super) fn of(table: &Table) -> Self {
         let known =
             MARKED.into_iter().map(embedded::<Self>).find(|it| it.marks.iter().all(|mark| table.find(mark).is_some()));
-        let Some(mut recipe) = known else { return guess(table, Self::other()) };
-        if recipe.own_columns {
-            recipe.checks = currency_checks(table);
-        }
-        let start = recipe.fields.entry("started_at".into()).or_default();
-        start.unit = start.column.as_ref().and_then(|column| date_order(&table.filled(column))).map(String::from);
-        if start.zone_column.as_ref().is_some_and(|zones| table.filled(zones).len() < table.rows.len()) {
-            start.zone = Some(String::new());
+        let mut recipe = known.map_or_else(|| guess(table, Self::other()), |known| known.fitted(table));
+        recipe.count_column = table.header.iter().find(|it| says(it, "count")).cloned();
+        if let Some(start) = recipe.fields.get_mut("started_at")
+            && let Some(zones) = &start.zone_column
+        {
+            start.zone = (table.filled(zones).len() < table.rows.len()).then(String::new);
         }
         recipe
+    }
+
+    /// A known recipe, without the columns that only other editions of its export have.
+    fn fitted(mut self, table: &Table) -> Self {
+        for source in self.fields.values_mut() {
+            while source.column.as_ref().is_some_and(|it| table.find(it).is_none()) && !source.or.is_empty() {
+                source.column = Some(source.or.remove(0));
+            }
+        }
+        self.fields
+            .retain(|field, it| !OPTIONAL.contains(&field.as_str()) || it.columns().any(|it| table.find(it).is_some()));
+        if self.own_columns {
+            self.checks = currency_checks(table);
+        }
+        let start = self.fields.entry("started_at".into()).or_default();
+        start.unit = start.column.as_ref().and_then(|column| date_order(&table.filled(column))).map(String::from);
+        self
     }
 
     fn other() -> Self {
         embedded(include_str!("../../recipes/other.json"))
     }
 
-    /// Takes back the guess that a column gives some field other than this one.
-    pub(super) fn free(&mut self, column: &str, field: &str) {
-        let has_it =
-            |source: &Source| source.column.as_ref().is_some_and(|it| it.to_lowercase() == column.to_lowercase());
-        let Some((other, _)) = self.fields.iter().find(|(name, it)| self.guessed && *name != field && has_it(it))
-        else {
-            return;
-        };
-        let other = other.clone();
-        self.fields.remove(&other);
-        self.fields.extend(Self::other().fields.remove_entry(&other));
+    /// Takes back whatever was guessed or said of a column, unless it is the one of `field`.
+    pub(super) fn free(&mut self, column: &str, field: Option<&str>) {
+        let is_it = |other: &String| other.to_lowercase() == column.to_lowercase();
+        self.ignored.retain(|it| !is_it(it));
+        self.count_column.take_if(|it| is_it(it));
+        let (mut usual, is_loose) = (Self::other().fields, self.guessed || field.is_none());
+        self.fields.retain(|name, source| {
+            source.plus.retain(|part| !part.column.as_ref().is_some_and(is_it));
+            if !is_loose || Some(name.as_str()) == field || !source.column.as_ref().is_some_and(is_it) {
+                return true;
+            }
+            usual
+                .remove(name)
+                .map(|usual| *source = Source { plus: std::mem::take(&mut source.plus), ..usual })
+                .is_some()
+        });
+    }
+
+    /// Adds a column to a field, which may have had none.
+    pub(super) fn add(&mut self, field: &str, part: Source) {
+        let source = self.fields.entry(field.into()).or_default();
+        if source.column.is_some() || part.is_subtracted {
+            source.plus.push(part);
+        } else {
+            let value = source.value.take().or_else(|| Self::other().fields.remove(field)?.value);
+            *source = Source { value, plus: std::mem::take(&mut source.plus), ..part };
+        }
     }
 
     /// Another duration may or may not include the time that was guessed as to be added, so that is asked.
     pub(super) fn retract_length(&mut self, column: &str, field: &str) {
         let is_other = self.column(field).is_none_or(|it| it.to_lowercase() != column.to_lowercase());
-        if let Some(added) = self.fields.get_mut("added_s").filter(|it| it.guessed && is_other && field == "duration_s")
+        if let Some(added) = self
+            .fields
+            .get_mut("added_s")
+            .filter(|it| !it.is_told && it.column.is_some() && is_other && field == "duration_s")
         {
-            *added = Source { value: added.value.take(), ..Source::default() };
+            *added = Source {
+                value: added.value.take(),
+                candidates: added.columns().cloned().collect(),
+                ..Source::default()
+            };
         }
     }
 
@@ -131,8 +159,8 @@ impl Recipe {
         self.fields.get(field)?.column.as_deref()
     }
 
-    pub(super) fn pay_has_tips(&self) -> Option<bool> {
-        let said = self.fields.get("pay_has_tips")?.value.as_deref()?;
+    pub(super) fn answer(&self, question: &str) -> Option<bool> {
+        let said = self.fields.get(question)?.value.as_deref()?;
         ["yes", "no"].contains(&said).then_some(said == "yes")
     }
 
@@ -140,21 +168,49 @@ impl Recipe {
         self.fields.get(field).is_some_and(|it| it.column.is_some() || it.value.is_some())
     }
 
+    /// Whether a field is a length that no row needs, since an end gives all of it.
+    pub fn is_outranked(&self, table: &Table, field: &str) -> bool {
+        let is_told = |field| self.fields.get(field).is_some_and(|it| it.is_told);
+        if !matches!(field, "duration_s" | "added_s") || is_told(field) || is_told("duration_s") {
+            return false;
+        }
+        let is_filled =
+            |field, row| self.fields.get(field).is_some_and(|it| it.parts().any(|it| !it.cell(table, row).is_empty()));
+        self.column("ended_at").is_some()
+            && table.rows.iter().all(|row| is_filled("ended_at", row) || !is_filled(field, row))
+    }
+
+    /// Those of `pay_has_tips` and `pay_has_bonus` that matter, and that neither the table nor the driver has settled.
+    fn open_answers(&self, table: &Table) -> Vec<&'static str> {
+        let pay_says = |what| self.column("base_pay_cents").is_some_and(|it| says(it, what));
+        if !self.guessed || pay_says("base") || totals::all_add_up(table, self) {
+            return Vec::new();
+        }
+        let has_any = |field| {
+            let columns = self.fields.get(field).into_iter().flat_map(Source::columns);
+            columns.flat_map(|it| table.filled(it)).any(|cell| !looks(cell, "zero"))
+        };
+        let may_be_total = self.answer("pay_has_tips") != Some(false) || pay_says("total");
+        let asked = [("pay_has_tips", has_any("tip_cents")), ("pay_has_bonus", may_be_total && has_any("bonus_cents"))];
+        asked.into_iter().filter(|&(name, matters)| matters && self.answer(name).is_none()).map(|it| it.0).collect()
+    }
+
     /// Whether it has a source for every field, and the table has every column that it cannot do without.
     pub(super) fn check(&self, table: &Table) -> Result<(), ImportError> {
         let needed = [&COLUMNS[STARTED_AT..], &["currency"]].concat();
-        let is_known = |name: &str| needed.contains(&name) || OPTIONAL.contains(&name);
+        let is_known = |name: &str| needed.contains(&name) || OPTIONAL.contains(&name) || ANSWERS.contains(&name);
         if let Some(unknown) = self.fields.keys().find(|name| !is_known(name)) {
             return Err(ImportError::UnknownField(unknown.clone()));
         }
-        let is_mapped = |field| self.has(field) || (field == "duration_s" && self.column("ended_at").is_some());
-        let in_doubt = OPTIONAL.into_iter().filter(|&field| self.fields.contains_key(field));
+        let is_mapped = |field| self.has(field) || self.is_outranked(table, field);
+        let lacks_dates = self.column("started_at").is_some_and(|it| most(&table.filled(it), |it| is_dateless(it)));
+        let in_doubt =
+            OPTIONAL.into_iter().filter(|&it| self.fields.contains_key(it) || it == "started_on" && lacks_dates);
         let wanted = needed.into_iter().chain(in_doubt);
         let mut unsaid: Vec<_> = wanted.filter(|&field| !is_mapped(field)).map(String::from).collect();
-        if self.guessed && self.column("tip_cents").is_some() && self.pay_has_tips().is_none() {
-            unsaid.push("pay_has_tips (yes or no)".into());
-        }
-        for (field, source) in &self.fields {
+        unsaid.extend(self.open_answers(table).into_iter().map(|it| format!("{it} (yes or no)")));
+        let read = self.fields.iter().filter(|(field, _)| !self.is_outranked(table, field));
+        for (field, source) in read.flat_map(|(field, source)| source.parts().map(move |part| (field, part))) {
             let Some(column) = &source.column else { continue };
             if table.find(column).is_none() && source.value.is_none() {
                 return Err(ImportError::MissingColumn(column.clone()));
@@ -170,7 +226,6 @@ impl Recipe {
         if !unsaid.is_empty() {
             return Err(ImportError::Unmapped(unsaid));
         }
-        let mut columns = self.fields.values().filter_map(|source| source.column.as_deref());
-        columns.try_for_each(|column| table.check_single(column))
+        self.fields.values().flat_map(Source::columns).try_for_each(|column| table.check_single(column))
     }
 }

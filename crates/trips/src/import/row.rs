@@ -6,18 +6,18 @@ use chrono::{DateTime, Datelike, Days};
 use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip};
 use regex_lite::Regex;
 
-use super::amount::{amount, own_parts};
-use super::clock::{Hint, nears_change_of_clocks, own_offset, timestamp};
-use super::guess::{names_other_money, names_utc};
+use super::amount::{amount_in, stand_in};
+use super::clock::{Hint, is_dateless, nears_change_of_clocks, own_offset, timestamp};
+use super::guess::date_order;
+use super::plausible::MOST_AT_ONCE;
 use super::recipe::NOT_DOLLARS;
 use super::table::Row;
-use super::{Recipe, Source, Table, pattern};
+use super::words::{is_completed, looks, names_other_money, says, slug, usual_name};
+use super::{Recipe, Source, Table, pattern, totals};
 use crate::columns::with_numbers;
 
-static TIME_OF_DAY: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d\d?:"));
-static DECIMAL_COMMA: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[^.]*(\.\d{3})*,\d+\D*$"));
-/// A number whose one mark could part the thousands or the fraction.
-static EITHER_MARK: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?:^|[^\d.,])[1-9]\d{0,2}([.,])\d{3}(?:$|[^\d.,])"));
+/// What follows the date, where a spreadsheet has given it a time.
+static MIDNIGHT: LazyLock<Regex> = LazyLock::new(|| pattern(r"(T|,? )\d\d?:\d"));
 
 /// A clock of twelve hours shows a time again after so long.
 const HALF_DAY_S: u128 = 12 * 3600;
@@ -31,11 +31,7 @@ pub struct RowReader<'a> {
 impl RowReader<'_> {
     pub fn trip(&self, schema: &Schema) -> Result<Trip, String> {
         self.table.check_width(self.row)?;
-        for check in &self.recipe.checks {
-            if self.cell(Some(&check.column)).is_some_and(|cell| !check.allowed.contains(&cell.to_lowercase())) {
-                return Err(check.otherwise.clone());
-            }
-        }
+        self.check_is_trip()?;
         if !self.is_in_dollars() {
             return Err(NOT_DOLLARS.into());
         }
@@ -52,10 +48,7 @@ impl RowReader<'_> {
             || Ok(!self.text(&self.recipe.fields["rider_fare_cents"]).is_empty()),
             |it| match it {
                 Attribute::Duration => self.duration(start),
-                Attribute::BasePay if self.recipe.pay_has_tips() == Some(true) => {
-                    let pay = self.number(it)?.checked_sub(self.number(Attribute::Tip)?);
-                    pay.ok_or_else(|| "its tip is more than the pay that includes it".to_owned())
-                }
+                Attribute::BasePay => self.base_pay(),
                 _ => self.number(it),
             },
         )
@@ -67,12 +60,60 @@ impl RowReader<'_> {
         schema.platforms().get(self.choice("platform", schema.platforms()).ok()?)
     }
 
+    /// The seconds from a trip's start to the row's other times that could be taken for it.
+    pub fn other_starts(&self, start: Timestamp) -> Vec<i64> {
+        let own = self.recipe.fields["started_at"].column_in(self.table, self.row);
+        let others = self.recipe.other_starts.iter().filter(|&it| Some(it) != own);
+        let times = others.filter_map(|it| self.moment(self.filled(Some(it))?, &Source::default()).ok());
+        times.map(|time| time.local().and_utc().timestamp() - start.local().and_utc().timestamp()).collect()
+    }
+
+    fn check_is_trip(&self) -> Result<(), String> {
+        for check in &self.recipe.checks {
+            if self.cell(Some(&check.column)).is_some_and(|cell| !check.allowed.contains(&cell.to_lowercase())) {
+                return Err(check.otherwise.clone());
+            }
+        }
+        let status = |text: &str, source: &Source| {
+            is_completed(source.column.as_deref().unwrap_or_default(), self.renamed(text))
+                .ok_or_else(|| format!("it is not known whether \"{text}\" means completed"))
+        };
+        if self.recipe.has("status") && !self.field("status", status)? {
+            return Err("the trip was not completed".into());
+        }
+        let count = self.cell(self.recipe.count_column.as_ref()).and_then(|it| stand_in(it, "count").ok());
+        let is_shifts = |(field, column)| {
+            self.recipe.fields.get(field).is_some_and(|it| Some(self.text(it)) == self.filled(Some(column)))
+        };
+        let fills_shift =
+            self.recipe.shift_columns.iter().any(|it| ["started_at", "ended_at"].into_iter().zip(it).all(is_shifts));
+        if fills_shift || count > Some(MOST_AT_ONCE) { Err("it is a shift, and not one trip".into()) } else { Ok(()) }
+    }
+
+    fn base_pay(&self) -> Result<u32, String> {
+        let mut pay = self.number(Attribute::BasePay)?;
+        for (question, part, reason) in [
+            ("pay_has_tips", Attribute::Tip, "its tip is more than the pay that includes it"),
+            ("pay_has_bonus", Attribute::Bonus, "its bonus is more than the pay that includes it"),
+        ] {
+            if self.recipe.answer(question) == Some(true)
+                && totals::adds_up(self.table, self.recipe, self.row) != Some(true)
+            {
+                // A column that was added to the tip or the bonus comes on top of the pay.
+                let included = self
+                    .field(part.column(), |text, it| within(self.own_amount(part.column(), text, it)?, part, text))?;
+                pay = pay.checked_sub(included).ok_or(reason)?;
+            }
+        }
+        Ok(pay)
+    }
+
     fn cell(&self, column: Option<&String>) -> Option<&str> {
         Some(&self.row.cells[self.table.find(column?)?])
     }
 
     fn text<'a>(&'a self, source: &'a Source) -> &'a str {
-        let cell = self.cell(source.column.as_ref()).unwrap_or_default();
+        let cell = source.cell(self.table, self.row);
         let meaning = source.words.iter().find(|(word, _)| cell.to_lowercase().contains(word));
         let stand_in = if cell.is_empty() { &source.value } else { &source.unmatched };
         meaning.map(|(_, meaning)| meaning).or(stand_in.as_ref()).map_or(cell, String::as_str)
@@ -80,7 +121,7 @@ impl RowReader<'_> {
 
     fn is_in_dollars(&self) -> bool {
         let mut money =
-            self.recipe.fields.iter().filter(|(name, _)| name.ends_with("_cents")).map(|(_, source)| source);
+            self.recipe.fields.iter().filter(|(name, _)| name.ends_with("_cents")).flat_map(|(_, it)| it.parts());
         let is_other =
             |it: &Source| names_other_money(&format!("{} {}", it.column.as_deref().unwrap_or_default(), self.text(it)));
         !money.any(is_other) && self.text(&self.recipe.fields["currency"]).eq_ignore_ascii_case("usd")
@@ -93,7 +134,7 @@ impl RowReader<'_> {
             "" => Err("it is empty".to_owned()),
             text => read(text, source),
         };
-        value.map_err(|why| format!("{}: {why}", source.column.as_deref().unwrap_or(name)))
+        value.map_err(|why| format!("{}: {why}", source.column_in(self.table, self.row).map_or(name, String::as_str)))
     }
 
     fn filled(&self, column: Option<&String>) -> Option<&str> {
@@ -102,14 +143,27 @@ impl RowReader<'_> {
 
     fn start(&self) -> Result<Timestamp, String> {
         self.field("started_at", |text, source| {
-            let date = self.recipe.fields.get("started_on").and_then(|it| self.filled(it.column.as_ref()));
-            let whole = match date.and_then(|date| date.split(['T', ' ']).next()) {
-                Some(date) if TIME_OF_DAY.is_match(text) => format!("{date} {text}"),
-                _ => text.to_owned(),
-            };
-            let time = self.time(&whole, source, self.filled(source.utc_column.as_ref()))?;
+            if source.has_half_days && looks(text, "no_half_day") {
+                return Err(format!("\"{text}\" has no AM or PM, though other times have"));
+            }
+            let time = self.moment(text, source)?;
             within(time.local().year().unsigned_abs().into(), Attribute::Year, text).map(|_| time)
         })
+    }
+
+    /// A time, on the row's date unless it has its own.
+    fn moment(&self, text: &str, source: &Source) -> Result<Timestamp, String> {
+        let utc = self.filled(source.utc_column.as_ref());
+        if !self.recipe.has("started_on") || !is_dateless(text) {
+            return self.time(text, source, utc);
+        }
+        let whole = self.field("started_on", |date, dates| {
+            if dates.cell(self.table, self.row).is_empty() && date_order(&[date]) == Some("") {
+                return Err(format!("\"{date}\" could be two dates. Write it as 2024-03-01"));
+            }
+            Ok(format!("{} {text}", MIDNIGHT.split(date).next().unwrap_or(date)))
+        })?;
+        self.time(&whole, source, utc)
     }
 
     fn time(&self, text: &str, source: &Source, utc: Option<&str>) -> Result<Timestamp, String> {
@@ -121,7 +175,7 @@ impl RowReader<'_> {
             Some(0) if matches!(hint, Hint::Nothing) && !self.recipe.own_columns => {
                 Err(format!("\"{text}\" is in UTC, and the time zone is not known"))
             }
-            None if source.column.as_deref().is_some_and(names_utc) => {
+            None if source.column.as_deref().is_some_and(|it| says(it, "utc")) => {
                 Err(format!("\"{text}\" is not the time on your clock. If it is in UTC, put a Z after it"))
             }
             _ => timestamp(text, self.recipe.date_order(), hint),
@@ -130,13 +184,16 @@ impl RowReader<'_> {
 
     fn duration(&self, start: Timestamp) -> Result<u32, String> {
         let fields = &self.recipe.fields;
-        let has_end = fields.get("ended_at").is_some_and(|it| self.filled(it.column.as_ref()).is_some());
+        let has_end = fields.get("ended_at").is_some_and(|it| !it.cell(self.table, self.row).is_empty());
         // An end gives all of the length, so it outranks a guessed duration and what was guessed as to be added to that.
-        let is_mapped = fields.get("duration_s").is_some_and(|it| it.column.is_some() && !it.guessed);
+        let is_mapped = fields.get("duration_s").is_some_and(|it| it.is_told);
         let is_given = is_mapped || self.recipe.has("duration_s") && !has_end;
-        let added = fields.get("added_s").filter(|it| (is_given || !it.guessed) && !self.text(it).is_empty());
-        let added =
-            added.map_or(Ok(0), |_| self.field("added_s", |text, source| self.amount("added_s", text, source)))?;
+        let added = fields.get("added_s").filter(|it| is_given || it.is_told);
+        let added = match added {
+            Some(source) if self.text(source).is_empty() => self.with_parts("added_s", 0, source)?,
+            Some(_) => self.field("added_s", |text, source| self.amount("added_s", text, source))?,
+            None => 0,
+        };
         self.field(if is_given { "duration_s" } else { "ended_at" }, |text, source| {
             let seconds =
                 if is_given { self.amount("duration_s", text, source)? } else { self.until(start, text, source)? };
@@ -149,7 +206,7 @@ impl RowReader<'_> {
         let seconds = |time: Timestamp| DateTime::parse_from_rfc3339(&time.to_string()).map_or(0, |it| it.timestamp());
         let since =
             |text: &str| self.time(text, source, None).map(|time| u128::try_from(seconds(time) - seconds(start)).ok());
-        let (date, is_dated) = (start.local().date(), !TIME_OF_DAY.is_match(end));
+        let (date, is_dated) = (start.local().date(), !is_dateless(end));
         let length = if is_dated {
             since(end)?
         } else if let Some(length) = since(&format!("{date} {end}"))? {
@@ -168,12 +225,19 @@ impl RowReader<'_> {
         Ok(length)
     }
 
+    fn renamed<'a>(&'a self, text: &'a str) -> &'a str {
+        self.recipe.renames.get(text).map_or(text, String::as_str)
+    }
+
     fn choice(&self, name: &str, known: &[String]) -> Result<usize, String> {
         self.field(name, |text, _| {
-            let renamed = self.recipe.renames.get(text).map_or(text, String::as_str);
+            let renamed = self.renamed(text);
             let find = |wanted: &str| known.iter().position(|it| it == wanted);
             let unknown = || format!("the cooperative does not list \"{text}\"");
-            find(renamed).or_else(|| find(&slug(renamed))).ok_or_else(unknown)
+            find(renamed)
+                .or_else(|| find(&slug(renamed)))
+                .or_else(|| find(usual_name(name, renamed)?))
+                .ok_or_else(unknown)
         })
     }
 
@@ -184,32 +248,24 @@ impl RowReader<'_> {
     }
 
     fn amount(&self, field: &str, text: &str, source: &Source) -> Result<u128, String> {
-        if self.filled(source.column.as_ref()).is_none() {
-            return stand_in(text, field);
+        self.with_parts(field, self.own_amount(field, text, source)?, source)
+    }
+
+    fn own_amount(&self, field: &str, text: &str, source: &Source) -> Result<u128, String> {
+        match source.cell(self.table, self.row) {
+            "" => stand_in(text, field),
+            _ => amount_in(self.table, text, field, self.cell(source.unit_column.as_ref()).or(source.unit.as_deref())),
         }
-        amount_in(self.table, text, field, self.cell(source.unit_column.as_ref()).or(source.unit.as_deref()))
     }
-}
 
-/// A value that the driver has set is in its field's unit, unless it names another. 2.00 was hardly meant as cents.
-fn stand_in(text: &str, field: &str) -> Result<u128, String> {
-    let unit = text.starts_with('$').then_some("dollars");
-    if field.ends_with("_cents") && text.contains('.') && unit.is_none() && own_parts(text, field, None).is_none() {
-        return Err(format!("\"{text}\" is not a whole number"));
+    fn with_parts(&self, field: &str, own: u128, source: &Source) -> Result<u128, String> {
+        let term = |part: &Source| {
+            let column = part.column.as_deref().unwrap_or(field);
+            part.term(self.table, self.row, field).map_err(|why| format!("{column}: {why}"))
+        };
+        let added = source.plus.iter().map(term).sum::<Result<_, _>>()?;
+        own.checked_add_signed(added).ok_or_else(|| "it comes to less than nothing".into())
     }
-    amount(text, field, unit)
-}
-
-/// A cell's amount, by the decimal mark of its table.
-pub fn amount_in(table: &Table, text: &str, field: &str, unit: Option<&str>) -> Result<u128, String> {
-    let mark = EITHER_MARK.captures(text).map(|it| it[1].to_owned());
-    if mark.is_some_and(|mark| table.doubts(&mark)) {
-        return Err(format!("\"{text}\" could be thousands, or a fraction"));
-    }
-    if table.decimal_comma && DECIMAL_COMMA.is_match(text) {
-        return amount(&text.replace('.', "").replacen(',', ".", 1), field, unit);
-    }
-    amount(text, field, unit)
 }
 
 fn within(value: u128, attribute: Attribute, text: &str) -> Result<u32, String> {
@@ -217,10 +273,4 @@ fn within(value: u128, attribute: Attribute, text: &str) -> Result<u32, String> 
     let is_within = (min.into()..=max.into()).contains(&value);
     let direction = if value < min.into() { "less" } else { "more" };
     is_within.then_some(value as u32).ok_or_else(|| format!("\"{text}\" is {direction} than the pool takes"))
-}
-
-/// A name as the charter would spell it.
-pub fn slug(name: &str) -> String {
-    let lower = name.to_lowercase();
-    lower.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).collect::<Vec<_>>().join("-")
 }

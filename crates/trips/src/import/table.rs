@@ -1,18 +1,22 @@
 //! A file as rows of text, whether it was CSV or JSON.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::LazyLock;
 
 use regex_lite::{Captures, Regex};
 use serde::Serialize;
 use serde_json::Value;
 
-use super::{ImportError, pattern};
+use super::words::looks;
+use super::{ImportError, Skipped, pattern};
 use crate::columns::{COLUMNS, is_currency};
+use crate::header::{self, Header};
 use crate::quoting::Quoting;
 
+pub const MOST_COLUMNS: usize = 1000;
+
 /// A number whose mark can only be a decimal one.
-static FRACTION: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\$?\d+([.,])\d\d?( ?[a-z]+)?$"));
+static FRACTION: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\$? ?\d+([.,])\d\d?( ?[a-z]+)?$"));
 static JSON_VALUE: LazyLock<Regex> =
     LazyLock::new(|| pattern(r#""[^"\\]*(?:\\.[^"\\]*)*"|-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][+-]?\d+)?"#));
 
@@ -22,7 +26,13 @@ pub struct Table {
     /// The file's name, without its folder.
     pub(super) file: String,
     pub(super) header: Vec<String>,
+    /// Where each heading is, in lower case.
+    positions: HashMap<String, Vec<usize>>,
     pub(super) rows: Vec<Row>,
+    /// The rows that add up others.
+    pub(super) totals: Vec<Row>,
+    /// The rows above the header that may be more than a title.
+    strays: Vec<usize>,
     /// Where semicolons part the cells, a comma is a decimal point.
     pub(super) decimal_comma: bool,
     /// The decimal marks that its cells show.
@@ -39,18 +49,26 @@ pub struct Row {
 pub struct Place {
     /// Without its folder.
     pub file: String,
-    /// Counts from 1, with a CSV file's header and without its blank lines.
+    /// Counts from 1, as a spreadsheet does.
     pub row: usize,
 }
 
 impl Table {
+    /// One with no rows yet. A column that has no heading is called by its number.
+    pub(super) fn new(file: &str, mut header: Vec<String>) -> Self {
+        let mut positions = HashMap::<_, Vec<_>>::new();
+        for (at, name) in header.iter_mut().enumerate() {
+            if name.is_empty() {
+                *name = format!("column {}", at + 1);
+            }
+            positions.entry(name.to_lowercase()).or_default().push(at);
+        }
+        Self { file: file.into(), header, positions, ..Self::default() }
+    }
+
     /// Reads CSV with a header, or a JSON list of objects, which may be the `results` of an object.
     pub(super) fn parse(file: &str, text: &str) -> Result<Self, ImportError> {
-        if trim(text).starts_with(['[', '{']) {
-            Self::json(file, trim(text)).ok_or(ImportError::Json)
-        } else {
-            Self::csv(file, text)
-        }
+        if trim(text).starts_with(['[', '{']) { Self::json(file, trim(text)) } else { Self::csv(file, text) }
     }
 
     /// The names of the columns.
@@ -64,13 +82,30 @@ impl Table {
         2 * shared > COLUMNS.len() && !self.header.iter().any(|it| is_currency(it))
     }
 
+    fn positions(&self, column: &str) -> &[usize] {
+        self.positions.get(&column.to_lowercase()).map_or(&[], Vec::as_slice)
+    }
+
     pub(super) fn find(&self, column: &str) -> Option<usize> {
-        self.header.iter().position(|name| name.to_lowercase() == column.to_lowercase())
+        self.positions(column).first().copied()
+    }
+
+    /// Empty if there is no such column.
+    pub(super) fn cell<'a>(&self, row: &'a Row, column: &str) -> &'a str {
+        self.find(column).and_then(|at| row.cells.get(at)).map_or("", String::as_str)
     }
 
     pub(super) fn check_single(&self, column: &str) -> Result<(), ImportError> {
-        let count = self.header.iter().filter(|name| name.to_lowercase() == column.to_lowercase()).count();
-        if count > 1 { Err(ImportError::RepeatedColumn(column.into())) } else { Ok(()) }
+        if self.positions(column).len() > 1 { Err(ImportError::RepeatedColumn(column.into())) } else { Ok(()) }
+    }
+
+    /// The rows that have figures, and are not among `rows`.
+    pub(super) fn skipped(&self) -> impl Iterator<Item = Skipped> {
+        let strays = self.strays.iter().map(|&row| (row, "it is above the headings"));
+        let totals = self.totals.iter().map(|it| (it.place.row, "it is a row of totals"));
+        strays
+            .chain(totals)
+            .map(|(row, why)| Skipped { place: Place { file: self.file.clone(), row }, reason: why.into() })
     }
 
     /// Whether the table leaves it open what this mark means in such as 4.800.
@@ -78,10 +113,11 @@ impl Table {
         if self.decimal_comma { !self.marks.iter().eq([mark]) } else { self.marks.iter().eq([","]) }
     }
 
-    /// A column's cells, without the empty ones.
+    /// The cells under a heading, without the empty ones.
     pub(super) fn filled(&self, column: &str) -> Vec<&str> {
-        let at = self.find(column);
-        self.rows.iter().filter_map(|row| row.cells.get(at?)).map(String::as_str).filter(|it| !it.is_empty()).collect()
+        let cells =
+            self.positions(column).iter().flat_map(|&at| self.rows.iter().filter_map(move |row| row.cells.get(at)));
+        cells.map(String::as_str).filter(|it| !it.is_empty()).collect()
     }
 
     pub(super) fn check_width(&self, row: &Row) -> Result<(), String> {
@@ -90,52 +126,85 @@ impl Table {
     }
 
     fn csv(file: &str, whole: &str) -> Result<Self, ImportError> {
-        let text = whole.replace("\r\n", "\n").replace('\r', "\n");
-        let separator = separator(trim(&text));
-        let (text, mut quoting) = (text.trim_start_matches('\u{feff}'), Quoting::new(separator));
+        let text = whole.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
+        let Header { offset, rows_above, strays, separator } = header::find(text.as_bytes());
+        let (above, text) = text.split_at(offset);
+        let mut quoting = Quoting::new(separator);
+        quoting.take(above.replace(|it| it != '\n', "").as_bytes())?;
         quoting.take(text.as_bytes()).and_then(|()| quoting.end())?;
+        // The reader passes over an empty line, which a spreadsheet counts. With a carriage return none is empty.
+        let text = text.replace('\n', "\r\n");
         let mut builder = csv::ReaderBuilder::new();
-        let mut reader = builder.delimiter(separator).has_headers(false).flexible(true).from_reader(text.as_bytes());
-        let records = reader.records().collect::<Result<Vec<_>, _>>()?;
-        let rows = records.iter().map(|record| record.iter().map(|cell| trim(cell).to_owned()).collect::<Vec<_>>());
-        let mut rows = rows.filter(|row| row.iter().any(|cell| !cell.is_empty()));
-        let (header, rows) = (rows.next().unwrap_or_default(), numbered(file, 2, rows));
-        let cells = rows.iter().flat_map(|row| &row.cells);
-        let marks = cells.filter_map(|cell| Some(FRACTION.captures(cell)?[1].to_owned())).collect();
-        Ok(Self { file: file.into(), header, rows, decimal_comma: separator == b';', marks })
+        builder.delimiter(separator).terminator(csv::Terminator::Any(b'\n')).has_headers(false).flexible(true);
+        let cells = |record: csv::StringRecord| Vec::from_iter(record.iter().map(|it| trim(it).replace('\r', "")));
+        let mut records = builder.from_reader(text.as_bytes()).into_records().map(|record| record.map(cells));
+        let header = records.next().transpose()?.unwrap_or_default();
+        check_columns(header.len())?;
+        let mut table = Self { strays, decimal_comma: separator == b';', ..Self::new(file, header.clone()) };
+        for (row, cells) in (rows_above + 2..).zip(records) {
+            let cells = cells?;
+            let headings = BTreeSet::from_iter(cells.iter().filter_map(|cell| table.find(cell)));
+            if cells == header {
+                continue;
+            } else if headings.len() >= 3 && !cells.iter().any(|cell| looks(cell, "digit")) {
+                return Err(ImportError::OtherHeadings(row));
+            }
+            table.marks.extend(cells.iter().filter_map(|cell| Some(FRACTION.captures(cell)?[1].to_owned())));
+            table.push(row, cells);
+        }
+        Ok(table)
     }
 
-    fn json(file: &str, text: &str) -> Option<Self> {
-        // Numbers are put in quotes, so that they keep their digits and meet no float.
-        let quote = |it: &Captures| if it[0].starts_with('"') { it[0].to_owned() } else { format!("\"{}\"", &it[0]) };
-        let whole: Value = serde_json::from_str(&JSON_VALUE.replace_all(text, quote)).ok()?;
-        let by_name = |item| {
-            let values = flatten("", item);
-            let count = values.len();
-            Some(BTreeMap::from_iter(values)).filter(|named| named.len() == count)
-        };
-        let items: Vec<_> =
-            whole.get("results").unwrap_or(&whole).as_array()?.iter().map(by_name).collect::<Option<_>>()?;
-        let header = Vec::from_iter(items.iter().flat_map(|item| item.keys().cloned()).collect::<BTreeSet<_>>());
+    fn push(&mut self, row: usize, cells: Vec<String>) {
         let row =
-            |item: &BTreeMap<_, String>| header.iter().map(|it| item.get(it).cloned().unwrap_or_default()).collect();
-        Some(Self { file: file.into(), rows: numbered(file, 1, items.iter().map(row)), header, ..Self::default() })
+            Row { place: Place { file: self.file.clone(), row }, cells: cells.into_iter().map(cleaned).collect() };
+        if row.cells.iter().any(|cell| looks(cell, "total")) {
+            self.totals.push(row);
+        } else if row.cells.iter().any(|cell| !cell.is_empty()) {
+            self.rows.push(row);
+        }
     }
+
+    fn json(file: &str, text: &str) -> Result<Self, ImportError> {
+        let items = json_items(text).ok_or(ImportError::Json)?;
+        let names = BTreeSet::from_iter(items.iter().flat_map(BTreeMap::keys));
+        check_columns(names.len())?;
+        let mut table = Self::new(file, names.iter().copied().cloned().collect());
+        for (row, item) in (1..).zip(&items) {
+            table.push(row, names.iter().map(|&name| item.get(name).cloned().unwrap_or_default()).collect());
+        }
+        Ok(table)
+    }
+}
+
+fn check_columns(count: usize) -> Result<(), ImportError> {
+    if count > MOST_COLUMNS { Err(ImportError::TooWide) } else { Ok(()) }
+}
+
+/// A cell with plain spaces, and without the ways in which people write that there is nothing.
+fn cleaned(cell: String) -> String {
+    match cell.replace(['\u{a0}', '\u{2009}', '\u{202f}'], " ") {
+        cell if looks(&cell, "nothing") => String::new(),
+        cell if looks(&cell, "accountants_zero") => "$0".into(),
+        cell => cell,
+    }
+}
+
+fn json_items(text: &str) -> Option<Vec<BTreeMap<String, String>>> {
+    // Numbers are put in quotes, so that they keep their digits and meet no float.
+    let quote = |it: &Captures| if it[0].starts_with('"') { it[0].to_owned() } else { format!("\"{}\"", &it[0]) };
+    let whole: Value = serde_json::from_str(&JSON_VALUE.replace_all(text, quote)).ok()?;
+    let by_name = |item| {
+        let values = flatten("", item);
+        let count = values.len();
+        Some(BTreeMap::from_iter(values)).filter(|named| named.len() == count)
+    };
+    whole.get("results").unwrap_or(&whole).as_array()?.iter().map(by_name).collect()
 }
 
 /// As a browser trims.
 fn trim(text: &str) -> &str {
     text.trim_matches(|c: char| (c.is_whitespace() && c != '\u{85}') || c == '\u{feff}')
-}
-
-/// The one that the header has most of, outside quotes. A tie goes to the last.
-fn separator(text: &str) -> u8 {
-    let header: String = text.split('\n').next().unwrap_or_default().split('"').step_by(2).collect();
-    b"|\t;,".iter().copied().max_by_key(|&it| header.matches(char::from(it)).count()).unwrap_or(b',')
-}
-
-fn numbered(file: &str, first: usize, rows: impl Iterator<Item = Vec<String>>) -> Vec<Row> {
-    (first..).zip(rows).map(|(row, cells)| Row { place: Place { file: file.into(), row }, cells }).collect()
 }
 
 /// Each value within an object, under a name such as `income.pay`.

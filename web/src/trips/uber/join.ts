@@ -5,9 +5,19 @@ import UBER from "../../../../crates/trips/recipes/uber.json";
 import { t } from "../../ui/language.ts";
 import { amount } from "../amount.ts";
 import { nearsChangeOfClocks, wallSeconds, wallText } from "../clock.ts";
-import type { Export, Skipped, Span } from "../export.ts";
+import type { Export, Span } from "../export.ts";
 import type { Recipe } from "../recipe.ts";
-import { type Row, type Table, Unusable, attempt, checkWidth, filled } from "../table.ts";
+import {
+  type Row,
+  type Skipped,
+  type Table,
+  Unusable,
+  attempt,
+  checkWidth,
+  filled,
+  newTable,
+  skippedOf,
+} from "../table.ts";
 import { type Job, type Leg, match } from "./matching.ts";
 import { type Payment, type Sums, readPayments, total } from "./payments.ts";
 import { Sheet, signedCents } from "./sheet.ts";
@@ -32,9 +42,10 @@ export function joinUbers(tables: Table[]): Export {
   const others = tables.filter((it) => !isUbers(it) && it.rows.length > 0);
   const skipped: Skipped[] = others.map(({ file }) => ({ file, row: 1, reason }));
   const payments = readPayments(paying[0]);
+  skipped.push(...trips.flatMap(({ table }) => skippedOf(table)));
   const jobs = match(readLegs(trips, skipped), payments);
 
-  const table: Table = { file: "", header: HEADER, rows: [], decimalComma: false, marks: "" };
+  const table = newTable("", HEADER);
   const byRow: Sums[] = [];
   const spans: Span[] = [];
   let busyUntil = -Infinity;

@@ -45,9 +45,10 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
         reason: "this whole file is left out, since it lists neither Uber's trips nor its payments".into(),
     };
     let mut skipped = Vec::from_iter(tables.iter().filter(|it| !is_ubers(it) && !it.rows.is_empty()).map(other));
+    skipped.extend(trips.iter().flat_map(|sheet| sheet.table.skipped()));
     let jobs = matching::jobs(read_legs(&trips, &mut skipped), payments);
 
-    let mut table = Table { header: HEADER.split(' ').map(String::from).collect(), ..Table::default() };
+    let mut table = Table::new("", HEADER.split(' ').map(String::from).collect());
     let (mut by_row, mut spans) = (Vec::new(), Vec::new());
     let mut busy_until = i64::MIN;
     for job in &jobs {

@@ -1,0 +1,84 @@
+//! `ledgerline contribute`
+
+use std::path::PathBuf;
+
+use clap::Args;
+use ledgerline_client::saving::Overlaps;
+use ledgerline_query::Schema;
+use ledgerline_trips::import::{Imported, Place};
+use ledgerline_trips::{Reader, Run};
+
+use crate::export::{Mapping, sum_up};
+use crate::load::{Tally, deliver, learn_schema, own_loader, send, surveyed};
+use crate::{Failure, Options, Output, home};
+
+#[derive(Args)]
+pub struct Contribute {
+    /// Uber's zip (or its trips and payments files), Argyle's activities, Ledgerline's columns as CSV or Parquet, or any table
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// Your key file, as the driver's page gives it, if it is not the one in the network's folder
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// Print the file's trips, hours and pay as they would be saved, and send nothing
+    // Off by default, since it saves nothing. Use it on a new kind of file, to check the figures before any trip is sent.
+    // See journal/unused-columns.md.
+    #[arg(long)]
+    dry_run: bool,
+    /// These rows are other trips than the saved ones that they resemble, such as 4,7. Give none if there are none
+    #[arg(long, value_name = "ROWS", value_parser = rows)]
+    other_trips: Option<Rows>,
+    #[command(flatten)]
+    mapping: Mapping,
+}
+
+type Rows = std::collections::HashSet<usize>;
+
+fn rows(text: &str) -> Result<Rows, std::num::ParseIntError> {
+    text.split(',').filter(|&it| it != "none").map(|it| it.trim().parse()).collect()
+}
+
+impl Contribute {
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        let home = options.home()?;
+        let loader = own_loader(&home, self.key.clone())?;
+        if self.dry_run {
+            let schema = home::trial_schema(loader.client(), options.timeout).await;
+            return Ok(self.rehearse(&schema, options.output())?);
+        }
+        let (schema, options) = &learn_schema(&loader, options).await?;
+        let Some(Imported { trips, places, origin, .. }) = self.mapping.read(&self.files, schema, options.output())?
+        else {
+            let loader = loader.with_overlaps(self.other_trips.map_or(Overlaps::Ask, Overlaps::Others));
+            return send(options, &home, loader, &self.files[0], |path| Reader::own(path, schema)).await;
+        };
+        let loader = loader.with_overlaps(self.overlaps(&places));
+        let rows = trips.len() as u64;
+        let run = Run { driver_id: String::new(), first_row: 0, rows, trips: Ok(trips), origin };
+        let tally = Tally::new(options.output(), rows, places);
+        let (tally, holdup) = deliver(options, &home, &loader, tally, std::iter::once(run)).await;
+        Ok(tally.conclude(holdup)?)
+    }
+
+    /// What the driver has said of rows, as it applies to the trips that they make.
+    fn overlaps(&self, places: &[Vec<Place>]) -> Overlaps {
+        let Some(rows) = &self.other_trips else { return Overlaps::Ask };
+        Overlaps::Others((0..places.len()).filter(|&index| rows.contains(&places[index][0].row)).collect())
+    }
+
+    /// Reads as the real thing does, and fails where it would.
+    fn rehearse(&self, schema: &Schema, output: Output) -> Result<(), Failure> {
+        if self.mapping.read(&self.files, schema, output)?.is_some() {
+            return Ok(());
+        }
+        let file = &self.files[0];
+        surveyed(file, |path| Reader::own(path, schema), output)?;
+        let runs = Reader::own(file, schema).and_then(|runs| runs.map(|run| run?.trips).collect());
+        let runs: Vec<_> = runs.map_err(|why| Failure::BadInput(format!("{}: {why}", file.display())))?;
+        output.say("Read as Ledgerline's own columns.");
+        let trips = runs.concat();
+        sum_up(&trips, output);
+        output.record(&serde_json::json!({"event": "read", "trips": trips.len(), "skipped": 0}));
+        Ok(())
+    }
+}

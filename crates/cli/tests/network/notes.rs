@@ -1,0 +1,71 @@
+//! What `contribute` asks of a driver with a table of their own, and what it makes of the answers.
+
+use serde_json::json;
+
+use crate::harness::{Cooperative, Ran};
+use crate::trips::UNGUARDED;
+
+const SAID: &str =
+    "--timezone America/Chicago --set city=boston --set platform=lyft --set service=ride --set currency=usd";
+const OWN: &str = "started_at,city,platform,service,duration_s,wait_s,distance_m,base_pay_cents,tip_cents,bonus_cents,\
+                   rider_fare_cents,surge_pct";
+
+fn up() -> Cooperative {
+    Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"))
+}
+
+fn send(network: &Cooperative, lines: &[&str], options: &str) -> Ran {
+    let path = network.dir().join("notes.csv");
+    std::fs::write(&path, lines.join("\n")).unwrap();
+    network.run(&Vec::from_iter(["contribute", path.to_str().unwrap()].into_iter().chain(options.split_whitespace())))
+}
+
+#[test]
+fn nothing_is_saved_until_each_column_is_answered_for_and_a_dry_run_ends_as_the_real_one_does() {
+    let network = up();
+    let both =
+        |lines: &[&str], options: &str| ["--dry-run", ""].map(|dry| send(&network, lines, &format!("{options} {dry}")));
+    let figures = |ran: Ran| {
+        let line = ran.ok().into_iter().find(|it| it["event"] == "figures").unwrap();
+        json!(["trips", "duration_s", "pay_cents", "hourly_pay"].map(|name| &line[name]))
+    };
+    let table = ["Start,Minutes,Miles,Base,Cash,Fee,Tolls", "2024-06-01 12:00,20,3,10,5,2,4"];
+    for ran in both(&table, &format!("{SAID} --add tip_cents=Cash --subtract base_pay_cents=Fee")) {
+        ran.fails(2, "--ignore 'Tolls'");
+    }
+    for ran in both(&table, &format!("{SAID} --add tip_cents=Cash --subtract base_pay_cents=Fee --ignore Tolls")) {
+        assert_eq!(figures(ran), json!([1, 1200, 1300, 3900]));
+    }
+    let row = |city| format!("2024-06-02T12:00:00-05:00,{city},lyft,ride,900,0,5000,1000,0,0,,100");
+    both(&[OWN, &row("boston"), &row("atlantis")], "").iter().for_each(|ran| ran.fails(2, "line 3, column city"));
+    let [tried, sent] = both(&[OWN, &row("boston")], "");
+    assert_eq!(figures(tried), json!([1, 900, 1000, 4000]));
+    sent.ok();
+    assert_eq!(network.totals(), json!([[2, 9828]]));
+}
+
+#[test]
+fn a_trip_that_resembles_a_saved_one_is_left_out_if_it_must_be_the_same_work_and_else_is_asked_about() {
+    let network = up();
+    let left_out = |ran: Ran| ran.ok().last().unwrap()["left_out"].clone();
+    let tipped = |tip| format!("2024-05-02T12:00:00-05:00,boston,lyft,ride,900,0,5000,1000,{tip},0,,100");
+    send(&network, &[OWN, &tipped(0)], "").ok();
+    assert_eq!(left_out(send(&network, &[OWN, &tipped(300)], "")), json!([0]));
+
+    let notes = |rows: &[&str], options| {
+        send(&network, &[&["Start,End,Miles,Pay"], rows].concat(), &format!("{SAID} {options}"))
+    };
+    notes(&["2024-06-01 09:00,9:30,5,11"], "").ok();
+    let (second_order, redated) = ("2024-06-01 09:10,9:40,4,8", "2024-06-03 09:00,9:30,5,11");
+    notes(&["2024-06-01 09:10,9:40,5,11"], "").fails(2, "--other-trips 2");
+    notes(&[second_order, redated], "").fails(2, "--other-trips 2,3");
+    assert_eq!(network.totals()[0][0], 2);
+    assert_eq!(left_out(notes(&[second_order, redated], "--other-trips 2")), json!([1]));
+    assert_eq!(left_out(notes(&[redated], "--other-trips none")), json!([0]));
+
+    // It is first read from its pickup and without some of its pay, and then rightly.
+    let table = ["Date,Accepted,Pickup,End,Miles,Pay,Extra", "2024-07-01,9:00,9:10,9:30,5,12,3"];
+    send(&network, &table, &format!("{SAID} --map started_at=Pickup --ignore Accepted --ignore Extra")).ok();
+    assert_eq!(left_out(send(&network, &table, &format!("{SAID} --add base_pay_cents=Extra"))), json!([0]));
+    assert_eq!(network.totals()[0][0], 4);
+}

@@ -1,0 +1,154 @@
+//! Which of a file's trips are new, by their [tags](super::tag) and those that the driver has saved.
+
+use std::collections::{HashMap, HashSet};
+use std::hash::Hash;
+
+use ledgerline_query::Traits;
+
+use super::tag::{Tag, Work};
+
+const DAY_S: i64 = 86_400;
+/// No two trips that start further apart can overlap: it is more than a span, or than the difference of two offsets.
+const REACH_S: i64 = 2 * DAY_S;
+/// How far off a time in a driver's notes may be.
+const ROUNDING_S: i64 = 5 * 60;
+
+/// What to do with a trip that differs from every saved one, and yet may be the same work as one of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Overlaps {
+    /// There is no driver to ask. Trips in Ledgerline's own columns are the same only if equal, and others are left out.
+    #[default]
+    Unattended,
+    /// Save nothing, and say which trips are in doubt.
+    Ask,
+    /// The driver says that the trips at these indices are other work. The rest of those in doubt are left out.
+    Others(HashSet<usize>),
+}
+
+/// One trip of a file.
+pub(super) struct Sent<'a> {
+    pub index: usize,
+    pub tag: Tag,
+    pub traits: Option<&'a Traits>,
+}
+
+/// What is to become of a trip. Each but the first has the place of a saved one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing<P> {
+    New,
+    Saved(P),
+    /// It differs from that one, but would count the same work again.
+    Rival(P),
+    /// Only the driver knows whether it would.
+    Doubtful(P),
+}
+
+impl<P> Standing<P> {
+    pub fn place(self) -> Option<P> {
+        match self {
+            Self::New => None,
+            Self::Saved(place) | Self::Rival(place) | Self::Doubtful(place) => Some(place),
+        }
+    }
+}
+
+/// The standing of each of one file's trips. A saved trip that the file repeats is nobody's rival: the file itself says
+/// that its other trips are other work, however they overlap. So it makes no difference in how many uploads a file is sent.
+pub(super) fn sift<P: Copy + Ord + Hash>(
+    saved: &HashMap<Tag, P>,
+    file: &[Sent],
+    overlaps: &Overlaps,
+) -> Vec<Standing<P>> {
+    let is_attended = *overlaps != Overlaps::Unattended;
+    let in_file = HashSet::<_>::from_iter(file.iter().map(|it| Work(&it.tag).identity()));
+    let all = saved.iter().map(|(tag, &place)| (Work(tag), place));
+    let (repeated, mut others): (Vec<_>, Vec<_>) = all.partition(|(work, _)| in_file.contains(&work.identity()));
+    let repeated = HashMap::<_, _>::from_iter(repeated.into_iter().map(|(work, place)| (work.identity(), place)));
+    if !is_attended && file.iter().all(|it| Work(&it.tag).is_plain()) {
+        others.retain(|(other, _)| !other.is_plain());
+    }
+    others.sort_by_key(|(other, _)| other.start());
+    let unsaved =
+        Vec::from_iter(file.iter().filter(|it| is_attended && !repeated.contains_key(&Work(&it.tag).identity())));
+    let moved = moved(&unsaved, &others, &repeated.values().copied().collect());
+    let is_loose = is_attended || others.iter().any(|(other, _)| other.is_export());
+
+    let standing = |sent: &Sent| {
+        let work = Work(&sent.tag);
+        if let Some(&place) = repeated.get(&work.identity()) {
+            return Standing::Saved(place);
+        }
+        let reach = if is_loose || work.is_export() { REACH_S } else { 0 };
+        let later = others[others.partition_point(|(other, _)| other.start() < work.start() - reach)..].iter();
+        let near = later.take_while(|(other, _)| other.start() <= work.start() + reach);
+        let closest = near.filter_map(|&(other, place)| against(sent, other, place, is_attended)).min();
+        match (closest.or(moved.get(&sent.index).copied().map(Standing::Doubtful)), overlaps) {
+            (_, Overlaps::Others(told)) if told.contains(&sent.index) => Standing::New,
+            (Some(Standing::Doubtful(place)), Overlaps::Others(_) | Overlaps::Unattended) => Standing::Rival(place),
+            (standing, _) => standing.unwrap_or(Standing::New),
+        }
+    };
+    file.iter().map(standing).collect()
+}
+
+/// How a trip stands to one saved trip, unless the two are plainly different work.
+fn against<P>(sent: &Sent, other: Work, place: P, is_attended: bool) -> Option<Standing<P>> {
+    let work = Work(&sent.tag);
+    let has_same_amounts = work.amounts() == other.amounts();
+    let starts_together = work.instant() == other.instant() || work.start() == other.start();
+    let (may_be_it, is_it) = if !work.is_export() && !other.is_export() {
+        let instants = work.instant().zip(other.instant());
+        let is_at_once =
+            work.platform() == other.platform() && instants.map_or(work.start() == other.start(), |(a, b)| a == b);
+        let is_equal = instants.is_none() && work.digest() == other.digest();
+        (is_at_once && (is_attended || is_equal), has_same_amounts || work.span() == other.span())
+    } else if work.platform() != other.platform() {
+        // A driver can work for two at once. It is one trip only if it may have been put under the wrong one.
+        (has_same_amounts && starts_together && (work.is_told() || other.is_told()), true)
+    } else {
+        let shared = work.end().min(other.end()) - work.start().max(other.start());
+        // Two merged trips can have a leg in common, though it is a small part of either. It ends within both, so the
+        // later one must have dropped something off before the earlier one ends.
+        let later = if work.start() > other.start() { work } else { other };
+        let legs = [work.leg_minutes(), other.leg_minutes()];
+        let may_share_a_leg = !legs.contains(&0) && shared > 60 * (later.leg_minutes() - 1);
+        // Trips that follow each other may overlap a little, by rounding or because one was accepted during the other.
+        let overlaps = 2 * shared > work.span().min(other.span());
+        let is_reread = sent.traits.is_some_and(|it| it.other_starts.contains(&(other.start() - work.start())));
+        let ends_together = work.end() == other.end();
+        // Notes have round amounts, which a second order may well share.
+        let is_apart = sent.traits.is_some_and(|it| it.is_typed) && (work.start() - other.start()).abs() >= ROUNDING_S;
+        let signs = [has_same_amounts, is_reread, ends_together].into_iter().filter(|&it| it).count();
+        // A merged trip's amounts say nothing of any one leg.
+        let is_alike = signs >= 2 || has_same_amounts && !is_apart || legs != [0, 0];
+        (starts_together || overlaps || may_share_a_leg || is_reread, starts_together || is_alike)
+    };
+    may_be_it.then_some(if is_it { Standing::Rival(place) } else { Standing::Doubtful(place) })
+}
+
+/// The trips that look like a saved one with its date or its hour corrected, each with that one's place. It takes a second
+/// sign: the file has other trips of the same upload, or it is the driver's notes and the dates are within a week.
+fn moved<P: Copy + Eq + Hash>(unsaved: &[&Sent], others: &[(Work, P)], resent: &HashSet<P>) -> HashMap<usize, P> {
+    let mut found = HashMap::new();
+    for is_date_kept in [false, true] {
+        let kept = |it: Work| if is_date_kept { it.start() / DAY_S } else { it.start() % DAY_S };
+        let key = |it: Work| (it.platform(), it.amounts(), it.span(), kept(it));
+        let mut alike = HashMap::<_, (Vec<_>, Vec<_>)>::new();
+        unsaved.iter().for_each(|sent| alike.entry(key(Work(&sent.tag))).or_default().0.push(sent));
+        for other in others {
+            alike.entry(key(other.0)).and_modify(|it| it.1.push(other));
+        }
+        for (new, old) in alike.values() {
+            // Several that are alike are a routine, and no correction.
+            let ([sent], [(other, place)]) = (&new[..], &old[..]) else { continue };
+            let is_near = !is_date_kept && (Work(&sent.tag).start() - other.start()).abs() <= 7 * DAY_S;
+            if resent.contains(place) || is_near && sent.traits.is_some_and(|it| it.is_typed) {
+                found.insert(sent.index, *place);
+            }
+        }
+    }
+    found
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,57 @@
+//! The other rules are held by `web/test/overlaps.test.ts`, for this client and the page at once.
+
+use ledgerline_query::{Origin, Schema, Service, Trip};
+use ledgerline_sharing::Seed;
+
+use super::*;
+use crate::saving::tag::tag;
+
+fn tagged(offset: &str, tip_cents: u32, origin: Origin) -> Tag {
+    let schema = Schema::new(vec!["boston".into()], vec!["lyft".into()]).unwrap();
+    let trip = Trip {
+        started_at: format!("2024-03-01T17:30:00{offset}").parse().unwrap(),
+        city: "boston".into(),
+        platform: "lyft".into(),
+        service: Service::Ride,
+        duration_s: 600,
+        wait_s: 0,
+        distance_m: 4000,
+        base_pay_cents: 900,
+        tip_cents,
+        bonus_cents: 0,
+        rider_fare_cents: None,
+        surge_pct: 100,
+    };
+    tag(&Seed([1; 32]), &schema, &trip, &origin, 0)
+}
+
+fn standing(saved: Tag, tag: Tag, overlaps: Overlaps) -> Standing<u8> {
+    sift(&HashMap::from([(saved, 7)]), &[Sent { index: 0, tag, traits: None }], &overlaps)[0]
+}
+
+#[test]
+fn a_time_without_an_offset_is_the_same_trip_as_that_time_with_any() {
+    let standing = |saved, sent| standing(saved, sent, Overlaps::Unattended);
+    let (text, zoneless) = (tagged("-05:00", 0, Origin::Columns), tagged("Z", 0, Origin::Zoneless));
+    assert_eq!([standing(text, zoneless), standing(zoneless, text)], [Standing::Rival(7); 2]);
+    assert_eq!(standing(zoneless, zoneless), Standing::Saved(7));
+    assert_eq!(standing(text, tagged("Z", 0, Origin::Columns)), Standing::New);
+    assert_eq!(standing(text, tagged("Z", 1, Origin::Zoneless)), Standing::New);
+}
+
+#[test]
+fn a_raised_tip_is_a_correction_from_its_driver_and_another_trip_in_a_bulk_load() {
+    for (offset, origin) in [("-05:00", Origin::Columns), ("Z", Origin::Zoneless)] {
+        let (saved, raised) = (tagged("-05:00", 0, Origin::Columns), tagged(offset, 200, origin));
+        assert_eq!(standing(saved, raised, Overlaps::Ask), Standing::Rival(7));
+        assert_eq!(standing(saved, raised, Overlaps::Others([0].into())), Standing::New);
+        assert_eq!(standing(saved, raised, Overlaps::Unattended), Standing::New);
+    }
+}
+
+#[test]
+fn an_equal_trip_counts_once_whatever_its_driver_says_and_whichever_kind_of_file_has_it() {
+    let traits = vec![Some(Traits { span_s: 900, is_platform_told: true, ..Traits::default() })];
+    let (exported, plain) = (tagged("-05:00", 0, Origin::Export { traits }), tagged("-05:00", 0, Origin::Columns));
+    assert_eq!(standing(exported, plain, Overlaps::Others([0].into())), Standing::Saved(7));
+}

@@ -1,0 +1,45 @@
+//! Finding the headings of a CSV file, which may come under a title, and what parts them.
+
+/// How many lines are searched.
+const REACH: usize = 30;
+/// A trip takes at least a start, a length and its pay.
+const FEWEST_COLUMNS: usize = 3;
+
+/// Where a table begins.
+#[derive(Clone, Default)]
+pub(crate) struct Header {
+    /// How many bytes come before it.
+    pub offset: usize,
+    /// How many rows do.
+    pub rows_above: usize,
+    /// Those of them that have enough figures to be trips, counting from 1.
+    pub strays: Vec<usize>,
+    pub separator: u8,
+}
+
+/// The line with the most cells of plain words, before the figures begin.
+pub(crate) fn find(text: &[u8]) -> Header {
+    let mut is_quoted = false;
+    let unquoted = text.iter().map(|&byte| {
+        is_quoted ^= byte == b'"';
+        if byte == b'"' || is_quoted && b"|\t;,\n".contains(&byte) { b' ' } else { byte }
+    });
+    let (mut best, mut most_words) = (Header { separator: b',', ..Header::default() }, 0);
+    let mut here = Header::default();
+    for line in Vec::from_iter(unquoted).split(|&byte| byte == b'\n').take(REACH) {
+        let count = |separator: &u8| line.iter().filter(|&byte| byte == separator).count();
+        here.separator = b"|\t;,".iter().copied().max_by_key(count).unwrap_or(b',');
+        let cells = line.split(|&byte| byte == here.separator).filter(|cell| !cell.trim_ascii().is_empty());
+        let (figures, words): (Vec<_>, Vec<_>) = cells.partition(|cell| cell.iter().any(u8::is_ascii_digit));
+        if figures.len() >= FEWEST_COLUMNS && most_words >= FEWEST_COLUMNS {
+            break;
+        }
+        if words.len() > most_words {
+            (best, most_words) = (here.clone(), words.len());
+        }
+        here.offset += line.len() + 1;
+        here.rows_above += 1;
+        here.strays.extend((figures.len() >= FEWEST_COLUMNS).then_some(here.rows_above));
+    }
+    best
+}

@@ -1,0 +1,73 @@
+//! Holding what was read to a table's own totals: a column that adds up each row, and rows that add up each column.
+
+use super::amount::signed_in;
+use super::table::Row;
+use super::{ImportError, Recipe, Table};
+
+const EARNED: [&str; 3] = ["base_pay_cents", "tip_cents", "bonus_cents"];
+/// Each part may have been rounded by itself.
+const SLACK_CENTS: i128 = 2;
+/// So many amounts that are not pay may account for a total, in any combination.
+const MOST_IGNORED: usize = 6;
+
+/// Cents as people write them.
+pub fn dollars(cents: i128) -> String {
+    format!("{}${}.{:02}", if cents < 0 { "-" } else { "" }, cents.abs() / 100, cents.abs() % 100)
+}
+
+fn total(table: &Table, recipe: &Recipe, row: &Row) -> Option<i128> {
+    recipe.fields.get("total_cents").filter(|it| !it.cell(table, row).is_empty())?.sum(table, row, "total_cents")
+}
+
+/// Whether a row's pay, tip and bonus come to its total as they stand, which shows that the pay includes neither.
+pub fn adds_up(table: &Table, recipe: &Recipe, row: &Row) -> Option<bool> {
+    let total = total(table, recipe, row)?;
+    let parts = EARNED.iter().map(|&field| recipe.fields.get(field)?.sum(table, row, field));
+    Some((parts.sum::<Option<i128>>()? - total).abs() <= SLACK_CENTS)
+}
+
+/// Whether some rows show that, and none shows otherwise.
+pub fn all_add_up(table: &Table, recipe: &Recipe) -> bool {
+    table.rows.iter().filter_map(|row| adds_up(table, recipe, row)).min() == Some(true)
+}
+
+/// A row's total must be what its trip earned, give or take what the driver has said is not pay, such as tolls.
+pub fn check_row(table: &Table, recipe: &Recipe, row: &Row, earned: i128) -> Result<(), ImportError> {
+    let Some(total) = total(table, recipe, row) else { return Ok(()) };
+    let unit = recipe.fields["total_cents"].unit.as_deref();
+    let ignored = recipe.ignored.iter().filter_map(|it| signed_in(table, table.cell(row, it), "cents", unit).ok());
+    let mut gaps = vec![total - earned];
+    for amount in ignored.filter(|&it| it != 0).take(MOST_IGNORED) {
+        gaps = gaps.iter().flat_map(|gap| [*gap, gap - amount, gap + amount]).collect();
+    }
+    if gaps.iter().any(|gap| gap.abs() <= SLACK_CENTS) {
+        return Ok(());
+    }
+    let column = recipe.column("total_cents").unwrap_or_default().into();
+    Err(ImportError::Total { row: row.place.row, column, stated: dollars(total), found: dollars(earned) })
+}
+
+/// A row of totals must add up the rows since an earlier one or the top, or else the whole table.
+pub fn check_columns(table: &Table, recipe: &Recipe) -> Result<(), ImportError> {
+    let sources = EARNED.iter().chain(&["total_cents"]).filter_map(|&field| recipe.fields.get(field));
+    for part in sources.flat_map(|source| source.parts()).filter(|_| !table.totals.is_empty()) {
+        // As in a spreadsheet, text adds nothing.
+        let amount = |row| part.term(table, row, "cents").unwrap_or(0);
+        let whole: i128 = table.rows.iter().map(amount).sum();
+        let mut rows = table.rows.iter().peekable();
+        let (mut so_far, mut earlier) = (0, std::collections::BTreeSet::from([0]));
+        for totals in &table.totals {
+            let found: i128 = std::iter::from_fn(|| rows.next_if(|it| it.place < totals.place)).map(amount).sum();
+            so_far += found;
+            let stated = amount(totals);
+            let is_since =
+                earlier.range(so_far - stated - SLACK_CENTS..=so_far - stated + SLACK_CENTS).next().is_some();
+            if stated != 0 && !is_since && (stated - whole).abs() > SLACK_CENTS {
+                let (row, column) = (totals.place.row, part.column.clone().unwrap_or_default());
+                return Err(ImportError::Sum { row, column, stated: dollars(stated), found: dollars(found) });
+            }
+            earlier.insert(so_far);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,98 @@
+//! What headings and cells look like, by the patterns of `recipes/`.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use regex_lite::Regex;
+use serde::Deserialize;
+
+use super::{embedded, pattern};
+
+#[derive(Deserialize)]
+pub struct Headings {
+    /// Each field in turn takes a column that is still free, by the first of its patterns that fits any. `{unit}` stands for
+    /// the names of its units.
+    pub fields: Vec<(String, Vec<String>)>,
+    /// Patterns for what else a heading may say.
+    says: HashMap<String, String>,
+    /// The codes, names and signs of other currencies.
+    pub other_money: String,
+}
+
+#[derive(Deserialize)]
+pub struct Cells {
+    /// Patterns for a cell in lower case.
+    looks: HashMap<String, String>,
+    /// Patterns and their replacements, which in turn bring a date or a time to one spelling.
+    pub rewrites: Vec<(String, String)>,
+    /// The names of each.
+    pub months: Vec<Vec<String>>,
+}
+
+pub static HEADINGS: LazyLock<Headings> = LazyLock::new(|| embedded(include_str!("../../recipes/headings.json")));
+pub static CELLS: LazyLock<Cells> = LazyLock::new(|| embedded(include_str!("../../recipes/cells.json")));
+static SAYS: LazyLock<HashMap<&str, Regex>> = LazyLock::new(|| compiled(&HEADINGS.says));
+static LOOKS: LazyLock<HashMap<&str, Regex>> = LazyLock::new(|| compiled(&CELLS.looks));
+/// For each field that is a choice, its usual values, each with a pattern for the slugs that mean it.
+static NAMES: LazyLock<HashMap<String, Vec<(String, Regex)>>> = LazyLock::new(|| {
+    let fields: HashMap<String, Vec<(String, String)>> = embedded(include_str!("../../recipes/names.json"));
+    let whole = |(name, text)| (name, pattern(&format!("^({text})$")));
+    fields.into_iter().map(|(field, names)| (field, names.into_iter().map(whole).collect())).collect()
+});
+static OTHER_MONEY: LazyLock<Regex> = LazyLock::new(|| pattern(&format!("(^| )({})( |$)", HEADINGS.other_money)));
+static HUMP: LazyLock<Regex> = LazyLock::new(|| pattern("([a-z])([A-Z])"));
+static WORD: LazyLock<Regex> = LazyLock::new(|| pattern("[a-z0-9à-ž]+|[%$£¥฿₠-₿]"));
+
+fn compiled(patterns: &HashMap<String, String>) -> HashMap<&str, Regex> {
+    patterns.iter().map(|(name, text)| (name.as_str(), pattern(text))).collect()
+}
+
+/// A heading as lower-case words: "TripDistance (km)" is "trip distance km".
+pub fn words(heading: &str) -> String {
+    let parted = HUMP.replace_all(heading, "$1 $2").to_lowercase();
+    WORD.find_iter(&parted).map(|it| it.as_str()).collect::<Vec<_>>().join(" ")
+}
+
+/// A name as the charter would spell it.
+pub fn slug(name: &str) -> String {
+    let lower = name.to_lowercase();
+    lower.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).collect::<Vec<_>>().join("-")
+}
+
+/// Whether a heading fits a pattern of `headings.json`.
+pub fn says(heading: &str, what: &str) -> bool {
+    SAYS[what].is_match(&words(heading))
+}
+
+/// Whether a cell fits a pattern of `cells.json`.
+pub fn looks(cell: &str, what: &str) -> bool {
+    LOOKS[what].is_match(&cell.to_lowercase())
+}
+
+/// Whether a heading is that of a share or a rate, such as $/mile.
+pub fn is_rate(heading: &str) -> bool {
+    says(&heading.replace('/', " per "), "rate")
+}
+
+pub fn names_other_money(text: &str) -> bool {
+    OTHER_MONEY.is_match(&words(text))
+}
+
+/// The usual name of a city, a platform, a service or a status: "Chicago, IL" is chicago.
+pub fn usual_name(field: &str, text: &str) -> Option<&'static str> {
+    let slug = slug(text);
+    NAMES[field].iter().find(|(_, fits)| fits.is_match(&slug)).map(|(name, _)| name.as_str())
+}
+
+/// Whether a status says that its trip was completed. A yes or a no answers the heading.
+pub fn is_completed(heading: &str, status: &str) -> Option<bool> {
+    if looks(status, "yes") || looks(status, "no") {
+        return Some(looks(status, "yes") != says(heading, "undone"));
+    }
+    usual_name("status", status).map(|it| it == "completed")
+}
+
+/// Whether over half pass.
+pub fn most<T>(all: &[T], passes: impl Fn(&T) -> bool) -> bool {
+    2 * all.iter().filter(|it| passes(it)).count() > all.len()
+}

@@ -1,0 +1,94 @@
+// Which of a file's trips are new: crates/client/src/saving/sifting.rs, which explains the rules.
+
+import type { Trip } from "../trips/trip.ts";
+import { type Work, workOf } from "./tag.ts";
+
+const DAY_S = 86_400;
+const ROUNDING_S = 5 * 60;
+
+/** One file's tags. Each that is not new comes with the sequence number of the upload that has it, or has its rival. */
+export interface Sifted {
+  fresh: string[];
+  saved: Map<string, number>;
+  /** These differ from a saved trip, but would count the same work again. */
+  rivals: Map<string, number>;
+  /** Those of the rivals of which only the driver knows whether they would. */
+  doubtful: string[];
+}
+
+type Sent = Work & { tag: string; trip: Trip };
+type Kept = Work & { sequence: number };
+
+/** `others` are the tags of the trips that the driver says are other work. */
+export function sift(saved: Map<string, number>, file: Map<string, Trip>, others: Set<string>): Sifted {
+  const sent = [...file].map(([tag, trip]) => ({ ...workOf(tag), tag, trip }));
+  const kept = [...saved].map(([tag, sequence]) => ({ ...workOf(tag), sequence }));
+  const inFile = new Set(sent.map((it) => it.identity));
+  const repeated = new Map(kept.filter((it) => inFile.has(it.identity)).map((it) => [it.identity, it.sequence]));
+  const rest = kept.filter((it) => !inFile.has(it.identity));
+  const byDay = grouped(rest, dayOf);
+  const unsaved = sent.filter((it) => !repeated.has(it.identity));
+  const corrected = moved(unsaved, rest, new Set(repeated.values()));
+
+  const sifted: Sifted = { fresh: [], saved: new Map(), rivals: new Map(), doubtful: [] };
+  for (const { tag, identity } of sent) if (repeated.has(identity)) sifted.saved.set(tag, repeated.get(identity)!);
+  for (const work of unsaved) {
+    const near = [-2, -1, 0, 1, 2].flatMap((days) => byDay.get(dayOf(work) + days) ?? []);
+    const [certain, possible] = (["rival", "doubtful"] as const).map((kind) =>
+      near.filter((it) => against(work, it) === kind),
+    );
+    const closest = [certain, possible, corrected.get(work) ?? []].find((it) => it.length > 0);
+    if (!closest || others.has(work.tag)) sifted.fresh.push(work.tag);
+    else {
+      sifted.rivals.set(work.tag, Math.min(...closest.map((it) => it.sequence)));
+      if (closest !== certain) sifted.doubtful.push(work.tag);
+    }
+  }
+  return sifted;
+}
+
+/** How a trip stands to one saved trip, unless the two are plainly different work. */
+function against(a: Sent, b: Work): "rival" | "doubtful" | undefined {
+  const hasSameAmounts = a.amounts === b.amounts;
+  const startsTogether = a.instant === b.instant || a.start === b.start;
+  if (a.platform !== b.platform)
+    return hasSameAmounts && startsTogether && (a.isTold || b.isTold) ? "rival" : undefined;
+  if (!a.isExport && !b.isExport) {
+    if (b.instant === undefined ? a.start !== b.start : a.instant !== b.instant) return undefined;
+    return hasSameAmounts || a.span === b.span ? "rival" : "doubtful";
+  }
+  if (startsTogether) return "rival";
+  const shared = Math.min(a.start + a.span, b.start + b.span) - Math.max(a.start, b.start);
+  const later = a.start > b.start ? a : b;
+  const mayShareALeg = Math.min(a.legMinutes, b.legMinutes) > 0 && shared > 60 * (later.legMinutes - 1);
+  const isReread = a.trip.other_starts?.includes(b.start - a.start);
+  if (2 * shared <= Math.min(a.span, b.span) && !mayShareALeg && !isReread) return undefined;
+  const isApart = a.trip.is_typed && Math.abs(a.start - b.start) >= ROUNDING_S;
+  const signs = [hasSameAmounts, isReread, a.start + a.span === b.start + b.span].filter(Boolean).length;
+  const isAlike = signs >= 2 || (hasSameAmounts && !isApart) || a.legMinutes + b.legMinutes > 0;
+  return isAlike ? "rival" : "doubtful";
+}
+
+/** The trips that look like a saved one with its date or its hour corrected, each with that one. */
+function moved(unsaved: Sent[], rest: Kept[], resent: Set<number>): Map<Sent, Kept[]> {
+  const found = new Map<Sent, Kept[]>();
+  for (const isDateKept of [false, true]) {
+    const key = (it: Work) => [it.platform, it.amounts, it.span, isDateKept ? dayOf(it) : it.start % DAY_S].join();
+    const alike = grouped(rest, key);
+    for (const [name, [work, ...more]] of grouped(unsaved, key)) {
+      const old = alike.get(name);
+      if (more.length > 0 || old?.length !== 1) continue;
+      const isNear = !isDateKept && Math.abs(work.start - old[0].start) <= 7 * DAY_S;
+      if (resent.has(old[0].sequence) || (isNear && work.trip.is_typed)) found.set(work, old);
+    }
+  }
+  return found;
+}
+
+const dayOf = (work: Work) => Math.floor(work.start / DAY_S);
+
+function grouped<T, K>(all: T[], key: (it: T) => K): Map<K, T[]> {
+  const groups = new Map<K, T[]>();
+  for (const it of all) (groups.get(key(it)) ?? groups.set(key(it), []).get(key(it))!).push(it);
+  return groups;
+}

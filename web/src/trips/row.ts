@@ -1,0 +1,259 @@
+// One row of an export, as a trip or as the reason why it is none: crates/trips/src/import/row.rs.
+
+import type { Charter } from "../pool/charter.ts";
+import { t, translated } from "../ui/language.ts";
+import { amountIn, standIn } from "./amount.ts";
+import { type Order, isDateless, nearsChangeOfClocks, ownOffset, timestamp, wallSeconds } from "./clock.ts";
+import { dateOrder } from "./guess.ts";
+import { MOST_AT_ONCE } from "./plausible.ts";
+import { type Field, type Recipe, answerTo, has } from "./recipe.ts";
+import { type Source, cellOf, columnIn, partsOf, term } from "./source.ts";
+import { type Row, type Table, Unusable, attempt, checkWidth, find, orNaN } from "./table.ts";
+import { addsUp } from "./totals.ts";
+import { SERVICES, type Trip } from "./trip.ts";
+import { isCompleted, looks, namesOtherMoney, says, slug, usualName } from "./words.ts";
+
+/** What follows the date, where a spreadsheet has given it a time. */
+const MIDNIGHT = /(?:T|,? )\d\d?:\d/;
+/** A clock of twelve hours shows a time again after so long. */
+const HALF_DAY_S = 12 * 3600;
+
+export type Schema = Pick<Charter, "cities" | "platforms" | "row">;
+
+/** The values that a field may take, if it is a choice. */
+export const choicesOf = (field: Field, { cities, platforms }: Schema): string[] | undefined =>
+  ({ city: cities, platform: platforms, service: SERVICES })[field as string];
+
+/** A reason begins with the column that it is about. */
+function about<T>(column: string, read: () => T): T {
+  const value = attempt(read);
+  if (value instanceof Unusable) throw new Unusable(`${column}: ${value.message}`);
+  return value;
+}
+
+export class Reader {
+  constructor(
+    private readonly table: Table,
+    private readonly row: Row,
+    private readonly recipe: Recipe,
+    private readonly schema: Schema,
+    private readonly strangers: Map<string, Field>,
+  ) {}
+
+  trip(): Trip {
+    checkWidth(this.table, this.row);
+    this.checkIsTrip();
+    if (!this.isInDollars()) throw new Unusable(t("the pay is not in US dollars"));
+    const started_at = this.start();
+    return {
+      started_at,
+      city: this.choice("city"),
+      platform: this.choice("platform"),
+      service: this.choice("service"),
+      duration_s: this.duration(started_at),
+      wait_s: this.number("wait_s"),
+      distance_m: this.number("distance_m"),
+      base_pay_cents: this.basePay(),
+      tip_cents: this.number("tip_cents"),
+      bonus_cents: this.number("bonus_cents"),
+      rider_fare_cents: this.text(this.recipe.fields.rider_fare_cents!) ? this.number("rider_fare_cents") : null,
+      surge_pct: this.number("surge_pct"),
+    };
+  }
+
+  /** Where the recipe gives one, whatever else it lacks. */
+  platform(): string | undefined {
+    const found = this.recipe.fields.platform && attempt(() => this.choice("platform"));
+    return found instanceof Unusable ? undefined : found;
+  }
+
+  /** The seconds from a trip's start to the row's other times that could be taken for it. */
+  otherStarts(start: string): number[] {
+    const own = columnIn(this.recipe.fields.started_at!, this.table, this.row);
+    const others = (this.recipe.other_starts ?? []).filter((it) => it !== own && this.cell(it));
+    const times = others.map((it) => orNaN(() => wallSeconds(this.moment(this.cell(it)!, {}))));
+    return times.filter((it) => !isNaN(it)).map((it) => it - wallSeconds(start));
+  }
+
+  private checkIsTrip() {
+    const { fields, count_column, shift_columns } = this.recipe;
+    for (const { column, allowed, otherwise } of this.recipe.checks ?? []) {
+      const cell = this.cell(column);
+      if (cell !== undefined && !allowed.includes(cell.toLowerCase())) throw new Unusable(translated(otherwise));
+    }
+    const status = (text: string, { column }: Source) => {
+      const isDone = isCompleted(column, this.renamed(text));
+      if (isCompleted(column, text) === undefined) this.strangers.set(text, "status");
+      if (isDone === undefined) throw new Unusable(t('it is not known whether "{0}" means completed', text));
+      return isDone;
+    };
+    if (has(this.recipe, "status") && !this.field("status", status))
+      throw new Unusable(t("the trip was not completed"));
+    const count = this.cell(count_column);
+    const isShifts = (source: Source | undefined, at: number) =>
+      source && this.text(source) === (this.cell(shift_columns![at]) || undefined);
+    const fillsShift = shift_columns && [fields.started_at, fields.ended_at].every(isShifts);
+    if (fillsShift || (count && orNaN(() => standIn(count, "count")) > MOST_AT_ONCE))
+      throw new Unusable(t("it is a shift, and not one trip"));
+  }
+
+  private cell(column?: string): string | undefined {
+    return column === undefined ? undefined : this.row.cells[find(this.table, column)];
+  }
+
+  private text(source: Source): string {
+    const { value, words, unmatched } = source;
+    const cell = cellOf(source, this.table, this.row);
+    const meaning = words?.find(([word]) => cell.toLowerCase().includes(word))?.[1];
+    return meaning ?? (cell === "" ? value : unmatched) ?? cell;
+  }
+
+  private isInDollars(): boolean {
+    const money = Object.entries(this.recipe.fields).filter(([name, it]) => it && name.endsWith("_cents"));
+    const isOther = money
+      .flatMap(([, source]) => partsOf(source))
+      .some((source) => namesOtherMoney(`${source.column ?? ""} ${this.text(source)}`));
+    return !isOther && this.text(this.recipe.fields.currency!).toLowerCase() === "usd";
+  }
+
+  /** Reads a field that must not be empty. */
+  private field<T>(name: Field, read: (text: string, source: Source) => T): T {
+    const source = this.recipe.fields[name]!;
+    return about(columnIn(source, this.table, this.row) ?? name, () => {
+      const text = this.text(source);
+      if (text === "") throw new Unusable(t("it is empty"));
+      return read(text, source);
+    });
+  }
+
+  private basePay(): number {
+    let pay = this.number("base_pay_cents");
+    if (addsUp(this.table, this.recipe, this.row)) return pay;
+    // A column that was added to the tip or the bonus comes on top of the pay.
+    const included = (name: Field) =>
+      this.field(name, (text, source) => this.ranged(name, this.ownAmount(name, text, source), text));
+    if (answerTo(this.recipe, "pay_has_tips")) pay -= included("tip_cents");
+    if (pay < 0) throw new Unusable(t("its tip is more than the pay that includes it"));
+    if (answerTo(this.recipe, "pay_has_bonus")) pay -= included("bonus_cents");
+    if (pay < 0) throw new Unusable(t("its bonus is more than the pay that includes it"));
+    return pay;
+  }
+
+  private start(): string {
+    return this.field("started_at", (text, source) => {
+      if (source.has_half_days && looks(text, "no_half_day"))
+        throw new Unusable(t('"{0}" has no AM or PM, though other times have', text));
+      const time = this.moment(text, source);
+      this.within(Number(time.slice(0, 4)), "year", text);
+      return time;
+    });
+  }
+
+  /** A time, on the row's date unless it has its own. */
+  private moment(text: string, source: Source): string {
+    const utc = this.cell(source.utc_column) || undefined;
+    if (!has(this.recipe, "started_on") || !isDateless(text)) return this.time(text, source, utc);
+    const whole = this.field("started_on", (date, dates) => {
+      if (!cellOf(dates, this.table, this.row) && dateOrder([date]) === "")
+        throw new Unusable(t('"{0}" could be two dates. Write it as 2024-03-01', date));
+      return `${date.split(MIDNIGHT)[0]} ${text}`;
+    });
+    return this.time(whole, source, utc);
+  }
+
+  private time(text: string, { column = "" }: Source, utc?: string): string {
+    const { started_at, started_on } = this.recipe.fields;
+    const isSaid = (order: Order) => [started_at?.unit, started_on?.unit].includes(order);
+    const order = (["day-first", "year-first"] as const).find(isSaid) ?? "month-first";
+    const [zone, offset] = [this.cell(started_at?.zone_column) || started_at?.zone, ownOffset(text)];
+    // Nobody who is paid in dollars has a clock that shows UTC.
+    if (offset === 0 && (utc ?? zone) === undefined && !this.recipe.own_columns)
+      throw new Unusable(t('"{0}" is in UTC, and the time zone is not known', text));
+    if (offset === undefined && says(column, "utc"))
+      throw new Unusable(t('"{0}" is not the time on your clock. If it is in UTC, put a Z after it', text));
+    return timestamp(text, order, utc, zone);
+  }
+
+  private duration(start: string): number {
+    const { duration_s, added_s, ended_at } = this.recipe.fields;
+    // An end gives all of the length, so it outranks a guessed duration and what was guessed as to be added to that.
+    const isGiven = duration_s?.is_told || (has(this.recipe, "duration_s") && !cellOf(ended_at, this.table, this.row));
+    const added = added_s && (isGiven || added_s.is_told) ? this.added(added_s) : 0;
+    return this.field(isGiven ? "duration_s" : "ended_at", (text, source) => {
+      const seconds = isGiven ? this.amount("duration_s", text, source) : this.until(start, text, source);
+      return this.within(seconds + added, "duration", text);
+    });
+  }
+
+  private added(source: Source): number {
+    if (this.text(source) === "") return this.withParts("added_s", 0, source);
+    return this.field("added_s", (text) => this.amount("added_s", text, source));
+  }
+
+  /** An end without a date is the next time that the clock shows it. */
+  private until(start: string, end: string, source: Source): number {
+    const seconds = (time: string) => Math.floor(Date.parse(time) / 1000);
+    const since = (text: string) => seconds(this.time(text, source)) - seconds(start);
+    const [isDated, began] = [!isDateless(end), wallSeconds(start)];
+    const today = since(isDated ? end : `${start.slice(0, 10)} ${end}`);
+    const tomorrow = new Date(Date.parse(start.slice(0, 10)) + 86_400_000).toISOString().slice(0, 10);
+    const length = Math.max(0, isDated || today >= 0 ? today : since(`${tomorrow} ${end}`));
+    if (!isDated && length >= HALF_DAY_S)
+      throw new Unusable(t('"{0}" is 12 hours or more after the start. Add AM or PM, or a date', end));
+    // In November the clock shows one hour twice.
+    if (start.slice(5, 7) >= "10" && ownOffset(end) === undefined && nearsChangeOfClocks(began, began + length))
+      throw new Unusable(t("the clocks changed that night, so its length is not known"));
+    return length;
+  }
+
+  private renamed(text: string): string {
+    const { renames = {} } = this.recipe;
+    return Object.hasOwn(renames, text) ? renames[text] : text;
+  }
+
+  private choice(name: Field): string {
+    return this.field(name, (text) => {
+      const renamed = this.renamed(text);
+      const found = [renamed, slug(renamed), usualName(name, renamed) ?? ""].find((wanted) =>
+        choicesOf(name, this.schema)?.includes(wanted),
+      );
+      if (renamed !== text || !found) this.strangers.set(text, name);
+      if (!found) throw new Unusable(t('the cooperative does not list "{0}"', text));
+      return found;
+    });
+  }
+
+  private number(name: Field): number {
+    return this.field(name, (text, source) => this.ranged(name, this.amount(name, text, source), text));
+  }
+
+  private ranged(name: Field, value: number, text: string): number {
+    return this.within(value, name.replace(/_[a-z]+$/, ""), text);
+  }
+
+  private amount(name: Field, text: string, source: Source): number {
+    return this.withParts(name, this.ownAmount(name, text, source), source);
+  }
+
+  private ownAmount(name: Field, text: string, source: Source): number {
+    const unit = this.cell(source.unit_column) ?? source.unit;
+    return cellOf(source, this.table, this.row) ? amountIn(this.table, text, name, unit) : standIn(text, name);
+  }
+
+  private withParts(name: Field, own: number, { plus = [] }: Source): number {
+    const sum = plus.reduce(
+      (sum, part) => sum + about(part.column!, () => term(part, this.table, this.row, name)),
+      own,
+    );
+    if (sum < 0) throw new Unusable(t("it comes to less than nothing"));
+    return sum;
+  }
+
+  private within(value: number, attribute: string, text: string): number {
+    const { min, max } = this.schema.row.attributes.find(({ name }) => name === attribute)!;
+    if (min <= value && value <= max) return value;
+    throw new Unusable(
+      value < min ? t('"{0}" is less than the pool takes', text) : t('"{0}" is more than the pool takes', text),
+    );
+  }
+}

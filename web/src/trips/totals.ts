@@ -1,0 +1,79 @@
+// Holding what was read to a table's own totals: crates/trips/src/import/totals.rs.
+
+import { t } from "../ui/language.ts";
+import { signedIn } from "./amount.ts";
+import type { Recipe } from "./recipe.ts";
+import { cellOf, partsOf, sumOf, term } from "./source.ts";
+import { type Row, type Table, Unusable, cellAt, orNaN } from "./table.ts";
+
+const EARNED = ["base_pay_cents", "tip_cents", "bonus_cents"] as const;
+/** Each part may have been rounded by itself. */
+const SLACKS = [-2, -1, 0, 1, 2];
+const MOST_IGNORED = 6;
+
+/** A column of totals differs from what was read. The driver may say that it is something else. */
+export class Mismatch extends Unusable {}
+
+const dollars = (cents: number) => `${cents < 0 ? "-" : ""}$${(Math.abs(cents) / 100).toFixed(2)}`;
+
+const totalOf = (table: Table, { fields: { total_cents } }: Recipe, row: Row) =>
+  cellOf(total_cents, table, row) ? sumOf(total_cents, table, row, "total_cents") : NaN;
+
+/** Whether a row's pay, tip and bonus come to its total as they stand, which shows that the pay includes neither. */
+export function addsUp(table: Table, recipe: Recipe, row: Row): boolean | undefined {
+  let gap = totalOf(table, recipe, row);
+  for (const field of EARNED)
+    gap -= recipe.fields[field] && !isNaN(gap) ? sumOf(recipe.fields[field], table, row, field) : NaN;
+  return isNaN(gap) ? undefined : SLACKS.includes(gap);
+}
+
+/** Whether some rows show that, and none shows otherwise. */
+export function allAddUp(table: Table, recipe: Recipe): boolean {
+  const found = table.rows.map((row) => addsUp(table, recipe, row));
+  return found.includes(true) && !found.includes(false);
+}
+
+/** A row's total must be what its trip earned, give or take what the driver has said is not pay, such as tolls. */
+export function checkRow(table: Table, recipe: Recipe, row: Row, earned: number) {
+  const total = totalOf(table, recipe, row);
+  if (isNaN(total)) return;
+  const { column, unit } = recipe.fields.total_cents!;
+  const ignored = (recipe.ignored ?? []).map((it) =>
+    orNaN(() => signedIn(table, cellAt(table, row, it) || "0", "cents", unit)),
+  );
+  let gaps = [total - earned];
+  for (const amount of ignored.filter(Boolean).slice(0, MOST_IGNORED))
+    gaps = gaps.flatMap((gap) => [gap, gap - amount, gap + amount]);
+  if (gaps.some((gap) => SLACKS.includes(gap))) return;
+  const values = [String(row.place.row), column!, dollars(total), dollars(earned)];
+  throw new Mismatch(t("in row {0}, {1} is {2}, but the pay, the tip and the bonus come to {3}", ...values));
+}
+
+/** A row of totals must add up the rows since an earlier one or the top, or else the whole table. */
+export function checkColumns(table: Table, { fields }: Recipe) {
+  if (table.totals.length === 0) return;
+  for (const part of [...EARNED, "total_cents" as const].flatMap((field) => partsOf(fields[field]))) {
+    // As in a spreadsheet, text adds nothing.
+    const amount = (row: Row) => orNaN(() => term(part, table, row, "cents")) || 0;
+    const whole = table.rows.reduce((sum, row) => sum + amount(row), 0);
+    const earlier = new Set([0]);
+    let soFar = 0;
+    let at = 0;
+    for (const totals of table.totals) {
+      let found = 0;
+      while (table.rows[at]?.place.row < totals.place.row) found += amount(table.rows[at++]);
+      soFar += found;
+      const stated = amount(totals);
+      if (stated !== 0 && !SLACKS.some((slack) => earlier.has(soFar - stated + slack) || stated + slack === whole)) {
+        const values = [String(totals.place.row), dollars(stated), part.column!, dollars(found)];
+        throw new Unusable(
+          t(
+            "row {0} gives {1} as the total of {2}, but the rows above it come to {3}. Correct it, or delete that row",
+            ...values,
+          ),
+        );
+      }
+      earlier.add(soFar);
+    }
+  }
+}

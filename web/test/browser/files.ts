@@ -1,0 +1,135 @@
+// Files that are easily misread, or sent twice. Each test has a year of its own, by which it finds what the pool has.
+
+import assert from "node:assert/strict";
+import { it } from "node:test";
+import { PHONE, device, inspect, join, pick, press, see } from "../support/browser.ts";
+import type { Stage } from "./stage.ts";
+
+const OWN =
+  "started_at,city,platform,service,duration_s,wait_s,distance_m,base_pay_cents,tip_cents,bonus_cents,rider_fare_cents,surge_pct";
+
+export function files(stage: Stage) {
+  async function driverOf(year: number) {
+    const { browser, network } = stage;
+    const page = await device(browser, PHONE);
+    // A figure takes three drivers. These two add a second each, and no pay.
+    const others = ["a", "b"].map((id) => `${id},${year}-01-01T12:00:00-10:00,honolulu,lyft,ride,1,0,0,0,0,0,,100`);
+    await Promise.all([
+      join(page, network),
+      network.run("load", network.write(`${year}-others.csv`, [`driver_id,${OWN}`, ...others].join("\n"))),
+    ]);
+    const choose = (lines: string[]) => pick(page, network.write(`${year}.csv`, lines.join("\n")));
+    return {
+      page,
+      choose,
+      /** Each row begins with its month, its day and its time. */
+      notes: (header: string, ...rows: string[]) =>
+        choose([
+          `City,App,Service,Currency,Start,${header}`,
+          ...rows.map((row) => `Honolulu,Lyft,ride,USD,${year}-${row}`),
+        ]),
+      answer: (name: string | RegExp, label: string) =>
+        page.getByRole("combobox", { name }).first().selectOption({ label }),
+      canSend: async () => (await page.getByRole("button", { name: "Contribute" }).count()) > 0,
+      async send(trips: number, outcome: string | RegExp = /\d trips? saved$/) {
+        await press(page, `Contribute ${trips} trip`);
+        await see(page, outcome);
+      },
+      async hasSaved(trips: number, minutes: number, dollars: number) {
+        const figures = "count(*), sum(duration_s), sum(base_pay_cents + tip_cents + bonus_cents)";
+        const sql = `SELECT ${figures} FROM trips WHERE started_at >= '${year}-01-01' AND started_at < '${year + 1}-01-01'`;
+        assert.deepEqual((await network.run("query", sql)).at(-1).rows, [[trips + 2, 60 * minutes + 2, 100 * dollars]]);
+      },
+    };
+  }
+
+  it("corrects a file and chooses it again under the same name", async () => {
+    const { page, notes, send, hasSaved } = await driverOf(2011);
+    await notes("Minutes,Miles,Pay", "06-15 09:00,30,5,11.00");
+    await see(page, "$11.00");
+    // A browser reports no change if the file that is chosen is the one that the input still has.
+    assert.equal(await page.getByLabel("Your export").inputValue(), "");
+    await notes("Minutes,Miles,Pay", "06-15 09:00,30,5,17.00");
+    await see(page, "$17.00");
+    await send(1);
+    await hasSaved(1, 30, 17);
+  });
+
+  it("raises a tip in Ledgerline's own columns, and that trip is left out and listed", async () => {
+    const { page, choose, send, hasSaved } = await driverOf(2012);
+    const row = (hour: number, tip: number) =>
+      `2012-06-15T${hour}:00:00-10:00,honolulu,lyft,ride,1800,0,8000,1000,${tip},0,,100`;
+    await choose([OWN, row(10, 0), row(11, 100)]);
+    await send(2);
+    await choose([OWN, row(10, 0), row(11, 400)]);
+    await send(2, "1 trip left out");
+    await page.getByText("When they began").click();
+    await see(page, "2012-06-15 11:00");
+    await hasSaved(2, 60, 21);
+  });
+
+  it("corrects a date in their notes, and is asked whether that is another trip", async () => {
+    const { page, notes, send, hasSaved } = await driverOf(2013);
+    await notes("Minutes,Miles,Pay", "06-15 09:00,30,5,11", "09-15 10:00,20,4,9");
+    await send(2);
+    await notes("Minutes,Miles,Pay", "06-15 09:00,30,5,11", "06-15 10:00,20,4,9");
+    await send(2, "Have you sent these before?");
+    await press(page, "Go on, and leave these out");
+    await see(page, "1 trip left out");
+    await hasSaved(2, 50, 20);
+  });
+
+  it("sends a second order that overlaps a saved one, is asked, and has it saved", async () => {
+    const { page, notes, send, hasSaved } = await driverOf(2014);
+    await notes("Minutes,Miles,Pay", "06-15 09:00,30,5,11");
+    await send(1);
+    await notes("Minutes,Miles,Pay", "06-15 09:10,30,5,11");
+    await send(1, "Have you sent these before?");
+    await page.getByRole("checkbox", { name: "2014-06-15 09:10" }).check();
+    await inspect(page, "phone-overlaps");
+    await press(page, "Go on, and save the ticked trips");
+    await see(page, "1 trip saved");
+    await hasSaved(2, 60, 22);
+  });
+
+  it("is asked what 15 means beside 1 hr 5 min", async () => {
+    const { page, notes, answer, canSend, send, hasSaved } = await driverOf(2015);
+    await notes("Duration,Miles,Pay", "06-15 09:00,1 hr 5 min,20,30", "06-15 11:00,15,3,8");
+    await see(page, "Still needed: length of the trip.");
+    assert.ok(!(await canSend()));
+    await answer("Length of the trip: its unit", "minutes");
+    await send(2);
+    await hasSaved(2, 80, 38);
+  });
+
+  it("is asked in plain view about other money, a bonus within the pay, and the way to the store", async () => {
+    const { page, notes, answer, canSend, send, hasSaved } = await driverOf(2016);
+    await notes("Minutes,Miles,Earnings,Tip,Bonus,In hand,Mins to store,Tolls", "06-15 09:00,20,5,12,1,2,3,10,4");
+    await answer("Whether the pay includes the tip", "Yes, it is included");
+    await answer("Whether the pay includes the bonus", "Yes, it is included");
+    await answer(/^Column “In hand”/, "It is a tip on top of the pay");
+    await answer(/^Column “Mins to store”/, "Add it to the trip's length");
+    assert.ok(!(await canSend()));
+    await answer(/^Column “Tolls”/, "Ignore it");
+    await see(page, "$30.00");
+    await inspect(page, "phone-columns");
+    await send(1);
+    await hasSaved(1, 30, 15);
+  });
+
+  it("cannot send shifts or a total that is off, and is warned of a trip that is hard to believe", async () => {
+    const { page, notes, answer, canSend } = await driverOf(2017);
+    await notes("Hours,Miles,Pay,Deliveries", "06-15 09:00,4,50,90,8");
+    await see(page, "its rows are shifts or days");
+    assert.ok(!(await canSend()));
+    await notes("Hours,Miles,Pay", "06-15 09:00,2,90,71");
+    await see(page, "its rows look like shifts or days");
+    await answer("What a row is", "One trip");
+    await see(page, "$71.00");
+    await notes("Minutes,Miles,Pay,Total", "06-15 09:00,30,5,12,15", "06-15 10:00,30,5,1250,1250");
+    await see(page, "in row 2, Total is $15.00");
+    assert.ok(!(await canSend()));
+    await press(page, "“Total” is something else");
+    await see(page, "2017-06-15 10:00: it pays over $300 an hour");
+  });
+}
