@@ -46,10 +46,10 @@ test-python: test-programs
 PYTEST := checks/python -m pytest --verbose --binary=$(TARGET)/debug/ledgerline
 
 test-checks: test-programs setup-checks
-	@.ci/stage checks $(PYTEST) -n $$(.ci/slots 500 8000) --durations=20 checks
+	@.ci/stage checks $(PYTEST) -n $$(.ci/slots 400 8000) --durations=20 checks
 
 test-web: test-programs pages setup-browser
-	@LEDGERLINE=$(abspath $(TARGET))/debug/ledgerline FILES_AT_ONCE=$$(.ci/slots 1000 8000) TMPDIR=$$(.ci/scratch) \
+	@LEDGERLINE=$(abspath $(TARGET))/debug/ledgerline FILES_AT_ONCE=$$(.ci/slots 800 8000) TMPDIR=$$(.ci/scratch) \
 		.ci/stage web npm --prefix web test --silent
 
 # The known issues alone, which the suites run too. Each test shows its bug by failing in just one way, and counts as

@@ -2,7 +2,16 @@ from pathlib import Path
 
 import pytest
 
-LONGEST = ["test_soak", "test_answers", "test_editions", "test_exclusions", "test_against_duckdb", "test_sizes"]
+LONGEST = [
+    "test_soak.py",
+    "test_prying.py::test_every_attack",
+    "test_against_duckdb.py",
+    "test_editions.py",
+    "test_prying.py::test_none_does",
+    "test_exclusions.py",
+    "test_answers.py",
+    "test_sizes.py",
+]
 
 
 def pytest_addoption(parser):
@@ -22,11 +31,11 @@ def committee(request):
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """Starts the longest files first, and keeps the tests that share a module's fixture in one process."""
+    """Starts the longest tests first, and keeps the tests that share a module's fixture in one process."""
     for item in items:
         if any(definitions[-1].scope == "module" for definitions in item._fixtureinfo.name2fixturedefs.values()):
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
-    items.sort(key=lambda item: LONGEST.index(item.path.stem) if item.path.stem in LONGEST else len(LONGEST))
+    items.sort(key=lambda item: [name not in item.nodeid for name in LONGEST])
 
 
 def pytest_runtest_logreport(report):
