@@ -36,6 +36,11 @@ Excusing any petition near a decree would have hidden a real loss of an exclusio
 so the judge also reports a majority in a row that is too few, unless a decree came between. The test puts a decree after the first signature: the old driver gives the false P26 there, and the new one counts 1, 1, 2, 3.
 A refusal because the signatures are void was a second false report in waiting, of P17. It is excused only for a command that overlaps a decree.
 
+## A false P45
+
+The first ordeal in which `lie` overlapped `clock` said that a node was caught while honest. It began to lie at 126.0 s, and three nodes caught it at 126.9. They were then restarted with clocks 6 s slow, and logged the same catch again,
+at 121.5 by those clocks. Both checkers had always taken a log's times for true. A start now notes its clock's offset in the log, and the reader takes it off. The check has no more slack than before, and a catch by a fast clock can no longer hide a late verdict.
+
 ## Failing disks
 
 | Way | |
@@ -47,3 +52,4 @@ A refusal because the signatures are void was a second false report in waiting, 
 
 **The first form found nothing on bc11aa1,** which is known to destroy data: all twelve faults passed. Each failed calls in one random part of the folder, once under load and once at a start. But the reads that matter are of keys and headers, one each,
 among thousands. The fault now goes through every part, and restarts the nodes with the failure at the first call, the second, and so on. `fail-reads-once-at-all` then left bc11aa1 unable to answer for the 18 minutes that the run went on, at the first try.
+With the store's and the log's fixes, the six faults at all nodes and two at t failed 53,327 calls, with no violation. Nor had an ordeal of `fail`, `kill` and `wipe`.

@@ -16,14 +16,17 @@ def inspect(record, folder):
 def read_logs(record, logs):
     panics = []
     for log in logs:
-        finder = None
+        finder, ahead, next_ahead = None, 0, 0
         for line in log.read_bytes().splitlines():
             if b"panicked" in line:
                 panics.append(f"{log}: {line}")
+            elif b'"clock_ahead"' in line:
+                next_ahead = fields(line).get("clock_ahead", 0)
             elif b'"message":"started"' in line:
+                ahead, next_ahead = next_ahead, 0
                 finder = fields(line).get("id", finder)
             elif b'"message":"caught a liar"' in line and (said := fields(line)):
-                when = datetime.fromisoformat(said["timestamp"]).timestamp() - record.origin
+                when = datetime.fromisoformat(said["timestamp"]).timestamp() - ahead - record.origin
                 record.add("caught", finder=finder, node=said["node"], offence=said["offence"], when=when)
     record.add("crash", found=panics)
 

@@ -1,5 +1,6 @@
 """One node's process and disk, for the faults that `ledgerline local` cannot bring about."""
 
+import json
 import os
 import shutil
 import signal
@@ -26,6 +27,8 @@ class Node:
 
     def start(self):
         with open(self.log, "a") as log:
+            # So that whoever reads the log can put its times right.
+            print(json.dumps({"clock_ahead": int((self.environment or {}).get("FAKETIME", 0))}), file=log, flush=True)
             quiet = {"stdin": subprocess.DEVNULL, "stdout": subprocess.DEVNULL, "stderr": log}
             own = {"group": as_group(NODES + self.index), "process_group": 0, "env": self.environment}
             self.child = subprocess.Popen([self.network.binary, "node", "run", self.folder], **own, **quiet)
