@@ -28,12 +28,13 @@ The same goes for a job that is overdue, since a member that is down does what o
 | Pauses that double from a minute to a day, and not one try after each draw | A shortage of memory often passes in seconds, and a draw may be a day off, or seat the same nodes. With short epochs it would be thousands of tries, and this is about forty. |
 | A job that was given up does not go on after its round | The state keeps only the first reason to stop a job. To clear that would also forget a revocation. |
 | No new try once 2t+1 have given up | More than t of them are honest, so the job is too large, and its analyst should hear that now. |
+| Nor if all who gave up say that its messages are too long | The row above was thought to cover that, and its test passed once. In the next run exactly two of four gave up in each of four tries, since the others could then get no further. One of t+1 is honest, and that length is the same for all. |
 | An erasure waits for one more try | Otherwise t liars could keep a driver's withdrawn trips for a month. |
 | Memory is not reserved when a job begins | Not built. The planner's count is what was wrong when a member gave up midway, and it does nothing about one that crashes. |
 
-**What is left.** The round is never published if no try succeeds in a month, if more than t honest members give the job up, or if its trips are lost. Liars with a driver's key can also withdraw a trip, and then need to spoil only the tries until the next draw and one after it.
+**What is left.** The round is never published if no try succeeds in a month, if its messages are too long, if more than t honest members give the job up, or if its trips are lost. Liars with a driver's key can also withdraw a trip, and then need to spoil only the tries until the next draw and one after it.
 
 **Test.** `rules/postponing.rs`, whose first test was the expected failure, and the last of `network/memory.rs`.
 
-**Cost.** A job that from t+1 to 2t members cannot do, and that fails while it is being opened, was refused in 30 s. It now stays open for up to a month, and cannot be cancelled. The log cannot tell it from the attack.
+**Cost.** A job that t+1 members give up for their memory or a panic, while it is being opened, was refused in 30 s. It now stays open for up to a month, and cannot be cancelled. The log cannot tell it from the attack, and the others seldom get far enough to give it up too.
 Each try can make those members short of memory again.

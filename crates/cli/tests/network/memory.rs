@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use ledgerline_cli::local::folders;
-use ledgerline_ledger::{Event, Snapshot, Volumes};
+use ledgerline_committee::SigningKey;
+use ledgerline_ledger::{Entry, Event, Hindrance, Inability, PartitionId, Signed, Snapshot, Volumes};
 use ledgerline_node::{Config, Limits};
 
 use crate::harness::{Cooperative, eventually, in_time};
@@ -89,18 +90,24 @@ fn a_job_whose_messages_no_link_carries_is_refused_with_the_reason_and_the_next_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_round_that_t_plus_one_members_gave_up_as_it_was_opened_reaches_the_log_once_they_can_do_it() {
-    let (network, rows) = loaded("--nodes 4", 500);
-    (0..2).for_each(|index| network.corrupt(index, &format!("{HONEST} --longest 100000")));
+async fn a_round_that_a_liar_and_an_honest_member_gave_up_as_it_was_opened_reaches_the_log_once_that_member_can_do_it()
+{
+    let (network, rows) = loaded("--nodes 4 --grace 10m", 500);
+    network.corrupt(0, &format!("{HONEST} --longest 100000"));
+    network.kill(&[1]);
     let (client, job) = (connect(&network).await, Quantiles(8).begin(&network));
-    let is_postponed = |now: &Arc<Snapshot>| {
-        now.state.jobs().open().first().and_then(|job| job.postponed_until_ms().and(Some(job.id)))
-    };
-    let id = in_time("it is postponed", client.replica().until(is_postponed)).await;
-    // One of the two is enough.
+    eventually("it gives the job up", || !logged(&network, [0], GIVES_UP).is_empty());
+    let opened = |now: &Arc<Snapshot>| now.state.jobs().open().iter().find(|it| it.is_being_opened()).map(|it| it.id);
+    let id = in_time("it is being opened", client.replica().until(opened)).await;
+
+    let liar = SigningKey::new(&folders(network.dir()).unwrap()[1].identity().unwrap());
+    let word = Inability { job: id, partition: PartitionId(0), tenure: 0, hindrance: Hindrance::Memory };
+    let entry = Entry::Inability(Signed::new(client.network(), &liar, word));
+    in_time("the liar gives it up too", client.submit(&entry)).await.unwrap();
+    in_time("it is postponed", client.replica().until(|now| now.state.jobs().get(&id)?.postponed_until_ms())).await;
     restart_with(&network, 0, None);
     assert_eq!(network.totals(), totals(&rows));
-    network.run(&["result", &job, "--timeout", "600s"]).fails(3, "longer than their links carry");
+    network.run(&["result", &job, "--timeout", "600s"]).fails(3, "it takes more memory than they have");
     let record = client.replica().until(|now| now.state.jobs().finished(&id).map(|it| it.record));
     let (history, index) = Volumes::locate(in_time("the client sees its end", record).await);
     let end = in_time("a node has its end", client.follower().records(history, index, 1)).await.remove(0);

@@ -332,7 +332,9 @@ impl State {
         let seat = partition.committee.seat_of(&signed.signer).ok_or(Rejection::NotAMember)?;
         let t = partition.committee.t();
         signed.verify(network)?;
-        Arc::make_mut(&mut self.jobs).give_up(signed.statement, seat, t, now).map(|()| None)
+        Arc::make_mut(&mut self.jobs).give_up(signed.statement, seat, t, now)?;
+        self.note_hindrance(signed.statement);
+        Ok(None)
     }
 
     fn abort(&mut self, network: &Network, now: Moment, job: JobId) -> Result<Filing, Rejection> {
@@ -346,6 +348,7 @@ impl State {
     pub(super) fn close(&mut self, network: &Network, now: Moment, job: JobId, end: Event) -> Filing {
         let present = self.present(network, now);
         self.extension.postponed.remove(&job);
+        self.extension.hindered.remove(&job);
         Arc::make_mut(&mut self.jobs).finish(job, self.public.count(), now, present);
         self.publish(end)
     }

@@ -1,6 +1,6 @@
 //! The state's section for all that rules 1 did not have. Under those it takes no bytes, so their checkpoints keep their hashes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -15,6 +15,8 @@ pub(crate) struct Extension {
     pub ended: Vec<(Rules, Position)>,
     /// The open jobs that have been postponed, each with the time when it first was.
     pub postponed: BTreeMap<JobId, u64>,
+    /// Those that a member has given up for a reason that need not hold for others.
+    pub hindered: BTreeSet<JobId>,
 }
 
 impl Extension {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::State;
-use crate::{Job, JobId, Moment, Network, Rules};
+use crate::{Abort, Hindrance, Inability, Job, JobId, Moment, Network, Rules};
 
 const DAY_MS: u64 = 86_400_000;
 /// Between these, each pause is as long as all the time since the first began.
@@ -31,10 +31,19 @@ impl State {
         true
     }
 
-    /// Whether its version must go, or more than t honest members of a committee cannot do it.
+    /// Messages are as long at one member as at the next. Any other hindrance may pass.
+    pub(super) fn note_hindrance(&mut self, word: Inability) {
+        if self.rules() >= Rules(2) && word.hindrance != Hindrance::Messages && self.jobs.get(&word.job).is_some() {
+            self.extension.hindered.insert(word.job);
+        }
+    }
+
+    /// Whether its version must go, an honest member finds its messages too long, or more than t honest members of a committee cannot do it.
     fn is_hopeless(&self, job: &Job) -> bool {
         let bar = job.stage.version().and_then(|it| self.exclusions.bars(it.position, job.request.without_lost));
         let is_quorum = |id, count| self.partition(id).is_ok_and(|partition| count >= partition.committee.quorum());
-        bar.is_some() || job.unable.iter().any(|(&id, (_, seats))| is_quorum(id, seats.count()))
+        let is_too_long =
+            job.aborted == Some(Abort::GivenUp(Hindrance::Messages)) && !self.extension.hindered.contains(&job.id);
+        bar.is_some() || is_too_long || job.unable.iter().any(|(&id, (_, seats))| is_quorum(id, seats.count()))
     }
 }

@@ -86,3 +86,17 @@ fn a_postponed_job_puts_an_erasure_off_for_one_more_try() {
     assert_eq!(pass(&mut log, 5 * HOUR_MS).len(), 1);
     assert!(is_erased_at_a_draw(&mut log));
 }
+
+#[test]
+fn messages_that_are_too_long_end_a_job_only_if_all_who_gave_it_up_say_so() {
+    for (first, refusals) in [(Hindrance::Messages, 1), (Hindrance::Memory, 0)] {
+        let mut log = Log::founded(4, 0);
+        let job = ask(&mut log, 0, HEAVY).unwrap();
+        open(&mut log, job, 0).unwrap();
+        for (seat, hindrance) in [(0, first), (1, Hindrance::Messages)] {
+            let word = Inability { job, partition: FIRST, tenure: 0, hindrance };
+            log.apply(&Entry::Inability(Signed::new(&log.network, &log.member(FIRST, seat), word))).unwrap();
+        }
+        assert_eq!(pass(&mut log, 30_000).len(), refusals);
+    }
+}
