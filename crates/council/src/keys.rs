@@ -11,14 +11,14 @@ use commonware_cryptography::bls12381::dkg::feldman_desmedt::Output;
 use commonware_cryptography::bls12381::primitives::group::Share;
 use commonware_cryptography::bls12381::primitives::sharing::ModeVersion;
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
-use ledgerline_disk::Dir;
+use ledgerline_disk::{Dir, Found};
 use ledgerline_sharing::Digest;
 use zeroize::Zeroizing;
 
 use crate::config::{Peer, Seats};
 use crate::scheme::Bare;
 pub use crate::scheme::Scheme;
-use crate::{Error, GroupKey};
+use crate::{Error, GroupKey, copies};
 
 /// Each network has a group key of its own, so votes need no more than this to tell networks apart.
 pub const VOTE_NAMESPACE: &[u8] = b"ledgerline council vote";
@@ -70,15 +70,14 @@ impl Keyring {
         [&self.lasting, &self.term]
     }
 
-    /// Reads the keys in `folder`. A damaged file counts as none, since the other members can make up for it.
+    /// Reads the keys in `folder`. Two damaged copies count as none, since the other members can make up for it.
     pub fn load(folder: &Path, seats: &Seats) -> Result<Option<Self>, Error> {
         if !folder.try_exists()? {
             return Ok(None);
         }
-        let Some(file) = Dir::open(folder)?.read(FILE)?.map(Zeroizing::new) else { return Ok(None) };
-        let Some((_, body)) = file.split_first_chunk().filter(|(sum, body)| **sum == checksum(body)) else {
-            return Ok(None);
-        };
+        let is_sound = |file: &[u8]| file.split_first_chunk().is_some_and(|(sum, body)| *sum == checksum(body));
+        let Found::Sound(file) = copies::read(&Dir::open(folder)?, FILE, is_sound)? else { return Ok(None) };
+        let body = &file[size_of::<Digest>()..];
         let limits = ((seats.count(), ModeVersion::v0()), ());
         let (lasting, term) = Decode::decode_cfg(Copying(body), &(limits, limits)).map_err(|_| Error::OtherCouncil)?;
         let mine = |(outcome, share): (Outcome, Share)| {
@@ -93,7 +92,7 @@ impl Keyring {
         let [lasting, term] = self.both().map(|keys| (keys.outcome.clone(), keys.share.clone()));
         let body = Zeroizing::new(Vec::from((lasting, term).encode()));
         let file = Zeroizing::new([&checksum(&body)[..], &body].concat());
-        Ok(Dir::make(folder)?.replace(FILE, &file)?)
+        Ok(copies::write(&Dir::make(folder)?, FILE, &file)?)
     }
 }
 

@@ -23,6 +23,7 @@ mod chain;
 mod clocks;
 mod conduct;
 mod config;
+mod copies;
 mod council;
 mod door;
 mod endorse;

@@ -11,6 +11,7 @@ use commonware_cryptography::blake3;
 use ledgerline_disk::{Dir, Found};
 use ledgerline_sharing::Digest;
 
+use crate::copies;
 use crate::inquiry::encode;
 use crate::keys::Scheme;
 
@@ -49,18 +50,20 @@ impl Bar {
         view > if nullifies { self.silent } else { self.wary }
     }
 
-    /// A damaged file may have said anything.
+    /// Two damaged copies may have said anything.
     pub fn load(folder: &Path) -> io::Result<Self> {
-        Ok(match Dir::open(folder)?.decode::<(Self, Digest)>(FILE)? {
+        let is_sound =
+            |file: &[u8]| borsh::from_slice(file).is_ok_and(|(bar, sum): (Self, Digest)| bar.checksum() == sum);
+        Ok(match copies::read(&Dir::open(folder)?, FILE, is_sound)? {
             Found::Absent => Self::default(),
-            Found::Sound((bar, checksum)) if bar.checksum() == checksum => bar,
-            _ => Self::ALL,
+            Found::Sound(file) => Self::deserialize(&mut &file[..])?,
+            Found::Damaged => Self::ALL,
         })
     }
 
     /// Writes it durably, whole or not at all.
     pub fn save(self, folder: &Path) -> io::Result<()> {
-        Ok(Dir::open(folder)?.replace(FILE, &encode(&(self, self.checksum())))?)
+        Ok(copies::write(&Dir::open(folder)?, FILE, &encode(&(self, self.checksum())))?)
     }
 
     fn checksum(self) -> Digest {
@@ -117,7 +120,12 @@ mod tests {
         assert_eq!(Bar::load(folder.path()).unwrap(), Bar::stalled_in(9));
         let mut bytes = fs::read(folder.path().join(FILE)).unwrap();
         bytes[0] ^= 1;
-        fs::write(folder.path().join(FILE), bytes).unwrap();
+        let (copies, rot) = (["bar", "bar.copy"], |name| fs::write(folder.path().join(name), &bytes).unwrap());
+        for name in copies {
+            rot(name);
+            assert_eq!(Bar::load(folder.path()).unwrap(), Bar::stalled_in(9));
+        }
+        copies.into_iter().for_each(rot);
         assert_eq!(Bar::load(folder.path()).unwrap(), Bar::ALL);
     }
 }

@@ -173,14 +173,20 @@ impl Dir {
 
     /// Replaces a file in one step, and waits for the disk. Only one thread at a time may replace a name.
     pub fn replace(&self, name: impl AsRef<Path>, bytes: &[u8]) -> Result<()> {
-        self.replace_through(&name.as_ref().with_extension("draft"), name.as_ref(), bytes, File::sync)?;
+        self.replace_through(&name.as_ref().with_extension("draft"), name.as_ref(), bytes, 0o666, File::sync)?;
+        self.sync()
+    }
+
+    /// The same for a file that only its owner may read.
+    pub fn replace_privately(&self, name: impl AsRef<Path>, bytes: &[u8]) -> Result<()> {
+        self.replace_through(&name.as_ref().with_extension("draft"), name.as_ref(), bytes, 0o600, File::sync)?;
         self.sync()
     }
 
     /// Replaces a file in one step, without waiting for the disk: for what can be had again, and is checked when read.
     pub fn replace_unsynced(&self, name: impl AsRef<Path>, bytes: &[u8]) -> Result<()> {
         let draft = name.as_ref().with_extension(format!("{}.draft", std::process::id()));
-        self.replace_through(&draft, name.as_ref(), bytes, |_| Ok(()))
+        self.replace_through(&draft, name.as_ref(), bytes, 0o666, |_| Ok(()))
     }
 
     /// Writes a private file where it lies, so that no copy of a secret is left behind, and waits for the disk.
@@ -249,8 +255,15 @@ impl Dir {
         self.call(Call::Remove, name, |_| if_found(unlinkat(&self.handle, name, flags).map_err(Into::into))).map(drop)
     }
 
-    fn replace_through(&self, draft: &Path, name: &Path, bytes: &[u8], finish: fn(&File) -> Result<()>) -> Result<()> {
-        let file = self.open_with(draft, OpenOptions::new().create(true).truncate(false))?;
+    fn replace_through(
+        &self,
+        draft: &Path,
+        name: &Path,
+        bytes: &[u8],
+        mode: u32,
+        finish: fn(&File) -> Result<()>,
+    ) -> Result<()> {
+        let file = self.open_with(draft, OpenOptions::new().create(true).truncate(false).mode(mode))?;
         let replace = || {
             file.write_at(0, bytes)?;
             file.set_length(bytes.len() as u64)?;

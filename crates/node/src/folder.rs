@@ -29,7 +29,7 @@ use ledgerline_client::files::{self, FileError};
 use ledgerline_client::wire;
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_disk::Dir;
-use ledgerline_ledger::{Councillor, Network, Signed, Vouch};
+use ledgerline_ledger::{Councillor, Network, Rejection, Role, Signed, Vouch};
 use ledgerline_sharing::Seed;
 
 use crate::keyring::IDENTITY;
@@ -239,6 +239,18 @@ impl Folder {
     /// A member group's word for the node.
     pub fn vouch(&self) -> Result<Signed<Vouch>, FileError> {
         files::read(&self.path.join("vouch"))
+    }
+
+    /// The same, if it fits the node's key and its charter, which have no other checksum. With one wrong bit in either, a node
+    /// would find that it has no seats, and delete what it kept for them.
+    pub(crate) fn checked_vouch(&self) -> Result<Signed<Vouch>, FileError> {
+        let vouch = self.vouch()?;
+        vouch.is_for(&self.network()?, self.id()?, Role::Node).map(|()| vouch).map_err(|why| {
+            let other = if why == Rejection::WrongVouch { IDENTITY } else { "charter" };
+            let advice =
+                format!("`vouch` does not fit `{other}`, so one is damaged or is another's; put the right one back");
+            FileError::at(&self.path)(io::Error::other(advice))
+        })
     }
 
     /// Claims the folder for this process, unless another has it.

@@ -100,7 +100,7 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     if let Err(error) = rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable) {
         tracing::warn!(%error, "cannot turn crash dumps off");
     }
-    let (vouch, dispatch) = (patiently(async || folder.vouch()).await?, Arc::<Dispatch>::default());
+    let (vouch, dispatch) = (patiently(async || folder.checked_vouch()).await?, Arc::<Dispatch>::default());
     let node = patiently(async || open(folder.clone(), dispatch.clone(), tap.clone())).await?;
     node.tap.started(&node);
     let address = node.config.listens_on();

@@ -35,7 +35,9 @@ export function others(stage: Stage) {
     await fitting.getByLabel("Standard errors").selectOption("hc1");
     const fit = await answer(fitting, `${formula} WHERE service = 'ride'`);
     const { coef, se } = (await network.run("regress", formula, "--se", "hc1", "--where", "service = 'ride'")).at(-1);
-    assert.match(fit, new RegExp(`^distance_m,.*,${se.distance_m},hc1,0$`, "m"));
+    const written = fit.match(new RegExp(`^distance_m,(.*),${se.distance_m},hc1,0$`, "m"))?.[1];
+    // The fraction's parts may be too long for floats, so its quotient is rounded three times.
+    assert.ok(Math.abs(Number(written) / quotient(coef.distance_m) - 1) <= 4 * Number.EPSILON, fit);
     assert.deepEqual(JSON.parse(await download(fitting, "as JSON")).coef, coef);
     await inspect(fitting, "phone-regression");
   });

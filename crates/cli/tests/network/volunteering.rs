@@ -156,7 +156,7 @@ fn a_node_is_restored_from_its_identity_key_alone() {
 }
 
 /// Every name below a folder, with each file's bytes.
-fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let (mut found, mut unread) = (BTreeMap::new(), vec![folder.to_owned()]);
     while let Some(path) = unread.pop() {
         unread.extend(fs::read_dir(&path).into_iter().flatten().map(|entry| entry.unwrap().path()));

@@ -1,6 +1,7 @@
 //! Members whose files have rotted while the whole council was stopped.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::threads::Threads;
@@ -85,6 +86,19 @@ async fn two_of_four_go_on_though_every_file_but_their_last_votes_has_rotted_or_
                 _ => fs::write(&file, &bytes[..bytes.len() - 1]).unwrap(),
             }
         }
+    }
+    goes_on(council).await;
+}
+
+#[tokio::test]
+async fn the_log_goes_on_though_every_members_share_and_bar_have_rotted_and_they_stay_private() {
+    let council = stopped(4).await;
+    let files = (0..4).flat_map(|index| ["share", "bar"].map(|name| council.config(index).folder.join(name)));
+    for file in files {
+        for copy in [&file, &file.with_extension("copy")] {
+            assert_eq!(fs::metadata(copy).unwrap().mode() & 0o077, 0, "others can read {}", copy.display());
+        }
+        flip(&file, |bytes| bytes.len() / 2);
     }
     goes_on(council).await;
 }
