@@ -1,6 +1,6 @@
 # X3b. Members pledged to a start whose records they lacked
 
-**Status:** fixed, but for some decrees that need no pledge
+**Status:** fixed. The fix below, and what it left open, have since [made way for another](../lost-records.md)
 
 **Found by.** A tester of the fix of [X3](X3-decree-beyond-the-records.md).
 

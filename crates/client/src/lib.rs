@@ -3,6 +3,7 @@
 //! A [`Client`] keeps a [`Replica`] of the log's state, which a [`Follower`] feeds from whichever nodes answer. The
 //! worst that such a gateway can do is to say nothing. Nodes follow the log with these same two parts.
 
+pub mod amending;
 mod analyst;
 mod client;
 mod clock;

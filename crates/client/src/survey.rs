@@ -9,9 +9,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
-use ledgerline_ledger::{
-    CertifiedSnapshot, Decreed, History, Network, Partition, PartitionId, Pledge, Snapshot, State, Statement,
-};
+use ledgerline_ledger::{CertifiedSnapshot, Decreed, Network, PartitionId, Pledge, Snapshot, State, Statement};
 use ledgerline_net::{Endpoint, Peer};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -28,8 +26,6 @@ const WATCH: Duration = Duration::from_secs(60);
 const GLANCE: Duration = Duration::from_secs(1);
 /// How long the committees have to follow whoever is ahead of them.
 const CATCHING_UP: Duration = Duration::from_secs(20);
-/// How many records are asked for at a time.
-const PAGE: u32 = 1024;
 
 /// The highest certified state that any node showed.
 pub struct Survey {
@@ -47,8 +43,8 @@ pub struct Survey {
 
 /// Finds the state that a decree is to start from: the highest that any node shows, if some committee has it too.
 ///
-/// Whoever shows a state may lack its records, or keep them back, and without them no seat could go on. An honest node has
-/// the records of its own. Members pledge to no other, so this looks for a start to which enough of them will.
+/// Any state carries all that the committees need to go on. But whoever shows one may keep back its questions and answers, and no
+/// honest node follows it there. So this prefers a start that costs the public history nothing.
 pub async fn survey(
     network: Arc<Network>,
     endpoint: Endpoint,
@@ -58,9 +54,8 @@ pub async fn survey(
 ) -> Survey {
     let found = search(network.clone(), endpoint.clone(), hints.clone(), known, u64::MAX).await;
     let (highest, began) = (&found.highest, Instant::now());
-    let follower = Follower::new(Replica::new(network.clone()), endpoint.clone(), Vec::new());
     while age(highest.tip) >= STANDSTILL
-        && let Some(ceiling) = ceiling(&follower, &found, unpledged).await
+        && let Some(ceiling) = ceiling(&endpoint, &found, unpledged).await
     {
         if began.elapsed() > CATCHING_UP {
             let hints = [hints, Vec::from_iter(found.answered)].concat();
@@ -74,10 +69,9 @@ pub async fn survey(
 }
 
 /// The least height at which every committee that must pledge could, if that lacks some of the highest state's entries.
-/// If none must, or answers, all the nodes that do answer stand in for one. No pledge then vouches for the records. So it
-/// is no higher than t+1 members of a committee have come either, unless somebody hands over what they need to go on.
-async fn ceiling(follower: &Follower, found: &Survey, unpledged: &BTreeSet<PartitionId>) -> Option<u64> {
-    let (state, endpoint) = (&found.highest.state, follower.endpoint());
+/// If none must, or answers, all the nodes that do answer stand in for one.
+async fn ceiling(endpoint: &Endpoint, found: &Survey, unpledged: &BTreeSet<PartitionId>) -> Option<u64> {
+    let state = &found.highest.state;
     let probe = async |&peer: &Peer| Some((peer.key, wire::call(endpoint, peer, Probe, PATIENCE).await.ok()?));
     let answers = HashMap::<_, _>::from_iter(join_all(found.answered.iter().map(probe)).await.into_iter().flatten());
     let of_quorum = |answers: Vec<&Health>, quorum: usize| {
@@ -102,29 +96,7 @@ async fn ceiling(follower: &Follower, found: &Survey, unpledged: &BTreeSet<Parti
     }
     let keepers = Vec::from_iter(answers.values().filter(|it| it.tip.height > 0));
     let quorum = keepers.len() - keepers.len() / 3;
-    let of_all = if_behind(Vec::from_iter(of_quorum(keepers, quorum)));
-    let if_stranded = async |partition: &Partition| {
-        let mut keepers = members(&partition.committee);
-        keepers.retain(|it| it.tip.height > 0 && it.era == state.era());
-        let height = if_behind(Vec::from_iter(of_quorum(keepers, partition.committee.t() + 1)))?;
-        (!are_records_shown(follower, found, partition).await).then_some(height)
-    };
-    join_all(state.partitions().map(if_stranded)).await.into_iter().flatten().chain(of_all).min()
-}
-
-/// Whether the nodes hand over, and prove, all of a partition's recent records in the highest state.
-async fn are_records_shown(follower: &Follower, found: &Survey, partition: &Partition) -> bool {
-    let (state, mut sources) = (&found.highest.state, Vec::from_iter(found.answered.iter().copied()));
-    let resharings = partition.custodies().map(|it| (History::Custody(partition.id, it.tenure), 0));
-    for (history, mut from) in resharings.chain([(History::Partition(partition.id), partition.archived().count())]) {
-        while let Some(all) = state.history(history).ok().filter(|it| from < it.count()) {
-            match follower.records_in(all, &mut sources, history, from, PAGE).await.len() {
-                0 => return false,
-                some => from += some as u64,
-            }
-        }
-    }
-    true
+    if_behind(Vec::from_iter(of_quorum(keepers, quorum)))
 }
 
 /// Asks the `hints`, and all the nodes that their answers name, again and again until none has anything new up to a height.

@@ -11,12 +11,13 @@ use ledgerline_committee::message::{Envelope, Pouch};
 use ledgerline_committee::{PublicKey, Signature, Verdict};
 use ledgerline_council::{CertifiedBlock, Letter};
 use ledgerline_ledger::{
-    CertifiedSnapshot, DatedSignature, Decree, Entry, Era, History, Item, PartitionId, Position, Proved, Record,
-    Snapshot, Tip, Trail,
+    CertifiedSnapshot, DatedSignature, Decree, Entry, Era, History, Item, PartitionId, Position, Proved, Ranges,
+    Record, Snapshot, Tip, Trail,
 };
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
+use crate::amending::{Amend, Gaps, StandIns};
 use crate::errands::{Adopt, Approve, Countersign, Join, Rummage};
 use crate::reach::DialBack;
 use crate::rounds::{News, Order, Vote, Watch};
@@ -113,6 +114,9 @@ calls! {
     Summon => Option<Signature>,
     Piece => Option<Vec<u8>>,
     Unproved => Option<Record>,
+    Gaps => Option<Ranges>,
+    StandIns => Option<Vec<(u64, Record)>>,
+    Amend => Option<Signature>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.

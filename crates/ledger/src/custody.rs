@@ -66,7 +66,7 @@ pub struct Custody {
     /// The transcripts of the loads whose signatures may still count, and when each was taken. Taken again, one would
     /// stand for shares that its signers have replaced.
     recent: Vec<(Digest, u64)>,
-    /// The partition's history when it was drawn.
+    /// The partition's history when it was drawn, or last amended.
     pub(crate) drawn_after: Accumulator,
     /// Where its first sharings are from, if it has this partition by a split.
     pub forebear: Option<Forebear>,

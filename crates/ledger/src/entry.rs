@@ -8,9 +8,10 @@ use ledgerline_committee::TwoBallots;
 use ledgerline_sharing::Digest;
 
 use crate::{
-    Abort, Accusation, Alarm, Approval, Attested, Batch, Bequest, Cancellation, Chime, Contact, Dated, Descent,
-    Endorsed, Exclusion, Handover, Headway, Holding, Inability, JobId, JobRequest, Milestone, Motion, Opening, Outcome,
-    PartitionId, Reached, Resharing, Resignation, Resolution, Resolved, Reveal, Rules, Signed, Speech, Target, Vouch,
+    Abort, Accusation, Alarm, Amendment, Approval, Attested, Batch, Bequest, Cancellation, Chime, Contact, Dated,
+    Descent, Endorsed, Exclusion, Handover, Headway, Holding, Inability, JobId, JobRequest, Milestone, Motion, Opening,
+    Outcome, PartitionId, Reached, Resharing, Resignation, Resolution, Resolved, Reveal, Rules, Signed, Speech, Target,
+    Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -85,6 +86,7 @@ impl Item {
             Entry::Batch(batch) => batch.signatures.len(),
             Entry::Resharing(Attested { signatures, .. })
             | Entry::Outcome(Attested { signatures, .. })
+            | Entry::Amendment(Attested { signatures, .. })
             | Entry::Handover(Attested { signatures, .. })
             | Entry::Opening(Attested { signatures, .. })
             | Entry::Milestone(Attested { signatures, .. }) => signatures.len(),
@@ -161,6 +163,8 @@ pub enum Entry {
     Inability(Signed<Inability>),
     /// A dropped committee shows how the council that endorsed its deed came by its key.
     Descent(Box<Descent>),
+    /// A committee puts stand-ins in the place of records that nobody has.
+    Amendment(Attested<Amendment>),
 }
 
 impl Entry {
@@ -168,6 +172,7 @@ impl Entry {
     pub fn since(&self) -> Rules {
         match self {
             Self::Resolution(Resolved { resolution: Resolution::Upgrade { rules, .. }, .. }) => Rules(2).max(*rules),
+            Self::Amendment(_) => Rules(2),
             _ => Rules::FIRST,
         }
     }

@@ -15,10 +15,20 @@ use crate::{
 pub enum History {
     /// One of the [volumes](crate::Volumes) of questions, answers and verdicts.
     Public(u64),
-    /// A partition's batches, each at the index that is its number. Its committees keep it, and the council its latest part.
+    /// A partition's batches, each at the index that is its number. Its committees keep it, and every node its latest part.
     Partition(PartitionId),
-    /// The re-sharings of a partition's committee of some tenure. That committee and the council keep it, until Release.
+    /// The re-sharings of a partition's committee of some tenure. Every node keeps it, until Release.
     Custody(PartitionId, u64),
+}
+
+impl History {
+    /// The partition whose committees keep it.
+    pub fn partition(self) -> Option<PartitionId> {
+        match self {
+            Self::Public(_) => None,
+            Self::Partition(id) | Self::Custody(id, _) => Some(id),
+        }
+    }
 }
 
 impl fmt::Display for History {

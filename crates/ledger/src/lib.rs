@@ -8,6 +8,7 @@
 //! a [`History`], of which the state keeps only an [`Accumulator`]. The nodes that need a history keep it on disk, and
 //! can prove any [`Record`] of it to anybody who has the state.
 
+mod amendment;
 mod batch;
 mod bulletin;
 mod census;
@@ -51,6 +52,7 @@ mod version;
 mod volumes;
 mod warrant;
 
+pub use amendment::Amendment;
 pub use batch::{Batch, Extent, Holding, Load, Resharing, Upload};
 pub use bulletin::{Bulletin, CertifiedBulletin, Sitting};
 pub use census::group_cap;

@@ -20,6 +20,11 @@ impl Accumulator {
         self.count
     }
 
+    /// Whether it has as many leaves as another, and a root for each of their trees.
+    pub(crate) fn has_shape_of(&self, other: &Self) -> bool {
+        (self.count, self.roots.len()) == (other.count, other.roots.len())
+    }
+
     pub(crate) fn push(&mut self, leaf: Digest) {
         let merged = self.roots.len() - self.count.trailing_ones() as usize;
         let root = self.roots.drain(merged..).rev().fold(leaf, |right, left| parent(&left, &right));

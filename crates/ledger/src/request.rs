@@ -143,6 +143,8 @@ pub enum Abort {
     NoNewTrips,
     #[error("too many members of a committee have given it up: {0}")]
     GivenUp(Hindrance),
+    #[error("every copy of the record of its end has been lost; ask again")]
+    RecordLost,
 }
 
 /// What became of a job.

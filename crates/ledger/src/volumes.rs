@@ -42,6 +42,10 @@ impl Volumes {
         self.0.get(usize::try_from(volume).ok()?)
     }
 
+    pub(crate) fn get_mut(&mut self, volume: u64) -> Option<&mut Accumulator> {
+        self.0.get_mut(usize::try_from(volume).ok()?)
+    }
+
     /// The volume that takes the next record.
     pub(crate) fn open(&mut self) -> &mut Accumulator {
         if self.count().is_multiple_of(Self::RECORDS) {

@@ -8,6 +8,7 @@ use ledgerline_client::wire::{self, Call, Health, Message, Probe, Request};
 use ledgerline_committee::PublicKey;
 use ledgerline_net::{BoxFuture, Host, Standing};
 
+use crate::amending::Amending;
 use crate::intake::Intake;
 use crate::jobs::Jobs;
 use crate::keeping::Keeping;
@@ -25,6 +26,7 @@ pub(crate) struct Parts {
     pub seating: Arc<Seating>,
     pub intake: Arc<Intake>,
     pub keeping: Arc<Keeping>,
+    pub amending: Arc<Amending>,
 }
 
 impl Parts {
@@ -102,6 +104,9 @@ impl Parts {
             Request::Adopt(call) => answer(call, |call| self.keeping.adopt(from, call)).await,
             Request::Approve(call) => answer(call, |call| self.keeping.approve(from, call)).await,
             Request::Countersign(call) => answer(call, |call| self.keeping.countersign(from, call)).await,
+            Request::Gaps(call) => answer(call, |call| async move { self.amending.gaps(call) }).await,
+            Request::StandIns(call) => answer(call, |call| self.amending.serve(from, call)).await,
+            Request::Amend(call) => answer(call, |call| self.amending.sign(from, call)).await,
         }
     }
 }

@@ -105,6 +105,13 @@ impl Node {
         }
     }
 
+    /// Waits until the disk has all of a history that a state counts, and says whether it does. The state lets go of records on
+    /// a committee's signatures, so this comes before each.
+    pub(crate) async fn has_on_disk(self: &Arc<Self>, history: History, current: &Arc<Snapshot>) -> bool {
+        let (node, current) = (self.clone(), current.clone());
+        crate::blocking(move || node.log.histories.secure_all(history, &current.state)).await
+    }
+
     /// Sends a message to a node on the roster, without waiting. It may be lost.
     pub fn send(&self, to: &PublicKey, message: &Message) {
         self.send_about(to, message, None);

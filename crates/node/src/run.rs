@@ -15,6 +15,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
+use crate::amending::Amending;
 use crate::council::{self, Chamber};
 use crate::dispatch::{Dispatch, Parts};
 use crate::intake::Intake;
@@ -119,6 +120,7 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
         seating: seating.clone(),
         intake,
         keeping,
+        amending: Amending::new(node.clone(), seating.clone()),
     };
     let parts = dispatch.0.get_or_init(|| parts);
     node.follower.endpoint().listen(listener);
@@ -137,6 +139,7 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     tasks.spawn(once_upgraded(node.clone(), parts.jobs.clone().stock()));
     tasks.spawn(once_upgraded(node.clone(), parts.intake.clone().run(parts.tasks.clone())));
     tasks.spawn(once_upgraded(node.clone(), parts.keeping.clone().run(seating.clone())));
+    tasks.spawn(once_upgraded(node.clone(), parts.amending.clone().run()));
     tasks.spawn(once_upgraded(node.clone(), lookout::run(node.clone(), parts.tasks.lags.clone())));
     tasks.spawn(serve_browsers(node.clone()));
     tasks.spawn(status::serve(node.clone(), parts.jobs.clone()));

@@ -1,10 +1,19 @@
 //! A decree may start from the state of a node that has no seat, beyond a batch that the committee knows nothing of.
 
 use std::fs;
+use std::future::ready;
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
+use std::sync::Arc;
 
-use serde_json::json;
+use bytes::Bytes;
+use ledgerline_cli::local::folders;
+use ledgerline_client::files;
+use ledgerline_client::wire::{self, Request, Update};
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::{CertifiedSnapshot, History, PartitionId, Proved};
+use ledgerline_net::{BoxFuture, Endpoint, Host, Standing};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
 
 use crate::decrees::{FOUNDERS, OTHERS, answer, apart, back_up_logs, lose_council, recover, start};
 use crate::disks::snapshot_position;
@@ -75,92 +84,145 @@ async fn a_committee_gets_the_records_that_it_missed_from_a_node_that_jumped_ove
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_shows_a_state_without_its_records_costs_no_earlier_batch() {
-    let (network, [early, _]) = lose_council_after_a_missed_batch(false);
+async fn a_node_that_shows_a_state_without_its_books_costs_no_batch() {
+    let (network, loads) = lose_council_after_a_missed_batch(false);
     burn_books(&network, BYSTANDER);
-    recover_with(&network, &early);
+    recover_with(&network, &loads.concat());
     let later = network.synthesize(20, 3);
     network.load(&later).ok();
-    assert_eq!(network.totals(), totals(early.iter().chain(&later)));
+    assert_eq!(network.totals(), totals(loads.iter().flatten().chain(&later)));
 }
 
-/// Loses the council, and starts all but one intact member. The last member alone has a later state, and none of its records.
+/// Loses the council, and starts all but one intact member. The last member alone has a later state, and no books.
 fn lose_council_with_one_member_damaged_and_one_down() -> (Cooperative, Vec<Row>) {
     let (network, [down, first, second, damaged]) = (apart(), OTHERS);
-    let early = network.synthesize(20, 1);
+    let [early, late] = [1, 2].map(|seed| network.synthesize(20, seed));
     network.load(&early).ok();
     await_snapshots(&network, &OTHERS);
     let put_back = back_up_logs(&network, [down, first, second]);
-    network.load(&network.synthesize(20, 2)).ok();
+    network.load(&late).ok();
     await_snapshots(&network, &[damaged]);
     lose_council(&network);
     put_back();
     burn_books(&network, damaged);
     start(&network, &[&FOUNDERS, &OTHERS[1..]].concat());
-    (network, early)
+    (network, [early, late].concat())
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn members_pledge_to_no_start_whose_records_they_lack() {
-    let (network, early) = lose_council_with_one_member_damaged_and_one_down();
-    eventually("the groups are told to start more members", || {
-        let ran = network.local("recover", "");
-        assert_ne!(ran.code, Some(0), "a decree has started beyond the records");
-        ran.stderr.contains("too few members of partition 0 have pledged")
-    });
-    recover_with(&network, &early);
+async fn members_follow_a_damaged_one_and_pledge_though_another_is_down() {
+    let (network, rows) = lose_council_with_one_member_damaged_and_one_down();
+    recover(&network, "");
+    let answer = answer(&network);
+    assert_eq!((&answer["rows"], &answer["excluded"]), (&totals(&rows), &json!([])));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_decree_that_needs_no_pledge_does_not_start_from_a_damaged_members_state() {
-    let (network, early) = lose_council_with_one_member_damaged_and_one_down();
+async fn a_decree_that_needs_no_pledge_loses_nothing_by_a_damaged_members_state() {
+    let (network, rows) = lose_council_with_one_member_damaged_and_one_down();
     recover(&network, "--unpledged 0");
     start(&network, &OTHERS[..1]);
-    assert_eq!(answer(&network)["rows"], totals(&early));
+    assert_eq!(answer(&network)["rows"], totals(&rows));
 }
 
-/// Has a decree made without pledges, while the founders have a later state than the committee, and none of its records.
-async fn decree_among_damaged_bystanders(members: &[usize]) -> (Cooperative, Vec<Row>) {
-    let network = apart();
-    let early = network.synthesize(20, 1);
+/// Leaves every node stopped and the council lost. The founders have a later state than the committee, and no books.
+/// Returns all the trips, and the proofs of all their records.
+async fn lose_council_among_damaged_bystanders(network: &Cooperative, late: u64) -> (Vec<Row>, Vec<Proved>) {
+    let (early, late) = (network.synthesize(20, 1), network.synthesize(late, 2));
     network.load(&early).ok();
-    await_snapshots(&network, &OTHERS);
-    let put_back = back_up_logs(&network, OTHERS);
-    network.load(&network.synthesize(20, 2)).ok();
-    let beyond = network.status()["position"].as_u64().unwrap();
-    await_snapshots(&network, &FOUNDERS);
+    await_snapshots(network, &OTHERS);
+    let put_back = back_up_logs(network, OTHERS);
+    network.load(&late).ok();
+    let (client, history) = (connect(network).await, History::Partition(PartitionId(0)));
+    let all = client.catch_up().await.state.history(history).unwrap().clone();
+    let proofs = client.follower().proofs(history, 0, u32::MAX, || ready(all.clone())).await;
+    await_snapshots(network, &network.running());
     network.kill(&network.running());
     put_back();
     for index in FOUNDERS {
-        burn_books(&network, index);
+        burn_books(network, index);
         fs::remove_dir_all(network.data(index).join("council")).unwrap();
     }
     _ = fs::remove_file(network.dir().join("checkpoint"));
-    start(&network, &[&FOUNDERS, members].concat());
-    recover(&network, "--unpledged 0");
-    let client = connect(&network).await;
-    let decreed = || client.replica().current().state.council().restarts().last().map(|it| it.position.0);
-    eventually("the decree is in force", || decreed().is_some());
-    assert!(decreed() < Some(beyond), "the decree has started beyond the records");
-    (network, early)
+    ([early, late].concat(), proofs)
+}
+
+/// Has a decree made without pledges while only so many members are up, and holds the answer to some trips.
+fn decree_hearing(network: &Cooperative, members: usize, rows: &[Row]) {
+    start(network, &[&FOUNDERS, &OTHERS[..members]].concat());
+    recover(network, "--unpledged 0");
+    start(network, &OTHERS[members..]);
+    assert_eq!(answer(network)["rows"], totals(rows));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_decree_that_needs_no_pledge_does_not_follow_most_nodes_beyond_the_records() {
-    let (network, early) = decree_among_damaged_bystanders(&OTHERS[..2]).await;
-    start(&network, &OTHERS[2..]);
-    assert_eq!(answer(&network)["rows"], totals(&early));
+async fn a_decree_that_needs_no_pledge_loses_nothing_by_following_most_nodes() {
+    let network = apart();
+    decree_hearing(&network, 2, &lose_council_among_damaged_bystanders(&network, 20).await.0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_councillor_does_not_follow_a_damaged_member_however_long_the_groups_take() {
+async fn a_decree_that_hears_only_t_members_costs_no_batch() {
+    let network = apart();
+    decree_hearing(&network, 1, &lose_council_among_damaged_bystanders(&network, 20).await.0);
+}
+
+/// Shows a state to all, and its records only to those who are no nodes.
+struct Confidant {
+    snapshot: CertifiedSnapshot,
+    proofs: Vec<Proved>,
+    nodes: Vec<PublicKey>,
+}
+
+impl Host for Confidant {
+    fn standing(&self, _: &PublicKey) -> Standing {
+        Standing::Node
+    }
+
+    fn message(&self, _: PublicKey, _: Bytes) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
+    fn request(self: Arc<Self>, from: PublicKey, request: Bytes) -> BoxFuture<'static, Bytes> {
+        Box::pin(ready(match borsh::from_slice(&request) {
+            Ok(Request::Follow(_)) => {
+                let (height, snapshot) = (self.snapshot.height, Some(self.snapshot.clone()));
+                wire::encode(&Update { height, snapshot, ..Update::default() })
+            }
+            Ok(Request::Records(call)) if !self.nodes.contains(&from) => {
+                wire::encode(&self.proofs.get(call.from as usize..).unwrap_or_default())
+            }
+            _ => Bytes::new(),
+        }))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_liar_that_shows_the_records_to_the_groups_alone_costs_no_batch() {
+    let network = apart();
+    network.local("add", "1 --no-council").ok();
+    let (rows, proofs) = lose_council_among_damaged_bystanders(&network, 1).await;
+    let folders = folders(network.dir()).unwrap();
+    let (liar, nodes) = (&folders[BYSTANDER], folders.iter().map(|folder| folder.id().unwrap()).collect());
+    let snapshot = files::read(&liar.data().join("log/snapshot")).unwrap();
+    let host = Arc::new(Confidant { snapshot, proofs, nodes });
+    let endpoint = Endpoint::new(&liar.keys().unwrap().signing, Default::default(), host);
+    endpoint.listen(TcpListener::bind(liar.config().unwrap().address).await.unwrap());
+    decree_hearing(&network, 2, &rows);
+    let has_amended = |index| fs::read_to_string(network.log(index)).unwrap().contains("stand-ins for lost records");
+    assert!(!OTHERS.into_iter().any(has_amended), "the state did not carry the last record");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_councillor_that_has_followed_a_damaged_member_loses_nothing() {
     let network = Cooperative::up("--nodes 4 --committee 4 --min-drivers 1 --version-gap 0");
-    let (early, [councillor, first, second, damaged]) = (network.synthesize(20, 1), FOUNDERS);
+    let ([early, late], [councillor, first, second, damaged]) =
+        ([1, 2].map(|seed| network.synthesize(20, seed)), FOUNDERS);
     network.load(&early).ok();
     await_snapshots(&network, &FOUNDERS);
     network.kill(&[councillor]);
     let put_back = back_up_logs(&network, [first, second]);
-    network.load(&network.synthesize(20, 2)).ok();
+    network.load(&late).ok();
     await_snapshots(&network, &[damaged]);
     network.kill(&network.running());
     put_back();
@@ -168,10 +230,37 @@ async fn a_councillor_does_not_follow_a_damaged_member_however_long_the_groups_t
     FOUNDERS[1..].iter().for_each(|&index| fs::remove_dir_all(network.data(index).join("council")).unwrap());
     _ = fs::remove_file(network.dir().join("checkpoint"));
     start(&network, &FOUNDERS);
-    // Nothing is to happen, so there is nothing to wait for. It once gave in after ninety seconds.
-    std::thread::sleep(Duration::from_secs(100));
-    assert!(snapshot_position(&network, councillor) < snapshot_position(&network, damaged), "it has jumped");
-    recover_with(&network, &early);
+    eventually("it has jumped", || snapshot_position(&network, councillor) == snapshot_position(&network, damaged));
+    recover_with(&network, &[early, late].concat());
+}
+
+/// The damaged member alone has a state beyond a batch and a job, and has lost the records of both.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_obeys_a_missed_decree_at_a_damaged_ones_state_keeps_no_decree_from_its_pledges() {
+    let (network, [absent, first, second, damaged]) = (apart(), OTHERS);
+    let [early, late] = [1, 2].map(|seed| network.synthesize(20, seed));
+    network.load(&early).ok();
+    await_snapshots(&network, &OTHERS);
+    lose_council(&network);
+    start(&network, &[&FOUNDERS, &OTHERS[1..]].concat());
+    recover(&network, "");
+    let kept = answer(&network);
+    await_snapshots(&network, &OTHERS[1..]);
+    let put_back = back_up_logs(&network, [first, second]);
+    network.load(&late).ok();
+    let lost = answer(&network);
+    await_snapshots(&network, &[damaged]);
+    lose_council(&network);
+    put_back();
+    burn_books(&network, damaged);
+    fs::remove_file(network.data(damaged).join("log/volume-0")).unwrap();
+    start(&network, &[damaged, absent]);
+    eventually("it obeys the decree", || snapshot_position(&network, absent) == snapshot_position(&network, damaged));
+
+    recover_with(&network, &[early, late].concat());
+    let result = |done: &Value| network.run(&["result", done["job"].as_str().unwrap(), "--timeout", "180s"]);
+    assert_eq!(result(&kept).ok().pop().unwrap()["rows"], kept["rows"]);
+    result(&lost).fails(2, "the log has no job");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -192,76 +281,18 @@ async fn a_member_mends_a_record_that_rots_while_the_log_stands_still_and_pledge
     assert_eq!(answer(&network)["rows"], totals(&rows));
 }
 
-/// Restarts four nodes with two batches, after `harm` has come to the books of each.
-fn with_books_harmed(harm: impl Fn(&Cooperative, usize)) -> Cooperative {
-    let network = Cooperative::up("--nodes 4 --committee 4 --min-drivers 1 --version-gap 0 --grace 4s");
-    [1, 2].into_iter().for_each(|seed| _ = network.load(&network.synthesize(1, seed)).ok());
-    await_snapshots(&network, &FOUNDERS);
-    network.kill(&FOUNDERS);
-    FOUNDERS.into_iter().for_each(|index| harm(&network, index));
-    network.restart();
-    network
-}
-
 #[test]
 fn records_that_nobody_has_keep_no_newcomer_from_a_log_that_grows() {
-    let network = with_books_harmed(burn_books);
+    let network = Cooperative::up("--nodes 4 --committee 4 --min-drivers 1 --version-gap 0 --grace 4s");
+    [1, 2].into_iter().for_each(|seed| _ = network.load(&network.synthesize(1, seed)).ok());
+    answer(&network);
+    await_snapshots(&network, &FOUNDERS);
+    network.kill(&FOUNDERS);
+    for index in FOUNDERS {
+        burn_books(&network, index);
+        fs::remove_file(network.data(index).join("log/volume-0")).unwrap();
+    }
+    network.restart();
     network.local("add", "1 --no-council --timeout 180s").ok();
     await_snapshots(&network, &[4]);
-}
-
-mod open_bugs {
-    use super::*;
-
-    /// X3b.
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "the decree has started beyond the records")]
-    async fn a_decree_that_hears_only_t_members_does_not_start_beyond_the_records() {
-        decree_among_damaged_bystanders(&OTHERS[..1]).await;
-    }
-
-    /// X3b. The two of them can then pledge to no start.
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "it has followed the damaged member beyond the records")]
-    async fn a_member_that_missed_a_decree_does_not_obey_it_beyond_the_records() {
-        let (network, [absent, first, second, damaged]) = (apart(), OTHERS);
-        network.load(&network.synthesize(20, 1)).ok();
-        await_snapshots(&network, &OTHERS);
-        lose_council(&network);
-        start(&network, &[&FOUNDERS, &OTHERS[1..]].concat());
-        recover(&network, "");
-        answer(&network);
-        await_snapshots(&network, &OTHERS[1..]);
-        let put_back = back_up_logs(&network, [first, second]);
-        network.load(&network.synthesize(20, 2)).ok();
-        let (beyond, before) = (network.status()["position"].as_u64(), snapshot_position(&network, absent));
-        eventually("it has a snapshot", || snapshot_position(&network, damaged) >= beyond);
-        lose_council(&network);
-        put_back();
-        burn_books(&network, damaged);
-        start(&network, &[damaged, absent]);
-        // Positions leap at a decree.
-        let has_obeyed = || snapshot_position(&network, absent) > before.map(|position| position + 1_000_000);
-        eventually("it obeys the decree", has_obeyed);
-        assert!(snapshot_position(&network, absent) < beyond, "it has followed the damaged member beyond the records");
-    }
-
-    /// X3.
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "the first batch counts as lost too")]
-    async fn a_record_that_every_disk_has_lost_costs_no_earlier_batch() {
-        let network = with_books_harmed(|network, index| {
-            for name in ["history-partition-0", "history-partition-0-latest"] {
-                let book = fs::File::options().write(true).open(network.data(index).join("log").join(name)).unwrap();
-                book.set_len(book.metadata().unwrap().len() - 1).unwrap();
-            }
-        });
-        let client = connect(&network).await;
-        let in_doubt = || {
-            let state = &client.replica().current().state;
-            state.partitions().next().map(|it| it.in_doubt(state.roster())).unwrap_or_default()
-        };
-        eventually("the members miss the record", || !in_doubt().is_empty());
-        assert!(!in_doubt().contains(0), "the first batch counts as lost too");
-    }
 }

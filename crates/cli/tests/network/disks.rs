@@ -9,7 +9,7 @@ use ledgerline_client::files;
 use ledgerline_ledger::{CertifiedSnapshot, Snapshot};
 use serde_json::Value;
 
-use crate::books::{Books, holders};
+use crate::books::{Books, await_full_strength, holders};
 use crate::handoffs::{apart_from_the_council, await_no_handoff, leave, names_in};
 use crate::harness::{Cooperative, eventually};
 
@@ -192,8 +192,8 @@ pub fn snapshot_position(network: &Cooperative, index: usize) -> Option<u64> {
 }
 
 #[test]
-fn members_whose_records_are_lost_repair_their_other_books_and_are_no_holders() {
-    let (network, _) = with_archived_records(1);
+fn members_whose_records_are_lost_repair_their_other_books_and_salvage_their_shares() {
+    let (network, books) = with_archived_records(1);
     let (members, tenure) = (network.members(0), partition(&network)["tenure"].clone());
     let book = |index, name: &str| network.data(index).join("log").join(name);
     let (keepers, position) = (network.running(), network.status()["position"].as_u64());
@@ -209,7 +209,10 @@ fn members_whose_records_are_lost_repair_their_other_books_and_are_no_holders() 
     fs::remove_file(&batches).unwrap();
     network.restart();
     eventually("the other book is back", || fs::read(&batches).is_ok_and(|now| now == whole));
-    eventually("they say that they hold nothing", || holders(&network, &partition(&network)).is_empty());
+    let has_disclaimed = |&index: &usize| fs::read_to_string(network.log(index)).unwrap().contains("has lost batches");
+    eventually("they miss the sharing that no record names", || members.iter().any(has_disclaimed));
+    await_full_strength(&network);
+    books.check(&network);
 }
 
 #[test]

@@ -30,7 +30,7 @@ fn network(options: &str, volunteers: usize) -> Cooperative {
 }
 
 /// Six trips for each of some drivers.
-fn trips(network: &Cooperative, seed: u64, drivers: &str) -> Vec<Row> {
+pub fn trips(network: &Cooperative, seed: u64, drivers: &str) -> Vec<Row> {
     let drivers = Vec::from_iter(drivers.split(' '));
     let trips = network.synthesize(6 * drivers.len() as u64, seed).into_iter().enumerate();
     trips.map(|(at, row)| (drivers[at / 6].to_owned(), row.1)).collect()
@@ -46,12 +46,12 @@ fn load(network: &Cooperative, rows: &[Row]) -> Value {
     Value::Object(lines.map(|line| (line["driver_id"].as_str().unwrap().into(), line)).collect())
 }
 
-fn withdraw(network: &Cooperative, driver: &str) -> Value {
+pub fn withdraw(network: &Cooperative, driver: &str) -> Value {
     network.run(&["withdraw", "--driver-id", driver]).ok().remove(0)
 }
 
 /// Has groups sign until they are a majority, or one is refused.
-fn exclude(network: &Cooperative, uploads: [&str; 2]) -> Ran {
+pub fn exclude(network: &Cooperative, uploads: [&str; 2]) -> Ran {
     exclude_by(network, uploads, &tempfile::tempdir().unwrap().path().join("petition"))
 }
 
@@ -64,13 +64,13 @@ fn exclude_by(network: &Cooperative, uploads: [&str; 2], petition: &Path) -> Ran
     (0..).map(sign).find(|ran| ran.code != Some(0) || ran.lines[0]["signatures"] == ran.lines[0]["needed"]).unwrap()
 }
 
-fn ask(network: &Cooperative, question: &str, options: &[&str]) -> Ran {
+pub fn ask(network: &Cooperative, question: &str, options: &[&str]) -> Ran {
     network.run(&[&["query", question, "--timeout", "180s"], options].concat())
 }
 
 /// Checks that an answer is about exactly these trips, and returns it.
 #[track_caller]
-fn check(network: &Cooperative, options: &[&str], trips: &[&[Row]]) -> Value {
+pub fn check(network: &Cooperative, options: &[&str], trips: &[&[Row]]) -> Value {
     let mut cities = BTreeMap::<String, (u64, u64)>::new();
     for (_, trip) in trips.concat() {
         let (count, sum) = cities.entry(trip.city).or_default();

@@ -18,7 +18,7 @@ fn files_in(folder: &Path) -> Vec<PathBuf> {
 }
 
 /// The store of a node that has one seat.
-fn store_of(network: &Cooperative, index: usize) -> PathBuf {
+pub fn store_of(network: &Cooperative, index: usize) -> PathBuf {
     let seats = network.data(index).join("seats");
     eventually("the node has one seat", || names_in(&seats).len() == 1);
     seats.join(&names_in(&seats)[0]).join("shares")

@@ -85,7 +85,9 @@ impl Client {
             match record.event {
                 Event::Asked(request) => {
                     let (id, analyst) = (request.id(self.network()), request.signer);
-                    let Some(standing) = standings.remove(&id) else { continue };
+                    // A blank ends no job by name, and so stands for the end of any that has none.
+                    let blank = standings.get(&JobId(Default::default())).cloned();
+                    let Some(standing) = standings.remove(&id).or(blank) else { continue };
                     let (question, asked_ms) = (request.statement.question, record.time_ms);
                     listing.jobs.extend(Some(Listed { id, analyst, question, asked_ms, standing }).filter(&wanted));
                 }

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::delivery::{Delivery, Depot};
 use super::draft::Draft;
 use super::links::Links;
-use super::receipts::Receipts;
+use super::receipts::{Receipts, Slot};
 use super::securing::Securing;
 use super::sifting::{Overlaps, Sent, Standing};
 use super::tag::Tag;
@@ -361,7 +361,7 @@ impl Courier {
                     self.forget(driver);
                     let recall = Recall { driver: driver.pseudonym(), from: driver.next_sequence(), seen: None };
                     let Some(Some(recalled)) = self.depot.links.call(member, recall, patience).await else { break };
-                    _ = timeout(patience, self.learn(partition, driver, recalled.filings)).await;
+                    _ = timeout(patience, self.learn(partition, committee, driver, recalled.filings)).await;
                     if driver.next_sequence() >= recalled.uploads.max(at_least) {
                         return;
                     } else if driver.next_sequence() == recall.from {
@@ -376,11 +376,18 @@ impl Courier {
 
     /// Believes a chain of filings if the log has the last, and at the sequence number that makes the first the driver's
     /// next. They are one chain, unless the member lies or a device has left a link out.
-    async fn learn(&self, partition: PartitionId, driver: &mut Driver, filings: Vec<Filing>) {
+    async fn learn(&self, partition: PartitionId, committee: &Committee, driver: &mut Driver, filings: Vec<Filing>) {
         for chain in filings.chunk_by(Filing::precedes) {
             let (last, earlier) = chain.split_last().expect("a chunk is not empty");
             let slot = (driver.pseudonym(), driver.next_sequence() + earlier.len() as u64);
-            let Some(taken) = self.depot.receipts.check(partition, last.record, slot).await else { return };
+            let Some(taken) = self.depot.receipts.check(partition, last.record, slot).await else {
+                let may_be_blank = last.papers.is_none() && self.depot.receipts.may_be_blank(partition, last.record);
+                if !may_be_blank || !self.is_said_to_be_lost(committee, slot).await {
+                    return;
+                }
+                driver.learn(&Filing { record: last.record, position: Position(0), papers: None });
+                continue;
+            };
             let current = self.client.replica().current();
             let is_lost = |record| current.state.partition(partition).is_ok_and(|it| it.lost.contains(record));
             let has_papers = last.papers.as_ref().map_or(is_lost(last.record), |it| it.digest() == taken.digest);
@@ -391,6 +398,16 @@ impl Courier {
                 driver.learn(&Filing { papers: filing.papers.clone().filter(|_| !is_lost(filing.record)), ..*filing });
             }
         }
+    }
+
+    /// Whether t+1 members say that an upload is lost, which a blank record cannot show. On a liar's word its trips could count twice.
+    async fn is_said_to_be_lost(&self, committee: &Committee, (driver, from): Slot) -> bool {
+        let ask = async |member| {
+            let recalled = self.depot.links.call(member, Recall { driver, from, seen: None }, MAX_PATIENCE).await??;
+            recalled.filings.first()?.papers.is_none().then_some(())
+        };
+        let answers = FuturesUnordered::from_iter(committee.members.iter().map(|member| ask(member.id)));
+        answers.filter_map(std::future::ready).skip(committee.t()).next().await.is_some()
     }
 }
 

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::PartitionId;
-use ledgerline_sharing::Fp;
+use ledgerline_ledger::{PartitionId, Position};
+use ledgerline_sharing::{Digest, Fp};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -154,12 +154,22 @@ impl Delivery<'_> {
         }
         for record in records {
             let check = self.depot.receipts.check(self.partition, record, self.slot());
-            if let Ok(Some(taken)) = timeout(MAX_PAUSE, check).await {
-                return Some(Ok(taken));
+            match timeout(MAX_PAUSE, check).await {
+                Ok(Some(taken)) => return Some(Ok(taken)),
+                Ok(None) if self.is_spent_in_blank(record, fates) => {
+                    return Some(Ok(Taken { digest: Digest::default(), record, position: Position(0) }));
+                }
+                _ => {}
             }
         }
         let commonest = refusals.iter().max_by_key(|&refusal| refusals.iter().filter(|&it| it == refusal).count());
         commonest.filter(|_| refusals.len() > self.draft.committee.t()).map(|&refusal| Err(refusal))
+    }
+
+    /// Whether t+1 members say that a batch which has been given up took this upload's number.
+    fn is_spent_in_blank(&self, record: u64, fates: &Fates) -> bool {
+        let witnesses = fates.iter().filter(|&&fate| fate == Some(Fate::Spent { record })).count();
+        witnesses > self.draft.committee.t() && self.depot.receipts.may_be_blank(self.partition, record)
     }
 
     fn slot(&self) -> Slot {

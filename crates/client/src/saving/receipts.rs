@@ -83,6 +83,12 @@ impl Receipts {
         Some(Taken { digest: upload.digest, record: index, position: record.position })
     }
 
+    /// Whether the groups have given a batch up. One that is forgotten too takes no sequence number, whatever members that lag may say.
+    pub fn may_be_blank(&self, partition: PartitionId, batch: u64) -> bool {
+        let current = self.client.replica().current();
+        current.state.partition(partition).is_ok_and(|it| it.lost.contains(batch) && batch >= it.forgotten.count())
+    }
+
     fn cell(&self, place: (Era, PartitionId, u64)) -> Arc<OnceCell<Record>> {
         let mut fetched = lock(&self.fetched);
         let known = fetched.iter().position(|entry| entry.0 == place).and_then(|at| fetched.remove(at));

@@ -4,6 +4,7 @@
 //! and it reads the name of each result off their last step.
 
 mod delayer;
+mod falsifier;
 mod hasty;
 mod impostor;
 mod laggard;
@@ -30,6 +31,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 pub use self::delayer::Delayer;
+pub use self::falsifier::Falsifier;
 pub use self::hasty::Hasty;
 pub use self::impostor::{Asked, Impostor};
 pub use self::laggard::Laggard;

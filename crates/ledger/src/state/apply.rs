@@ -48,6 +48,7 @@ impl State {
                 let before = self.partitions.clone();
                 self.seat_committees(network, beacon, now, reveal)
                     .inspect(|_| self.erase_withdrawn(network, now, &before))
+                    .inspect(|_| self.fork_unconfirmed(before.len()))
             }
             Entry::Batch(batch) => self.save(network, now, batch),
             Entry::Holding(claim) => self.claim(network, now, claim),
@@ -72,11 +73,15 @@ impl State {
             Entry::Resolution(resolved) => self.resolve(network, now, resolved),
             Entry::Exclusion(exclusion) => self.exclude(network, now, exclusion).map(|()| None),
             Entry::Approval(approval) => self.approve(network, now, approval),
+            Entry::Amendment(amendment) => self.amend(network, amendment).map(|()| None),
         }?;
         let position = self.next();
         (self.position, self.changed_ms) = (position, now.time_ms);
         let filed =
             filing.map(|(history, event)| self.file(history, Record { position, time_ms: now.unix_ms(), event }));
+        if self.rules() >= Rules(2) {
+            self.carry_records(entry, filed.as_ref(), now);
+        }
         Ok(Accepted { position, filed })
     }
 
@@ -388,13 +393,9 @@ impl State {
 
     fn file(&mut self, history: History, record: Record) -> Filed {
         let accumulator = match history {
-            History::Public(_) => Ok(Arc::make_mut(&mut self.public).open()),
-            History::Partition(id) => self.partition_mut(id).map(|partition| &mut partition.history),
-            History::Custody(id, tenure) => {
-                self.partition_mut(id).and_then(|it| it.custody_mut(tenure)).map(|custody| &mut custody.resharings)
-            }
+            History::Public(_) => Arc::make_mut(&mut self.public).open(),
+            _ => self.history_mut(history).expect("the entry has just changed it"),
         };
-        let accumulator = accumulator.expect("the entry has just changed it");
         let index = accumulator.count();
         accumulator.push(record.leaf());
         Filed { history, index, record }

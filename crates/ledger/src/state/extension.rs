@@ -1,9 +1,11 @@
 //! The state's section for all that rules 1 did not have. Under those it takes no bytes, so their checkpoints keep their hashes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::records::Unconfirmed;
 use crate::{JobId, Position, Rules};
 
 /// Under rules 1 every field but the first must keep its default.
@@ -17,6 +19,7 @@ pub(crate) struct Extension {
     pub postponed: BTreeMap<JobId, u64>,
     /// Those that a member has given up for a reason that need not hold for others.
     pub hindered: BTreeSet<JobId>,
+    pub unconfirmed: Arc<Unconfirmed>,
 }
 
 impl Extension {

@@ -8,6 +8,7 @@ mod heirs;
 mod holding;
 mod mustering;
 mod postponing;
+mod records;
 mod upgrade;
 
 use std::sync::Arc;

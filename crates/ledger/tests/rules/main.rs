@@ -12,6 +12,7 @@ mod membership;
 mod minorities;
 mod obstruction;
 mod postponing;
+mod records;
 mod replay;
 mod resolutions;
 mod schedule;

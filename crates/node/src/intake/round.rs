@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_client::saving::{Papers, Refusal};
 use ledgerline_committee::Task;
-use ledgerline_ledger::{Batch, Rejection, Upload};
+use ledgerline_ledger::{Batch, History, Partition, Rejection, Upload};
 use ledgerline_sharing::Digest;
 use ledgerline_store::Error;
 use tokio::task::JoinSet;
@@ -35,8 +35,14 @@ pub(super) async fn make_batches(desk: Arc<Desk>, tasks: Arc<Tasks>) {
     loop {
         let current = desk.seat.node.caught_up().await;
         desk.seat.reach(&current).await;
+        let id = desk.seat.tenure.partition;
+        let has_records = desk.seat.node.has_on_disk(History::Partition(id), &current).await;
+        let Some(partition) = current.state.partition(id).ok().filter(|_| has_records) else {
+            sleep(BEAT).await;
+            continue;
+        };
         desk.prune();
-        let mut round = Round::new(desk.clone(), &tasks);
+        let mut round = Round::new(desk.clone(), &tasks, partition);
         if let Some(winner) = round.run().await
             && round.ballots.iter().all(|ballot| ballot.batch.sharing != winner)
         {
@@ -63,12 +69,9 @@ struct Round {
 }
 
 impl Round {
-    fn new(desk: Arc<Desk>, tasks: &Arc<Tasks>) -> Self {
-        let (seat, index) = (&desk.seat, desk.seat.index());
-        let (number, previous) = {
-            let index = index.borrow();
-            (index.batches.len() as u64, index.head)
-        };
+    fn new(desk: Arc<Desk>, tasks: &Arc<Tasks>, partition: &Partition) -> Self {
+        let seat = &desk.seat;
+        let (number, previous) = (partition.extent.batches, partition.head);
         let work = Digest::of("saving a batch", &(seat.tenure.partition, number, previous));
         let task = Task {
             network: seat.node.network().id_with_rules(),

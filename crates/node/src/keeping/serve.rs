@@ -8,7 +8,7 @@ use std::time::Duration;
 use ledgerline_client::errands::{Adopt, Errand, Join};
 use ledgerline_client::saving::Papers;
 use ledgerline_committee::{Committee, Place, PublicKey, Signature, Task};
-use ledgerline_ledger::{Load, Ranges, Resharing, Snapshot, Span, Statement};
+use ledgerline_ledger::{History, Load, Ranges, Resharing, Snapshot, Span, Statement};
 use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
@@ -370,7 +370,8 @@ impl Keeper {
         let (node, leader, batches) = (&self.seat.node, self.seat.committee.seat_of(&caller)?, resharing.batches()?);
         // So the signature is not dated ahead, nor after the log took any of its loads, which it then soon forgets.
         let reached = |now: &Arc<Snapshot>| (now.tip.moment.time_ms >= resharing.made_ms).then(|| now.clone());
-        self.seat.reach(&*node.replica().until(reached).await).await;
+        let current = node.replica().until(reached).await;
+        self.seat.reach(&current).await;
         let names =
             Vec::from_iter(resharing.loads.iter().flat_map(|load| resharing.sharings(load).take(1)).map(|it| it.1));
         let (desk, store) = (&self.serving.desks[leader], self.seat.store.clone());
@@ -390,6 +391,8 @@ impl Keeper {
             self.pleaded.notify_one();
             return None;
         }
+        let history = History::Custody(self.seat.tenure.partition, self.seat.tenure.number);
+        node.has_on_disk(history, &current).await.then_some(())?;
         desk.with_dock(|dock| dock.pledge(&names, resharing.made_ms))?;
         Some(node.keys().signing.sign(&resharing.digest(node.network())))
     }

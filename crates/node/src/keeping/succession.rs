@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::audit::{Depth, lacking};
 use super::pace::is_routine;
 use super::{Keeper, TURN, custody_of};
-use crate::{blocking, lock};
+use crate::lock;
 
 /// Jobs wait for what is left to move after Seat. So Seat waits, for a while, until that is no more batches than this.
 const TAIL: usize = 4;
@@ -207,10 +207,9 @@ impl Keeper {
             }
             _ => {}
         }
-        // The old committee and the council let go of the records on this word, and shares are of no use without them.
-        let (own, histories) =
-            (node.clone(), [History::Partition(partition.id), History::Custody(partition.id, signers.tenure)]);
-        let holds = holds && blocking(move || histories.into_iter().all(|it| own.log.histories.secure(it))).await;
+        // The old committee and the state let go of the records on this word, and shares are of no use without them.
+        let holds = holds && node.has_on_disk(History::Partition(partition.id), &current).await;
+        let holds = holds && node.has_on_disk(History::Custody(partition.id, signers.tenure), &current).await;
         // A decree may drop the step itself, but not the blocks that its signers have on disk.
         let holds = holds && node.log.can_vouch_for(&current.state);
         holds.then(|| node.keys().signing.sign(&handover.digest(node.network())))

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::wire::Records;
 use ledgerline_disk::{Dir, Result};
-use ledgerline_ledger::{Accumulator, Position, Proved, Record, Tree};
+use ledgerline_ledger::{Accumulator, Position, Proved, Ranges, Record, Tree};
 use ledgerline_sharing::Digest;
 
 use super::frames::Frames;
@@ -50,6 +50,8 @@ pub struct Book {
     /// Where the next look for a missing record begins.
     sought: u64,
     pub unsynced: bool,
+    /// Whether it has begun afresh because it did not fit the log.
+    pub was_set_aside: bool,
 }
 
 impl Book {
@@ -66,6 +68,7 @@ impl Book {
             scrubbed: 0,
             sought: 0,
             unsynced: true,
+            was_set_aside: false,
         };
         book.read_on().map(|()| book)
     }
@@ -120,6 +123,17 @@ impl Book {
     /// The records before its end that are known not to read back.
     pub fn rotten(&self) -> &BTreeSet<u64> {
         &self.rotten
+    }
+
+    /// Those of the first `count` records that are absent or damaged. One that cannot be read now is neither, and is an error.
+    pub fn gaps(&self, count: u64) -> Result<Ranges> {
+        let mut gaps = Ranges::from(self.end().min(count)..count);
+        for &index in self.rotten.range(..count) {
+            if self.pages.read::<Page>(self.page_of(index))?.is_none() || self.leaf(index).is_none() {
+                gaps.insert(index..index + 1);
+            }
+        }
+        Ok(gaps)
     }
 
     /// Whether the book once had a record that it lacks now.
@@ -270,7 +284,17 @@ impl Book {
             let aside = self.dir.set_aside(&self.name)?;
             tracing::warn!(aside, "a book does not fit the log, and is set aside");
         }
-        self.reopen()
+        self.reopen().map(|()| self.was_set_aside = true)
+    }
+
+    /// Begins afresh with other records, and waits for the disk.
+    pub fn replace(&mut self, base: &Accumulator, records: &[Record]) -> Result<()> {
+        let base = (base.count() > 0).then(|| Page::Base(base.clone()));
+        let pages = base.into_iter().chain(records.iter().map(|record| Page::Record(record.clone().into())));
+        self.set_aside()?;
+        let replaced = Frames::replace(&self.dir, &self.name, &Vec::from_iter(pages));
+        // An error may have come after the new file took the old one's place.
+        self.reopen().and(replaced.map(drop))
     }
 
     fn reopen(&mut self) -> Result<()> {

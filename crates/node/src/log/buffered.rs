@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io::ErrorKind;
 
 use ledgerline_disk::{Dir, FileError, Result};
-use ledgerline_ledger::{Position, Record};
+use ledgerline_ledger::{Position, Ranges, Record};
 
 use super::book::{Book, Dropped};
 use super::frames::Frames;
@@ -95,6 +95,23 @@ impl BufferedBook {
     /// A number that grows whenever the book has one more record to be read.
     pub fn readable(&self) -> u64 {
         self.book.as_ref().map_or(0, |book| book.end() - book.rotten().len() as u64)
+    }
+
+    /// Whether a record is neither in the book nor on its way there.
+    pub fn lacks(&mut self, index: u64) -> Result<bool> {
+        let book = self.open()?;
+        Ok((index >= book.end() || book.rotten().contains(&index)) && !self.unwritten.records.contains_key(&index))
+    }
+
+    /// All such among the first `count`.
+    pub fn gaps(&mut self, count: u64) -> Result<Ranges> {
+        Ok(self.open()?.gaps(count)?.without(&self.unwritten.records.keys().copied().collect()))
+    }
+
+    /// A record that waits for earlier ones.
+    pub fn beyond_gap(&mut self, index: u64) -> Result<Option<Record>> {
+        let end = self.open()?.end();
+        Ok(self.unwritten.records.get(&index).filter(|_| index > end).cloned())
     }
 
     /// Writes a record now or later.

@@ -14,14 +14,14 @@ use ledgerline_client::wire::{self, Follow, Health, Message, Probe, Secured, Sum
 use ledgerline_client::{Replica, is_fresh, now_ms};
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_disk::{Dir, FileError, Found};
-use ledgerline_ledger::{CertifiedSnapshot, Decree, Era, History, Pledge, Position, Restart, State, Statement};
+use ledgerline_ledger::{CertifiedSnapshot, Decree, Era, Pledge, Position, Restart, State, Statement};
 use ledgerline_net::Peer;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::book::Dropped;
 use super::copies::{self, Copies};
-use super::{Log, Title, saved};
+use super::{Log, saved};
 use crate::{Node, blocking, lock};
 
 const DECREE: &str = "decree";
@@ -37,8 +37,7 @@ const ARRIVING: Duration = Duration::from_secs(3);
 /// Pledges this node to a decree, unless that drops something that it has, or it has pledged itself to a later one.
 /// Its earlier pledges stand, since whoever has them can still put those decrees in force.
 ///
-/// It is bound at once, which lets it follow the log to the decree's start. But it signs only there, and with the records.
-/// So no decree comes into force from a state that a committee could not go on from, whoever showed it.
+/// It is bound at once, which lets it follow the log to the decree's start. But it signs only there, so that state is not a liar's alone.
 pub async fn pledge(node: Arc<Node>, Summon { decree, signatures }: Summon) -> Option<Signature> {
     let current = node.replica().current();
     // A decree that was given up must not stop nodes that are new, or see the log grow.
@@ -48,10 +47,8 @@ pub async fn pledge(node: Arc<Node>, Summon { decree, signatures }: Summon) -> O
     let (own, wanted) = (node.clone(), decree.clone());
     blocking(move || bind(&own, wanted)).await?;
     let is_start = |it: &State| (it.era(), it.position()) == (decree.restart.ended, decree.restart.position);
-    let arrival = node.replica().until(|now| is_start(&now.state).then(|| now.clone()));
-    let (own, start) = (node.clone(), timeout(ARRIVING, arrival).await.ok()?);
-    let is_at_hand = blocking(move || has_records(&own, &start.state)).await;
-    is_at_hand.then(|| node.keys().signing.sign(&Pledge(&decree).digest(node.network())))
+    timeout(ARRIVING, node.replica().until(|now| is_start(&now.state).then_some(()))).await.ok()?;
+    Some(node.keys().signing.sign(&Pledge(&decree).digest(node.network())))
 }
 
 fn bind(node: &Node, decree: Decree) -> Option<()> {
@@ -70,21 +67,6 @@ fn bind(node: &Node, decree: Decree) -> Option<()> {
         log.pledged.send_replace(all);
     }
     Some(())
-}
-
-/// Whether a node has the recent records of the partitions where it has a seat. One that is gone holds up no other's pledges.
-fn has_records(node: &Node, state: &State) -> bool {
-    let is_own = |title: &Title| match title.history() {
-        History::Public(_) => false,
-        History::Partition(id) | History::Custody(id, _) => {
-            state.partition(id).is_ok_and(|it| it.custodies().any(|it| it.committee.seat_of(&node.id()).is_some()))
-        }
-    };
-    Title::common(state).into_iter().filter(is_own).all(|title| {
-        node.log.histories.prepare(title, state);
-        let missing = node.log.histories.next_missing(title, state);
-        missing.inspect(|index| tracing::warn!(?title, index, "this node signs no pledge without a record")).is_none()
-    })
 }
 
 /// Returns when a decree that this node has pledged itself to can never come into force, and the pledge is gone from its folder.

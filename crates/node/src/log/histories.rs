@@ -1,8 +1,8 @@
 //! The histories that this node keeps, and for how long.
 //!
 //! Only a partition's own members keep all of its batches' records. Every node keeps those since its oldest committee was
-//! drawn, in case its members were all away and the council is lost. Re-sharings go with their committee at Release. Old volumes of the
-//! public history are left to [`super::volumes`].
+//! drawn, as spare copies. Re-sharings go with their committee at Release. Old volumes of the public history are left to
+//! [`super::volumes`].
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use ledgerline_client::wire::Records;
 use ledgerline_committee::PublicKey;
 use ledgerline_disk::{Dir, FileError, Result};
-use ledgerline_ledger::{Accumulator, History, PartitionId, Proved, Record, State, Volumes};
+use ledgerline_ledger::{Accumulator, History, PartitionId, Proved, Ranges, Record, State, Volumes};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -43,7 +43,7 @@ impl Title {
         own.map(|partition| Self::Whole(History::Partition(partition.id))).chain(Self::common(state)).collect()
     }
 
-    /// Those that every node keeps. They have each record that a committee may have missed.
+    /// Those that every node keeps.
     pub fn common(state: &State) -> Vec<Self> {
         let mut kept = Vec::from_iter(state.public().recent().map(Self::volume));
         for partition in state.partitions() {
@@ -168,9 +168,10 @@ impl Histories {
         self.with_book(title, |book| book.recognises(index, record)) == Some(true)
     }
 
-    /// One record, whether or not it can be proved.
+    /// One record, whether or not it can be proved, and also if it lies beyond a gap.
     pub fn record(&self, title: Title, index: u64) -> Option<Record> {
-        self.with_book(title, |book| Ok(book.read(index)))?
+        let beyond_gap = || self.with_buffered(title, |book| book.beyond_gap(index)).ok()?;
+        self.with_book(title, |book| Ok(book.read(index)))?.or_else(beyond_gap)
     }
 
     /// Has a book begin where it should: after what is archived or forgotten, and with what this node has from before a split.
@@ -182,11 +183,39 @@ impl Histories {
         };
         base.and_then(|base| self.with_book(title, |book| book.trim(base)));
         if let Some((source, common)) = title.forebear(state)
-            && let Some(end) = self.with_book(title, |book| Ok(book.end()))
+            && let Some(half) = title.history().partition().and_then(|id| state.partition(id).ok())
+            // Either history may have been amended since the split, and what has failed to fit once would do so again.
+            && let Some(Some(end)) = self.with_book(title, |book| Ok((!book.was_set_aside).then(|| book.end())))
         {
-            (end..common)
-                .all(|index| self.record(source, index).is_some_and(|record| self.append(title, index, &record)));
+            let read = |index| self.record(source, index).filter(|record| !record.omits_some_of(half.range));
+            (end..common).all(|index| read(index).is_some_and(|record| self.append(title, index, &record)));
         }
+    }
+
+    /// Adds those of the records in a state that a book lacks.
+    pub fn copy_unconfirmed(&self, title: Title, state: &State) {
+        for (index, record) in state.unconfirmed(title.history()) {
+            if self.with_buffered(title, |book| book.lacks(index)).unwrap_or(false) {
+                self.append(title, index, record);
+            }
+        }
+    }
+
+    /// The records that a state counts, and that are absent or damaged here. `None` if the disk will not say.
+    pub fn gaps(&self, history: History, state: &State) -> Option<Ranges> {
+        let (title, count) = (Title::Whole(history), state.history(history).ok()?.count());
+        self.prepare(title, state);
+        self.copy_unconfirmed(title, state);
+        self.with_buffered(title, |book| book.gaps(count)).ok()
+    }
+
+    /// Puts other records in the place of a book's, and says whether the disk took them.
+    pub fn replace(&self, history: History, base: &Accumulator, records: &[Record]) -> bool {
+        let title = Title::Whole(history);
+        let is_replaced = self.with_book(title, |book| book.replace(base, records)).is_some();
+        lock(&self.safe).remove(&title);
+        self.grown.send_replace(());
+        is_replaced
     }
 
     /// A record that the state has and a book lacks, each in its turn.
@@ -233,9 +262,15 @@ impl Histories {
     }
 
     /// Waits until all that this node has of a history is on disk, and says whether it is.
-    pub fn secure(&self, history: History) -> bool {
+    pub(super) fn secure(&self, history: History) -> bool {
         let title = Title::Whole(history);
         self.with_book(title, |book| Ok(book.rotten().is_empty())) == Some(true) && self.sync_file(title).is_ok()
+    }
+
+    /// The same for all that a state counts.
+    pub fn secure_all(&self, history: History, state: &State) -> bool {
+        let end = self.with_book(Title::Whole(history), |book| Ok(book.end()));
+        state.history(history).is_ok_and(|all| end >= Some(all.count())) && self.secure(history)
     }
 
     /// Waits until a book is on disk, and its name too.

@@ -1,7 +1,6 @@
-//! Jumping to a snapshot, which has no records.
+//! Jumping to a snapshot, which has no public records, and under rules 1 had none at all.
 //!
-//! A decree may start from any state that an honest node has, and the council's books are gone by then. So the records come
-//! first: a node jumps once it has all that [everybody keeps](Title::common), and so never has a state without them.
+//! The council may be lost with its books at any time. So a node jumps once it has the recent records that the state does not carry.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +28,7 @@ impl Jumps {
     /// Fetches the records that an update passes over, and says whether it may be taken.
     ///
     /// A record that nobody has while the council makes blocks is not worth waiting for, and must not keep nodes from the log.
+    /// Nor may it keep one from the start of a decree that the groups have signed.
     pub async fn prepare(&self, node: &Arc<Node>, update: &Update) -> Result<bool, BadUpdate> {
         // A decree is obeyed at once.
         if update.snapshot.as_ref().is_none_or(|it| it.era() > node.replica().current().state.era()) {
@@ -36,14 +36,15 @@ impl Jumps {
         }
         let (mut failures, own, update) = (self.0.lock().await, node.clone(), update.clone());
         let Some(landing) = blocking(move || landing(&own, update)).await? else { return Ok(true) };
-        let titles = Title::common(&landing.state);
+        let mut titles = Title::common(&landing.state);
+        titles.retain(|title| landing.state.has_uncarried(title.history()));
         let fetched = join_all(titles.iter().map(|&title| complete(node, &landing, title))).await;
         let height = node.replica().current().tip.height;
         let lacking = titles.into_iter().zip(fetched).filter(|(_, is_complete)| !is_complete).map(|it| (it.0, height));
         *failures = lacking.map(|it| (it, failures.get(&it).copied().unwrap_or_else(Instant::now))).collect();
         let Some(waited) = failures.values().map(Instant::elapsed).min() else { return Ok(true) };
 
-        let goes_without = age(landing.tip) + MARGIN < waited;
+        let goes_without = age(landing.tip) + MARGIN < waited || !node.log.pledged.borrow().is_empty();
         tracing::warn!(books = ?failures.keys(), goes_without, "nobody has handed over the records before a snapshot");
         Ok(goes_without)
     }

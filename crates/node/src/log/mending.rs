@@ -25,13 +25,15 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// How many nodes are asked at once.
 const CALLS: usize = 8;
 
-/// Returns a record that a book has lost, once others have shown what it was. For one that it never had, it never returns.
+/// Returns a record that a book has lost, once others have shown what it was. For a partition's that it never had, it never returns.
 pub async fn find(node: &Arc<Node>, title: Title, index: u64) -> Record {
     let mut pause = FIRST_PAUSE;
     loop {
         sleep(pause).await;
         let own = node.clone();
-        if blocking(move || own.log.histories.has_lost(title, index)).await
+        // A batch's record can be made again, and a public one cannot.
+        let is_last_resort = pause == LONGEST_PAUSE && title.history().partition().is_none();
+        if (is_last_resort || blocking(move || own.log.histories.has_lost(title, index)).await)
             && let Some(record) = search(node, title, index).await
         {
             return record;

@@ -77,7 +77,10 @@ pub async fn scrub_histories(node: &Arc<Node>) -> Infallible {
 fn gaps(node: &Node) -> Vec<(Title, u64)> {
     let (current, histories) = (node.replica().current(), &node.log.histories);
     let kept = Title::kept_by(&node.id(), &current.state);
-    kept.iter().for_each(|&title| histories.prepare(title, &current.state));
+    for &title in &kept {
+        histories.prepare(title, &current.state);
+        histories.copy_unconfirmed(title, &current.state);
+    }
     if is_fresh(current.tip) && !crate::seat::has_orphans(node, &current.state) {
         histories.keep_only(&kept, &current.state);
     }

@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use ledgerline_ledger::{Entry, Holding, Parameters, Ranges, Resignation, Signed, Snapshot};
+use ledgerline_ledger::{Entry, History, Holding, Parameters, Ranges, Resignation, Signed, Snapshot};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +18,7 @@ use crate::{Node, lock};
 
 /// For how many grace periods a failure is held against the disk, if the work is not tried again.
 const MEMORY: u32 = 16;
+const LEAST_PERIOD: Duration = Duration::from_secs(15);
 /// The least time between two claims.
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -25,8 +26,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Duty {
     Open(Tenure),
-    /// To get the partition's records. They may be lost everywhere, so that is not held against the disk.
-    Follow(Tenure),
+    /// To open a book.
+    Read(History),
     /// To write the records that it has got.
     File,
     /// To copy one half of an estate.
@@ -40,8 +41,8 @@ impl Duty {
     /// The seat that cannot get at its shares without it.
     fn shuts(self) -> Option<Tenure> {
         match self {
-            Self::Open(tenure) | Self::Follow(tenure) | Self::Inherit(tenure) | Self::Scrub(tenure) => Some(tenure),
-            Self::File | Self::Stage(_) | Self::Commit(_) => None,
+            Self::Open(tenure) | Self::Inherit(tenure) | Self::Scrub(tenure) => Some(tenure),
+            Self::Read(_) | Self::File | Self::Stage(_) | Self::Commit(_) => None,
         }
     }
 }
@@ -79,13 +80,13 @@ impl Ailments {
     /// The duties that have failed for a grace period, which is as long as a node may be away.
     fn lasting(&self) -> Vec<Duty> {
         let mut spells = lock(&self.spells);
-        spells.retain(|_, spell| spell.last.elapsed() < self.grace.max(super::SLOW_RECORDS).saturating_mul(MEMORY));
+        spells.retain(|_, spell| spell.last.elapsed() < self.grace.max(LEAST_PERIOD).saturating_mul(MEMORY));
         spells.iter().filter(|(_, spell)| spell.last - spell.first >= self.grace).map(|(&duty, _)| duty).collect()
     }
 
     /// Whether the node should be relieved of its seats.
     pub fn disk_fails(&self) -> bool {
-        self.lasting().iter().any(|duty| !matches!(duty, Duty::Follow(_)))
+        !self.lasting().is_empty()
     }
 }
 

@@ -74,8 +74,10 @@ pub struct Index {
     pub batches: Vec<Saved>,
     /// How many rows they have in this partition's range.
     pub rows: u64,
-    /// The digest of the last batch, or zeros.
-    pub head: Digest,
+    /// Whether it has read a stand-in for some record, and so may not know every sharing that the log has named.
+    pub(super) is_amended: bool,
+    /// The last batch whose record is a blank.
+    last_blank: Option<u64>,
     /// It has every record from before this time.
     pub(super) complete_ms: u64,
     drivers: HashMap<PublicKey, Vec<u64>>,
@@ -157,11 +159,20 @@ impl Index {
     /// Records from before a split list the other half's drivers too, who are outside `range`. `is_own` knows the tenures
     /// under which this committee has held the batches.
     pub(super) fn apply(&mut self, range: Span, is_own: impl Fn(u64) -> bool, record: &Record) {
+        self.is_amended |= record.is_stand_in();
         match &record.event {
             Event::Saved { batch, signers } => {
+                if record.position == Position(0) {
+                    self.last_blank = Some(batch.number);
+                }
                 let mut runs = Vec::new();
                 for upload in batch.uploads.iter().filter(|upload| range.covers(&upload.driver)) {
-                    self.drivers.entry(upload.driver).or_default().push(batch.number);
+                    let numbers = self.drivers.entry(upload.driver).or_default();
+                    // Any uploads that its sequence number skips were in batches that are blank now.
+                    if let Some(blank) = self.last_blank {
+                        numbers.resize(numbers.len().max(upload.sequence as usize), blank);
+                    }
+                    numbers.push(batch.number);
                     runs.extend(upload.runs.iter().map(|&rows| (upload.driver, rows as usize)));
                 }
                 self.rows += runs.iter().map(|run| run.1 as u64).sum::<u64>();
@@ -170,7 +181,6 @@ impl Index {
                 let saved = Saved { number, position, sharing, signers: *signers, runs: runs.into() };
                 self.files.extend(is_own(batch.tenure).then(|| (sharing, saved.leading())));
                 self.batches.push(saved);
-                self.head = batch.head();
             }
             Event::Reshared { resharing, signers, taken } => self.reshare(record.position, resharing, *signers, taken),
             _ => {}

@@ -33,7 +33,7 @@ use ledgerline_query::Format;
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
 use ledgerline_store::{BatchId, Error, Held, Store};
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 pub use self::bids::Bid;
 use self::bids::Bids;
@@ -43,6 +43,7 @@ pub(crate) use self::deeds::has_orphans;
 pub(crate) use self::erasure::is_on_disk;
 pub(crate) use self::fitness::{Ailments, Duty};
 pub use self::index::{Index, Saved, Selection};
+pub(crate) use self::papers::read as read_papers;
 pub use self::seating::Seating;
 use crate::{Node, blocking, lock};
 
@@ -53,8 +54,6 @@ const SHARES: &str = "shares";
 const RETRY: Duration = Duration::from_secs(1);
 /// How many records are read before the store is brought up to date with them.
 const STRIDE: u64 = 2048;
-/// A wait for the next records that is longer than this counts as a failure.
-const SLOW_RECORDS: Duration = Duration::from_secs(15);
 
 /// How many records a seat has read, or has to read.
 #[derive(Clone, Copy, Default)]
@@ -389,13 +388,7 @@ impl Seat {
         if start >= end {
             return Vec::new();
         }
-        loop {
-            let read = timeout(SLOW_RECORDS, self.node.records(history, start..end.min(start + STRIDE))).await;
-            self.note(Duty::Follow, read.is_ok());
-            if let Ok(records) = read {
-                return records;
-            }
-        }
+        self.node.records(history, start..end.min(start + STRIDE)).await
     }
 
     /// Returns whether the store is up to date with them.

@@ -25,7 +25,7 @@ const RECENT: usize = 8;
 pub(super) type Recent = Mutex<VecDeque<(u64, Arc<[Papers]>)>>;
 
 /// The papers of the batch at some index in a snapshot.
-pub(super) fn read(snapshot: &Snapshot, at: usize, id: BatchId) -> Result<Vec<Papers>, Error> {
+pub(crate) fn read(snapshot: &Snapshot, at: usize, id: BatchId) -> Result<Vec<Papers>, Error> {
     borsh::from_slice(&snapshot.metadata(at)?).map_err(|_| Error::Damaged(id))
 }
 
@@ -77,15 +77,16 @@ impl Seat {
     }
 
     /// Whether a sharing in some store is of the batch that the log has under its number, as far as the uploads that `count` go.
-    /// The log has named it, or else it is from blocks that a decree dropped and has that batch's papers. It is `None` if
-    /// those or the batch's record cannot be read now. This blocks.
+    /// The log has named it, or else it has that batch's papers and its name may have gone with dropped blocks or a lost record.
+    /// It is `None` if those or the batch's record cannot be read now. This blocks.
     pub(super) fn is_true_sharing(&self, store: &Store, id: BatchId, counts: impl Fn(&Papers) -> bool) -> Option<bool> {
         if self.index.borrow().knows(&id) {
             return Some(true);
         }
         let current = self.node.replica().current();
         let custody = current.state.partition(self.tenure.partition).ok().and_then(|it| it.custody(self.tenure.number));
-        if custody.is_none_or(|custody| id.sequence >= custody.decreed_after) {
+        let is_amended = self.origin.is_none() && self.index.borrow().is_amended;
+        if !is_amended && custody.is_none_or(|custody| id.sequence >= custody.decreed_after) {
             return Some(false);
         }
         let papers = match store.snapshot(&[id]).and_then(|snapshot| read(&snapshot, 0, id)) {

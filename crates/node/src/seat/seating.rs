@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::OptionFuture;
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, State};
 use ledgerline_query::Format;
-use ledgerline_store::Error;
+use ledgerline_store::{Error, Store};
 use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
@@ -50,6 +50,18 @@ impl Seating {
             seats.contains_key(&tenure) || is_released(&self.node.replica().current().state, tenure)
         };
         self.seats.subscribe().wait_for(is_settled).await.ok()?.get(&tenure)?.clone().filter(|seat| seat.keys.is_some())
+    }
+
+    /// The node's stores that have all of a partition's drivers, an estate among them. `None` while a seat is not open.
+    pub(crate) fn stores_of(&self, partition: &Partition) -> Option<Vec<Store>> {
+        let (seats, mut stores) = (self.seats.borrow(), Vec::new());
+        let store = |tenure| Some(seats.get(&tenure)?.as_ref()?.store.clone());
+        let own = partition.custodies().filter(|it| it.committee.seat_of(&self.node.id()).is_some());
+        for custody in own.filter(|it| partition.range_of(it) == partition.range) {
+            stores.push(store(Tenure::of(partition, custody))?);
+            stores.extend(custody.forebear.and_then(|whole| store(whole.into())));
+        }
+        Some(stores)
     }
 
     /// Runs `work` for each seat that has its key, while its committee sits. It ends only if some work panics.

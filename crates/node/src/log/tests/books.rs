@@ -243,3 +243,14 @@ fn a_page_of_a_later_release_stops_the_node_and_stays_as_it_is() {
     let error = histories.meet_unknown().now_or_never().unwrap().to_string();
     assert!(error.contains(NAME) && error.contains("this program cannot read it") && disk.bytes() == whole);
 }
+
+#[test]
+fn a_record_that_cannot_be_read_for_now_is_no_gap() {
+    let disk = Disk::with(3);
+    let (mut book, failing) = (disk.open(), faults::fail(&disk.book, Call::Read));
+    assert!(book.read(1).is_none() && book.gaps(4).is_err());
+    drop(failing);
+    assert_eq!(book.gaps(4).unwrap(), (3..4).into());
+    edit(&disk.book, |bytes| bytes[span(1).end - 1] ^= 1);
+    assert_eq!(book.gaps(4).unwrap(), [1, 3].into_iter().collect());
+}
