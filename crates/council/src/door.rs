@@ -67,7 +67,7 @@ impl Drop for Door {
 }
 
 fn flush(path: &Path) -> io::Result<()> {
-    if path.is_dir() {
+    if path.metadata()?.is_dir() {
         fs::read_dir(path)?.try_for_each(|entry| flush(&entry?.path()))?;
     }
     File::open(path)?.sync_all()

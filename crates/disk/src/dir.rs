@@ -134,7 +134,7 @@ impl Dir {
     /// Opens a file to read, unless it is absent.
     pub fn file(&self, name: impl AsRef<Path>) -> Result<Option<File>> {
         self.call(Call::Open, name, |path| match if_found(fs::File::open(path))? {
-            None if path.is_symlink() => Err(io::Error::other("it is a link to something that is not there")),
+            None if if_found(path.symlink_metadata())?.is_some() => Err(io::Error::other("its name leads to no file")),
             found => Ok(found.map(|handle| File { handle, path: path.to_owned() })),
         })
     }

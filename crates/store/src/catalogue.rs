@@ -77,14 +77,14 @@ pub(crate) struct Survey {
     pub batches: BTreeMap<BatchId, Stored>,
     /// Segments whose directories have rotted, or are unavailable.
     pub unreadable: Vec<SegmentName>,
-    /// Whether none is merely unavailable.
-    pub is_complete: bool,
+    /// Whether any of them is merely unavailable.
+    pub has_unavailable: bool,
 }
 
 impl Survey {
     /// `segments` come oldest first.
     pub fn of(segments: &[Arc<Segment>], sequences: &RangeInclusive<u64>) -> Result<Self, Error> {
-        let mut survey = Self { batches: BTreeMap::new(), unreadable: Vec::new(), is_complete: true };
+        let mut survey = Self { batches: BTreeMap::new(), unreadable: Vec::new(), has_unavailable: false };
         for segment in segments.iter().filter(|segment| segment.overlaps(sequences)) {
             match segment.batches() {
                 Ok(batches) => {
@@ -94,7 +94,7 @@ impl Survey {
                 Err(Fault::Rot) => survey.unreadable.push(segment.name),
                 Err(Fault::Unavailable) => {
                     survey.unreadable.push(segment.name);
-                    survey.is_complete = false;
+                    survey.has_unavailable = true;
                 }
                 Err(Fault::Other(error)) => return Err(error),
             }

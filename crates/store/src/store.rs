@@ -33,7 +33,7 @@ pub struct Store {
 pub struct Listing {
     /// Those that can be found now, in order.
     pub held: Vec<Held>,
-    /// Whether the disk answered for every segment. If not, there may be more.
+    /// Whether every segment said what it holds. If not, there may be more.
     pub is_complete: bool,
 }
 
@@ -181,7 +181,10 @@ impl Store {
     /// The same, and whether those are all.
     pub fn list(&self, sequences: impl RangeBounds<u64>) -> Result<Listing, Error> {
         let survey = self.current(&sequences)?;
-        Ok(Listing { held: survey.batches.values().map(Stored::held).collect(), is_complete: survey.is_complete })
+        Ok(Listing {
+            held: survey.batches.values().map(Stored::held).collect(),
+            is_complete: survey.unreadable.is_empty(),
+        })
     }
 
     /// Takes hold of exactly these sharings of these batches, each named once, for reading.
@@ -190,8 +193,8 @@ impl Store {
         let mut survey = self.survey(&(sequences.clone().min().unwrap_or(0)..=sequences.max().unwrap_or(0)))?;
         let find = |&id: &BatchId| {
             let absence = match survey.in_doubt(id.sequence, 0) {
-                true if survey.is_complete => Error::Damaged(id),
-                true => Error::Unavailable(id),
+                true if survey.has_unavailable => Error::Unavailable(id),
+                true => Error::Damaged(id),
                 false => Error::Missing(id),
             };
             survey.batches.remove(&id).ok_or(absence)

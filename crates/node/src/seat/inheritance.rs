@@ -5,7 +5,7 @@
 //! no other member. After a restart they go on with what they lack. The estate is erased when both have finished, and no decree can
 //! undo the split.
 //!
-//! Batches that the disk cannot read are passed over at first, so that a bad sector holds up no other. They are tried again for as
+//! Batches that are damaged or unavailable are passed over at first, so that a bad sector holds up no other. They are tried again for as
 //! long as the seat lasts, and the estate stays until they are copied.
 
 use std::ops::Range;
@@ -170,7 +170,7 @@ impl Seat {
         }
     }
 
-    /// Tries once, and returns the batches among which some were unavailable. This blocks.
+    /// Tries once, and returns the batches among which some were not copied. This blocks.
     fn inherit_all(&self, estate: &Store, batches: &Ranges) -> Result<Ranges, Error> {
         let mut unread = Ranges::default();
         for &Range { mut start, end } in batches.as_slice() {
@@ -185,8 +185,8 @@ impl Seat {
         Ok(unread)
     }
 
-    /// Copies this half of the first few of some batches. Returns the number of the next, and whether all before it that are
-    /// sound in the estate read back here. This blocks.
+    /// Copies this half of the first few of some batches. Returns the number of the next, and whether all that the estate
+    /// may have before it reads back here. This blocks.
     fn inherit(&self, estate: &Store, numbers: Range<u64>) -> Result<(u64, bool), Error> {
         let Listing { held: mut wholes, mut is_complete } = estate.list(numbers.clone())?;
         let mut elements = 0;
@@ -208,7 +208,7 @@ impl Seat {
         });
         while !ids.is_empty() {
             let Err(error) = self.copy(estate, &ids) else { break };
-            is_complete &= !matches!(error, Error::Unavailable(_));
+            is_complete = false;
             match error {
                 // The audit finds what is lacking, and it is topped up like anything else.
                 Error::Missing(id) | Error::Damaged(id) | Error::Unavailable(id) if ids.contains(&id) => {

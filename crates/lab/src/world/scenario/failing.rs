@@ -21,12 +21,18 @@ impl Scenario {
         let mut start = Duration::ZERO;
         for _ in 0..3 {
             start += dice.up_to(SECOND * 10);
-            match dice.below(3) {
-                0 => scenario.at(start, (0..nodes).map(Step::Kill)),
-                1 => scenario.at(start, [Step::AwaitHonestHolders, Step::Restore(nodes - 1)]),
-                _ => {}
-            }
-            start = scenario.spell(start, dice);
+            let at_stake = match dice.below(3) {
+                0 => {
+                    scenario.at(start, (0..nodes).map(Step::Kill));
+                    "shares/key"
+                }
+                1 => {
+                    scenario.at(start, [Step::AwaitHonestHolders, Step::Restore(nodes - 1)]);
+                    ".staged"
+                }
+                _ => "history-",
+            };
+            start = scenario.spell(start, at_stake, dice);
         }
         scenario
     }
@@ -37,15 +43,15 @@ impl Scenario {
         let mut scenario = Self { founding_nodes: 6, ..Self::calm(4, vec![HOME_LINE; NODES], SECOND * 20) };
         scenario.load(8, 5);
         scenario.at(Duration::ZERO, (0..NODES).map(Step::Start).chain([Step::AwaitSplittingBlock]));
-        scenario.spell(Duration::ZERO, dice);
+        scenario.spell(Duration::ZERO, "shares/", dice);
         scenario
     }
 
     /// Calls fail at one node or at all, once or for a while. Then every node loses power, and with it whatever it had only in
     /// memory. Returns when that is.
-    fn spell(&mut self, start: Duration, dice: &mut Dice) -> Duration {
+    fn spell(&mut self, start: Duration, at_stake: &'static str, dice: &mut Dice) -> Duration {
         let nodes = self.lines.len();
-        let (count, failure) = (dice.pick(&[1, nodes, nodes, nodes]), failure(dice));
+        let (count, failure) = (dice.pick(&[1, nodes, nodes, nodes]), failure(at_stake, dice));
         self.at(start, dice.some(count, nodes).into_iter().map(|node| Step::Fail(node, failure)));
         self.at(start, (0..nodes).map(Step::Start));
         let length = SECOND * dice.pick(&[2, 8, 40]);
@@ -61,8 +67,13 @@ impl Scenario {
     }
 }
 
-fn failure(dice: &mut Dice) -> Failure {
+/// One in three is of the reads of the files `at_stake`, which chance alone would seldom hit at the right moment.
+fn failure(at_stake: &'static str, dice: &mut Dice) -> Failure {
     use Call::{Open, Read, Remove, Rename, Sync, Write};
+    let times = dice.pick(&[1, 3, usize::MAX, usize::MAX]);
+    if dice.below(3) == 0 {
+        return Failure { call: Some(Read), part: at_stake, errno: libc::EIO, after: dice.below(3), times };
+    }
     let call = [Open, Read, Read, Read, Write, Sync, Sync, Rename, Remove].get(dice.below(10)).copied();
     let other = match call {
         Some(Open) => dice.pick(&[libc::EMFILE, libc::EACCES]),
@@ -75,6 +86,6 @@ fn failure(dice: &mut Dice) -> Failure {
         part: dice.pick(&PARTS),
         errno: dice.pick(&[libc::EIO, libc::EIO, other]),
         after: dice.pick(&[0, 1]) * dice.below(20),
-        times: dice.pick(&[1, 3, usize::MAX, usize::MAX]),
+        times,
     }
 }
