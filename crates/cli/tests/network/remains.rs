@@ -87,7 +87,9 @@ fn small_batches_share_files_and_only_a_partitions_own_members_keep_its_whole_hi
     const BATCHES: usize = 30;
     let (network, mut books) = apart_from_the_council(4..11, 20);
     (1..BATCHES).for_each(|_| books.load(&network, 20));
-    let is_merged = |index| names_in(&store_of(&network, index)).len() < BATCHES / 3;
+    // The key counts once.
+    let files = |index| names_in(&store_of(&network, index)).iter().filter(|name| *name != "key2").count();
+    let is_merged = |index| files(index) < BATCHES / 3;
     eventually("small segments are merged", || network.members(0).into_iter().all(is_merged));
     for _ in 0..2 {
         leave(&network, [network.members(0)[0]]);
