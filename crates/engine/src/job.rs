@@ -1,36 +1,27 @@
-//! Jobs and their rounds.
+//! A job, and which round follows some progress.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::gadget::{Masks, Stock};
-use ledgerline_committee::{Context, Halt};
 use ledgerline_query::budget::{FOR_CIRCUITS, metered};
 use ledgerline_query::{Analysis, Class, Filter, Format, Outputs, Plan, Refusal, Regression, Scores};
 use ledgerline_sharing::{Digest, Fp, Shares};
 
-use crate::chunk::Left;
-use crate::circuit::{MOST_GATES, Subject};
+use crate::circuit::Subject;
 use crate::cost::Loads;
 use crate::gain::GainRound;
-use crate::pass::Pass;
 use crate::reading::Reading;
 use crate::regression::{RegressionRound, first_sums};
+use crate::round::{Home, Round};
 use crate::screening::Screening;
 use crate::table::{Leading, Query, TableRound};
-use crate::tally::Tallies;
-use crate::{Chunk, ChunkLimit, Cost, Run, Summed};
+use crate::{ChunkLimit, Cost};
 
 /// The most rows that a version may have. Any one column can be summed over so many without wrapping.
 pub const MAX_ROWS: u64 = 1 << 32;
 /// A round's sums are the outputs of one step, and one transfer.
-const MAX_SUMS: usize = 1 << 20;
-/// Beyond this, a chunk without masks would have only a few dozen rows.
-const MAX_GATES: usize = 4096;
-/// The products for one driver, and those of the home's arithmetic on all its cells, must each fit in one attempt.
-const MAX_IN_ONE_PIECE: usize = 1 << 22;
+pub(crate) const MAX_SUMS: usize = 1 << 20;
 /// How many times its limit of runs a chunk may have, where one driver's cannot be parted.
 const MOST_OVERFILL: usize = 4;
 /// What a job may leave with a member until it ends, if no chunk is summed twice. What its memory has no room for goes to its disk.
@@ -38,12 +29,12 @@ const MAX_KEPT_MB: usize = 512;
 /// A transfer names each chunk, among 16,384 inputs at most. Some room is left for those that were summed again.
 const MAX_CHUNKS: usize = 15_000;
 
-fn too_large(what: &'static str, found: usize, max: usize) -> Result<(), Refusal> {
+pub(crate) fn too_large(what: &'static str, found: usize, max: usize) -> Result<(), Refusal> {
     if found > max { Err(Refusal::TooLarge { what, found, max }) } else { Ok(()) }
 }
 
 /// `limit` is the tightest of any round.
-fn check_kept(elements: usize, limit: ChunkLimit, [rows, runs]: [usize; 2]) -> Result<(), Refusal> {
+pub(crate) fn check_kept(elements: usize, limit: ChunkLimit, [rows, runs]: [usize; 2]) -> Result<(), Refusal> {
     let megabytes = (elements * size_of::<Fp>()) >> 20;
     too_large("megabytes for a node to keep, with this many cells and trips", megabytes, MAX_KEPT_MB)?;
     too_large("chunks to sum in one partition", limit.most_chunks(rows, runs), MAX_CHUNKS)
@@ -98,10 +89,10 @@ pub enum Conclusion {
 /// A plan that has been admitted. It is cheap to clone.
 #[derive(Clone)]
 pub struct Job {
-    format: Arc<Format>,
+    pub(crate) format: Arc<Format>,
     plan: Arc<Plan>,
     /// If the plan is a table's.
-    query: Option<Arc<Query>>,
+    pub(crate) query: Option<Arc<Query>>,
     /// If this is the plan's sums test, how many drivers each cell must have gained.
     gain: Option<usize>,
     limit: Arc<OnceLock<ChunkLimit>>,
@@ -188,14 +179,7 @@ impl Job {
             }
             _ => return Err(ForeignProgress),
         };
-        Ok(Round {
-            job: self.clone(),
-            pass,
-            home,
-            progress: progress.clone(),
-            recap: OnceLock::new(),
-            loads: OnceLock::new(),
-        })
+        Ok(Round::new(self.clone(), pass, home, progress.clone()))
     }
 
     /// How many rounds come before the first that sums anything of the answer.
@@ -209,14 +193,7 @@ impl Job {
 
     fn second(&self, scores: &Scores, progress: Progress) -> Round {
         let (pass, home) = RegressionRound::second(self.trips(), scores, self.terms);
-        Round {
-            job: self.clone(),
-            pass,
-            home: Home::Regression(home.into()),
-            progress,
-            recap: OnceLock::new(),
-            loads: OnceLock::new(),
-        }
+        Round::new(self.clone(), pass, Home::Regression(home.into()), progress)
     }
 
     /// How large a chunk may be. As a rule it is the same in all of a query's rounds, so that each can use what the last kept.
@@ -295,212 +272,4 @@ fn screened<'a>(regression: &'a Regression, progress: &Progress) -> Result<Cow<'
 /// How many masks are enough for the home in one round of a quantile by city: two goes of two masks find any digit.
 pub fn masks_a_round(format: &Format) -> usize {
     4 * format.schema().places()
-}
-
-/// One pass over the rows, and what the home makes of it.
-pub struct Round {
-    job: Job,
-    pub(crate) pass: Pass,
-    home: Home,
-    progress: Progress,
-    /// The circuits of the earlier rounds, for a chunk that has lost what they kept.
-    recap: OnceLock<Vec<Tallies>>,
-    loads: OnceLock<Loads>,
-}
-
-enum Home {
-    Table(Box<TableRound>),
-    Regression(Box<RegressionRound>),
-    Screening(Box<Screening>),
-    Gain(Box<GainRound>),
-}
-
-impl Round {
-    /// Refuses one that is too large to run, or could not be exact.
-    fn check(&self) -> Result<(), Refusal> {
-        let at_home =
-            if let Home::Table(round) = &self.home { round.first.as_ref().map(|it| &it.1.circuit) } else { None };
-        if self.pass.circuits().chain(at_home).any(|circuit| circuit.is_too_wide) {
-            return Err(Refusal::TooWide);
-        }
-        let gates = self.pass.circuits().chain(at_home).map(|circuit| circuit.gates.len()).max();
-        // After a screening the real circuit depends on which atoms are fat, and must not be hopeless whichever are.
-        let room = if self.progress.fat.is_empty() { MOST_GATES } else { MOST_GATES / 4 };
-        too_large("products or more to make on a row", gates.unwrap_or(0), room)?;
-        let Loads { row, run, driver, .. } = self.loads();
-        too_large("sums to take in one round", self.sums(), MAX_SUMS)?;
-        let most = if row.masks > 0 { MOST_GATES } else { MAX_GATES };
-        too_large("products a trip to make in one round", row.products, most)?;
-        too_large("products a driver", (run + driver).products, MAX_IN_ONE_PIECE)?;
-        let cells = self.job.query.as_ref().map_or(0, |query| query.table.grouping.cells());
-        too_large(
-            "products to make on aggregates",
-            cells * at_home.map_or(0, |it| it.load().products),
-            MAX_IN_ONE_PIECE,
-        )?;
-        too_large("products to sort one driver's sums by city", self.pass.products_to_sort(), MAX_IN_ONE_PIECE)
-    }
-
-    /// The fewest masks that the home spends, if no cell is withheld.
-    pub fn masks(&self) -> usize {
-        match &self.home {
-            Home::Table(round) => round.masks(),
-            Home::Regression(round) => round.masks(),
-            Home::Screening(_) => 0,
-            Home::Gain(round) => round.masks(),
-        }
-    }
-
-    /// The hash of its circuits, and of where each sum lies. Builds that differ in those would add unlike sums up, to a wrong answer.
-    pub fn layout(&self) -> Digest {
-        Digest::of("layout of a round", &self.pass)
-    }
-
-    /// How many sums each chunk gives.
-    pub fn sums(&self) -> usize {
-        self.pass.len()
-    }
-
-    /// How many subtotals a piece leaves, if its driver has so many runs.
-    pub fn subtotals(&self, runs: usize) -> usize {
-        self.pass.rollups().next().map_or(0, |rollup| rollup.subtotals_of(runs))
-    }
-
-    /// How large its chunks may be. A later round depends on what was opened, and may take far more than was planned, as where
-    /// quantiles lie far apart. It is then cut for what it really takes, and so are those after it, which may have to repeat it.
-    pub fn limit(&self) -> ChunkLimit {
-        if !self.resumes() {
-            return self.job.limit().min(self.own_limit());
-        }
-        let limits = self.earlier().map(|round| round.own_limit()).chain([self.own_limit()]);
-        limits.fold(self.job.limit(), ChunkLimit::followed_by)
-    }
-
-    /// [`Job::fits`] again, for the rounds so far as they were really cut.
-    pub fn fits(&self, rows: u64, logbooks: u64) -> Result<(), Refusal> {
-        let ([rows, runs], mut limit, last) = ([rows as usize, logbooks as usize], self.job.limit(), self.limit());
-        if last == limit {
-            return Ok(());
-        }
-        let mut kept: usize =
-            self.job.plausible_rounds().take(1).map(|first| first.pass.kept(true, limit, rows, runs)).sum();
-        for round in self.earlier() {
-            let before = limit;
-            limit = limit.followed_by(round.own_limit());
-            kept += round.pass.kept(limit != before, limit, rows, runs);
-        }
-        check_kept(self.pass.kept(last != limit, last, rows, runs) + kept, last, [rows, runs])
-    }
-
-    fn own_limit(&self) -> ChunkLimit {
-        let limit = self.loads().limit(self.job.plan.sums_by_driver(), self.job.format.schema().cities().len());
-        ChunkLimit { closes_in_parts: self.pass.closes_in_parts(), ..limit }
-    }
-
-    /// Whether it goes on from what the round before left.
-    pub(crate) fn resumes(&self) -> bool {
-        self.progress.round > 0 && self.job.query.is_some()
-    }
-
-    pub(crate) fn loads(&self) -> Loads {
-        *self.loads.get_or_init(|| self.pass.loads(!self.resumes()))
-    }
-
-    /// Loads what this round reads of a chunk: `column` gives a stored column of its trips, and `city` one of the
-    /// headers, with an element for each run. `before` is what the last round made of the same chunk; without it, the rows
-    /// in play are worked out from the start. `first` is how many rows the partition's earlier chunks have, and
-    /// exactness rests on it.
-    ///
-    /// # Panics
-    /// If a column has the wrong length.
-    pub fn chunk<E>(
-        &self,
-        (first, runs): (usize, Vec<Run>),
-        before: Option<&Summed>,
-        mut column: impl FnMut(usize) -> Result<Shares, E>,
-        mut city: impl FnMut(usize) -> Result<Shares, E>,
-    ) -> Result<Chunk, E> {
-        let (rows, left) =
-            (runs.iter().map(|run| run.rows).sum(), before.filter(|_| self.resumes()).map(|it| it.left.clone()));
-        let [columns, cities] = self.pass.reads(left.is_none().then(|| self.recap()));
-        let load = |all: BTreeSet<usize>, read: &mut dyn FnMut(usize) -> Result<Shares, E>| {
-            all.into_iter().map(|at| Ok((at, read(at)?))).collect::<Result<_, E>>()
-        };
-        let chunk = Chunk {
-            runs,
-            first,
-            columns: if rows == 0 {
-                columns.into_iter().map(|at| (at, Shares::default())).collect()
-            } else {
-                load(columns, &mut column)?
-            },
-            cities: load(cities, &mut city)?,
-            left,
-            ..Chunk::default()
-        };
-        assert!(chunk.columns.values().all(|column| column.len() == rows), "a column has an element for each row");
-        assert!(chunk.cities.values().all(|city| city.len() == chunk.runs.len()), "a city has an element for each run");
-        Ok(chunk)
-    }
-
-    /// A partition's part. The round's total is the sum of this over every chunk of every partition.
-    pub async fn sum_chunk(&self, cx: &mut Context, chunk: &Chunk) -> Result<Summed, Halt> {
-        if chunk.runs.is_empty() {
-            return Ok(Summed { sums: Shares::zeros(self.sums()), left: Left::default() });
-        }
-        if let Home::Gain(round) = &self.home
-            && chunk.runs.iter().all(|run| run.is_old)
-        {
-            return Ok(Summed { sums: round.sum_old(cx, chunk, self.sums()).await?, left: Left::default() });
-        }
-        self.pass.run(cx, self.job.terms.seed, chunk, if chunk.left.is_some() { &[] } else { self.recap() }).await
-    }
-
-    /// The home's part. `kept` is what its last round left, and empty in the first. It abstains if that or the total has
-    /// the wrong length. Masks that `stock` lacks are made on the spot.
-    pub async fn conclude(
-        &self,
-        cx: &mut Context,
-        total: &Shares,
-        kept: &Shares,
-        stock: Option<Stock>,
-    ) -> Result<Conclusion, Halt> {
-        let masks = &mut Masks::from_stock(cx, stock);
-        if total.len() != self.sums() {
-            return Err(Halt::Abstained);
-        }
-        match (&self.home, self.job.plan.analysis()) {
-            (Home::Table(round), _) if kept.len() == round.kept() => round.conclude(cx, total, kept, masks).await,
-            (Home::Regression(round), Analysis::Regression(regression)) => {
-                round.conclude(cx, (regression, &self.progress), total, masks).await
-            }
-            (Home::Screening(round), _) => round.conclude(cx, total).await,
-            (Home::Gain(round), _) => round.conclude(cx, total, masks).await.map(Conclusion::Done),
-            _ => Err(Halt::Abstained),
-        }
-    }
-
-    /// What [`conclude`](Self::conclude) would keep, given the progress that it is known to lead to. It takes no step, so a
-    /// new home soon gets back to where the last was. `None` if the round has to be concluded again.
-    pub fn recall(&self, total: &Shares, kept: &Shares, next: &Progress) -> Option<Shares> {
-        match &self.home {
-            Home::Table(round) if (total.len(), kept.len()) == (self.sums(), round.kept()) => {
-                round.recall(total, kept, next)
-            }
-            _ => None,
-        }
-    }
-
-    /// The rounds between the first and this. Each of a query's matches only the digits that were open by then, so today's progress
-    /// serves to rebuild it.
-    fn earlier(&self) -> impl Iterator<Item = Round> {
-        let cells = if self.resumes() { &self.progress.cells[..] } else { &[] };
-        let progress = |round| Progress { round, cells: cells.to_vec(), fat: self.progress.fat.clone() };
-        (1..self.progress.round).map(move |round| self.job.round(&progress(round)).expect("this round came after it"))
-    }
-
-    fn recap(&self) -> &[Tallies] {
-        let circuit = |round: Round| Tallies { list: Vec::new(), len: 0, ..round.pass.tallies };
-        self.recap.get_or_init(|| if self.resumes() { self.earlier().map(circuit).collect() } else { Vec::new() })
-    }
 }

@@ -163,6 +163,15 @@ fn an_empty_atom_looks_like_a_thin_one_to_the_home_too() {
 }
 
 #[test]
+fn a_variance_that_is_withheld_opens_no_sum_of_its_amount() {
+    let mut trips = crowds(&[(5, AS_USUAL)]);
+    let question = Question::Sql("SELECT stddev(bonus_cents), corr(surge_pct, distance_m) FROM trips".into());
+    let without = view(&pool(&trips, 2), &question);
+    (trips[0].1.bonus_cents, trips[0].1.surge_pct) = (737, 180);
+    assert_eq!(view(&pool(&trips, 2), &question), without);
+}
+
+#[test]
 fn reviewers_change_nothing_in_a_standard_question() {
     let trips = crowds(&[(4, AS_USUAL), (1, ON_LYFT)]);
     for sql in ["SELECT median(hourly_pay) FROM trips GROUP BY city", "SELECT stddev(surge_pct) FROM trips"] {

@@ -151,10 +151,14 @@ impl Table {
             all: self.measures.iter().filter(|it| is_quantile(it) == kind).flat_map(values).collect(),
             totals: self.subquery.as_ref().map_or(&[], |subquery| &subquery.sums),
         });
+        let products = self.measures.iter().filter(|measure| matches!(measure, Measure::Products(_)));
+        let factors = Vec::from_iter(products.flat_map(values));
         let mut figures = Vec::<(Kinds, Figure)>::new();
         let mut measures = Vec::new();
         for measure in self.measures.iter().filter(|measure| !measure.is_a_test()) {
             let figure = match measure {
+                // Or the log would have part of a variance that is withheld.
+                Measure::Sum(of) if factors.contains(&of) => Some(summed.products(values(measure))?),
                 Measure::Sum(of) => Some(summed.sum(of)?),
                 Measure::Products(both) => Some(summed.products(both)?),
                 Measure::Quantile(quantile) => Some(ranked.quantile(&quantile.of, &quantile.among)?),
