@@ -31,7 +31,9 @@ impl Screening {
         let chosen = tallies.circuit.filter(&regression.filter);
         let groups = Groups::new(&mut tallies, &audit.grid.groupings()[1]);
         let counts = (!regression.drops_thin).then(|| groups.sums(&mut tallies, &chosen, &[Wire::present()]));
-        let atoms = Atoms::new(&mut tallies, &Vec::from_iter(audit.grid.atoms()), &groups, &[chosen]);
+        let weight = tallies.circuit.number(&audit.weight).value;
+        let weight = tallies.circuit.times(&chosen, &weight);
+        let atoms = Atoms::new(&mut tallies, &Vec::from_iter(audit.grid.atoms()), &groups, &[weight]);
         (Pass::new(Preparation::new(trips, None).into(), tallies), Self { audit: audit.clone(), atoms, counts })
     }
 

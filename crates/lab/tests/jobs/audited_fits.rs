@@ -77,10 +77,12 @@ fn a_rare_trip_with_no_wait_or_tip_or_one_that_is_clipped_holds_nothing_up() {
 }
 
 #[test]
-fn a_rare_trip_that_has_a_wait_or_a_tip_does() {
-    let trips = crowds(&[(5, |it| (it.wait_s, it.tip_cents) = (0, 0)), (1, AS_USUAL)]);
-    for formula in ["distance_m ~ wait_s + city", "tip_cents ~ distance_m", "distance_m ~ log1p(tip_cents)"] {
-        assert!(fit(&trips, 2, &regression(formula, Classical)).is_err(), "{formula}");
+fn a_rare_trip_that_has_a_wait_a_tip_a_distance_or_another_hour_does() {
+    let without: Change = |it| (it.wait_s, it.tip_cents, it.distance_m, it.duration_s) = (0, 0, 0, 4000);
+    let trips = crowds(&[(5, without), (1, |it| it.duration_s = 8000)]);
+    for term in ["wait_s", "tip_cents", "log1p(tip_cents)", "distance_m", "I(duration_s // 3600)"] {
+        let formula = format!("base_pay_cents ~ {term} + city");
+        assert!(fit(&trips, 2, &regression(&formula, Classical)).is_err(), "{formula}");
     }
 }
 

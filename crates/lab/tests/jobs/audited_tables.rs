@@ -50,7 +50,7 @@ pub fn pool(trips: &Trips, reviewers: u32) -> Rehearsal {
 }
 
 /// Each question's last figure gives away the trips that have a change, with its other figures or alone.
-const OVERLAPS: [(&str, Change); 19] = [
+const OVERLAPS: [(&str, Change); 20] = [
     ("sum(tip_cents), sum(tip_cents) FILTER (WHERE platform = 'uber') FROM trips GROUP BY city", ON_LYFT),
     ("sum(tip_cents), sum(CASE WHEN platform = 'uber' THEN tip_cents ELSE 0 END) FROM trips", ON_LYFT),
     ("count(*), sum(tip_cents * (platform = 'lyft')::INT) FROM trips", ON_LYFT),
@@ -79,6 +79,9 @@ const OVERLAPS: [(&str, Change); 19] = [
          GROUP BY driver_id, platform)",
         ON_LYFT,
     ),
+    ("avg(3600 * (base_pay_cents + tip_cents) // duration_s), avg(least(hourly_pay, 90000)) FROM trips", |it| {
+        it.duration_s = 9
+    }),
     ("count(*), sum(greatest(distance_m, 5000)) FROM trips", |it| it.distance_m += 5000),
     ("sum(distance_m), sum(distance_m * surge_pct) FROM trips GROUP BY city", |it| it.surge_pct = 150),
     ("sum(distance_m), sum(distance_m * year(started_at)) FROM trips WHERE year(started_at) IN (2023, 2024)", |it| {
@@ -106,6 +109,20 @@ fn one_that_enough_set_apart_is_exact() {
 }
 
 #[test]
+fn nothing_is_multiplied_by_an_amount_that_few_drivers_have() {
+    let trips = crowds(&[(4, |it| (it.tip_cents, it.wait_s, it.distance_m) = (0, 0, 0)), (2, AS_USUAL)]);
+    for figures in [
+        "corr(distance_m, base_pay_cents)",
+        "avg(3600 * tip_cents // duration_s)",
+        "stddev(3600 * base_pay_cents // (duration_s + wait_s)), stddev(hourly_pay)",
+        "stddev(hourly_pay), stddev(3600 * base_pay_cents // duration_s)",
+    ] {
+        let shown = rows(&pool(&trips, 2), &format!("SELECT count(*), {figures} FROM trips GROUP BY city"));
+        assert_eq!(shown.withheld_values.first(), Some(&[0, 1]), "{figures}");
+    }
+}
+
+#[test]
 fn ordinary_questions_need_no_drivers_where_trips_cannot_be_or_do_not_matter() {
     let trips = crowds(&[(4, AS_USUAL), (3, ON_LYFT)]);
     let rate = "sum(base_pay_cents) * 3600 // sum(duration_s + wait_s)";
@@ -115,6 +132,8 @@ fn ordinary_questions_need_no_drivers_where_trips_cannot_be_or_do_not_matter() {
         "SELECT count(*), median(hourly_pay), avg(least(greatest(hourly_pay, 100), 90000)) FROM trips",
         "SELECT count(*), avg(1000 * tip_cents // greatest(base_pay_cents, 1)) FROM trips",
         "SELECT count(*), avg(1000 * tip_cents // rider_fare_cents) FROM trips WHERE rider_fare_cents > 0",
+        "SELECT stddev(hourly_pay), corr(distance_m, base_pay_cents), sum(duration_s) FROM trips",
+        "SELECT avg(hourly_pay), avg(3600 * (base_pay_cents + bonus_cents) // (duration_s + wait_s)) FROM trips",
         "SELECT avg(rider_fare_cents) FROM trips GROUP BY city",
         "SELECT median(hour(started_at)) FROM trips",
         "SELECT count(*), count_if(platform = 'uber'), count_if(platform = 'lyft') FROM trips WHERE platform <> 'bolt'",

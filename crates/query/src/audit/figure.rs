@@ -7,6 +7,8 @@ use crate::{Attribute, Expr, Filter, Key, MAX_DRIVER_ROWS, Op, Ranges, Refusal, 
 const SPARSE: [Attribute; 4] = [Attribute::Surge, Attribute::Bonus, Attribute::Tip, Attribute::Wait];
 /// Those of them that may as well have one other value on all trips but one.
 const ROUND: [Attribute; 2] = [Attribute::Surge, Attribute::Bonus];
+/// A value that reads both may be hourly pay, spelt out.
+const OF_HOURLY_PAY: [Attribute; 2] = [Attribute::BasePay, Attribute::Duration];
 const FEW_VALUES: u128 = 64;
 
 /// A sum or a quantile, or all the sums of a regression. Its *cells* are its rows, cut by each of its cuts and marks.
@@ -40,12 +42,18 @@ impl Figure {
         }
     }
 
-    /// One with few values, such as a trip's whole hours, is all but a condition.
+    /// One with few values, such as a trip's whole hours, is all but a factor.
     fn cut_by_quotient(&mut self, within: &Filter, quotient: &Expr) {
-        match quotient.bounds(MAX_DRIVER_ROWS) {
-            it if it.high.abs_diff(it.low) < FEW_VALUES => self.cut(within, [&off_least(quotient)]),
+        let bounds = quotient.bounds(MAX_DRIVER_ROWS);
+        match (bounds.high.abs_diff(bounds.low) < FEW_VALUES).then(|| Key::new(String::new(), quotient)) {
+            Some(Ok(key)) => self.cut(within, key.levels.iter().map(|level| &level.rows)),
             _ => self.mark(&off_least(quotient)),
         }
+    }
+
+    /// Takes away the mark of an amount, and says whether it had one.
+    pub fn unmark(&mut self, amount: &Expr) -> bool {
+        self.marks.extract_if(.., |mark| *mark == off_least(amount)).count() > 0
     }
 
     fn mark(&mut self, rows: &Filter) {
@@ -106,6 +114,13 @@ impl<'a> Values<'a> {
             Expr::Column(Attribute::Second, _) => return Err(Refusal::Key("the time within the hour".into())),
             Expr::Column(amount, _) if is_multiplied && ROUND.contains(amount) => figure.cut(within, [&off_least(of)]),
             Expr::Column(amount, _) if is_multiplied && SPARSE.contains(amount) => figure.mark(&off_least(of)),
+            // Some apps do not tell it.
+            Expr::Column(Attribute::Distance, _) if is_multiplied => figure.mark(&off_least(of)),
+            Expr::Column(Attribute::HourlyPay, _) if is_multiplied && !self.has_its_own_amount(of) => {
+                for part in [Attribute::Tip, Attribute::Bonus] {
+                    self.read(figure, &part.expr(), within, true)?;
+                }
+            }
             Expr::Column(..) | Expr::Constant(_) => {}
             Expr::Total(sum, _) => {
                 figure.cut(within, [&known(&self.totals[*sum])]);
@@ -130,7 +145,10 @@ impl<'a> Values<'a> {
                 let are_multiplied = match op {
                     Op::Add | Op::Subtract => is_multiplied && !self.has_its_own_amount(of),
                     Op::Multiply => is_multiplied || !sides.iter().any(is_constant),
-                    Op::Divide | Op::Remainder => is_multiplied || self.may_seldom_vary(&sides[1]),
+                    Op::Divide | Op::Remainder => {
+                        is_multiplied
+                            || (!is_constant(&sides[1]) && sides.iter().any(|side| self.may_seldom_vary(side)))
+                    }
                 };
                 sides.iter().try_for_each(|side| self.read(figure, side, within, are_multiplied))?;
             }
@@ -147,7 +165,12 @@ impl<'a> Values<'a> {
 
     /// Whether it reads a dense amount that nothing else does. No other figure can then be taken from it to leave its parts.
     fn has_its_own_amount(&self, of: &Expr) -> bool {
-        let elsewhere = Vec::from_iter(self.all.iter().flat_map(|value| self.dense(value, Some(of))));
+        let read_by = |value: &&Expr| {
+            let mut amounts = self.dense(value, Some(of));
+            amounts.extend(OF_HOURLY_PAY.iter().all(|part| amounts.contains(part)).then_some(Attribute::HourlyPay));
+            amounts
+        };
+        let elsewhere = Vec::from_iter(self.all.iter().flat_map(read_by));
         self.dense(of, None).iter().any(|amount| !elsewhere.contains(amount) && self.moves_with(of, *amount))
     }
 
@@ -175,6 +198,7 @@ impl<'a> Values<'a> {
         spend(4);
         match of {
             _ if Some(of) == but_for => Vec::new(),
+            Expr::Column(Attribute::HourlyPay, _) => [&OF_HOURLY_PAY[..], &[Attribute::HourlyPay]].concat(),
             Expr::Column(amount, _) if Attribute::NUMBERS.contains(amount) && !SPARSE.contains(amount) => vec![*amount],
             Expr::Column(..) | Expr::Constant(_) => Vec::new(),
             Expr::Total(sum, _) => self.dense(&self.totals[*sum], but_for),

@@ -7,13 +7,15 @@ use super::Grid;
 use super::figure::Values;
 use super::keys::{GridKey, Source, union};
 use crate::regression::Wording;
-use crate::{Expr, Filter, Ranges, Refusal, Regression, Schema, Thin, Value};
+use crate::{Attribute, Expr, Filter, Ranges, Refusal, Regression, Schema, Thin, Value};
 
 /// The audit of a regression.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RegressionAudit {
     /// That of all its sums.
     pub grid: Grid,
+    /// A driver counts in an atom by the trips on which this is above zero.
+    pub weight: Expr,
     schema: Schema,
 }
 
@@ -23,11 +25,14 @@ impl RegressionAudit {
         let mut figure = values.products(&regression.numbers)?;
         // Its filter leaves out whatever is NULL.
         figure.rows = Filter::EVERYTHING;
+        // Nearly every regression reads the distance. As a key it would cost a mask a trip, and half the grid.
+        let distance = Attribute::Distance.expr();
+        let weight = if figure.unmark(&distance) { distance } else { Expr::ONE };
         let own = std::mem::take(&mut figure.cuts);
         (0..regression.factors()).for_each(|factor| figure.cut_by(regression.factor(factor)));
         figure.cuts.extend(own);
         let grid = Grid::new(Source { schema, subquery: None }, &regression.filter, &[figure])?;
-        Ok(Self { grid, schema: schema.clone() })
+        Ok(Self { grid, weight, schema: schema.clone() })
     }
 
     /// Whether each atom passes, given which are fat.
