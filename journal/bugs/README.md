@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix, the test that shows it, and what the fix cost. The [README](../../README.md#known-issues) sums up
+Each file says who found a bug, how it showed, its cause, its fix, the test that shows it, and what the fix cost. The [page of known issues](../../docs/known-issues.md) sums up
 those that are open, and [docs/performance.md](../../docs/performance.md#what-the-fixes-cost) times the fixes together.
 
 ## Open
@@ -189,3 +189,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [X2. An admission that an empty block made was not safe from a decree](X2-admitted-by-an-empty-block.md)
 - [Release. Members signed for shares that they had only listed](release-of-rotten-shares.md)
 - [A withdrawal that was kept back took trips that were saved later](withdrawal-kept-back.md)
+- [The council's files and clock](council-files-and-clocks.md)
+- [One wrong bit in a node's key, or in a council share](one-bit-in-a-key.md)
+- [Release did not wait for a top-up](release-amid-a-top-up.md)

@@ -1,0 +1,92 @@
+# The journal
+
+One file for each decision: the problem, the options that were tried, their numbers, and what went wrong. Each tells of its own time, and
+[docs/](../docs) of today's. [Bugs](bugs/README.md) have an index of their own.
+
+- [A budget for planning](planning-budget.md)
+- [A hostile review of jobs](review-of-jobs.md)
+- [A hostile review of kings, batons, splitting and convoys](review-of-kings.md)
+- [A hostile review of stripes, pieces, volumes, cities and pouches](review-of-stripes.md)
+- [A hostile review of the protocol core](review-of-the-core.md)
+- [A lost record costs one batch at most](lost-records.md)
+- [A node's heap](memory.md)
+- [A prying analyst](prying-analyst.md)
+- [A read that fails says nothing about its file](failed-reads.md)
+- [A regression's speed](regression-speed.md)
+- [A review of questions, pages and exhibits](review-of-questions.md)
+- [A saturated committee](saturation.md)
+- [A timeout does not cancel](timeouts-and-cancellations.md)
+- [A trip counts once](counting-once.md)
+- [A trip that resembles a saved one](resembling-trips.md)
+- [Adding cities](adding-cities.md)
+- [Answers in spreadsheets](answers-in-spreadsheets.md)
+- [Bugs that the checker found](bugs-found-by-faults.md)
+- [CI side by side](ci-time.md)
+- [Carrying a job through handoffs](batons.md)
+- [Changes before the first release](changes-before-the-first-release.md)
+- [Checking the promises after kings](checking-after-kings.md)
+- [Commands that are given again](giving-commands-again.md)
+- [Convoys](convoys.md)
+- [Each attack test goes red without its defence](attacks.md)
+- [Earlier runs](earlier-runs.md)
+- [Every column is used, or asked about](unused-columns.md)
+- [Exact sums](exact-sums.md)
+- [Excluding uploads, and ending jobs](exclusions.md)
+- [Files of trips, and synthetic ones](trip-files.md)
+- [Finding quantiles](quantile-descent.md)
+- [Finding the honest survivors](rescue.md)
+- [Fixed effects whose levels stay secret](fixed-effects.md)
+- [Floods on a whole network](floods.md)
+- [Following the log](following-the-log.md)
+- [Forecasting risk](forecasting.md)
+- [Founding on separate machines, and changing who takes part](founding-and-membership.md)
+- [Fuzzing the committee](fuzzing.md)
+- [Guarding the inside of a cell](disclosure.md)
+- [Handoffs](handoffs.md)
+- [Held jobs, and the sums test](held-jobs.md)
+- [How an attempt runs, and whom its conductor blames](attempts.md)
+- [Invitations](invitations.md)
+- [Keeping the rows in play between rounds](keeping-rows-in-play.md)
+- [Kings who deal again](kings-who-deal.md)
+- [Links](links.md)
+- [Local networks](local-networks.md)
+- [Long drivers](long-drivers.md)
+- [Long runs of the simulator](simulation.md)
+- [One checker, and disks whose calls fail](one-checker.md)
+- [One number for the rules](upgrades.md)
+- [Overlapping cells, and the audit](overlapping-cells.md)
+- [Products through kings](kings.md)
+- [Randomness made ahead of time](stock.md)
+- [Reading apps' exports](exports.md)
+- [Real exports](real-exports.md)
+- [Robust standard errors](robust-errors.md)
+- [Rotating the council](council-rotation.md)
+- [Running a job without agreeing on its progress](running-jobs.md)
+- [Saving: batches, and what goes in them](saving.md)
+- [Scheduling jobs, and the path of a round](scheduling.md)
+- [Splitting partitions](splitting.md)
+- [Stallers](stallers.md)
+- [Testing privacy](testing-privacy.md)
+- [The council](council.md)
+- [The first runs on separate machines](separate-machines.md)
+- [The general path](general-path.md)
+- [The layout of a trip](layout.md)
+- [The log's files under faults that strike every node](log-files.md)
+- [The planner's passes, and standard questions](planner-passes.md)
+- [The shape of a dealer's proof](proofs.md)
+- [The speed of the core's arithmetic](arithmetic-speed.md)
+- [The store](store.md)
+- [The third run at full size](full-size.md)
+- [Topping up](topping-up.md)
+- [Uploads that come to nothing](wasted-uploads.md)
+- [Verdicts carry their own evidence](verdicts.md)
+- [What a browser believes](what-a-browser-believes.md)
+- [What a browser keeps for a driver](a-browsers-store.md)
+- [What a returning driver checks](returning-drivers.md)
+- [What a valid row is](valid-rows.md)
+- [What the driver's page gives back](something-in-return.md)
+- [What the log's state holds](ledger-state.md)
+- [Where a job's time goes](job-time.md)
+- [Who gets a seat](who-gets-a-seat.md)
+- [Who keeps old questions](volumes.md)
+- [Whole nodes in the simulator](whole-nodes.md)
