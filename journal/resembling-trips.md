@@ -23,6 +23,10 @@ I built only the last. The rules are in [saving.md](../docs/saving.md#the-driver
 - I meant to ask about any trip with a saved one's length, amounts and time of day. A driver with a routine would be asked every week. It now takes
   a second sign, and a likeness that no other trip shares.
 - I took equal distance and base pay, with an overlap, as proof. Notes often have no distances and one base pay for most orders, so there it is a question.
+- A week's reach missed a whole file sent again with day and month swapped. Dropping the limit would ask whenever one round trip recurs months later, and
+  would still miss a routine. So there are two more signs: the date's own numbers in another order, and three trips that have moved at once.
+- Starting together was taken as proof, but stacked orders are accepted in one minute. Tags cannot tell such an order from a late tip, so the page now lets the
+  driver overrule any rival, as the command did.
 
 ## Checks
 
@@ -31,6 +35,5 @@ export, all 1,833 were found equal. `earlier-tags.json` keeps that release's tag
 
 ## What is left
 
-A trip that was saved wrongly stays so until its driver withdraws, and a declined offer that was saved is not pointed out. A date that moves by over a week
-counts twice if nothing else of its upload comes with it, as when a whole file is sent again with day and month swapped. A second order that began in the very
-minute of a saved one is left out if it comes in a file of its own: the command can overrule that, and on the page both must be in one file.
+A trip that was saved wrongly stays so until its driver withdraws, and a declined offer that was saved is not pointed out. One or two trips whose dates move
+by over a week, other than by a swap, count twice if nothing else of their upload comes with them. So does a routine of equal trips whose year is corrected.

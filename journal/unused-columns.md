@@ -43,4 +43,12 @@ are taken as that wall clock, as the format says.
 A table of 2,000 rows took 0.41 s of CPU, and one of 20,000 took 4.0 s, most of it in `regex-lite`. A real Uber export gave the same 1,833 trips as before,
 in 0.45 s against 0.48. Each is one run on a busy machine.
 
-Still unseen: a whole file of afternoon times without PM, and pay that is before a commission which no column gives.
+Somebody who had not seen the code then wrote 115 files, and nine were misread without a word: four whose rows counted two or three orders, two statuses in
+Portuguese or in initials, "3 dollar cash tip" in a note, "Rating reward", and a 1 under "Tip?". One harmless word had excused a whole heading, and now only known words
+may follow it. I weighed asking about every column of a few distinct words, which would catch a status in any language, and about any file with one hour-long row a day.
+Both would question many clean files, so neither is done. `load` judges its extra columns by heading and value, so that `status` all `completed` still loads.
+
+The rewrite had also hidden the page's question of the time zone, for an export that lacks nothing else: the device's zone was taken unseen. No shared case could
+show that, since they give their answers without the page. `make check-exports` found it on its first run.
+
+Still unseen: shifts of under 90 minutes that nothing counts or calls so, a status in words that no list has, a whole file of afternoon times without PM, and pay that is before a commission which no column gives.

@@ -14,7 +14,7 @@ test("text that would be run, or read as a number, a date or a time, is marked a
 });
 
 test("other text stays as it is", () => {
-  const texts = ["new-york", "(Intercept)", "factor(hour)5", "under 5 km", "2024-01-31", "May"];
+  const texts = ["new-york", "(Intercept)", "factor(hour)5", "under 5 km", "2024-01-31", "May", "[100]"];
   assert.deepEqual(texts.map(written), texts);
 });
 

@@ -65,6 +65,36 @@ test("it goes on when the page is next opened, and spares trips that were sent f
   await seeSaved(next, 3);
 });
 
+test("it is promised to go on only once the device has stored it, and another open tab then takes it up", async () => {
+  const page = await joined();
+  await send(page, 5);
+  await see(page, "5 trips saved");
+  const other = await page.context().newPage();
+  await other.goto(stage.network.url);
+  await press(other, "Receipts");
+  await press(page, "Receipts");
+  await page.getByText("Take back or correct my trips").click();
+  await page.context().setOffline(true);
+  // A transaction that never runs out of requests holds up every other, as a slow disk would.
+  await other.evaluate(`new Promise((held) => {
+    indexedDB.open("ledgerline").onsuccess = ({ target }) => {
+      const store = target.result.transaction("wallets", "readwrite").objectStore("wallets");
+      const spin = () => window.isFree || (store.count().onsuccess = () => (held(), spin()));
+      spin();
+    };
+  })`);
+  await press(page, "Take back 5 trips");
+  await press(page, "Yes, take them back");
+  await see(page, "Your trips have not been taken back yet");
+  assert.equal(await page.getByText("If you close this page").count(), 0);
+  await other.evaluate("window.isFree = true");
+  await see(page, "If you close this page");
+  await page.close();
+  await other.context().setOffline(false);
+  await see(other, "Your trips have been taken back");
+  await seeSaved(other, 0);
+});
+
 /** Sends 5 trips over a link that delays every member's share, and returns what lets them arrive. */
 async function sendDelayed(page: Page): Promise<() => Promise<unknown>> {
   const offers = new Map<string, { url: string; body: Uint8Array<ArrayBuffer> }>();

@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { Pool } from "../src/pool/pool.ts";
-import { Courier } from "../src/saving/courier.ts";
+import { Courier, InDoubt } from "../src/saving/courier.ts";
 import { Driver } from "../src/saving/driver.ts";
 import { enrol } from "../src/saving/enrol.ts";
 import { hex, unhex } from "../src/sharing/borsh.ts";
@@ -90,6 +90,13 @@ const CASES: [string, Sent, Sent, number, number][] = [
   ["notes repeat an export", uber(APART), notes(["09:03,uber", "09:31,uber", "11:00,uber"]), 4, 2],
   ["Ledgerline's columns repeat an export", uber(APART), columns("2024-06-02T09:00:00-05:00", FIRST), 4, 1],
   ["another app had the driver at the same time", uber(APART), notes(["09:00,lyft", "09:30,lyft"]), 5, 0],
+  [
+    "a routine has a day that is another's with day and month swapped",
+    notes(["02-01", "02-02", "02-03"].map((day) => `2024-${day} 10:00,uber`)),
+    notes(["03-01", "03-02", "03-03"].map((day) => `2024-${day} 10:00,uber`)),
+    6,
+    0,
+  ],
   ["one trip follows another", notes(["10:00,uber"]), notes(["10:19,uber", "09:40,uber"]), 3, 0],
   ["a file has trips that overlap", notes(["10:00,uber"]), notes(["10:00,uber", "10:02,uber"]), 2, 0],
   ["those are in different uploads", notes(["08:30,lyft"]), notes(stacked), 141, 0],
@@ -211,6 +218,38 @@ test("the command lists every row of a merged trip that it leaves out", async ()
     [2, 3, 4],
   );
 });
+
+const on = (...starts: string[]) => notes(starts.map((start) => `${start},uber`));
+const DOUBTS: [string, Sent, Sent][] = [
+  ["day and month are swapped", on("2024-03-09 10:00"), on("2024-09-03 10:00")],
+  [
+    "they are swapped throughout a routine",
+    on("2024-01-02 10:00", "2024-01-03 10:00", "2024-01-04 10:00"),
+    on("2024-02-01 10:00", "2024-03-01 10:00", "2024-04-01 10:00"),
+  ],
+  [
+    "the year is corrected throughout",
+    on("2023-01-20 10:00", "2023-01-20 11:00", "2023-01-21 12:00"),
+    on("2024-01-20 10:00", "2024-01-20 11:00", "2024-01-21 12:00"),
+  ],
+  [
+    "a longer order began in the same minute",
+    TEN,
+    { ...TEN, texts: { "notes.csv": TEN.texts["notes.csv"].replace(",20,3,", ",35,6,") } },
+  ],
+];
+
+for (const [about, first, second] of DOUBTS) {
+  test(`the driver is asked about every trip if ${about}`, async () => {
+    const [driver, trips] = [await newDriver(), second.texts["notes.csv"].split("\n").length - 1];
+    await driver.command(first);
+    const saved = await fares();
+    await assert.rejects(driver.page(second), (error) => error instanceof InDoubt && error.trips.length === trips);
+    const rows = Array.from({ length: trips }, (_, at) => at + 2);
+    await assert.rejects(driver.command(second), { code: 2, stdout: new RegExp(`"in_doubt":\\[${rows}]`) });
+    assert.equal(await fares(), saved);
+  });
+}
 
 for (const [about, first, second, kept, leftOut] of CASES) {
   test(about, async () => {

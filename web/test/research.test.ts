@@ -5,7 +5,7 @@ import { test } from "node:test";
 import Papa from "papaparse";
 import type { Page } from "playwright-core";
 import { answer, ownStage, researcher } from "./browser/stage.ts";
-import { download, inspect, press, see } from "./support/browser.ts";
+import { PHONE, download, inspect, press, see } from "./support/browser.ts";
 
 const stage = ownStage(
   "--nodes 4 --committee 4 --min-drivers 1 --version-gap 0 --reviewers 0",
@@ -99,4 +99,12 @@ test("a fit says which standard errors it has: on the page, in its file, in the 
   await page.locator("article").getByText("It has standard errors clustered by driver.").waitFor();
   const [{ job }] = await stage.network.run("jobs");
   assert.equal((await stage.network.run("result", job)).at(-1).se_type, "cluster");
+});
+
+test("a phone has room for a fit's standard errors", async () => {
+  const page = await researcher(stage, PHONE);
+  await answer(page, "base_pay_cents ~ factor(city):distance_m");
+  const table = page.getByRole("group", { name: "The coefficients" });
+  assert.equal(await table.evaluate((it) => it.scrollWidth - it.clientWidth), 0);
+  await inspect(page, "phone-fit");
 });

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use clap::Args;
 use ledgerline_client::saving::Overlaps;
 use ledgerline_query::Schema;
+use ledgerline_trips::Run;
 use ledgerline_trips::import::{Imported, Place};
-use ledgerline_trips::{Reader, Run};
 
 use crate::export::{Mapping, sum_up};
 use crate::load::{Tally, deliver, learn_schema, own_loader, send, surveyed};
@@ -50,7 +50,7 @@ impl Contribute {
         let Some(Imported { trips, places, origin, .. }) = self.mapping.read(&self.files, schema, options.output())?
         else {
             let loader = loader.with_overlaps(self.other_trips.map_or(Overlaps::Ask, Overlaps::Others));
-            return send(options, &home, loader, &self.files[0], |path| Reader::own(path, schema)).await;
+            return send(options, &home, loader, &self.files[0], |path| self.mapping.open(path, schema)).await;
         };
         let loader = loader.with_overlaps(self.overlaps(&places));
         let rows = trips.len() as u64;
@@ -72,8 +72,8 @@ impl Contribute {
             return Ok(());
         }
         let file = &self.files[0];
-        surveyed(file, |path| Reader::own(path, schema), output)?;
-        let runs = Reader::own(file, schema).and_then(|runs| runs.map(|run| run?.trips).collect());
+        surveyed(file, |path| self.mapping.open(path, schema), output)?;
+        let runs = self.mapping.open(file, schema).and_then(|runs| runs.map(|run| run?.trips).collect());
         let runs: Vec<_> = runs.map_err(|why| Failure::BadInput(format!("{}: {why}", file.display())))?;
         output.say("Read as Ledgerline's own columns.");
         let trips = runs.concat();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use clap::Args;
@@ -10,6 +10,7 @@ use ledgerline_query::{Schema, Trip};
 use ledgerline_trips::import::{
     Export, File, ImportError, Imported, Payments, Question, Skipped, Source, dollars, import, oddity,
 };
+use ledgerline_trips::{ReadError, Reader};
 use serde_json::json;
 
 use crate::output::plain;
@@ -60,7 +61,8 @@ impl Mapping {
         let is_plain = *self == Self::default() && files.len() == 1;
         if given[0].1.starts_with(b"PAR1") {
             let why = "a Parquet file is read by itself and as it is, with no options that change it";
-            return if is_plain { Ok(None) } else { Err(unusable(&why, &[])) };
+            let only_ignores = *self == Self { ignored: self.ignored.clone(), ..Self::default() };
+            return if only_ignores && files.len() == 1 { Ok(None) } else { Err(unusable(&why, &[])) };
         }
         let names_own_columns = given[0].1.windows(10).any(|it| it.eq_ignore_ascii_case(b"started_at"));
         let mut export = match Export::open(given) {
@@ -77,6 +79,11 @@ impl Mapping {
             return Err(unusable(&"it has no trip that can be used", first.as_slice()));
         }
         Ok(Some(imported))
+    }
+
+    /// Opens a file that is no export.
+    pub fn open(&self, file: &Path, schema: &Schema) -> Result<Reader, ReadError> {
+        Ok(Reader::own(file, schema)?.ignoring(&self.ignored))
     }
 
     fn amend(&self, export: &mut Export) -> anyhow::Result<()> {

@@ -32,6 +32,9 @@ const RIVAL: &str = "you have sent a trip at that time before, and it differs. T
 pub struct Load {
     /// CSV or Parquet. Each run of rows with one driver_id is one contribution
     file: PathBuf,
+    /// Leave an extra column unread, though it looks like money or a status
+    #[arg(long = "ignore", value_name = "COLUMN")]
+    ignored: Vec<String>,
 }
 
 impl Load {
@@ -39,7 +42,7 @@ impl Load {
         let home = options.home()?;
         let loader = Loader::for_many(&home)?;
         let (schema, options) = &learn_schema(&loader, options).await?;
-        send(options, &home, loader, &self.file, |path| Reader::open(path, schema)).await
+        send(options, &home, loader, &self.file, |path| Ok(Reader::open(path, schema)?.ignoring(&self.ignored))).await
     }
 }
 

@@ -2,10 +2,12 @@
 
 use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip, TripError};
 
+use crate::extra::Extra;
 use crate::import::words;
 use crate::{Place, Problem, ReadError};
 
-/// In the order in which they are written. They are read in any order, and others are ignored, but for [`CURRENCIES`].
+/// In the order in which they are written. They are read in any order, and others are ignored, but for [`CURRENCIES`]
+/// and any [`Extra`].
 pub(crate) const COLUMNS: [&str; WIDTH] = [
     "driver_id",
     "started_at",
@@ -70,11 +72,15 @@ pub(crate) fn find(header: &[String], needs_driver: bool) -> Result<Positions, R
 pub(crate) struct Record<'a> {
     pub place: Place,
     pub cells: [&'a [u8]; READ.len()],
+    /// In the order of [`Source::extras`].
+    pub extras: Vec<&'a [u8]>,
 }
 
 /// A file, row by row.
 pub(crate) trait Source: Send {
     fn next(&mut self) -> Result<Option<Record<'_>>, ReadError>;
+
+    fn extras(&self) -> &[Extra];
 
     /// Whether its times are without an offset.
     fn is_zoneless(&self) -> bool {
@@ -86,6 +92,10 @@ impl Record<'_> {
     /// A malformed value outranks one that is only not allowed.
     pub fn trip(&self, schema: &Schema) -> Result<Trip, ReadError> {
         self.read(schema).map_err(|first| self.malformation().unwrap_or(first))
+    }
+
+    pub fn earned(&self) -> Option<u32> {
+        [Attribute::BasePay, Attribute::Tip, Attribute::Bonus].into_iter().map(|it| self.number(it).ok()).sum()
     }
 
     fn malformation(&self) -> Option<ReadError> {

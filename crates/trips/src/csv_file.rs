@@ -5,6 +5,7 @@ use std::io::{self, Cursor, Read};
 use csv::{ByteRecord, ReaderBuilder, Terminator};
 
 use crate::columns::{self, Positions, Record, Source};
+use crate::extra::Extra;
 use crate::quoting::{Checked, Quoting};
 use crate::{Place, ReadError, header};
 
@@ -19,6 +20,7 @@ pub(crate) struct CsvSource<R> {
     record: ByteRecord,
     header: Vec<String>,
     positions: Positions,
+    extras: Vec<Extra>,
 }
 
 impl<R: Read> CsvSource<R> {
@@ -44,7 +46,8 @@ impl<R: Read> CsvSource<R> {
             return Err(ReadError::BareReturn);
         }
         let header: Vec<_> = header.iter().map(|name| String::from_utf8_lossy(name).trim().to_owned()).collect();
-        Ok(Self { positions: columns::find(&header, needs_driver)?, reader, record: ByteRecord::new(), header })
+        let positions = columns::find(&header, needs_driver)?;
+        Ok(Self { positions, extras: Extra::all(&header, &positions), reader, record: ByteRecord::new(), header })
     }
 
     /// The line on which the record just read began.
@@ -76,6 +79,11 @@ impl<R: Read + Send> Source for CsvSource<R> {
             let cell = &self.record[position];
             cell.strip_suffix(b"\r").filter(|_| position + 1 == width).unwrap_or(cell)
         };
-        Ok(Some(Record { place, cells: self.positions.map(|position| position.map(cell).unwrap_or_default()) }))
+        let cells = self.positions.map(|position| position.map(cell).unwrap_or_default());
+        Ok(Some(Record { place, cells, extras: self.extras.iter().map(|it| cell(it.position)).collect() }))
+    }
+
+    fn extras(&self) -> &[Extra] {
+        &self.extras
     }
 }

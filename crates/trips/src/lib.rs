@@ -5,6 +5,7 @@
 mod columns;
 mod csv_file;
 mod error;
+mod extra;
 mod header;
 pub mod import;
 mod parquet_file;

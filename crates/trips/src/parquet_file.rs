@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, set_hook, take_hook};
 use std::sync::Once;
 
 use chrono::DateTime;
-use parquet::basic::{ConvertedType, LogicalType, TimeUnit};
+use parquet::basic::{ConvertedType, LogicalType, TimeUnit, Type as Physical};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::DataType;
 use parquet::errors::ParquetError;
@@ -14,6 +14,7 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescriptor;
 
 use crate::columns::{self, Positions, READ, Record, STARTED_AT, Source};
+use crate::extra::Extra;
 use crate::{Place, ReadError};
 
 /// The rows decoded at a time.
@@ -22,11 +23,13 @@ const BATCH: usize = 1024;
 pub(crate) struct ParquetSource {
     file: SerializedFileReader<File>,
     positions: Positions,
+    extras: Vec<Extra>,
     next_group: usize,
-    /// Of the current row group, each with its index in [`READ`].
+    /// Of the current row group, each with its index in `batch`.
     columns: Vec<(usize, Column)>,
     left_in_group: usize,
-    batch: [Vec<Vec<u8>>; READ.len()],
+    /// The values of each of [`READ`], and then of each extra column.
+    batch: Vec<Vec<Vec<u8>>>,
     left_in_batch: std::ops::Range<usize>,
     rows_read: u64,
 }
@@ -38,13 +41,17 @@ impl ParquetSource {
         let header: Vec<_> =
             leaves.iter().map(|leaf| leaf.path().parts().first().cloned().unwrap_or_default()).collect();
         let positions = columns::find(&header, needs_driver)?;
+        let mut extras = Extra::all(&header, &positions);
+        // A time or a list is no amount, and no status.
+        extras.retain(|it| Meaning::of(&leaves[it.position], READ.len()).is_ok());
         Ok(Self {
             file,
             positions,
             next_group: 0,
             columns: Vec::new(),
             left_in_group: 0,
-            batch: Default::default(),
+            batch: vec![Vec::new(); READ.len() + extras.len()],
+            extras,
             left_in_batch: 0..0,
             rows_read: 0,
         })
@@ -55,7 +62,8 @@ impl ParquetSource {
         self.next_group += 1;
         self.left_in_group = usize::try_from(group.metadata().num_rows()).map_err(ParquetError::from)?;
         self.columns.clear();
-        for (index, position) in self.positions.into_iter().enumerate() {
+        let extras = self.extras.iter().map(|it| Some(it.position));
+        for (index, position) in self.positions.into_iter().chain(extras).enumerate() {
             let Some(position) = position else { continue };
             let meaning = Meaning::of(group.metadata().column(position).column_descr(), index)?;
             self.columns.push((index, Column { reader: group.get_column_reader(position)?, meaning }));
@@ -73,7 +81,7 @@ impl ParquetSource {
         }
         let rows = self.left_in_group.min(BATCH);
         for (index, column) in &mut self.columns {
-            self.batch[*index] = column.read(rows)?.ok_or(ReadError::ColumnType(READ[*index]))?;
+            self.batch[*index] = column.read(rows)?;
         }
         self.left_in_group -= rows;
         self.left_in_batch = 0..rows;
@@ -87,10 +95,15 @@ impl Source for ParquetSource {
             return Ok(None);
         }
         self.rows_read += 1;
-        Ok(self.left_in_batch.next().map(|row| Record {
-            place: Place::Row(self.rows_read),
-            cells: self.batch.each_ref().map(|column| column.get(row).map(Vec::as_slice).unwrap_or_default()),
+        Ok(self.left_in_batch.next().map(|row| {
+            let cell = |index: usize| self.batch[index].get(row).map(Vec::as_slice).unwrap_or_default();
+            let extras = (READ.len()..self.batch.len()).map(cell).collect();
+            Record { place: Place::Row(self.rows_read), cells: std::array::from_fn(cell), extras }
         }))
+    }
+
+    fn extras(&self) -> &[Extra] {
+        &self.extras
     }
 
     fn is_zoneless(&self) -> bool {
@@ -137,8 +150,13 @@ enum Meaning {
 impl Meaning {
     fn of(column: &ColumnDescriptor, index: usize) -> Result<Self, ReadError> {
         use ConvertedType as Type;
-        let unreadable = Err(ReadError::ColumnType(READ[index]));
-        if column.max_rep_level() > 0 || column.path().parts().len() > 1 {
+        let unreadable = Err(ReadError::ColumnType(READ.get(index).copied().unwrap_or_default()));
+        let has_text = match column.physical_type() {
+            Physical::INT96 => false,
+            Physical::BOOLEAN => index >= READ.len(),
+            _ => true,
+        };
+        if !has_text || column.max_rep_level() > 0 || column.path().parts().len() > 1 {
             return unreadable;
         }
         Ok(match (column.logical_type_ref(), column.converted_type()) {
@@ -207,8 +225,8 @@ struct Column {
 }
 
 impl Column {
-    /// The text of the next `rows` values, or `None` if the column's type has none.
-    fn read(&mut self, rows: usize) -> Result<Option<Vec<Vec<u8>>>, ParquetError> {
+    /// The text of the next `rows` values.
+    fn read(&mut self, rows: usize) -> Result<Vec<Vec<u8>>, ParquetError> {
         let meaning = self.meaning;
         match &mut self.reader {
             ColumnReader::Int32ColumnReader(r) => cells(r, rows, |&v| meaning.integer(v.into(), (v as u32).into())),
@@ -217,9 +235,9 @@ impl Column {
             ColumnReader::DoubleColumnReader(r) => cells(r, rows, |&v| float(v)),
             ColumnReader::ByteArrayColumnReader(r) => cells(r, rows, |v| meaning.bytes(v.data())),
             ColumnReader::FixedLenByteArrayColumnReader(r) => cells(r, rows, |v| meaning.bytes(v.data())),
-            ColumnReader::BoolColumnReader(_) | ColumnReader::Int96ColumnReader(_) => return Ok(None),
+            ColumnReader::BoolColumnReader(r) => cells(r, rows, |v| v.to_string().into_bytes()),
+            ColumnReader::Int96ColumnReader(_) => unreachable!("such a column has no meaning"),
         }
-        .map(Some)
     }
 }
 

@@ -9,6 +9,7 @@ use ledgerline_query::{Origin, Schema, Trip};
 use crate::ReadError;
 use crate::columns::{DRIVER_ID, Source};
 use crate::csv_file::CsvSource;
+use crate::extra::Extra;
 use crate::parquet_file::ParquetSource;
 
 /// Consecutive rows with one `driver_id`: one contribution.
@@ -39,6 +40,8 @@ pub struct Totals {
 /// the run that it interrupts, which may not be whole.
 pub struct Reader {
     source: Option<Box<dyn Source>>,
+    /// The source's, less those that are to be ignored.
+    extras: Vec<Option<Extra>>,
     schema: Schema,
     origin: Origin,
     current: Option<Run>,
@@ -64,7 +67,16 @@ impl Reader {
             _ => Box::new(CsvSource::new(Cursor::new(magic).chain(file), needs_driver)?),
         };
         let origin = if source.is_zoneless() { Origin::Zoneless } else { Origin::Columns };
-        Ok(Self { source: Some(source), schema: schema.clone(), origin, current: None, rows_read: 0 })
+        let extras = source.extras().iter().cloned().map(Some).collect();
+        Ok(Self { source: Some(source), extras, schema: schema.clone(), origin, current: None, rows_read: 0 })
+    }
+
+    /// Passes over these columns, though they look like money or a status.
+    pub fn ignoring(mut self, columns: &[String]) -> Self {
+        for extra in &mut self.extras {
+            extra.take_if(|it| columns.iter().any(|column| column.to_lowercase() == it.heading.to_lowercase()));
+        }
+        self
     }
 
     /// Reads to the end, so that a bad file can be refused before any of it is sent.
@@ -77,6 +89,15 @@ impl Reader {
     fn next_run(&mut self) -> Result<Option<Run>, ReadError> {
         let Some(source) = &mut self.source else { return Ok(None) };
         while let Some(record) = source.next()? {
+            for (extra, value) in self.extras.iter_mut().zip(&record.extras) {
+                let value = String::from_utf8_lossy(value.trim_ascii());
+                if let Some(extra) = extra
+                    && extra.matters(&value, &record)
+                {
+                    let value = value.chars().take(40).collect();
+                    return Err(ReadError::Extra { place: record.place, column: extra.heading.clone(), value });
+                }
+            }
             let driver_id = String::from_utf8_lossy(record.cells[DRIVER_ID]);
             let ended = self.current.take_if(|run| run.driver_id != driver_id);
             let run = self.current.get_or_insert_with(|| Run {

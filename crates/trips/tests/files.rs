@@ -74,6 +74,7 @@ fn parquet_of([header, row]: [&str; 2], typed: (&str, &str, &str, f64)) -> Resul
             ColumnWriter::Int32ColumnWriter(writer) => writer.write_batch(&[value as i32], None, None),
             ColumnWriter::Int64ColumnWriter(writer) => writer.write_batch(&[value as i64], None, None),
             ColumnWriter::DoubleColumnWriter(writer) => writer.write_batch(&[value], None, None),
+            ColumnWriter::BoolColumnWriter(writer) => writer.write_batch(&[value > 0.0], None, None),
             _ => unreachable!("no test writes another type"),
         }
         .unwrap();
@@ -164,6 +165,36 @@ fn a_title_another_separator_and_empty_rows_change_neither_the_trips_nor_their_l
         assert_eq!(first_trip(file(ROW)), first_trip(csv([HEADER, ROW].join("\n"))));
         assert!(complaint(file(&row_with("wait_s", "x"))).starts_with("line 5, column wait_s"));
     }
+}
+
+#[test]
+fn an_extra_column_of_money_or_of_a_status_refuses_the_file_until_it_is_ignored() {
+    for (column, harmless, value) in [
+        ("cash_tip_cents", "0", "200"),
+        ("PeakPay", "", "$1.50"),
+        ("total_cents", "1100", "1400"),
+        ("status", "completed", "rider_canceled"),
+        ("is_cancelled", "false", "true"),
+        ("cancelled_at", "", "2024-03-01T17:31:00-05:00"),
+    ] {
+        let header = format!("{HEADER},{column}");
+        let file = || csv(format!("{header}\r\n{ROW},{harmless}\r\n{ROW},{value}\r\n"));
+        assert!(complaint(file()).starts_with(&format!("line 3, column {column:?}: {value:?}")));
+        assert_eq!(file().unwrap().ignoring(&[column.to_uppercase()]).check().unwrap().rows, 2);
+        let parquet = parquet_of([&header, &format!("{ROW},{value}")], ("", "", "", 0.0));
+        assert!(complaint(parquet).starts_with(&format!("row 1, column {column:?}")));
+    }
+    let flag =
+        |value| parquet_of([&format!("{HEADER},declined"), &format!("{ROW},")], ("declined", "boolean", "", value));
+    assert!(complaint(flag(1.0)).contains("declined") && flag(0.0).unwrap().check().is_ok());
+}
+
+#[test]
+fn other_extra_columns_do_no_harm() {
+    let header =
+        "hourly_pay,payment_id,payment_type,pay_date,surge_multiplier,total,total_miles,completed_at,rating,state";
+    let row = "6600,81,2,2024-03-08,1.0,11.00,2.5,2024-03-01T17:40:00-05:00,4.95,MA";
+    assert_eq!(first_trip(csv(format!("{header},{HEADER}\n{row},{ROW}"))), first_trip(csv([HEADER, ROW].join("\n"))));
 }
 
 #[test]

@@ -88,7 +88,9 @@ function Opened({
   const trips = useMemo(() => distinct(imported.trips), [imported]);
   const isRowOpen = imported.mayBeShifts && answerTo(recipe, "rows_are_trips") === undefined;
   const lacks: Field[] = isRowOpen ? ["rows_are_trips"] : imported.lacks;
-  const fields = useAllSoFar(lacks, (field) => field);
+  // The device's zone is only offered, so the driver must see it.
+  const offered: Field[] = known.fields.started_at?.zone === "" ? ["started_at"] : [];
+  const fields = useAllSoFar([...offered, ...lacks], (field) => field);
   const columns = useAllSoFar(imported.questions, ({ column }) => column);
   const stranger = [...imported.strangers].find(([name, field]) => field === "city" && !recipe.renames?.[name]);
   const unlisted = stranger?.[0] ?? (lacks.includes("city") ? "" : undefined);

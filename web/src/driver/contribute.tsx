@@ -46,6 +46,7 @@ export function Contribute({
   const send = (others?: Set<Trip>) =>
     work.start(async (watch) => {
       setInDoubt(undefined);
+      setReceipt(undefined);
       const courier = new Courier(pool, driverOf(wallet), watch);
       courier.others = others;
       let end = () => {};
@@ -70,7 +71,7 @@ export function Contribute({
     return (
       <>
         {receipt.trips > 0 && <Saved receipt={receipt} isKept={isKept} />}
-        {leftOut.length > 0 && <Rivals trips={leftOut} />}
+        {leftOut.length > 0 && <Rivals trips={leftOut} onDispute={() => setInDoubt(leftOut)} />}
       </>
     );
   }
@@ -139,7 +140,7 @@ function Saved({ receipt, isKept }: { receipt: Receipt; isKept: boolean }) {
   );
 }
 
-function Rivals({ trips }: { trips: Trip[] }) {
+function Rivals({ trips, onDispute }: { trips: Trip[]; onDispute(): void }) {
   return (
     <section class="card">
       <h2>{t("{0} {0|trip|trips} left out", trips.length)}</h2>
@@ -156,6 +157,7 @@ function Rivals({ trips }: { trips: Trip[] }) {
           ))}
         </ul>
       </details>
+      <button onClick={onDispute}>{t("Some of these are other trips")}</button>
     </section>
   );
 }

@@ -60,6 +60,11 @@ function Kept({ receipt, driver }: { receipt: Receipt; driver?: Driver }) {
       <div>
         <h2>{t("{0} {0|trip|trips}", receipt.trips)}</h2>
         <p class="faint">{t("{0}, at position {1} of the shared log", moment(receipt.time_ms), receipt.position)}</p>
+        {receipt.new_trips < receipt.trips && (
+          <p class="faint">
+            {t("{0} of them had been sent before, and {0|counts|count} once.", receipt.trips - receipt.new_trips)}
+          </p>
+        )}
       </div>
       <div role="status">
         {borneOut && <p class="notice good">{t("Still saved. The volunteers signed for it again just now.")}</p>}

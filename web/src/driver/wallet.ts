@@ -24,6 +24,8 @@ export function useWallet(network: string): [Wallet | "unavailable" | undefined,
   const open = async () => {
     tabs.current = Object.assign(new BroadcastChannel(`wallet ${network}`), { onmessage: read });
     await read();
+    // A tab may be closed after its change is stored, and before it has told the others.
+    document.addEventListener("visibilitychange", () => document.hidden || read().catch(() => {}));
   };
   useEffect(() => void open().catch(() => setWallet("unavailable")), []);
   const amend: Amend = async (change) => {

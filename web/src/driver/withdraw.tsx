@@ -81,7 +81,7 @@ export function Withdraw({ pool, wallet, driver, withdrawal }: Own & { driver: D
 }
 
 /** How a withdrawal stands, whichever section is open. */
-export function Withdrawing({ pool, withdrawal: { work, isDone } }: Own & { withdrawal: Withdrawal }) {
+export function Withdrawing({ pool, wallet, withdrawal: { work, isDone } }: Own & { withdrawal: Withdrawal }) {
   if (!work.busy && !work.failure) return isDone ? <Withdrawn pool={pool} /> : null;
   return (
     <section class="card">
@@ -89,7 +89,7 @@ export function Withdrawing({ pool, withdrawal: { work, isDone } }: Own & { with
       <Doing work={work}>{t("Taking them back…")}</Doing>
       <p class="faint">
         {work.busy
-          ? t("If you close this page, it goes on when you next open it.")
+          ? wallet.withdrawing !== undefined && t("If you close this page, it goes on when you next open it.")
           : t("Receipts shows what is still saved, and you can try again there.")}
       </p>
     </section>

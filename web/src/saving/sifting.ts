@@ -5,6 +5,7 @@ import { type Work, workOf } from "./tag.ts";
 
 const DAY_S = 86_400;
 const ROUNDING_S = 5 * 60;
+const NO_CHANCE = 3;
 
 /** One file's tags. Each that is not new comes with the sequence number of the upload that has it, or has its rival. */
 export interface Sifted {
@@ -28,7 +29,7 @@ export function sift(saved: Map<string, number>, file: Map<string, Trip>, others
   const rest = kept.filter((it) => !inFile.has(it.identity));
   const byDay = grouped(rest, dayOf);
   const unsaved = sent.filter((it) => !repeated.has(it.identity));
-  const corrected = moved(unsaved, rest, new Set(repeated.values()));
+  const corrected = new Map([...moved(unsaved, rest, new Set(repeated.values())), ...reordered(unsaved, rest)]);
 
   const sifted: Sifted = { fresh: [], saved: new Map(), rivals: new Map(), doubtful: [] };
   for (const { tag, identity } of sent) if (repeated.has(identity)) sifted.saved.set(tag, repeated.get(identity)!);
@@ -57,12 +58,13 @@ function against(a: Sent, b: Work): "rival" | "doubtful" | undefined {
     if (b.instant === undefined ? a.start !== b.start : a.instant !== b.instant) return undefined;
     return hasSameAmounts || a.span === b.span ? "rival" : "doubtful";
   }
-  if (startsTogether) return "rival";
+  const mayBeStacked = a.trip.is_typed && !hasSameAmounts && a.span !== b.span;
+  if (startsTogether && !mayBeStacked) return "rival";
   const shared = Math.min(a.start + a.span, b.start + b.span) - Math.max(a.start, b.start);
   const later = a.start > b.start ? a : b;
   const mayShareALeg = Math.min(a.legMinutes, b.legMinutes) > 0 && shared > 60 * (later.legMinutes - 1);
   const isReread = a.trip.other_starts?.includes(b.start - a.start);
-  if (2 * shared <= Math.min(a.span, b.span) && !mayShareALeg && !isReread) return undefined;
+  if (!startsTogether && 2 * shared <= Math.min(a.span, b.span) && !mayShareALeg && !isReread) return undefined;
   const isApart = a.trip.is_typed && Math.abs(a.start - b.start) >= ROUNDING_S;
   const signs = [hasSameAmounts, isReread, a.start + a.span === b.start + b.span].filter(Boolean).length;
   const isAlike = signs >= 2 || (hasSameAmounts && !isApart) || a.legMinutes + b.legMinutes > 0;
@@ -75,14 +77,28 @@ function moved(unsaved: Sent[], rest: Kept[], resent: Set<number>): Map<Sent, Ke
   for (const isDateKept of [false, true]) {
     const key = (it: Work) => [it.platform, it.amounts, it.span, isDateKept ? dayOf(it) : it.start % DAY_S].join();
     const alike = grouped(rest, key);
-    for (const [name, [work, ...more]] of grouped(unsaved, key)) {
-      const old = alike.get(name);
-      if (more.length > 0 || old?.length !== 1) continue;
+    const pairs = [...grouped(unsaved, key)].filter(([name, all]) => all.length === 1 && alike.get(name)?.length === 1);
+    for (const [name, [work]] of pairs) {
+      const old = alike.get(name)!;
       const isNear = !isDateKept && Math.abs(work.start - old[0].start) <= 7 * DAY_S;
-      if (resent.has(old[0].sequence) || (isNear && work.trip.is_typed)) found.set(work, old);
+      if (resent.has(old[0].sequence) || (work.trip.is_typed && (isNear || pairs.length >= NO_CHANCE)))
+        found.set(work, old);
     }
   }
   return found;
+}
+
+/** The trips that are saved ones with the numbers of their dates in another order, each with those. */
+function reordered(unsaved: Sent[], rest: Kept[]): [Sent, Kept[]][] {
+  const key = (it: Work) => {
+    const numbers = new Date(1000 * it.start).toISOString().slice(2, 10).split("-").sort();
+    return [it.platform, it.amounts, it.span, it.start % DAY_S, numbers].join();
+  };
+  const alike = grouped(rest, key);
+  const found = unsaved.filter((it) => alike.has(key(it))).map((it): [Sent, Kept[]] => [it, alike.get(key(it))!]);
+  const uploads = new Set(found.map(([, [old]]) => old.sequence));
+  const lacked = rest.filter((it) => uploads.has(it.sequence)).length;
+  return 2 * found.length > Math.min(lacked, unsaved.length) ? found : [];
 }
 
 const dayOf = (work: Work) => Math.floor(work.start / DAY_S);

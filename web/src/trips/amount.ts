@@ -7,6 +7,8 @@ import { type Table, Unusable, doubts } from "./table.ts";
 const DECIMAL = /^([1-9]\d{0,2}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$/;
 const WITH_UNITS = /^([$\d.,]+ ?[a-z]+ ?)+$/;
 const STOPWATCH = /^\d{1,3}(:[0-5]\d){1,2}$/;
+/** A spreadsheet saves a length of 0:25:00 as 12:25:00 AM. */
+const AFTER_MIDNIGHT = /^(?:12|0?(\d))(:\d\d:\d\d) AM$/;
 const DECIMAL_COMMA = /^[^.]*(\.\d{3})*,\d+\D*$/;
 /** A number whose one mark could part the thousands or the fraction. */
 const EITHER_MARK = /(?:^|[^\d.,])[1-9]\d{0,2}([.,])\d{3}(?:$|[^\d.,])/;
@@ -49,8 +51,9 @@ export function standIn(text: string, field: string): number {
 
 /** The numbers of a text that names its own units, each with its unit. 16:55 needs `unit` to say what the 16 is. */
 export function ownParts(text: string, field: string, unit?: string): [string, string][] | undefined {
-  if (field.endsWith("_s") && STOPWATCH.test(text)) {
-    const numbers = text.split(":");
+  const length = text.replace(AFTER_MIDNIGHT, "0$1$2");
+  if (field.endsWith("_s") && STOPWATCH.test(length)) {
+    const numbers = length.split(":");
     const units = numbers.length === 3 || unit === "hours" ? ["hours", "minutes", "seconds"] : ["minutes", "seconds"];
     return numbers.length === 3 || unit === units[0] ? numbers.map((it, at) => [it, units[at]]) : undefined;
   }

@@ -99,7 +99,7 @@ function couldGive(table: Table, field: Field, column: string): boolean {
     case "added_s":
       return !hasMostlyMinutes(table, column, (cell) => !looks(cell, "digit"));
     default:
-      return true;
+      return !column.includes("?") || !cells.every((it) => looks(it, "yes") || looks(it, "no"));
   }
 }
 

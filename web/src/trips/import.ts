@@ -47,7 +47,7 @@ export function importTrips(opened: Export, recipe: Recipe, schema: Schema): Imp
   const refused = (refusal: string) => ({ ...imported, trips: [], payments: undefined, refusal });
   const why = doubt(imported.trips);
   if (why) return refused(why);
-  if (!mayBeShifts(recipe, imported.trips)) return imported;
+  if (!mayBeShifts(table, recipe, imported.trips)) return imported;
   return { ...refused(t("its rows look like shifts or days. The pool takes a row for each trip")), mayBeShifts: true };
 }
 

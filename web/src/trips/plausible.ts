@@ -11,19 +11,24 @@ export const MOST_AT_ONCE = 4;
 const SHIFT_S = 90 * 60;
 
 /** The refusal of a table that itself counts several trips in its usual row. */
-export function countsShifts(table: Table, { guessed, count_column }: Recipe): string | undefined {
-  const areSeveral = (cell: string) => orNaN(() => amount(cell, "count")) > 2;
-  if (!guessed || !count_column || !most(filled(table, count_column), areSeveral)) return undefined;
+export function countsShifts(table: Table, recipe: Recipe): string | undefined {
+  if (!recipe.guessed || !most(counts(table, recipe), (it) => it > 2)) return undefined;
   return t(
     "its rows are shifts or days, since {0} counts several trips in each. The pool takes a row for each trip",
-    count_column,
+    recipe.count_column!,
   );
 }
 
-/** Whether a driver's own rows are as long as shifts, or are called so, and the driver has not said that they are trips. */
-export function mayBeShifts(recipe: Recipe, trips: Trip[]): boolean {
-  const isCalledSo = [recipe.fields.started_at, recipe.fields.duration_s].some((it) => says(it?.column, "shift"));
-  const looksSo = !!recipe.guessed && (isCalledSo || most(trips, (trip) => trip.duration_s >= SHIFT_S));
+const counts = (table: Table, { count_column = "" }: Recipe) =>
+  filled(table, count_column).map((cell) => orNaN(() => amount(cell, "count")) || 0);
+
+/** Whether a driver's own rows look like shifts, and the driver has not said that they are trips. */
+export function mayBeShifts(table: Table, recipe: Recipe, trips: Trip[]): boolean {
+  const { started_at, ended_at, duration_s } = recipe.fields;
+  const isCalledSo = [started_at, ended_at, duration_s].some((it) => says(it?.column, "shift"));
+  const kept = counts(table, recipe).filter((it) => it <= MOST_AT_ONCE);
+  const areSeveral = most(kept, (it) => it > 1);
+  const looksSo = !!recipe.guessed && (isCalledSo || areSeveral || most(trips, (trip) => trip.duration_s >= SHIFT_S));
   return !(answerTo(recipe, "rows_are_trips") ?? !looksSo);
 }
 

@@ -73,7 +73,7 @@ export function isOutranked({ fields }: Recipe, table: Table, field: Field): boo
 /** Those of `pay_has_tips` and `pay_has_bonus` that matter, and that neither the table nor the driver has settled. */
 function openAnswers(recipe: Recipe, table: Table): Field[] {
   const pay = recipe.fields.base_pay_cents?.column;
-  if (!recipe.guessed || says(pay, "base") || allAddUp(table, recipe)) return [];
+  if (!recipe.guessed || (says(pay, "base") && !says(pay, "inclusive")) || allAddUp(table, recipe)) return [];
   const hasAny = (field: Field) =>
     columnsOf(recipe.fields[field]).some((it) => filled(table, it).some((cell) => !looks(cell, "zero")));
   const mayBeTotal = answerTo(recipe, "pay_has_tips") !== false || says(pay, "total");

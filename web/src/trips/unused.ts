@@ -126,8 +126,13 @@ class Column {
 
   private span = (row: Row) => this.sinceStart(row, this.cellOf("ended_at", row));
 
-  /** Whether it lies between the start and the end, as the pickup does. */
-  private isTimeWithinTrips = () => this.mostly((row, cell) => this.sinceStart(row, cell) <= this.span(row));
+  /** Whether it lies between the start and the end, as the pickup does, or is the time from one to the other. */
+  private isTimeWithinTrips = () =>
+    this.mostly(
+      (row, cell) =>
+        this.sinceStart(row, cell) <= this.span(row) ||
+        (!this.says("pickup") && Math.abs(timeOfDay(cell) - this.span(row)) < 60),
+    );
 
   /** A length whose unit may be open. That is good enough to choose a question by, and nothing is saved by it. */
   private roughLength(column = ""): (row: Row) => number {

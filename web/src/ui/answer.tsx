@@ -167,11 +167,20 @@ function Withheld({ cells, meanings }: { cells: Value[][]; meanings?: Meanings }
   );
 }
 
+/** It may break after a bracket or a colon, so that a phone has room for its standard error. */
+const wrappable = (term: string) => (
+  <span class="term">{term.match(/[^):]*[):]?/g)!.map((part) => [part, <wbr />])}</span>
+);
+
 function Terms(fit: Fit & { se_type: Errors }) {
   const { n, r2, coef, se, se_type, aliased, rounded, coef_bound, se_bound, cells } = fit;
   const terms = Object.entries(coef);
   const missing = (term: string) => (term in se_bound ? `< ${(1.01 * se_bound[term]).toPrecision(3)}` : t("none"));
-  const rows = terms.map(([term, value]) => [term, digits(value), se[term]?.toPrecision(3) ?? missing(term)]);
+  const rows = terms.map(([term, value]) => [
+    wrappable(term),
+    digits(value),
+    se[term]?.toPrecision(3) ?? missing(term),
+  ]);
   const isExact = Object.keys(coef_bound).length === 0;
   const file = () =>
     csv(

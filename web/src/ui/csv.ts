@@ -14,7 +14,9 @@ const ISO_DATE = /^\d{4}-(0\d|1[0-2])(-\d\d)?$/;
 
 /** Such as 5-6, 24/7, 007 or Mar 5. */
 const looksNumeric = (text: string) =>
-  /\d/.test(text) && !ISO_DATE.test(text) && (text.match(/\p{L}+/gu) ?? []).every((word) => NUMERIC_WORD.test(word));
+  /^[^[]*\d/.test(text) &&
+  !ISO_DATE.test(text) &&
+  (text.match(/\p{L}+/gu) ?? []).every((word) => NUMERIC_WORD.test(word));
 
 /** An apostrophe keeps text from being run or converted. Quotes do not. */
 function written(cell: Cell): string {

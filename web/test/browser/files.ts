@@ -92,6 +92,34 @@ export function files(stage: Stage) {
     await hasSaved(2, 60, 22);
   });
 
+  it("can keep a second order that began in the same minute, though it looks just like the first", async () => {
+    const { page, notes, send, hasSaved } = await driverOf(2018);
+    await notes("Minutes,Miles,Base,Tip", "06-15 09:00,30,5,4,7");
+    await send(1);
+    await notes("Minutes,Miles,Base,Tip", "06-15 09:00,30,5,4,3", "06-15 12:00,20,3,5,0");
+    await send(2, "1 trip left out");
+    await inspect(page, "phone-same-minute");
+    await press(page, "Some of these are other trips");
+    await page.getByRole("checkbox", { name: "2018-06-15 09:00" }).check();
+    await press(page, "Go on, and save the ticked trips");
+    await see(page, "1 trip saved");
+    assert.equal(await page.getByText("left out").count(), 0);
+    await hasSaved(3, 80, 23);
+  });
+
+  it("sees which time zone is taken for an export that lacks nothing else, and can change it", async () => {
+    const { page, choose, answer } = await driverOf(2019);
+    await choose([OWN, "2019-06-15T09:00:00-10:00,honolulu,lyft,ride,1800,0,8000,1000,0,0,,100"]);
+    await see(page, "$20.00");
+    assert.equal(await page.getByText("Time zone you drove in").count(), 0);
+    const files = ["lifetime_trips", "payments"].map(
+      (name) => `../crates/trips/tests/exports/uber-2025/Driver/driver_${name}-0.csv`,
+    );
+    await page.getByLabel("Your export").setInputFiles(files);
+    await answer("Time zone you drove in", "America/Chicago");
+    await inspect(page, "phone-zone");
+  });
+
   it("is asked what 15 means beside 1 hr 5 min", async () => {
     const { page, notes, answer, canSend, send, hasSaved } = await driverOf(2015);
     await notes("Duration,Miles,Pay", "06-15 09:00,1 hr 5 min,20,30", "06-15 11:00,15,3,8");

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 
+use chrono::{DateTime, Datelike};
 use ledgerline_query::Traits;
 
 use super::tag::{Tag, Work};
@@ -12,6 +13,8 @@ const DAY_S: i64 = 86_400;
 const REACH_S: i64 = 2 * DAY_S;
 /// How far off a time in a driver's notes may be.
 const ROUNDING_S: i64 = 5 * 60;
+/// So many trips do not come again by chance, each at its time of day and with its length and amounts.
+const NO_CHANCE: usize = 3;
 
 /// What to do with a trip that differs from every saved one, and yet may be the same work as one of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,6 +33,12 @@ pub(super) struct Sent<'a> {
     pub index: usize,
     pub tag: Tag,
     pub traits: Option<&'a Traits>,
+}
+
+impl Sent<'_> {
+    fn is_typed(&self) -> bool {
+        self.traits.is_some_and(|it| it.is_typed)
+    }
 }
 
 /// What is to become of a trip. Each but the first has the place of a saved one.
@@ -70,7 +79,8 @@ pub(super) fn sift<P: Copy + Ord + Hash>(
     others.sort_by_key(|(other, _)| other.start());
     let unsaved =
         Vec::from_iter(file.iter().filter(|it| is_attended && !repeated.contains_key(&Work(&it.tag).identity())));
-    let moved = moved(&unsaved, &others, &repeated.values().copied().collect());
+    let mut moved = moved(&unsaved, &others, &repeated.values().copied().collect());
+    moved.extend(reordered(&unsaved, &others));
     let is_loose = is_attended || others.iter().any(|(other, _)| other.is_export());
 
     let standing = |sent: &Sent| {
@@ -117,17 +127,20 @@ fn against<P>(sent: &Sent, other: Work, place: P, is_attended: bool) -> Option<S
         let is_reread = sent.traits.is_some_and(|it| it.other_starts.contains(&(other.start() - work.start())));
         let ends_together = work.end() == other.end();
         // Notes have round amounts, which a second order may well share.
-        let is_apart = sent.traits.is_some_and(|it| it.is_typed) && (work.start() - other.start()).abs() >= ROUNDING_S;
+        let is_apart = sent.is_typed() && (work.start() - other.start()).abs() >= ROUNDING_S;
         let signs = [has_same_amounts, is_reread, ends_together].into_iter().filter(|&it| it).count();
         // A merged trip's amounts say nothing of any one leg.
         let is_alike = signs >= 2 || has_same_amounts && !is_apart || legs != [0, 0];
-        (starts_together || overlaps || may_share_a_leg || is_reread, starts_together || is_alike)
+        // Two orders are often accepted at once.
+        let may_be_stacked = sent.is_typed() && !has_same_amounts && work.span() != other.span();
+        (starts_together || overlaps || may_share_a_leg || is_reread, starts_together && !may_be_stacked || is_alike)
     };
     may_be_it.then_some(if is_it { Standing::Rival(place) } else { Standing::Doubtful(place) })
 }
 
 /// The trips that look like a saved one with its date or its hour corrected, each with that one's place. It takes a second
-/// sign: the file has other trips of the same upload, or it is the driver's notes and the dates are within a week.
+/// sign: the file has other trips of the same upload, or it is the driver's notes, and either the dates are within a week
+/// or several trips have moved.
 fn moved<P: Copy + Eq + Hash>(unsaved: &[&Sent], others: &[(Work, P)], resent: &HashSet<P>) -> HashMap<usize, P> {
     let mut found = HashMap::new();
     for is_date_kept in [false, true] {
@@ -138,16 +151,36 @@ fn moved<P: Copy + Eq + Hash>(unsaved: &[&Sent], others: &[(Work, P)], resent: &
         for other in others {
             alike.entry(key(other.0)).and_modify(|it| it.1.push(other));
         }
+        // Several that are alike are a routine, and no correction.
+        alike.retain(|_, (new, old)| new.len() == 1 && old.len() == 1);
         for (new, old) in alike.values() {
-            // Several that are alike are a routine, and no correction.
-            let ([sent], [(other, place)]) = (&new[..], &old[..]) else { continue };
+            let (sent, (other, place)) = (new[0], old[0]);
             let is_near = !is_date_kept && (Work(&sent.tag).start() - other.start()).abs() <= 7 * DAY_S;
-            if resent.contains(place) || is_near && sent.traits.is_some_and(|it| it.is_typed) {
+            if resent.contains(place) || sent.is_typed() && (is_near || alike.len() >= NO_CHANCE) {
                 found.insert(sent.index, *place);
             }
         }
     }
     found
+}
+
+/// The trips that are saved ones with the numbers of their dates in another order, each with that one's place. A routine has
+/// a few such pairs too, so they must be most of the new trips, or most of what the file lacks of the uploads that have them.
+fn reordered<P: Copy + Ord + Hash>(unsaved: &[&Sent], others: &[(Work, P)]) -> Vec<(usize, P)> {
+    if unsaved.is_empty() {
+        return Vec::new();
+    }
+    let key = |it: Work| {
+        let date = DateTime::from_timestamp(it.start(), 0).unwrap_or_default();
+        let mut numbers = [date.year().unsigned_abs() % 100, date.month(), date.day()];
+        numbers.sort_unstable();
+        (it.platform(), it.amounts(), it.span(), it.start() % DAY_S, numbers)
+    };
+    let places = HashMap::<_, _>::from_iter(others.iter().map(|&(other, place)| (key(other), place)));
+    let found = Vec::from_iter(unsaved.iter().filter_map(|it| Some((it.index, *places.get(&key(Work(&it.tag)))?))));
+    let uploads = HashSet::<_>::from_iter(found.iter().map(|it| it.1));
+    let lacked = others.iter().filter(|(_, place)| uploads.contains(place)).count();
+    if 2 * found.len() > lacked.min(unsaved.len()) { found } else { Vec::new() }
 }
 
 #[cfg(test)]

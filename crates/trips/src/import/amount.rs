@@ -25,6 +25,8 @@ static DECIMAL: LazyLock<Regex> =
 static WITH_UNITS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^([$\d.,]+ ?[a-z]+ ?)+$"));
 static WITH_UNIT: LazyLock<Regex> = LazyLock::new(|| pattern(r"([$\d.,]+) ?([a-z]+)"));
 static STOPWATCH: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d{1,3}(:[0-5]\d){1,2}$"));
+/// A spreadsheet saves a length of 0:25:00 as 12:25:00 AM.
+static AFTER_MIDNIGHT: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(?:12|0?(\d))(:\d\d:\d\d) AM$"));
 static DECIMAL_COMMA: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[^.]*(\.\d{3})*,\d+\D*$"));
 /// A number whose one mark could part the thousands or the fraction.
 static EITHER_MARK: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?:^|[^\d.,])[1-9]\d{0,2}([.,])\d{3}(?:$|[^\d.,])"));
@@ -78,7 +80,10 @@ pub fn signed_in(table: &Table, text: &str, field: &str, unit: Option<&str>) -> 
 
 /// The numbers of a text that names its own units, each with its unit. 16:55 needs `unit` to say what the 16 is.
 pub fn own_parts(text: &str, field: &str, unit: Option<&str>) -> Option<Vec<(String, String)>> {
-    if field.ends_with("_s") && STOPWATCH.is_match(text) {
+    if field.ends_with("_s")
+        && let text = AFTER_MIDNIGHT.replace(text, "0$1$2")
+        && STOPWATCH.is_match(&text)
+    {
         let units: &[&str] = match (text.split(':').count(), unit) {
             (3, _) | (_, Some("hours")) => &["hours", "minutes", "seconds"],
             (_, Some("minutes")) => &["minutes", "seconds"],

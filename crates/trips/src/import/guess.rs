@@ -120,7 +120,8 @@ fn could_give(table: &Table, field: &str, column: &str) -> bool {
         "service" => !cells.is_empty() && cells.iter().all(|it| usual_name(field, it).is_some()),
         // A number that cannot be read does not count against it: its row is then listed, and not saved short.
         "added_s" => !has_mostly_minutes(table, column, |cell| !looks(cell, "digit")),
-        _ => true,
+        // Under "Tip?" a 1 is a yes.
+        _ => !column.contains('?') || !cells.iter().all(|it| looks(it, "yes") || looks(it, "no")),
     }
 }
 

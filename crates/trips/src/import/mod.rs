@@ -35,7 +35,7 @@ pub use self::totals::dollars;
 pub use self::uber::Sums;
 pub use self::unused::Question;
 pub use self::words::slug;
-pub(crate) use self::words::words;
+pub(crate) use self::words::{is_completed, is_rate, looks, says, words};
 use crate::StrayQuote;
 
 /// Why nothing can be read from an export.
@@ -174,7 +174,7 @@ pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError>
     if let Some(why) = plausible::doubt(&imported.trips) {
         return Err(ImportError::Implausible(why));
     }
-    if plausible::may_be_shifts(recipe, &imported.trips) { Err(ImportError::MayBeShifts) } else { Ok(imported) }
+    if plausible::may_be_shifts(table, recipe, &imported.trips) { Err(ImportError::MayBeShifts) } else { Ok(imported) }
 }
 
 /// A trip that rests on the driver's word may come again with another word, and so is known by its time, as an export's is.

@@ -14,15 +14,24 @@ const SHIFT_S: u32 = 90 * 60;
 
 /// Refuses a table that itself counts several trips in its usual row.
 pub fn check_counts(table: &Table, recipe: &Recipe) -> Result<(), ImportError> {
-    let are_several = |it: &&String| most(&table.filled(it), |cell| amount(cell, "count", None).is_ok_and(|it| it > 2));
-    recipe.count_column.as_ref().filter(are_several).map_or(Ok(()), |column| Err(ImportError::Shifts(column.clone())))
+    let column = recipe.count_column.clone().filter(|_| most(&counts(table, recipe), |&it| it > 2));
+    column.map_or(Ok(()), |column| Err(ImportError::Shifts(column)))
 }
 
-/// Whether a driver's own rows are as long as shifts, or are called so, and the driver has not said that they are trips.
-pub fn may_be_shifts(recipe: &Recipe, trips: &[Trip]) -> bool {
+/// How many trips each row stands for, of those that say.
+fn counts(table: &Table, recipe: &Recipe) -> Vec<u128> {
+    let cells = recipe.count_column.iter().flat_map(|it| table.filled(it));
+    cells.map(|cell| amount(cell, "count", None).unwrap_or(0)).collect()
+}
+
+/// Whether a driver's own rows are as long as shifts, are called so or mostly count several trips, and the driver has not
+/// said that they are trips.
+pub fn may_be_shifts(table: &Table, recipe: &Recipe, trips: &[Trip]) -> bool {
     let is_called_so =
-        ["started_at", "duration_s"].iter().filter_map(|it| recipe.column(it)).any(|it| says(it, "shift"));
-    let looks_so = recipe.guessed && (is_called_so || most(trips, |trip| trip.duration_s >= SHIFT_S));
+        ["started_at", "ended_at", "duration_s"].iter().filter_map(|it| recipe.column(it)).any(|it| says(it, "shift"));
+    let kept = Vec::from_iter(counts(table, recipe).into_iter().filter(|&it| it <= MOST_AT_ONCE));
+    let are_several = most(&kept, |&it| it > 1);
+    let looks_so = recipe.guessed && (is_called_so || are_several || most(trips, |trip| trip.duration_s >= SHIFT_S));
     recipe.answer("rows_are_trips").map_or(looks_so, |are_trips| !are_trips)
 }
 

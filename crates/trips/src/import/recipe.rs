@@ -183,7 +183,7 @@ impl Recipe {
     /// Those of `pay_has_tips` and `pay_has_bonus` that matter, and that neither the table nor the driver has settled.
     fn open_answers(&self, table: &Table) -> Vec<&'static str> {
         let pay_says = |what| self.column("base_pay_cents").is_some_and(|it| says(it, what));
-        if !self.guessed || pay_says("base") || totals::all_add_up(table, self) {
+        if !self.guessed || pay_says("base") && !pay_says("inclusive") || totals::all_add_up(table, self) {
             return Vec::new();
         }
         let has_any = |field| {

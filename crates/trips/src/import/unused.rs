@@ -161,9 +161,15 @@ impl Column<'_> {
         self.since_start(row, self.cell_of("ended_at", row)?)
     }
 
-    /// Whether it lies between the start and the end, as the pickup does.
+    /// Whether it lies between the start and the end, as the pickup does, or is the time from one to the other.
     fn is_time_within_trips(&self) -> bool {
-        self.mostly(|row, cell| Some(self.since_start(row, cell)? <= self.span(row)?))
+        self.mostly(|row, cell| {
+            let span = self.span(row)?;
+            Some(
+                self.since_start(row, cell)? <= span
+                    || !self.says("pickup") && (i128::from(time_of_day(cell)?) - span).abs() < 60,
+            )
+        })
     }
 
     /// A length whose unit may be open. That is good enough to choose a question by, and nothing is saved by it.
