@@ -4,7 +4,7 @@ export LOGS := $(abspath $(TARGET))/test-logs
 
 SUITES := test-network test-simulated test-units test-doc test-python test-checks test-web
 .PHONY: demo pages test $(SUITES) test-programs test-open-bugs setup-nextest setup-checks setup-web setup-browser \
-	lint lint-rust lint-python lint-web package release check check-planted check-privacy check-slow check-prying check-cases check-web
+	lint lint-rust lint-python lint-web package release check check-planted check-privacy check-slow check-prying check-cases check-web check-exports
 
 demo:
 	cargo build --release --locked -p ledgerline-cli
@@ -92,7 +92,7 @@ package: pages
 
 # The long form of checks/: see docs/promises.md. `make -j4 check` runs its parts side by side.
 check:
-	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy slow prying cases)
+	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy slow prying cases exports)
 
 CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities withdrawals editions history \
 	new-disks old-disks liars-1 liars-2 liars-3 liars-epochs liars-crashes kings full-disks cuts-4 cuts-13 \
@@ -186,6 +186,11 @@ check-prying: release
 check-web: release pages
 	web/setup --browser
 	cd web && LEDGERLINE=$(abspath $(TARGET))/release/ledgerline npm run --silent soak
+
+# The main job on drivers' own files, amid faults, against DuckDB and statsmodels. It needs a C compiler.
+check-exports: release pages setup-browser
+	checks/python -m pip install --quiet --disable-pip-version-check --requirement checks/exports/requirements.txt
+	checks/python -m exports --seed $(SEED) --binary $(TARGET)/release/ledgerline
 
 check-%: release
 	checks/python -m checker $($*) --seed $(SEED) --binary $(TARGET)/release/ledgerline

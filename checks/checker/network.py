@@ -34,6 +34,7 @@ class Settings:
     spare_cities: int = 0
     mbit: int | None = None  # every node's `upload_mbit_s`
     edition: str | None = None
+    gateways: int = 0
     has_default_charter: bool = False  # leaves the rules, the cities and the platforms to `local up`
 
     @property
@@ -132,6 +133,8 @@ class Network(Remote):
             "council": self.settings.council or n,
             "epoch": self.settings.epoch or "1000h",
         }
+        if self.settings.gateways:
+            options["gateways"] = self.settings.gateways
         if self.settings.edition:
             options["edition"] = self.settings.edition
         if not self.settings.has_default_charter:

@@ -1,0 +1,21 @@
+// One driver joins on a phone, answers the page's questions and sends a file. It prints how many trips the page says
+// are saved. `checks/exports` runs it.
+
+import { PHONE, device, launch, pick, press } from "./browser.ts";
+
+const [link, file, choices] = process.argv.slice(2);
+const browser = await launch();
+try {
+  const page = await device(browser, PHONE);
+  await page.goto(link);
+  await press(page, "Join the pool");
+  await press(page, "I have written them down");
+  await pick(page, file);
+  for (const [label, value] of JSON.parse(choices))
+    await page.getByRole("combobox", { name: new RegExp(label) }).selectOption(value);
+  await press(page, /^Contribute \d/);
+  const saved = await page.getByRole("heading", { name: /^\d+ trips saved$/ }).textContent();
+  process.stdout.write(saved!.split(" ")[0]);
+} finally {
+  await browser.close();
+}
