@@ -102,7 +102,7 @@ export function files(stage: Stage) {
     await press(page, "Some of these are other trips");
     await page.getByRole("checkbox", { name: "2018-06-15 09:00" }).check();
     await press(page, "Go on, and save the ticked trips");
-    await see(page, "1 trip saved");
+    await see(page, /^1 trip saved$/);
     assert.equal(await page.getByText("left out").count(), 0);
     await hasSaved(3, 80, 23);
   });
