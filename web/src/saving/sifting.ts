@@ -95,8 +95,9 @@ function reordered(unsaved: Sent[], rest: Kept[]): [Sent, Kept[]][] {
     return [it.platform, it.amounts, it.span, it.start % DAY_S, numbers].join();
   };
   const alike = grouped(rest, key);
-  const found = unsaved.filter((it) => alike.has(key(it))).map((it): [Sent, Kept[]] => [it, alike.get(key(it))!]);
-  const uploads = new Set(found.map(([, [old]]) => old.sequence));
+  const twins = (work: Work) => alike.get(key(work))?.filter((it) => it.start !== work.start) ?? [];
+  const found = unsaved.map((it): [Sent, Kept[]] => [it, twins(it)]).filter(([, old]) => old.length > 0);
+  const uploads = new Set(found.map(([, old]) => Math.min(...old.map((it) => it.sequence))));
   const lacked = rest.filter((it) => uploads.has(it.sequence)).length;
   return 2 * found.length > Math.min(lacked, unsaved.length) ? found : [];
 }

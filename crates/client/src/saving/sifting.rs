@@ -176,8 +176,11 @@ fn reordered<P: Copy + Ord + Hash>(unsaved: &[&Sent], others: &[(Work, P)]) -> V
         numbers.sort_unstable();
         (it.platform(), it.amounts(), it.span(), it.start() % DAY_S, numbers)
     };
-    let places = HashMap::<_, _>::from_iter(others.iter().map(|&(other, place)| (key(other), place)));
-    let found = Vec::from_iter(unsaved.iter().filter_map(|it| Some((it.index, *places.get(&key(Work(&it.tag)))?))));
+    let mut alike = HashMap::<_, Vec<_>>::new();
+    others.iter().for_each(|other| alike.entry(key(other.0)).or_default().push(other));
+    let place =
+        |work: Work| alike.get(&key(work))?.iter().filter(|it| it.0.start() != work.start()).map(|it| it.1).min();
+    let found = Vec::from_iter(unsaved.iter().filter_map(|it| Some((it.index, place(Work(&it.tag))?))));
     let uploads = HashSet::<_>::from_iter(found.iter().map(|it| it.1));
     let lacked = others.iter().filter(|(_, place)| uploads.contains(place)).count();
     if 2 * found.len() > lacked.min(unsaved.len()) { found } else { Vec::new() }
