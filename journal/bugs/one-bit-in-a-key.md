@@ -13,6 +13,9 @@ nor another node's key put there by mistake. A damaged vouch now stops a node to
 at all four, and not at two. Both files are now kept twice. The copy is written first, so that it is never the older one, which matters for a bar. The share had
 also become readable by other users when it was moved onto `Dir::replace`, and no test had looked.
 
+**An archive's metadata.** With 100 zeros after every council file at all four, the log stopped. An archive whose metadata was damaged would not open, so none of its
+sound blocks was copied back. It is now opened without.
+
 **A wrong guess.** Damage to every member's epoch key looked like a loss, with no answer in 55 s. It is a rescue, which took between 60 and 80 s.
 
 **Left as it is.** If the last votes of all four members rot, the log waits for a decree. None of them can tell what it has signed.

@@ -83,7 +83,13 @@ impl<'a> Salvage<'a> {
         key: fn(&T) -> Digest,
     ) -> Result<Vec<(u64, u64)>, archive::Error> {
         let mut sound = Archive::<T>::init(self.context.child("sound"), to).await?;
-        if let Ok(damaged) = Archive::<T>::init(self.context.child("damaged"), from).await {
+        let mut damaged = Archive::<T>::init(self.context.child("damaged"), from.clone()).await;
+        if damaged.is_err() {
+            // Its metadata only says how far the values have been checked, and they can be read without it.
+            let from = ArchiveConfig { metadata_partition: format!("{}-blank", from.metadata_partition), ..from };
+            damaged = Archive::init(self.context.child("damaged"), from).await;
+        }
+        if let Ok(damaged) = damaged {
             for index in indices(&damaged) {
                 for value in damaged.get_all(index).await.into_iter().flatten().flatten() {
                     sound = sound.put_multi(index, key(&value), &value).await?;

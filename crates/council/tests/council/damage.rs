@@ -102,3 +102,13 @@ async fn the_log_goes_on_though_every_members_share_and_bar_have_rotted_and_they
     }
     goes_on(council).await;
 }
+
+#[tokio::test]
+async fn no_block_is_lost_with_the_metadata_of_every_members_archives() {
+    let council = stopped(4).await;
+    let partitions = (0..4).flat_map(|index| files_in(council.config(index).folder.join("log")));
+    for file in partitions.filter(|path| path.to_string_lossy().ends_with("metadata")).flat_map(files_in) {
+        fs::write(&file, [fs::read(&file).unwrap(), vec![0; 100]].concat()).unwrap();
+    }
+    goes_on(council).await;
+}
