@@ -35,10 +35,11 @@ Both are an empty folder, and a wiped node must come back by itself.
 - **Never wait, and rely on the handles.** That destroys nothing, but trips that more than t members save before the mount are hidden by it.
 - **Wait 90 s for any unmarked folder.** This was the first design. It delays every node whose `data` was deleted, and nothing can be mounted on a folder that is not there.
 - **Chosen:** note that `data` is on a mount of its own, both in it and beside it, and wait for that disk for ever. A mark from `node init` would not do, since the
-  covered folder is usually the one that `init` made. A bind mount has its parent's device, so the mount's id is compared too. An empty folder where no disk was ever seen gets 30 s.
+  covered folder is usually the one that `init` made. A bind mount has its parent's device, so the mount's id is compared too. An empty folder where no disk was ever seen is waited on too.
 
 With a real bind mount, a node waited, started once it was made, and went back to waiting when it was taken away.
-What is left is a disk that the node has never seen, and that is over 30 s late at more than t members.
+At first an empty folder got only 30 s, so that a node whose files had been deleted would need nobody. A tester then mounted three disks of four later than that: 40 trips
+had been acknowledged into the covered folders, and jobs waited. Whoever empties a folder by hand can as well delete it, so the limit went.
 
 ## A bad sector is an `EIO` too
 

@@ -6,15 +6,13 @@
 use std::time::Duration;
 
 use ledgerline_disk::{Dir, FileError};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::keyring::EPOCH_KEYS;
 use crate::{Folder, NodeError, blocking};
 
 const MARK: &str = "data-is-mounted";
 const LOOK: Duration = Duration::from_secs(1);
-/// How long an empty folder is taken for the place of a disk that the node has not seen there before.
-const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Data {
@@ -68,14 +66,16 @@ fn has_run(node: &Dir) -> Result<bool, FileError> {
 
 /// Waits for the disk that `data` may be on, and opens it.
 pub(crate) async fn await_data(folder: &Folder) -> Result<(), FileError> {
-    let (node, began, mut told) = (folder.dir()?, Instant::now(), None);
+    let (node, mut told) = (folder.dir()?, None);
     loop {
         let data = examine(node)?;
         match data {
             Data::Ready => break,
-            Data::Empty if began.elapsed() >= PATIENCE => break,
             _ if told.replace(data) == Some(data) => {}
-            Data::Empty => tracing::warn!(?PATIENCE, "`data` is empty; waiting in case a disk is mounted there"),
+            Data::Empty => tracing::error!(
+                "waiting for a disk to be mounted at {}; if it was emptied on purpose, delete that folder",
+                folder.data().display()
+            ),
             Data::Unmounted => tracing::error!(
                 "waiting for the disk that `data` was on; if it is gone for good, delete {}",
                 node.path().join(MARK).display()
@@ -83,6 +83,8 @@ pub(crate) async fn await_data(folder: &Folder) -> Result<(), FileError> {
         }
         sleep(LOOK).await;
     }
+    // Or a start that fails after this would leave an empty folder for the next to wait at.
+    folder.data_dir()?.make_folder("log")?;
     mark(node, folder.data_dir()?)
 }
 
@@ -118,6 +120,16 @@ mod tests {
         assert_eq!(examine(node).unwrap(), Data::Empty);
         node.remove_folder("data").unwrap();
         assert_eq!(examine(node).unwrap(), Data::Ready);
+    }
+
+    #[tokio::test]
+    async fn a_node_waits_at_an_empty_folder_until_that_is_deleted_and_leaves_none_itself() {
+        let (_scratch, folder) = node_that_has_run();
+        let mut waiting = std::pin::pin!(await_data(&folder));
+        assert!(tokio::time::timeout(LOOK * 2, &mut waiting).await.is_err());
+        folder.dir().unwrap().remove_folder("data").unwrap();
+        waiting.await.unwrap();
+        assert_eq!(examine(folder.dir().unwrap()).unwrap(), Data::Ready);
     }
 
     #[cfg(target_os = "linux")]
