@@ -7,7 +7,25 @@ use anyhow::Context;
 /// The most that a process has held at once, in bytes.
 pub fn peak_memory(pid: &u64) -> anyhow::Result<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).context("a node has died")?;
-    field(status.split_once("VmHWM:").map(|parts| parts.1), 0).map(|kilobytes| kilobytes << 10)
+    let (_, peak) = status.split_once("VmHWM:").context("a node has died")?;
+    field(Some(peak), 0).map(|kilobytes| kilobytes << 10)
+}
+
+/// Has [`peak_memory`] count from now.
+pub fn forget_peak(pid: &u64) -> std::io::Result<()> {
+    fs::write(format!("/proc/{pid}/clear_refs"), "5")
+}
+
+/// The cores that this process may run on.
+pub fn allowed_cores() -> anyhow::Result<Vec<usize>> {
+    let status = fs::read_to_string("/proc/self/status")?;
+    let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
+    let mut cores = Vec::new();
+    for range in list.context("the benchmark needs Linux's /proc")?.trim().split(',') {
+        let (first, last) = range.split_once('-').unwrap_or((range, range));
+        cores.extend(first.parse::<usize>()?..=last.parse()?);
+    }
+    Ok(cores)
 }
 
 pub fn cpu_ticks(pid: &u64) -> Option<u64> {

@@ -85,6 +85,9 @@ enum BenchPart {
     Storm(jobs::storm::Options),
     /// The time, traffic, CPU and memory of handing one partition over
     Handoff(jobs::handoff::Options),
+    /// A receipt, jobs, a repair and a handoff, with each member behind a home link of its own. It needs root
+    #[cfg(target_os = "linux")]
+    Home(jobs::home::Options),
 }
 
 fn committee_size(text: &str) -> anyhow::Result<usize> {
@@ -143,6 +146,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Bench { part: Some(BenchPart::Storm(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: Some(BenchPart::Handoff(options)), json, .. } => print(&options.measure()?, json)?,
+        #[cfg(target_os = "linux")]
+        Command::Bench { part: Some(BenchPart::Home(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: None, options, json } => print(&jobs::Report::measure(&options)?, json)?,
     }
     Ok(())

@@ -5,12 +5,16 @@
 
 pub mod apart;
 mod crowd;
+mod fits;
 pub mod handoff;
+#[cfg(target_os = "linux")]
+pub mod home;
 mod network;
 mod pool;
 mod questions;
 mod report;
 pub mod storm;
+mod tables;
 
 use std::num::NonZero;
 use std::path::PathBuf;

@@ -19,7 +19,7 @@ use serde_json::Value;
 use tokio::runtime::Runtime;
 
 use crate::corrupt::Kind;
-use crate::counters::{cpu_ticks, loopback_bytes, peak_memory};
+use crate::counters::{cpu_ticks, forget_peak, loopback_bytes, peak_memory};
 
 /// What the nodes used during some stretch of time.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -58,22 +58,35 @@ pub(super) struct Network {
 
 impl Network {
     pub fn up(program: Option<PathBuf>, nodes: usize, committee: usize, schema: &Schema) -> anyhow::Result<Self> {
+        let network = Self::empty(program)?;
+        network.found("local up", nodes, committee, schema)?;
+        network.find_nodes()?;
+        Ok(network)
+    }
+
+    /// A folder for a network that is still to be founded.
+    pub fn empty(program: Option<PathBuf>) -> anyhow::Result<Self> {
         let program = program.map_or_else(beside_this_program, Ok)?;
         let folder = std::env::temp_dir().join(format!("ledgerline-bench-{}", std::process::id()));
         fs::create_dir(&folder)?;
         let mut janitor = Command::new("sh");
         janitor.args(["-c", r#"trap '' INT TERM; cat; "$0" local down "$1/network"; rm -rf "$1""#]);
         janitor.args([&program, &folder]).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        let network = Self { program, folder, pids: Mutex::default(), janitor: janitor.spawn()? };
+        Ok(Self { program, folder, pids: Mutex::default(), janitor: janitor.spawn()? })
+    }
 
-        let (home, cities) = (network.file("network"), network.file("cities"));
+    /// Founds it with `local up` or `trial write`, and any options that follow those words.
+    pub fn found(&self, command: &str, nodes: usize, committee: usize, schema: &Schema) -> anyhow::Result<()> {
+        let (home, cities) = (self.file("network"), self.file("cities"));
         fs::write(&cities, schema.cities().join("\n"))?;
         let compact = if *schema.layout() == Layout::compact(schema.platforms().len()) { " --compact" } else { "" };
         let sizes = format!("--nodes {nodes} --committee {committee} --version-gap 0 --reviewers 0{compact}");
-        let up = [OsStr::new("local"), "up".as_ref(), home.as_ref(), "--cities".as_ref(), cities.as_ref()];
-        network.run(up.into_iter().chain(sizes.split(' ').map(OsStr::new)))?;
-        network.find_nodes()?;
-        Ok(network)
+        let words = command.split(' ').chain(sizes.split(' ')).map(OsStr::new);
+        self.run(words.chain([home.as_ref(), "--cities".as_ref(), cities.as_ref()])).map(drop)
+    }
+
+    pub fn program(&self) -> &Path {
+        &self.program
     }
 
     /// Makes liars of the first t members of each committee.
@@ -174,7 +187,7 @@ impl Network {
 
     /// Has [`Self::most_memory`] count from now, and returns that.
     pub fn forget_peaks(&self) -> anyhow::Result<u64> {
-        self.pids().iter().try_for_each(|pid| fs::write(format!("/proc/{pid}/clear_refs"), "5"))?;
+        self.pids().iter().try_for_each(forget_peak)?;
         self.most_memory()
     }
 
@@ -203,7 +216,12 @@ pub(super) fn run(
     home: &Path,
     arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,
 ) -> anyhow::Result<Vec<Value>> {
-    let output = Command::new(program).arg("--network").arg(home).arg("--json").args(arguments).output()?;
+    lines(Command::new(program).arg("--network").arg(home).arg("--json").args(arguments))
+}
+
+/// Runs a command that prints JSON, and returns its lines.
+pub(super) fn lines(command: &mut Command) -> anyhow::Result<Vec<Value>> {
+    let output = command.output().with_context(|| format!("cannot run {}", command.get_program().display()))?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
     Ok(serde_json::Deserializer::from_slice(&output.stdout).into_iter().collect::<Result<_, _>>()?)
 }

@@ -4,35 +4,25 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Context, ensure};
-use dashu_ratio::RBig;
-use ledgerline_query::{Schema, Service, Trip};
+use chrono::Datelike;
+use ledgerline_query::{Schema, Trip};
 use ledgerline_sharing::Prg;
 use serde_json::{Value, json};
 
+use super::fits::{FORMULA, LOG_FORMULA, ROBUST_FORMULA, check_clustered, check_fit, check_robust};
 use super::pool::{Pool, Version};
+use super::tables::Aggregate::{self, Count, Mean, Percentile, Positive, Sum, Under};
+use super::tables::check_table;
 
-/// The charter's default.
-const MIN_DRIVERS: usize = 10;
-const FORMULA: &str =
-    "base_pay_cents ~ distance_m + duration_s + wait_s + surge_pct + tip_cents + bonus_cents + factor(service)";
+/// A wage floor, in cents an hour.
+const FLOOR: i64 = 1500;
+/// A trip's pay after costs, in thousandths of a cent.
+const TRIP_NET: &str = "(1000 * (base_pay_cents + tip_cents + bonus_cents) - 42 * distance_m)";
+const TAKE_RATE: &str = "1000 * (rider_fare_cents - base_pay_cents) // rider_fare_cents";
 const NET_PAY: &str =
     "18 * sum(1000 * (base_pay_cents + tip_cents + bonus_cents) - 42 * distance_m) // (5 * sum(duration_s + wait_s))";
 
 type Filter = Box<dyn Fn(&Trip) -> bool + Send>;
-type Term = (&'static str, fn(&Trip) -> u32);
-
-const TERMS: [Term; 10] = [
-    ("(Intercept)", |_| 1),
-    ("distance_m", |trip| trip.distance_m),
-    ("duration_s", |trip| trip.duration_s),
-    ("wait_s", |trip| trip.wait_s),
-    ("surge_pct", |trip| trip.surge_pct),
-    ("tip_cents", |trip| trip.tip_cents),
-    ("bonus_cents", |trip| trip.bonus_cents),
-    ("factor(service)grocery", |trip| (trip.service == Service::Grocery).into()),
-    ("factor(service)parcel", |trip| (trip.service == Service::Parcel).into()),
-    ("factor(service)ride", |trip| (trip.service == Service::Ride).into()),
-];
 
 /// A kind of job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
@@ -62,6 +52,28 @@ pub enum Kind {
     ComparisonCount,
     /// Median base pay for a kilometre, by city.
     RatioMedian,
+    /// The 99th percentile of hourly pay, by city.
+    Percentile99,
+    /// The number of trips and their base pay, by platform.
+    Totals,
+    /// The median driver from a day, with how many drivers are under a wage floor.
+    DriverFloor,
+    /// How many trips pay less than a wage floor, after costs and with waiting time, by city.
+    FloorCount,
+    /// The median trip's hourly pay by city, after costs and with waiting time.
+    NetMedian,
+    /// The mean of the platform's share of the fare, by platform.
+    MeanTakeRate,
+    /// Its median.
+    MedianTakeRate,
+    /// A regression of nine terms in logarithms, with errors clustered by driver.
+    ClusteredRegression,
+    /// A regression of nine terms with HC1 errors.
+    RobustRegression,
+    /// Median hourly pay in the largest city, by month.
+    CityByMonth,
+    /// How many trips there are by city and service, and with `FILTER` how many were tipped.
+    TippedTable,
 }
 
 impl fmt::Display for Kind {
@@ -92,20 +104,38 @@ impl Kind {
         let (condition, selects) = self.condition(schema, coins);
         let filter = condition.as_ref().map(|condition| format!(" WHERE {condition}")).unwrap_or_default();
         let query = |sql: String| vec!["query".into(), sql];
+        let by =
+            |keys: &str, values: &str| query(format!("SELECT {keys}, {values} FROM trips{filter} GROUP BY {keys}"));
+        let of_drivers = |values: &str| {
+            let drivers =
+                format!("SELECT driver_id, city, {NET_PAY} AS net FROM trips{filter} GROUP BY driver_id, city");
+            query(format!("SELECT city, {values} FROM ({drivers}) GROUP BY city"))
+        };
         let arguments = match self {
             Self::Regression | Self::FilteredRegression | Self::DatedRegression => {
                 let filter = condition.into_iter().flat_map(|condition| ["--where".into(), condition]);
                 ["regress".into(), FORMULA.into()].into_iter().chain(filter).collect()
             }
-            Self::DriverMedian | Self::DatedDriverMedian => query(format!(
-                "SELECT city, median(net) FROM (SELECT driver_id, city, {NET_PAY} AS net FROM trips{filter} \
-                 GROUP BY driver_id, city) GROUP BY city"
-            )),
-            Self::ComparisonCount => query(format!("SELECT count(*) FROM trips{filter}")),
-            Self::RatioMedian => {
-                query("SELECT city, median(1000 * base_pay_cents // (distance_m + 1)) FROM trips GROUP BY city".into())
+            Self::ClusteredRegression => ["regress", LOG_FORMULA, "--se=cluster"].map(Into::into).into(),
+            Self::RobustRegression => ["regress", ROBUST_FORMULA, "--se=hc1"].map(Into::into).into(),
+            Self::DriverMedian | Self::DatedDriverMedian => of_drivers("median(net)"),
+            Self::DriverFloor => of_drivers(&format!("median(net), sum(CASE WHEN net < {FLOOR} THEN 1 ELSE 0 END)")),
+            Self::FloorCount => {
+                let is_under = format!("18 * {TRIP_NET} < 5 * {FLOOR} * (duration_s + wait_s)");
+                by("city", &format!("sum(CASE WHEN {is_under} THEN 1 ELSE 0 END)"))
             }
-            _ => query(format!("SELECT city, median(hourly_pay) FROM trips{filter} GROUP BY city")),
+            Self::NetMedian => by("city", &format!("median(18 * {TRIP_NET} // (5 * (duration_s + wait_s)))")),
+            Self::Percentile99 => by("city", "quantile_disc(hourly_pay, 0.99)"),
+            Self::Totals => by("platform", "count(*), sum(base_pay_cents)"),
+            Self::MeanTakeRate => by("platform", &format!("avg({TAKE_RATE})")),
+            Self::MedianTakeRate => by("platform", &format!("median({TAKE_RATE})")),
+            Self::CityByMonth => by("month(started_at)", "median(hourly_pay)"),
+            Self::TippedTable => by("city, service", "count(*), count(*) FILTER (WHERE tip_cents > 0)"),
+            Self::ComparisonCount => query(format!("SELECT count(*) FROM trips{filter}")),
+            Self::RatioMedian => by("city", "median(1000 * base_pay_cents // (distance_m + 1))"),
+            Self::Median | Self::FilteredMedian | Self::DatedMedian | Self::WindowedMedian | Self::TrimmedMedian => {
+                by("city", "median(hourly_pay)")
+            }
         };
         Asked { kind: self, arguments, selects }
     }
@@ -120,11 +150,10 @@ impl Kind {
             move |trip: &Trip| trip.started_at.local().date().cmp(&day).is_ge()
         };
         match self {
-            Self::Median | Self::DriverMedian | Self::Regression | Self::RatioMedian => (None, Box::new(|_| true)),
             Self::FilteredMedian | Self::FilteredRegression => {
                 (Some(format!("platform <> '{platform}'")), Box::new(move |trip| trip.platform != platform))
             }
-            Self::DatedMedian | Self::DatedDriverMedian | Self::DatedRegression => {
+            Self::DatedMedian | Self::DatedDriverMedian | Self::DriverFloor | Self::DatedRegression => {
                 (Some(format!("started_at >= '{first}'")), Box::new(is_since(&first)))
             }
             Self::WindowedMedian => {
@@ -144,6 +173,11 @@ impl Kind {
                 let metres = 2000 + coins.below(8000) as u32;
                 (Some(format!("distance_m > {metres}")), Box::new(move |trip| trip.distance_m > metres))
             }
+            Self::CityByMonth => {
+                let city = schema.cities()[0].clone();
+                (Some(format!("city = '{city}'")), Box::new(move |trip| trip.city == city))
+            }
+            _ => (None, Box::new(|_| true)),
         }
     }
 }
@@ -152,30 +186,59 @@ impl Asked {
     /// Checks the job's `done` event against the trips whose receipts are at or before its version.
     pub fn check_against(&self, pool: &Pool, done: &Value) -> anyhow::Result<()> {
         let version = done["version"].as_u64().context("a job has no version")?;
-        self.check(done, &pool.version(version)).with_context(|| format!("wrong answer to {:?}", self.arguments))
+        self.check(done, &pool.version(version))
+            .with_context(|| format!("the answer to {:?} failed its check", self.arguments))
     }
 
     fn check(&self, done: &Value, version: &Version) -> anyhow::Result<()> {
-        let drivers = version.iter().enumerate();
-        let mut selected = drivers
-            .flat_map(|(driver, trips)| trips.iter().map(move |trip| (driver, trip)))
-            .filter(|row| (self.selects)(row.1));
-        let medians_of = |selected: &mut dyn Iterator<Item = (usize, &Trip)>, value: fn(&Trip) -> i64| {
-            check_medians(done, selected.map(|(driver, trip)| (driver, &trip.city[..], value(trip))))
+        const MEDIAN: Aggregate = Percentile(50);
+        let selected = || {
+            let drivers = version.iter().enumerate();
+            let rows = drivers.flat_map(|(driver, trips)| trips.iter().map(move |trip| (driver, trip)));
+            rows.filter(|row| (self.selects)(row.1))
         };
+        let by = |key: fn(&Trip) -> &str, columns: &[Aggregate], value: fn(&Trip) -> Option<i64>| {
+            check_table(
+                done,
+                columns,
+                selected().filter_map(|(driver, trip)| Some((driver, [key(trip)], value(trip)?))),
+            )
+        };
+        let by_city = |column, value| by(|trip| &trip.city, &[column], value);
         match self.kind {
             Kind::Regression | Kind::FilteredRegression | Kind::DatedRegression => {
-                check_fit(done, selected.map(|row| row.1))
+                check_fit(done, selected().map(|row| row.1))
             }
-            Kind::DriverMedian | Kind::DatedDriverMedian => check_medians(done, net_pay(selected)),
+            Kind::RobustRegression => check_robust(done, selected().map(|row| row.1)),
+            Kind::ClusteredRegression => check_clustered(done, selected()),
+            Kind::DriverMedian | Kind::DatedDriverMedian => check_table(done, &[MEDIAN], drivers_pay(selected())),
+            Kind::DriverFloor => check_table(done, &[MEDIAN, Under(FLOOR)], drivers_pay(selected())),
             Kind::ComparisonCount => {
-                ensure!(done["rows"] == json!([[selected.count()]]), "the counts differ");
+                ensure!(done["rows"] == json!([[selected().count()]]), "the counts differ");
                 Ok(())
             }
-            Kind::RatioMedian => {
-                medians_of(&mut selected, |trip| 1000 * i64::from(trip.base_pay_cents) / i64::from(trip.distance_m + 1))
+            Kind::Median | Kind::FilteredMedian | Kind::DatedMedian | Kind::WindowedMedian | Kind::TrimmedMedian => {
+                by_city(MEDIAN, hourly_pay)
             }
-            _ => medians_of(&mut selected, |trip| pay(trip) * 3600 / i64::from(trip.duration_s)),
+            Kind::Percentile99 => by_city(Percentile(99), hourly_pay),
+            Kind::RatioMedian => {
+                by_city(MEDIAN, |trip| Some(1000 * i64::from(trip.base_pay_cents) / i64::from(trip.distance_m + 1)))
+            }
+            Kind::FloorCount => by_city(Under(FLOOR), |trip| Some(net_pay(&[trip]))),
+            Kind::NetMedian => by_city(MEDIAN, |trip| Some(net_pay(&[trip]))),
+            Kind::Totals => by(|trip| &trip.platform, &[Count, Sum], |trip| Some(trip.base_pay_cents.into())),
+            Kind::MeanTakeRate => by(|trip| &trip.platform, &[Mean], take_rate),
+            Kind::MedianTakeRate => by(|trip| &trip.platform, &[MEDIAN], take_rate),
+            Kind::CityByMonth => {
+                let row =
+                    |(driver, trip): (_, &Trip)| Some((driver, [trip.started_at.local().month()], hourly_pay(trip)?));
+                check_table(done, &[MEDIAN], selected().filter_map(row))
+            }
+            Kind::TippedTable => {
+                let rows =
+                    selected().map(|(driver, it)| (driver, [&it.city[..], it.service.name()], it.tip_cents.into()));
+                check_table(done, &[Count, Positive], rows)
+            }
         }
     }
 }
@@ -184,60 +247,26 @@ fn pay(trip: &Trip) -> i64 {
     (trip.base_pay_cents + trip.tip_cents + trip.bonus_cents).into()
 }
 
-/// Each driver's, in each city.
-fn net_pay<'a>(trips: impl Iterator<Item = (usize, &'a Trip)>) -> impl Iterator<Item = (usize, &'a str, i64)> {
-    let mut totals = BTreeMap::<_, (i64, i64)>::new();
-    for (driver, trip) in trips {
-        let (thousandths, seconds) = totals.entry((driver, &trip.city[..])).or_default();
-        *thousandths += 1000 * pay(trip) - 42 * i64::from(trip.distance_m);
-        *seconds += i64::from(trip.duration_s + trip.wait_s);
-    }
-    totals
-        .into_iter()
-        .map(|((driver, city), (thousandths, seconds))| (driver, city, 3600 * thousandths / (1000 * seconds)))
+fn hourly_pay(trip: &Trip) -> Option<i64> {
+    (3600 * pay(trip)).checked_div(trip.duration_s.into())
 }
 
-/// Each value comes with its driver and its city.
-fn check_medians<'a>(done: &Value, values: impl Iterator<Item = (usize, &'a str, i64)>) -> anyhow::Result<()> {
-    let mut cities = BTreeMap::<&str, (Vec<usize>, Vec<i64>)>::new();
-    for (driver, city, value) in values {
-        let (drivers, pay) = cities.entry(city).or_default();
-        drivers.extend((drivers.last() != Some(&driver)).then_some(driver));
-        pay.push(value);
-    }
-    let published = cities.into_iter().filter(|(_, cell)| cell.0.len() >= MIN_DRIVERS);
-    let expected = published.map(|(city, (_, mut pay))| {
-        let middle = (pay.len() - 1) / 2;
-        json!([city, pay.select_nth_unstable(middle).1])
-    });
-    let mut rows = done["rows"].as_array().context("there are no rows")?.clone();
-    rows.sort_by(|a, b| a[0].as_str().cmp(&b[0].as_str()));
-    ensure!(!rows.is_empty() && rows.into_iter().eq(expected), "the medians differ");
-    Ok(())
+/// In thousandths of the fare.
+fn take_rate(trip: &Trip) -> Option<i64> {
+    let fare = i64::from(trip.rider_fare_cents?);
+    (1000 * (fare - i64::from(trip.base_pay_cents))).checked_div(fare)
 }
 
-/// The coefficients are right just if they satisfy the normal equations.
-fn check_fit<'a>(done: &Value, trips: impl Iterator<Item = &'a Trip>) -> anyhow::Result<()> {
-    let (mut left, mut right) = ([[0u128; TERMS.len()]; TERMS.len()], [0u128; TERMS.len()]);
-    for trip in trips {
-        let x = TERMS.map(|term| u128::from(term.1(trip)));
-        for i in 0..x.len() {
-            right[i] += x[i] * u128::from(trip.base_pay_cents);
-            (0..x.len()).for_each(|j| left[i][j] += x[i] * x[j]);
-        }
-    }
-    ensure!(done["n"] == json!(left[0][0] as u64), "the number of trips differs");
-    // A level that no selected trip has must have no coefficient.
-    let coefficient = |(at, (name, _)): (usize, &Term)| match &done["coef"][name] {
-        Value::Null if left[at][at] == 0 => Some(RBig::ZERO),
-        Value::String(text) if left[at][at] > 0 => text.parse().ok(),
-        _ => None,
-    };
-    let coefficients: Vec<_> =
-        TERMS.iter().enumerate().map(coefficient).collect::<Option<_>>().context("the terms differ")?;
-    for (row, sum) in left.into_iter().zip(right) {
-        let fitted = row.into_iter().zip(&coefficients).fold(RBig::ZERO, |total, (x, b)| total + RBig::from(x) * b);
-        ensure!(fitted == RBig::from(sum), "the coefficients are not those of least squares");
-    }
-    Ok(())
+/// For an hour online, after costs.
+fn net_pay(trips: &[&Trip]) -> i64 {
+    let thousandths: i64 = trips.iter().map(|trip| 1000 * pay(trip) - 42 * i64::from(trip.distance_m)).sum();
+    let seconds: i64 = trips.iter().map(|trip| i64::from(trip.duration_s + trip.wait_s)).sum();
+    3600 * thousandths / (1000 * seconds)
+}
+
+/// Each driver's net pay, in each city.
+fn drivers_pay<'a>(trips: impl Iterator<Item = (usize, &'a Trip)>) -> impl Iterator<Item = (usize, [&'a str; 1], i64)> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    trips.for_each(|(driver, trip)| groups.entry((driver, &trip.city[..])).or_default().push(trip));
+    groups.into_iter().map(|((driver, city), trips)| (driver, [city], net_pay(&trips)))
 }

@@ -1,0 +1,154 @@
+//! One committee with a host for each seat. It is driven only through commands, so the program may be of any release.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use ledgerline_query::Schema;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use super::carrier::address;
+use super::hosts::Hosts;
+use super::meter::{Cost, Meter};
+use crate::bench::jobs::network::{Network, lines};
+
+/// How long a repair or a handoff may take.
+const PATIENCE: Duration = Duration::from_hours(6);
+const POLL: Duration = Duration::from_millis(500);
+
+pub struct Committee<'a> {
+    pub network: Network,
+    hosts: &'a Hosts,
+}
+
+/// A repair or a handoff.
+pub struct Move {
+    pub until_draw: Cost,
+    /// From then until every seat holds everything, and the old committee is released.
+    pub transfer: Cost,
+}
+
+impl<'a> Committee<'a> {
+    pub fn up(hosts: &'a Hosts, program: Option<PathBuf>, schema: &Schema, epoch: Duration) -> anyhow::Result<Self> {
+        let (network, members) = (Network::empty(program)?, hosts.members());
+        let addresses = Vec::from_iter((0..members).map(|host| format!("{}:7400", address(host)))).join(",");
+        let write = format!("trial write --hosts {addresses} --edition 1s --epoch {}s", epoch.as_secs());
+        network.found(&write, members, members, schema)?;
+        let committee = Self { network, hosts };
+        committee.on_each(|host| committee.local(host, "start", &[]))?;
+        committee.network.run([OsString::from("trial"), "open".into(), committee.network.file("network").into()])?;
+        committee.until(|partition| Ok(is_whole(partition)))?;
+        Ok(committee)
+    }
+
+    /// Watches the nodes that are running now.
+    pub fn meter(&self) -> anyhow::Result<Meter<'a>> {
+        let pids = |nodes: Vec<Value>| {
+            nodes.iter().filter(|node| node["running"] == true).filter_map(|node| node["pid"].as_u64()).collect()
+        };
+        let pids = self.on_each(|host| self.local(host, "nodes", &[]).map(pids))?;
+        Ok(Meter { links: &self.hosts.carrier.links, pids })
+    }
+
+    /// Kills the last host's member for good. A new node on that host takes its seat.
+    pub fn repair(&self, pause: Duration) -> anyhow::Result<Move> {
+        let host = self.hosts.members() - 1;
+        let victim = self.member(host)?;
+        let pid = victim["pid"].as_i64().and_then(|pid| Pid::from_raw(pid as i32));
+        self.local(host, "add", &["1"])?;
+        self.watch_move(pause, &[victim], || Ok(kill_process(pid.context("a member is not running")?, Signal::KILL)?))
+    }
+
+    /// Has every member leave, for a new node on its host. So each link serves an old seat and a new one, as at an epoch.
+    pub fn replace_all(&self, pause: Duration) -> anyhow::Result<Move> {
+        let leavers = self.on_each(|host| self.member(host))?;
+        self.on_each(|host| self.local(host, "add", &["1"]))?;
+        let timeout = format!("--timeout={}s", PATIENCE.as_secs());
+        let leave =
+            |host: usize| self.local(host, "leave", &[&leavers[host]["index"].to_string(), "--shares-only", &timeout]);
+        self.watch_move(pause, &leavers, || self.on_each(leave).map(drop))
+    }
+
+    /// Waits for the epoch to end.
+    pub fn next_epoch(&self) -> anyhow::Result<Move> {
+        self.watch_move(Duration::ZERO, &[], || Ok(()))
+    }
+
+    pub fn status(&self) -> anyhow::Result<Value> {
+        self.network.run(["status"])?.pop().context("there is no status")
+    }
+
+    /// What `status` says of the partition.
+    pub fn partition(&self) -> anyhow::Result<Value> {
+        Ok(self.status()?["partitions"][0].clone())
+    }
+
+    /// Watches until a later committee is whole, and has none of the nodes that are `going`.
+    fn watch_move(
+        &self,
+        pause: Duration,
+        going: &[Value],
+        cause: impl FnOnce() -> anyhow::Result<()> + Send,
+    ) -> anyhow::Result<Move> {
+        let meter = self.meter()?;
+        meter.until_quiet(pause);
+        let before = self.until(|partition| Ok(is_whole(partition)))?;
+        let is_later = |partition: &Value| partition["tenure"] != before["tenure"];
+        std::thread::scope(|scope| {
+            let began = meter.read();
+            let (outcome, outcomes) = std::sync::mpsc::channel();
+            scope.spawn(move || outcome.send(cause()));
+            // From the last look that showed no draw, so that none of the transfer is missed.
+            let mut undrawn = meter.read();
+            self.until(|partition| {
+                outcomes.try_recv().unwrap_or(Ok(()))?;
+                if !is_later(partition) && partition["incoming"].is_null() {
+                    undrawn = meter.read();
+                }
+                let mut members = partition["members"].as_array().into_iter().flatten();
+                let have_gone = members.all(|id| going.iter().all(|node| node["id"] != *id));
+                Ok(is_later(partition) && is_whole(partition) && have_gone)
+            })?;
+            Ok(Move { until_draw: undrawn.since(&began), transfer: meter.read().since(&undrawn) })
+        })
+    }
+
+    fn until(&self, mut is_done: impl FnMut(&Value) -> anyhow::Result<bool>) -> anyhow::Result<Value> {
+        let began = Instant::now();
+        loop {
+            let partition = self.partition()?;
+            if is_done(&partition)? {
+                return Ok(partition);
+            }
+            ensure!(began.elapsed() < PATIENCE, "gave up waiting for the partition: {partition}");
+            std::thread::sleep(POLL);
+        }
+    }
+
+    /// A host's newest node, which has its seat.
+    fn member(&self, host: usize) -> anyhow::Result<Value> {
+        self.local(host, "nodes", &[])?.pop().context("a host has no node")
+    }
+
+    /// Runs `ledgerline local VERB DIR REST...` on a host.
+    fn local(&self, host: usize, verb: &str, rest: &[&str]) -> anyhow::Result<Vec<Value>> {
+        let mut command = self.hosts.command(host, self.network.program());
+        command.args(["--json", "local", verb]).arg(self.network.file(format!("network/hosts/{host}"))).args(rest);
+        lines(&mut command).with_context(|| format!("`local {verb}` failed on host {host}"))
+    }
+
+    fn on_each<T: Send>(&self, work: impl Fn(usize) -> anyhow::Result<T> + Sync) -> anyhow::Result<Vec<T>> {
+        let work = &work;
+        std::thread::scope(|scope| {
+            let threads = Vec::from_iter((0..self.hosts.members()).map(|host| scope.spawn(move || work(host))));
+            threads.into_iter().map(|thread| thread.join().expect("running a command does not panic")).collect()
+        })
+    }
+}
+
+fn is_whole(partition: &Value) -> bool {
+    let count = |list: &str| partition[list].as_array().map(Vec::len);
+    count("holders") == count("members") && count("outgoing") == Some(0) && partition["incoming"].is_null()
+}

@@ -1,0 +1,242 @@
+//! `ledgerline-lab bench home`: one committee of real processes, each behind a link like a volunteer's.
+//!
+//! The trips are loaded before the links are capped. Then one thing is measured at a time, at two delays, and the slope
+//! between the two waits counts its round trips. See journal/home-links.md.
+
+mod carrier;
+mod committee;
+mod drivers;
+mod findings;
+mod hosts;
+mod links;
+mod meter;
+
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use ledgerline_query::Schema;
+use ledgerline_sharing::{Prg, Seed};
+use ledgerline_trips::{cities, default_platforms, synthesize};
+use serde::Serialize;
+
+use self::committee::Committee;
+use self::drivers::drivers;
+pub use self::findings::Findings;
+use self::findings::{Line, Sample};
+use self::hosts::Hosts;
+use self::links::Link;
+use self::meter::Cost;
+use super::answer;
+use super::pool::Pool;
+use super::questions::Kind;
+
+/// The reference's table of medians and regressions.
+const MAIN_JOBS: &str = "median,trimmed-median,windowed-median,percentile99,totals,regression,dated-regression";
+/// The most trips in the upload whose receipt is timed. Half of the drivers have no more.
+const UPLOAD: u64 = 12;
+
+/// How to run the benchmark.
+#[derive(clap::Args, Clone, Serialize)]
+pub struct Options {
+    /// The size at which speed is judged: a committee of 22, with 1,250,000 trips in 512 cities
+    // Off by default, since it takes hours and about 30 idle cores. Use it for any figure that is compared with a
+    // target: at small sizes round trips hide the cost of bytes. See journal/home-links.md.
+    #[arg(long, conflicts_with_all = ["committee", "rows", "cities"])]
+    reference: bool,
+    /// The committee size
+    #[arg(long, default_value_t = 7, default_value_if("reference", "true", "22"))]
+    committee: u8,
+    /// How many trips to load first
+    #[arg(long, default_value_t = 100_000, default_value_if("reference", "true", "1250000"))]
+    rows: u64,
+    /// How many cities
+    #[arg(long, default_value_t = 512)]
+    cities: usize,
+    /// The rate of a member's link, each way, in Mbit/s
+    #[arg(long, default_value = "50")]
+    mbit: NonZero<u32>,
+    /// Give one member a link of this rate instead
+    #[arg(long, value_name = "MBIT")]
+    slow: Option<NonZero<u32>>,
+    /// The round trip between any two hosts
+    #[arg(long, value_name = "MS", default_value_t = 60)]
+    round_trip: u16,
+    /// How long a packet may wait for a link before it is dropped
+    #[arg(long, value_name = "MS", default_value_t = 100)]
+    queue: u16,
+    /// Measure everything again with a round trip that is this much longer, to count round trips; 0 does not
+    #[arg(long, value_name = "MS", default_value_t = 100)]
+    extra_delay: u16,
+    /// What to measure
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "status,receipt,jobs,repair,handoff")]
+    measure: Vec<Part>,
+    /// Only these kinds of job
+    #[arg(long, value_enum, value_delimiter = ',', default_value = MAIN_JOBS)]
+    only: Vec<Kind>,
+    /// How many times, at each delay. A repair and a handoff are measured once at each
+    #[arg(long, default_value = "3")]
+    runs: NonZero<u64>,
+    /// The most seconds to wait for the nodes to fall idle after each thing. What they use then is reported apart
+    #[arg(long, default_value_t = 120)]
+    pause: u64,
+    /// Have epochs of this many seconds, and measure the handoffs at their ends, instead of having all members leave
+    // Off by default, since all else must fit in the first epoch, and the rest of it is spent waiting. Use it after a
+    // change that treats an epoch's handoff unlike a repair. See journal/home-links.md.
+    #[arg(long, value_name = "SECONDS")]
+    epoch: Option<u64>,
+    /// Decides the trips and the filters [default: a new one]
+    #[arg(long)]
+    seed: Option<u32>,
+    /// The program to measure, of this release or another [default: ledgerline, beside this one]
+    #[arg(long)]
+    program: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+enum Part {
+    Status,
+    Receipt,
+    Jobs,
+    Repair,
+    Handoff,
+}
+
+fn bytes_a_second(mbit: NonZero<u32>) -> f64 {
+    f64::from(mbit.get()) * 1e6 / 8.0
+}
+
+impl Options {
+    /// Starts a committee, loads it, caps its links, measures, and checks every answer. It does so in another process
+    /// with the same arguments, and only that one returns.
+    pub fn measure(&self) -> anyhow::Result<Findings> {
+        let schema = Schema::new(cities(self.cities), default_platforms())?;
+        hosts::isolate()?;
+        let seed = self.seed.unwrap_or_else(|| u32::from_le_bytes(Prg::new(&Seed::fresh()).bytes()));
+        eprintln!("Starting {} nodes, with seed {seed}...", self.committee);
+        let hosts = Hosts::new(self.committee.into())?;
+        let epoch = self.epoch.map_or(Duration::from_hours(7 * 24), Duration::from_secs);
+        let mut run = Run {
+            options: self,
+            hosts: &hosts,
+            committee: Committee::up(&hosts, self.program.clone(), &schema, epoch)?,
+            schema,
+            seed: u64::from(seed) << 32,
+            pause: Duration::from_secs(self.pause),
+            pool: Pool::default(),
+            round_trip_ms: 0,
+            samples: Vec::new(),
+        };
+        let tenure = run.committee.partition()?["tenure"].take();
+        let first_epoch = run.committee.status()?["epoch"].take();
+        let loading = run.load()?;
+        hosts.carrier.take_lateness();
+        (0..self.runs.get()).try_for_each(|turn| run.at_each_delay(|run| run.clients(turn)))?;
+        ensure!(run.committee.partition()?["tenure"] == tenure, "the committee changed, which spoils the figures");
+        if self.measure.contains(&Part::Repair) {
+            run.at_each_delay(Run::repair)?;
+        }
+        ensure!(run.committee.status()?["epoch"] == first_epoch, "the epoch ended too soon; give a longer --epoch");
+        if self.measure.contains(&Part::Handoff) {
+            run.at_each_delay(Run::handoff)?;
+        }
+        Ok(Findings {
+            options: Self { seed: Some(seed), ..self.clone() },
+            core_a_node: hosts.cores.is_some(),
+            lateness_ms: 1e3 * hosts.carrier.take_lateness().as_secs_f64(),
+            loading,
+            lines: Line::all(self, &run.samples),
+            samples: run.samples,
+        })
+    }
+}
+
+struct Run<'a> {
+    options: &'a Options,
+    hosts: &'a Hosts,
+    committee: Committee<'a>,
+    schema: Schema,
+    seed: u64,
+    pause: Duration,
+    pool: Pool,
+    round_trip_ms: u32,
+    samples: Vec<Sample>,
+}
+
+impl Run<'_> {
+    fn load(&mut self) -> anyhow::Result<Cost> {
+        eprintln!("Loading {} trips...", self.options.rows);
+        let meter = self.committee.meter()?;
+        let drivers = drivers(&self.schema, self.options.rows, self.seed);
+        let (_, cost) = meter.watch(|| self.pool.contribute(&self.committee.network, drivers))?;
+        meter.until_quiet(self.pause);
+        Ok(cost)
+    }
+
+    fn at_each_delay(&mut self, work: impl Fn(&mut Self) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let Options { mbit, slow, round_trip, queue, extra_delay, .. } = *self.options;
+        for extra in [0].into_iter().chain((extra_delay > 0).then_some(extra_delay)) {
+            self.round_trip_ms = u32::from(round_trip) + u32::from(extra);
+            let link = |mbit| Link {
+                bytes_a_second: Some(bytes_a_second(mbit)),
+                round_trip: Duration::from_millis(self.round_trip_ms.into()),
+                queue: Duration::from_millis(queue.into()),
+            };
+            self.hosts.set_links(link(slow.unwrap_or(mbit)), link(mbit));
+            work(self)?;
+        }
+        Ok(())
+    }
+
+    /// Measures what drivers and analysts wait for. A turn has the same filters at both delays.
+    fn clients(&mut self, turn: u64) -> anyhow::Result<()> {
+        let Options { measure, only, .. } = self.options;
+        let meter = self.committee.meter()?;
+        if measure.contains(&Part::Status) {
+            let (_, cost) = meter.watch(|| self.committee.status())?;
+            self.record("status", cost, None);
+        }
+        if measure.contains(&Part::Receipt) {
+            let driver = synthesize(&self.schema, UPLOAD, self.seed + 1 + self.samples.len() as u64).take(1).collect();
+            let (_, cost) = meter.watch(|| self.pool.contribute(&self.committee.network, driver))?;
+            self.record("receipt", cost, Some(meter.until_quiet(self.pause)));
+        }
+        for kind in only.iter().filter(|_| measure.contains(&Part::Jobs)) {
+            let mut asked = kind.ask(&self.schema, &mut Prg::new(&Seed([0; 32]).derive(&(self.seed + turn))));
+            asked.arguments.push("--timeout=24h".into());
+            let ((done, _), cost) = meter.watch(|| answer(&self.committee.network, &asked.arguments))?;
+            self.record(&kind.to_string(), cost, Some(meter.until_quiet(self.pause)));
+            asked.check_against(&self.pool, &done)?;
+        }
+        Ok(())
+    }
+
+    fn repair(&mut self) -> anyhow::Result<()> {
+        let repair = self.committee.repair(self.pause)?;
+        self.record("repair-until-draw", repair.until_draw, None);
+        self.record_transfer("repair", repair.transfer)
+    }
+
+    fn handoff(&mut self) -> anyhow::Result<()> {
+        let handoff = match self.options.epoch {
+            Some(_) => self.committee.next_epoch()?,
+            None => self.committee.replace_all(self.pause)?,
+        };
+        self.record_transfer("handoff", handoff.transfer)
+    }
+
+    /// Also checks an answer of the new committee.
+    fn record_transfer(&mut self, name: &str, cost: Cost) -> anyhow::Result<()> {
+        self.record(name, cost, Some(self.committee.meter()?.until_quiet(self.pause)));
+        let asked = Kind::Regression.ask(&self.schema, &mut Prg::new(&Seed::fresh()));
+        asked.check_against(&self.pool, &answer(&self.committee.network, &asked.arguments)?.0)
+    }
+
+    fn record(&mut self, name: &str, during: Cost, after: Option<Cost>) {
+        let (round_trip_ms, megabytes) = (self.round_trip_ms, during.sent_bytes.mean / 1e6);
+        eprintln!("{name} at {round_trip_ms} ms: {:.2} s, {megabytes:.2} MB", during.seconds);
+        self.samples.push(Sample { name: name.into(), round_trip_ms, during, after });
+    }
+}
