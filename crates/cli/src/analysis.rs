@@ -278,7 +278,7 @@ impl Sent {
     fn advice(self) -> String {
         match self {
             Self::Nothing => String::new(),
-            Self::Request(job) => format!("; `ledgerline result {job}` waits on"),
+            Self::Request(job) => format!("; `ledgerline result {job}` waits on, if the log has taken the question"),
             Self::Cancellation(job) => {
                 format!(". The job's cancellation has been sent; `ledgerline result {job}` says how it ends")
             }
