@@ -59,6 +59,12 @@ blocks would cost none, but leaves no fallback just after a jump or a decree.
 
 A wrong guess: at first the second copy bound a node whose `pledge` was gone. The manual tells a volunteer to delete that file when a decree is given up.
 
+A pledge of bc11aa1 has neither checksum nor signature, so a second reader went through its fields. A node takes blocks by the pledge's height and vouches by its position, so either
+makes up for the other, and with a wrong `ended` it takes none. Only the decree's own era could free the node, by falling below the present one, which takes an earlier decree. It then also
+falls below `ended`, and is now refused. A test flips every bit. The copy was also written only with the next pledge, and is now written at the start.
+
+The blocks got [a copy too](bugs/C27-damaged-last-block.md).
+
 ## Found by reading the rest
 
 - If a trimmed book could not be opened again, later records went to the deleted file.

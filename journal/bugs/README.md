@@ -11,6 +11,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 ## Partly fixed
 
 - [D7, D11, D12. An odd trip among regular ones, a large upload's average pay, and the city of a city's tenth driver](D11-D12-what-editions-leave.md)
+- [C27. A damaged last block looks torn](C27-damaged-last-block.md)
 - [D13. Trips that were lost and sent again counted as new](D13-lost-trips-count-as-new.md)
 - [D14. Editions break the letter of P33, P35, P37 and P39](D14-editions-break-four-promises.md)
 - [H1. One standard question takes every node past 4 GB](H1-kept-sums.md)

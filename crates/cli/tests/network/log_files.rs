@@ -66,7 +66,9 @@ async fn a_node_that_has_lost_its_snapshot_does_not_cut_its_books_for_an_old_dec
     let file = |name| network.data(0).join("log").join(name);
     let starts = || fs::read_to_string(network.log(0)).unwrap().matches(r#""message":"started""#).count();
     let (book, earlier) = (fs::read(file("history-partition-0")).unwrap(), starts());
-    ["snapshot", "snapshot.copy", "blocks"].into_iter().for_each(|name| fs::write(file(name), "rot").unwrap());
+    ["snapshot", "snapshot.copy", "blocks", "blocks.copy"]
+        .into_iter()
+        .for_each(|name| fs::write(file(name), "rot").unwrap());
     // Its seat on the council would make the records again.
     fs::remove_dir_all(network.data(0).join("council")).unwrap();
     start(&network, &[0]);

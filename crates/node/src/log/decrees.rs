@@ -45,17 +45,17 @@ pub async fn pledge(node: Arc<Node>, Summon { decree, signatures }: Summon) -> O
     (now_ms() <= decree.restart.era.0.saturating_add(Decree::LIFE_MS)).then_some(())?;
     decree.is_signed(node.network(), current.state.roster().groups(), &signatures).then_some(())?;
     let (own, wanted) = (node.clone(), decree.clone());
-    blocking(move || bind(&own, wanted)).await?;
+    blocking(move || bind(&own.log, own.replica(), wanted)).await?;
     let is_start = |it: &State| (it.era(), it.position()) == (decree.restart.ended, decree.restart.position);
     timeout(ARRIVING, node.replica().until(|now| is_start(&now.state).then_some(()))).await.ok()?;
     Some(node.keys().signing.sign(&Pledge(&decree).digest(node.network())))
 }
 
-fn bind(node: &Node, decree: Decree) -> Option<()> {
-    let (writer, log) = (lock(&node.log.writer), &node.log);
+pub(super) fn bind(log: &Log, replica: &Replica, decree: Decree) -> Option<()> {
+    let writer = lock(&log.writer);
     if log.pledged.borrow().last() != Some(&decree) {
         let is_latest = log.pledged_era() < decree.restart.era;
-        let state = &node.replica().current().state;
+        let state = &replica.current().state;
         // It may have vouched for the blocks that wait behind a damaged one.
         let keeps_saved = state.era() < decree.restart.ended
             || writer.saved.iter().all(|certified| certified.block.header.height <= decree.from.height);
@@ -176,6 +176,12 @@ pub(super) fn obey(log: &Log, replica: &Replica) -> Result<(), FileError> {
     }
     let current = replica.current();
     log.pledged.send_modify(|pledged| pledged.retain(|decree| decree.restart.era > current.state.era()));
+    let pledged = log.pledged.borrow().clone();
+    if !pledged.is_empty() {
+        // This makes up for a copy that is damaged or missing. If it fails, the next start tries again.
+        let _writer = lock(&log.writer);
+        log.save_pledges(&pledged);
+    }
     let (ours, theirs) = (before.state.council().restarts(), current.state.council().restarts());
     if ours == theirs {
         return Ok(());
@@ -200,7 +206,12 @@ pub(super) fn read_pledges(home: &Dir) -> Result<Vec<Decree>, FileError> {
         // The plain copy is written first, and no damage adds a decree to it.
         Copies { plain: Some(plain), checked: Some(checked), .. } if plain.len() > checked.len() => Ok(plain),
         Copies { checked: Some(all), .. } => Ok(all),
-        Copies { plain: Some(all), .. } if !all.is_empty() => Ok(all),
+        // It has no checksum. One wrong field of its start is made up for by the others, but too early an era would void it.
+        Copies { plain: Some(all), .. }
+            if !all.is_empty() && all.iter().all(|it| it.restart.era > it.restart.ended) =>
+        {
+            Ok(all)
+        }
         _ => Err(FileError::at(&home.path().join(PLEDGE))(io::Error::other(
             "it is damaged, so this node cannot tell which decree it has promised to wait for; once the member groups \
              say that none is under way, put their last `decree` in this folder, and delete `pledge`",

@@ -42,10 +42,9 @@ use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, Decree, Item, Rules, Stat
 use tokio::sync::{Notify, Semaphore, watch};
 
 pub(crate) use self::decrees::{hear_decree, pledge};
-use self::frames::Frames;
 use self::histories::{Histories, Title};
 use self::marks::Marks;
-use self::saved::{BLOCKS, SNAPSHOT, SavedBlocks};
+use self::saved::{BlockFiles, SNAPSHOT, SavedBlocks};
 pub(crate) use self::serve::{serve_records, serve_secured, serve_unproved, serve_update};
 use self::snapshots::Candidates;
 use self::tail::Tail;
@@ -82,8 +81,7 @@ pub(crate) struct Log {
 }
 
 struct Writer {
-    /// The blocks since the snapshot on disk.
-    blocks: Frames,
+    blocks: BlockFiles,
     saved: SavedBlocks,
     candidates: Candidates,
 }
@@ -259,7 +257,7 @@ impl Log {
         }
         let later = Vec::from_iter(tail.after(secured).chain(writer.saved.iter()).cloned());
         drop(tail);
-        Frames::replace(&self.dir, BLOCKS, &later).map(|frames| writer.blocks = frames)
+        writer.blocks.replace(&self.dir, &later)
     }
 
     /// Takes note of how a write went that was to bring the disk level with the replica. The caller holds `writer`.

@@ -13,7 +13,7 @@ use super::copies::{self, Copies};
 use super::frames::{Frames, Unknown};
 
 pub const SNAPSHOT: &str = "snapshot";
-pub const BLOCKS: &str = "blocks";
+const BLOCKS: [&str; 2] = ["blocks", "blocks.copy"];
 
 /// The later of the snapshot's two copies, of those that are genuine.
 pub fn snapshot(dir: &Dir, replica: &Replica) -> Result<Option<Verified>> {
@@ -40,6 +40,27 @@ pub fn verify(snapshot: CertifiedSnapshot, path: &Path, replica: &Replica) -> Re
     }
 }
 
+/// The blocks since the snapshot on disk. They are written twice, since a damaged last one looks like one that a power cut tore.
+pub struct BlockFiles([Frames; 2]);
+
+impl BlockFiles {
+    pub fn append(&mut self, block: &CertifiedBlock) -> Result<()> {
+        self.0.iter_mut().try_for_each(|file| file.append(block))
+    }
+
+    /// Waits for the first file, which is enough for a power cut. The kernel writes the copy in its own time.
+    pub fn sync(&self) -> Result<()> {
+        self.0[0].sync()
+    }
+
+    pub fn replace(&mut self, dir: &Dir, blocks: &[CertifiedBlock]) -> Result<()> {
+        self.0
+            .iter_mut()
+            .zip(BLOCKS)
+            .try_for_each(|(file, name)| Frames::replace(dir, name, blocks).map(|it| *file = it))
+    }
+}
+
 /// The blocks from the disk that the replica has yet to reach, in order. Behind a damaged block or snapshot they wait until that is fetched.
 pub struct SavedBlocks {
     path: PathBuf,
@@ -48,12 +69,16 @@ pub struct SavedBlocks {
 }
 
 impl SavedBlocks {
-    pub fn read(dir: &Dir) -> Result<(Frames, Self)> {
-        let mut frames = Frames::open(dir, BLOCKS)?;
-        let mut blocks: Vec<CertifiedBlock> = frames.read_on()?;
-        blocks.extend(frames.search()?);
+    pub fn read(dir: &Dir) -> Result<(BlockFiles, Self)> {
+        let mut files = [Frames::open(dir, BLOCKS[0])?, Frames::open(dir, BLOCKS[1])?];
+        let mut blocks: Vec<CertifiedBlock> = Vec::new();
+        for file in &mut files {
+            blocks.extend(file.read_on()?);
+            blocks.extend(file.search()?);
+        }
         blocks.sort_by_key(|certified| certified.block.header.height);
-        Ok((frames, Self { path: dir.path().join(BLOCKS), blocks: blocks.into(), read_ms: now_ms() }))
+        blocks.dedup();
+        Ok((BlockFiles(files), Self { path: dir.path().join(BLOCKS[0]), blocks: blocks.into(), read_ms: now_ms() }))
     }
 
     /// Takes the block that the replica needs next, if that is here.

@@ -17,12 +17,13 @@ use tempfile::TempDir;
 
 use super::{NAME, TITLE, edit, fail_call, record};
 use crate::Folder;
-use crate::log::decrees::read_pledges;
+use crate::log::decrees::{bind, read_pledges};
 use crate::log::frames::Frames;
 use crate::log::{Log, copies};
 
 const SNAPSHOT: u64 = 2;
 const TIP: u64 = 6;
+const BLOCKS: [&str; 2] = ["blocks", "blocks.copy"];
 
 fn key(number: u8) -> PublicKey {
     SigningKey::new(&Seed([number; 32])).public()
@@ -148,7 +149,7 @@ fn a_snapshot_needs_no_second_copy_and_is_not_held_back_by_an_old_one() {
     fs::remove_file(node.file("snapshot.copy")).unwrap();
     assert_eq!(node.height(), TIP);
     fs::write(node.file("snapshot"), wire::encode(&node.snapshot(TIP))).unwrap();
-    fs::write(node.file("blocks"), []).unwrap();
+    BLOCKS.into_iter().for_each(|name| fs::write(node.file(name), []).unwrap());
     assert_eq!(node.height(), TIP);
 }
 
@@ -168,12 +169,45 @@ fn blocks_behind_a_damaged_one_wait_on_disk_until_it_is_fetched() {
     for harm in harms {
         let node = Stopped::new();
         let second = fs::read(node.file("blocks")).unwrap().len() / 4;
-        edit(&node.file("blocks"), |bytes| harm(&mut bytes[second..]));
+        BLOCKS.into_iter().for_each(|name| edit(&node.file(name), |bytes| harm(&mut bytes[second..])));
         assert_eq!(node.height(), 3);
         let (log, replica) = node.start().unwrap();
         log.take(&replica, node.update(4..=4)).unwrap();
         assert_eq!((replica.current().tip.height, node.height()), (TIP, TIP));
     }
+}
+
+#[test]
+fn the_last_block_outlasts_any_damage_to_one_file() {
+    let harms: [fn(&mut Vec<u8>); 4] = [
+        |bytes| *bytes.last_mut().unwrap() ^= 1,
+        |bytes| bytes.last_chunk_mut::<80>().unwrap().fill(0),
+        |bytes| bytes.truncate(bytes.len() - 1),
+        Vec::clear,
+    ];
+    let node = Stopped::new();
+    for (number, harm) in harms.into_iter().enumerate() {
+        for name in BLOCKS {
+            edit(&node.file(name), harm);
+            assert_eq!(node.height(), TIP, "harm {number} to {name}");
+        }
+    }
+}
+
+/// Whether a node pledges itself to a decree from some height, once a block is damaged in both files and it has started twice.
+fn pledges_itself(from: u64, damaged: u64) -> bool {
+    let node = Stopped::new();
+    let length = fs::read(node.file("blocks")).unwrap().len() / (TIP - SNAPSHOT) as usize;
+    let at = length * (damaged - SNAPSHOT - 1) as usize + 60;
+    BLOCKS.into_iter().for_each(|name| edit(&node.file(name), |bytes| bytes[at] ^= 1));
+    assert_eq!(node.height(), damaged - 1);
+    let (log, replica) = node.start().unwrap();
+    bind(&log, &replica, Decree { from: node.snapshot(from).checkpoint(), ..node.decree() }).is_some()
+}
+
+#[test]
+fn a_node_pledges_itself_to_no_decree_that_drops_the_blocks_behind_a_damaged_one() {
+    assert_eq!([3, TIP - 1, TIP].map(|from| pledges_itself(from, 4)), [false, false, true]);
 }
 
 #[test]
@@ -223,6 +257,35 @@ fn a_pledge_without_a_second_copy_binds_and_stops_the_node_if_it_is_damaged() {
 }
 
 #[test]
+fn no_flipped_bit_in_a_pledge_without_a_second_copy_lets_the_node_vouch_beyond_it() {
+    let node = Stopped::new();
+    let (home, mut decree) = (Dir::open(node.scratch.path()).unwrap(), node.decree());
+    (decree.restart.ended, decree.restart.era) = (Era(1_790_000_000_000), Era(1_800_000_000_000));
+    let (era, next) = (decree.restart.ended, Position(decree.restart.position.0 + 1));
+    let takes_more = |it: &Decree| it.restart.ended == era && it.from.height > decree.from.height;
+    let binds = |it: &Decree| it.restart.era > era && !(takes_more(it) && it.reaches(era, next));
+    home.replace("pledge", &wire::encode(&vec![&decree])).unwrap();
+    let file = home.file_to_write("pledge").unwrap();
+    for (at, byte) in (0..).zip(file.read().unwrap()) {
+        for bit in 0..8 {
+            file.write_at(at, &[byte ^ (1 << bit)]).unwrap();
+            assert!(read_pledges(&home).ok().is_none_or(|all| all.iter().any(binds)), "bit {bit} at {at}");
+        }
+        file.write_at(at, &[byte]).unwrap();
+    }
+}
+
+#[test]
+fn a_pledge_gets_its_second_copy_at_the_first_start() {
+    let node = Stopped::new();
+    let path = node.scratch.path().join("pledge");
+    fs::write(&path, wire::encode(&vec![node.decree()])).unwrap();
+    node.start().unwrap();
+    edit(&path, |bytes| bytes[5] ^= 1);
+    assert_eq!(*node.start().unwrap().0.pledged.borrow(), [node.decree()]);
+}
+
+#[test]
 fn what_a_later_release_wrote_stops_the_node_and_stays_as_it_is() {
     let later_state = |node: &Stopped| node.endorse(CertifiedSnapshot { bytes: vec![9], ..node.snapshot(TIP) });
     for case in 0..4 {
@@ -239,5 +302,16 @@ fn what_a_later_release_wrote_stops_the_node_and_stays_as_it_is() {
         let before = files();
         assert!(node.start().err().unwrap().to_string().contains("this program cannot read it"), "case {case}");
         assert!(files() == before, "case {case}");
+    }
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// C27.
+    #[test]
+    #[should_panic(expected = "it helps to drop a block that it had")]
+    fn a_node_pledges_itself_to_no_decree_that_drops_a_last_block_which_is_damaged_in_both_files() {
+        assert!(!pledges_itself(TIP - 1, TIP), "it helps to drop a block that it had");
     }
 }
