@@ -32,6 +32,19 @@ The same goes for a job that is overdue, since a member that is down does what o
 | An erasure waits for one more try | Otherwise t liars could keep a driver's withdrawn trips for a month. |
 | Memory is not reserved when a job begins | Not built. The planner's count is what was wrong when a member gave up midway, and it does nothing about one that crashes. |
 
+**A second reader** looked for what a postponed job can hold.
+
+| What | Found | Now |
+| --- | --- | --- |
+| The state's size | Only a few running jobs used to have progress, of up to 1 MB each. Hundreds of postponed ones could, outside any group's room. | They have 2 MB together. |
+| A lane | Analysts take turns, but forty tries cost one charge, and an analyst's old jobs go before its new ones. Six that stall for four hours a day would fill most of the heavy lane's time. | An analyst has two. |
+| An erasure | "One more try" came after a pause of a day, and then a queue with no deadline. | The pause ends at the draw, and the job is refused if it has no place in four hours. |
+| Its analyst | The bar said "queued", and `cancel` waited until its time ran out. | Both say what has happened, and Python warns. |
+| Versions, editions and budgets | Nothing: only waiting jobs count towards a version, and a try takes no charge. | |
+| A round with two values | Nothing, by reading: the version and the milestones stay, and the log takes each round once. A try at another home was not run. | |
+
+Liars can fill the first two limits, and the next job is then refused as it was before.
+
 **What is left.** The round is never published if no try succeeds in a month, if its messages are too long, if more than t honest members give the job up, or if its trips are lost. Liars with a driver's key can also withdraw a trip, and then need to spoil only the tries until the next draw and one after it.
 
 **Test.** `rules/postponing.rs`, whose first test was the expected failure, and the last of `network/memory.rs`.

@@ -109,12 +109,15 @@ impl Session {
     ) -> PyResult<(u64, String, String)> {
         let (job, client, (tell, headway)) = (parse(job)?, &self.client, watch::channel((0.0, None)));
         let (tell_hold, holds) = mpsc::channel();
+        let (tell_postponed, mut postponed) = (tell_hold.clone(), Some(ledgerline_client::Holdup::Postponed));
         let answering = async {
             let question: Question = client.question(job).await.ok_or_else(|| bad_input("no job has this name"))?;
             let version = client.admission(job).await.map_err(refused)?;
             let note = |headway| {
                 if let Headway::Running { done, left } = headway {
                     tell.send_replace((done, left.as_ref().map(Duration::as_secs_f64)));
+                } else if let Some(reason) = postponed.take_if(|_| headway == Headway::Postponed) {
+                    _ = tell_postponed.send(reason.to_string());
                 }
             };
             let answer = client.answer_on(job, version, &question, note).await.map_err(refused)?;

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
-use ledgerline_client::Headway;
+use ledgerline_client::{Headway, Holdup};
 use ledgerline_ledger::JobId;
 use serde_json::{Value, json};
 
@@ -60,6 +60,10 @@ impl Waiting {
                 self.bar.set_message(format!("queued; {ahead} older jobs like it are open"));
                 line["ahead"] = json!(ahead);
             }
+            Headway::Postponed => {
+                self.bar.set_message("postponed");
+                line["postponed"] = json!(Holdup::Postponed.to_string());
+            }
             Headway::Waiting(backlog) => {
                 self.bar.set_message(backlog.to_string());
                 line["waiting_for"] = json!({"partition": backlog.partition.0, "batches_to_come": backlog.to_come});
@@ -71,9 +75,12 @@ impl Waiting {
                 (line["done"], line["seconds_left"]) = (json!(done), json!(left.as_ref().map(Duration::as_secs)));
             }
         }
-        let now = json!([line["ahead"], line["waiting_for"], line["done"]]);
+        let now = json!([line["ahead"], line["waiting_for"], line["done"], line["postponed"]]);
         if self.shown.replace(now.clone()) != Some(now) {
             self.output.record(&line);
+            if headway == Headway::Postponed {
+                self.bar.suspend(|| self.output.say(format!("Job {} is postponed: {}.", self.job, Holdup::Postponed)));
+            }
         }
     }
 }

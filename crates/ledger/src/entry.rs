@@ -279,7 +279,10 @@ pub enum Rejection {
     Barred(Abort),
     #[error("only a standard question may name a version; one that is approved gets an edition of its own")]
     NotStandard,
-    #[error("the job's home is opening a round, and the log must first have what comes of that")]
+    #[error(
+        "the job's home is opening a round, and the log must first have what comes of that; if the round fails, \
+         it is tried again for up to a month, and other jobs go on meanwhile"
+    )]
     BeingOpened,
     #[error("the member group has as many nodes, analysts and withdrawn vouches as one may have")]
     NoRoomForKeys,

@@ -584,6 +584,16 @@ impl Jobs {
         self.fill_places(present);
     }
 
+    /// Ends the pauses of the postponed jobs that an erasure waits for. One that gets no place in the time of a run is refused.
+    pub(crate) fn hasten(&mut self, now: Moment, is_barred: impl Fn(Version) -> bool) {
+        let is_awaited =
+            |job: &&mut Job| job.postponed_until_ms().is_some() && job.stage.version().is_some_and(&is_barred);
+        for job in self.open.iter_mut().filter(is_awaited) {
+            job.began_ms = job.began_ms.min(now.time_ms);
+            job.deadline_ms.get_or_insert(now.time_ms + LEAST_RUN_MS);
+        }
+    }
+
     /// Takes note that something of a version has been opened, so that it can be asked about again.
     pub(crate) fn keep(&mut self, version: Position) {
         self.versions.keep(version);

@@ -22,6 +22,8 @@ pub enum Headway {
         /// How many older jobs of its lane are running or queued.
         ahead: usize,
     },
+    /// It waits for another try. [`crate::Holdup::Postponed`] says why.
+    Postponed,
     /// It has begun, and cannot go on until some trips have reached their committee.
     Waiting(Backlog),
     /// It is being worked on.
@@ -76,7 +78,8 @@ impl Client {
                 let begun =
                     self.replica().until(|current| current.state.jobs().get(&id).is_some_and(runs).then_some(()));
                 if let (Err(_), Some(job)) = (timeout(Watch::WAIT, begun).await, job) {
-                    report(Headway::Queued { ahead: ahead_of(&current, job) });
+                    let queued = Headway::Queued { ahead: ahead_of(&current, job) };
+                    report(job.postponed_until_ms().map_or(queued, |_| Headway::Postponed));
                 }
                 continue;
             };

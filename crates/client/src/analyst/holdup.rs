@@ -58,7 +58,9 @@ pub enum Holdup {
     #[error("it is queued behind other jobs")]
     Queue,
     #[error(
-        "it failed while a round was being opened, and is tried again for up to a month, until that round is published"
+        "it failed while a part of its answer was being opened, so some members may have seen that part. It is tried again for \
+         up to a month, until that part is published, and cannot be cancelled meanwhile. It may still be refused then. Other jobs \
+         go on, so ask again, and with a smaller question if you can"
     )]
     Postponed,
     #[error("it has yet to pass the sums test")]

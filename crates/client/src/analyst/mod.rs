@@ -120,6 +120,7 @@ impl Client {
 
     /// Gives up one of the analyst's open jobs. [`Rejection::Repeated`] means that it has ended otherwise than by this analyst's wish.
     /// This waits for any round that is being opened, which may be the job's last, and until no decree can open the job again.
+    /// It does not wait for a job that is postponed, and fails with [`Rejection::BeingOpened`].
     pub async fn cancel(&self, analyst: &SigningKey, job: JobId) -> Result<(), Rejection> {
         self.cancel_telling(analyst, job, drop).await
     }
@@ -133,12 +134,14 @@ impl Client {
     ) -> Result<(), Rejection> {
         let entry = Entry::Cancel(Signed::new(self.network(), analyst, Cancellation(job)));
         let is_opening = |now: &Snapshot| now.state.jobs().get(&job).is_some_and(ledger::Job::is_being_opened);
+        let is_postponed =
+            |now: &Snapshot| now.state.jobs().get(&job).and_then(ledger::Job::postponed_until_ms).is_some();
         loop {
             let era = self.replica().current().state.era();
             let is_cancelled = match self.submit(&entry).await {
                 Ok(_) => true,
-                Err(Rejection::BeingOpened) => {
-                    self.replica().until(|now| (!is_opening(now)).then_some(())).await;
+                Err(Rejection::BeingOpened) if !is_postponed(&self.replica().current()) => {
+                    self.replica().until(|now| (!is_opening(now) || is_postponed(now)).then_some(())).await;
                     continue;
                 }
                 Err(Rejection::Repeated) => match self.recent_ending(job, era).await {

@@ -82,6 +82,7 @@ impl State {
         self.exclusions = exclusions.into();
         self.recount_contributors(network);
         self.stop_barred_jobs();
+        Arc::make_mut(&mut self.jobs).hasten(now, |version| self.exclusions.bars(version.position, true).is_some());
     }
 
     pub(super) fn stop_barred_jobs(&mut self) {

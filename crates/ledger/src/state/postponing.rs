@@ -14,13 +14,22 @@ const SHORTEST_PAUSE_MS: u64 = 60_000;
 const LONGEST_PAUSE_MS: u64 = DAY_MS;
 /// No pause begins later than this after the first.
 const PATIENCE_MS: u64 = 30 * DAY_MS;
+/// Each try takes one of its analyst's turns, for hours at worst, and is not charged for.
+const MOST_OF_AN_ANALYST: usize = 2;
+/// What such jobs have opened so far stays in the state, and no group's room counts it.
+const MOST_PROGRESS_BYTES: usize = 2 << 20;
 
 impl State {
     /// Postpones a job that is due to be refused, if it should be. Says whether it did.
     pub(super) fn postpone(&mut self, network: &Network, now: Moment, id: JobId) -> bool {
         let first_ms = self.extension.postponed.get(&id).copied().unwrap_or(now.time_ms);
         let waited_ms = now.time_ms - first_ms;
-        let is_owed = |job: &Job| job.is_being_opened() && job.abort(now).is_some() && !self.is_hopeless(job);
+        let is_owed = |job: &Job| {
+            job.is_being_opened()
+                && job.abort(now).is_some()
+                && !self.is_hopeless(job)
+                && self.has_room_to_postpone(job)
+        };
         if self.rules() < Rules(2) || waited_ms >= PATIENCE_MS || !self.jobs.get(&id).is_some_and(is_owed) {
             return false;
         }
@@ -29,6 +38,12 @@ impl State {
         let present = self.present(network, now);
         Arc::make_mut(&mut self.jobs).postpone(&id, until_ms, present);
         true
+    }
+
+    fn has_room_to_postpone(&self, job: &Job) -> bool {
+        let others = || self.extension.postponed.keys().filter(|&&id| id != job.id).filter_map(|id| self.jobs.get(id));
+        others().filter(|other| other.analyst == job.analyst).count() < MOST_OF_AN_ANALYST
+            && others().chain([job]).map(|it| it.progress.len()).sum::<usize>() <= MOST_PROGRESS_BYTES
     }
 
     /// Messages are as long at one member as at the next. Any other hindrance may pass.

@@ -100,3 +100,47 @@ fn messages_that_are_too_long_end_a_job_only_if_all_who_gave_it_up_say_so() {
         assert_eq!(pass(&mut log, 30_000).len(), refusals);
     }
 }
+
+#[test]
+fn an_analyst_has_only_two_jobs_postponed_at_once() {
+    let mut log = Log::founded(4, 0);
+    let fail = |()| {
+        seen_by_liars_alone(&mut log);
+        pass(&mut log, 30_000).len()
+    };
+    assert_eq!([(); 3].map(fail), [0, 0, 1]);
+}
+
+#[test]
+fn what_postponed_jobs_have_opened_does_not_fill_the_state() {
+    let mut log = Log::founded(4, 0);
+    let refusals = [1, 2, 3].map(|analyst| {
+        log.apply(&Entry::Analyst(log.vouch(0, key("analyst", analyst).public(), Role::Analyst))).unwrap();
+        let job = ask(&mut log, analyst, HEAVY).unwrap();
+        open(&mut log, job, 0).unwrap();
+        let milestone = Milestone { job, round: 0, progress: vec![7; 900_000] };
+        log.apply(&Entry::Milestone(log.attest(FIRST, &[0, 1], milestone))).unwrap();
+        open(&mut log, job, 1).unwrap();
+        [0, 1].into_iter().for_each(|seat| give_up(&mut log, job, seat).unwrap());
+        pass(&mut log, 30_000).len()
+    });
+    assert_eq!(refusals, [0, 0, 1]);
+}
+
+#[test]
+fn a_postponed_job_that_gets_no_turn_does_not_hold_an_erasure_up() {
+    let mut log = Log::founded(4, 0);
+    let saved = log.save(0..1, &[0, 1, 2, 3]);
+    let job = seen_by_liars_alone(&mut log);
+    assert_eq!(pass(&mut log, 30_000), []);
+    withdraw(&mut log, 0, saved);
+    // These have a version without the trips, and their turns come first.
+    for analyst in 1..9 {
+        log.apply(&Entry::Analyst(log.vouch(0, key("analyst", analyst).public(), Role::Analyst))).unwrap();
+        ask(&mut log, analyst, HEAVY).unwrap();
+    }
+    log.epochs(Some(0..4));
+    assert!(pass(&mut log, 4 * HOUR_MS).iter().any(|refused| refused.0 == job));
+    log.epochs(Some(0..4));
+    assert!(log.state.exclusions().is_erased(log.first().tenure, &driver(0), saved));
+}
