@@ -63,6 +63,24 @@ Traps, all found by reading:
 - With public records unguarded, the fourth case came back: a hole in the open volume made every later answer unprovable. So recent volumes are amended too, and a node that
   is bound to a decree goes to its start without them. A blank destroys an answer, so there a member signs only for exactly its own gaps.
 
+## A batch that awaits its salvage is not lost
+
+A stand-in names no sharing, so after an amendment each member's audit says that it lacks the batch. At first the manual only warned of that. In `rules/salvaging.rs` the log then took
+a plain petition for such a batch, and by the code a job's refusal would have advised one after 10 s. A salvage of a whole partition on narrow links takes far longer.
+
+The state now lists the batches that had t+1 holders when an amendment bore on them, until each is shared anew or given up. Both halves of a split inherit the list. The command and the log ask one function what is lost.
+For that the amendment itself now says which records it replaces, which only the call between members did.
+
+| Option | Why not |
+| --- | --- |
+| Set `decreed_after`, as for heirs | I expected to reuse it. But it guards only a job's refusal, and not the petition. It also stops splits, and keeps the search for heirs open. Only the job's patience is shared. |
+| Ask the members in the command | They answer only fellows, t liars and one holder could block a true loss, and the log would still take the petition. |
+| Refuse every petition until the next handoff | A batch that is gone stops that handoff. |
+| Let the list lapse after a time | One batch can take an hour, and a timeout would decide that trips are lost. `--unrescued` already is the groups' word that rescues keep failing. |
+| List every batch at any amendment | A later, true loss would need `--unrescued` for no reason. It is so only for a lost re-sharing, whose batches nobody knows. |
+
+After a decree, a plain petition can still give up batches that heirs might yet bring. No refusal advises it ([C26](bugs/C26-lost-too-soon.md)).
+
 ## What it costs
 
 Each batch and each re-sharing takes a sync of one book and of its folder at every member. I did not measure that by itself, since the machine was overloaded throughout.

@@ -237,10 +237,10 @@ impl Uploads {
         let current = client.ready().await;
         let partition = current.state.partition(id).map_err(Failure::bad_input)?;
         let needed = if unrescued { partition.committee.quorum() } else { partition.committee.t() + 1 };
-        let (now, roster) = (Outage::in_state(&current.state, needed), current.state.roster());
+        let now = Outage::in_state(&current.state, needed);
         let (outage, batches) = match files::read::<Resolved<Target>>(petition).map(|earlier| earlier.resolution) {
             Ok(Target::Lost { partition, outage, batches }) if partition == id => (outage, batches),
-            _ => (now, partition.scarce_throughout(now, roster)),
+            _ => (now, current.state.lost_throughout(partition, now)),
         };
         if outage.needed > now.needed {
             return Err(Failure::BadInput(format!("{} is a petition with --unrescued", petition.display())));
@@ -252,7 +252,7 @@ impl Uploads {
         };
         let current = client.replica().until(reached).await;
         let partition = current.state.partition(id).map_err(Failure::bad_input)?;
-        let scarce = |outage| partition.scarce_throughout(outage, current.state.roster());
+        let scarce = |outage| current.state.lost_throughout(partition, outage);
         if petition.exists() && partition.has_given_up(&batches) {
             if !scarce(Outage::in_state(&current.state, needed)).is_empty() {
                 return Err(Failure::Refused(format!(
@@ -260,8 +260,14 @@ impl Uploads {
                 )));
             }
         } else if batches.is_empty() || !batches.without(&scarce(outage)).is_empty() {
-            let advice =
-                if petition.exists() { " since this petition was begun; begin another if they are now" } else { "" };
+            let in_doubt = partition.in_doubt(current.state.roster());
+            let advice = if !unrescued && current.state.salvaging(id).meets(&in_doubt) {
+                ": some have only lost their records, and wait to be salvaged"
+            } else if petition.exists() {
+                " since this petition was begun; begin another if they are now"
+            } else {
+                ""
+            };
             return Err(Failure::Refused(format!(
                 "the log does not show those batches of partition {id} to be lost{advice}"
             )));

@@ -18,9 +18,4 @@ pub struct StandIns {
 
 /// Asks a fellow member to work an amendment out for itself, and to sign it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Amend {
-    /// What is to be signed.
-    pub amendment: Amendment,
-    /// The records that it has stand-ins for.
-    pub replaced: Ranges,
-}
+pub struct Amend(pub Amendment);

@@ -25,6 +25,8 @@ pub struct Amendment {
     pub before: Accumulator,
     /// The same with the stand-ins.
     pub after: Accumulator,
+    /// The records that those stand in for.
+    pub replaced: Ranges,
 }
 
 impl Statement for Amendment {

@@ -32,7 +32,7 @@ impl Partition {
     }
 
     /// Those that have been scarce all through an outage.
-    pub fn scarce_throughout(&self, outage: Outage, roster: &Roster) -> Ranges {
+    pub(crate) fn scarce_throughout(&self, outage: Outage, roster: &Roster) -> Ranges {
         let needed = self.committee.quorum().min(outage.needed as usize);
         self.scarce_since(outage.position, needed, |committee| roster.serving_since(outage.muster, committee))
     }
@@ -55,13 +55,13 @@ impl Partition {
         batches.is_tidy_below(self.extent.batches) && !batches.is_empty() && batches.without(&self.lost).is_empty()
     }
 
-    /// Gives up some batches, so that nobody lacks them any more. Returns a position that none of them was saved before.
+    /// Gives up some of the batches that are `lost`, so that nobody lacks them any more. Returns a position that none of them was saved before.
     ///
     /// With t liars among them, 2t holders may be unable to rescue a batch. So it is the groups who judge, below a quorum.
-    pub(crate) fn give_up(&mut self, roster: &Roster, outage: Outage, batches: &Ranges) -> Result<Position, Rejection> {
+    pub(crate) fn give_up(&mut self, lost: &Ranges, batches: &Ranges) -> Result<Position, Rejection> {
         let is_tidy = batches.is_tidy_below(self.extent.batches) && !batches.is_empty();
         let first_saved = self.first_saved.filter(|_| is_tidy).ok_or(Rejection::Malformed)?;
-        if !batches.without(&self.scarce_throughout(outage, roster)).is_empty() {
+        if !batches.without(lost).is_empty() {
             return Err(Rejection::NotLost);
         }
         self.lost.add(batches);

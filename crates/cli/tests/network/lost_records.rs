@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_cli::local::folders;
 use ledgerline_lab::misleading::Falsifier;
-use ledgerline_ledger::{PartitionId, Ranges};
+use ledgerline_ledger::{Outage, PartitionId, Ranges};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -86,6 +86,10 @@ async fn a_record_that_every_disk_has_lost_costs_no_batch() {
         let state = &client.replica().current().state;
         let in_doubt = state.partitions().next().map(|it| it.in_doubt(state.roster())).unwrap_or_default();
         assert_eq!(in_doubt.without(&(1..2).into()), Ranges::default(), "other batches count as lost");
+        for partition in state.partitions().filter(|it| it.holders_of(1).count() < 2) {
+            let lost = state.lost_throughout(partition, Outage::in_state(state, 2));
+            assert!(lost.is_empty(), "the groups could give up a sound batch");
+        }
         query.try_wait().unwrap().is_some()
     });
     await_full_strength(&network);

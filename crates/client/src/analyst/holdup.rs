@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
-use ledgerline_ledger::{JobId, Partition, PartitionId, Ranges, Seats, Snapshot, Stage};
+use ledgerline_ledger::{JobId, Partition, PartitionId, Ranges, Seats, Snapshot, Stage, State};
 use tokio::time::sleep;
 
 use super::Backlog;
@@ -79,6 +79,8 @@ pub enum Outlook {
          `accept-term` in the nodes' logs"
     )]
     Decreed,
+    #[error("but it counts no holder of trips that wait to be salvaged after their records were lost; ask again later")]
+    Salvaging,
     #[error("that may be enough, though no rescue has brought anything for minutes; ask again later")]
     Rescuable,
     #[error("ask again when more are back, or when the member groups have excluded them as lost")]
@@ -128,7 +130,9 @@ impl Client {
     /// Finds a partition whose trips have so few holders that answer that they cannot even be rescued.
     pub async fn stranded(&self) -> Option<Holdup> {
         let current = self.replica().current();
-        for partitions in Vec::from_iter(current.state.partitions().filter(|it| is_known(it))).chunks(AT_ONCE) {
+        for partitions in
+            Vec::from_iter(current.state.partitions().filter(|it| is_known(&current.state, it))).chunks(AT_ONCE)
+        {
             let counts = join_all(partitions.iter().map(|it| self.count_holders(it.id, it.committee.t() + 1))).await;
             if let Some((stranded, is_sure)) = counts.into_iter().flatten().max_by_key(|count| count.1) {
                 return is_sure.then_some(stranded);
@@ -139,7 +143,10 @@ impl Client {
 
     /// Waits until some trips have been out of reach for so long that a job should be refused. A shorter outage only delays it.
     pub async fn outage(&self) -> Holdup {
-        let is_known = |id| self.replica().current().state.partition(id).is_ok_and(is_known);
+        let is_known = |id| {
+            let state = &self.replica().current().state;
+            state.partition(id).is_ok_and(|it| is_known(state, it))
+        };
         let patience = async |id| if is_known(id) { sleep(OUTAGE).await } else { self.fruitless(id).await };
         tokio::select! {
             stranded = self.lasting(patience, |it| it.t() + 1) => stranded,
@@ -213,20 +220,22 @@ impl Client {
         let ids = BTreeSet::from_iter(partition.custodies().flat_map(|it| &it.committee.members).map(|it| it.id));
         let probe = |id| async move { self.probe(id, SILENCE).await.map(|_| id) };
         let (mut probes, mut answering) = (FuturesUnordered::from_iter(ids.into_iter().map(probe)), BTreeSet::new());
-        let holding = loop {
+        let (holding, batches) = loop {
             let present =
                 |it: &Committee| (0..it.n()).filter(|&seat| answering.contains(&it.members[seat].id)).collect();
-            let (holding, _) = shortage(partition, needed, present)?;
+            let short = shortage(partition, needed, present)?;
             match probes.next().await {
                 Some(answer) => answering.extend(answer),
-                None => break holding,
+                None => break short,
             }
         };
         let (after, needed) = (self.replica().current(), partition.committee.t() + 1);
         let outlook = if !was_fresh {
             Outlook::Unheard
-        } else if !is_known(partition) {
+        } else if partition.decreed_after().is_some() {
             Outlook::Decreed
+        } else if before.state.salvaging(id).meets(&batches) {
+            Outlook::Salvaging
         } else if holding >= needed {
             Outlook::Rescuable
         } else {
@@ -242,9 +251,9 @@ impl Client {
     }
 }
 
-/// Whether the log knows who has a partition's trips. After a decree, members may have sharings that it has never named.
-fn is_known(partition: &Partition) -> bool {
-    partition.decreed_after().is_none()
+/// Whether the log knows who has a partition's trips. After a decree or an amendment, members may have sharings that it does not name.
+fn is_known(state: &State, partition: &Partition) -> bool {
+    partition.decreed_after().is_none() && !state.salvaging(partition.id).meets(&partition.in_doubt(state.roster()))
 }
 
 /// The batches of a partition that no committee has `needed` holders of, among those `present`, and the fewest that any has.

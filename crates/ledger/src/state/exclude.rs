@@ -31,12 +31,14 @@ impl State {
                 if is_in_force {
                     return Err(Rejection::Repeated);
                 }
-                let (roster, groups) = (self.roster.clone(), self.roster.groups());
+                let groups = self.roster.groups();
                 groups.check_signers(network, resolved, groups.majority(network))?;
                 match &resolved.resolution {
                     Target::Driver(driver) => Arc::make_mut(&mut self.exclusions).revoke(now, *driver),
                     Target::Lost { partition, outage, batches } => {
-                        let first_saved = self.partition_mut(*partition)?.give_up(&roster, *outage, batches)?;
+                        let lost = self.lost_throughout(self.partition(*partition)?, *outage);
+                        let first_saved = self.partition_mut(*partition)?.give_up(&lost, batches)?;
+                        self.end_salvage(*partition, batches);
                         Arc::make_mut(&mut self.exclusions).lose(at, *partition, batches.clone(), first_saved);
                         Arc::make_mut(&mut self.jobs).forgo_openings(first_saved);
                     }

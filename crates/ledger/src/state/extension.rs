@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::records::Unconfirmed;
-use crate::{JobId, Position, Rules};
+use crate::{JobId, PartitionId, Position, Ranges, Rules};
 
 /// Under rules 1 every field but the first must keep its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,6 +20,8 @@ pub(crate) struct Extension {
     /// Those that a member has given up for a reason that need not hold for others.
     pub hindered: BTreeSet<JobId>,
     pub unconfirmed: Arc<Unconfirmed>,
+    /// The batches that [await a salvage](crate::State::salvaging), for each partition that has any.
+    pub salvaging: Arc<BTreeMap<PartitionId, Ranges>>,
 }
 
 impl Extension {

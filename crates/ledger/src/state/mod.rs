@@ -9,6 +9,7 @@ mod holding;
 mod mustering;
 mod postponing;
 mod records;
+mod salvaging;
 mod upgrade;
 
 use std::sync::Arc;

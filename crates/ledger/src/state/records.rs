@@ -11,8 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
 use crate::{
-    Accumulator, Amendment, Attested, Custody, Entry, Filed, Handover, History, Moment, Network, Partition, Record,
-    Rejection, Resharing,
+    Accumulator, Amendment, Attested, Custody, Entry, Event, Filed, Handover, History, Moment, Network, Partition,
+    Record, Rejection, Resharing,
 };
 
 /// The last records of each history, with their times by the log's clock. A history is listed from its committee's first
@@ -47,20 +47,24 @@ impl State {
     }
 
     pub(super) fn amend(&mut self, network: &Network, attested: &Attested<Amendment>) -> Result<(), Rejection> {
-        let Amendment { history, tenure, ref before, ref after } = attested.statement;
+        let Amendment { history, tenure, ref before, ref after, ref replaced } = attested.statement;
         let signers = self.amenders(history).into_iter().find(|it| it.tenure == tenure).ok_or(Rejection::NotAMember)?;
         attested.verify(network, &signers.committee, Amendment::quorum(signers, &self.roster))?;
         if self.history(history)? == after {
             return Err(Rejection::Repeated);
         } else if self.history(history)? != before {
             return Err(Rejection::Outdated);
-        } else if !after.has_shape_of(before) {
+        } else if !after.has_shape_of(before) || !replaced.is_tidy_below(before.count()) {
             return Err(Rejection::Malformed);
         }
         self.history_mut(history)?.clone_from(after);
         // Other nodes' spare copies go on from these, and the old ones may commit to a record that is gone.
         if let History::Partition(id) = history {
             self.partition_mut(id)?.custodies_mut().for_each(|custody| custody.drawn_after.clone_from(after));
+            self.begin_salvage(id, replaced);
+        } else if let History::Custody(id, _) = history {
+            // Only the lost records said which batches they were of.
+            self.begin_salvage(id, &(0..u64::MAX).into());
         }
         Ok(())
     }
@@ -90,6 +94,9 @@ impl State {
         }
         if let Some(Filed { history, record, .. }) = filed.filter(|it| it.history.partition().is_some()) {
             self.unconfirmed_mut().entry(*history).or_default().push((now.time_ms, record.clone().into()));
+            if let Event::Reshared { resharing, taken, .. } = &record.event {
+                self.end_salvage(resharing.partition, taken);
+            }
         }
     }
 
@@ -102,6 +109,7 @@ impl State {
     pub(super) fn fork_unconfirmed(&mut self, before: usize) {
         for upper in self.partitions.clone().iter().skip(before) {
             let Some(whole) = upper.forebear else { continue };
+            self.fork_salvage(whole.partition, upper.id);
             let resharings = History::Custody(whole.partition, whole.tenure);
             for (from, to) in [
                 (History::Partition(whole.partition), History::Partition(upper.id)),

@@ -32,7 +32,7 @@ pub fn withdraw(log: &mut Log, driver: u32, from: Position) -> Position {
     log.apply(&withdrawal(log, driver, driver, from)).unwrap()
 }
 
-fn exclude(log: &mut Log, target: Target, groups: u32) -> Result<Position, Rejection> {
+pub fn exclude(log: &mut Log, target: Target, groups: u32) -> Result<Position, Rejection> {
     let sign = |resolved: Resolved<_>, group| resolved.signed_by(&log.network, &key("group", group));
     log.apply(&(0..groups).fold(Resolved::new(target), sign).into())
 }
@@ -60,7 +60,7 @@ pub fn is_excluded(log: &Log, index: u32, saved: Position) -> bool {
 }
 
 /// Has some members say that they have lost some batches.
-fn lose(log: &mut Log, seats: &[u8], missing: Ranges) {
+pub fn lose(log: &mut Log, seats: &[u8], missing: Ranges) {
     for &seat in seats {
         let (tenure, as_of, batches) = (log.first().tenure, log.state.position(), log.first().extent.batches);
         let claim = Holding { partition: FIRST, tenure, as_of, batches, missing: missing.clone() };
@@ -69,7 +69,7 @@ fn lose(log: &mut Log, seats: &[u8], missing: Ranges) {
 }
 
 /// A petition that is begun now, for batches with fewer holders than `needed`.
-fn lost(log: &Log, needed: usize, batches: std::ops::Range<u64>) -> Target {
+pub fn lost(log: &Log, needed: usize, batches: std::ops::Range<u64>) -> Target {
     Target::Lost { partition: FIRST, outage: Outage::in_state(&log.state, needed), batches: batches.into() }
 }
 

@@ -15,6 +15,7 @@ mod postponing;
 mod records;
 mod replay;
 mod resolutions;
+mod salvaging;
 mod schedule;
 mod snapshots;
 mod splits;

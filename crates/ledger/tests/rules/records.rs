@@ -89,14 +89,15 @@ fn a_stand_in_is_good_for_the_halves_of_the_partition_that_made_it_and_not_for_i
     assert!(!whole.omits_some_of(upper) && lower.omits_some_of(upper) && !lower.omits_some_of(log.first().range));
 }
 
-fn other_history(leaves: u64) -> Accumulator {
+pub fn other_history(leaves: u64) -> Accumulator {
     let mut tree = Tree::default();
     (0..leaves).for_each(|leaf| tree.push(Digest::of("leaf", &leaf)));
     tree.accumulator(leaves).unwrap()
 }
 
 fn amendment(log: &Log, seats: &[u8], after: Accumulator) -> Entry {
-    let amendment = Amendment { history: BATCHES, tenure: 0, before: log.first().history.clone(), after };
+    let (before, replaced) = (log.first().history.clone(), (0..1).into());
+    let amendment = Amendment { history: BATCHES, tenure: 0, before, after, replaced };
     Entry::Amendment(log.signed(FIRST, 0, seats, amendment))
 }
 
@@ -138,7 +139,8 @@ fn no_committee_amends_anothers_resharings_nor_a_volume_that_is_not_begun() {
     log.carry_in(FIRST, 1, 0, ALL);
     for history in [History::Custody(FIRST, 1), History::Public(0)] {
         let before = log.state.history(history).cloned().unwrap_or_default();
-        let amendment = log.signed(FIRST, 0, ALL, Amendment { history, tenure: 0, before, after: other_history(1) });
+        let (after, replaced) = (other_history(1), (0..1).into());
+        let amendment = log.signed(FIRST, 0, ALL, Amendment { history, tenure: 0, before, after, replaced });
         assert_eq!(log.apply(&Entry::Amendment(amendment)), Err(Rejection::NotAMember));
     }
 }

@@ -177,8 +177,8 @@ impl Amending {
         for replaced in choices {
             let Some(amended) = self.amended(current, history, &replaced).await else { continue };
             let amendment =
-                Amendment { history, tenure: own.tenure, before: before.clone(), after: amended.accumulator };
-            if let Some(attested) = self.gather(&own.committee, quorum, Amend { amendment, replaced }).await {
+                Amendment { history, tenure: own.tenure, before: before.clone(), after: amended.accumulator, replaced };
+            if let Some(attested) = self.gather(&own.committee, quorum, Amend(amendment)).await {
                 return self.node.submit(&Entry::Amendment(attested)).await.ok().map(drop);
             }
         }
@@ -186,8 +186,8 @@ impl Amending {
     }
 
     async fn gather(&self, committee: &Committee, quorum: usize, call: Amend) -> Option<Attested<Amendment>> {
-        let digest = call.amendment.digest(self.node.network());
-        let mut attested = Attested { statement: call.amendment.clone(), signatures: Vec::new() };
+        let digest = call.0.digest(self.node.network());
+        let mut attested = Attested { statement: call.0.clone(), signatures: Vec::new() };
         let mut replies = self.ask_all(committee.members.iter().map(|member| member.id).collect(), call);
         while attested.signatures.len() < quorum {
             if let (member, Some(Some(signature))) = replies.next().await?
@@ -200,14 +200,13 @@ impl Amending {
     }
 
     /// Signs an amendment if this member is stalled too, and comes to the same history.
-    pub async fn sign(&self, caller: PublicKey, Amend { amendment, replaced }: Amend) -> Option<Signature> {
-        let (history, current) = (amendment.history, self.node.replica().current());
+    pub async fn sign(&self, caller: PublicKey, Amend(amendment): Amend) -> Option<Signature> {
+        let (history, replaced, current) = (amendment.history, &amendment.replaced, self.node.replica().current());
         let custody = current.state.amenders(history).into_iter().find(|it| it.tenure == amendment.tenure)?;
         custody.committee.seat_of(&caller)?;
         let before = current.state.history(history).ok().filter(|&it| *it == amendment.before)?;
         replaced.is_tidy_below(before.count()).then_some(())?;
-        let amended =
-            self.amended(&current, history, &replaced).await.filter(|it| it.accumulator == amendment.after)?;
+        let amended = self.amended(&current, history, replaced).await.filter(|it| it.accumulator == amendment.after)?;
         lock(&self.wants).get_mut(&history)?.signed = Some(amended.into());
         Some(self.node.keys().signing.sign(&amendment.digest(self.node.network())))
     }
