@@ -34,6 +34,11 @@ Commonware's deadlines and rate limits are `SystemTime`s, so after a step back o
 is the date at the process's start plus monotonic time. Members' steady clocks may then differ by any amount, so the handshake alone is given the real date.
 Widening the handshake's window instead would have been shorter, but gives up its guard against replay.
 
+## The voter's panic
+
+One caught panic of the voter had been seen near an injected disk error. It was not reproduced. Single failed reads, writes, syncs and opens of the council's files stopped a seat 146 times on bc11aa1 and 171 times
+after these changes, most of them on networks with epochs of 20 s, and no log had a panic.
+
 ## Smaller mismatches, found by reading
 
 - `MemoryHigh` is now a limit like `MemoryMax`.
