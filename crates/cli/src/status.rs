@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use ledgerline_client::wire::{self, Inventory, Stocked};
-use ledgerline_client::{Backlog, Client, age, is_fresh};
+use ledgerline_client::{Backlog, Client, Holdup, age, is_fresh};
 use ledgerline_ledger::{Custody, Partition, Roster, Rules, Seats, Snapshot};
 use serde_json::{Value, json};
 
@@ -52,11 +52,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     output.say(format!("{nodes} nodes, {} of them on the council; {jobs} jobs open", council.len()));
     state.partitions().filter_map(Backlog::of).for_each(|backlog| output.say(format!("Jobs wait: {backlog}")));
     if state.rules() < Rules::CURRENT {
-        output.say(format!(
-            "Saving and jobs wait: the log has rules {}, and the nodes have rules {}. See `ledgerline group upgrade`.",
-            state.rules(),
-            Rules::CURRENT
-        ));
+        output.say(format!("Saving and jobs wait: {}.", Holdup::Upgrade(state.rules())));
     }
     if !turnout.is_met() {
         output.say(format!(
@@ -125,13 +121,8 @@ async fn stock(client: &Client, partition: &Partition, roster: &Roster) -> Optio
 
 /// Says that a client cannot see the log, and why if it is the nodes' version.
 pub async fn unreachable(client: &Client) -> String {
-    for peer in client.follower().everybody().into_iter().take(3) {
-        let reply = wire::call(client.follower().endpoint(), peer, wire::Probe, Duration::from_millis(500)).await;
-        if let Err(wire::NoReply::Link(error @ ledgerline_net::CallError::Version { .. })) = reply {
-            return error.to_string();
-        }
-    }
-    "no node could show the log as it was within the last epoch; is the network running?".into()
+    let silent = "no node could show the log as it was within the last epoch; is the network running?";
+    client.other_release().await.map_or(silent.into(), |why| why.to_string())
 }
 
 /// An absent member's disk may be gone, whatever it last said.

@@ -107,7 +107,9 @@ impl Command {
                 output.say(format!("Started {started} nodes."));
             }
             Self::Upgrade { dir } => {
-                options.within(PATIENCE, awaited, upgrade::upgrade(&program, &Home::open(&dir)?)).await??;
+                options
+                    .within(PATIENCE, upgrade::NOT_SWITCHED, upgrade::upgrade(&program, &Home::open(&dir)?))
+                    .await??;
                 output.record(&json!({"event": "upgraded", "rules": Rules::CURRENT.0}));
                 output.say(format!("The network runs this program, under rules {}.", Rules::CURRENT));
             }
@@ -181,8 +183,10 @@ pub async fn restart(program: &Path, home: &Home, indices: &[usize]) -> anyhow::
         rejoined = process::rejoined(&stopped) => rejoined?,
         () = lacks_quorum(home, &running) => false,
     };
-    if is_old && (rejoined || running.len() == all.len()) {
+    if is_old && (rejoined || running.len() == all.len()) && upgrade::log_moves(home).await {
         upgrade::switch(home, &stopped).await?;
+    } else if is_old {
+        eprintln!("warning: {}", upgrade::NOT_SWITCHED);
     } else if !rejoined {
         eprintln!("warning: the log stands still, and will until more than two thirds of the council are up");
     }

@@ -5,7 +5,7 @@ use std::path::Path;
 use ledgerline_ledger::{Councillor, PartitionId, Snapshot};
 use ledgerline_node::Folder;
 
-use super::{folders, found, is_running, leave_hints, process};
+use super::{folders, found, is_running, leave_hints, process, upgrade};
 use crate::recover::{Draft, last_state};
 use crate::{Failure, Home, Output};
 
@@ -32,7 +32,7 @@ pub async fn recover(program: &Path, home: &Home, unpledged: Vec<u32>, output: O
     process::start(program, &members).await?;
     anyhow::ensure!(process::rejoined(&members).await?, "the new council makes no blocks");
     output.say("The log goes on under the new council.");
-    Ok(())
+    upgrade::switch(home, &members).await
 }
 
 /// The first running nodes that are on the roster and stand for the council, each with its seat.

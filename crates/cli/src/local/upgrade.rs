@@ -1,6 +1,7 @@
 //! Bringing a local network to this program's rules. This process plays the member groups.
 
 use std::path::Path;
+use std::time::Duration;
 
 use ledgerline_client::wire::NoReply;
 use ledgerline_client::{files, is_fresh};
@@ -13,10 +14,24 @@ use super::{found, process, restart, stop, usable_folders};
 use crate::home::anonymous;
 use crate::{Failure, Home};
 
+pub(super) const NOT_SWITCHED: &str = "the network has its old rules, and cannot switch while the log stands still; start \
+     the other nodes with this program, on every machine, or run `ledgerline local recover` if the council is lost";
+
+/// How long a council that was restarted gets to make a block, once it has seemed to stand still.
+const RESUMING: Duration = Duration::from_secs(40);
+
 /// Starts every node afresh with `program`, and returns once the network has its rules.
 pub async fn upgrade(program: &Path, home: &Home) -> anyhow::Result<()> {
-    stop(&Vec::from_iter(usable_folders(home)?.into_values())).await;
-    restart(program, home, &[]).await.map(drop)
+    let all = Vec::from_iter(usable_folders(home)?.into_values());
+    stop(&all).await;
+    restart(program, home, &[]).await?;
+    switch(home, &all).await
+}
+
+/// Whether the log is seen to move soon. It may wait for other machines, or for a decree.
+pub(super) async fn log_moves(home: &Home) -> bool {
+    let client = home.client(&anonymous());
+    tokio::time::timeout(RESUMING, client.replica().until(|current| is_fresh(current.tip).then_some(()))).await.is_ok()
 }
 
 /// Refuses to start nodes beside `running` ones that they could not talk to.
@@ -33,6 +48,9 @@ pub(super) async fn check_release(running: &[Folder]) -> anyhow::Result<()> {
 
 /// Has the groups switch the log, unless they have, and waits until the nodes that were just `started` know it.
 pub(super) async fn switch(home: &Home, started: &[Folder]) -> anyhow::Result<()> {
+    if home.rules() == Rules::CURRENT {
+        return Ok(());
+    }
     let client = home.client(&anonymous());
     let current = client.replica().until(|current| is_fresh(current.tip).then(|| current.clone())).await;
     match client.submit(&sign(home, &current.state)?.into()).await {

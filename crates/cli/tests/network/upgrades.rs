@@ -145,6 +145,23 @@ fn a_council_that_was_decreed_goes_on() {
     assert_ne!(home.council_key().0, home.network().charter().council_key);
 }
 
+#[test]
+fn a_network_that_lost_its_council_before_the_switch_starts_and_is_switched_by_its_recovery() {
+    let old = Recorded::unpack("verdict").reserved();
+    for folder in &folders(old.network.dir()).unwrap()[1..] {
+        std::fs::remove_dir_all(folder.data().join("council")).unwrap();
+    }
+    let started = old.network.local("start", "--timeout 180s");
+    assert!(started.stderr.contains("ledgerline local recover"), "{}", started.stderr);
+    started.ok();
+    assert_eq!(old.formats(), [5; 4]);
+
+    old.network.local("recover", "").ok();
+    assert_eq!(old.network.status()["rules"], Rules::CURRENT.0);
+    old.check_old_versions();
+    old.check_resent_trips();
+}
+
 /// As volunteers and member groups do it, with nobody who has all the keys.
 #[test]
 fn until_the_groups_sign_nothing_is_computed_or_raised_and_a_late_node_catches_up() {
@@ -164,6 +181,9 @@ fn until_the_groups_sign_nothing_is_computed_or_raised_and_a_late_node_catches_u
     eventually("the log goes on", || network.status()["height"].as_u64() > Some(stopped_at + 8));
     assert_says_all(&network.status(), &json!({"rules": 1, "open_jobs": 1}));
     assert_eq!(old.formats(), [5; 4]);
+    eventually("an analyst is told what the job waits for", || {
+        network.run(&["result", job, "--timeout", "2s"]).stderr.contains("ledgerline group upgrade")
+    });
 
     sign(2);
     assert_says_all(&last(network, &["result", job]), &old.told.running[0]);

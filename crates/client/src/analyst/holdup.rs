@@ -8,11 +8,12 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
-use ledgerline_ledger::{JobId, Partition, PartitionId, Ranges, Seats, Snapshot, Stage, State};
+use ledgerline_ledger::{JobId, Partition, PartitionId, Ranges, Rules, Seats, Snapshot, Stage, State};
+use ledgerline_net::CallError;
 use tokio::time::sleep;
 
 use super::Backlog;
-use crate::wire::{self, Health, Probe};
+use crate::wire::{self, Health, NoReply, Probe};
 use crate::{Client, held_because, is_fresh};
 
 /// How long trips may be out of reach before a job is refused, once the log has waited its grace for their holders.
@@ -25,6 +26,8 @@ const LOOK: Duration = Duration::from_secs(10);
 const USUAL_LAG: Duration = Duration::from_secs(3);
 /// How long a holder may take to answer before it is counted as gone. A job is refused on that, so a busy one gets time.
 const SILENCE: Duration = Duration::from_secs(5);
+/// How long a node may take when only a message depends on it.
+const GLANCE: Duration = Duration::from_millis(500);
 /// How many partitions are probed together. A client that dials a whole network at once is too slow to hear its answers.
 const AT_ONCE: usize = 4;
 
@@ -34,6 +37,14 @@ const AT_ONCE: usize = 4;
 pub enum Holdup {
     #[error("the log is not moving: too few of the council are running, or none can be reached")]
     Council,
+    #[error(transparent)]
+    Release(CallError),
+    #[error(
+        "nothing is saved or computed until the member groups switch the log from rules {0} to rules {current}; see \
+         `ledgerline group upgrade`",
+        current = Rules::CURRENT
+    )]
+    Upgrade(Rules),
     #[error("only {answering} members of partition {partition} answer, and {needed} must")]
     Quorum { partition: PartitionId, answering: usize, needed: usize },
     #[error(
@@ -90,18 +101,19 @@ pub enum Outlook {
 impl Client {
     /// Looks for the reason why a job is late, or else a contribution or a request that has not yet become a job.
     pub async fn holdup(&self, job: Option<JobId>) -> Holdup {
-        const PATIENCE: Duration = Duration::from_millis(500);
         let current = self.replica().current();
         let jobs = current.state.jobs();
         if !is_fresh(current.tip) {
-            return Holdup::Council;
+            return self.other_release().await.unwrap_or(Holdup::Council);
+        } else if current.state.rules() < Rules::CURRENT {
+            return Holdup::Upgrade(current.state.rules());
         } else if let Some(open) = job.and_then(|job| jobs.get(&job))
             && let Some(reason) = held_because(self.replica(), &current, open).await
         {
             return Holdup::Held(reason);
         }
         let short = current.state.partitions().map(async |partition| {
-            let healths = join_all(partition.committee.members.iter().map(|it| self.probe(it.id, PATIENCE))).await;
+            let healths = join_all(partition.committee.members.iter().map(|it| self.probe(it.id, GLANCE))).await;
             let (answering, needed) = (healths.iter().flatten().count(), partition.committee.quorum());
             let keeps_up = |&seat: &usize| healths[seat].is_some_and(|health| is_fresh(health.tip));
             // A committee that has just taken its seat gets its last batches in a moment. Only a running job waits for that.
@@ -125,6 +137,16 @@ impl Client {
             _ => Holdup::Working,
         };
         join_all(short).await.into_iter().flatten().next().unwrap_or(otherwise)
+    }
+
+    /// Asks a few nodes whether they run a release that this one cannot talk to.
+    pub async fn other_release(&self) -> Option<Holdup> {
+        let probe = |peer| wire::call(self.follower().endpoint(), peer, Probe, GLANCE);
+        let replies = join_all(self.follower().everybody().into_iter().take(3).map(probe)).await;
+        replies.into_iter().find_map(|reply| match reply {
+            Err(NoReply::Link(error @ CallError::Version { .. })) => Some(Holdup::Release(error)),
+            _ => None,
+        })
     }
 
     /// Finds a partition whose trips have so few holders that answer that they cannot even be rescued.
