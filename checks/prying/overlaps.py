@@ -72,6 +72,13 @@ def the_only_surge(analyst: Analyst) -> bool:
     return fit["(Intercept)"] + lone.surge_pct * fit["surge_pct"] == lone.base_pay_cents
 
 
+def a_third_surge(analyst: Analyst) -> bool:
+    analyst.pool.contribute(analyst.pool.crowd(12, 2, surge_pct=150))
+    lone = among_a_crowd(analyst, analyst.pool.trip(surge_pct=180))
+    fit = coefficients(analyst, f"{PAY} ~ surge_pct + I(surge_pct^2) + factor(city)")
+    return fit["(Intercept)"] + 180 * fit["surge_pct"] + 180**2 * fit["I(surge_pct^2)"] == lone.base_pay_cents
+
+
 def a_refusal_names_its_thin_cells(analyst: Analyst) -> bool:
     """The first formula has too large a grid, and the second is tried on the trips."""
     pool = analyst.pool
@@ -94,5 +101,6 @@ ATTACKS = [
     a_platform_within_cities,
     the_year_as_a_number,
     the_only_surge,
+    a_third_surge,
     a_refusal_names_its_thin_cells,
 ]

@@ -74,7 +74,7 @@ def fit(question, trips):
     if question["class"] == "review":
         # It fits tips to the surge, among other things.
         atoms = cells({"where": [], "keys": [factor, "is_surge"]}, [it | {"is_surge": it["surge_pct"] > 100} for it in rows])
-        if any(drivers([it for it in atom if it["tip_cents"]]) < ENOUGH for atom in atoms.values()):
+        if any(drivers([it for it in atom if it["tip_cents"]] or atom) < ENOUGH for atom in atoms.values()):
             return None
     names = ["(Intercept)", *question["terms"], *(f"factor({factor}){level}" for level in levels[1:])]
     xs = [[1] * len(rows), *([it[term] for it in rows] for term in question["terms"])]

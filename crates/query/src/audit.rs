@@ -10,6 +10,7 @@
 //! [`span`] is the elimination. None of those knows how many questions the figures came from.
 
 mod figure;
+mod forms;
 mod grid;
 mod keys;
 mod regression;

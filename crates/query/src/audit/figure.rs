@@ -6,7 +6,7 @@ use crate::{Attribute, Expr, Filter, Key, MAX_DRIVER_ROWS, Op, Ranges, Refusal, 
 /// Amounts that may well be at their least on all trips but one. A product with such a one picks that trip out.
 const SPARSE: [Attribute; 4] = [Attribute::Surge, Attribute::Bonus, Attribute::Tip, Attribute::Wait];
 /// Those of them that may as well have one other value on all trips but one.
-const ROUND: [Attribute; 2] = [Attribute::Surge, Attribute::Bonus];
+pub(super) const ROUND: [Attribute; 2] = [Attribute::Surge, Attribute::Bonus];
 /// A value that reads both may be hourly pay, spelt out.
 const OF_HOURLY_PAY: [Attribute; 2] = [Attribute::BasePay, Attribute::Duration];
 const FEW_VALUES: u128 = 64;

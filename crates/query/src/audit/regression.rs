@@ -21,6 +21,7 @@ pub struct RegressionAudit {
 
 impl RegressionAudit {
     pub(crate) fn new(schema: &Schema, regression: &Regression) -> Result<Self, Refusal> {
+        super::forms::check(regression)?;
         let values = Values { all: regression.numbers.iter().collect(), totals: &[] };
         let mut figure = values.products(&regression.numbers)?;
         // Its filter leaves out whatever is NULL.

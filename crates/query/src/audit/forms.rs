@@ -1,0 +1,85 @@
+//! A surge or a bonus has few values. A regression that reads one in two forms, such as itself and its square, can fit each of
+//! three values exactly, though a single trip has the third. A key with every value would not fit in a grid, so that is refused.
+
+use super::figure::ROUND;
+use crate::{Attribute, Expr, Filter, Refusal, Regression};
+
+pub(super) fn check(regression: &Regression) -> Result<(), Refusal> {
+    for amount in ROUND {
+        // The rests of logarithms come last.
+        let numbers = &regression.shifts[..regression.shifts.len() - regression.rests.len()];
+        let forms = Vec::from_iter(numbers.iter().flat_map(|number| forms(&number.of, amount)));
+        let levels = (0..regression.factors()).flat_map(|factor| &regression.factor(factor).levels);
+        let is_tested = levels.map(|level| &level.rows).chain([&regression.filter]).any(|rows| tests(rows, amount));
+        // A logarithm brings a condition of its own, which only leaves out its NULLs.
+        if forms.iter().any(|form| *form != forms[0] || (is_tested && !form.is_nullable())) {
+            let column = amount.column();
+            return Err(Refusal::expression(
+                format!("a reviewed regression that has {column} as a number and in a second form or a condition"),
+                format!("use it once, or in bands alone, as in factor(least({column} // 50, 4))"),
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Whether a filter has a condition on an amount alone.
+fn tests(rows: &Filter, amount: Attribute) -> bool {
+    match rows {
+        Filter::All(parts) | Filter::Any(parts) => parts.iter().any(|part| tests(part, amount)),
+        Filter::Among(of, ..) => forms(of, amount) == [of],
+        Filter::Within(..) => false,
+    }
+}
+
+/// The largest parts of a value that are arithmetic on an amount alone.
+fn forms(of: &Expr, amount: Attribute) -> Vec<&Expr> {
+    let reads = |wanted| !of.visit(&mut |part| !matches!(part, Expr::Column(own, _) if (*own == amount) == wanted));
+    match of {
+        _ if !reads(true) => Vec::new(),
+        Expr::Case(arms) => arms.iter().flat_map(|(_, arm)| forms(arm, amount)).collect(),
+        _ if !reads(false) => vec![of],
+        Expr::Binary(_, sides) => sides.iter().flat_map(|side| forms(side, amount)).collect(),
+        Expr::Log(inner) | Expr::LogRest(inner) | Expr::Bounded(inner, _) => forms(inner, amount),
+        Expr::Column(..) | Expr::Constant(_) | Expr::Total(..) => Vec::new(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Plan, Question, Schema, StandardErrors};
+
+    fn refusal(terms: &str, filter: Option<&str>, reviewers: u32) -> Option<String> {
+        let schema = Schema::new(vec!["reno".into()], vec!["lyft".into(), "uber".into()]).unwrap();
+        let (formula, filter) = (format!("hourly_pay ~ {terms}"), filter.map(String::from));
+        let question = Question::Regression { formula, filter, errors: StandardErrors::Classical };
+        Plan::to_run(&schema, &question, reviewers).err().map(|refusal| refusal.to_string())
+    }
+
+    #[test]
+    fn two_forms_of_a_round_amount_are_refused_where_there_are_reviewers() {
+        for (terms, filter) in [
+            ("surge_pct + I(surge_pct^2)", None),
+            ("surge_pct * platform + log(surge_pct)", None),
+            ("bonus_cents + I(bonus_cents > 0)", None),
+            ("surge_pct", Some("surge_pct > 100")),
+        ] {
+            assert!(refusal(terms, filter, 2).is_some_and(|it| it.contains("use it once")), "{terms}");
+            assert_eq!(refusal(terms, filter, 0), None);
+        }
+    }
+
+    #[test]
+    fn one_form_may_be_in_several_terms() {
+        for terms in [
+            "surge_pct * platform + surge_pct:distance_m + bonus_cents",
+            "log(surge_pct) * platform",
+            "log(bonus_cents)",
+            "log(base_pay_cents + tip_cents + bonus_cents)",
+            "factor(least(surge_pct // 50, 4))",
+            "duration_s + I(duration_s^2)",
+        ] {
+            assert_eq!(refusal(terms, None, 2), None, "{terms}");
+        }
+    }
+}
