@@ -52,6 +52,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Local networks](local-networks.md)
 - [Long drivers](long-drivers.md)
 - [Long runs of the simulator](simulation.md)
+- [Measuring on home links](home-links.md)
 - [One checker, and disks whose calls fail](one-checker.md)
 - [One number for the rules](upgrades.md)
 - [Overlapping cells, and the audit](overlapping-cells.md)
@@ -84,6 +85,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [What a browser keeps for a driver](a-browsers-store.md)
 - [What a returning driver checks](returning-drivers.md)
 - [What a valid row is](valid-rows.md)
+- [What surviving bad disks cost](cost-of-surviving-bad-disks.md)
 - [What the driver's page gives back](something-in-return.md)
 - [What the log's state holds](ledger-state.md)
 - [Where a job's time goes](job-time.md)

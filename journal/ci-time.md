@@ -7,7 +7,7 @@ A binary ended with its slowest test, so most cores mostly waited, for a sleepin
 
 ## What was changed
 
-The machine was shared with other builds throughout, so **no gain was timed by itself, and the whole was not timed on an idle machine.** The gains below are worked out from the stages' times.
+The machine was shared with other builds throughout, so **no gain was timed by itself.** The gains below are worked out from the stages' times.
 
 | Change | Gain |
 | --- | --- |
@@ -26,6 +26,8 @@ Sampled once a second, which misses short processes and the first five minutes, 
 A cold build took 4.5 minutes on 24. So about 13 minutes is to be expected, and the cores are then the limit. A profile of the simulator is flat, and over half of it is real signatures, which we will not fake.
 
 The first whole run passed in 1,994 s on 20 cores, of which other work had about half, at a load of 130 to 320: the build 539 s, network 753, web 814, checks 834, simulated 1,454.
+
+On 32 cores with little else to do, a clean clone of a6e62ce passed in 821 s, once: the build 243 s, and then side by side units 102, Python 206, checks 341, network 442, web 497 and simulated 577. The load still reached 220.
 
 ## What failed
 
