@@ -52,6 +52,7 @@ A second reader attacked the first working form, on paper, and was right five ti
 - I took every trip to have a distance. A key for that costs a mask a trip and half the grid, in nearly every regression. So there a driver's power sums are weighted by the distance instead, for one product.
 - I cut a narrow quotient only at its least. `WHERE duration_s >= 3600` moves the least.
 - A square beside a surge of three values reads the trip with the third. So do a condition on the surge beside it, and a logarithm. A key with all 924 values would leave no room for cities, so a reviewed regression may have the surge or the bonus in one form only. A table of products can still do it, and arithmetic can imitate any condition. Reviewers must still judge what is summed.
+- The first check of forms excused every condition beside a logarithm, and did not look inside `CASE`. A third reader read a trip by each. Both are now refused, and with them a surge that is only clipped.
 
 I had also hoped to delete the older tests of cells, and the secret levels of `| city`. Standard questions and networks without reviewers still use both.
 

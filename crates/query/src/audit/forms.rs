@@ -10,9 +10,14 @@ pub(super) fn check(regression: &Regression) -> Result<(), Refusal> {
         let numbers = &regression.shifts[..regression.shifts.len() - regression.rests.len()];
         let forms = Vec::from_iter(numbers.iter().flat_map(|number| forms(&number.of, amount)));
         let levels = (0..regression.factors()).flat_map(|factor| &regression.factor(factor).levels);
-        let is_tested = levels.map(|level| &level.rows).chain([&regression.filter]).any(|rows| tests(rows, amount));
+        let Some(&first) = forms.first() else { continue };
         // A logarithm brings a condition of its own, which only leaves out its NULLs.
-        if forms.iter().any(|form| *form != forms[0] || (is_tested && !form.is_nullable())) {
+        let known = first.known();
+        let is_tested = levels.map(|level| &level.rows).chain([&regression.filter]).any(|it| tests(it, amount, &known));
+        let chooses =
+            |part: &Expr| matches!(part, Expr::Case(arms) if arms.iter().any(|it| tests(&it.0, amount, &known)));
+        let is_chosen_by = numbers.iter().any(|number| !number.of.visit(&mut |part| !chooses(part)));
+        if is_tested || is_chosen_by || forms.iter().any(|&form| form != first) {
             let column = amount.column();
             return Err(Refusal::expression(
                 format!("a reviewed regression that has {column} as a number and in a second form or a condition"),
@@ -23,11 +28,11 @@ pub(super) fn check(regression: &Regression) -> Result<(), Refusal> {
     Ok(())
 }
 
-/// Whether a filter has a condition on an amount alone.
-fn tests(rows: &Filter, amount: Attribute) -> bool {
+/// Whether a filter has a condition on an amount alone, other than the one that is `allowed`.
+fn tests(rows: &Filter, amount: Attribute, allowed: &Filter) -> bool {
     match rows {
-        Filter::All(parts) | Filter::Any(parts) => parts.iter().any(|part| tests(part, amount)),
-        Filter::Among(of, ..) => forms(of, amount) == [of],
+        Filter::All(parts) | Filter::Any(parts) => parts.iter().any(|part| tests(part, amount, allowed)),
+        Filter::Among(of, ..) => rows != allowed && forms(of, amount) == [of],
         Filter::Within(..) => false,
     }
 }
@@ -62,6 +67,8 @@ mod tests {
             ("surge_pct + I(surge_pct^2)", None),
             ("surge_pct * platform + log(surge_pct)", None),
             ("bonus_cents + I(bonus_cents > 0)", None),
+            ("log(bonus_cents) + I(bonus_cents > 500)", None),
+            ("surge_pct + I(if(surge_pct > 100, surge_pct, 0))", None),
             ("surge_pct", Some("surge_pct > 100")),
         ] {
             assert!(refusal(terms, filter, 2).is_some_and(|it| it.contains("use it once")), "{terms}");
