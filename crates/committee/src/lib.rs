@@ -17,6 +17,7 @@
 mod attempt;
 mod ballot;
 mod choice;
+mod class;
 mod conduct;
 mod context;
 mod exchange;
@@ -36,6 +37,7 @@ mod workings;
 
 pub use ballot::{Ballot, Choice, SignedBallot, TwoBallots};
 pub use choice::{one_of_each, one_of_each_and_extra};
+pub use class::Class;
 pub use conduct::{Conduct, Honest, Moment};
 pub use context::{Context, Halt};
 pub use fold::{Recipe, Terms};

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::{Digest, packing};
 
-use crate::{Committee, Context, Halt, Member};
+use crate::{Class, Committee, Context, Halt, Member};
 
 /// A part in a task. The committee's seats come first, then the senders'. A node that sits in both has two places.
 pub type Place = usize;
@@ -85,6 +85,11 @@ pub(crate) const MOST_INPUTS: usize = 1 << 14;
 pub trait Program: Send + Sync + 'static {
     /// What a member of the committee is left with.
     type Output: Send;
+
+    /// What it is for.
+    fn class(&self) -> Class {
+        Class::Job
+    }
 
     /// The sharings that this member could bring. Senders hold a transfer's inputs; otherwise the committee does.
     fn holdings(&self) -> Vec<Input> {

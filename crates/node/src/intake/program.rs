@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_committee::gadget::{Rules, validate};
-use ledgerline_committee::{Context, Halt, Input, Place, Program, SealKey};
+use ledgerline_committee::{Class, Context, Halt, Input, Place, Program, SealKey};
 use ledgerline_query::{Encoding, Form, Format, PRESENT};
 use ledgerline_sharing::{Fp, Shares};
 use tokio::time::Instant;
@@ -45,6 +45,10 @@ pub(super) struct Tested {
 
 impl Program for Saving {
     type Output = Tested;
+
+    fn class(&self) -> Class {
+        Class::Intake
+    }
 
     fn holdings(&self) -> Vec<Input> {
         self.on_offer().iter().map(|pooled| input(pooled.name)).collect()

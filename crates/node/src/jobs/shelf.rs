@@ -1,7 +1,7 @@
 //! Masks for one round at a job's home. They are few, and stay in memory.
 
 use ledgerline_committee::gadget::Stock;
-use ledgerline_committee::{Context, Halt, Input, Program};
+use ledgerline_committee::{Class, Context, Halt, Input, Program};
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
 
@@ -49,6 +49,10 @@ pub(super) struct MakeLot(pub usize);
 
 impl Program for MakeLot {
     type Output = Stock;
+
+    fn class(&self) -> Class {
+        Class::Background
+    }
 
     fn wants_everybody(&self) -> bool {
         true

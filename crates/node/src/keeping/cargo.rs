@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ledgerline_committee::{Committee, one_of_each, rescue, rescue_through_kings, transfer};
+use ledgerline_committee::{Class, Committee, one_of_each, rescue, rescue_through_kings, transfer};
 use ledgerline_committee::{Context, Halt, Input, Place, Program, SealKey, SealedTable};
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
 
@@ -173,6 +173,10 @@ pub struct Carry {
 
 impl Program for Carry {
     type Output = Shares;
+
+    fn class(&self) -> Class {
+        if matches!(self.method, Method::Rescue(_)) { Class::Rescue } else { Class::Repair }
+    }
 
     fn holdings(&self) -> Vec<Input> {
         self.held.iter().map(|&(name, _)| Input { slot: 0, name }).collect()

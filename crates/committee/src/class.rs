@@ -1,0 +1,36 @@
+//! What a piece of work is for, which decides its share of whatever is scarce.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A kind of work. The most urgent is the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Class {
+    /// The log, probes, votes and signatures.
+    Control,
+    /// Testing and saving uploads, for which a driver waits.
+    Intake,
+    /// Re-sharing what too few members hold.
+    Rescue,
+    /// Answering an analyst.
+    Job,
+    /// Any other re-sharing: a handoff or a top-up.
+    Repair,
+    /// What nobody waits for yet, such as masks for the stock.
+    Background,
+}
+
+impl Class {
+    /// In order, so that `class as usize` is an index.
+    pub const ALL: [Self; 6] = [Self::Control, Self::Intake, Self::Rescue, Self::Job, Self::Repair, Self::Background];
+
+    /// Classes that want more than there is share it in these proportions. None is zero, so none starves.
+    pub fn weight(self) -> u32 {
+        match self {
+            Self::Control | Self::Intake => 32,
+            Self::Rescue => 16,
+            Self::Job => 8,
+            Self::Repair => 4,
+            Self::Background => 1,
+        }
+    }
+}
