@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
@@ -11,6 +12,7 @@ use ledgerline_sharing::{Digest, Prg, Seed};
 use zeroize::Zeroizing;
 
 use crate::Member;
+use crate::pouch::Unwrapped;
 
 type Kem = hpke::kem::X25519HkdfSha256;
 type Kdf = hpke::kdf::HkdfSha256;
@@ -104,12 +106,15 @@ impl Keys {
 }
 
 /// The key to which a member's parcels are encrypted during one epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct EpochKey(pub [u8; 32]);
 
 /// The secret half of an [`EpochKey`]. It is never revealed, and is wiped when dropped.
 #[derive(Clone)]
-pub struct EpochSecret(<Kem as hpke::Kem>::PrivateKey);
+pub struct EpochSecret {
+    key: <Kem as hpke::Kem>::PrivateKey,
+    unwrapped: Arc<Unwrapped>,
+}
 
 /// An Ed25519 signature by an [`EpochSecret`], which shows that the signer has not come by its seat since that was erased.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -148,12 +153,12 @@ impl EpochKey {
 impl EpochSecret {
     /// Derives a key from a seed, which must itself be erased with the epoch.
     pub fn new(seed: &Seed) -> Self {
-        Self(Kem::derive_keypair(&seed.0).0)
+        Self { key: Kem::derive_keypair(&seed.0).0, unwrapped: Arc::default() }
     }
 
     /// The public half.
     pub fn public(&self) -> EpochKey {
-        EpochKey(Kem::sk_to_pk(&self.0).to_bytes().into())
+        EpochKey(Kem::sk_to_pk(&self.key).to_bytes().into())
     }
 
     /// Signs with the scalar that decrypts, as XEdDSA does.
@@ -177,7 +182,8 @@ impl EpochSecret {
     pub fn decrypt(&self, context: &Digest, ciphertext: &[u8]) -> Option<Vec<u8>> {
         let (ephemeral, ciphertext) = ciphertext.split_at_checked(32)?;
         let ephemeral = Deserializable::from_bytes(ephemeral).ok()?;
-        hpke::single_shot_open::<Aead, Kdf, Kem>(&OpModeR::Base, &self.0, &ephemeral, &context.0, ciphertext, &[]).ok()
+        hpke::single_shot_open::<Aead, Kdf, Kem>(&OpModeR::Base, &self.key, &ephemeral, &context.0, ciphertext, &[])
+            .ok()
     }
 
     /// A secret for one purpose, which is erased with this one and tells nothing of it.
@@ -185,9 +191,13 @@ impl EpochSecret {
         self.scalar().derive(purpose)
     }
 
+    pub(crate) fn unwrapped(&self) -> &Unwrapped {
+        &self.unwrapped
+    }
+
     fn scalar(&self) -> Seed {
         let mut scalar = Seed([0; 32]);
-        self.0.write_exact(&mut scalar.0);
+        self.key.write_exact(&mut scalar.0);
         scalar
     }
 }

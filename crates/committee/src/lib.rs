@@ -28,6 +28,7 @@ mod keys;
 pub mod message;
 pub mod note;
 mod parties;
+mod pouch;
 mod protocol;
 mod task;
 mod upload;

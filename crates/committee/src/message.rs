@@ -2,10 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use ledgerline_sharing::{Digest, Seed};
+use ledgerline_sharing::Digest;
 
 use crate::note::{Mailbox, Note, Protest, Signed, Waybill};
-use crate::{EpochSecret, Input, Place, Plan, Task, Ticket, Verdict};
+pub use crate::pouch::{Pouch, SessionKey};
+use crate::{Input, Place, Plan, Ticket, Verdict};
 
 /// A message and its address.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -36,43 +37,6 @@ impl Envelope {
     /// The length of the wire form.
     pub fn size(&self) -> usize {
         borsh::object_length(self).expect("lengths fit in memory")
-    }
-}
-
-/// An envelope that only its recipient's epoch key opens.
-///
-/// A link's key outlives a tenure. So a member that is kept from the log could be led to deal to a committee that has
-/// since been released, and then captured. But by then its members have erased their epoch keys.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct Pouch {
-    /// The task's id.
-    pub task: Digest,
-    /// The recipient's place.
-    pub to: Place,
-    ciphertext: Bytes,
-}
-
-impl Pouch {
-    /// Whether an envelope must travel in one, because it has a parcel. One more than the liars' t spells what was dealt.
-    pub fn is_needed(envelope: &Envelope) -> bool {
-        let has_parcel = |word: &Word| matches!(word, Word::Note { parcel: Some(_), .. });
-        matches!(&envelope.message, Message::Step { word, .. } if has_parcel(word))
-    }
-
-    /// `None` if the recipient's key is degenerate. The randomness must be [fresh](Seed::fresh).
-    pub fn new(task: &Task, envelope: &Envelope, randomness: &Seed) -> Option<Self> {
-        let (key, label) = (task.member(envelope.to)?.epoch_key, Self::label(envelope.task, envelope.to));
-        let ciphertext = key.encrypt(&label, &envelope.encode(), randomness)?.into();
-        Some(Self { task: envelope.task, to: envelope.to, ciphertext })
-    }
-
-    /// Takes the envelope out. Only the link says whom that is from.
-    pub fn open(&self, key: &EpochSecret) -> Option<Envelope> {
-        Envelope::decode(&key.decrypt(&Self::label(self.task, self.to), &self.ciphertext)?)
-    }
-
-    fn label(task: Digest, to: Place) -> Digest {
-        Digest::of("pouch", &(task, to))
     }
 }
 

@@ -48,7 +48,7 @@ impl Parts {
     /// Decodes a message, and takes it out of its pouch if it has one.
     fn read(&self, from: &PublicKey, frame: &[u8]) -> Option<Message> {
         match borsh::from_slice(frame).ok()? {
-            Message::Pouch(pouch) => self.tasks.open(from, &pouch).map(Message::Task),
+            Message::Pouch(pouch) => self.tasks.open(from, pouch).map(Message::Task),
             message => Some(message),
         }
     }

@@ -134,6 +134,7 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     tasks.spawn(once_upgraded(node.clone(), parts.tasks.clone().attend()));
     tasks.spawn(once_upgraded(node.clone(), parts.tasks.clone().warn()));
     tasks.spawn(once_upgraded(node.clone(), parts.tasks.clone().tidy()));
+    tasks.spawn(parts.tasks.session_keys.clone().expire());
     tasks.spawn(once_upgraded(node.clone(), parts.tasks.court.clone().reopen()));
     tasks.spawn(once_upgraded(node.clone(), parts.jobs.clone().run(parts.intake.clone())));
     tasks.spawn(once_upgraded(node.clone(), parts.jobs.clone().stock()));

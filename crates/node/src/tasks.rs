@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::clock::{Clock, Lags, Scope, TELLING};
 use crate::court::Court;
+use crate::session_keys::SessionKeys;
 use crate::strain::Strain;
 use crate::threads::Threads;
 use crate::turns::Turns;
@@ -44,6 +45,7 @@ const REPORTS: usize = 16;
 pub(crate) struct Tasks {
     /// Where their verdicts go.
     pub court: Arc<Court>,
+    pub session_keys: Arc<SessionKeys>,
     pub lags: Arc<Lags>,
     node: Arc<Node>,
     bench: Bench,
@@ -168,6 +170,7 @@ impl Tasks {
         let (court, bench) = (Court::new(node.clone()), Bench::default());
         Arc::new(Self {
             court,
+            session_keys: Arc::default(),
             lags: Lags::new(node.clone(), bench.clone()),
             node,
             bench,
@@ -292,10 +295,11 @@ impl Tasks {
     }
 
     /// Opens a pouch, if it is from somebody in a task to a worker of it that is here.
-    pub fn open(&self, from: &PublicKey, pouch: &Pouch) -> Option<Envelope> {
+    pub fn open(&self, from: &PublicKey, pouch: Pouch) -> Option<Envelope> {
         let task = lock(&self.routes).get(&(pouch.task, pouch.to))?.task.clone();
         task.source().seat_of(from).or(task.committee.seat_of(from))?;
-        pouch.open(&self.node.keys().behind(&task.member(pouch.to)?.epoch_key)?.epoch)
+        let keys = self.node.keys().behind(&task.member(pouch.to)?.epoch_key)?;
+        pouch.open(from, &keys.epoch)
     }
 
     /// Sends a worker's message to another node. The tap sees it as it is, and then in its pouch if it needs one.
@@ -305,8 +309,10 @@ impl Tasks {
         let (message, send) = (Message::Task(envelope), |message: &Message| self.node.send_about(to, message, attempt));
         match &message {
             Message::Task(envelope) if Pouch::is_needed(envelope) => {
-                let pouch = self.node.tap.lets_out(to, &message).then(|| Pouch::new(task, envelope, &Seed::fresh()));
-                pouch.flatten().into_iter().for_each(|pouch| send(&Message::Pouch(pouch)));
+                let recipient = task.member(envelope.to).filter(|_| self.node.tap.lets_out(to, &message));
+                if let Some(key) = recipient.and_then(|member| self.session_keys.to(&member.epoch_key)) {
+                    send(&Message::Pouch(key.seal(envelope)));
+                }
             }
             _ => send(&message),
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ledgerline_committee::message::{Message, Pouch, Word};
+use ledgerline_committee::message::{Message, Pouch, SessionKey, Word};
 use ledgerline_committee::note::{Mailbox, Note, Protest, Purpose, Waybill};
 use ledgerline_committee::{EpochSecret, Keys, SigningKey, Upload, transfer, transfer_through_kings};
 use ledgerline_lab::sim::{Cast, Script, Step, TIMEOUT, calmly};
@@ -50,10 +50,11 @@ fn what_a_sender_deals_is_useless_to_whoever_takes_a_seat_once_its_epoch_key_is_
         let Message::Step { word, .. } = &envelope.message else { continue };
         let Word::Note { parcel: Some(parcel), .. } = &**word else { continue };
         assert!(Pouch::is_needed(&envelope));
-        let pouch = Pouch::new(&cast.task, &envelope, &SEED).unwrap();
-        assert!(!borsh::to_vec(&pouch).unwrap().windows(16).any(|window| parcel.ends_with(window)));
-        assert!(pouch.open(&EpochSecret::new(&SEED.derive(&"the next epoch"))).is_none());
-        assert_eq!(pouch.open(&cast.keys[envelope.to].epoch).unwrap().encode(), envelope.encode());
+        let (key, sender) = (&cast.keys[envelope.to].epoch, cast.keys[envelope.from].signing.public());
+        let pouch = || SessionKey::new(&key.public(), &SEED).unwrap().seal(&envelope);
+        assert!(!borsh::to_vec(&pouch()).unwrap().windows(16).any(|window| parcel.ends_with(window)));
+        assert_eq!(pouch().open(&sender, key).unwrap().encode(), envelope.encode());
+        assert!(pouch().open(&sender, &EpochSecret::new(&SEED.derive(&"the next epoch"))).is_none());
         dealt += 1;
     }
     assert_eq!(dealt, 4 * 4);
