@@ -41,7 +41,7 @@ pub enum Purpose {
     PublicSums,
     /// Both ends of each piece deal its pad, summed with their others. No step is for this alone.
     Pads,
-    /// Senders state what each piece adds to a check.
+    /// A transfer's senders state what each piece adds to its check. The crew's accounts of products begin their proofs.
     Accounts,
 }
 

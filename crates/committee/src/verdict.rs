@@ -173,6 +173,13 @@ impl Evidence {
 }
 
 impl Verdict {
+    /// Whether it quotes accounts from a note that goes on with a proof. The first rules know no such evidence.
+    pub fn quotes_accounts_with_a_proof(&self) -> bool {
+        let Evidence::FalseAccount { terms, accounts, .. } = &self.evidence else { return false };
+        let alone = size_of::<Ext>() * self.task.committee.quorum() * terms.recipes.len();
+        (accounts.header().purpose, accounts.body.len()) != (Purpose::Accounts, alone)
+    }
+
     /// Who is guilty, and of what, if the evidence shows it.
     ///
     /// The culprit's own signature always binds it to the task, so a made-up committee can frame nobody who never
@@ -271,12 +278,14 @@ impl Trial<'_> {
     /// What the culprit has said, under these terms, of one batch's piece for `member`.
     fn stated(&self, terms: &Terms, accounts: &Note, batch: usize, member: Place) -> Option<Ext> {
         let crew = self.task.committee.quorum();
-        let shape = Shape { before: terms.digest(), purpose: Purpose::Accounts, len: 2 * crew * terms.recipes.len() };
+        let (purpose, len) = (accounts.header().purpose, accounts.body.len() / size_of::<Fp>());
+        let shape = Shape { before: terms.digest(), purpose, len };
         let is_signed = accounts.header().view == shape.view()
             && self.culprit_signed(&accounts.signed)
             && accounts.is_genuine(self.task);
-        let stated = Fp::from_bytes(&accounts.body).filter(|stated| is_signed && stated.len() == shape.len)?;
-        Some(Ext::from_pairs(&stated).chunks(crew).nth(batch)?[self.plan.rank(self.task, member)?])
+        let stated = Fp::from_bytes(&accounts.body).filter(|_| is_signed)?;
+        let stated = Ext::from_pairs(stated.get(..2 * crew * terms.recipes.len())?);
+        Some(stated.chunks(crew).nth(batch)?[self.plan.rank(self.task, member)?])
     }
 
     /// What it should have said, if it has committed to this parcel in that batch.

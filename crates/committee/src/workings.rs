@@ -6,14 +6,16 @@ use std::sync::Arc;
 use ledgerline_sharing::sumcheck::Claimed;
 use ledgerline_sharing::{Ext, Fp, Shares};
 
-use crate::Place;
 use crate::fold::{Fold, Recipe};
 
 /// Every product since the last proof, folded into one inner product for each dealer.
 #[derive(Default)]
 pub(crate) struct Unproved {
     pub claimed: Claimed,
-    pub through_kings: Option<ThroughKings>,
+    /// Those of them that have gone through kings.
+    pub batches: Vec<Batch>,
+    /// Of how many of those the crew have dealt the pads.
+    pub padded: usize,
     /// Empty until they have dealt their kits.
     pub dealers: Vec<Dealer>,
     /// The pads themselves, if this member is in the crew.
@@ -25,22 +27,17 @@ pub(crate) struct Dealer {
     pub claim: Ext,
     pub pads: Pads,
     pub blinds: [Ext; 2],
+    /// The sum of the pads of the pieces that it has got.
+    pub got: Ext,
+    /// The same of those that it has sent.
+    pub sent: Ext,
 }
 
 /// One-time pads for a proof's statements, or shares of them. Use removes them.
 pub(crate) struct Pads(pub VecDeque<Ext>);
 
-/// The products that have gone through kings since the last proof.
-#[derive(Default)]
-pub(crate) struct ThroughKings {
-    pub batches: Vec<Batch>,
-    /// The fold of this member's own products, if it is in the crew.
-    pub own: Ext,
-}
-
 /// What is left of one resharing through kings.
 pub(crate) struct Reshared {
-    pub senders: Vec<Place>,
     /// What takes the senders' points to the secret.
     pub weights: Vec<Fp>,
     /// The step in which the pieces were sent.

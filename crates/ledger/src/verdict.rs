@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, Evidence, Offence, PublicKey, Signature, TwoBallots, Verdict};
 use ledgerline_sharing::Digest;
 
-use crate::{Beacon, Breach, Moment, Network, Position, Rejection, State, Statement};
+use crate::{Beacon, Breach, Moment, Network, Position, Rejection, Rules, State, Statement};
 
 /// Why the log should name a node.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -51,7 +51,8 @@ impl Finding {
         let sizes = [task.committee.n(), task.source().n()];
         let ours =
             task.network == network.id_with_rules() && sizes == [network.parameters().committee_size as usize; 2];
-        let (culprit, offence) = ours.then(|| verdict.check())??;
+        let is_admitted = network.rules >= Rules(2) || !verdict.quotes_accounts_with_a_proof();
+        let (culprit, offence) = (ours && is_admitted).then(|| verdict.check())??;
         Some(Self { culprit, offence, evidence: Digest::of("evidence", verdict) })
     }
 }

@@ -13,32 +13,30 @@
 
 use std::sync::Arc;
 
-use ledgerline_sharing::Shares;
 use ledgerline_sharing::packing::{Packing, SEED};
 use ledgerline_sharing::polynomial::{Point, lagrange};
+use ledgerline_sharing::{Fp, Shares};
 
 use crate::exchange::Round;
 use crate::note::Purpose;
 use crate::workings::Reshared;
-use crate::{Context, Halt, Place};
+use crate::{Context, Place};
 
 /// From this many elements, kings save more than their second step costs.
 pub const WORTH_KINGS: usize = 1 << 12;
 
 impl Context {
-    /// Shares the `len` values at zero of the polynomials on which the senders have points. A sender passes its own.
+    /// The first step: the senders pack their points for the crew. A sender passes its own.
+    /// Returns what the second step needs too: this member's sum, if it is in the crew.
     ///
-    /// `sums` is [`Purpose::Sums`], or [`Purpose::PublicSums`] if the crew are to state theirs, and so open the values.
-    /// Senders of another committee leave after the first step, unless both are `overheard`.
-    pub(super) async fn reshare(
+    /// `sums` is the purpose of that step. Senders of another committee hear this one.
+    pub(super) async fn send_pieces(
         &mut self,
         senders: &[Place],
-        len: usize,
+        packing: &Packing,
         points: Option<Shares>,
         sums: Purpose,
-        overheard: bool,
-    ) -> Result<(Shares, Reshared), Halt> {
-        let packing = Packing::new(self.task().committee.t(), len);
+    ) -> (Reshared, Option<Vec<Fp>>) {
         let seats = senders.iter().map(|&sender| Point::seat(self.task().sender_seat(sender).unwrap_or(sender)));
         let weights = lagrange(&Vec::from_iter(seats), Point::SECRET);
         let own_weight = senders.iter().position(|&sender| sender == self.place()).map(|index| weights[index]);
@@ -48,13 +46,10 @@ impl Context {
             Arc::from(packing.pack(weight, self.uttered(Purpose::Pieces, points.into_vec()).into(), &seeds))
         });
 
+        let overheard = !self.task().computes(senders[0]);
         let round = Round { overheard, ..Round::new(Purpose::Pieces, senders, packing.slice()) };
         let (got, scattered) = self.scatter(round, sent.clone()).await;
         let sum = self.rank().map(|rank| self.uttered(sums, packing.sum(rank, &got).into_vec()));
-        let round = Round { overheard, ..Round::new(sums, &self.crew(), packing.slice()) };
-        let sums = if sums.deals() { self.deal(round, sum).await? } else { self.state(round, sum).await? };
-
-        let values = if self.task().computes(self.place()) { packing.unpack(&sums) } else { Shares::default() };
-        Ok((values, Reshared { senders: senders.to_vec(), weights, scattered, sent, got, sums }))
+        (Reshared { weights, scattered, sent, got, sums: Vec::new() }, sum)
     }
 }

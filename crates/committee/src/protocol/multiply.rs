@@ -1,14 +1,15 @@
 //! Multiplication after Gennaro, Rabin and Rabin (1998): the crew multiply their own shares, which gives points on polynomials
 //! of degree 2t, and deal the results; everybody interpolates the dealings. Long batches go [through kings](super::kings).
 
+use ledgerline_sharing::packing::Packing;
 use ledgerline_sharing::polynomial::{Point, lagrange};
-use ledgerline_sharing::{Ext, Field, Fp, Prg, Product, Shares};
+use ledgerline_sharing::{Ext, Fp, Prg, Product, Shares};
 
 use super::WORTH_KINGS;
 use crate::exchange::Round;
 use crate::fold::{Fold, MOST_WEIGHTS, Recipe};
 use crate::note::Purpose;
-use crate::workings::Batch;
+use crate::workings::{Batch, Reshared};
 use crate::{Context, Halt};
 
 impl Context {
@@ -46,7 +47,14 @@ impl Context {
     /// Returns all the outputs, end to end, and keeps what their proof needs.
     async fn reshare_products(&mut self, products: &[Product<'_>], sums: Purpose) -> Result<Shares, Halt> {
         let own = self.rank().map(|_| Shares::from(evaluate(products)));
-        let (results, reshared) = self.reshare(&self.crew(), outputs(products), own.clone(), sums, false).await?;
+        let (crew, packing) = (self.crew(), Packing::new(self.task().committee.t(), outputs(products)));
+        let (mut reshared, sum) = self.send_pieces(&crew, &packing, own, sums).await;
+        let round = Round::new(sums, &crew, packing.slice());
+        reshared.sums = match sums.deals() {
+            true => self.deal_with_pads(round, sum, Some(&reshared)).await?,
+            false => self.state(round, sum).await?,
+        };
+        let results = packing.unpack(&reshared.sums);
         let recipe = Recipe {
             scattered: reshared.scattered,
             len: results.len(),
@@ -57,16 +65,14 @@ impl Context {
         let unproved = self.unproved.get_or_insert_default();
         let weights = products.iter().map(|product| product.fold(&mut challenge, &mut unproved.claimed));
         let fold = Fold::of_products(t, weights.collect());
-        let so_far = unproved.through_kings.get_or_insert_default();
-        so_far.own += own.map_or(Ext::ZERO, |own| fold.of(&own));
-        so_far.batches.push(Batch { reshared, recipe, fold });
+        unproved.batches.push(Batch { reshared, recipe, fold });
         Ok(results)
     }
 
     /// Makes a batch in one step. In a committee of 13 that sends 72 elements an output.
     pub async fn multiply_by_dealing(&mut self, products: &[Product<'_>]) -> Result<Vec<Shares>, Halt> {
         let mine = self.rank().map(|_| self.uttered(Purpose::Products, evaluate(products)));
-        let dealings = self.deal_products(outputs(products), mine).await?;
+        let dealings = self.deal_with_kit(Round::new(Purpose::Products, &self.crew(), outputs(products)), mine).await?;
         let (weights, mut challenge) = (self.crew_weights(), self.challenge());
         let (unproved, mut start) = (self.unproved.get_or_insert_default(), 0);
         let combine = |product: &Product| {
@@ -90,17 +96,40 @@ impl Context {
         self.product(Product::each(left, right)).await
     }
 
-    /// The crew deal `len` values that they will have to prove. The first such dealing since the last proof also carries
+    /// The crew deal some values, and after those the pads of the pieces that they have got and sent since they last did so.
+    pub(super) async fn deal_with_pads(
+        &mut self,
+        round: Round,
+        mut mine: Option<Vec<Fp>>,
+        latest: Option<&Reshared>,
+    ) -> Result<Vec<Shares>, Halt> {
+        let (unproved, len) = (self.unproved.get_or_insert_default(), round.len);
+        let due = unproved.batches[unproved.padded..].iter().map(|batch| &batch.reshared).chain(latest);
+        let pads = Vec::from_iter(due.map(Reshared::pads));
+        unproved.padded += pads.len();
+        if let Some(values) = &mut mine {
+            let sums = [0, 1].map(|end| pads.iter().map(|pads| pads[end]).sum());
+            values.extend(self.uttered(Purpose::Pads, Ext::to_pairs(sums)));
+        }
+        let dealings = self.deal_with_kit(Round { len: len + 4, ..round }, mine).await?;
+        for (dealer, dealing) in self.unproved.get_or_insert_default().dealers.iter_mut().zip(&dealings) {
+            let pads = Ext::from_pairs(&dealing[len..][..4]);
+            dealer.got += pads[0];
+            dealer.sent += pads[1];
+        }
+        Ok(dealings)
+    }
+
+    /// The crew deal values that they will have to prove. The first such dealing since the last proof also carries
     /// the pads and blinds for the next, after the values.
-    pub(super) async fn deal_products(&mut self, len: usize, mine: Option<Vec<Fp>>) -> Result<Vec<Shares>, Halt> {
-        let crew = self.crew();
-        let kit = self.unproved.get_or_insert_default().kit_wanted(crew.len());
+    async fn deal_with_kit(&mut self, round: Round, mine: Option<Vec<Fp>>) -> Result<Vec<Shares>, Halt> {
+        let (len, kit) = (round.len, self.unproved.get_or_insert_default().kit_wanted(round.speakers.len()));
         let own_kit = mine.is_some().then(|| self.coins.elements(kit)).map(|it| self.uttered(Purpose::Randoms, it));
         let mine = mine.zip(own_kit.as_ref()).map(|(mut values, kit)| {
             values.extend(kit);
             values
         });
-        let dealings = self.deal(Round::new(Purpose::Products, &crew, len + kit), mine).await?;
+        let dealings = self.deal(Round { len: len + kit, ..round }, mine).await?;
         if kit > 0 {
             let kits = Vec::from_iter(dealings.iter().map(|dealing| &dealing[len..]));
             self.unproved.get_or_insert_default().equip(&kits, own_kit.as_deref());

@@ -12,9 +12,10 @@ use std::borrow::Cow;
 
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::sumcheck::{Claimed, RADIX, blinded_claim, folded_claim};
-use ledgerline_sharing::{Ext, Field, Fp, Prg};
+use ledgerline_sharing::{Ext, Field, Fp, Prg, Shares};
 
-use super::{Judgement, accounts};
+use super::Judgement;
+use super::accounts::{self, Due};
 use crate::exchange::Round;
 use crate::note::Purpose;
 use crate::workings::{Dealer, Pads, Unproved};
@@ -37,6 +38,8 @@ impl Unproved {
         let dealer = |(rank, kit): (usize, &&[Fp])| Dealer {
             claim: Ext::ZERO,
             pads: pads(kit),
+            got: Ext::ZERO,
+            sent: Ext::ZERO,
             blinds: [0, 1].map(|side| blinds.iter().map(|parts| parts[2 * rank + side]).sum()),
         };
         self.dealers = kits.iter().enumerate().map(dealer).collect();
@@ -49,68 +52,116 @@ impl Unproved {
     }
 }
 
+/// The crew's proofs, while they are under way.
+struct Proofs {
+    dealers: Vec<Dealer>,
+    /// The accounts of what has gone through kings, until the first step has carried them.
+    due: Option<Due>,
+    balances: Vec<Ext>,
+}
+
+impl Proofs {
+    /// What this member's next note begins with.
+    fn own_accounts(&self) -> Vec<Fp> {
+        self.due.as_ref().map(|due| due.mine.clone()).unwrap_or_default()
+    }
+
+    /// A step in which the crew state `len` elements after any accounts. Returns their notes, and where those elements begin.
+    ///
+    /// What went through kings was never dealt, so what a member has sent by its own accounts is added to its claim.
+    async fn state(
+        &mut self,
+        cx: &mut Context,
+        purpose: Purpose,
+        len: usize,
+        mine: Option<Vec<Fp>>,
+    ) -> Result<(Vec<Shares>, usize), Halt> {
+        let round = Round::new(purpose, &cx.crew(), len);
+        let Some(due) = self.due.take() else { return Ok((cx.state(round, mine).await?, 0)) };
+        let (accounts, stated) = cx.take_accounts(due, round, mine).await?;
+        for (rank, dealer) in self.dealers.iter_mut().enumerate() {
+            dealer.claim += accounts.sent(rank, dealer.sent);
+            self.balances.push(accounts.balance(rank, dealer.got));
+        }
+        Ok((stated, accounts.len()))
+    }
+}
+
 impl Context {
     /// Proves every product since the last proof. The attempt names any dealer that fails, and does not go on.
     ///
     /// This happens anyway before anything is opened. Doing it sooner frees the memory that the products take until then.
     pub async fn prove(&mut self) -> Result<(), Halt> {
-        let Some(kings) = self.unproved.as_mut().and_then(|unproved| unproved.through_kings.take()) else {
-            return self.prove_and_open(Vec::new()).await;
+        if self.unproved.as_ref().is_some_and(|unproved| unproved.padded < unproved.batches.len()) {
+            // The last sums were stated, so no dealing has carried their pads.
+            let round = Round::new(Purpose::Products, &self.crew(), 0);
+            self.deal_with_pads(round, self.rank().map(|_| Vec::new()), None).await?;
+        }
+        let Some(Unproved { mut claimed, batches, dealers, mut own_pads, .. }) = self.unproved.take() else {
+            return Ok(());
         };
-        // What went through kings was never dealt, so each of the crew deals its fold now, with its pads, and proves that.
-        let fold = |_| self.uttered(Purpose::Products, Ext::to_pairs([kings.own]));
-        let mine = self.rank().map(fold).map(|fold| [fold, self.pads(&kings.batches)].concat());
-        let dealt = self.deal_products(accounts::DEALT, mine).await?;
-        self.unproved.get_or_insert_default().claim(dealt.iter().map(|dealt| Ext::from_pairs(&dealt[..2])[0]));
-        let balances = self.balances(&kings.batches, &Vec::from_iter(dealt.iter().map(AsRef::as_ref))).await?;
-        drop(kings);
-        self.prove_and_open(balances).await
-    }
-
-    /// Proves the claims, and opens with their ends the crew's `balances`, if anything came from kings.
-    async fn prove_and_open(&mut self, balances: Vec<Ext>) -> Result<(), Halt> {
-        let Some(Unproved { mut claimed, mut dealers, mut own_pads, .. }) = self.unproved.take() else { return Ok(()) };
-        let crew = self.crew();
+        let due = (!batches.is_empty()).then(|| self.call_to_account(batches));
+        let mut proofs = Proofs { dealers, due, balances: Vec::new() };
         while claimed.terms() > SOLO {
             let mine = own_pads.as_mut().map(|pads| self.uttered(Purpose::Folding, pads.hide(&claimed.statement())));
-            let stated = self.state(Round::new(Purpose::Folding, &crew, 2 * (2 * RADIX - 2)), mine).await?;
+            let mine = mine.map(|statement| [proofs.own_accounts(), statement].concat());
+            let (stated, start) = proofs.state(self, Purpose::Folding, 2 * (2 * RADIX - 2), mine).await?;
             let r = self.challenge().ext();
-            for (dealer, stated) in dealers.iter_mut().zip(stated) {
-                dealer.claim = folded_claim(dealer.claim, &dealer.pads.remove(&stated), r);
+            for (dealer, stated) in proofs.dealers.iter_mut().zip(stated) {
+                dealer.claim = folded_claim(dealer.claim, &dealer.pads.remove(&stated[start..]), r);
             }
             claimed = claimed.folded(r);
         }
 
-        // Solo challenges are hashed from the view before the step, which is the last that their dealer has seen.
-        let start = self.challenge().bytes();
-        let own = self.rank().zip(own_pads);
-        let mine = own.map(|(rank, pads)| self.solo_proof(start, &claimed, pads, dealers[rank].blinds));
+        // Solo challenges are hashed from the view before the step, which is the last that their dealer has seen, and from
+        // all its note so far. That has any accounts, without which its claim would not be fixed.
+        let seed = self.challenge().bytes();
+        let own = self.rank().map(|rank| proofs.dealers[rank].blinds).zip(own_pads);
+        let mine = own.map(|(blinds, pads)| self.solo_proof(seed, proofs.own_accounts(), &claimed, pads, blinds));
         let len = 2 * (claimed.statement_lens().sum::<usize>() + 2);
-        let proofs = self.state(Round::new(Purpose::Proof, &crew, len), mine).await?;
+        let (stated, start) = proofs.state(self, Purpose::Proof, len, mine).await?;
 
-        let ends = crew.into_iter().zip(dealers).zip(proofs);
-        let ends = ends.flat_map(|((place, dealer), proof)| self.follow(start, place, &claimed, dealer, &proof));
-        self.reveal(Purpose::ProofCheck, Ext::to_pairs(ends.chain(balances))).await.map(drop)
+        let ends = self.crew().into_iter().zip(proofs.dealers).zip(stated);
+        let ends = ends.flat_map(|((place, dealer), proof)| self.follow(seed, place, &claimed, dealer, &proof, start));
+        let check = Ext::to_pairs(ends.chain(proofs.balances));
+        drop(claimed);
+        self.reveal(Purpose::ProofCheck, check).await.map(drop)
     }
 
-    fn solo_proof(&self, start: [u8; 32], claimed: &Claimed, mut pads: Pads, blinds: [Ext; 2]) -> Vec<Fp> {
-        let (mut proof, mut claimed) = (Vec::new(), Cow::Borrowed(claimed));
+    fn solo_proof(
+        &self,
+        seed: [u8; 32],
+        accounts: Vec<Fp>,
+        claimed: &Claimed,
+        mut pads: Pads,
+        blinds: [Ext; 2],
+    ) -> Vec<Fp> {
+        let (mut proof, mut claimed) = (accounts, Cow::Borrowed(claimed));
         while claimed.terms() > 1 {
             proof.extend(self.uttered(Purpose::Proof, pads.hide(&claimed.statement())));
-            claimed = Cow::Owned(claimed.folded(self.solo_challenge(start, self.place(), &proof)));
+            claimed = Cow::Owned(claimed.folded(self.solo_challenge(seed, self.place(), &proof)));
         }
         proof.extend(self.uttered(Purpose::Proof, pads.hide(&claimed.blinding_statement(blinds))));
         proof
     }
 
-    /// Follows a solo proof on shares. Returns this member's shares of its two blinded values and of its last claim.
-    fn follow(&self, start: [u8; 32], place: Place, claimed: &Claimed, dealer: Dealer, proof: &[Fp]) -> [Ext; 3] {
-        let Dealer { mut claim, mut pads, blinds } = dealer;
-        let (mut claimed, mut read) = (Cow::Borrowed(claimed), 0);
+    /// Follows on shares a solo proof that begins at `start` in its note. Returns this member's shares of its two blinded values
+    /// and of its last claim.
+    fn follow(
+        &self,
+        seed: [u8; 32],
+        place: Place,
+        claimed: &Claimed,
+        dealer: Dealer,
+        proof: &[Fp],
+        start: usize,
+    ) -> [Ext; 3] {
+        let Dealer { mut claim, mut pads, blinds, .. } = dealer;
+        let (mut claimed, mut read) = (Cow::Borrowed(claimed), start);
         let mut round = |coefficients: usize| {
             let statement = pads.remove(&proof[read..][..2 * coefficients]);
             read += 2 * coefficients;
-            (statement, self.solo_challenge(start, place, &proof[..read]))
+            (statement, self.solo_challenge(seed, place, &proof[..read]))
         };
         for (statement, r) in claimed.statement_lens().map(&mut round) {
             claim = folded_claim(claim, &statement, r);
@@ -121,8 +172,8 @@ impl Context {
         [u, v, blinded_claim(claim, [statement[0], statement[1]], r)]
     }
 
-    fn solo_challenge(&self, start: [u8; 32], dealer: Place, stated: &[Fp]) -> Ext {
-        Prg::new(&self.oracle(&("solo proof", start, dealer, stated))).ext()
+    fn solo_challenge(&self, seed: [u8; 32], dealer: Place, stated: &[Fp]) -> Ext {
+        Prg::new(&self.oracle(&("solo proof", seed, dealer, stated))).ext()
     }
 }
 

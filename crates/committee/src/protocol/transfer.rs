@@ -4,6 +4,7 @@
 //! Only t+1 senders send the vector. Then 2t+1 or more deal its fingerprint, under a challenge that comes after the result is
 //! fixed. The committee opens how far each fingerprint is from the first t+1's polynomial, which depends on the lies alone.
 
+use ledgerline_sharing::packing::Packing;
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::vector::Fingerprint;
 use ledgerline_sharing::{Ext, Field, Fp, Shares, decode};
@@ -59,23 +60,31 @@ pub(super) async fn through_kings(cx: &mut Context, len: usize, held: Option<&[F
     let first = &senders[..=cx.task().source().t()];
     let own = held.as_ref().filter(|_| first.contains(&cx.place())).cloned();
     // The senders stay to hear the sums fixed, and then the pads, since a challenge must come after each.
-    let (shares, reshared) = cx.reshare(first, len, own, Purpose::Sums, true).await?;
+    let packing = Packing::new(cx.task().committee.t(), len);
+    let (mut reshared, sum) = cx.send_pieces(first, &packing, own, Purpose::Sums).await;
+    reshared.sums =
+        cx.deal(Round { overheard: true, ..Round::new(Purpose::Sums, &crew, packing.slice()) }, sum).await?;
+    let shares = if cx.task().computes(cx.place()) { packing.unpack(&reshared.sums) } else { Shares::default() };
 
     let recipe = Recipe { scattered: reshared.scattered, len, challenge: cx.challenge_seed(), products: Vec::new() };
-    let batches = [Batch { fold: Fold::of_transfer(cx.task().committee.t(), &recipe), recipe, reshared }];
+    let (fold, [got, sent]) = (Fold::of_transfer(cx.task().committee.t(), &recipe), reshared.pads());
     let print = match held {
-        Some(held) => Some(cx.uttered(Purpose::Fingerprints, Ext::to_pairs([batches[0].fold.of(&held)]))),
+        Some(held) => Some(cx.uttered(Purpose::Fingerprints, Ext::to_pairs([fold.of(&held)]))),
         None => cx.rank().map(|_| Ext::to_pairs([Ext::ZERO])),
     };
-    let mine = print.map(|print| [print, cx.pads(&batches)].concat());
-    let round = Round::new(Purpose::Fingerprints, &[&senders[..], &crew].concat(), accounts::DEALT);
+    // Nobody has both sent and got pieces.
+    let mine = print.map(|print| [print, cx.uttered(Purpose::Pads, Ext::to_pairs([got + sent]))].concat());
+    let round = Round::new(Purpose::Fingerprints, &[&senders[..], &crew].concat(), 4);
     let dealt = cx.deal(Round { overheard: true, ..round }, mine).await?;
-    let (of_senders, of_crew) = dealt.split_at(senders.len());
-    let of_parties = Vec::from_iter(of_senders[..first.len()].iter().chain(of_crew).map(Shares::as_ref));
-    let balances = cx.balances(&batches, &of_parties).await?;
 
-    let prints = Vec::from_iter(of_senders.iter().map(|dealt| Ext::from_pairs(&dealt[..2])[0]));
-    let agree = compare(cx, &prints, balances).await?;
+    let due = cx.call_to_account(vec![Batch { reshared, recipe, fold }]);
+    let mine = first.contains(&cx.place()).then(|| due.mine.clone());
+    let (accounts, _) = cx.take_accounts(due, Round::new(Purpose::Accounts, first, 0), mine).await?;
+    let [prints, pads] = [0, 1].map(|at| Vec::from_iter(dealt.iter().map(|dealt| Ext::from_pairs(dealt)[at])));
+    let of_senders = (0..first.len()).map(|from| accounts.sent(from, pads[from]) - prints[from]);
+    let of_crew = (0..crew.len()).map(|rank| accounts.balance(rank, pads[senders.len() + rank]));
+    let (prints, balances) = (&prints[..senders.len()], of_senders.chain(of_crew).collect());
+    let agree = compare(cx, prints, balances).await?;
     if agree || senders == first { Ok(shares) } else { Err(Halt::Inconclusive) }
 }
 
@@ -116,7 +125,7 @@ pub(super) fn judge(task: &Task, plan: &Plan, shares: &[(Place, impl AsRef<[Fp]>
     let (senders, opened) = (plan.senders(task), Ext::from_pairs(&interpolate(shares, Point::SECRET)));
     let (first, others) = senders.split_at_checked(task.source().t() + 1)?;
     let (differences, balances) = opened.split_at_checked(others.len())?;
-    let mut culprits = accounts::unbalanced(accounts::parties(first, &plan.crew(task)), balances)?;
+    let mut culprits = accounts::unbalanced([first, &plan.crew(task)].concat(), balances)?;
     culprits.extend(dissenters(task, &senders, differences).unwrap_or_default());
     Some(Judgement { spoilt: culprits.iter().any(|culprit| !others.contains(culprit)), culprits })
 }

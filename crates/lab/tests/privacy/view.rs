@@ -175,8 +175,9 @@ impl Wiretap {
         for (&(attempt, step, _), spoken) in &self.spoken {
             let purpose = spoken.note.header().purpose;
             kit_dealt_in = kit_dealt_in.filter(|&(of, _)| of == attempt && purpose != Purpose::Proof);
-            let has_kit =
-                purpose == Purpose::Products && *kit_dealt_in.get_or_insert((attempt, step)) == (attempt, step);
+            let is_proved =
+                purpose == Purpose::Products || (purpose == Purpose::Sums && self.cast.task.senders.is_none());
+            let has_kit = is_proved && *kit_dealt_in.get_or_insert((attempt, step)) == (attempt, step);
             if purpose.scatters() {
                 view.extend(purpose, spoken.exposed_pieces(&self.cast.task, &self.plans[attempt].1));
                 continue;
