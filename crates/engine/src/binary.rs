@@ -1,20 +1,24 @@
-//! A number's binary digits. Once it has been opened under a mask, all that costs anything is the borrow into a place of
-//! the subtraction that undoes the mask. Only the borrows that are asked for get gates, and an estimate asks for none.
+//! A number's digits in radix 4. Once it has been opened under a mask, all that costs anything is the [borrow](crate::borrow) into
+//! a place of the subtraction that undoes the mask, and one gate for whatever else is asked of that digit.
 
-use ledgerline_committee::gadget::{MOST_DIGITS, WIDEST_SPLIT};
+use ledgerline_committee::gadget::{DIGITS, capacity};
 use ledgerline_query::Bounds;
 use ledgerline_sharing::Fp;
 
 use crate::circuit::Circuit;
 use crate::wire::{Part, Source, Wire};
 
-/// A number in two's complement. It is opened under a mask when a digit is first asked for.
+/// A number that is opened under a mask when a digit is first asked for.
 #[derive(Clone)]
 pub(crate) struct Binary {
     of: Wire,
-    /// Its digits, without the sign.
+    /// Its binary digits, without the sign.
     pub width: u32,
     pub is_signed: bool,
+    /// How many digits it has in radix 4. They are those of its sum with `lift`, and the top one is 2 at most.
+    pub digits: u32,
+    /// One in the top digit if it is signed, so that the others are those of its two's complement. Otherwise zero.
+    pub lift: i128,
 }
 
 /// How many binary digits a number has.
@@ -26,99 +30,157 @@ pub(crate) fn two_to(exponent: u32) -> Fp {
     Fp::new(2).pow(exponent.into())
 }
 
-impl Circuit {
-    /// A wire that is within some bounds, or zero.
-    pub fn binary(&mut self, of: &Wire, bounds: Bounds) -> Binary {
-        let (width, is_signed) = (width(bounds.high.max(!bounds.low)), bounds.low < 0);
-        let most = MOST_DIGITS - u32::from(is_signed);
-        self.is_too_wide |= width > most;
-        Binary { of: of.clone(), width: width.min(most), is_signed }
+impl Binary {
+    pub fn lifted(&self) -> Wire {
+        Wire::constant(self.lift) + &self.of
     }
 
-    /// The number over 2^places, rounded down. A negative count multiplies.
+    /// A function of its lifted value, if that is a constant.
+    fn constant(&self, function: impl Fn(i128) -> i128) -> Option<Wire> {
+        self.of.as_constant()?;
+        Some(Wire::constant(function(self.lifted().as_constant()?.value().into())))
+    }
+}
+
+impl Circuit {
+    /// A wire that is within some bounds, or zero. That must hold **on every row:** on padding, where it stands for NULL and
+    /// where a filter leaves it out. Rows share masks, so one that is out of bounds spoils others.
+    pub fn binary(&mut self, of: &Wire, bounds: Bounds) -> Binary {
+        let is_signed = bounds.low < 0;
+        let lift = |digits: u32| i128::from(is_signed) << (2 * digits - 2);
+        let fits = |&digits: &u32| {
+            bounds.low >= -lift(digits) && bounds.high < i128::from(capacity(digits as usize)) - lift(digits)
+        };
+        let digits = (1..=DIGITS as u32).find(fits);
+        self.is_too_wide |= digits.is_none();
+        let digits = digits.unwrap_or(DIGITS as u32);
+        let width = width(bounds.high.max(!bounds.low)).min(2 * digits - u32::from(is_signed));
+        Binary { of: of.clone(), width, is_signed, digits, lift: lift(digits) }
+    }
+
+    /// The number over 2^places, rounded down. A negative count multiplies. An odd one takes a gate.
     pub fn shifted(&mut self, number: &Binary, places: i32) -> Wire {
         self.roughly_shifted(number, places, u32::MAX)
     }
 
-    /// The same, but looking at only so many of the digits that are dropped. If those are all ones it may be one too large.
+    /// The same, but looking at only so many of the bits that are dropped. If those are all ones it may be one too large. So it
+    /// depends on the mask, and is not zero on padding.
     pub fn roughly_shifted(&mut self, number: &Binary, places: i32, depth: u32) -> Wire {
         let Ok(places @ 1..) = u32::try_from(places) else { return &number.of * two_to(places.unsigned_abs()) };
-        if !number.is_signed {
-            return self.above(&number.of, number.width, places, depth);
+        let top = number.digits - 1;
+        if let Some(constant) = number.constant(|lifted| (lifted - number.lift) >> places.min(number.width)) {
+            return constant;
         }
-        let (lifted, places) = (Wire::constant(1 << number.width) + &number.of, places.min(number.width));
-        self.above(&lifted, number.width + 1, places, depth) - &Wire::constant(1 << (number.width - places))
+        let places = match number.is_signed {
+            false if places >= number.width => return Wire::ZERO,
+            true if places > 2 * top && number.width > 2 * top => {
+                return self.digit_at_least(number, top, 1) - &Wire::present();
+            }
+            true if places >= number.width => 2 * top,
+            _ => places,
+        };
+        let (pack, place) = (self.pack(number), places / 2);
+        let borrow = match depth.div_ceil(2) {
+            depth if depth < place => self.generates(pack, place - depth..place),
+            _ => self.borrow(pack, place),
+        };
+        let mut above = Part::Above.at(pack, place) - &borrow;
+        if places % 2 == 1 {
+            let [zero, two] = [0, 2].map(|value| Part::Difference(value).at(pack, place));
+            let is_even = zero + &two;
+            let flipped = self.times(&borrow, &(&is_even * Fp::new(2) - &Wire::one()));
+            above = &(above - &Wire::one() + &is_even - &flipped) * Fp::HALF;
+        }
+        above - &Wire::constant(number.lift >> places)
     }
 
     pub fn negative(&mut self, number: &Binary) -> Wire {
         if number.is_signed { Wire::ZERO - &self.shifted(number, number.width as i32) } else { Wire::ZERO }
     }
 
+    pub fn is_negative(&mut self, of: &Wire, bounds: Bounds) -> Wire {
+        let digits = self.binary(of, bounds);
+        self.negative(&digits)
+    }
+
+    /// Whether a digit is at least 1, 2 or 3. Either of the first two takes a gate, and all of them three.
+    pub fn digit_at_least(&mut self, number: &Binary, place: u32, value: u8) -> Wire {
+        if let Some(constant) = number.constant(|lifted| (lifted >> (2 * place) & 3 >= value.into()).into()) {
+            return constant;
+        }
+        let most = number.lift + (1 << number.width) - 1;
+        if place + 1 == number.digits && i128::from(value) > (most >> (2 * place)).min(2) {
+            return Wire::ZERO;
+        }
+        let pack = self.pack(number);
+        let borrow = self.borrow(pack, place);
+        let differences = [0, 1, 2].map(|value| Part::Difference(value).at(pack, place));
+        // A borrow takes 0 to 3, and any other difference one down.
+        let mut change = |value: usize| self.times(&borrow, &(differences[0].clone() - &differences[value]));
+        let change = match value {
+            1 | 2 => change(value.into()),
+            _ => {
+                let others = change(1) + &change(2) + &borrow;
+                &self.passed_on(pack, place) * Fp::new(4) - &others
+            }
+        };
+        Wire::one() - &differences[..value.into()].iter().sum() + &change
+    }
+
+    /// Whether a digit is 0, 1, 2 and 3. That takes three gates, and gives the next borrow too.
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub fn one_hot(&mut self, number: &Binary, place: u32) -> [Wire; 4] {
+        let [one, two, three] = [1, 2, 3].map(|value| self.digit_at_least(number, place, value));
+        if number.of.as_constant().is_none() {
+            let pack = self.pack(number);
+            self.ripple_through(pack, place);
+        }
+        [one.not(), one - &two, two - &three, three]
+    }
+
     /// Lowest first, without the sign.
     pub fn bits(&mut self, number: &Binary) -> Vec<Wire> {
-        let shifts = Vec::from_iter((0..=number.width).map(|places| self.shifted(number, places as i32)));
-        shifts.windows(2).map(|pair| pair[0].clone().plus(-Fp::new(2), &pair[1])).collect()
+        self.look_ahead(number);
+        let mut bits = Vec::new();
+        for place in 0..number.width.div_ceil(2) {
+            let [from, above] = [place, place + 1].map(|place| self.shifted(number, 2 * place as i32));
+            let is_whole = 2 * place + 1 < number.width;
+            let high = if is_whole { self.digit_at_least(number, place, 2) } else { self.negative(number) };
+            bits.push(from.plus(-Fp::new(4), &above).plus(-Fp::new(2), &high));
+            bits.extend(is_whole.then_some(high));
+        }
+        bits
     }
 
-    /// The digits from `place` up of a wire below 2^width.
-    fn above(&mut self, of: &Wire, width: u32, place: u32, depth: u32) -> Wire {
-        match of.as_constant() {
-            _ if place >= width => return Wire::ZERO,
-            _ if place == 0 => return of.clone(),
-            Some(value) => return Wire::constant((value.value() >> place).into()),
-            None => {}
+    /// Whether the digits from `start` up spell a constant. If those below a place do, the borrow into it is known, so one gate
+    /// counts the digits that match.
+    pub fn spells(&mut self, number: &Binary, start: u32, constant: i128) -> Wire {
+        let count = number.digits - start;
+        if let Some(constant) = number.constant(|lifted| (lifted >> (2 * start) == constant).into()) {
+            return constant;
+        } else if constant >> (2 * count) != 0 {
+            return Wire::ZERO;
         }
-        let (pack, offset) = self.pack(of, width);
-        let rough = |place| Wire::of(Source::Masked(pack, place, Part::Above));
-        // A digit that is known to be zero borrows only on its own account. So the numbers of a pack need no common chain.
-        let borrow_in = match offset {
-            _ if depth < place => Wire::ZERO,
-            0 => Wire::of(Source::Masked(pack, 0, Part::Unwrapped)),
-            _ => self.borrows(pack, offset - 1, 1),
-        };
-        let borrow = self.borrow(pack, offset + place.saturating_sub(depth), place.min(depth), borrow_in);
-        let (own, end) = (rough(offset + place) - &borrow, offset + width);
-        if end + 2 > MOST_DIGITS {
-            return own;
+        let pack = self.pack(number);
+        let (mut borrow, mut matches, mut terms) = (self.borrow(pack, start), Wire::ZERO, Vec::new());
+        for place in start..number.digits {
+            let value = (constant >> (2 * (place - start))) as usize & 3;
+            let [zero, one, two] = [0, 1, 2].map(|value| Part::Difference(value).at(pack, place));
+            let three = Wire::one() - &zero - &one - &two;
+            let has = [&zero, &one, &two, &three, &zero];
+            matches = matches + has[value];
+            terms.push((borrow, has[value + 1].clone() - has[value]));
+            borrow = Part::Generates.at(pack, place).plus(Fp::from(value == 3), &zero);
         }
-        let others = rough(end + 1) - &self.borrows(pack, end, 1);
-        own.plus(-two_to(width + 1 - place), &others)
+        let matches = matches + &self.dot(terms);
+        let all = self.all_counted_with(&Wire::one(), &matches, count.into());
+        // The digits of padding are zeros.
+        if constant == 0 { all - &Wire::one() + &Wire::present() } else { all }
     }
+}
 
-    /// The borrow out of `count` places. They are taken in aligned blocks, after Brent and Kung, so that the borrows into
-    /// all places share their gates.
-    fn borrow(&mut self, pack: usize, start: u32, count: u32, borrow_in: Wire) -> Wire {
-        if count == 0 {
-            return borrow_in;
-        }
-        let block = 1 << count.trailing_zeros();
-        let (below, top) = (self.borrow(pack, start, count - block, borrow_in), start + count - block);
-        let passes = if below == Wire::ZERO { Wire::ZERO } else { self.passes(pack, top, block) };
-        self.times(&passes, &below) + &self.borrows(pack, top, block)
-    }
-
-    /// Whether a block of places borrows on its own account.
-    fn borrows(&mut self, pack: usize, start: u32, count: u32) -> Wire {
-        if count == 1 {
-            return Wire::of(Source::Masked(pack, start, Part::Borrows)) - &self.both(pack, start);
-        }
-        let (half, middle) = (count / 2, start + count / 2);
-        let (passes, low) = (self.passes(pack, middle, half), self.borrows(pack, start, half));
-        self.times(&passes, &low) + &self.borrows(pack, middle, half)
-    }
-
-    /// Whether a block of places passes a borrow on.
-    fn passes(&mut self, pack: usize, start: u32, count: u32) -> Wire {
-        if count == 1 {
-            return Wire::of(Source::Masked(pack, start, Part::Passes)).plus(Fp::new(2), &self.both(pack, start));
-        }
-        let [high, low] = [start + count / 2, start].map(|start| self.passes(pack, start, count / 2));
-        self.times(&high, &low)
-    }
-
-    /// The product that a high place still lacks.
-    fn both(&mut self, pack: usize, place: u32) -> Wire {
-        let [minuend, mask] = [Part::Minuend, Part::Borrows].map(|part| Wire::of(Source::Masked(pack, place, part)));
-        if place < WIDEST_SPLIT { Wire::ZERO } else { self.times(&minuend, &mask) }
+impl Part {
+    pub fn at(self, pack: usize, place: u32) -> Wire {
+        Wire::of(Source::Masked(pack, place, self))
     }
 }

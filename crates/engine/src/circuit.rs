@@ -1,16 +1,17 @@
 //! Arithmetic that is done alike on every row. Sums are free. A *gate* is a sum of products, and costs one output a row
-//! however many terms it has. A *pack* opens the way to some numbers' binary digits, and costs a mask a row.
+//! however many terms it has. A *pack* opens the way to a number's digits, and costs as many digits of a mask a row.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use ledgerline_committee::gadget::MOST_DIGITS;
+use ledgerline_committee::gadget::masks_for;
 use ledgerline_query::budget::{Memo, spend};
 use ledgerline_query::{Expr, Filter, Format, Grouping};
 use ledgerline_sharing::{Field, Fp};
 
-use crate::wire::{Source, Wire};
+use crate::binary::Binary;
+use crate::wire::{Part, Source, Wire};
 
 /// The layers between two openings of packs. An opening takes a proof and many steps, so each waits for the last layer of its
 /// phase, and all of a phase are opened together.
@@ -34,12 +35,15 @@ pub(crate) struct Number {
     pub known: Wire,
 }
 
-/// Some numbers side by side, with a zero digit after each, that are opened under one mask.
+/// A number on each row that is opened under a mask, side by side with others.
 #[derive(BorshSerialize)]
 pub(crate) struct Pack {
     pub of: Wire,
-    pub width: u32,
+    pub digits: usize,
     pub layer: usize,
+    /// The borrows that have been made, by the place that they go into.
+    #[borsh(skip)]
+    pub borrows: BTreeMap<u32, Wire>,
 }
 
 /// What a circuit's rows are: trips, or the cells of a grouping. A cell has its measures as stored columns, after `present`.
@@ -67,7 +71,7 @@ pub(crate) struct Circuit {
     #[borsh(skip)]
     pub numbers: Memo<Expr, Number>,
     #[borsh(skip)]
-    packed: HashMap<(Wire, u32), (usize, u32)>,
+    packed: HashMap<(Wire, u32), usize>,
     #[borsh(skip)]
     known: HashMap<Vec<(Wire, Wire)>, usize>,
 }
@@ -109,22 +113,24 @@ impl Circuit {
         families
     }
 
-    /// Finds a wire that is below 2^width on every row a pack, and its place there.
-    pub fn pack(&mut self, of: &Wire, width: u32) -> (usize, u32) {
-        if let Some(&packed) = self.packed.get(&(of.clone(), width)) {
-            return packed;
-        }
-        let layer = self.layer_after([of].into_iter()) / PHASE * PHASE + PHASE - 1;
-        spend(self.packs.len());
-        let has_room = |pack: &Pack| pack.layer == layer && pack.width + width <= MOST_DIGITS;
-        let at = self.packs.iter().position(has_room).unwrap_or_else(|| {
-            self.packs.push(Pack { of: Wire::ZERO, width: 0, layer });
-            self.packs.len() - 1
-        });
-        let (pack, offset) = (&self.packs[at], self.packs[at].width);
-        self.packs[at] = Pack { of: pack.of.clone().plus(Fp::new(1 << offset), of), width: offset + width + 1, layer };
-        self.packed.insert((of.clone(), width), (at, offset));
-        (at, offset)
+    /// Has a number opened.
+    pub fn pack(&mut self, number: &Binary) -> usize {
+        let (of, digits) = (number.lifted(), number.digits);
+        let layer = self.layer_after([&of].into_iter()) / PHASE * PHASE + PHASE - 1;
+        *self.packed.entry((of, digits)).or_insert_with_key(|(of, _)| {
+            let at = self.packs.len();
+            // The top digit is not 3, so it propagates nothing.
+            let borrows = [(0, Part::Borrow.at(at, 0)), (digits, Part::Generates.at(at, digits - 1))].into();
+            self.packs.push(Pack { of: of.clone(), digits: digits as usize, layer, borrows });
+            at
+        })
+    }
+
+    /// How many masks it spends on so many rows.
+    pub fn masks(&self, rows: usize) -> usize {
+        let mut layers = BTreeMap::<_, Vec<_>>::new();
+        self.packs.iter().for_each(|pack| layers.entry(pack.layer).or_default().push((rows, pack.digits)));
+        layers.values().map(|columns| masks_for(columns)).sum()
     }
 
     /// 1 on the rows that stand for these cells.
@@ -184,7 +190,12 @@ impl Circuit {
     /// Whether all of `k` bits are set, given only how many are. That is `count` choose `k`, and takes about `k / 2`
     /// gates: the factors `count - i` and `count - (k - 1 - i)` multiply to one shared product plus a constant.
     pub fn all_counted(&mut self, count: &Wire, k: u64) -> Wire {
-        let constant = |value| &Wire::present() * Fp::new(value);
+        self.all_counted_with(&Wire::present(), count, k)
+    }
+
+    /// The same, with another wire for the constant 1.
+    pub fn all_counted_with(&mut self, one: &Wire, count: &Wire, k: u64) -> Wire {
+        let constant = |value| one * Fp::new(value);
         let mut factors = Vec::new();
         if k >= 2 {
             let outermost = self.times(count, &(count.clone() - &constant(k - 1)));
@@ -196,7 +207,7 @@ impl Circuit {
             factors = factors.chunks(2).map(pair).collect();
         }
         let scale = (1..=k).map(Fp::new).product::<Fp>().inverse().expect("k is far below p");
-        &factors.pop().unwrap_or_else(Wire::present) * scale
+        &factors.pop().unwrap_or_else(|| one.clone()) * scale
     }
 
     /// The one-hot vector of several one-hot vectors together, the last changing fastest.

@@ -1,73 +1,94 @@
-//! Comparing a number's binary digits with constants.
+//! Comparing a number's digits with constants.
 
-use ledgerline_query::Ranges;
+use std::ops::Range;
+
+use ledgerline_query::{Bounds, Ranges};
 
 use crate::binary::Binary;
 use crate::circuit::Circuit;
 use crate::wire::Wire;
 
+/// Up to this many lone values of a set are each tested by itself. More share the gates of every digit.
+const FEW: usize = 4;
+
 impl Circuit {
-    /// The digits of a number's distance from the least that they can spell, and that least.
-    fn lifted_bits(&mut self, number: &Binary) -> (Vec<Wire>, i128) {
-        let mut bits = self.bits(number);
-        bits.extend(number.is_signed.then(|| self.negative(number).not()));
-        (bits, if number.is_signed { -(1 << number.width) } else { 0 })
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub fn is_zero(&mut self, of: &Wire, bounds: Bounds) -> Wire {
+        let number = self.binary(of, bounds);
+        self.spells(&number, 0, number.lift)
     }
 
     /// Whether the number is at least each of some constants.
     pub fn at_least(&mut self, number: &Binary, constants: &[i128]) -> Vec<Wire> {
-        let (bits, least) = self.lifted_bits(number);
-        constants.iter().map(|constant| self.spells_at_least(&bits, constant.saturating_sub(least))).collect()
+        self.look_ahead(number);
+        let reaches = |constant: &i128| self.reach(number, 0..number.digits, constant.saturating_add(number.lift));
+        constants.iter().map(reaches).collect()
     }
 
-    /// Whether the number, less `low`, is in a set.
+    /// Whether the number, less `low`, is in a set. It is at least `low`, wherever the result matters.
     pub fn spells_one_of(&mut self, number: &Binary, low: i128, set: &Ranges) -> Wire {
-        let ((bits, least), mut inside) = (self.lifted_bits(number), Wire::ZERO);
-        for stretch in set.flips().chunks(2) {
-            let [start, end] =
-                [0, 1].map(|at| stretch.get(at).map(|&flip| low.saturating_add(flip.into()).saturating_sub(least)));
-            let start = start.expect("no stretch is empty");
-            inside = match end {
-                Some(end) if end - start == 1 => inside + &self.spells(&bits, start),
-                Some(end) => inside + &self.spells_at_least(&bits, start) - &self.spells_at_least(&bits, end),
-                None => inside + &self.spells_at_least(&bits, start),
+        let (flips, mut inside) = (set.flips(), Wire::ZERO);
+        let is_few = flips.len() <= 2 * FEW;
+        let value = |flip: u64| low.saturating_add(flip.into());
+        let mut lone = |flip: u64| self.spells(number, 0, value(flip).saturating_add(number.lift));
+        // Two flips in a row are one value that is in the set, or one that is not.
+        let (mut at, mut edges) = (0, Vec::new());
+        while at < flips.len() {
+            let is_lone = is_few && flips.get(at + 1).is_some_and(|next| next - flips[at] == 1);
+            let change = match flips[at] {
+                flip if is_lone => lone(flip),
+                0 => Wire::present(),
+                1 if is_few => lone(0).not(),
+                _ => {
+                    edges.push(at);
+                    Wire::ZERO
+                }
             };
+            inside = if at % 2 == 0 { inside + &change } else { inside - &change };
+            at += 1 + usize::from(is_lone);
+        }
+        for at in edges {
+            let change = self.at_least(number, &[value(flips[at])]).remove(0);
+            inside = if at % 2 == 0 { inside + &change } else { inside - &change };
         }
         inside
     }
 
-    /// For each place, whether it has the highest digit that is set.
-    pub fn leading(&mut self, bits: &[Wire]) -> Vec<Wire> {
-        let reaches = Vec::from_iter((0..=bits.len()).map(|place| self.spells_at_least(bits, 1 << place)));
+    /// For each binary place of a number that is not negative, whether it has the highest bit that is set.
+    pub fn leading(&mut self, number: &Binary) -> Vec<Wire> {
+        let mut reaches = self.at_least(number, &Vec::from_iter((0..number.width).map(|place| 1 << place)));
+        reaches.push(Wire::ZERO);
         reaches.windows(2).map(|pair| pair[0].clone() - &pair[1]).collect()
     }
 
-    /// Both of these halve the digits, so that they are shallow, and all constants share most of their gates.
-    fn spells_at_least(&mut self, bits: &[Wire], constant: i128) -> Wire {
-        let (low, high) = bits.split_at(bits.len() / 2);
-        let (above, below) = (constant >> low.len(), constant & ((1 << low.len()) - 1));
+    /// Whether some digits spell at least a constant. This and the next halve the digits, so that they are shallow, and all
+    /// constants share most of their gates.
+    fn reach(&mut self, number: &Binary, places: Range<u32>, constant: i128) -> Wire {
+        let [(low, below), (high, above)] = halves(&places, constant);
         match constant {
             ..=0 => Wire::present(),
-            _ if constant >> bits.len() != 0 => Wire::ZERO,
-            1 => self.spells(bits, 0).not(),
-            _ if below == 0 => self.spells_at_least(high, above),
+            _ if constant >> (2 * places.len()) != 0 => Wire::ZERO,
+            _ if places.len() == 1 => self.digit_at_least(number, places.start, constant as u8),
+            1 => self.equal(number, places, 0).not(),
+            _ if below == 0 => self.reach(number, high, above),
             _ => {
-                let (tied, decided) = (self.spells(high, above), self.spells_at_least(low, below));
-                self.times(&tied, &decided) + &self.spells_at_least(high, above + 1)
+                let (tied, decided) = (self.equal(number, high.clone(), above), self.reach(number, low, below));
+                self.times(&tied, &decided) + &self.reach(number, high, above + 1)
             }
         }
     }
 
-    fn spells(&mut self, bits: &[Wire], constant: i128) -> Wire {
-        let (low, high) = bits.split_at(bits.len() / 2);
-        match bits {
-            [] => Wire::present(),
-            [bit] if constant & 1 == 1 => bit.clone(),
-            [bit] => bit.not(),
-            _ => {
-                let (high, low) = (self.spells(high, constant >> low.len()), self.spells(low, constant));
-                self.times(&high, &low)
-            }
+    fn equal(&mut self, number: &Binary, places: Range<u32>, constant: i128) -> Wire {
+        if places.len() == 1 {
+            return self.reach(number, places.clone(), constant) - &self.reach(number, places, constant + 1);
         }
+        let [low, high] = halves(&places, constant).map(|(half, part)| self.equal(number, half, part));
+        self.times(&high, &low)
     }
+}
+
+/// The low half of some places and the high one, each with its part of a constant.
+fn halves(&Range { start, end }: &Range<u32>, constant: i128) -> [(Range<u32>, i128); 2] {
+    let half = (end - start) / 2;
+    [(start..start + half, constant & ((1 << (2 * half)) - 1)), (start + half..end, constant >> (2 * half))]
 }

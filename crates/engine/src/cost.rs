@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::{Add, Mul};
 
+use ledgerline_committee::gadget::DIGITS;
+
 use crate::ChunkLimit;
 use crate::circuit::Circuit;
 use crate::pass::Pass;
@@ -22,12 +24,14 @@ const KEPT_OF_AN_OUTPUT: usize = 3;
 const HELD_FOR_A_TERM: usize = 4;
 /// Roughly what a chunk's task and its slot take in each round, beside the sums.
 const KEPT_FOR_A_CHUNK: usize = 1 << 10;
-/// A mask is 64 squares, each made and opened.
-const MASK: Load = Load { held: 1000, products: 64, masks: 1 };
-const PRODUCT: Load = Load { held: HELD_FOR_AN_OUTPUT, products: 1, masks: 0 };
+/// A mask has three products for each digit. It takes five columns a digit once it is opened, and its making leaves seven.
+const MASK: Load = Load { held: 12 * DIGITS, products: 3 * DIGITS, masks: 1.0 };
+/// Enough for rows to share masks with none left over.
+const MANY_ROWS: usize = 960;
+const PRODUCT: Load = Load { held: HELD_FOR_AN_OUTPUT, products: 1, masks: 0.0 };
 
 /// What a job costs if every cell is published and its quantiles lie in the usual range.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Cost {
     /// Passes over the rows.
     pub rounds: usize,
@@ -36,9 +40,9 @@ pub struct Cost {
     /// The same for each run of a logbook. What is done once for each driver is counted here too.
     pub products_per_run: usize,
     /// Masks that partitions make and spend, for each row.
-    pub masks_per_row: usize,
+    pub masks_per_row: f64,
     /// The same for each run.
-    pub masks_per_run: usize,
+    pub masks_per_run: f64,
     /// Sums that each chunk makes and each partition transfers, over all rounds.
     pub sums: usize,
     /// Masks that the home spends at least, on comparisons and carries.
@@ -51,7 +55,7 @@ pub(crate) struct Load {
     /// Elements in memory.
     pub held: usize,
     pub products: usize,
-    pub masks: usize,
+    pub masks: f64,
 }
 
 fn held(elements: usize) -> Load {
@@ -68,7 +72,7 @@ impl Add for Load {
 impl Mul<usize> for Load {
     type Output = Self;
     fn mul(self, times: usize) -> Self {
-        Self { held: self.held * times, products: self.products * times, masks: self.masks * times }
+        Self { held: self.held * times, products: self.products * times, masks: self.masks * times as f64 }
     }
 }
 
@@ -98,9 +102,11 @@ impl Circuit {
         // Each opening brings a proof, which frees what has waited for one.
         let phases = BTreeSet::from_iter(self.packs.iter().map(|pack| pack.layer)).len().max(1);
         let passing = self.gates.len() * (HELD_FOR_AN_OUTPUT - KEPT_OF_AN_OUTPUT) + terms * (HELD_FOR_A_TERM + 1);
+        let masks = self.masks(MANY_ROWS) as f64 / MANY_ROWS as f64;
+        let [held_for_masks, products] = [MASK.held, MASK.products].map(|it| (it as f64 * masks).ceil() as usize);
         Load { held: KEPT_OF_AN_OUTPUT, ..PRODUCT } * self.gates.len()
             + held(passing / phases)
-            + MASK * self.packs.len()
+            + Load { held: held_for_masks, products, masks }
     }
 }
 
@@ -195,8 +201,9 @@ impl Pass {
 
 impl Loads {
     pub fn limit(self, by_driver: bool, cities: usize) -> ChunkLimit {
-        let fit =
-            |load: Load, budget| ((if load.masks > 0 { BUDGET_WITH_MASKS } else { budget }) / load.held.max(1)).max(1);
+        let fit = |load: Load, budget| {
+            ((if load.masks > 0.0 { BUDGET_WITH_MASKS } else { budget }) / load.held.max(1)).max(1)
+        };
         ChunkLimit {
             rows: fit(self.row, ROW_BUDGET),
             runs: fit(self.run, RUN_BUDGET),

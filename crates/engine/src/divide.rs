@@ -139,11 +139,6 @@ impl Circuit {
         self.dot(terms)
     }
 
-    fn is_negative(&mut self, of: &Wire, bounds: Bounds) -> Wire {
-        let digits = self.binary(of, bounds);
-        self.negative(&digits)
-    }
-
     /// -1 or 1.
     fn sign(&mut self, of: &Wire, bounds: Bounds) -> Wire {
         Wire::present().plus(-Fp::new(2), &self.is_negative(of, bounds))
@@ -195,7 +190,7 @@ impl Circuit {
     fn normal(&mut self, of: &Wire, most: i128) -> Normal {
         let digits = self.binary(of, Bounds::new(0, most.max(0)));
         let bits = self.bits(&digits);
-        Normal { leading: self.leading(&bits), digits, bits }
+        Normal { leading: self.leading(&digits), digits, bits }
     }
 
     /// For each entry of a table, whether the number has it, once that is brought into [1, 2).

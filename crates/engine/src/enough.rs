@@ -107,7 +107,6 @@ impl Tests {
 
         let due = due_tests(table, &mut cells, self.counts.iter().map(|(test, ..)| *test));
         if let Some(most) = due.iter().map(|&(at, ..)| rows.max(self.counts[at].2)).max() {
-            masks.top_up(cx, due.len()).await?;
             let spare = due.iter().map(|&(at, cell, _)| total[self.counts[at].1[cell]] - Fp::new(self.counts[at].2));
             let short = is_negative(cx, &Shares::from_iter(spare), most.ilog2() + 1, masks).await?;
             record(&mut cells, &due, cx.open(&short).await?.into_iter().map(|short| short == Fp::ZERO));

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use ledgerline_committee::WORTH_KINGS;
+use ledgerline_committee::gadget::DIGITS;
 
 use crate::circuit::Circuit;
 use crate::cost::Loads;
@@ -76,10 +77,9 @@ impl Effort {
     /// Adds it to an estimate, given how many cores it can use.
     fn add_to(self, estimate: &mut Estimate, committee: usize, attempts: f64, cores: f64) {
         let (n, t) = (committee as f64, (committee / 3) as f64);
-        let (dealt, opened) = ((2.0 * t + 1.0) * 2.0 * t, n * (n - 1.0));
+        let dealt = (2.0 * t + 1.0) * 2.0 * t;
         let a_product = if self.products < WORTH_KINGS as f64 * attempts { dealt } else { 2.0 * t + dealt / (t + 1.0) };
-        let elements =
-            self.products * a_product + self.masks * (3.0 * opened + 64.0 * (2.0 * t + 1.0) * 3.0 * t / (t + 1.0));
+        let elements = self.products * a_product + self.masks * 1.6 * DIGITS as f64 * dealt / (t + 1.0);
         estimate.bytes += 8.0 * elements + self.steps * (2.0 * t + 1.0) * (n - 1.0) * (300.0 + 20.0 * n);
         let each_member = self.elements * AN_ELEMENT + self.products * A_PRODUCT + self.masks * A_MASK;
         let cpu = each_member * (n / 13.0).powf(1.3) + self.steps * A_STEP * (n / 13.0).powi(2);
@@ -102,9 +102,9 @@ impl Job {
             let in_all = |row: usize, run: usize| row as f64 * rows + run as f64 * runs;
             let (run, steps) = (run + driver, round.steps() as f64);
             let partitions_part = Effort {
-                elements: in_all(row.held * usize::from(row.masks == 0), run.held * usize::from(run.masks == 0)),
+                elements: in_all(row.held * usize::from(row.masks == 0.0), run.held * usize::from(run.masks == 0.0)),
                 products: in_all(row.products, run.products) + sums * (chunks + partitions),
-                masks: in_all(row.masks, run.masks),
+                masks: row.masks * rows + run.masks * runs,
                 steps: steps * chunks + ATTEMPT_STEPS as f64 * partitions,
                 depth: steps * (each / CHUNKS_OF_A_JOB as f64).ceil() + ATTEMPT_STEPS as f64,
             };

@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use ledgerline_committee::gadget::{Masks, WIDEST_SPLIT, is_negative, is_zero, open_is_zero, power_sums_needed};
+use ledgerline_committee::gadget::{Masks, is_negative, is_zero, masks_for_signs, open_is_zero, power_sums_needed};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Attribute, Expr, Outputs, Sums};
 use ledgerline_sharing::{Digest, Field, Fp, Shares, vector};
@@ -149,7 +149,7 @@ impl GainRound {
     async fn lack_new_trips(&self, cx: &mut Context, buckets: Shares, masks: &mut Masks) -> Result<Shares, Halt> {
         let (width, cap) = (BUCKETS_A_DRIVER * self.drivers, Sums::TRIPS_A_DRIVER);
         let cells = buckets.len() / width;
-        masks.top_up(cx, (buckets.len() + cells) * self.bits.div_ceil(WIDEST_SPLIT) as usize).await?;
+        masks.top_up(cx, masks_for_signs(buckets.len(), self.bits) + masks_for_signs(cells, self.bits)).await?;
         let excess = Shares::constant(-Fp::new(cap), buckets.len()) + &buckets;
         let is_below = is_negative(cx, &excess, self.bits, masks).await?;
         // A bucket counts for the cap, and its excess if that is negative.

@@ -10,6 +10,7 @@
 
 mod atoms;
 mod binary;
+mod borrow;
 mod calendar;
 mod chunk;
 mod circuit;

@@ -71,7 +71,7 @@ impl Measures {
 
     /// How many masks it spends on each cell.
     pub fn masks(&self) -> usize {
-        self.circuit.load().masks + self.summands.iter().map(|summand| summand.places.len() - 1).sum::<usize>()
+        self.circuit.masks(1) + self.summands.iter().map(|summand| summand.places.len() - 1).sum::<usize>()
     }
 
     /// Fills in the sums of the published cells, where they have passed their tests.

@@ -48,7 +48,7 @@ impl Probing {
         }));
         // A range of more than half of (probes + 1)^k values nearly always takes k goes.
         let goes: usize = radices.map(|radix| (2 * radix - 1).ilog(probes.max(1) + 1).max(1) as usize).sum();
-        Self { masks: goes * circuit.packs.len(), circuit, is_above }
+        Self { masks: circuit.masks(goes), circuit, is_above }
     }
 
     /// Opens the digit of each search, given what it has spare.

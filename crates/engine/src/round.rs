@@ -61,7 +61,7 @@ impl Round {
         too_large("products or more to make on a row", gates.unwrap_or(0), room)?;
         let Loads { row, run, driver, .. } = self.loads();
         too_large("sums to take in one round", self.sums(), MAX_SUMS)?;
-        let most = if row.masks > 0 { MOST_GATES } else { MAX_GATES };
+        let most = if row.masks > 0.0 { MOST_GATES } else { MAX_GATES };
         too_large("products a trip to make in one round", row.products, most)?;
         too_large("products a driver", (run + driver).products, MAX_IN_ONE_PIECE)?;
         let cells = self.job.query.as_ref().map_or(0, |query| query.table.grouping.cells());

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use ledgerline_committee::gadget::{Masked, Place};
+use ledgerline_committee::gadget::capacity;
 use ledgerline_query::{
     Expr, Filter, Format, Grouping, LOG_FRACTION_BITS, LOG_REST_BITS, Op, Plan, Question, Ranges, Schema,
 };
 use ledgerline_sharing::{Field, Fp, Prg, Seed};
 
 use crate::circuit::{Circuit, Subject};
-use crate::wire::{Source, Wire, element};
+use crate::wire::{Part, Source, Wire, element};
 use crate::{Job, Progress, Terms};
 
 /// On cells of one row, so that each measure has the bounds that it is given.
@@ -23,11 +23,20 @@ fn evaluate(circuit: &Circuit, wires: &[&Wire], row: &[i128]) -> Vec<i128> {
     let mut coins = Prg::new(&Seed([0; 32]).derive(&row));
     let mut gates = vec![Fp::ZERO; circuit.gates.len()];
     let mut places = Vec::from_iter(circuit.packs.iter().map(|_| Vec::new()));
-    let value = |wire: &Wire, gates: &[Fp], places: &[Vec<Place>]| -> Fp {
+    let value = |wire: &Wire, gates: &[Fp], places: &[Vec<[u64; 4]>]| -> Fp {
         let source = |source| match source {
             Source::Stored(column) => element(row[column]),
             Source::Gate(gate) => gates[gate],
-            Source::Masked(pack, place, part) => part.of(&places[pack][place as usize])[0],
+            Source::Masked(pack, place, part) => {
+                let [minuend, mask, borrow, above] = places[pack][place as usize];
+                match part {
+                    Part::Above => Fp::new(above + borrow),
+                    Part::Difference(value) => Fp::from((minuend + 4 - mask) % 4 == value.into()),
+                    Part::Generates => Fp::from(minuend < mask),
+                    Part::Borrow => Fp::new(borrow),
+                }
+            }
+            Source::One => Fp::ONE,
             _ => unreachable!(),
         };
         wire.terms().map(|(of, weight)| weight * source(of)).sum()
@@ -42,17 +51,28 @@ fn evaluate(circuit: &Circuit, wires: &[&Wire], row: &[i128]) -> Vec<i128> {
                 gates[gate] = terms.map(|(a, b)| value(a, &gates, &places) * value(b, &gates, &places)).sum();
             }
             Err(at) => {
-                let (pack, any) = (&circuit.packs[at], coins.below(Fp::MODULUS - 1));
-                // Masks that make the sum wrap, and long runs of one digit, are rare unless they are looked for.
-                let mask = [any, Fp::MODULUS - 2 - (any >> coins.below(64)), any >> 32 << 32][coins.below(3) as usize];
-                let of = value(&pack.of, &gates, &places);
-                assert_eq!(of.value() >> (pack.width - 1), 0, "{row:?}");
-                let bits = (0..64).map(|place| vec![Fp::new(mask >> place & 1)].into()).collect();
-                places[at] = Masked { sums: vec![(of + Fp::new(mask)).value()], bits }.places(0..1, pack.width + 1);
+                let pack = &circuit.packs[at];
+                let of = value(&pack.of, &gates, &places).value();
+                assert!(of < capacity(pack.digits), "{row:?}");
+                places[at] = subtraction(of, pack.digits, &mut coins);
             }
         }
     }
     wires.iter().map(|wire| value(wire, &gates, &places).centred().into()).collect()
+}
+
+/// For each place: the minuend's digit, the mask's, the borrow into it, and the number's digits from there up.
+fn subtraction(number: u64, digits: usize, coins: &mut Prg) -> Vec<[u64; 4]> {
+    let (any, run) = (coins.below(Fp::MODULUS), u64::MAX >> coins.below(64) << coins.below(32));
+    // Long runs of one digit, in the mask or in the minuend, are rare unless they are looked for.
+    let masks = [any, any | run, any & !run, (any & !run).wrapping_sub(number), (any | run).wrapping_sub(number)];
+    let (mask, mut carry) = (masks[coins.below(5) as usize], coins.below(2));
+    let place = |place: usize| {
+        let [above, mask] = [number >> (2 * place), mask >> (2 * place) & 3];
+        let sum = above % 4 + mask + carry;
+        [sum % 4, mask, std::mem::replace(&mut carry, sum / 4), above]
+    };
+    (0..digits).map(place).collect()
 }
 
 /// Of any size, and often at or beside a power of two, an end of the range or an edge of the table.
@@ -149,6 +169,8 @@ fn every_stretch_of_a_small_range_is_told_from_the_rest() {
     }
     assert_eq!(circuit.packs.len(), 1);
 }
+
+mod digits;
 
 mod sizes {
     use ledgerline_query::{MAX_DRIVER_ROWS, Plan, Question, Refusal};

@@ -4,14 +4,14 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_committee::gadget::{Masks, Place};
+use ledgerline_committee::gadget::{Masks, Subtraction};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::PRESENT;
 use ledgerline_sharing::{Factor, Field, Fp, Product, Runs, Shares, vector};
 
 use crate::Chunk;
 use crate::circuit::Circuit;
-use crate::wire::{Source, Wire};
+use crate::wire::{Part, Source, Wire};
 
 pub(crate) type Column<'a> = Cow<'a, [Fp]>;
 
@@ -36,7 +36,25 @@ pub(crate) struct Values<'a> {
     /// Of the runs.
     pub lengths: Vec<usize>,
     gates: Vec<Shares>,
-    places: Vec<Vec<Place>>,
+    opened: BTreeMap<usize, Opened>,
+}
+
+/// A pack that has been opened.
+struct Opened {
+    subtraction: Subtraction,
+    rough_shifts: Vec<Shares>,
+}
+
+impl Opened {
+    fn column(&self, place: usize, part: Part) -> &[Fp] {
+        let Subtraction { borrow, places } = &self.subtraction;
+        match part {
+            Part::Above => &self.rough_shifts[place],
+            Part::Difference(value) => &places[place].differences[usize::from(value)],
+            Part::Generates => &places[place].generates,
+            Part::Borrow => borrow,
+        }
+    }
 }
 
 impl<'a> Values<'a> {
@@ -47,9 +65,9 @@ impl<'a> Values<'a> {
             circuit,
             lengths: rows.chunk.runs.iter().map(|run| run.rows).collect(),
             gates: vec![Shares::default(); circuit.gates.len()],
-            places: circuit.packs.iter().map(|_| Vec::new()).collect(),
+            opened: BTreeMap::new(),
         };
-        masks.top_up(cx, circuit.packs.len() * rows.chunk.rows()).await?;
+        masks.top_up(cx, circuit.masks(rows.chunk.rows())).await?;
         let mut layers = BTreeMap::<_, [Vec<usize>; 2]>::new();
         circuit.gates.iter().enumerate().for_each(|(at, gate)| layers.entry(gate.layer).or_default()[0].push(at));
         circuit.packs.iter().enumerate().for_each(|(at, pack)| layers.entry(pack.layer).or_default()[1].push(at));
@@ -85,10 +103,12 @@ impl<'a> Values<'a> {
     }
 
     async fn open(&mut self, cx: &mut Context, due: Vec<usize>, masks: &mut Masks) -> Result<(), Halt> {
-        let (packs, rows) = (&self.circuit.packs, self.rows.chunk.rows());
-        let masked = masks.hide(cx, &Shares::concat(due.iter().map(|&pack| self.wire(&packs[pack].of)))).await?;
-        for (at, pack) in due.into_iter().enumerate() {
-            self.places[pack] = masked.places(at * rows..(at + 1) * rows, packs[pack].width + 1);
+        let packs = || due.iter().map(|&pack| &self.circuit.packs[pack]);
+        let numbers = self.wires(packs().map(|pack| &pack.of));
+        let columns = Vec::from_iter(numbers.iter().zip(packs()).map(|(of, pack)| (&of[..], pack.digits)));
+        let subtractions = masks.decompose(cx, &columns).await?;
+        for (pack, subtraction) in due.into_iter().zip(subtractions) {
+            self.opened.insert(pack, Opened { rough_shifts: subtraction.rough_shifts(), subtraction });
         }
         Ok(())
     }
@@ -98,7 +118,8 @@ impl<'a> Values<'a> {
         let source = |source| match source {
             Source::Stored(column) => Column::Borrowed(&chunk.columns[&column]),
             Source::Gate(gate) => Column::Borrowed(&self.gates[gate]),
-            Source::Masked(pack, place, part) => Column::Borrowed(part.of(&self.places[pack][place as usize])),
+            Source::Masked(pack, place, part) => Column::Borrowed(self.opened[&pack].column(place as usize, part)),
+            Source::One => vec![Fp::ONE; chunk.rows()].into(),
             Source::Derived(column) => Column::Borrowed(&derived[column]),
             Source::Kept(column) => Column::Borrowed(&kept[column]),
             Source::Cells(set) => chunk.cells.iter().map(|&cell| Fp::from(self.circuit.cell_sets[set][cell])).collect(),

@@ -7,7 +7,6 @@ use std::iter::Sum;
 use std::ops::{Add, Mul, Sub};
 
 use borsh::BorshSerialize;
-use ledgerline_committee::gadget::Place;
 use ledgerline_query::budget::spend;
 use ledgerline_query::{Form, PRESENT};
 use ledgerline_sharing::{Field, Fp, Shares};
@@ -16,8 +15,10 @@ use ledgerline_sharing::{Field, Fp, Shares};
 pub(crate) enum Source {
     Stored(usize),
     Gate(usize),
-    /// A part of one binary place of a pack. Unlike the others, it is not zero on padding.
+    /// A part of one place of a pack. Unlike the others, it is not zero on padding.
     Masked(usize, u32, Part),
+    /// 1 on every row, padding too. It only completes those.
+    One,
     /// A column that was worked out before the first round's tallies.
     Derived(usize),
     /// 1 if the row stands for a cell in one of the circuit's sets. That is public.
@@ -30,27 +31,16 @@ pub(crate) enum Source {
     New,
 }
 
-/// A column of a [`Place`].
+/// A column of a [`Subtraction`](ledgerline_committee::gadget::Subtraction).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
 pub(crate) enum Part {
+    /// The digits from this place up, plus the borrow into it.
     Above,
-    Borrows,
-    Passes,
-    Minuend,
+    /// Whether the difference is 0, 1 or 2.
+    Difference(u8),
+    Generates,
     /// The borrow into the lowest place.
-    Unwrapped,
-}
-
-impl Part {
-    pub fn of(self, place: &Place) -> &[Fp] {
-        match self {
-            Self::Above => &place.above,
-            Self::Borrows => &place.borrows,
-            Self::Passes => &place.passes,
-            Self::Minuend => &place.minuend,
-            Self::Unwrapped => &place.unwrapped,
-        }
-    }
+    Borrow,
 }
 
 /// A value on each row: a weighted sum of sources.
@@ -72,6 +62,10 @@ impl Wire {
 
     pub fn present() -> Self {
         Self::of(Source::Stored(PRESENT))
+    }
+
+    pub fn one() -> Self {
+        Self::of(Source::One)
     }
 
     pub fn kept(column: usize) -> Self {

@@ -31,19 +31,26 @@ fn samples(bits: u32, count: usize) -> Vec<u64> {
     edges.chain((0..count).map(|_| coins.below(1 << bits))).collect()
 }
 
+/// The crew state the fourth powers of a long batch, and open those of a short one.
 #[test]
-fn bits_whose_squares_the_kings_state_are_bits_and_even() {
-    let bits = computed(7, &[], |_, cx| Box::pin(gadget::random_bits(cx, 10_000)));
-    let count = |bit: u64| bits.iter().filter(|&&element| element == bit).count();
-    assert!(count(0) + count(1) == 10_000 && (4700..5300).contains(&count(1)));
-}
-
-#[test]
-fn random_bits_are_bits_and_even() {
-    for n in [4, 7] {
-        let bits = computed(n, &[], |_, cx| Box::pin(gadget::random_bits(cx, 4000)));
-        assert!(bits.len() == 4000 && bits.iter().all(|&bit| bit <= 1));
-        assert!((1850..2150).contains(&bits.iter().sum::<u64>()));
+fn random_digits_are_one_hot_and_even_in_long_batches_and_short() {
+    let long: Step<Shares, Shares> =
+        |_, cx| Box::pin(async { Ok(Shares::concat(gadget::random_digits(cx, 5000).await?.0)) });
+    let short: Step<Shares, Shares> = |_, cx| {
+        Box::pin(async {
+            let mut batches = Vec::new();
+            for _ in 0..25 {
+                batches.push(gadget::random_digits(cx, 200).await?);
+            }
+            Ok(Shares::concat((0..3).flat_map(|value| batches.iter().map(move |batch| &batch.0[value]))))
+        })
+    };
+    for (n, run) in [(4, long), (7, long), (4, short), (7, short)] {
+        let has = computed(n, &[], run);
+        assert!(has.len() == 15_000 && has.iter().all(|&has| has <= 1));
+        assert!((0..5000).all(|at| has[at..].iter().step_by(5000).sum::<u64>() <= 1));
+        assert!(has.chunks(5000).all(|value| (1130..1370).contains(&value.iter().sum::<u64>())));
+        assert!((3630..3870).contains(&has.iter().sum::<u64>()));
     }
 }
 

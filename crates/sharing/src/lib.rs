@@ -25,5 +25,5 @@ pub use field::{Ext, Field, Fp};
 pub use outline::Outline;
 pub use prg::{Prg, Seed};
 pub use product::{Factor, Product, Runs};
-pub use roots::inverse_square_roots;
+pub use roots::inverse_fourth_roots;
 pub use shares::Shares;

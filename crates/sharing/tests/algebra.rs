@@ -3,7 +3,7 @@
 use ledgerline_sharing::dealing::{self, Dealing, ParcelError};
 use ledgerline_sharing::polynomial::{Point, Polynomial, interpolate};
 use ledgerline_sharing::sumcheck::{Claimed, blinded_claim, folded_claim};
-use ledgerline_sharing::{Digest, Ext, Factor, Field, Fp, Prg, Product, Runs, Seed, decode, inverse_square_roots};
+use ledgerline_sharing::{Digest, Ext, Factor, Field, Fp, Prg, Product, Runs, Seed, decode, inverse_fourth_roots};
 
 fn coins() -> Prg {
     Prg::new(&Seed([7; 32]))
@@ -23,14 +23,14 @@ fn the_field_agrees_with_wide_integers() {
 }
 
 #[test]
-fn only_nonzero_squares_have_inverse_roots() {
+fn only_nonzero_fourth_powers_have_inverse_roots() {
     let numbers = [vec![Fp::ONE, -Fp::ONE, Fp::new(2), Fp::new(1 << 48)], coins().elements(5000)].concat();
-    let tried: Vec<_> = numbers.iter().flat_map(|&x| [x * x, x * x * Fp::new(7), Fp::ZERO]).collect();
-    let roots = inverse_square_roots(&tried);
+    let tried: Vec<_> = numbers.iter().flat_map(|&x| [1, 7, 49, 343, 0].map(|it| x.pow(4) * Fp::new(it))).collect();
+    let roots = inverse_fourth_roots(&tried);
     assert_eq!(roots.len(), tried.len());
-    for (&x, roots) in numbers.iter().zip(roots.chunks(3)) {
-        assert!([Fp::ONE, -Fp::ONE].contains(&(roots[0].unwrap() * x)));
-        assert_eq!(roots[1..], [None, None]);
+    for (&x, roots) in numbers.iter().zip(roots.chunks(5)) {
+        assert_eq!((roots[0].unwrap() * x).pow(4), Fp::ONE);
+        assert_eq!(roots[1..], [None; 4]);
     }
 }
 

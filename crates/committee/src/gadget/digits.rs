@@ -1,58 +1,52 @@
-//! Working on the binary digits of shared integers: splitting, comparing and carrying. All of it is exact.
+//! Working on the digits of shared integers: splitting, comparing and carrying. All of it is exact.
 
 use ledgerline_sharing::{Fp, Product, Shares};
 
-use super::Masks;
 use super::masks::spell;
+use super::{Masks, Place, masks_for};
 use crate::{Context, Halt};
 
-/// The most bits that one split takes off. Up to here p is 1 modulo the power of two, which makes a wrap cheap to undo.
+/// The most bits that one split takes off. Up to here p is 1 modulo the power of two, which makes a wrap free to undo.
 pub const WIDEST_SPLIT: u32 = 32;
 
 /// Splits values below 2^62 into their low `bits` bits and the rest. Spends a mask a value.
-///
-/// With mask r and opened sum c, the value is `c - r + p·wrap`. The sum wrapped just if r has its top bit and c has not,
-/// which is linear in r's digits. So the low bits are those of `(c + 1) - r - (1 - wrap)`: one subtraction, whose borrow
-/// takes a tree of products.
 pub async fn split(cx: &mut Context, values: &[Fp], bits: u32, masks: &mut Masks) -> Result<[Shares; 2], Halt> {
     assert!((1..=WIDEST_SPLIT).contains(&bits));
-    let (masked, places) = (masks.hide(cx, values).await?, bits as usize);
-    let borrow_in = masked.wrap(0..values.len()).complement();
-    let minuends: Vec<_> = masked.sums.iter().map(|sum| (sum + 1) % (1 << bits)).collect();
+    // Doubling brings an odd cut to the edge of a digit.
+    let (places, doublings) = (bits.div_ceil(2) as usize, u64::from(bits % 2));
+    let masked = masks.hide(cx, &(Shares::from(values) * Fp::new(1 << doublings))).await?;
+    let base = 1 << (2 * places);
+    let minuends = Shares::from_iter(masked.sums.iter().map(|sum| Fp::new((sum + 1) % base)));
+    let difference = minuends - &spell(&masked.digits[..places]);
 
-    let digit = |place: usize| {
-        let clear: Vec<_> = minuends.iter().map(|minuend| Fp::from(minuend >> place & 1 == 0)).collect();
-        Span { borrows: masked.bits[place].times(&clear), passes: masked.matches(place, &minuends) }
-    };
-    let borrow = borrow_out(cx, borrow_in.clone(), (0..places).map(digit).collect()).await?;
-
-    let (base, minuends) = (Fp::new(1 << bits), Shares::from_iter(minuends.into_iter().map(Fp::new)));
-    let low = minuends - &spell(&masked.bits[..places]) - &borrow_in + &(borrow * base);
+    let subtraction = masked.subtract(cx, places).await?;
+    let borrow = borrow_out(cx, subtraction.borrow.clone(), subtraction.places).await?;
+    let low = (difference - &subtraction.borrow + &(borrow * Fp::new(base))) * Fp::HALF.pow(doublings);
     let high = (Shares::from(values) - &low) * Fp::HALF.pow(bits.into());
     Ok([low, high])
 }
 
-/// Some neighbouring digits of a subtraction.
+/// Some neighbouring places of a subtraction.
 struct Span {
-    /// Whether they borrow from above on their own account.
-    borrows: Shares,
-    /// Whether they pass on a borrow from below.
-    passes: Shares,
+    generates: Shares,
+    propagates: Shares,
 }
 
-/// The borrow out of the highest of `spans`, given the one into the lowest, by merging neighbours level by level.
-async fn borrow_out(cx: &mut Context, mut borrow: Shares, mut spans: Vec<Span>) -> Result<Shares, Halt> {
+/// The borrow out of the highest of some places, given the one into the lowest, by merging neighbours level by level.
+async fn borrow_out(cx: &mut Context, mut borrow: Shares, places: Vec<Place>) -> Result<Shares, Halt> {
+    let span = |Place { differences: [propagates, ..], generates }| Span { generates, propagates };
+    let mut spans = Vec::from_iter(places.into_iter().map(span));
     while !spans.is_empty() {
         let (lowest, (pairs, odd)) = (&spans[0], spans[1..].as_chunks::<2>());
-        let mut products = vec![Product::each(&lowest.passes, &borrow)];
+        let mut products = vec![Product::each(&lowest.propagates, &borrow)];
         for [low, high] in pairs {
-            products.extend([Product::each(&high.passes, &low.borrows), Product::each(&high.passes, &low.passes)]);
+            products.extend([&low.generates, &low.propagates].map(|low| Product::each(&high.propagates, low)));
         }
         let mut made = cx.multiply(&products).await?.into_iter();
         let mut next = || made.next().expect("each product has its outputs");
-        borrow = next() + &lowest.borrows;
+        borrow = next() + &lowest.generates;
         let mut merged: Vec<_> =
-            pairs.iter().map(|[_, high]| Span { borrows: next() + &high.borrows, passes: next() }).collect();
+            pairs.iter().map(|[_, high]| Span { generates: next() + &high.generates, propagates: next() }).collect();
         if !odd.is_empty() {
             merged.extend(spans.pop());
         }
@@ -91,16 +85,20 @@ pub async fn carry(
 }
 
 /// Shares of whether each value is negative, for values in `-2^bits..2^bits` with `bits` at most 61.
-/// Spends a mask a value, or two if `bits` is over [`WIDEST_SPLIT`].
-pub async fn is_negative(cx: &mut Context, values: &[Fp], mut bits: u32, masks: &mut Masks) -> Result<Shares, Halt> {
+/// One that is not spoils others.
+pub async fn is_negative(cx: &mut Context, values: &[Fp], bits: u32, masks: &mut Masks) -> Result<Shares, Halt> {
     assert!(bits <= 61);
-    let mut rest = Shares::constant(Fp::new(1 << bits), values.len()) + values;
-    while bits > 0 {
-        let width = bits.min(WIDEST_SPLIT);
-        [_, rest] = split(cx, &rest, width, masks).await?;
-        bits -= width;
-    }
-    Ok(rest.complement())
+    let top = bits.div_ceil(2) as usize;
+    let lifted = Shares::constant(Fp::new(1 << (2 * top)), values.len()) + values;
+    let mut subtraction = masks.decompose(cx, &[(&lifted, top + 1)]).await?.remove(0);
+    let rough = subtraction.rough_shifts().remove(top);
+    subtraction.places.pop();
+    Ok((rough - &borrow_out(cx, subtraction.borrow, subtraction.places).await?).complement())
+}
+
+/// How many masks [`is_negative`] spends on so many values.
+pub fn masks_for_signs(count: usize, bits: u32) -> usize {
+    masks_for(&[(count, bits.div_ceil(2) as usize + 1)])
 }
 
 /// Shares of whether each of `left` is below its `right`, for values below 2^bits.

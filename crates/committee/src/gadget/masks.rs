@@ -1,50 +1,77 @@
-//! Random bits, and random field elements whose bits are shared.
+//! Random field elements whose digits in radix 4 are shared.
 
-use std::ops::Range;
+use ledgerline_sharing::{Digest, Factor, Field, Fp, Product, Shares};
 
-use ledgerline_sharing::{Digest, Field, Fp, Shares, inverse_square_roots};
+use super::{OneHot, random_digits};
+use crate::{Context, Halt};
 
-use super::open_is_zero;
-use crate::{Context, Halt, WORTH_KINGS};
+/// The digits of a mask.
+pub const DIGITS: usize = 32;
+/// So many masks' digits are made between two proofs, which bounds the memory that they wait in.
+const SLICE: usize = 1 << 12;
+/// From this many values the crew state them. That takes a proof's steps, and in a committee of 22 a ninth of the bytes.
+const WORTH_STATING: usize = 1 << 10;
 
-const BITS: usize = 64;
-
-/// Shares `count` uniform bits. The square of a random element is opened; which root that element was is the bit.
-pub async fn random_bits(cx: &mut Context, count: usize) -> Result<Shares, Halt> {
-    let mut bits = Vec::with_capacity(count);
-    while bits.len() < count {
-        let wanted = count - bits.len();
-        let (roots, squares) = if wanted >= WORTH_KINGS {
-            cx.random_with_squares(wanted).await?
-        } else {
-            let roots = cx.random(wanted).await?;
-            let squares = cx.times(&roots, &roots).await?;
-            (roots, cx.open(&squares).await?)
-        };
-        let inverses = inverse_square_roots(&squares);
-        let signs = roots.iter().zip(inverses).filter_map(|(&root, inverse)| Some(root * inverse?));
-        bits.extend(signs.map(|sign| (sign + Fp::ONE) * Fp::HALF));
-    }
-    Ok(bits.into())
-}
-
-/// Uniform field elements with their binary digits shared. Use consumes them, and they serve only the attempt that made
+/// Uniform field elements with their digits shared. Use consumes them, and they serve only the attempt that made
 /// them or took them from [`Stock`]. Making many at once saves steps.
 pub struct Masks {
     attempt: Digest,
-    /// For each binary place, lowest first, that digit of every mask.
-    bits: Vec<Vec<Fp>>,
+    left: Stock,
 }
 
 /// Masks that one attempt has made ahead of time, and that are its result. They cannot be copied or stored, so each member
 /// brings them to one later attempt at most, and none after a restart. Two crews always share an honest member, so no two
 /// attempts can both get as far as opening anything under them.
-pub struct Stock(Vec<Vec<Fp>>);
+#[derive(Default)]
+pub struct Stock {
+    /// Each has a digit of its masks for each place, lowest first.
+    batches: Vec<Vec<OneHot>>,
+}
 
 impl Stock {
     /// Makes `count` masks.
     pub async fn new(cx: &mut Context, count: usize) -> Result<Self, Halt> {
-        Ok(Self(Masks::new(cx, count).await?.bits))
+        Ok(Masks::new(cx, count).await?.left)
+    }
+
+    fn len(&self) -> usize {
+        self.batches.iter().map(|batch| batch[0].len()).sum()
+    }
+
+    /// Takes out the last `count`.
+    fn take(&mut self, count: usize) -> Vec<OneHot> {
+        let (mut taken, mut len) = (Vec::new(), 0);
+        while len < count {
+            let batch = self.batches.pop().expect("there are enough");
+            len += batch[0].len();
+            taken.insert(0, batch);
+        }
+        let (mut rest, mut places) = (Vec::new(), Vec::new());
+        for place in 0..DIGITS {
+            let digits = Vec::from_iter(taken.iter_mut().map(|batch| std::mem::take(&mut batch[place])));
+            let joined = [0, 1, 2].map(|value| Shares::concat(digits.iter().map(|digit| &digit.0[value])));
+            rest.push(OneHot(joined.each_ref().map(|column| column[count..].into())));
+            places.push(OneHot(joined.map(|column| column.resized(count))));
+        }
+        self.batches.extend((len > count).then_some(rest));
+        places
+    }
+
+    /// Throws away those that spell p - 1 or more: the ones whose high half is all threes. What is left is within 1/p of uniform.
+    async fn in_range(mut self, cx: &mut Context) -> Result<Self, Halt> {
+        let threes = |batch: &Vec<OneHot>| Shares::sum(&Vec::from_iter(batch[DIGITS / 2..].iter().map(|it| &it.0[2])));
+        let others =
+            Shares::constant(Fp::new(DIGITS as u64 / 2), self.len()) - &Shares::concat(self.batches.iter().map(threes));
+        let blinds = cx.random(others.len()).await?;
+        let blinded = cx.open_harmless(Product::each(&others, &blinds)).await?;
+        let mut rest = &blinded[..];
+        for batch in &mut self.batches {
+            let own = rest.split_off(..batch[0].len()).expect("each mask was tested");
+            for column in batch.iter_mut().flat_map(|digit| &mut digit.0).take_while(|_| own.contains(&Fp::ZERO)) {
+                *column = column.iter().zip(own).filter(|it| *it.1 != Fp::ZERO).map(|it| *it.0).collect();
+            }
+        }
+        Ok(self)
     }
 }
 
@@ -52,8 +79,8 @@ impl Stock {
 pub struct Masked {
     /// Each value plus its mask, modulo p.
     pub sums: Vec<u64>,
-    /// For each binary place, lowest first, that digit of every mask.
-    pub bits: Vec<Shares>,
+    /// For each place, lowest first, that digit of every mask.
+    pub digits: Vec<OneHot>,
 }
 
 impl Masks {
@@ -66,33 +93,32 @@ impl Masks {
 
     /// Starts with a stock, if there is one. The attempt's inputs must name it.
     pub fn from_stock(cx: &Context, stock: Option<Stock>) -> Self {
-        Self { attempt: cx.attempt(), bits: stock.map_or_else(|| vec![Vec::new(); BITS], |stock| stock.0) }
+        Self { attempt: cx.attempt(), left: stock.unwrap_or_default() }
     }
 
-    /// Makes more, in one batch, if fewer than `count` are left.
+    /// Makes masks of 32 columns of uniform digits that serve nothing else, and throws away those that spell p - 1 or more.
+    pub async fn from_digits(cx: &mut Context, digits: Vec<OneHot>) -> Result<Self, Halt> {
+        assert_eq!(digits.len(), DIGITS);
+        Ok(Self { attempt: cx.attempt(), left: Stock { batches: vec![digits] }.in_range(cx).await? })
+    }
+
+    /// Makes more, all together, if fewer than `count` are left.
     pub async fn top_up(&mut self, cx: &mut Context, count: usize) -> Result<(), Halt> {
         while self.len() < count {
-            let bits = random_bits(cx, BITS * (count - self.len())).await?;
-            self.append(Self::from_bits(cx, bits.pieces(BITS)).await?);
+            let (mut made, lacking) = (Stock::default(), count - self.len());
+            let slice = lacking.div_ceil(lacking.div_ceil(SLICE));
+            while made.len() < lacking {
+                let digits = random_digits(cx, DIGITS * slice.min(lacking - made.len())).await?;
+                made.batches.push(digits.pieces(DIGITS));
+            }
+            self.left.batches.extend(made.in_range(cx).await?.batches);
         }
         Ok(())
     }
 
-    /// Makes masks of 64 columns of uniform bits that serve nothing else, and throws away those that spell p - 1 or more.
-    ///
-    /// These are the ones whose high half is all ones. What is left is within 1/p of uniform over the field.
-    pub async fn from_bits(cx: &mut Context, bits: Vec<Shares>) -> Result<Self, Halt> {
-        assert_eq!(bits.len(), BITS);
-        let high_ones = Shares::combine(&[Fp::ONE; BITS / 2], &bits[BITS / 2..]);
-        let full = Shares::constant(Fp::new(BITS as u64 / 2), high_ones.len());
-        let too_large = open_is_zero(cx, &(high_ones - &full)).await?;
-        let kept = |column: &Shares| column.iter().zip(&too_large).filter(|bit| !bit.1).map(|bit| *bit.0).collect();
-        Ok(Self { attempt: cx.attempt(), bits: bits.iter().map(kept).collect() })
-    }
-
     /// How many are left.
     pub fn len(&self) -> usize {
-        self.bits[0].len()
+        self.left.len()
     }
 
     /// Whether none are left.
@@ -107,32 +133,25 @@ impl Masks {
             return Err(Halt::Abstained);
         }
         self.top_up(cx, values.len()).await?;
-        let rest = self.len() - values.len();
-        let bits: Vec<Shares> = self.bits.iter_mut().map(|column| column.split_off(rest).into()).collect();
-        let sums = cx.open(&(spell(&bits) + values)).await?;
-        Ok(Masked { sums: sums.into_iter().map(Fp::value).collect(), bits })
-    }
-
-    fn append(&mut self, more: Self) {
-        self.bits.iter_mut().zip(more.bits).for_each(|(column, more)| column.extend(more));
-    }
-}
-
-impl Masked {
-    /// For values below 2^62, whether each sum wrapped: it did just if the mask has its top bit and the sum has not.
-    pub fn wrap(&self, values: Range<usize>) -> Shares {
-        let top_clear = Vec::from_iter(self.sums[values.clone()].iter().map(|sum| Fp::from(sum >> (BITS - 1) == 0)));
-        Shares::from(&self.bits[BITS - 1][values]).times(&top_clear)
-    }
-
-    /// For each value, whether the mask's digit at `place` equals that digit of `public`.
-    pub(super) fn matches(&self, place: usize, public: &[u64]) -> Shares {
-        let digits = self.bits[place].iter().zip(public);
-        digits.map(|(&bit, number)| if number >> place & 1 == 1 { bit } else { Fp::ONE - bit }).collect()
+        let digits = self.left.take(values.len());
+        let hidden = spell(&digits) + values;
+        let sums = if values.len() < WORTH_STATING {
+            cx.open(&hidden).await?
+        } else {
+            cx.settle().await?;
+            cx.open_products(&[Product::sum_each([(&hidden[..], Factor::ByRun(&[Fp::ONE], &[values.len()]))])]).await?
+        };
+        Ok(Masked { sums: sums.into_iter().map(Fp::value).collect(), digits })
     }
 }
 
-/// The numbers that columns of binary digits spell.
-pub(super) fn spell(bits: &[Shares]) -> Shares {
-    Shares::combine(&Vec::from_iter((0..bits.len()).map(|place| Fp::new(1 << place))), bits)
+/// The numbers that columns of digits spell.
+pub(super) fn spell(digits: &[OneHot]) -> Shares {
+    let weights = Vec::from_iter((0..digits.len()).flat_map(|place| [1, 2, 3].map(|it| Fp::new(it << (2 * place)))));
+    Shares::combine(&weights, &Vec::from_iter(digits.iter().flat_map(|digit| &digit.0)))
+}
+
+/// One digit of a public number.
+pub(super) fn digit(number: u64, place: usize) -> usize {
+    (number >> (2 * place)) as usize & 3
 }

@@ -1,15 +1,19 @@
-//! What jobs are built from. Each works on whole vectors, in a number of steps that does not depend on their length.
+//! What jobs are built from. Each works on whole vectors, in a number of steps that hardly depends on their length.
 
-mod binary;
 mod digits;
 mod drivers;
+mod layout;
 mod masks;
+mod one_hot;
+mod subtraction;
 mod validity;
 mod zero;
 
-pub use binary::{MOST_DIGITS, Place};
-pub use digits::{WIDEST_SPLIT, carry, is_negative, less_than, limbs, split};
+pub use digits::{WIDEST_SPLIT, carry, is_negative, less_than, limbs, masks_for_signs, split};
 pub use drivers::{drivers_determinant, enough_drivers, power_sums_needed};
-pub use masks::{Masked, Masks, Stock, random_bits};
+pub use layout::{capacity, masks_for};
+pub use masks::{DIGITS, Masked, Masks, Stock};
+pub use one_hot::{OneHot, random_digits};
+pub use subtraction::{Place, Subtraction};
 pub use validity::{Form, Rules, validate};
 pub use zero::{is_zero, open_is_zero};

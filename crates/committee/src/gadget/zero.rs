@@ -2,7 +2,8 @@
 
 use ledgerline_sharing::{Field, Fp, Product, Runs, Shares};
 
-use super::Masks;
+use super::masks::digit;
+use super::{Masks, OneHot};
 use crate::{Context, Halt};
 
 /// Opens whether each value is zero, and nothing else: the value times a random extension element.
@@ -17,7 +18,10 @@ pub async fn open_is_zero(cx: &mut Context, values: &[Fp]) -> Result<Vec<bool>, 
 /// Shares of whether each value is zero. It is just when the opened sum has the mask's digits. Spends a mask a value.
 pub async fn is_zero(cx: &mut Context, values: &[Fp], masks: &mut Masks) -> Result<Shares, Halt> {
     let masked = masks.hide(cx, values).await?;
-    let mut all = Shares::concat((0..masked.bits.len()).map(|place| masked.matches(place, &masked.sums)));
+    let matches = |(place, digits): (usize, &OneHot)| {
+        Shares::from_iter(masked.sums.iter().enumerate().map(|(at, &sum)| digits.at(at)[digit(sum, place)]))
+    };
+    let mut all = Shares::concat(masked.digits.iter().enumerate().map(matches));
     while all.len() > values.len() {
         let (low, high) = all.split_at(all.len() / 2);
         all = cx.times(low, high).await?;

@@ -17,8 +17,7 @@ impl Context {
     ///
     /// They can be used at once. They are proved before the next opening, or else before the attempt gives its result.
     pub async fn multiply(&mut self, products: &[Product<'_>]) -> Result<Vec<Shares>, Halt> {
-        let bulk: usize = products.iter().map(|product| product.outline().bulk()).sum();
-        match outputs(products) >= WORTH_KINGS && bulk <= MOST_WEIGHTS {
+        match is_for_kings(products) {
             true => self.multiply_through_kings(products).await,
             false => self.multiply_by_dealing(products).await,
         }
@@ -35,13 +34,24 @@ impl Context {
         Ok(products.iter().map(own).collect())
     }
 
-    /// Shares `count` uniform elements, and has the crew state their squares, which takes a sixth of the bytes of making
-    /// and opening them. They depend on nothing else, not even on another's lie, so they may be public before their proof.
-    pub async fn random_with_squares(&mut self, count: usize) -> Result<(Shares, Vec<Fp>), Halt> {
-        let roots = self.random(count).await?;
-        let squares = self.reshare_products(&[Product::each(&roots, &roots)], Purpose::PublicSums).await?;
+    /// Makes a product and opens it. The crew state a long one, which takes a sixth of the bytes or less.
+    ///
+    /// So members see it before it is proved, and it must be harmless to see even if it is wrong, or the products before it are:
+    /// it may tell only of randomness that a failed attempt never uses. The program sees it after the proof.
+    pub async fn open_harmless(&mut self, product: Product<'_>) -> Result<Vec<Fp>, Halt> {
+        let products = [product];
+        if !is_for_kings(&products) {
+            let made = self.multiply_by_dealing(&products).await?;
+            return self.open(&made[0]).await;
+        }
+        self.open_products(&products).await
+    }
+
+    /// The same for a batch of any length, which is always stated.
+    pub async fn open_products(&mut self, products: &[Product<'_>]) -> Result<Vec<Fp>, Halt> {
+        let stated = self.reshare_products(products, Purpose::PublicSums).await?;
         self.prove().await?;
-        Ok((roots, squares.into_vec()))
+        Ok(stated.into_vec())
     }
 
     /// Returns all the outputs, end to end, and keeps what their proof needs.
@@ -141,6 +151,11 @@ impl Context {
     pub(super) fn crew_weights(&self) -> Vec<Fp> {
         lagrange(&Vec::from_iter(self.crew().into_iter().map(Point::seat)), Point::SECRET)
     }
+}
+
+fn is_for_kings(products: &[Product]) -> bool {
+    let bulk: usize = products.iter().map(|product| product.outline().bulk()).sum();
+    outputs(products) >= WORTH_KINGS && bulk <= MOST_WEIGHTS
 }
 
 fn outputs(products: &[Product]) -> usize {

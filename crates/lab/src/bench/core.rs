@@ -65,7 +65,7 @@ const CASES: [Case; 13] = [
     Case { description: "cross-products, in a short chunk", work: Work::CrossProducts, units: 1 << 16, target: None },
     Case { description: "a sum of 8 products in a row", work: Work::Gate, units: 1 << 16, target: None },
     Case { description: "8 sums over logbooks of 20, a row", work: Work::LogbookSums, units: 1 << 16, target: None },
-    Case { description: "a random bit", work: Work::RandomBit, units: 1 << 16, target: None },
+    Case { description: "a random digit", work: Work::RandomDigit, units: 1 << 16, target: None },
     Case { description: "opening one element", work: Work::Opening, units: 1 << 16, target: None },
 ];
 

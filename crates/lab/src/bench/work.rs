@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use ledgerline_committee::{Context, Halt, gadget, transfer, transfer_by_dealing};
-use ledgerline_sharing::{Field, Fp, Prg, Product, Runs, Seed, Shares};
+use ledgerline_sharing::{Fp, Prg, Product, Runs, Seed, Shares};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 
@@ -38,8 +38,8 @@ pub enum Work {
     Gate,
     /// Adds a row's weight times each of 8 columns to its logbook's sums, as a median's counts do.
     LogbookSums,
-    /// Makes a random bit.
-    RandomBit,
+    /// Makes a random digit.
+    RandomDigit,
     /// Opens an element.
     Opening,
 }
@@ -109,9 +109,9 @@ impl Chunk {
         let term = |i: usize, j: usize, row: usize| self.input[i * rows + row] * self.input[j * rows + row];
         let expected: Vec<Fp> = match self.work {
             Work::Handover | Work::DealtHandover | Work::Opening => return answer == self.input,
-            Work::RandomBit => {
-                let count = |bit| answer.iter().filter(|&&element| element == bit).count();
-                return count(Fp::ZERO) + count(Fp::ONE) == rows && count(Fp::ZERO).min(count(Fp::ONE)) > rows / 4;
+            Work::RandomDigit => {
+                let counts = [0, 1, 2, 3].map(|digit| answer.iter().filter(|it| it.value() == digit).count());
+                return counts.iter().sum::<usize>() == rows && counts.iter().all(|&count| count > rows / 8);
             }
             Work::RandomSharing => return answer.len() == rows && answer.windows(2).all(|pair| pair[0] != pair[1]),
             Work::Product | Work::KingProduct => (0..rows).map(|row| term(0, 1, row)).collect(),
@@ -133,7 +133,7 @@ impl Work {
     /// How many columns the input has.
     fn width(self) -> usize {
         match self {
-            Self::RandomBit | Self::RandomSharing => 0,
+            Self::RandomDigit | Self::RandomSharing => 0,
             Self::Handover | Self::DealtHandover | Self::Opening => 1,
             Self::Product | Self::KingProduct => 2,
             Self::CrossProducts => COLUMNS,
@@ -151,7 +151,7 @@ impl Work {
                 product.plus(vec![columns[k]], vec![columns[COLUMNS + k]])
             }),
             Self::LogbookSums => Product::new(vec![columns[0]], columns[1..].to_vec(), Runs::Ragged(logbooks)),
-            Self::Handover | Self::DealtHandover | Self::RandomBit | Self::RandomSharing | Self::Opening => {
+            Self::Handover | Self::DealtHandover | Self::RandomDigit | Self::RandomSharing | Self::Opening => {
                 return None;
             }
         })
@@ -165,7 +165,7 @@ impl Work {
             (Self::RandomSharing, _) => cx.random(units).await,
             (Self::Handover, _) => transfer(cx, units, Some(input)).await,
             (Self::DealtHandover, _) => transfer_by_dealing(cx, units, Some(input)).await,
-            (Self::RandomBit, _) => gadget::random_bits(cx, units).await,
+            (Self::RandomDigit, _) => Ok(gadget::random_digits(cx, units).await?.values()),
             _ => Ok(cx.open(input).await?.into()),
         }
     }
@@ -198,7 +198,7 @@ mod tests {
             DealtHandover,
             Gate,
             LogbookSums,
-            RandomBit,
+            RandomDigit,
             Opening,
         ] {
             let mut chunk = Chunk::new(work, 333, 4);
@@ -208,6 +208,6 @@ mod tests {
                 assert!(chunk.on_shares().is_err(), "{work:?}");
             }
         }
-        assert!(!Chunk::new(RandomBit, 333, 4).is_right(&[Fp::ZERO; 333]));
+        assert!(!Chunk::new(RandomDigit, 333, 4).is_right(&[Fp::ZERO; 333]));
     }
 }

@@ -1,12 +1,12 @@
-//! Rule 3. A pad, blind or mask serves one attempt, and masks are uniform over the field.
+//! Rule 3. A pad, blind or mask serves one attempt.
 
 use std::sync::Mutex;
 
 use ledgerline_committee::gadget::{self, Masks};
 use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{Place, Program};
-use ledgerline_lab::sim::{Cast, Script, calmly};
-use ledgerline_sharing::{Field, Fp, Prg, Shares};
+use ledgerline_lab::sim::{Cast, Script};
+use ledgerline_sharing::{Prg, Shares};
 
 use crate::blinds::two_share_a_blind;
 use crate::stage::{SECRET, SEED, Stage};
@@ -63,20 +63,4 @@ fn masks_kept_from_one_attempt_hide_nothing_in_the_next() {
     let before = stage.wire.opened(Purpose::Values).len();
     stage.convene(LIAR, 101);
     assert_eq!(stage.wire.opened(Purpose::Values).len(), before, "a value was opened under an old mask");
-}
-
-/// A mask whose digits spell p + 5 hides like 5, which makes small masks likelier and a test of its digits wrong.
-#[test]
-fn digits_that_spell_p_or_more_make_no_mask() {
-    const SPELLED: [u64; 5] = [Fp::MODULUS - 2, 5, Fp::MODULUS, Fp::MODULUS + 5, u64::MAX];
-    let cast = Cast::new(4, &SEED);
-    let digits: Vec<_> = (0..64).flat_map(|place| SPELLED.map(|number| Fp::new(number >> place & 1))).collect();
-    let outputs = calmly(&cast, cast.share(&digits, &mut Prg::new(&SEED)), |digits, cx| {
-        Box::pin(async move {
-            let mut masks = Masks::from_bits(cx, digits.pieces(64)).await?;
-            gadget::is_zero(cx, &Shares::zeros(masks.len()), &mut masks).await
-        })
-    });
-    let found_zero = cast.reconstruct(&Vec::from_iter(outputs.into_iter().enumerate())).unwrap();
-    assert_eq!(found_zero, [Fp::ONE; 2], "zero was tested under each mask that was kept");
 }

@@ -1,13 +1,13 @@
 //! The gadgets that open something on the way to their answer.
 
-use ledgerline_committee::gadget::{self, Masks, Rules};
+use ledgerline_committee::gadget::{self, Masks, OneHot, Rules};
 use ledgerline_committee::note::Purpose;
 use ledgerline_lab::sim::Step;
-use ledgerline_sharing::{Field, Fp, Prg, Seed, Shares};
+use ledgerline_sharing::{Field, Fp, Prg, Product, Seed, Shares};
 
 use crate::elements;
 use crate::likeness::{Leak, Lens};
-use crate::scene::{Scene, Seated, ZERO, load_dice};
+use crate::scene::{Scene, Seated, Twist, ZERO, load_dice};
 
 const ZERO_TEST: Step<Shares, ()> = |values, cx| Box::pin(async { gadget::open_is_zero(cx, values).await.map(drop) });
 
@@ -39,7 +39,7 @@ fn one_blind_for_two_zero_tests_is_a_leak() {
     assert_eq!(scene.compare(&nonzero_pairs()), Err(Leak::Equation(1)));
 }
 
-/// With r² open, as it is for a random bit, x·r gives away x². No linear equation says so.
+/// With r² open, as r⁴ is for a random digit, x·r gives away x². No linear equation says so.
 #[test]
 fn a_blind_whose_square_was_opened_is_a_leak_that_only_a_lens_finds() {
     let scene = Scene::new(4, |values, cx| {
@@ -86,28 +86,42 @@ fn the_driver_test_shows_neither_how_few_nor_how_many() {
     assert_eq!(scene.compare(&[power_sums([&[], &[1, 1, 1]]), power_sums([&[40, 3], &[9, 1, 200, 4, 4]])]), Ok(()));
 }
 
-/// A random bit is the sign of a root, which no equation of low degree in the view would give away. So here the root is
-/// the secret: the crew's dice are loaded to give r in one scene and -r in the other.
-fn signs_are_alike(run: Step<Shares, ()>) -> Result<(), Leak> {
+/// A random digit is which of four roots r is, which no equation of low degree in the view would give away. So here the root is
+/// the secret: the crew's dice are loaded to give r in one scene, and each other root in another.
+fn roots_are_alike(run: Step<Shares, ()>) -> Result<(), Leak> {
+    const I: Fp = Fp::new(1 << 48);
     let scene = Scene { lie: &[(Purpose::Randoms, ZERO)], ..Scene::new(4, run) };
-    let plus = Scene { flaw: &[(Purpose::Randoms, |dice| load_dice(dice, Fp::HALF))], ..scene };
-    let minus = Scene { flaw: &[(Purpose::Randoms, |dice| load_dice(dice, -Fp::HALF))], ..scene };
-    plus.compare_with(&minus, &Default::default())
+    let first = Scene { flaw: &[(Purpose::Randoms, |dice| load_dice(dice, Fp::HALF))], ..scene };
+    let others: [Twist; 3] = [
+        |dice| load_dice(dice, -Fp::HALF),
+        |dice| load_dice(dice, I * Fp::HALF),
+        |dice| load_dice(dice, -I * Fp::HALF),
+    ];
+    let compare =
+        |other| first.compare_with(&Scene { flaw: &[(Purpose::Randoms, other)], ..scene }, &Default::default());
+    others.into_iter().try_for_each(compare)
 }
 
 #[test]
-fn making_a_random_bit_does_not_show_which_it_is() {
-    assert_eq!(signs_are_alike(|_, cx| Box::pin(async { gadget::random_bits(cx, 1).await.map(drop) })), Ok(()));
+fn making_a_random_digit_does_not_show_which_it_is() {
+    assert_eq!(roots_are_alike(|_, cx| Box::pin(async { gadget::random_digits(cx, 1).await.map(drop) })), Ok(()));
 }
 
 #[test]
-fn a_square_that_kings_state_does_not_show_which_root_it_has() {
-    assert_eq!(signs_are_alike(|_, cx| Box::pin(async { cx.random_with_squares(1).await.map(drop) })), Ok(()));
+fn a_fourth_power_that_kings_state_does_not_show_which_root_it_has() {
+    let alike = roots_are_alike(|_, cx| {
+        Box::pin(async {
+            let root = cx.random(1).await?;
+            let square = cx.times(&root, &root).await?;
+            cx.open_products(&[Product::each(&square, &square)]).await.map(drop)
+        })
+    });
+    assert_eq!(alike, Ok(()));
 }
 
 #[test]
 fn an_opened_root_is_a_leak() {
-    let leak = signs_are_alike(|_, cx| {
+    let leak = roots_are_alike(|_, cx| {
         Box::pin(async move {
             let root = cx.random(1).await?;
             cx.open(&root).await.map(drop)
@@ -122,16 +136,18 @@ fn an_opened_root_is_a_leak() {
 fn a_comparison_shows_nothing_beyond_its_masked_sum() {
     let scene = Scene::new(4, |input, cx| {
         Box::pin(async move {
-            let mut masks = Masks::from_bits(cx, Shares::from(&input[2..]).pieces(64)).await?;
-            gadget::less_than(cx, &input[..1], &input[1..2], 2, &mut masks).await.map(drop)
+            let digits = OneHot([0, 1, 2].map(|value| input[4 + 32 * value..][..32].into()));
+            let mut masks = Masks::from_digits(cx, digits.pieces(32)).await?;
+            gadget::less_than(cx, &input[..2], &input[2..4], 2, &mut masks).await.map(drop)
         })
     });
-    // Only the second subtraction borrows, and the masks differ in every bit but one.
-    let masked = |left: u64, right: u64| {
-        let mask = (1 << 63) + 1 + right - left;
-        elements(&Vec::from_iter([left, right].into_iter().chain((0..64).map(|place| mask >> place & 1))))
+    // Two pairs share the mask. Only the second subtraction borrows, and the masks differ in every digit, and in their threes.
+    let masked = |left: [u64; 2], right: [u64; 2]| {
+        let mask = (1 << 63) + 1 + (right[0] + 16 * right[1]) - (left[0] + 16 * left[1]);
+        let digits = (1..4).flat_map(|value| (0..32).map(move |place| u64::from(mask >> (2 * place) & 3 == value)));
+        elements(&Vec::from_iter(left.into_iter().chain(right).chain(digits)))
     };
-    assert_eq!(scene.compare(&[masked(0, 0), masked(3, 1)]), Ok(()));
+    assert_eq!(scene.compare(&[masked([0, 0], [0, 0]), masked([3, 2], [1, 0])]), Ok(()));
 }
 
 #[test]
@@ -162,8 +178,8 @@ fn one_mask_for_two_values_is_a_leak() {
 fn a_mask_of_two_bits_is_a_leak_that_no_linear_equation_shows() {
     let scene = Scene::new(4, |values, cx| {
         Box::pin(async move {
-            let bits = gadget::random_bits(cx, 2).await?;
-            cx.open(&[values[0] + bits[0] + bits[1] + bits[1]]).await.map(drop)
+            let digit = gadget::random_digits(cx, 1).await?.values();
+            cx.open(&[values[0] + digit[0]]).await.map(drop)
         })
     });
     assert_eq!(scene.compare(&nonzero_pairs()), Err(Leak::Narrow));

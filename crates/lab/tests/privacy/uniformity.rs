@@ -3,7 +3,7 @@
 use ledgerline_committee::gadget::{self, Masks};
 use ledgerline_committee::note::Purpose;
 use ledgerline_lab::sim::Step;
-use ledgerline_sharing::{Field, Fp, Shares};
+use ledgerline_sharing::{Fp, Shares};
 
 use crate::scene::Scene;
 use crate::view::Wiretap;
@@ -30,18 +30,21 @@ fn all_that_a_comparison_opens_is_uniform_and_so_are_the_coins_behind_it() {
     for value in [0, (1 << 20) - 1] {
         let run = run_on(value, |values, cx| {
             Box::pin(async move {
-                let mut masks = Masks::new(cx, 2 * COUNT).await?;
+                let mut masks = Masks::new(cx, 4 * COUNT).await?;
                 gadget::is_zero(cx, values, &mut masks).await?;
-                gadget::is_negative(cx, values, 20, &mut masks).await.map(drop)
+                // Two share a mask. The crew state the longer batch.
+                gadget::is_negative(cx, &values.repeat(2), 20, &mut masks).await?;
+                let sums = masks.hide(cx, &values.repeat(2)).await?.sums;
+                assert!(looks_uniform(&Vec::from_iter(sums.into_iter().map(Fp::new))) && masks.is_empty());
+                Ok(())
             })
         });
-        // The crew state the sums that pack the bits' squares.
-        let stated = run.stated(Purpose::PublicSums);
-        assert!(stated[0].len() >= 64 * 2 * COUNT && stated.iter().all(|step| looks_uniform(step)));
-        // The test of the masks' range, and the values under each of two masks.
-        let opened = run.opened(Purpose::Values);
-        assert!(opened.len() == 3 && opened.iter().all(|step| looks_uniform(step)));
-        assert!(looks_uniform(&(Shares::from(&opened[1][..]) - &opened[2])), "no mask serves twice");
+        // The digits' fourth powers, the test of the masks' range, and the values under three lots of masks.
+        let (stated, opened) = (run.stated(Purpose::PublicSums), run.opened(Purpose::Values));
+        assert!(stated[0].len() >= 32 * 4 * COUNT && stated.len() + opened.len() == 5);
+        assert!(stated.iter().chain(&opened).all(|step| looks_uniform(step)));
+        let [.., first, second] = &opened[..] else { panic!("short batches are opened by all") };
+        assert!(looks_uniform(&(Shares::from(&first[..]) - second)), "no mask serves twice");
         for dealt in run.dealings(Purpose::Randoms) {
             assert!(looks_uniform(&dealt.values()) && dealt.shares.values().all(|shares| looks_uniform(shares)));
         }
@@ -64,7 +67,7 @@ fn pads_and_blinds_are_uniform() {
     )));
 }
 
-/// Splits values under masks whose bits have been tampered with. Returns whether the masked values look uniform.
+/// Splits values under masks whose digits have been tampered with. Returns whether the masked values look uniform.
 fn masked_evenly(run: Step<Shares, ()>) -> bool {
     looks_uniform(run_on(0, run).opened(Purpose::Values).last().unwrap())
 }
@@ -73,21 +76,23 @@ fn masked_evenly(run: Step<Shares, ()>) -> bool {
 fn a_mask_that_is_one_bit_short_is_a_leak() {
     assert!(!masked_evenly(|values, cx| {
         Box::pin(async move {
-            let mut bits = gadget::random_bits(cx, 63 * COUNT).await?.pieces(63);
-            bits.push(Shares::constant(Fp::ZERO, COUNT));
-            let mut masks = Masks::from_bits(cx, bits).await?;
+            let mut digits = gadget::random_digits(cx, 32 * COUNT).await?.pieces(32);
+            let [one, _, three] = std::mem::take(&mut digits[31].0);
+            digits[31].0 = [one + &three, Shares::zeros(COUNT), Shares::zeros(COUNT)];
+            let mut masks = Masks::from_digits(cx, digits).await?;
             gadget::split(cx, values, 1, &mut masks).await.map(drop)
         })
     }));
 }
 
 #[test]
-fn a_mask_with_one_loaded_bit_is_a_leak() {
+fn a_mask_with_one_loaded_digit_is_a_leak() {
     assert!(!masked_evenly(|values, cx| {
         Box::pin(async move {
-            let mut bits = gadget::random_bits(cx, 64 * COUNT).await?.pieces(64);
-            bits[5] = cx.times(&bits[5], &bits[40]).await?;
-            let mut masks = Masks::from_bits(cx, bits).await?;
+            let mut digits = gadget::random_digits(cx, 32 * COUNT).await?.pieces(32);
+            let is_high = digits[20].0[1].clone() + &digits[20].0[2];
+            digits[2].0[2] = cx.times(&digits[2].0[2], &is_high).await?;
+            let mut masks = Masks::from_digits(cx, digits).await?;
             gadget::split(cx, values, 1, &mut masks).await.map(drop)
         })
     }));
