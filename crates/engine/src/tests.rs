@@ -167,7 +167,7 @@ fn every_stretch_of_a_small_range_is_told_from_the_rest() {
         let expected = stretches.iter().map(|&(low, high)| i128::from((low..=high).contains(&x)));
         assert!(evaluate(&circuit, &Vec::from_iter(&wires), &[1, x]).into_iter().eq(expected));
     }
-    assert_eq!(circuit.packs.len(), 1);
+    assert_eq!(circuit.masks(1), 1);
 }
 
 mod digits;
