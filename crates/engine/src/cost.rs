@@ -24,8 +24,8 @@ const KEPT_OF_AN_OUTPUT: usize = 3;
 const HELD_FOR_A_TERM: usize = 4;
 /// Roughly what a chunk's task and its slot take in each round, beside the sums.
 const KEPT_FOR_A_CHUNK: usize = 1 << 10;
-/// A mask has three products for each digit. It takes five columns a digit once it is opened, and its making leaves seven.
-const MASK: Load = Load { held: 12 * DIGITS, products: 3 * DIGITS, masks: 1.0 };
+/// A mask has three products for each digit. Making a digit leaves 11 elements, and opening it takes nine.
+const MASK: Load = Load { held: 20 * DIGITS, products: 3 * DIGITS, masks: 1.0 };
 /// Enough for rows to share masks with none left over.
 const MANY_ROWS: usize = 960;
 const PRODUCT: Load = Load { held: HELD_FOR_AN_OUTPUT, products: 1, masks: 0.0 };
