@@ -184,6 +184,8 @@ fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_sharing::Field;
+
     use super::*;
 
     #[test]
