@@ -22,8 +22,6 @@ const HELD_FOR_AN_OUTPUT: usize = 9;
 const KEPT_OF_AN_OUTPUT: usize = 3;
 /// A term's two sides wait for the proof in the extension field.
 const HELD_FOR_A_TERM: usize = 4;
-/// Roughly what a chunk's task and its slot take in each round, beside the sums.
-const KEPT_FOR_A_CHUNK: usize = 1 << 10;
 /// A mask has three products for each digit. Making a digit leaves 11 elements, and opening it takes nine.
 const MASK: Load = Load { held: 20 * DIGITS, products: 3 * DIGITS, masks: 1.0 };
 /// Enough for rows to share masks with none left over.
@@ -187,7 +185,7 @@ impl Pass {
 
     /// The elements that a member is left with until the job ends, if its partition has so many rows and runs.
     pub fn kept(&self, prepares: bool, limit: ChunkLimit, rows: usize, runs: usize) -> usize {
-        let sums = limit.most_chunks(rows, runs) * (self.len() + KEPT_FOR_A_CHUNK);
+        let sums = limit.most_chunks(rows, runs) * self.len();
         let columns = self.tallies.keeps.len() + if prepares { self.preparation.lasting } else { 0 };
         let prepared = self.preparation.rollup.as_ref().map_or(rows, |rollup| runs * rollup.lanes.len());
         let subtotals = self.rollups().next().map_or(0, |rollup| {

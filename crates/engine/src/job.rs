@@ -24,8 +24,11 @@ pub const MAX_ROWS: u64 = 1 << 32;
 pub(crate) const MAX_SUMS: usize = 1 << 20;
 /// How many times its limit of runs a chunk may have, where one driver's cannot be parted.
 const MOST_OVERFILL: usize = 4;
-/// What a job may leave with a member until it ends, if no chunk is summed twice. What its memory has no room for goes to its disk.
-const MAX_KEPT_MB: usize = 512;
+/// What a job may leave with a member until it ends, if no chunk is summed twice. Most of so much goes to its disk, of which this is
+/// about half of what a node has free by default.
+const MAX_KEPT_MB: usize = 8 << 10;
+/// Each chunk's task and slot take about 8 kB in each round, and those stay in memory.
+const MAX_TASKS: usize = 1 << 16;
 /// A transfer names each chunk, among 16,384 inputs at most. Some room is left for those that were summed again.
 const MAX_CHUNKS: usize = 15_000;
 
@@ -34,10 +37,17 @@ pub(crate) fn too_large(what: &'static str, found: usize, max: usize) -> Result<
 }
 
 /// `limit` is the tightest of any round.
-pub(crate) fn check_kept(elements: usize, limit: ChunkLimit, [rows, runs]: [usize; 2]) -> Result<(), Refusal> {
+pub(crate) fn check_kept(
+    elements: usize,
+    rounds: usize,
+    limit: ChunkLimit,
+    [rows, runs]: [usize; 2],
+) -> Result<(), Refusal> {
     let megabytes = (elements * size_of::<Fp>()) >> 20;
     too_large("megabytes for a node to keep, with this many cells and trips", megabytes, MAX_KEPT_MB)?;
-    too_large("chunks to sum in one partition", limit.most_chunks(rows, runs), MAX_CHUNKS)
+    let chunks = limit.most_chunks(rows, runs);
+    too_large("chunks to sum in one partition", chunks, MAX_CHUNKS)?;
+    too_large("chunks to sum in one partition, over all rounds", chunks * rounds, MAX_TASKS)
 }
 
 /// What the log fixes about a job, besides its question.
@@ -140,7 +150,8 @@ impl Job {
         let (size, limit) = ([rows as usize, logbooks as usize], self.limit());
         let kept =
             self.rounds(Leading::Scattered).map(|round| round.pass.kept(!round.resumes(), limit, size[0], size[1]));
-        check_kept(kept.sum(), limit, size)
+        let kept = Vec::from_iter(kept);
+        check_kept(kept.iter().sum(), kept.len(), limit, size)
     }
 
     /// The plan, which finishes the outputs.

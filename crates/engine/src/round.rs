@@ -121,7 +121,8 @@ impl Round {
             limit = limit.followed_by(round.own_limit());
             kept += round.pass.kept(limit != before, limit, rows, runs);
         }
-        check_kept(self.pass.kept(last != limit, last, rows, runs) + kept, last, [rows, runs])
+        kept += self.pass.kept(last != limit, last, rows, runs);
+        check_kept(kept, 1 + self.progress.round as usize, last, [rows, runs])
     }
 
     pub(crate) fn own_limit(&self) -> ChunkLimit {

@@ -201,6 +201,13 @@ mod sizes {
         (0..count).map(|at| Run { rows, driver: Digest::of("driver", &driver(at)), is_old: false }).collect()
     }
 
+    /// The most rows that a partition may have for a job to fit, to within 2^14.
+    fn most_rows(job: &Job, logbooks: u64) -> u64 {
+        let grow =
+            |rows: u64, place: u32| rows + (u64::from(job.fits(rows + (1u64 << place), logbooks).is_ok()) << place);
+        (14..26).rev().fold(0, grow)
+    }
+
     #[test]
     fn the_main_job_fits_a_full_partition_whatever_one_driver_adds_to_it() {
         for cities in [32, 512] {
@@ -209,6 +216,21 @@ mod sizes {
             for (rows, logbooks) in [FULL, (1 << 22, 1 << 16)] {
                 assert_eq!(job.fits(rows + MAX_DRIVER_ROWS, logbooks + MAX_DRIVER_ROWS), Ok(()), "{cities} cities");
             }
+        }
+    }
+
+    #[test]
+    fn the_median_driver_and_a_median_ratio_fit_the_largest_partition_whatever_one_driver_adds_to_it() {
+        let net = "(1000 * (base_pay_cents + tip_cents + bonus_cents) - 42 * distance_m)";
+        let driver = format!(
+            "SELECT city, median(net), count(*) FILTER (WHERE net < 1500) FROM (SELECT driver_id, city, 18 * sum{net} \
+             // (5 * sum(duration_s + wait_s)) AS net FROM trips WHERE started_at >= '2025-03-17' GROUP BY ALL) GROUP BY city"
+        );
+        let trip = format!("SELECT city, median(18 * {net} // (5 * (duration_s + wait_s))) FROM trips GROUP BY city");
+        for (sql, cities) in [(&driver, 32), (&driver, 512), (&trip, 512)] {
+            // Every logbook has only four rows.
+            let (rows, logbooks) = ((1 << 22) + MAX_DRIVER_ROWS, (1 << 20) + MAX_DRIVER_ROWS);
+            assert_eq!(admit(sql, cities).unwrap().fits(rows, logbooks), Ok(()), "{cities} cities: {sql}");
         }
     }
 
@@ -260,7 +282,7 @@ mod sizes {
             assert!(round.limit().rows <= 3 * room.rows, "{:?} where there is room for {room:?}", round.limit());
         }
         let fit = |rows| rounds[..3].iter().all(|round| round.fits(rows, 100).is_ok());
-        let most = (1..).map(|it| 10_000 * it).take_while(|&rows| job.fits(rows, 100).is_ok()).last().unwrap();
+        let most = most_rows(&job, 100);
         assert_eq!([1000, most].map(fit), [true, false], "at {most} rows");
     }
 
@@ -321,9 +343,10 @@ mod sizes {
         #[should_panic(expected = "refused for one driver's rows")]
         fn no_job_is_refused_for_how_many_rows_one_driver_has() {
             let job = admit("SELECT city, hour(started_at), median(hourly_pay) FROM trips GROUP BY ALL", 64).unwrap();
-            job.fits(FULL.0, FULL.1).unwrap();
+            let rows = most_rows(&job, FULL.1);
+            assert!(rows >= FULL.0);
             assert!(
-                job.fits(FULL.0 + MAX_DRIVER_ROWS, FULL.1 + MAX_DRIVER_ROWS).is_ok(),
+                job.fits(rows + MAX_DRIVER_ROWS, FULL.1 + MAX_DRIVER_ROWS).is_ok(),
                 "refused for one driver's rows"
             );
         }
