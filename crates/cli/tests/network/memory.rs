@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_cli::local::folders;
 use ledgerline_committee::SigningKey;
-use ledgerline_ledger::{Entry, Event, Hindrance, Inability, PartitionId, Signed, Snapshot, Volumes};
+use ledgerline_ledger::{Entry, Event, Hindrance, Inability, Job, PartitionId, Signed, Snapshot, Volumes};
 use ledgerline_node::{Config, Limits};
 
 use crate::harness::{Cooperative, eventually, in_time};
@@ -97,8 +97,10 @@ async fn a_round_that_a_liar_and_an_honest_member_gave_up_as_it_was_opened_reach
     network.kill(&[1]);
     let (client, job) = (connect(&network).await, Quantiles(8).begin(&network));
     eventually("it gives the job up", || !logged(&network, [0], GIVES_UP).is_empty());
-    let opened = |now: &Arc<Snapshot>| now.state.jobs().open().iter().find(|it| it.is_being_opened()).map(|it| it.id);
-    let id = in_time("it is being opened", client.replica().until(opened)).await;
+    // The refusal gives the reason of whoever is last to give the job up, so the log must have the member's word first.
+    let is_due = |job: &&Job| job.is_being_opened() && job.given_up_by() == 1;
+    let opened = |now: &Arc<Snapshot>| now.state.jobs().open().iter().find(is_due).map(|it| it.id);
+    let id = in_time("it is given up as it is being opened", client.replica().until(opened)).await;
 
     let liar = SigningKey::new(&folders(network.dir()).unwrap()[1].identity().unwrap());
     let word = Inability { job: id, partition: PartitionId(0), tenure: 0, hindrance: Hindrance::Memory };
