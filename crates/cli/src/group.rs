@@ -1,5 +1,7 @@
 //! `ledgerline group`: what a member group does with its key.
 
+mod upgrade;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -12,8 +14,8 @@ use ledgerline_client::{Client, files, wire};
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{
-    Entry, JobId, Outage, PartitionId, Rejection, Resolution, Resolved, Role, Rules, Signed, Snapshot, Statement,
-    Target, Vouch,
+    Entry, JobId, Network, Outage, PartitionId, Rejection, Resolution, Resolved, Role, Signed, Snapshot, State,
+    Statement, Target, Vouch,
 };
 
 use serde_json::json;
@@ -76,8 +78,13 @@ enum Act {
     },
     /// Sign for letting each partition grow to so many rows, likewise. First see what `ledgerline plan` makes of that many trips
     RaiseBound { rows: u64, petition: PathBuf },
-    /// Sign for switching the network to this program's rules, likewise
-    Upgrade { petition: PathBuf },
+    /// Sign for switching the network to the next rules, likewise. It switches once enough nodes have their program
+    Upgrade {
+        /// Switch at this time instead, whoever is ready: in UTC, as 2027-03-01T04:00:00Z. A network of the first release needs one
+        #[arg(long, value_name = "TIME")]
+        at: Option<humantime::Timestamp>,
+        petition: PathBuf,
+    },
     /// Sign for adding cities for good, in the charter's spare places, likewise
     AddCities {
         /// Their slugs, with commas between
@@ -144,10 +151,7 @@ impl Command {
                     }
                     sign(&poster, &own, Resolution::RaiseBound(rows), &petition, output).await
                 }
-                Act::Upgrade { petition } => {
-                    let upgrade = Resolution::Upgrade { rules: Rules::CURRENT, not_before_ms: 0 };
-                    sign(&poster, &own, upgrade, &petition, output).await
-                }
+                Act::Upgrade { at, petition } => upgrade::sign(&home, &poster, &own, at, &petition, output).await,
                 Act::AddCities { cities, petition } => {
                     sign(&poster, &own, adding(&client, &cities, &petition).await?, &petition, output).await
                 }
@@ -287,10 +291,39 @@ async fn sign<T: Statement + BorshDeserialize + Clone + PartialEq>(
 where
     Entry: From<Resolved<T>>,
 {
+    let current = poster.client.ready().await;
+    let signed = add_signature(poster.client.network(), &current.state, own, resolution, path, output)?;
+    carry_out(poster, &signed.resolved.clone().into(), &signed, output).await
+}
+
+/// A petition, just after a group has signed it.
+struct Petition<T> {
+    resolved: Resolved<T>,
+    needed: usize,
+    record: serde_json::Value,
+}
+
+impl<T> Petition<T> {
+    fn has_majority(&self) -> bool {
+        self.resolved.signatures.len() >= self.needed
+    }
+
+    fn progress(&self, with_majority: &str) -> String {
+        let next = if self.has_majority() { with_majority } else { "Pass the file on." };
+        format!("Signatures: {}, of the {} that are needed. {next}", self.resolved.signatures.len(), self.needed)
+    }
+}
+
+fn add_signature<T: Statement + BorshDeserialize + Clone + PartialEq>(
+    network: &Network,
+    state: &State,
+    own: &SigningKey,
+    resolution: T,
+    path: &Path,
+    output: Output,
+) -> Result<Petition<T>, Failure> {
     let earlier = path.exists().then(|| files::read::<Resolved<T>>(path)).transpose().map_err(Failure::bad_input)?;
-    let client = &poster.client;
-    let current = client.ready().await;
-    let (groups, network) = (current.state.roster().groups(), &client.network().in_era(current.state.era()));
+    let (groups, network) = (state.roster().groups(), &network.in_era(state.era()));
     let mut resolved = earlier.unwrap_or_else(|| Resolved::new(resolution.clone())).signed_by(network, own);
     let members = groups.members(network);
     if resolved.resolution != resolution {
@@ -310,17 +343,24 @@ where
         output.say(format!("A decree has made the signatures of these groups void: {}.", void.join(", ")));
         record["void"] = void.into();
     }
-    let entry = Entry::from(resolved);
-    let was_in_force = is_in_force(client, &entry);
-    if was_in_force || signatures >= needed {
-        poster.post(&entry).await?;
+    Ok(Petition { resolved, needed, record })
+}
+
+async fn carry_out<T>(
+    poster: &Poster,
+    entry: &Entry,
+    petition: &Petition<T>,
+    output: Output,
+) -> Result<String, Failure> {
+    let was_in_force = is_in_force(&poster.client, entry);
+    if was_in_force || petition.has_majority() {
+        poster.post(entry).await?;
     }
-    output.record(&record);
+    output.record(&petition.record);
     if was_in_force {
         return Ok("It is carried out already, so this changed nothing.".into());
     }
-    let next = if signatures >= needed { "It is carried out." } else { "Pass the file on." };
-    Ok(format!("Signatures: {signatures}, of the {needed} that are needed. {next}"))
+    Ok(petition.progress("It is carried out."))
 }
 
 /// Puts a group's entries in the log.

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use ledgerline_client::wire::{self, Inventory, Stocked};
-use ledgerline_client::{Backlog, Client, Holdup, age, is_fresh};
+use ledgerline_client::{Backlog, Client, Holdup, Upgrade, age, is_fresh};
 use ledgerline_ledger::{Custody, Partition, Roster, Rules, Seats, Snapshot};
 use serde_json::{Value, json};
 
@@ -33,6 +33,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "position": state.position().0,
         "epoch": state.epoch(),
         "rules": state.rules().0,
+        "upgrade": Upgrade::of(state),
         "height": current.tip.height,
         "age_ms": age(current.tip).as_millis() as u64,
         "nodes": state.roster().nodes().len(),
@@ -51,8 +52,13 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     output.say(format!("Network {:?}: epoch {}, position {}", home.network().id(), state.epoch(), state.position()));
     output.say(format!("{nodes} nodes, {} of them on the council; {jobs} jobs open", council.len()));
     state.partitions().filter_map(Backlog::of).for_each(|backlog| output.say(format!("Jobs wait: {backlog}")));
-    if state.rules() < Rules::CURRENT {
+    if state.rules() < Rules::current() {
         output.say(format!("Saving and jobs wait: {}.", Holdup::Upgrade(state.rules())));
+    }
+    if let Some((upgrade, proposal)) = Upgrade::of(state).zip(state.proposal()) {
+        output.say(upgrade);
+        let late = council.iter().filter(|id| !proposal.is_ready(id));
+        late.for_each(|id| output.say(format!("Not ready, and on the council: {id}")));
     }
     if !turnout.is_met() {
         output.say(format!(

@@ -34,7 +34,7 @@ pub fn read_charter(path: &Path) -> Result<Network, FileError> {
             check_version(&String::from_utf8_lossy(version), CHARTER_VERSION)?;
             borsh::from_slice(body)?
         };
-        if rules > Rules::CURRENT {
+        if rules > Rules::current() {
             return Err(io::Error::other(format!(
                 "its network has rules {rules}; install a later release of ledgerline"
             )));

@@ -17,6 +17,7 @@ pub mod saving;
 pub mod securing;
 mod survey;
 pub mod testimony;
+mod upgrade;
 pub mod wire;
 
 pub use analyst::{
@@ -28,6 +29,7 @@ pub use clock::{age, is_fresh, now_ms};
 pub use follower::{Follower, Gatherer};
 pub use replica::{Applied, BadUpdate, Replica, Step, Verified};
 pub use survey::{STANDSTILL, Survey, gather_pledges, survey};
+pub use upgrade::{Upgrade, when_to_switch};
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.
 pub fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

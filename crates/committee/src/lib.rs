@@ -30,6 +30,7 @@ pub mod note;
 mod parties;
 mod pouch;
 mod protocol;
+mod rules;
 mod task;
 mod upload;
 mod verdict;
@@ -48,6 +49,7 @@ pub use protocol::{
     SealKey, SealedTable, WORTH_KINGS, rescue, rescue_through_kings, transfer, transfer_by_dealing,
     transfer_through_kings,
 };
+pub use rules::Rules;
 pub use task::{Input, Place, Plan, Program, Task, Ticket};
 pub use upload::{Upload, UploadError};
 pub use verdict::{Evidence, Offence, Verdict};

@@ -243,12 +243,10 @@ impl Engine {
     }
 }
 
-/// The version of all that members say to each other, and of the entries that they vote for. Votes do not have it, since old certificates must hold.
-const LINK_VERSION: u16 = 2;
-
-/// Keeps the links of one term, and one version, from another's.
+/// Keeps the links of one term, and of one number of the rules, from another's. Votes have no such number, since old certificates must hold.
 pub fn namespace(group: &GroupKey, term: u32) -> Vec<u8> {
-    [b"ledgerline council ", &group.0[..], &term.to_le_bytes(), &LINK_VERSION.to_le_bytes()].concat()
+    let rules = ledgerline_committee::Rules::current();
+    [b"ledgerline council ", &group.0[..], &term.to_le_bytes(), &rules.0.to_le_bytes()].concat()
 }
 
 fn spawn(context: &Context, name: &'static str, task: impl Future<Output = ()> + Send + 'static) -> Handle<()> {

@@ -9,7 +9,7 @@ use axum::extract::State;
 use borsh::BorshDeserialize;
 use futures::future::join_all;
 use ledgerline_client::wire::{self, Inventory, Probe};
-use ledgerline_client::{age, lock};
+use ledgerline_client::{Upgrade, age, lock};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{CertifiedBulletin, Partition, Trail};
 use serde_json::{Value, json};
@@ -92,6 +92,6 @@ pub async fn health(gateway: State<Arc<Gateway>>) -> Json<Value> {
         Some((partition.id.to_string(), stocked.masks))
     };
     let stock = Value::from_iter(join_all(current.state.partitions().map(count)).await.into_iter().flatten());
-    let health = json!({"nodes": nodes, "stock": stock});
+    let health = json!({"nodes": nodes, "stock": stock, "upgrade": Upgrade::of(&current.state)});
     Json(known.insert((Instant::now(), health)).1.clone())
 }

@@ -109,6 +109,11 @@ fn block_on(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()
 }
 
 fn main() {
+    // A hard link to this program under such a name stands in for the next release of `ledgerline`, in tests of the switch.
+    if std::env::current_exe().is_ok_and(|path| path.ends_with("ledgerline-next")) {
+        ledgerline_ledger::Rules::play_next_release();
+        ledgerline_cli::exit(ledgerline_cli::Cli::parse().run())
+    }
     ledgerline_cli::exit(run(Command::parse()))
 }
 

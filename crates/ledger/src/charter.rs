@@ -133,7 +133,7 @@ pub struct Network {
 impl Network {
     /// Checks the charter of a network that this program founds.
     pub fn new(charter: Charter) -> Result<Self, CharterError> {
-        Self::founded_under(charter, Rules::CURRENT)
+        Self::founded_under(charter, Rules::current())
     }
 
     /// The same for one whose first block was under any rules.
@@ -148,7 +148,7 @@ impl Network {
         }
         charter.parameters.check_reviewers(BTreeSet::from_iter(&charter.groups).len())?;
         let id = bind(Digest::of("charter", &charter), founding_rules);
-        Ok(Self { id, charter: charter.into(), founding_rules, era: Era::default(), rules: Rules::CURRENT })
+        Ok(Self { id, charter: charter.into(), founding_rules, era: Era::default(), rules: Rules::current() })
     }
 
     /// The same network, for signing and checking what [counts in one era alone](crate::Statement::IS_OF_AN_ERA).

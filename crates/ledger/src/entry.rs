@@ -9,9 +9,9 @@ use ledgerline_sharing::Digest;
 
 use crate::{
     Abort, Accusation, Alarm, Amendment, Approval, Attested, Batch, Bequest, Cancellation, Chime, Contact, Dated,
-    Descent, Endorsed, Exclusion, Handover, Headway, Holding, Inability, JobId, JobRequest, Milestone, Motion, Opening,
-    Outcome, PartitionId, Reached, Resharing, Resignation, Resolution, Resolved, Reveal, Rules, Signed, Speech, Target,
-    Vouch,
+    Descent, Endorsed, Exclusion, Handover, Headway, Holding, Inability, Installation, JobId, JobRequest, Milestone,
+    Motion, Opening, Outcome, PartitionId, Reached, Resharing, Resignation, Resolution, Resolved, Reveal, Rules,
+    Signed, Speech, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -90,7 +90,7 @@ impl Item {
             | Entry::Handover(Attested { signatures, .. })
             | Entry::Opening(Attested { signatures, .. })
             | Entry::Milestone(Attested { signatures, .. }) => signatures.len(),
-            Entry::Resolution(resolved) => resolved.signatures.len(),
+            Entry::Resolution(resolved) | Entry::Proposal(resolved) => resolved.signatures.len(),
             Entry::Exclusion(Exclusion::ByGroups(resolved)) => resolved.signatures.len(),
             Entry::Exclusion(Exclusion::ByDriver(_)) | Entry::Verdict(Accusation::TwoBallots(_)) | Entry::Unseat(_) => {
                 2
@@ -165,6 +165,10 @@ pub enum Entry {
     Descent(Box<Descent>),
     /// A committee puts stand-ins in the place of records that nobody has.
     Amendment(Attested<Amendment>),
+    /// Member groups call for the next rules, which this program lacks.
+    Proposal(Resolved),
+    /// A node says whether it has the program for them.
+    Installation(Signed<Installation>),
 }
 
 impl Entry {
@@ -172,7 +176,7 @@ impl Entry {
     pub fn since(&self) -> Rules {
         match self {
             Self::Resolution(Resolved { resolution: Resolution::Upgrade { rules, .. }, .. }) => Rules(2).max(*rules),
-            Self::Amendment(_) => Rules(2),
+            Self::Amendment(_) | Self::Proposal(_) | Self::Installation(_) => Rules(2),
             _ => Rules::FIRST,
         }
     }

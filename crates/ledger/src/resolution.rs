@@ -45,6 +45,14 @@ pub enum Resolution {
 }
 
 impl Resolution {
+    /// The rules and the time, if it is an upgrade.
+    pub fn as_upgrade(&self) -> Option<(Rules, u64)> {
+        match *self {
+            Self::Upgrade { rules, not_before_ms } => Some((rules, not_before_ms)),
+            _ => None,
+        }
+    }
+
     fn changes_members(&self) -> bool {
         matches!(self, Self::Admit(_) | Self::Expel(_))
     }

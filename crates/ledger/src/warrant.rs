@@ -94,7 +94,7 @@ pub fn is_rubbish(network: &Network, entry: &[u8]) -> bool {
 ///
 /// What a lying proposer can get past the others is a blank, or is malformed only beyond its head. All replicas pass over those alike.
 pub fn is_unknown(entry: &[u8]) -> bool {
-    read_head(entry, Rules::CURRENT).is_err()
+    read_head(entry, Rules::current()).is_err()
 }
 
 struct NoItem;
@@ -129,6 +129,7 @@ fn is_forged(network: &Network, entry: &Entry) -> bool {
         Entry::Resignation(signed) => signed.verify(network).is_err(),
         Entry::Headway(signed) => signed.verify(network).is_err(),
         Entry::Inability(signed) => signed.verify(network).is_err(),
+        Entry::Installation(signed) => signed.verify(network).is_err(),
         Entry::Exclusion(Exclusion::ByDriver(signed)) => signed.verify(network).is_err(),
         Entry::Verdict(Accusation::Sworn { finding, jurors }) => jurors
             .first_key_value()

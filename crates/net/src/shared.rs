@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::lag::Lags;
 use crate::pace::Pace;
 use crate::quota::Quota;
-use crate::tls::{Tls, VERSION};
+use crate::tls::{Tls, version};
 use crate::turnstile::Turnstile;
 use crate::{Config, Host};
 
@@ -47,7 +47,7 @@ impl Shared {
             turnstiles: [config.node, config.client, config.stranger].map(|limits| Turnstile::new(limits.rate)),
             config,
             host,
-            tls: Tls::new(key, VERSION),
+            tls: Tls::new(key, version()),
             incoming: Arc::default(),
             replies: Arc::default(),
             requests: Arc::default(),

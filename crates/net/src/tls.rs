@@ -26,7 +26,9 @@ use crate::frame::CHUNK;
 use crate::{CallError, Peer};
 
 /// The version of everything that is said on a link. It is negotiated in the handshake, by ALPN.
-pub(crate) const VERSION: u16 = 6;
+pub(crate) fn version() -> u16 {
+    4 + ledgerline_committee::Rules::current().0
+}
 
 /// The DER that precedes an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410).
 const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];

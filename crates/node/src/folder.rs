@@ -11,6 +11,7 @@
 //! hints                                                    where other nodes were last seen
 //! decree                                                   the last replacement of a lost council
 //! pledge                                                   the decrees that it has promised to wait for
+//! upgrade                                                  the groups' signatures for the switch from the first release
 //! lock                                                     held, with its process id, by the node that runs
 //! data-is-mounted                                          there while `data` is on a disk of its own
 //! data/                                                    all that it learns; may be lost or rolled back
@@ -29,16 +30,16 @@ use ledgerline_client::files::{self, FileError};
 use ledgerline_client::wire;
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_disk::Dir;
-use ledgerline_ledger::{Councillor, Network, Rejection, Role, Signed, Vouch};
+use ledgerline_ledger::{Councillor, Network, Rejection, Resolved, Role, Rules, Signed, Vouch};
 use ledgerline_sharing::Seed;
 
 use crate::keyring::IDENTITY;
-use crate::{Config, Keyring};
+use crate::{Config, Keyring, switch};
 
-/// Raise it with any change to what a node keeps on disk that an older program would misread.
-const FORMAT: &str = "6";
-/// The first release's, which this program opens as it is.
-const FIRST_FORMAT: &str = "5";
+/// The version of a folder that has anything of some rules, which an older program would misread.
+fn format_of(rules: Rules) -> String {
+    format!("{}\n", 4 + rules.0)
+}
 
 /// The right to run the node of a folder. The kernel takes it back when the process ends, however that happens.
 pub struct Lock {
@@ -51,11 +52,17 @@ const HEIR: &str = "LEDGERLINE_INHERITS_LOCK";
 impl Lock {
     /// Replaces this process with a new run of its command line, which keeps its id and never lets go of the folder.
     pub(crate) fn start_again(self) -> io::Error {
-        let mut words = std::env::args_os();
-        let name = words.next().unwrap_or_default();
-        let program =
-            std::env::current_exe().ok().filter(|path| path.metadata().is_ok()).unwrap_or_else(|| name.clone().into());
-        Command::new(program).arg0(name).args(words).env(HEIR, "1").stdin(self.file).exec()
+        let own = std::env::current_exe().ok().filter(|path| path.metadata().is_ok());
+        self.hand_to(&mut Command::new(own.unwrap_or_else(|| switch::installed().into())))
+    }
+
+    /// Likewise starts the next release's program.
+    pub(crate) fn start_next(self) -> io::Error {
+        self.hand_to(Command::new(switch::installed()).env(switch::IS_DUE, Rules::current().next().to_string()))
+    }
+
+    fn hand_to(self, program: &mut Command) -> io::Error {
+        program.arg0(switch::installed()).args(std::env::args_os().skip(1)).env(HEIR, "1").stdin(self.file).exec()
     }
 }
 
@@ -138,26 +145,39 @@ impl Folder {
             return Err(FileError::at(&self.path)(io::Error::other("it holds a node already")));
         }
         let seed = if node.has(IDENTITY)? { self.identity() } else { files::create_key(&self.identity_path()) }?;
-        node.create("format", format!("{FORMAT}\n").as_bytes())?;
+        node.create("format", format_of(Rules::current()).as_bytes())?;
         self.accept_data()?;
         Ok(SigningKey::new(&seed).public())
     }
 
     /// Checks that this program can read what the folder holds.
     pub fn check_format(&self) -> Result<(), FileError> {
-        match self.format()?.trim() {
-            FIRST_FORMAT => Ok(()),
-            found => files::check_version(found, FORMAT).map_err(FileError::at(&self.path)),
-        }
+        self.rules().map(drop)
+    }
+
+    /// The earliest rules whose program can run on the folder.
+    pub(crate) fn rules(&self) -> Result<Rules, FileError> {
+        let (found, current) = (self.format()?, Rules::current());
+        let earlier = (Rules::FIRST.0..current.0).map(Rules).find(|&rules| format_of(rules).trim() == found.trim());
+        let own = || files::check_version(found.trim(), format_of(current).trim()).map(|()| current);
+        earlier.map_or_else(own, Ok).map_err(FileError::at(&self.path))
     }
 
     /// Shuts earlier releases out for good. It must come before the node stores, or votes for, anything that they would misread.
     pub(crate) fn raise_format(&self) -> Result<(), FileError> {
-        if self.format()?.trim() == FIRST_FORMAT {
-            self.keep("format", format!("{FORMAT}\n").as_bytes())
-        } else {
-            self.check_format()
+        if self.rules()? < Rules::current() {
+            self.keep("format", format_of(Rules::current()).as_bytes())?;
         }
+        Ok(())
+    }
+
+    /// Has the node leave the first release at the time that the groups have signed for.
+    pub fn schedule(&self, upgrade: &Resolved) -> Result<(), FileError> {
+        self.keep("upgrade", &wire::encode(upgrade))
+    }
+
+    pub(crate) fn upgrade(&self) -> Result<Option<Resolved>, FileError> {
+        self.dir()?.has("upgrade")?.then(|| files::read(&self.path.join("upgrade"))).transpose()
     }
 
     fn format(&self) -> Result<String, FileError> {

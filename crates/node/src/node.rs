@@ -32,6 +32,8 @@ pub struct Node {
     pub(crate) chamber: Chamber,
     pub(crate) ailments: seat::Ailments,
     pub(crate) used: Mutex<Consumption>,
+    /// When this process took the folder over from the previous release's, if it did.
+    pub(crate) took_over_ms: Option<u64>,
     /// What others last said when they were asked to dial this node.
     pub(crate) reachability: watch::Sender<Reachability>,
 }
@@ -80,7 +82,7 @@ impl Node {
 
     /// Waits until the log has this program's rules. Till then the node follows it and sits on the council, but does no committee's work.
     pub(crate) async fn upgraded(&self) {
-        self.replica().until(|current| (current.state.rules() == Rules::CURRENT).then_some(())).await
+        self.replica().until(|current| (current.state.rules() == Rules::current()).then_some(())).await
     }
 
     /// Record `index` of a recent volume, or of a partition on whose committee this node sits. It waits until the

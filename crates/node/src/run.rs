@@ -26,7 +26,7 @@ use crate::relay::Relay;
 use crate::seat::{Ailments, Seating};
 use crate::tap::{Tap, Untapped};
 use crate::tasks::Tasks;
-use crate::{Folder, Lock, Node, limits, lookout, membership, mount, reach, status};
+use crate::{Folder, Lock, Node, limits, lookout, membership, mount, reach, status, switch};
 
 /// A process that was just killed holds its folder for a moment longer.
 const LOCK_TRIES: u32 = 500;
@@ -65,6 +65,12 @@ pub enum NodeError {
     /// Likewise.
     #[error("its data folder was moved, deleted, unmounted or mounted over, and the node must be started again")]
     Moved,
+    /// The network has switched, and the next program could not be started.
+    #[error("the next release must run this node from now on")]
+    Superseded,
+    /// The network has yet to switch, and the previous program has failed.
+    #[error("{0} must run this node until the network switches, and has stopped")]
+    Previous(std::path::PathBuf, #[source] io::Error),
     /// A bug.
     #[error("a part of the node panicked")]
     Panicked,
@@ -87,11 +93,17 @@ pub async fn found_drafted(folder: &Folder, draft: &Decree) -> Result<GroupKey, 
 /// Runs the node of a folder, from whatever the folder's `data` holds, until something fails that it cannot do without.
 /// When it learns of a decree, or has rested until a month's end, this process runs its command line afresh.
 pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
-    run_tapped(folder, Arc::new(Untapped)).await
+    let rules = patiently(async || folder.rules()).await?;
+    let took_over_ms = switch::run_previous(&folder, rules).await?.then(ledgerline_client::now_ms);
+    serve(folder, Arc::new(Untapped), took_over_ms).await
 }
 
 /// Does as [`run`], with a tap on the node.
 pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible, NodeError> {
+    serve(folder, tap, None).await
+}
+
+async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> Result<Infallible, NodeError> {
     let lock = lock(&folder).await?;
     // Every link is a file, and the usual soft limit is lower than the links that strangers alone may hold.
     let most = getrlimit(Resource::Nofile).maximum;
@@ -102,7 +114,7 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
         tracing::warn!(%error, "cannot turn crash dumps off");
     }
     let (vouch, dispatch) = (patiently(async || folder.checked_vouch()).await?, Arc::<Dispatch>::default());
-    let node = patiently(async || open(folder.clone(), dispatch.clone(), tap.clone())).await?;
+    let node = patiently(async || open(folder.clone(), dispatch.clone(), tap.clone(), took_over_ms)).await?;
     node.tap.started(&node);
     let address = node.config.listens_on();
     let listener = Listener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
@@ -142,6 +154,8 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     tasks.spawn(once_upgraded(node.clone(), parts.keeping.clone().run(seating.clone())));
     tasks.spawn(once_upgraded(node.clone(), parts.amending.clone().run()));
     tasks.spawn(once_upgraded(node.clone(), lookout::run(node.clone(), parts.tasks.lags.clone())));
+    tasks.spawn(switch::complete(node.clone()));
+    tasks.spawn(once_upgraded(node.clone(), switch::await_next(node.clone())));
     tasks.spawn(serve_browsers(node.clone()));
     tasks.spawn(status::serve(node.clone(), parts.jobs.clone()));
     tasks.spawn(mount::watch(folder.clone()));
@@ -157,12 +171,12 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
                 Err(error) = status::serve(node.clone(), parts.jobs.clone()) => return Err(error),
             }
         }
-        if let Err(why @ (NodeError::Decreed | NodeError::Spent | NodeError::Moved)) = ended {
+        if let Err(why @ (NodeError::Decreed | NodeError::Spent | NodeError::Moved | NodeError::Superseded)) = ended {
             // The lock that it would hand on is of this very folder.
             if !folder.dir()?.is_in_place()? {
                 return Err(why);
             }
-            let error = lock.start_again();
+            let error = if let NodeError::Superseded = why { lock.start_next() } else { lock.start_again() };
             tracing::error!(%error, "cannot start again");
             return Err(why);
         }
@@ -182,7 +196,12 @@ async fn serve_browsers(node: Arc<Node>) -> Result<(), NodeError> {
     match ledgerline_gateway::serve(listener, node).await {}
 }
 
-fn open(folder: Folder, dispatch: Arc<Dispatch>, tap: Arc<dyn Tap>) -> Result<Arc<Node>, FileError> {
+fn open(
+    folder: Folder,
+    dispatch: Arc<Dispatch>,
+    tap: Arc<dyn Tap>,
+    took_over_ms: Option<u64>,
+) -> Result<Arc<Node>, FileError> {
     let (config, network) = (folder.config()?, Arc::new(folder.network()?));
     let keys = folder.keys()?;
     let used = limits::Consumption::recall(&folder)?.into();
@@ -195,7 +214,20 @@ fn open(folder: Folder, dispatch: Arc<Dispatch>, tap: Arc<dyn Tap>) -> Result<Ar
     let follower = Follower::new(replica, endpoint, files::read_hints(&folder.hints()));
     let ailments = Ailments::new(network.parameters());
     let (chamber, reachability) = (Chamber::default(), Default::default());
-    Ok(Arc::new(Node { folder, network, config, keys, follower, log, chamber, tap, ailments, used, reachability }))
+    Ok(Arc::new(Node {
+        folder,
+        network,
+        config,
+        keys,
+        follower,
+        log,
+        chamber,
+        tap,
+        ailments,
+        used,
+        reachability,
+        took_over_ms,
+    }))
 }
 
 /// Tries again after an error that the system gave, unless it takes a person to put it right.

@@ -4,6 +4,7 @@ import type { Bulletin, Partition } from "../pool/bulletin.ts";
 import { tolerated } from "../sharing/dealing.ts";
 import { Table } from "../ui/parts.tsx";
 import { counted, short, whole } from "../ui/words.ts";
+import type { Upgrading } from "./upgrade.tsx";
 
 /** Unsigned. */
 export interface Health {
@@ -11,6 +12,7 @@ export interface Health {
   nodes?: Record<string, { behind_ms: number } | null>;
   /** By partition, the masks that it has in stock. */
   stock?: Record<number, number>;
+  upgrade?: Upgrading | null;
 }
 
 interface Seen {

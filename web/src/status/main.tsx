@@ -8,6 +8,7 @@ import { start } from "../ui/shell.tsx";
 import { moment, short, whole } from "../ui/words.ts";
 import { Doing, usePolled } from "../ui/work.tsx";
 import { Committees, type Health, Verdict } from "./committees.tsx";
+import { Upgrade } from "./upgrade.tsx";
 
 const REFRESH_MS = 5000;
 
@@ -24,6 +25,7 @@ start("status.html", ({ pool }: { pool: Pool }) => {
       {seen && (
         <>
           <Totals {...seen} />
+          {seen.health.upgrade && <Upgrade {...seen.health.upgrade} />}
           <Committees {...seen} />
           <Named {...seen} />
         </>

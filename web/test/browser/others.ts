@@ -53,13 +53,18 @@ export function others(stage: Stage) {
     }
   });
 
-  it("the network's page shows a node that has stopped", async () => {
+  it("the network's page shows a node that has stopped, and a call for an upgrade", async () => {
     const [page, { network }] = [await device(stage.browser, DESKTOP), stage];
     await page.goto(`${network.url}status.html`);
     await see(page, "5 of 5");
     await see(page, "Every committee can save trips");
     process.kill((await network.run("local", "nodes", network.dir))[4].pid, "SIGKILL");
     await see(page, "4 of 5");
+    const petition = `${network.dir}/upgrade.petition`;
+    for (const group of [0, 1, 2]) {
+      await network.run("group", "--key", `${network.dir}/keys/group-${group}.key`, "upgrade", petition);
+    }
+    await see(page, "nodes are ready for the next release");
     await inspect(page, "desktop-status");
   });
 }

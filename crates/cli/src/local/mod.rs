@@ -110,8 +110,8 @@ impl Command {
                 options
                     .within(PATIENCE, upgrade::NOT_SWITCHED, upgrade::upgrade(&program, &Home::open(&dir)?))
                     .await??;
-                output.record(&json!({"event": "upgraded", "rules": Rules::CURRENT.0}));
-                output.say(format!("The network runs this program, under rules {}.", Rules::CURRENT));
+                output.record(&json!({"event": "upgraded", "rules": Rules::current().0}));
+                output.say(format!("The network runs this program, under rules {}.", Rules::current()));
             }
             Self::Add { dir, count, no_council } => {
                 options.within(PATIENCE, awaited, add(&program, &Home::open(&dir)?, count, !no_council)).await??;
@@ -171,7 +171,7 @@ pub async fn restart(program: &Path, home: &Home, indices: &[usize]) -> anyhow::
     check_indices(&all, indices)?;
     let wanted = all.iter().filter(|(index, _)| indices.is_empty() || indices.contains(index));
     let stopped: Vec<_> = wanted.map(|(_, folder)| folder.clone()).filter(|folder| !is_running(folder)).collect();
-    let (is_old, running) = (home.rules() < Rules::CURRENT, || all.values().filter(|folder| is_running(folder)));
+    let (is_old, running) = (home.rules() < Rules::current(), || all.values().filter(|folder| is_running(folder)));
     if is_old {
         upgrade::check_release(&Vec::from_iter(running().cloned())).await?;
     }

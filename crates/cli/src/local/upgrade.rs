@@ -48,7 +48,7 @@ pub(super) async fn check_release(running: &[Folder]) -> anyhow::Result<()> {
 
 /// Has the groups switch the log, unless they have, and waits until the nodes that were just `started` know it.
 pub(super) async fn switch(home: &Home, started: &[Folder]) -> anyhow::Result<()> {
-    if home.rules() == Rules::CURRENT {
+    if home.rules() == Rules::current() {
         return Ok(());
     }
     let client = home.client(&anonymous());
@@ -68,7 +68,7 @@ pub(super) async fn switch(home: &Home, started: &[Folder]) -> anyhow::Result<()
 /// The resolution, signed by each member group whose key is in the folder.
 fn sign(home: &Home, state: &State) -> anyhow::Result<Resolved> {
     let members = state.roster().groups().members(home.network());
-    let mut resolved = Resolved::new(Resolution::Upgrade { rules: Rules::CURRENT, not_before_ms: 0 });
+    let mut resolved = Resolved::new(Resolution::Upgrade { rules: Rules::current(), not_before_ms: 0 });
     for file in std::fs::read_dir(home.path().join("keys"))? {
         let key = files::read_key(&file?.path()).map(|seed| SigningKey::new(&seed));
         if let Some(group) = key.ok().filter(|key| members.contains(&key.public())) {

@@ -6,9 +6,10 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
-use ledgerline_client::files;
-use ledgerline_ledger::{Role, Signed, Vouch};
+use ledgerline_client::{files, when_to_switch};
+use ledgerline_ledger::{Entry, Role, Rules, Signed, Statement, Vouch};
 use ledgerline_node::{Config, Folder};
 use serde_json::json;
 use tracing::Level;
@@ -74,6 +75,14 @@ pub enum Command {
     Doctor { folder: PathBuf },
     /// Have the node of a folder hand over its shares. Keep it running until its log says that it has
     Leave { folder: PathBuf },
+    /// Have a node of the first release change to this program at the time that the member groups have signed for
+    Upgrade {
+        folder: PathBuf,
+        /// From `ledgerline group upgrade --at`
+        signed: PathBuf,
+    },
+    /// Print the number of this program's rules
+    Rules,
 }
 
 impl Command {
@@ -94,6 +103,13 @@ impl Command {
             Self::Doctor { folder } => {
                 doctor::examine(&Folder::new(folder), options.timeout.unwrap_or(Duration::from_secs(15)), output)
                     .await?;
+            }
+            Self::Upgrade { folder, signed } => {
+                output.say(schedule(folder, &signed).map_err(Failure::bad_input)?);
+            }
+            Self::Rules => {
+                output.record(&json!({"rules": Rules::current().0}));
+                output.say(Rules::current());
             }
             Self::Leave { folder } => {
                 Folder::open(folder)?.leave()?;
@@ -145,6 +161,22 @@ fn join(folder: &Folder, charter: &Path, vouch: &Path, output: Output) -> anyhow
     output.say(format!("Network: {}\nGroup: {}", network.id(), vouch.signer));
     output.say(format!("Now: ledgerline node run {}", folder.path().display()));
     Ok(())
+}
+
+/// Only the log knows who today's groups are, and checks that when the time has come.
+fn schedule(folder: PathBuf, signed: &Path) -> anyhow::Result<String> {
+    let advice =
+        || format!("{} is not the file that `group upgrade --at` writes once a majority has signed", signed.display());
+    let Entry::Resolution(upgrade) = files::read(signed).with_context(advice)? else { bail!(advice()) };
+    let (rules, at_ms) = upgrade.resolution.as_upgrade().with_context(advice)?;
+    let folder = Folder::open(folder)?;
+    ensure!(rules == Rules::current(), "it is for rules {rules}, and this program has rules {}", Rules::current());
+    let digest = upgrade.resolution.digest(&folder.network()?);
+    let is_genuine = upgrade.signatures.iter().all(|(group, signature)| group.signed(&digest, signature));
+    ensure!(is_genuine, "its signatures are not for this node's network");
+    folder.schedule(&upgrade)?;
+    let signers = Vec::from_iter(upgrade.signatures.keys().map(ToString::to_string)).join("\n");
+    Ok(format!("The node changes to this program {}. These groups have signed:\n{signers}", when_to_switch(at_ms)))
 }
 
 async fn found(folder: &Folder, draft: charter::Draft, output: Output) -> anyhow::Result<()> {

@@ -9,7 +9,7 @@ use ledgerline_cli::Home;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_ledgerline");
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_ledgerline");
 
 /// For what should take a second or two, on a small and busy machine.
 pub const DEADLINE: Duration = Duration::from_secs(180);
@@ -39,6 +39,8 @@ impl Ran {
 /// A folder for a network. Its nodes are stopped and it is deleted when this is dropped, or the test's process dies.
 pub struct Cooperative {
     dir: PathBuf,
+    /// The `ledgerline` that commands are given to.
+    pub program: PathBuf,
     /// Cleans up when its input closes.
     janitor: Child,
 }
@@ -51,7 +53,7 @@ impl Cooperative {
         let mut janitor = Command::new("sh");
         janitor.args(["-c", script, PROGRAM]).arg(&dir).process_group(0);
         let janitor = janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-        Self { dir, janitor }
+        Self { dir, program: PROGRAM.into(), janitor }
     }
 
     /// With a network that `local up` made from `options`, such as `"--nodes 5 --committee 4"`. It has no reviewers unless
@@ -73,7 +75,7 @@ impl Cooperative {
 
     /// `ledgerline --network DIR --json`, for a test that wants to run it in its own way.
     pub fn command(&self) -> Command {
-        let mut command = Command::new(PROGRAM);
+        let mut command = Command::new(&self.program);
         command.arg("--network").arg(&self.dir).arg("--json");
         command
     }
@@ -199,6 +201,9 @@ impl Drop for Cooperative {
     fn drop(&mut self) {
         if std::thread::panicking() {
             self.keep_evidence();
+        }
+        if self.program != Path::new(PROGRAM) {
+            self.local("down", "");
         }
         _ = self.janitor.wait();
     }

@@ -98,7 +98,7 @@ fn upgrades(name: &str, was_stopped: impl Fn(&State) -> bool) -> Recorded {
     old.check_exhibits();
 
     old.network.restart();
-    assert_eq!(old.network.status()["rules"], Rules::CURRENT.0);
+    assert_eq!(old.network.status()["rules"], Rules::current().0);
     assert!(old.formats().iter().all(|&format| format > 5));
     old.check_old_jobs();
     old.check_resent_trips();
@@ -157,7 +157,7 @@ fn a_network_that_lost_its_council_before_the_switch_starts_and_is_switched_by_i
     assert_eq!(old.formats(), [5; 4]);
 
     old.network.local("recover", "").ok();
-    assert_eq!(old.network.status()["rules"], Rules::CURRENT.0);
+    assert_eq!(old.network.status()["rules"], Rules::current().0);
     old.check_old_versions();
     old.check_resent_trips();
 }

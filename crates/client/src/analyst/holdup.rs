@@ -42,7 +42,7 @@ pub enum Holdup {
     #[error(
         "nothing is saved or computed until the member groups switch the log from rules {0} to rules {current}; see \
          `ledgerline group upgrade`",
-        current = Rules::CURRENT
+        current = Rules::current()
     )]
     Upgrade(Rules),
     #[error("only {answering} members of partition {partition} answer, and {needed} must")]
@@ -105,7 +105,7 @@ impl Client {
         let jobs = current.state.jobs();
         if !is_fresh(current.tip) {
             return self.other_release().await.unwrap_or(Holdup::Council);
-        } else if current.state.rules() < Rules::CURRENT {
+        } else if current.state.rules() < Rules::current() {
             return Holdup::Upgrade(current.state.rules());
         } else if let Some(open) = job.and_then(|job| jobs.get(&job))
             && let Some(reason) = held_because(self.replica(), &current, open).await

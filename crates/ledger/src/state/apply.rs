@@ -36,7 +36,7 @@ impl State {
         now: Moment,
         entry: &Entry,
     ) -> Result<Accepted, Rejection> {
-        let allowed = if entry.is_upgrade() { Rules::CURRENT } else { self.rules() };
+        let allowed = if entry.is_upgrade() { Rules::current() } else { self.rules() };
         if entry.since() > allowed {
             return Err(Rejection::NeedsUpgrade);
         }
@@ -73,6 +73,8 @@ impl State {
             Entry::Resolution(resolved) => self.resolve(network, now, resolved),
             Entry::Exclusion(exclusion) => self.exclude(network, now, exclusion).map(|()| None),
             Entry::Approval(approval) => self.approve(network, now, approval),
+            Entry::Proposal(upgrade) => self.propose(network, now, upgrade).map(|()| None),
+            Entry::Installation(word) => self.note_installation(network, word).map(|()| None),
             Entry::Amendment(amendment) => self.amend(network, amendment).map(|()| None),
         }?;
         let position = self.next();
@@ -105,6 +107,7 @@ impl State {
             self.changed_ms = now.time_ms;
         }
         self.make_edition(network, now);
+        self.arm(network, now);
         let council = match last {
             Some(last) => self.council.succeeded(network, self, last, now.time_ms),
             None => self.council.advanced(network, self, now.time_ms),

@@ -59,7 +59,7 @@ fn read<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
 
 fn read_extension(reader: &mut impl Read) -> io::Result<Extension> {
     match read::<Rules>(reader)? {
-        rules if Rules::FIRST < rules && rules <= Rules::CURRENT => read(&mut borsh::to_vec(&rules)?.chain(reader)),
+        rules if Rules::FIRST < rules && rules <= Rules::current() => read(&mut borsh::to_vec(&rules)?.chain(reader)),
         rules => Err(io::Error::new(io::ErrorKind::InvalidData, format!("the state is of rules {rules}"))),
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::records::Unconfirmed;
-use crate::{JobId, PartitionId, Position, Ranges, Rules};
+use crate::{JobId, PartitionId, Position, Proposal, Ranges, Rules};
 
 /// Under rules 1 every field but the first must keep its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,6 +15,7 @@ pub(crate) struct Extension {
     pub rules: Rules,
     /// The earlier rules, each with the position of the upgrade that ended it.
     pub ended: Vec<(Rules, Position)>,
+    pub proposal: Option<Arc<Proposal>>,
     /// The open jobs that have been postponed, each with the time when it first was.
     pub postponed: BTreeMap<JobId, u64>,
     /// Those that a member has given up for a reason that need not hold for others.

@@ -12,6 +12,7 @@ mod membership;
 mod minorities;
 mod obstruction;
 mod postponing;
+mod proposals;
 mod records;
 mod replay;
 mod resolutions;

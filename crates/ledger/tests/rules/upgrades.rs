@@ -39,14 +39,14 @@ fn a_majority_switches_the_rules_once_at_one_position_and_not_before_its_time() 
     let at = log.state.position().0;
     assert_eq!([1, at, at + 1].map(|at| log.state.rules_at(Position(at))), [1, 1, 2].map(Rules));
     let to = |rules| Resolution::Upgrade { rules: Rules(rules), not_before_ms: 0 };
-    let outcomes = [1, 2, Rules::CURRENT.0 + 1].map(|rules| resolve(&mut log, to(rules), MAJORITY));
+    let outcomes = [1, 2, Rules::current().0 + 1].map(|rules| resolve(&mut log, to(rules), MAJORITY));
     assert_eq!(outcomes, [Rejection::Repeated, Rejection::Repeated, Rejection::NeedsUpgrade].map(Err));
 }
 
 #[test]
 fn a_new_network_has_todays_rules_from_its_start_and_its_name_says_so() {
     let (new, old) = (Network::new(charter(4, 0)).unwrap(), old_log().network);
-    assert_eq!([&new, &old].map(|it| State::founding(it).rules()), [Rules::CURRENT, Rules::FIRST]);
+    assert_eq!([&new, &old].map(|it| State::founding(it).rules()), [Rules::current(), Rules::FIRST]);
     assert_ne!(new.id(), old.id());
 }
 

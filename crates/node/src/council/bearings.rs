@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_client::now_ms;
 use ledgerline_client::wire::{self, Probe};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_council::Outside;
@@ -18,6 +19,10 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(300);
 /// It says what it waits for once in so many rounds of asking.
 const ROUNDS_A_WARNING: u32 = 100;
+/// A disk is not old if the previous release had a block on it so shortly before this process took it over, and that was
+/// so short a time ago. Otherwise the late nodes of one committee could hold up the whole log at a switch.
+const LATELY_MS: u64 = 15_000;
+const SOON_MS: u64 = 60_000;
 
 /// Asks nodes for their heights until enough have named one that this node has reached, and then tells its engine.
 pub async fn take(node: Arc<Node>, outside: watch::Sender<Outside>) {
@@ -29,7 +34,11 @@ pub async fn take(node: Arc<Node>, outside: watch::Sender<Outside>) {
     // One state must serve for both: a later one may have other committees.
     let has_bearings = |heights: &BTreeMap<_, u64>| {
         let current = node.replica().current();
-        are_enough(node.network(), &current.state, |id| heights.get(id).is_some_and(|&it| it <= current.tip.height))
+        let was_current = node.took_over_ms.is_some_and(|then| then.abs_diff(current.tip.moment.unix_ms()) < LATELY_MS);
+        (was_current && node.took_over_ms.is_some_and(|then| now_ms().abs_diff(then) < SOON_MS))
+            || are_enough(node.network(), &current.state, |id| {
+                heights.get(id).is_some_and(|&it| it <= current.tip.height)
+            })
     };
     'asking: for round in 1.. {
         let mut calls = JoinSet::new();

@@ -26,7 +26,7 @@ struct Referee<B> {
 /// For a term in the era of `state`.
 pub(super) fn referee(node: &Node, state: &State) -> Arc<dyn ledgerline_council::Referee> {
     let (network, beacon) = (node.network().in_era(state.era()), node.replica().beacon());
-    let to_upgrade = (state.rules() < Rules::CURRENT).then(|| node.folder.clone());
+    let to_upgrade = (state.rules() < Rules::current()).then(|| node.folder.clone());
     Arc::new(Referee {
         network,
         beacon,

@@ -72,7 +72,7 @@ async fn vet(work: &Arc<Work>) -> Result<(), String> {
     }
     planned.map_err(ToString::to_string)?;
     work.gauge.expect(weighed.rounds);
-    if work.node.replica().current().state.rules_at(work.asked) < Rules::CURRENT {
+    if work.node.replica().current().state.rules_at(work.asked) < Rules::current() {
         // Its analyst could not know what it would weigh under these.
         return Ok(());
     }

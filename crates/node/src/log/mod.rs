@@ -204,7 +204,7 @@ impl Log {
     fn may_store(&self, replica: &Replica, state: Option<&State>, blocks: &[CertifiedBlock]) -> bool {
         let rules = replica.current().state.rules();
         let mut entries = blocks.iter().flat_map(|certified| &certified.block.entries);
-        let upgrades = rules < Rules::CURRENT
+        let upgrades = rules < Rules::current()
             && (state.is_some_and(|state| state.rules() > rules) || entries.any(|entry| wire::is_upgrade(entry)));
         !upgrades || self.folder.raise_format().inspect_err(|error| tracing::error!(?error, "cannot upgrade")).is_ok()
     }

@@ -141,6 +141,12 @@ fn figures(node: &Node, Snapshot { tip, state }: &Snapshot, seats: &[Post], stoc
         ("log_height", "Blocks in the log", tip.height),
         ("log_position", "Position of the log", state.position().0),
         ("epoch", "Epoch", state.epoch()),
+        ("rules", "Rules of the log", state.rules().0.into()),
+        (
+            "ready_to_switch",
+            "Ready for the next rules",
+            state.proposal().is_some_and(|it| it.is_ready(&node.id())).into(),
+        ),
         ("network_nodes", "Nodes in the network", state.roster().nodes().len() as u64),
         ("network_open_jobs", "Jobs open in the network", state.jobs().open().len() as u64),
         ("network_verdicts", "Verdicts in the network", state.verdicts().len() as u64),

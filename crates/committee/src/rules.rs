@@ -1,6 +1,8 @@
 //! The one number that says what the log accepts, and how committees compute. `docs/upgrades.md` says how to raise it.
 
 use std::fmt;
+use std::sync::atomic::AtomicU16;
+use std::sync::atomic::Ordering::Relaxed;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -8,16 +10,32 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Rules(pub u16);
 
+static CURRENT: AtomicU16 = AtomicU16::new(2);
+
 impl Rules {
     /// Those of the first release, which wrote the number nowhere.
     pub const FIRST: Self = Self(1);
-    /// This program's.
-    pub const CURRENT: Self = Self(2);
+
+    /// This program's. The versions of its links and its folders follow from them.
+    pub fn current() -> Self {
+        Self(CURRENT.load(Relaxed))
+    }
+
+    /// Those that come after these.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// Has this process play the next release, so that the lab can rehearse a switch. It must come before all else.
+    pub fn play_next_release() {
+        CURRENT.fetch_add(1, Relaxed);
+    }
 }
 
 impl Default for Rules {
     fn default() -> Self {
-        Self::CURRENT
+        Self::current()
     }
 }
 

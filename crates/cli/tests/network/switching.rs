@@ -1,0 +1,122 @@
+//! A live network changes to the next release, which the lab's program plays.
+
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, thread};
+
+use ledgerline_cli::local::{self, folders};
+use ledgerline_ledger::Rules;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::books::await_full_strength;
+use crate::harness::{Cooperative, PROGRAM, eventually};
+use crate::jobs::Quantiles;
+use crate::trips::{UNGUARDED, rows_of, totals};
+
+/// Each node's own copy of the programs.
+struct Installations(TempDir);
+
+impl Installations {
+    fn new(nodes: usize) -> Self {
+        let all = Self(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+        fs::hard_link(Path::new(PROGRAM).with_file_name("ledgerline-lab"), all.next()).unwrap();
+        for index in 0..nodes {
+            symlink(PROGRAM, format!("{}-rules-{}", all.of(index).display(), Rules::current())).unwrap();
+            all.install(index, PROGRAM.as_ref());
+        }
+        all
+    }
+
+    fn next(&self) -> PathBuf {
+        self.0.path().join("ledgerline-next")
+    }
+
+    fn of(&self, index: usize) -> PathBuf {
+        self.0.path().join(format!("ledgerline-{index}"))
+    }
+
+    fn install(&self, index: usize, program: &Path) {
+        let new = self.0.path().join("new");
+        symlink(program, &new).and_then(|()| fs::rename(new, self.of(index))).unwrap();
+    }
+
+    fn start(&self, network: &Cooperative, index: usize) {
+        let (runtime, folders) = (tokio::runtime::Runtime::new().unwrap(), folders(network.dir()).unwrap());
+        runtime.block_on(local::start(&self.of(index), &folders[index..=index])).unwrap();
+    }
+}
+
+fn call_for_the_next_rules(network: &Cooperative) {
+    let petition = network.dir().join("petition");
+    for key in fs::read_dir(network.dir().join("keys")).unwrap().map(|file| file.unwrap()) {
+        if key.file_name().to_str().unwrap().starts_with("group") {
+            let (key, petition) = (key.path(), petition.to_str().unwrap());
+            network.run(&["group", "--timeout", "180s", "--key", key.to_str().unwrap(), "upgrade", petition]).ok();
+        }
+    }
+}
+
+fn ready(status: &Value) -> usize {
+    status["upgrade"]["ready"].as_array().unwrap().len()
+}
+
+#[test]
+fn a_busy_network_switches_once_enough_are_ready_and_late_nodes_follow_by_themselves() {
+    const NODES: usize = 10;
+    let programs = Installations::new(NODES);
+    let mut network = Cooperative::up(&format!("{UNGUARDED} --nodes {NODES} --committee 7 --council 7 --grace 10m"));
+    let mut rows = network.synthesize(400, 1);
+    network.load(&rows).ok();
+    let (job, exhibit) = (Quantiles(1).begin(&network), network.dir().join("exhibit"));
+    Quantiles(1).check(&network, &job, &rows);
+    network.run(&["export", &job, "--out", exhibit.to_str().unwrap(), "--timeout", "180s"]).ok();
+
+    network.kill(&Vec::from_iter(0..NODES));
+    (0..NODES).for_each(|index| programs.start(&network, index));
+    call_for_the_next_rules(&network);
+    (2..NODES - 1).for_each(|index| programs.install(index, &programs.next()));
+    eventually("seven are ready", || ready(&network.status()) == 7);
+    programs.install(8, PROGRAM.as_ref());
+    eventually("one has gone back", || ready(&network.status()) == 6);
+    assert_eq!(network.status()["upgrade"]["due_ms"], Value::Null);
+
+    // Before the switch the new program has the old one run its node. The other sleeps through it all.
+    network.kill(&[1, 7]);
+    programs.install(1, &programs.next());
+    programs.start(&network, 1);
+    programs.install(0, &programs.next());
+    let nodes = folders(network.dir()).unwrap();
+    let format = |index: usize| fs::read_to_string(nodes[index].path().join("format")).unwrap();
+    let (old, mut acknowledged, mut seed) = (format(9), Vec::new(), 1);
+    eventually("the next release votes for its rules", || {
+        seed += 1;
+        let more =
+            Vec::from_iter(network.synthesize(20, seed).into_iter().map(|(id, it)| (format!("{id} {seed}"), it)));
+        let lines = network.run(&["load", network.file(&more).to_str().unwrap(), "--timeout", "10s"]).lines;
+        let receipts = lines.into_iter().filter(|line| line["position"].is_u64());
+        acknowledged.extend(receipts.map(|line| (rows_of(&line, &more).to_vec(), line["position"].clone())));
+        rows.extend(more);
+        thread::sleep(Duration::from_secs(1));
+        format(0) != old
+    });
+
+    network.program = programs.next();
+    eventually("the log has the next rules", || network.status()["rules"] == Rules::current().next().0);
+    tokio::runtime::Runtime::new()
+        .unwrap()
+        .block_on(async { local::spawn(&programs.of(7), &nodes[7]).map(drop) })
+        .unwrap();
+    for (trips, position) in &acknowledged {
+        assert_eq!(network.load(trips).ok()[0]["position"], *position);
+    }
+    rows.extend(network.synthesize(20, 0).into_iter().map(|(id, trip)| (format!("{id} after"), trip)));
+    network.load(&rows[400..]).ok();
+    [8, 9].into_iter().for_each(|index| programs.install(index, &programs.next()));
+    eventually("the late ones have switched", || (0..NODES).all(|index| format(index) != old));
+    await_full_strength(&network);
+    assert_eq!(network.totals(), totals(&rows));
+    assert_eq!((network.status()["upgrade"].take(), network.run(&["verdicts"]).ok()), (json!(null), vec![]));
+    network.run(&["verify", exhibit.to_str().unwrap()]).ok();
+}
