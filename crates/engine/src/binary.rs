@@ -128,7 +128,6 @@ impl Circuit {
     }
 
     /// Whether a digit is 0, 1, 2 and 3. That takes three gates, and gives the next borrow too.
-    #[cfg_attr(not(test), expect(dead_code))]
     pub fn one_hot(&mut self, number: &Binary, place: u32) -> [Wire; 4] {
         let [one, two, three] = [1, 2, 3].map(|value| self.digit_at_least(number, place, value));
         if number.of.as_constant().is_none() {

@@ -28,7 +28,6 @@ impl Circuit {
     }
 
     /// Makes the borrows into all the places up to this one, for a gate each.
-    #[cfg_attr(not(test), expect(dead_code))]
     pub fn ripple(&mut self, number: &Binary, place: u32) {
         if number.lifted().as_constant().is_none() {
             let pack = self.pack(number);

@@ -70,6 +70,9 @@ pub(crate) struct Circuit {
     pub filters: Memo<Filter, Wire>,
     #[borsh(skip)]
     pub numbers: Memo<Expr, Number>,
+    /// Whether a cell has any row, if a division has found that out on the way.
+    #[borsh(skip)]
+    pub has_rows: Option<Wire>,
     #[borsh(skip)]
     packed: HashMap<(Wire, u32), usize>,
     #[borsh(skip)]
@@ -79,7 +82,19 @@ pub(crate) struct Circuit {
 impl Circuit {
     pub fn new(subject: Subject) -> Self {
         let (gates, packs, city_sets, cell_sets, filters, numbers, packed, known) = Default::default();
-        Self { subject, gates, packs, city_sets, cell_sets, is_too_wide: false, filters, numbers, packed, known }
+        Self {
+            subject,
+            gates,
+            packs,
+            city_sets,
+            cell_sets,
+            is_too_wide: false,
+            has_rows: None,
+            filters,
+            numbers,
+            packed,
+            known,
+        }
     }
 
     pub fn is_hopeless(&self) -> bool {

@@ -54,13 +54,6 @@ impl Circuit {
         inside
     }
 
-    /// For each binary place of a number that is not negative, whether it has the highest bit that is set.
-    pub fn leading(&mut self, number: &Binary) -> Vec<Wire> {
-        let mut reaches = self.at_least(number, &Vec::from_iter((0..number.width).map(|place| 1 << place)));
-        reaches.push(Wire::ZERO);
-        reaches.windows(2).map(|pair| pair[0].clone() - &pair[1]).collect()
-    }
-
     /// Whether some digits spell at least a constant. This and the next halve the digits, so that they are shallow, and all
     /// constants share most of their gates.
     fn reach(&mut self, number: &Binary, places: Range<u32>, constant: i128) -> Wire {

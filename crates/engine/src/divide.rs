@@ -1,55 +1,62 @@
-//! Exact division, and logarithms. `journal/general-path.md` has the options and the error bounds.
+//! Exact division. `journal/ratios.md` has the options and their costs.
 //!
-//! Masks are dear and gates are cheap. So a secret divisor is brought into [1, 2) by its leading digit, its reciprocal is
-//! read off a table, and each estimate finds 17 digits of the quotient for two masks. One comparison makes it exact.
+//! Masks are dear and gates are cheap. So a secret divisor's reciprocal is a [series](crate::normal), as precise as the quotient
+//! needs. The dividend is moved by as many places as the divisor was, and cut into limbs, which is all but free once it is opened.
+//! Each limb meets a reciprocal of its own scale, so that one estimate has room for a quotient of 32 bits. It is rounded under a
+//! mask, and the remainder's sign makes it exact.
 
-use std::f64::consts::LN_2;
-
-use ledgerline_query::{Bounds, LOG_FRACTION_BITS, LOG_REST_BITS};
-use ledgerline_sharing::Fp;
+use ledgerline_query::{Bounds, Expr, Op};
+use ledgerline_sharing::{Field, Fp};
 
 use crate::binary::{Binary, two_to, width};
 use crate::circuit::{Circuit, Number};
+use crate::normal::{Normal, four_to, reciprocal};
 use crate::wire::{Wire, element};
 
-/// A table has an entry for each value of so many digits after the leading one.
-const TABLE_BITS: u32 = 6;
-/// A reciprocal comes out times 2^this.
-const SCALE: u32 = 40;
-/// How many digits of the distance from an entry go into the linear term, and into the quadratic one.
-const DISTANCE_BITS: [u32; 2] = [22, 14];
-/// The reciprocal is right to within one part in 2^this.
-const PRECISION: u32 = 19;
-/// An estimate is off by under 2^(1 - PRECISION) of the quotient's bound, and by its rounding.
-const GAIN: u32 = PRECISION - 2;
-/// The last estimate is rounded by so many of its digits. With its own error that keeps it less than 1 from the truth.
-const ROUNDING_DEPTH: u32 = 8;
+/// A quotient with more bits than this is first narrowed by a coarse estimate, which is a whole number and so takes no rounding.
+const WIDEST_ESTIMATE: u32 = 32;
+/// That finds so many of its bits, and leaves at least as many.
+const COARSE_BITS: u32 = 24;
+/// The digits in a limb of the dividend.
+const LIMB: i32 = 4;
+/// How far the last estimate may be off before it is rounded, which is done by so many of its bits. That keeps it less than 1 from the truth.
+const TOLERANCE: f64 = 0.48;
+const ROUNDING_DEPTH: u32 = 6;
 
-/// A logarithm is `ln(m + h + l)`, where `m` is the middle of its table's entry, `h` is a whole number of 2^-this, and `l` is
-/// no more than one of those. Both are known to far more places than their product with a coefficient has room for.
-const STEP_BITS: u32 = 14;
-/// The terms of its series are added up times 2^this. Their sum is under 2^-7.
-const SERIES_SCALE: u32 = 66;
-/// For each term, the power of `h`, that of `l`, and the binary places of `l`. All that is rounded or left out is under 2^-35.
-const SERIES: [[u32; 3]; 10] = [
-    [1, 0, 0],
-    [2, 0, 0],
-    [3, 0, 0],
-    [4, 0, 0],
-    [0, 1, 38],
-    [1, 1, 32],
-    [2, 1, 26],
-    [3, 1, 20],
-    [0, 2, 26],
-    [1, 2, 20],
-];
+/// A number, as a constant times a narrower one.
+#[derive(Clone)]
+pub(crate) struct Multiple {
+    pub factor: i128,
+    pub of: Wire,
+    pub bounds: Bounds,
+}
 
-/// A number that is not negative, seen from its leading digit.
-struct Normal {
-    digits: Binary,
-    bits: Vec<Wire>,
-    /// For each place, whether it is the leading one.
-    leading: Vec<Wire>,
+impl Multiple {
+    /// `factor` must be positive, and divide the value on every row.
+    pub fn new(value: &Wire, bounds: Bounds, factor: i128) -> Self {
+        let of = value * element(factor).inverse().expect("a factor is less than the modulus");
+        Self { factor, of, bounds: Bounds::new(bounds.low / factor, bounds.high / factor) }
+    }
+
+    pub fn value(&self) -> Wire {
+        &self.of * element(self.factor)
+    }
+
+    pub fn magnitude(&self) -> i128 {
+        self.bounds.magnitude().saturating_mul(self.factor)
+    }
+}
+
+/// An estimate of a number over a divisor, both without their factors, and times a scale.
+struct Estimate<'a> {
+    dividend: Binary,
+    divisor: &'a Normal,
+    scale: f64,
+    /// The furthest that the true value can be from zero, and the estimate from that.
+    most: f64,
+    tolerance: f64,
+    /// Whether the dividend's borrows are left out. Otherwise the estimate is also off by no more than the true value.
+    is_rough: bool,
 }
 
 fn within(magnitude: i128) -> Bounds {
@@ -57,24 +64,34 @@ fn within(magnitude: i128) -> Bounds {
 }
 
 impl Circuit {
-    /// `above / below`, rounded towards zero, given the bounds of the two and of the result. It is NULL for a divisor of zero.
-    pub fn quotient(&mut self, above: &Wire, below: &Wire, [top, bottom, result]: [Bounds; 3]) -> Number {
-        if bottom.low < 0 {
-            let sign = self.sign(below, bottom);
-            let (above, below) = (self.times(&sign, above), self.times(&sign, below));
-            let least = if bottom.high < 0 { bottom.high.saturating_neg() } else { 0 };
-            return self.quotient(
-                &above,
-                &below,
-                [within(top.magnitude()), Bounds::new(least, bottom.magnitude()), result],
-            );
+    /// An expression with its constant factor taken out.
+    pub fn multiple(&mut self, of: &Expr) -> Multiple {
+        Multiple::new(&self.number(of).value, self.bounds(of), of.factor().max(1).into())
+    }
+
+    /// `left / right`, rounded towards zero, where NULL counts as zero. It is NULL for a divisor of zero.
+    pub fn quotient(&mut self, left: &Expr, right: &Expr) -> Number {
+        let [mut above, mut below] = [left, right].map(|side| self.multiple(side));
+        let result = self.bounds(&left.clone().with(Op::Divide, right.clone()));
+        if below.bounds.low < 0 {
+            let sign = Wire::present().plus(-Fp::new(2), &self.is_negative(&below.of, below.bounds));
+            [above.of, below.of] = [&above.of, &below.of].map(|side| self.times(&sign, side));
+            above.bounds = within(above.bounds.magnitude());
+            below.bounds = Bounds::new(below.bounds.high.saturating_neg().max(0), below.bounds.magnitude());
         }
         // Bounds say nothing of NULL, whose wire is the constant zero.
-        let by_constant = (bottom.low == bottom.high && bottom.low > 0 && *below == Wire::constant(bottom.low))
-            .then(|| self.by_constant(above, top, bottom.low));
-        match by_constant.flatten() {
-            Some(value) => Number { value, known: Wire::present() },
-            None => self.long_division(above, below, [top, bottom, result]),
+        let Bounds { low, high, .. } = below.bounds;
+        let by_constant = (low == high && low > 0 && below.of == Wire::constant(low)).then(|| {
+            let [low, high] = [above.bounds.low, above.bounds.high].map(|end| end.saturating_mul(above.factor));
+            self.by_constant(&above.value(), Bounds::new(low, high), below.magnitude())
+        });
+        if let Some(value) = by_constant.flatten() {
+            return Number { value, known: Wire::present() };
+        }
+        let divisor = self.normal(&below.of, below.bounds.high);
+        Number {
+            value: self.long_division([&above, &below], &divisor, result),
+            known: self.is_a_divisor(right, &divisor),
         }
     }
 
@@ -98,136 +115,88 @@ impl Circuit {
         Some(whole + &reciprocal.divide(self, &rest))
     }
 
-    fn long_division(&mut self, above: &Wire, below: &Wire, [top, bottom, result]: [Bounds; 3]) -> Number {
-        let divisor = self.normal(below, bottom.high);
-        let known: Wire = divisor.leading.iter().sum();
-        let reciprocal = self.reciprocal(&divisor);
-        // What is left of the quotient is below 2^left.
-        let (mut quotient, mut left, mut rest) = (Wire::ZERO, width(result.magnitude()), (above.clone(), top));
-        self.is_too_wide |= left >= SCALE + PRECISION;
-        loop {
-            // A rough estimate may overshoot, which the remainder must have room for. Rough wires need a secret factor too,
-            // or they would not be zero on padding.
-            let next = bottom.high.saturating_mul(1 << left.saturating_sub(GAIN).min(64));
-            let is_rough = next >> 61 == 0 && below.as_constant().is_none();
-            let window = self.window(&rest, &divisor.leading, left as i32 - PRECISION as i32, is_rough);
-            let point = (SCALE + PRECISION).saturating_sub(left).max(1);
-            let half = if left > GAIN && is_rough { 0 } else { 1 << (point - 1) };
-            let estimate = self.times(&window, &reciprocal) + &Wire::constant(half);
-            let estimate = self.binary(&estimate, within((2 << (SCALE + PRECISION)) - 1));
-            quotient =
-                quotient + &self.roughly_shifted(&estimate, point as i32, if half == 0 { 0 } else { ROUNDING_DEPTH });
-            let most = if is_rough { next } else { next.min(rest.1.magnitude().saturating_add(bottom.high)) };
-            rest = (self.dot([(above.clone(), known.clone()), (Wire::ZERO - &quotient, below.clone())]), within(most));
-            if left <= GAIN {
-                break;
-            }
-            left -= GAIN;
-        }
-        let sign = self.sign(above, top);
-        let signed_rest = self.times(&sign, &rest.0);
-        let overshot = self.is_negative(&signed_rest, within(bottom.high));
-        Number { value: self.dot([(quotient, known.clone()), (Wire::ZERO - &sign, overshot)]), known }
-    }
-
-    /// A number over 2^places and over the divisor's leading digit, to within one. Unless rough, it is rounded towards zero.
-    fn window(&mut self, (of, bounds): &(Wire, Bounds), leading: &[Wire], places: i32, is_rough: bool) -> Wire {
-        let digits = self.binary(of, *bounds);
-        let (depth, up) = if is_rough { (0, Wire::ZERO) } else { (u32::MAX, self.negative(&digits)) };
-        let shifts = (places..).map(|places| self.roughly_shifted(&digits, places, depth) + &up);
-        let terms = Vec::from_iter(leading.iter().cloned().zip(shifts));
-        self.dot(terms)
-    }
-
-    /// -1 or 1.
-    fn sign(&mut self, of: &Wire, bounds: Bounds) -> Wire {
-        Wire::present().plus(-Fp::new(2), &self.is_negative(of, bounds))
-    }
-
-    /// The natural logarithm in fixed point, and its rest. They are NULL unless the number is positive.
-    pub fn logarithm(&mut self, of: &Wire, bounds: Bounds) -> [Number; 2] {
-        let is_counted = self.is_negative(of, bounds).not();
-        let of = self.times(of, &is_counted);
-        let normal = self.normal(&of, bounds.high);
-        let entries = self.entries(&normal);
-        let [known, above_one] = [0, 1].map(|skipped| normal.leading.iter().skip(skipped).sum::<Wire>());
-
-        // The logarithms of the leading digit and of `m` are too large for the series, which takes only their last digits.
-        let point = SERIES_SCALE - LOG_FRACTION_BITS;
-        let [whole, last] = [(f64::floor as fn(f64) -> f64, 0), (f64::fract, point)].map(|(part, bits)| {
-            let part = |log: f64| part(log * f64::from(1 << LOG_FRACTION_BITS));
-            let doubling = |sum: Wire, (is, place)| sum.plus(fixed(part(f64::from(place) * LN_2), bits), is);
-            normal.leading.iter().zip(0..).fold(column(&entries, |middle| part(libm::log(middle)), bits), doubling)
-        });
-        let series = self.series(&normal, &entries) + &last;
-        let (lift, dropped) = (1 << 60, point - LOG_REST_BITS);
-        let lifted = self.times(&above_one, &series) + &Wire::constant(lift + (1 << (dropped - 1)));
-        let digits = self.binary(&lifted, Bounds::new(0, 2 * lift - 1));
-        let [coarse, fine] = [point, dropped].map(|places| self.shifted(&digits, places as i32));
-        let log = self.times(&above_one, &whole) + &coarse - &Wire::constant(lift >> point);
-        [log, fine.plus(-two_to(LOG_REST_BITS), &coarse)].map(|value| Number { value, known: known.clone() })
-    }
-
-    /// `ln(1 + (h + l) / m)`, times 2^[`SERIES_SCALE`]. The result means nothing if the number is zero.
-    fn series(&mut self, normal: &Normal, entries: &[Wire]) -> Wire {
-        let step = &self.top(normal, STEP_BITS - 1) * Fp::new(2) + &Wire::present();
-        let h = step.clone() - &column(entries, |middle| middle, STEP_BITS);
-        let term = |[i, j, places]: [u32; 3]| {
-            let mut power = (0..i).fold(Wire::present(), |power, _| self.times(&power, &h));
-            if j > 0 {
-                let l = self.top(normal, places).plus(-two_to(places - STEP_BITS), &step);
-                power = (0..j).fold(power, |power, _| self.times(&power, &l));
-            }
-            // The binomial coefficient, with the sign, over the degree.
-            let weight = (1..=j).fold(-1.0, |it, k| it * f64::from(i + k) / f64::from(k)) / f64::from(i + j);
-            let coefficient = |middle: f64| (0..i + j).fold(weight, |it, _| it / -middle);
-            (power, column(entries, coefficient, SERIES_SCALE - i * STEP_BITS - j * places))
+    fn long_division(&mut self, [above, below]: [&Multiple; 2], divisor: &Normal, result: Bounds) -> Wire {
+        let (bottom, known) = (below.magnitude(), divisor.known());
+        let remainder = |circuit: &mut Self, quotient: &Wire| {
+            circuit.dot([(above.value(), known.clone()), (Wire::ZERO - quotient, below.value())])
         };
-        let terms = SERIES.map(term);
+        // Rough wires need a secret factor, or they would not be zero on padding.
+        let may_be_rough = below.of.as_constant().is_none();
+        let dividend = self.binary(&above.of, above.bounds);
+        self.is_too_wide |= width(result.magnitude()) > 61;
+
+        // What is left of the quotient is less than `left` from zero.
+        let mut left = result.magnitude().min(1 << 61) + 1;
+        let (mut quotient, mut rest, mut factor) =
+            (Wire::ZERO, dividend.clone(), above.factor as f64 / below.factor as f64);
+        let mut furthest = above.magnitude();
+        while width(left + 1) > WIDEST_ESTIMATE {
+            let tolerance = (left >> COARSE_BITS).max(1 << COARSE_BITS);
+            // A rough estimate may overshoot, which the remainder must have room for.
+            let room = bottom.saturating_mul(tolerance);
+            let is_rough = may_be_rough && room >> 62 == 0;
+            let (most, tolerance) = (std::mem::replace(&mut left, tolerance) as f64, tolerance as f64);
+            quotient = quotient
+                + &self.estimate(Estimate { dividend: rest, divisor, scale: factor, most, tolerance, is_rough });
+            furthest = if is_rough { room } else { room.min(furthest) };
+            let value = remainder(self, &quotient);
+            (rest, factor) = (self.binary(&value, within(furthest)), 1.0 / below.factor as f64);
+        }
+
+        let point = (width(left) + 6).clamp(18, 62 - width(left + 1)) & !1;
+        let [scale, most, tolerance] = [factor, left as f64, TOLERANCE].map(|it| it * (1u64 << point) as f64);
+        let fine = self.estimate(Estimate { dividend: rest, divisor, scale, most, tolerance, is_rough: may_be_rough });
+        let lowest = if quotient == Wire::ZERO { result.low.clamp(-left, 0) - 1 } else { -left };
+        let bounds = Bounds::new((lowest - 1) << point, (left + 1) << point);
+        let fine = self.binary(&(fine + &Wire::constant(1 << (point - 1))), bounds);
+        quotient = quotient + &self.roughly_shifted(&fine, point as i32, ROUNDING_DEPTH);
+
+        // It is one of the two whole numbers around the truth, and which depends on the masks. The result does not.
+        let negative = self.negative(&dividend);
+        let rest = remainder(self, &quotient) - &negative;
+        let overshot = self.is_negative(&rest, within(bottom.max(1)));
+        quotient + &negative - &overshot
+    }
+
+    /// The dividend's digits that are dropped take a quarter of the tolerance at most. Its highest limb gets most of the rest.
+    fn estimate(&mut self, Estimate { dividend, divisor, scale, most, tolerance, is_rough }: Estimate) -> Wire {
+        let lowest = libm::ilogb(tolerance / 4.0 / scale).div_euclid(2);
+        // The divisor is under 4 once it is moved, which bounds the dividend that is moved with it.
+        let most_from = |place: i32| 4.0 * most / (scale * four_to(place)) + 1.0;
+        let mut places = vec![lowest];
+        let highest = (lowest..).find(|&place| most_from(place) <= four_to(LIMB) + 1.0).expect("it falls to one");
+        places.splice(0..0, (lowest + 1..=highest).rev().step_by(LIMB as usize));
+        let lower = places.windows(2).map(|pair| four_to(pair[0] - pair[1]) + 1.0);
+        let limbs = Vec::from_iter(places.iter().copied().zip([most_from(highest)].into_iter().chain(lower)));
+        let weight = |place| libm::ldexp(1.0, place).sqrt();
+        let share = (tolerance - scale * four_to(lowest))
+            / limbs.iter().map(|&(place, most)| weight(place) * most).sum::<f64>();
+
+        let (mut higher, mut terms) = ((highest, Wire::ZERO), Vec::new());
+        for place in places {
+            let window = self.moved(&dividend, divisor, place, is_rough);
+            let limb = window.clone().plus(-two_to(2 * (higher.0 - place) as u32), &higher.1);
+            terms.push((limb, self.series(divisor, reciprocal(scale * four_to(place)), share * weight(place))));
+            higher = (place, window);
+        }
         self.dot(terms)
     }
 
-    fn normal(&mut self, of: &Wire, most: i128) -> Normal {
-        let digits = self.binary(of, Bounds::new(0, most.max(0)));
-        let bits = self.bits(&digits);
-        Normal { leading: self.leading(&digits), digits, bits }
-    }
-
-    /// For each entry of a table, whether the number has it, once that is brought into [1, 2).
-    fn entries(&mut self, Normal { bits, leading, .. }: &Normal) -> Vec<Wire> {
-        let bit = |after: usize| self.dot(leading.iter().skip(after).cloned().zip(bits.iter().cloned()));
-        let index = Vec::from_iter((1..=TABLE_BITS as usize).map(bit));
-        self.joint(index.into_iter().map(|bit| vec![bit.not(), bit]))
-    }
-
-    /// The number, brought into [1, 2), and rounded down to so many binary places.
-    fn top(&mut self, Normal { digits, leading, .. }: &Normal, places: u32) -> Wire {
-        let shifts = (0..).map(|leading| self.shifted(digits, leading - places as i32));
-        let terms = Vec::from_iter(leading.iter().cloned().zip(shifts));
+    /// A number over 4^places and over the place of the divisor's leading digit, to within one. Unless rough, it is no further from zero than that.
+    pub fn moved(&mut self, number: &Binary, divisor: &Normal, places: i32, is_rough: bool) -> Wire {
+        let (depth, up) = if is_rough { (0, Wire::ZERO) } else { (u32::MAX, self.negative(number)) };
+        let shifts = (places..).map(|places| self.roughly_shifted(number, 2 * places, depth) + &up);
+        let terms = Vec::from_iter(divisor.leading.iter().cloned().zip(shifts));
         self.dot(terms)
     }
 
-    /// That of the number, once it is brought into [1, 2), from three terms of its series. It means nothing for zero.
-    fn reciprocal(&mut self, normal: &Normal) -> Wire {
-        let entries = self.entries(normal);
-        let [fine, coarse] =
-            DISTANCE_BITS.map(|bits| self.top(normal, bits) - &column(&entries, |middle| middle, bits));
-        let square = self.times(&coarse, &coarse);
-        let linear = column(&entries, |at| -1.0 / (at * at), SCALE - DISTANCE_BITS[0]);
-        let quadratic = column(&entries, |at| 1.0 / (at * at * at), SCALE - 2 * DISTANCE_BITS[1]);
-        self.dot([(fine, linear), (square, quadratic)]) + &column(&entries, |at| 1.0 / at, SCALE)
+    /// Whether a divisor is not zero. That may also tell whether its cell has any row.
+    pub fn is_a_divisor(&mut self, of: &Expr, normal: &Normal) -> Wire {
+        if of.counts_rows() {
+            self.has_rows.get_or_insert_with(|| normal.known());
+        }
+        normal.known()
     }
-}
-
-/// A function of the middle of the entry that a number has, to so many binary places.
-fn column(entries: &[Wire], of: impl Fn(f64) -> f64, bits: u32) -> Wire {
-    let middle = |entry: u32| 1.0 + (f64::from(entry) + 0.5) / f64::from(1 << TABLE_BITS);
-    entries.iter().zip(0..).fold(Wire::ZERO, |sum, (is, entry)| sum.plus(fixed(of(middle(entry)), bits), is))
-}
-
-/// Every machine rounds these alike: only division and `libm` come before.
-fn fixed(number: f64, bits: u32) -> Fp {
-    Fp::signed((number * two_to(bits).value() as f64).round() as i64)
 }
 
 /// Division by a constant, as a multiplication and a shift.

@@ -1,5 +1,5 @@
-//! The digits by which a quantile is found. An indexed column has them stored. Any other number gets them from its binary
-//! digits: it leads with its order of magnitude, so that the rounds depend on the answer's size and not on the bounds'.
+//! The digits by which a quantile is found. An indexed column has them stored. Any other number gets them under a
+//! mask: it leads with its order of magnitude, so that the rounds depend on the answer's size and not on the bounds'.
 
 use ledgerline_query::{Expr, Tier};
 
@@ -7,9 +7,8 @@ use crate::circuit::Circuit;
 use crate::select::wires;
 use crate::wire::Wire;
 
-/// Numbers nearer to zero than 2^this lead with their three highest digits.
-const EVEN_BITS: usize = 12;
-const LEAD_BITS: usize = 3;
+/// Numbers from zero that have no more digits than this lead with the highest two, and those with one more with that.
+const EVEN: usize = 6;
 
 /// One-hot digits of a number's distance from `least`. It is laid out as an [`Index`](ledgerline_query::Index) is.
 pub(crate) struct Ladder {
@@ -19,17 +18,22 @@ pub(crate) struct Ladder {
 }
 
 impl Ladder {
+    /// Adds a tier, unless it has no buckets. Its digits are given lowest first.
+    fn push(&mut self, buckets: Vec<Wire>, digits: &[Vec<Wire>]) {
+        let tier =
+            Tier { buckets: buckets.len() as u32, radices: digits.iter().rev().map(|it| it.len() as u32).collect() };
+        self.tiers.extend((tier.buckets > 0).then(|| (tier, digits.iter().rev().cloned().collect())));
+        self.lead.extend(buckets);
+    }
+
     /// The same, with other wires for the same values.
     pub fn map(self, mut change: impl FnMut(&Wire) -> Wire) -> Self {
         let mut digit = |digit: &Vec<Wire>| {
-            // The first value of a bit is the opposite of the second.
-            if let [zero, one] = &digit[..]
-                && *zero == one.not()
-            {
-                let one = change(one);
-                return vec![one.not(), one];
-            }
-            digit.iter().map(&mut change).collect()
+            // The first value is what the others leave.
+            let others = Vec::from_iter(digit[1..].iter().map(&mut change));
+            let is_implied = digit.iter().sum::<Wire>().is_present();
+            let first = if is_implied { others.iter().sum::<Wire>().not() } else { change(&digit[0]) };
+            [first].into_iter().chain(others).collect()
         };
         let lead = digit(&self.lead);
         let tiers =
@@ -51,24 +55,39 @@ impl Circuit {
             };
         }
         let (value, bounds) = (self.number(of).value, self.bounds(of));
-        let digits = self.binary(&value, bounds);
-        let (width, even) = (digits.width as usize, EVEN_BITS.min(digits.width as usize));
-        let fine = even.saturating_sub(LEAD_BITS);
-        // Each tier's buckets, and the digits under one. Negative numbers mirror the others.
-        let upwards = [(1 << (even - fine), fine)].into_iter().chain((even..width).map(|bits| (1, bits)));
-        let is_signed = digits.is_signed;
-        let shapes = Vec::from_iter(upwards.clone().rev().filter(|_| is_signed).chain(upwards));
-        let least = if is_signed { -(1 << width) } else { 0 };
+        let number = self.binary(&value, bounds);
+        let mut digits = Vec::from_iter((0..number.digits).map(|place| self.one_hot(&number, place).to_vec()));
+        let top = digits.last_mut().expect("every number has a digit");
+        let negative = number.is_signed.then(|| top.remove(0));
+        top.truncate(1 + top.iter().rposition(|value| *value != Wire::ZERO).unwrap_or(0));
+        let zero_from = self.all_from(&Vec::from_iter(digits.iter().skip(EVEN).map(|digit| digit[0].clone())));
 
-        let widths = shapes.iter().flat_map(|&(buckets, bits)| (0..buckets).map(move |_| 1 << bits)).chain([0]);
-        let floors =
-            Vec::from_iter(widths.scan(least, |next, width: i128| Some(std::mem::replace(next, *next + width))));
-        let lead = self.at_least(&digits, &floors).windows(2).map(|pair| pair[0].clone() - &pair[1]).collect();
-        let all_bits = self.bits(&digits);
-        let tier = |(buckets, bits): (u32, usize)| {
-            let below = all_bits[..bits].iter().rev().map(|bit| vec![bit.not(), bit.clone()]);
-            (Tier { buckets, radices: vec![2; bits] }, below.collect())
-        };
-        Ladder { least, lead, tiers: shapes.into_iter().map(tier).collect() }
+        let mut ladder = Ladder { least: -number.lift, lead: Vec::new(), tiers: Vec::new() };
+        // Negative answers are rare, so they are one bucket, and take the most rounds.
+        ladder.push(Vec::from_iter(negative), &digits[..digits.len() - 1]);
+        let even = EVEN.min(digits.len());
+        let (lower, leading) = digits[..even].split_at(even.saturating_sub(2));
+        let mut buckets = vec![zero_from[0].clone()];
+        for digit in leading.iter().rev() {
+            buckets = buckets.iter().flat_map(|bucket| self.divided_among(bucket, digit)).collect();
+        }
+        ladder.push(buckets, lower);
+        for (place, pair) in (EVEN..).zip(zero_from.windows(2)) {
+            let (values, lower) = (&digits[place][1..], &digits[..place]);
+            if place == EVEN || values.len() < 2 {
+                ladder.push(values.iter().map(|value| self.times(&pair[1], value)).collect(), lower);
+            } else {
+                let first = [&[values[1..].iter().sum::<Wire>().not()], &values[1..]].concat();
+                ladder.push(vec![pair[1].clone() - &pair[0]], &[lower, &[first]].concat());
+            }
+        }
+        ladder
+    }
+
+    /// Some rows, sorted by a digit.
+    fn divided_among(&mut self, rows: &Wire, digit: &[Wire]) -> Vec<Wire> {
+        let others = Vec::from_iter(digit[1..].iter().map(|value| self.times(rows, value)));
+        let first = self.times(rows, &digit.iter().sum()) - &others.iter().sum();
+        [first].into_iter().chain(others).collect()
     }
 }

@@ -82,8 +82,7 @@ impl Circuit {
             }
             Op::Multiply => (self.times(&a.value, &b.value), b.known),
             Op::Divide | Op::Remainder => {
-                let bounds = [left, right, &left.clone().with(Op::Divide, right.clone())].map(|it| self.bounds(it));
-                let Number { value: quotient, known } = self.quotient(&a.value, &b.value, bounds);
+                let Number { value: quotient, known } = self.quotient(left, right);
                 let taken = Wire::ZERO - &quotient;
                 (
                     if op == Op::Divide { quotient } else { self.dot([(a.value, known.clone()), (taken, b.value)]) },

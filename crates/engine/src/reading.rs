@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_query::budget::Memo;
-use ledgerline_query::{Bounds, Expr, Filter, Grouping, LIMB_BITS, Measure, Table};
+use ledgerline_query::{Bounds, Expr, Filter, Grouping, LIMB_BITS, Measure, Quantile, Table};
 use ledgerline_sharing::Fp;
 
 use crate::binary::two_to;
@@ -60,6 +60,12 @@ impl Reading {
     pub fn new(trips: Subject, table: &Table, rows: u64) -> Self {
         let mut preparation = Preparation::new(trips, table.subquery.as_ref());
         let it = &mut preparation;
+        // Conditions are cheaper on quotients that have been worked out anyway.
+        for measure in &table.measures {
+            if let Measure::Quantile(Quantile { of, .. }) | Measure::Sum(of @ Expr::Binary(..)) = measure {
+                it.circuit.number(of);
+            }
+        }
         let chosen = it.circuit.filter(&table.filter);
         let mut levels = it.levels(&table.grouping);
         let quantiles = Vec::from_iter(table.measures.iter().map(|measure| {

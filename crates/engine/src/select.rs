@@ -63,6 +63,13 @@ impl Circuit {
             Some(false) => Wire::ZERO,
             Some(true) if !bounds.is_nullable => Wire::present(),
             Some(true) => self.number(of).known,
+            None if set.flips() == [1]
+                && bounds.low == 0
+                && of.counts_rows()
+                && let Some(has_rows) = &self.has_rows =>
+            {
+                has_rows.clone()
+            }
             None => {
                 let Number { value, known } = self.number(of);
                 let inside = match set.flips() {

@@ -1,6 +1,8 @@
 //! How large an expression can be, whatever any driver stores. Exactness rests on this: the engine gives each number as
 //! many digits as its bounds need, and refuses if the field has too few.
 
+use dashu_base::Gcd;
+
 use crate::budget::spend;
 use crate::expr::is_too_large;
 use crate::{Expr, Filter, LOG_FRACTION_BITS, LOG_REST_BITS, Op, Value};
@@ -67,6 +69,24 @@ impl Expr {
     /// Whether it can be NULL.
     pub fn is_nullable(&self) -> bool {
         self.bounds(u64::MAX).is_nullable
+    }
+
+    /// A constant that divides all its values. It is zero only if they are.
+    pub fn factor(&self) -> u32 {
+        spend(1);
+        match self {
+            Self::Binary(op, sides) => match (op, sides[0].factor(), sides[1].factor()) {
+                (Op::Multiply, a, b) => a.checked_mul(b).unwrap_or(1),
+                (Op::Add | Op::Subtract, a, b) if a.max(b) > 0 => a.gcd(b),
+                _ => 1,
+            },
+            _ => self.as_integer().and_then(|it| it.unsigned_abs().try_into().ok()).unwrap_or(1),
+        }
+    }
+
+    /// Whether it is above zero in each cell that has a row, and zero in any other.
+    pub fn counts_rows(&self) -> bool {
+        self.rate(u64::MAX).is_some_and(|rate| rate.low > 0) && !self.is_nullable()
     }
 
     /// Its bounds on the rows that meet some filters. `None` if it is NULL on all of them.

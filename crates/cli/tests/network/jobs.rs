@@ -327,9 +327,9 @@ fn a_driver_with_many_logbooks_is_closed_in_parts_and_counted_once() {
     let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4"));
     let rows = Vec::from_iter(network.synthesize(6, 1).into_iter().map(|(_, trip)| ("weekly".to_owned(), trip)));
     rows.chunks(1).for_each(|upload| _ = network.load(upload).ok());
-    let sql = "SELECT sum(n), sum(cents) FROM (SELECT driver_id, city, platform, service, month(started_at), \
+    let sql = "SELECT sum(n), sum(cents) FROM (SELECT driver_id, city, platform, service, hour(started_at), \
         count(*) AS n, sum(base_pay_cents) AS cents, sum(tip_cents) // sum(duration_s) AS rate FROM trips GROUP BY ALL) \
-        WHERE rate < 1000";
+        WHERE rate BETWEEN 0 AND 999 OR rate = 5000";
     let cents: u32 = rows.iter().map(|(_, trip)| trip.base_pay_cents).sum();
     assert_eq!(network.run(&["query", sql, "--timeout", "600s"]).ok().pop().unwrap()["rows"], json!([[6, cents]]));
     let cut = logged(&network, 0..4, "summing a round");

@@ -1,0 +1,21 @@
+# Quotients, logarithms and their quantiles
+
+**The problem.** With 22 seats on home links the median driver took 25 minutes, and each member sent 3.9 GB. Nearly all of it was one division for each
+logbook: 859 gates and 7 masks. A mask in radix 4 costs about 140 products, and a number of more than 16 digits takes a whole one.
+
+## One estimate for a whole quotient
+
+Long division found 17 bits for two masks. Now the reciprocal is a series that is as precise as the quotient needs, and each limb of the dividend meets a
+reciprocal of its own scale, so 32 bits take one estimate. The code chooses the terms of each series, by adding up a bound on what it leaves out and rounds.
+
+| Tried | Result |
+| --- | --- |
+| an equal share of the tolerance for each limb, cut from the lowest | no series was good enough for net pay's highest limb |
+| limbs cut from the highest, with shares that grow as the root of their place | **chosen**: about 100 gates for net pay, where we had guessed 55 |
+| limbs of three or five digits | within 3% of four |
+| a table of 768 entries | about 25 gates fewer in 700, and four times the planning (calculated) |
+| a coarse estimate first, with no mask of its own | saves 117 products and costs 133, for opening the remainder. It is kept for quotients over 32 bits |
+| the estimate's own digits, less the correction, in place of opening the quotient | about 25 products fewer (calculated) |
+
+Constant factors go into the table. A divisor to which every trip adds also tells whether a driver has any trip, which saves a third of a mask.
+Logarithms use the same table. With 20 guard bits their series took 21 terms, so they have 24.
