@@ -19,3 +19,19 @@ reciprocal of its own scale, so 32 bits take one estimate. The code chooses the 
 
 Constant factors go into the table. A divisor to which every trip adds also tells whether a driver has any trip, which saves a third of a mask.
 Logarithms use the same table. With 20 guard bits their series took 21 terms, so they have 24.
+
+## Floors, months and FILTER
+
+These are shortcuts of the engine, and not rewrites of the plan, so the class and the audit of every question stay as they were. In kB a trip, by `--explain`
+for 22 seats and 19 trips a logbook, each with nothing else changed:
+
+| Change | Before | After |
+| --- | --- | --- |
+| `a // b < k` as `a < k * b`, with its common factor taken out | 221 | 30.5 |
+| that factor alone, where the analyst has multiplied out: 16 digits share a mask, and 18 do not | 55 | 30.5 |
+| one city's twelve months, with the stored month as one side of the matrix product | 6.6 | 2.2 |
+| all 384 months | 140 | 20 |
+| city by service with `FILTER (WHERE tip_cents > 0)`: a zero test for a sign, and the lane inside each logbook's inner product | 21.4 | 18.1 |
+
+Months go by stretches of twelve from the first, and not by years, so any twelve in a row are free. Beside another key than the city, years would multiply its lanes:
+month by platform would have gone from 400 products to 750 (calculated), so it keeps the old way. A quotient that is needed anyway is compared by its own digits.

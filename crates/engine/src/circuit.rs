@@ -73,6 +73,9 @@ pub(crate) struct Circuit {
     /// Whether a cell has any row, if a division has found that out on the way.
     #[borsh(skip)]
     pub has_rows: Option<Wire>,
+    /// How often each quotient has been compared without dividing.
+    #[borsh(skip)]
+    pub comparisons: Memo<Expr, usize>,
     #[borsh(skip)]
     packed: HashMap<(Wire, u32), usize>,
     #[borsh(skip)]
@@ -90,6 +93,7 @@ impl Circuit {
             cell_sets,
             is_too_wide: false,
             has_rows: None,
+            comparisons: Memo::default(),
             filters,
             numbers,
             packed,

@@ -16,7 +16,7 @@ pub(crate) async fn sum_rows(
     seed: Digest,
     rows: Rows<'_>,
 ) -> Result<(Shares, Vec<Shares>), Halt> {
-    let counts_drivers = tallies.list.iter().any(|tally| matches!(tally, Tally::Drivers { .. }));
+    let counts_drivers = tallies.list.iter().any(|tally| tally.cells_tested() > 0);
     let powers = powers(seed, rows.chunk, if counts_drivers { tallies.powers } else { 0 });
     let buckets =
         tallies.list.iter().find_map(|it| if let Tally::Buckets { count, .. } = it { Some(*count) } else { None });
@@ -29,7 +29,7 @@ pub(crate) async fn sum_rows(
     let over_rows =
         perform(cx, tallies.list.iter().map(|tally| values.over_rows(tally, [&powers, &buckets], &stripes)).collect())
             .await?;
-    let over_runs = tallies.list.iter().zip(over_rows).map(|(tally, sums)| values.over_runs(tally, sums));
+    let over_runs = tallies.list.iter().zip(over_rows).map(|(tally, sums)| values.over_runs(tally, sums, &powers));
     let sums = perform(cx, over_runs.collect()).await?;
     let kept = tallies.keeps.iter().map(|wire| values.wire(wire).into_owned().into()).collect();
     Ok((Shares::concat(sums), kept))
@@ -112,6 +112,9 @@ impl Values<'_> {
                     basis.expand(trips.iter().flat_map(|trips| powers.iter().map(|p| vector::dot(trips, p))).collect()),
                 )
             }
+            Tally::DriversOfBoth { both: [a, b], .. } => {
+                Work::Matrix(self.wires([a]), self.wires([b]), Runs::Ragged(&self.lengths))
+            }
             Tally::Buckets { entries, weight, .. } => {
                 Work::Matrix(self.wires([weight]), self.wires(entries), Runs::Weighted(&self.lengths, buckets))
             }
@@ -122,10 +125,13 @@ impl Values<'_> {
     }
 
     /// The step that sums runs by city. Other tallies need none.
-    fn over_runs(&self, tally: &Tally, over_rows: Shares) -> Work<'_> {
+    fn over_runs(&self, tally: &Tally, over_rows: Shares, powers: &[Vec<Fp>]) -> Work<'_> {
         let mut made = over_rows.chunks(self.lengths.len()).map(<[Fp]>::to_vec);
         let (cities, by_run): (_, Vec<_>) = match tally {
             Tally::Drivers { axis: Axis::Cities(cities), .. } => (cities, made.collect()),
+            Tally::DriversOfBoth { cities, .. } => {
+                (cities, powers.iter().map(|power| vector::times(&over_rows, power)).collect())
+            }
             Tally::ByCity { cities, weight, values } => {
                 let by_run = values.iter().filter_map(|value| match (weight, value) {
                     (one, other) | (other, one) if one.is_present() => Some(self.by_run(other).into_vec()),

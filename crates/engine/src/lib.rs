@@ -22,6 +22,7 @@ mod enough;
 mod estimate;
 mod evaluate;
 mod exact;
+mod floors;
 mod gain;
 mod gather;
 mod groups;

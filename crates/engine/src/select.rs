@@ -4,6 +4,7 @@ use ledgerline_query::budget::spend;
 use ledgerline_query::{Attribute, Bounds, Digit, Expr, Filter, Format, Index, Key, Ranges, Scale};
 
 use crate::circuit::{Circuit, Number, Subject};
+use crate::divide::Multiple;
 use crate::wire::Wire;
 
 /// A digit, and how many positions each of its values spans.
@@ -62,6 +63,7 @@ impl Circuit {
         match set.constant() {
             Some(false) => Wire::ZERO,
             Some(true) if !bounds.is_nullable => Wire::present(),
+            _ if let Some(filter) = self.multiplied_out(of, bounds.low, &set) => self.filter(&filter),
             Some(true) => self.number(of).known,
             None if set.flips() == [1]
                 && bounds.low == 0
@@ -74,8 +76,12 @@ impl Circuit {
                 let Number { value, known } = self.number(of);
                 let inside = match set.flips() {
                     _ if (bounds.low, bounds.high) == (0, 1) && set.contains(1) => value,
-                    // A sign takes one borrow. Other constants take every digit, but share them.
-                    &[flip] | &[0, flip] if let edge @ (0 | 1) = bounds.low.saturating_add(flip.into()) => {
+                    // A sign takes one borrow, and zero half as much. Other constants take every digit, but share them.
+                    &[flip] | &[0, flip]
+                        if bounds.low < 0
+                            && let edge @ (0 | 1) = bounds.low.saturating_add(flip.into()) =>
+                    {
+                        let Multiple { of: value, bounds, .. } = self.multiple(of);
                         let less = self.binary(
                             &(value - &Wire::constant(edge)),
                             Bounds::new(bounds.low.min(0).saturating_sub(edge), bounds.high),

@@ -101,7 +101,7 @@ impl Query {
     fn drivers(&self, tallies: &mut Tallies, groups: &Groups) -> Drivers {
         let Reading { guards, measures, .. } = &self.reading;
         if let Some(audit) = &self.table.audit {
-            let groups = Groups::new(tallies, &audit.grid.groupings()[1]);
+            let groups = Groups::among(tallies, &audit.grid.groupings()[1], &self.table.filter);
             return Drivers::OfAtoms(Atoms::new(tallies, &audit.tested(), &groups, guards));
         }
         let of_cells = groups.drivers(tallies, &guards[0]);
@@ -163,8 +163,10 @@ impl TableRound {
         }
         let tallies = Tallies::new(reading.circuit(), power_sums_needed(terms.min_drivers));
         let mut pass = Pass::new(reading.preparation.clone(), tallies);
-        let (groups, shape) =
-            (Groups::new(&mut pass.tallies, &table.grouping), (table.grouping.cells(), table.measures.len()));
+        let (groups, shape) = (
+            Groups::among(&mut pass.tallies, &table.grouping, &table.filter),
+            (table.grouping.cells(), table.measures.len()),
+        );
         let mut round =
             Self { query: query.clone(), progress: progress.clone(), first: None, searches: Vec::new(), shape };
         if is_first {

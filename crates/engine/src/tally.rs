@@ -51,6 +51,8 @@ pub(crate) enum Tally {
     ByCity { cities: Vec<Vec<usize>>, weight: Wire, values: Vec<Wire> },
     /// For each entry, `weight` times each power of the driver's point.
     Drivers { axis: Axis, weight: Wire },
+    /// The same for each city, where the weight is a product. That is then made once a run, and not once a row.
+    DriversOfBoth { cities: Vec<Vec<usize>>, both: [Wire; 2] },
     /// For each entry, `weight` over the new rows of the drivers who hash to each of so many buckets.
     Buckets { entries: Vec<Wire>, weight: Wire, count: usize },
     /// The products of some limbs with each other, regrouped so that they can be added up without wrapping; and then
@@ -70,20 +72,27 @@ impl Tally {
             | Self::Buckets { entries: wires, weight, .. }
             | Self::Drivers { axis: Axis::Wires(wires), weight } => wires.iter().chain([weight]).collect(),
             Self::Drivers { axis: Axis::Cities(_), weight } => vec![weight],
+            Self::DriversOfBoth { both, .. } => both.iter().collect(),
             Self::Stripes { limbs, .. } => limbs.iter().collect(),
         }
     }
 
     pub fn cities(&self) -> &[Vec<usize>] {
         match self {
-            Self::ByCity { cities, .. } | Self::Drivers { axis: Axis::Cities(cities), .. } => cities,
+            Self::ByCity { cities, .. }
+            | Self::DriversOfBoth { cities, .. }
+            | Self::Drivers { axis: Axis::Cities(cities), .. } => cities,
             _ => &[],
         }
     }
 
     /// How many cells the home tests by it for enough drivers.
     pub fn cells_tested(&self) -> usize {
-        if let Self::Drivers { axis, .. } = self { axis.len() } else { 0 }
+        match self {
+            Self::Drivers { axis, .. } => axis.len(),
+            Self::DriversOfBoth { cities, .. } => cities.len(),
+            _ => 0,
+        }
     }
 
     /// How many products it makes for each run.
@@ -92,6 +101,7 @@ impl Tally {
             Self::ByCity { weight, values, .. } if !weight.is_present() => {
                 values.iter().filter(|value| !value.is_present()).count()
             }
+            Self::DriversOfBoth { .. } => 1,
             _ => 0,
         }
     }
@@ -168,6 +178,11 @@ impl Tallies {
             _ => Tally::Drivers { axis: axis.clone(), weight: weight.clone() },
         };
         self.push(tally, axis.len(), self.powers)
+    }
+
+    /// The same for each of some cities, on the rows where both of two wires are 1.
+    pub fn drivers_of_both(&mut self, cities: &[Vec<usize>], both: [Wire; 2]) -> Block {
+        self.push(Tally::DriversOfBoth { cities: cities.to_vec(), both }, cities.len(), self.powers)
     }
 
     /// For each entry of an axis that is not the cities, how many new rows of weight 1 are in each bucket of drivers.

@@ -75,6 +75,43 @@ impl Key {
         self.levels.iter().map(own).collect()
     }
 
+    /// If its levels are months or quarters in a row, on the trips that a filter allows, two keys that tell them apart there: stretches of
+    /// twelve months, and the parts of any year in the order in which they come. The second changes fastest, and is stored.
+    pub fn by_twelve_months(&self, filter: &Filter) -> Option<[Self; 2]> {
+        let sets = self
+            .levels
+            .iter()
+            .map(|it| if let Filter::Within(Scale::Clock, set) = &it.rows { Some(set) } else { None });
+        let sets: Vec<_> = sets.collect::<Option<_>>()?;
+        let &[second, third] = sets.get(1)?.flips() else { return None };
+        let (width, year) = (third - second, 12 * Scale::MONTH);
+        ([1, 3].map(|months| months * Scale::MONTH).contains(&width) && second.is_multiple_of(width)).then_some(())?;
+        let start = second.checked_sub(width)?;
+        let (end, last) = (start + sets.len() as u64 * width, Attribute::Year.range().count() as u64 * year);
+        let is_period = |(set, from): (&&Ranges, u64)| {
+            set.window(start, end) == Ranges::between(from, from + width).window(start, end)
+        };
+        let allowed = crate::lower::allowed(filter);
+        let has_strays = [(0, start), (end, last)].into_iter().any(|(from, to)| from < to && allowed.meets(from, to));
+        (!has_strays && sets.iter().zip((start..).step_by(width as usize)).all(is_period)).then_some(())?;
+
+        let stretches = (start..end).step_by(year as usize).map(|from| {
+            let first = if from == start { 0 } else { from };
+            Filter::Within(
+                Scale::Clock,
+                if from + year < end { Ranges::between(first, from + year) } else { Ranges::from(first) },
+            )
+        });
+        let parts = (start..start + year).step_by(width as usize).map(|from| from % year / Scale::MONTH);
+        let parts = parts.map(|at| {
+            Filter::Within(Scale::Attribute(Attribute::Month), Ranges::between(at, at + width / Scale::MONTH))
+        });
+        Some([Vec::from_iter(stretches), Vec::from_iter(parts)].map(|all| Self {
+            name: self.name.clone(),
+            levels: all.into_iter().map(|rows| Level { label: Value::Null, rows }).collect(),
+        }))
+    }
+
     /// The key as a column of the cells, of which it is key number `at`.
     pub(crate) fn of_cells(&self, at: usize) -> Expr {
         labelled(Scale::Level(at), 1, self.levels.iter().map(|level| level.label.clone()))

@@ -103,3 +103,25 @@ fn a_ladder_spells_every_number_in_one_bucket_and_none_on_padding() {
         assert!(evaluate(&circuit, &lead, &[0, 0]).iter().all(|&it| it == 0));
     }
 }
+
+#[test]
+fn a_quotient_is_compared_without_dividing_and_is_on_neither_side_where_it_is_null() {
+    for (below, divisors) in [(times(Expr::Total(1, [0, 4]), 4), 0..=4), (Expr::integer(8), 2..=2)] {
+        let quotient = times(Expr::Total(0, [-9, 14]), 6).with(Op::Divide, below);
+        for edge in -15..23 {
+            let mut circuit = circuit();
+            let sets = [Ranges::integers(-99, edge - 1), Ranges::integers(edge, 99)];
+            let sides = sets.map(|set| circuit.filter(&Filter::Among(quotient.clone(), set, true)));
+            assert!(!circuit.is_at_hand(&quotient));
+            for (x, y) in (-9..=14).flat_map(|x| divisors.clone().map(move |y| (x, y))) {
+                let expected = (6i128 * x).checked_div(4 * y).map_or([false; 2], |it| [it < edge, it >= edge]);
+                assert_eq!(
+                    evaluate(&circuit, &sides.each_ref(), &[1, x, y]),
+                    expected.map(i128::from),
+                    "{x}, {y}, {edge}"
+                );
+            }
+            assert_eq!(evaluate(&circuit, &sides.each_ref(), &[0, 0, 0]), [0, 0]);
+        }
+    }
+}

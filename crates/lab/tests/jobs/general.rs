@@ -15,12 +15,12 @@ fn pay(trip: &Trip) -> i64 {
     (trip.base_pay_cents + trip.tip_cents + trip.bonus_cents).into()
 }
 
-fn median(mut values: Vec<i64>) -> i64 {
+pub fn median(mut values: Vec<i64>) -> i64 {
     values.sort_unstable();
     values[(values.len() - 1) / 2]
 }
 
-fn grouped<K: Ord, V>(pairs: impl IntoIterator<Item = (K, V)>) -> BTreeMap<K, Vec<V>> {
+pub fn grouped<K: Ord, V>(pairs: impl IntoIterator<Item = (K, V)>) -> BTreeMap<K, Vec<V>> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     pairs.into_iter().for_each(|(key, value)| groups.entry(key).or_default().push(value));
     groups
@@ -186,7 +186,7 @@ fn odd_questions_are_answered_exactly_or_refused() {
         assert_eq!(json!(rows(&pool, sql).rows), expected, "{sql}");
     }
     let huge = "pow(9000000000000000000, 3)";
-    let divisions = Vec::from_iter((1..700).map(|i| format!("tip_cents//(wait_s+{i})>2"))).join(" OR ");
+    let divisions = Vec::from_iter((1..700).map(|i| format!("tip_cents%(wait_s+{i})>2"))).join(" OR ");
     for sql in [
         format!("SELECT sum(duration_s * {huge} - surge_pct * {huge}) FROM trips"),
         format!("SELECT count(*) FROM trips WHERE hour(started_at) + {huge} - {huge} = 0"),

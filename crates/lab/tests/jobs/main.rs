@@ -12,6 +12,7 @@ mod nulls;
 mod oracle;
 mod overlaps;
 mod queries;
+mod ratios;
 mod regressions;
 mod rounding;
 mod secrecy;

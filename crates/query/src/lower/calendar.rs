@@ -61,7 +61,7 @@ fn position(moment: impl Into<NaiveDateTime>) -> u64 {
 }
 
 /// Positions on the clock that hold every trip which a filter may choose.
-fn allowed(filter: &Filter) -> Ranges {
+pub(crate) fn allowed(filter: &Filter) -> Ranges {
     let (always, years) = (Ranges::from(0), 0..Attribute::Year.range().count() as u64);
     let months = |is_in: &dyn Fn(u64, u64) -> bool| {
         let months = years.clone().flat_map(|year| (0..12).map(move |month| (year, month)));
