@@ -17,7 +17,7 @@ pub(super) struct Pool(Vec<(u64, Vec<Trip>)>);
 impl Pool {
     /// Loads new drivers into the network.
     pub fn contribute(&mut self, network: &Network, drivers: Vec<Driver>) -> anyhow::Result<Usage> {
-        let file = network.file("trips.csv");
+        let file = network.file(format!("{}.csv", drivers.first().map_or("nobody", |driver| &driver.id)));
         let mut writer = Writer::create(&file)?;
         for driver in &drivers {
             driver.trips.iter().try_for_each(|trip| writer.write(&driver.id, trip))?;

@@ -39,7 +39,7 @@ impl<'a> Committee<'a> {
         let committee = Self { network, hosts };
         committee.on_each(|host| committee.local(host, "start", &[]))?;
         committee.network.run([OsString::from("trial"), "open".into(), committee.network.file("network").into()])?;
-        committee.until(|partition| Ok(is_whole(partition)))?;
+        committee.until_whole()?;
         Ok(committee)
     }
 
@@ -52,13 +52,25 @@ impl<'a> Committee<'a> {
         Ok(Meter { links: &self.hosts.carrier.links, pids })
     }
 
-    /// Kills the last host's member for good. A new node on that host takes its seat.
-    pub fn repair(&self, pause: Duration) -> anyhow::Result<Move> {
+    /// Starts a new node on the last host, and waits for quiet. Returns that host's member.
+    pub fn add_spare(&self, pause: Duration) -> anyhow::Result<Value> {
         let host = self.hosts.members() - 1;
-        let victim = self.member(host)?;
-        let pid = victim["pid"].as_i64().and_then(|pid| Pid::from_raw(pid as i32));
+        let member = self.member(host)?;
         self.local(host, "add", &["1"])?;
-        self.watch_move(pause, &[victim], || Ok(kill_process(pid.context("a member is not running")?, Signal::KILL)?))
+        self.meter()?.until_quiet(pause);
+        Ok(member)
+    }
+
+    /// Kills a member for good. The spare node takes its seat.
+    pub fn repair(&self, victim: Value) -> anyhow::Result<Move> {
+        let pid =
+            victim["pid"].as_i64().and_then(|pid| Pid::from_raw(pid as i32)).context("a member is not running")?;
+        self.watch_move(Duration::ZERO, &[victim], || Ok(kill_process(pid, Signal::KILL)?))
+    }
+
+    /// Waits until every seat holds everything, and returns the partition.
+    pub fn until_whole(&self) -> anyhow::Result<Value> {
+        self.until(|partition| Ok(is_whole(partition)))
     }
 
     /// Has every member leave, for a new node on its host. So each link serves an old seat and a new one, as at an epoch.
@@ -94,7 +106,7 @@ impl<'a> Committee<'a> {
     ) -> anyhow::Result<Move> {
         let meter = self.meter()?;
         meter.until_quiet(pause);
-        let before = self.until(|partition| Ok(is_whole(partition)))?;
+        let before = self.until_whole()?;
         let is_later = |partition: &Value| partition["tenure"] != before["tenure"];
         std::thread::scope(|scope| {
             let began = meter.read();

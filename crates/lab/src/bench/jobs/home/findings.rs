@@ -1,10 +1,12 @@
 //! What the benchmark on home links found.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
 
 use super::meter::Cost;
+use super::traffic::Waits;
 use super::{Options, bytes_a_second};
 use crate::bench::jobs::report::Spread;
 
@@ -28,6 +30,8 @@ pub struct Findings {
     pub(super) loading: Cost,
     pub(super) lines: Vec<Line>,
     pub(super) samples: Vec<Sample>,
+    /// Of the clients in a burst or a busy repair.
+    pub(super) waits: BTreeMap<&'static str, Waits>,
 }
 
 /// The medians of one thing's samples at the first delay. Bytes and CPU are the mean member's.
@@ -90,11 +94,23 @@ impl fmt::Display for Findings {
             "{committee} members {cores}; {rows} trips in {cities} cities; seed {}.",
             seed.unwrap_or_default()
         )?;
+        writeln!(f, "Loading took {:.0} s, before the links were capped.", self.loading.seconds)?;
         writeln!(f, "Links of {mbit} Mbit/s{slow}, a round trip of {round_trip} ms and a queue of {queue} ms.")?;
         writeln!(f, "Packets came {:.1} ms late on average. Every answer was checked.", self.lateness_ms)?;
         writeln!(f, "Bytes and CPU are the mean member's in the median run. Memory is the most that any node held.\n")?;
         write!(f, "{:24}  runs   wait, s  round trips   MB sent  % of link    CPU, s  memory, MB  MB after", "")?;
-        self.lines.iter().try_for_each(|line| write!(f, "\n{line}"))
+        self.lines.iter().try_for_each(|line| write!(f, "\n{line}"))?;
+        for (name, Waits { receipts, jobs }) in &self.waits {
+            writeln!(f)?;
+            for (what, spread) in [("receipts", receipts), ("jobs", jobs)] {
+                let Some(Spread { samples, median, p99, most, .. }) = spread else { continue };
+                write!(
+                    f,
+                    "\n{name}: {samples} {what} took {median:.2} s at the median, {p99:.2} at p99 and {most:.2} at most."
+                )?;
+            }
+        }
+        Ok(())
     }
 }
 

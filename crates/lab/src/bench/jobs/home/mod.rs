@@ -10,7 +10,10 @@ mod findings;
 mod hosts;
 mod links;
 mod meter;
+mod traffic;
 
+use std::collections::BTreeMap;
+use std::mem::take;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -28,6 +31,7 @@ use self::findings::{Line, Sample};
 use self::hosts::Hosts;
 use self::links::Link;
 use self::meter::Cost;
+use self::traffic::{Traffic, Waits};
 use super::answer;
 use super::pool::Pool;
 use super::questions::Kind;
@@ -72,6 +76,12 @@ pub struct Options {
     /// What to measure
     #[arg(long, value_enum, value_delimiter = ',', default_value = "status,receipt,jobs,repair,handoff")]
     measure: Vec<Part>,
+    /// In a busy repair, the seconds from the start of one job to that of the next
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    job_every: u64,
+    /// How many jobs a burst has
+    #[arg(long, default_value_t = 60)]
+    burst: u64,
     /// Only these kinds of job
     #[arg(long, value_enum, value_delimiter = ',', default_value = MAIN_JOBS)]
     only: Vec<Kind>,
@@ -100,7 +110,11 @@ enum Part {
     Status,
     Receipt,
     Jobs,
+    /// Many jobs at once, beside uploads
+    Burst,
     Repair,
+    /// A repair beside jobs and uploads
+    BusyRepair,
     Handoff,
 }
 
@@ -128,15 +142,22 @@ impl Options {
             pool: Pool::default(),
             round_trip_ms: 0,
             samples: Vec::new(),
+            waits: BTreeMap::new(),
         };
         let tenure = run.committee.partition()?["tenure"].take();
         let first_epoch = run.committee.status()?["epoch"].take();
         let loading = run.load()?;
         hosts.carrier.take_lateness();
         (0..self.runs.get()).try_for_each(|turn| run.at_each_delay(|run| run.clients(turn)))?;
+        if self.measure.contains(&Part::Burst) {
+            run.burst()?;
+        }
         ensure!(run.committee.partition()?["tenure"] == tenure, "the committee changed, which spoils the figures");
         if self.measure.contains(&Part::Repair) {
             run.at_each_delay(Run::repair)?;
+        }
+        if self.measure.contains(&Part::BusyRepair) {
+            run.busy_repair()?;
         }
         ensure!(run.committee.status()?["epoch"] == first_epoch, "the epoch ended too soon; give a longer --epoch");
         if self.measure.contains(&Part::Handoff) {
@@ -149,6 +170,7 @@ impl Options {
             loading,
             lines: Line::all(self, &run.samples),
             samples: run.samples,
+            waits: run.waits,
         })
     }
 }
@@ -163,6 +185,7 @@ struct Run<'a> {
     pool: Pool,
     round_trip_ms: u32,
     samples: Vec<Sample>,
+    waits: BTreeMap<&'static str, Waits>,
 }
 
 impl Run<'_> {
@@ -171,23 +194,31 @@ impl Run<'_> {
         let meter = self.committee.meter()?;
         let drivers = drivers(&self.schema, self.options.rows, self.seed);
         let (_, cost) = meter.watch(|| self.pool.contribute(&self.committee.network, drivers))?;
+        eprintln!("Loaded in {:.0} s", cost.seconds);
+        self.committee.until_whole()?;
         meter.until_quiet(self.pause);
         Ok(cost)
     }
 
     fn at_each_delay(&mut self, work: impl Fn(&mut Self) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let Options { mbit, slow, round_trip, queue, extra_delay, .. } = *self.options;
+        let extra_delay = self.options.extra_delay;
         for extra in [0].into_iter().chain((extra_delay > 0).then_some(extra_delay)) {
-            self.round_trip_ms = u32::from(round_trip) + u32::from(extra);
-            let link = |mbit| Link {
-                bytes_a_second: Some(bytes_a_second(mbit)),
-                round_trip: Duration::from_millis(self.round_trip_ms.into()),
-                queue: Duration::from_millis(queue.into()),
-            };
-            self.hosts.set_links(link(slow.unwrap_or(mbit)), link(mbit));
+            self.set_delay(extra);
             work(self)?;
         }
         Ok(())
+    }
+
+    /// Caps the links, with a round trip that is so many milliseconds longer than usual.
+    fn set_delay(&mut self, extra: u16) {
+        let Options { mbit, slow, round_trip, queue, .. } = *self.options;
+        self.round_trip_ms = u32::from(round_trip) + u32::from(extra);
+        let link = |mbit| Link {
+            bytes_a_second: Some(bytes_a_second(mbit)),
+            round_trip: Duration::from_millis(self.round_trip_ms.into()),
+            queue: Duration::from_millis(queue.into()),
+        };
+        self.hosts.set_links(link(slow.unwrap_or(mbit)), link(mbit));
     }
 
     /// Measures what drivers and analysts wait for. A turn has the same filters at both delays.
@@ -214,9 +245,42 @@ impl Run<'_> {
     }
 
     fn repair(&mut self) -> anyhow::Result<()> {
-        let repair = self.committee.repair(self.pause)?;
+        let repair = self.committee.repair(self.committee.add_spare(self.pause)?)?;
         self.record("repair-until-draw", repair.until_draw, None);
         self.record_transfer("repair", repair.transfer)
+    }
+
+    fn busy_repair(&mut self) -> anyhow::Result<()> {
+        self.set_delay(0);
+        let (victim, mut pool) = (self.committee.add_spare(self.pause)?, take(&mut self.pool));
+        let period = Duration::from_secs(self.options.job_every);
+        let (repair, waits) = self.traffic().beside_jobs(&mut pool, period, || self.committee.repair(victim))?;
+        self.pool = pool;
+        self.record_waits("busy-repair", waits);
+        self.record_transfer("busy-repair", repair.transfer)
+    }
+
+    fn burst(&mut self) -> anyhow::Result<()> {
+        self.set_delay(0);
+        let (meter, mut pool) = (self.committee.meter()?, take(&mut self.pool));
+        let (waits, cost) = meter.watch(|| self.traffic().burst(&mut pool, self.options.burst))?;
+        self.pool = pool;
+        // Checking the answers is no part of it.
+        let seconds = waits.jobs.as_ref().map_or(cost.seconds, |jobs| jobs.most);
+        self.record_waits("burst", waits);
+        self.record("burst", Cost { seconds, ..cost }, Some(meter.until_quiet(self.pause)));
+        Ok(())
+    }
+
+    /// Clients whose drivers are new.
+    fn traffic(&self) -> Traffic<'_> {
+        let seed = self.seed + ((1 + self.samples.len() as u64) << 20);
+        Traffic { network: &self.committee.network, schema: &self.schema, kinds: &self.options.only, seed }
+    }
+
+    fn record_waits(&mut self, name: &'static str, waits: Waits) {
+        eprintln!("waits in the {name}: {}", serde_json::json!(waits));
+        self.waits.insert(name, waits);
     }
 
     fn handoff(&mut self) -> anyhow::Result<()> {

@@ -1,0 +1,124 @@
+//! Uploads and jobs that go on while something else is measured.
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
+use std::thread::{self, ScopedJoinHandle};
+use std::time::{Duration, Instant};
+
+use ledgerline_query::Schema;
+use ledgerline_sharing::{Prg, Seed};
+use ledgerline_trips::synthesize;
+use serde::Serialize;
+use serde_json::Value;
+
+use super::UPLOAD;
+use crate::bench::jobs::answer;
+use crate::bench::jobs::network::Network;
+use crate::bench::jobs::pool::Pool;
+use crate::bench::jobs::questions::{Asked, Kind};
+use crate::bench::jobs::report::Spread;
+
+/// A little faster than one of 32 partitions gets them, at 50,000 an hour. None waits for the last one's receipt.
+const BETWEEN_UPLOADS: Duration = Duration::from_secs(2);
+
+/// The clients of one stretch of the benchmark.
+pub struct Traffic<'a> {
+    pub network: &'a Network,
+    pub schema: &'a Schema,
+    /// Jobs are of each in turn.
+    pub kinds: &'a [Kind],
+    /// Each upload and each job adds its number to this.
+    pub seed: u64,
+}
+
+/// How long they waited, in seconds.
+#[derive(Serialize)]
+pub struct Waits {
+    pub receipts: Option<Spread>,
+    pub jobs: Option<Spread>,
+}
+
+/// A job, its answer, and the seconds that it took.
+type Answered = (Asked, Value, f64);
+
+impl Traffic<'_> {
+    /// Does something beside uploads and jobs. A job begins a `period` after the last, or else when that ends.
+    pub fn beside_jobs<T>(
+        &self,
+        pool: &mut Pool,
+        period: Duration,
+        work: impl FnOnce() -> anyhow::Result<T>,
+    ) -> anyhow::Result<(T, Waits)> {
+        self.beside_uploads(pool, || {
+            thread::scope(|scope| {
+                let (working, ended) = channel();
+                let analyst = scope.spawn(move || ticks(ended, period).map(|number| self.ask(number)).collect());
+                let done = work();
+                drop(working);
+                Ok((done?, join(analyst)?))
+            })
+        })
+    }
+
+    /// Asks so many jobs at once, beside uploads.
+    pub fn burst(&self, pool: &mut Pool, jobs: u64) -> anyhow::Result<Waits> {
+        let ask_all = || {
+            thread::scope(|scope| {
+                let analysts = Vec::from_iter((0..jobs).map(|number| scope.spawn(move || self.ask(number))));
+                Ok(((), analysts.into_iter().map(join).collect::<anyhow::Result<_>>()?))
+            })
+        };
+        Ok(self.beside_uploads(pool, ask_all)?.1)
+    }
+
+    /// The answers are checked last, since a version may hold an upload whose receipt has yet to come.
+    fn beside_uploads<T>(
+        &self,
+        pool: &mut Pool,
+        work: impl FnOnce() -> anyhow::Result<(T, Vec<Answered>)>,
+    ) -> anyhow::Result<(T, Waits)> {
+        let (done, uploads) = thread::scope(|scope| {
+            let (working, ended) = channel();
+            let drivers = scope.spawn(move || {
+                let drivers = ticks(ended, BETWEEN_UPLOADS).map(|number| scope.spawn(move || self.upload(number)));
+                Vec::from_iter(drivers).into_iter().map(join).collect::<anyhow::Result<Vec<_>>>()
+            });
+            let done = work();
+            drop(working);
+            (done, join(drivers))
+        });
+        let (done, answers) = done?;
+        let (drivers, receipts): (Vec<_>, Vec<_>) = uploads?.into_iter().unzip();
+        drivers.into_iter().for_each(|driver| pool.absorb(driver));
+        answers.iter().try_for_each(|(asked, answer, _)| asked.check_against(pool, answer))?;
+        Ok((done, Waits { receipts: Spread::of(receipts), jobs: Spread::of(answers.iter().map(|it| it.2)) }))
+    }
+
+    fn upload(&self, number: u64) -> anyhow::Result<(Pool, f64)> {
+        let mut driver = Pool::default();
+        let usage =
+            driver.contribute(self.network, synthesize(self.schema, UPLOAD, self.seed + number).take(1).collect())?;
+        Ok((driver, usage.seconds))
+    }
+
+    fn ask(&self, number: u64) -> anyhow::Result<Answered> {
+        let kind = self.kinds[number as usize % self.kinds.len()];
+        let mut asked = kind.ask(self.schema, &mut Prg::new(&Seed([0; 32]).derive(&(self.seed + number))));
+        asked.arguments.push("--timeout=24h".into());
+        let (done, usage) = answer(self.network, &asked.arguments)?;
+        Ok((asked, done, usage.seconds))
+    }
+}
+
+/// Counts from zero, at least a period apart, until the sender has been dropped.
+fn ticks(ended: Receiver<()>, period: Duration) -> impl Iterator<Item = u64> {
+    let mut due = Instant::now();
+    (0..).take_while(move |_| {
+        let outcome = ended.recv_timeout(due - Instant::now());
+        due = Instant::now() + period;
+        outcome == Err(RecvTimeoutError::Timeout)
+    })
+}
+
+fn join<T>(thread: ScopedJoinHandle<'_, anyhow::Result<T>>) -> anyhow::Result<T> {
+    thread.join().expect("running commands does not panic")
+}
