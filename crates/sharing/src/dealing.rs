@@ -61,8 +61,20 @@ enum Contents {
 impl Dealing {
     /// Shares `values` among `n` seats. The t seats that follow `after` get seeds.
     pub fn new(context: &Digest, n: usize, after: usize, values: &[Fp], coins: &mut Prg) -> Self {
+        Self::seeding(context, n, (1..n).map(|k| (after + k) % n), values, coins)
+    }
+
+    /// The same, but seeds go to the first t of some distinct seats.
+    pub fn seeding(
+        context: &Digest,
+        n: usize,
+        seats: impl Iterator<Item = usize>,
+        values: &[Fp],
+        coins: &mut Prg,
+    ) -> Self {
         let t = (n - 1) / 3;
-        let seeds: Vec<_> = (1..=t).map(|k| ((after + k) % n, coins.seed())).collect();
+        let seeds: Vec<_> = seats.take(t).map(|seat| (seat, coins.seed())).collect();
+        assert_eq!(seeds.len(), t, "fewer seeds would hide the values from fewer seats");
         let mut points = vec![Point::SECRET];
         let mut vectors = vec![[values, &coins.elements(PAD)].concat()];
         for (seat, seed) in &seeds {

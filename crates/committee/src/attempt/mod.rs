@@ -172,7 +172,9 @@ impl<O: Send> Attempt<O> {
             Speech::Silence | Speech::Elements(_) => None,
             Speech::Dealing(values) => {
                 let mut coins = Prg::new(&self.secret.derive(&("dealing", step)));
-                Some(Dealing::new(&context, n, *me, values, &mut coins))
+                // Slow members come last in a plan. With a seed from every dealer, they keep up on any line.
+                let seeded = plan.members(task).into_iter().rev().filter(|seat| seat != me);
+                Some(Dealing::seeding(&context, n, seeded, values, &mut coins))
             }
             Speech::Pieces(pieces) => {
                 let piece = |seat| plan.rank(task, seat).map_or(&[][..], |rank| &pieces[rank]);
