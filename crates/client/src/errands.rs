@@ -30,8 +30,10 @@ pub struct Errand {
 }
 
 impl Errand {
-    /// The most that one leader has under way. That bounds its fellows' memory, and is enough to busy all the senders.
+    /// The most that one leader has under way. That bounds its fellows' memory.
     pub const LANES: usize = 4;
+    /// The most parts of one that are under way. With all lanes in use, that is enough to fill the links of 22 members.
+    pub const PARTS: usize = 4;
 }
 
 /// Asks a member for all the sharings that it has of some batches, each with its batch's number.
@@ -50,13 +52,13 @@ pub struct Rummage {
 pub struct Join {
     /// The errand.
     pub errand: Errand,
-    /// Parts are taken in order, from 0.
+    /// Which part. It ends the one that came [`Errand::PARTS`] before it.
     pub part: u32,
     /// Whether the place is among the senders.
     pub sending: bool,
 }
 
-/// Asks a receiver to keep one result of the part that it last joined. After the last part, it answers when all is staged.
+/// Asks a receiver to keep one result of a part that it has joined. If that makes the load whole, it answers when that is staged.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Adopt {
     /// The errand.
@@ -69,7 +71,12 @@ pub struct Adopt {
 
 /// Asks a receiver to sign for what it has staged.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Countersign(pub Resharing);
+pub struct Countersign {
+    /// What is to be signed.
+    pub resharing: Resharing,
+    /// Whether the caller has more loads on their way, so that nobody need take over from it.
+    pub goes_on: bool,
+}
 
 /// Asks a member to sign for a step of a handoff.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

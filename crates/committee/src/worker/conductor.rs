@@ -246,7 +246,9 @@ impl<P: Program> Worker<P> {
     fn answered(&self) -> Option<(Vec<Place>, Vec<Place>)> {
         let State::Calling(RollCall { present, .. }) = &self.conducting.state else { return None };
         let (task, mut order) = (&self.task, Vec::from_iter(present.keys().copied()));
-        order.sort_by_cached_key(|&place| (place != self.me, self.distrust(place), self.rotated(place)));
+        // A sole conductor that came first would be a king in every attempt, and its link would set the pace of them all.
+        let first = Some(self.me).filter(|_| self.program.sole_conductor().is_none());
+        order.sort_by_cached_key(|&place| (Some(place) != first, self.distrust(place), self.rotated(place)));
         let is_source = |place: &Place| task.computes(*place) == task.senders.is_none();
         let (sources, receivers): (Vec<_>, Vec<_>) = order.into_iter().partition(is_source);
         let enough = present.contains_key(&self.me)

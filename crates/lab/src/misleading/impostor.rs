@@ -61,7 +61,7 @@ impl Tap for Impostor {
                 Ok(Request::Join(join)) => wire::encode(&!join.sending),
                 Ok(Request::Adopt(_)) => wire::encode(&true),
                 Ok(Request::Approve(_)) => wire::encode(&None::<Signature>),
-                Ok(Request::Countersign(Countersign(resharing))) => {
+                Ok(Request::Countersign(Countersign { resharing, .. })) => {
                     let (hold, released) = oneshot::channel();
                     _ = self.asked.send((resharing, hold));
                     _ = released.await;

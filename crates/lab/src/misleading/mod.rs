@@ -123,7 +123,7 @@ impl Misleader {
         let made_ms = self.node.replica().current().tip.moment.time_ms;
         let statement = Resharing { partition, tenure, made_ms, loads, passed_over, sponsor: self.sponsor };
         let asked = Seats::from_iter(0..committee.n()).without(unasked);
-        let replies = self.ask(&committee, asked, Countersign(statement.clone())).await;
+        let replies = self.ask(&committee, asked, Countersign { resharing: statement.clone(), goes_on: false }).await;
         let signatures = replies.into_iter().filter_map(|(seat, signature)| Some((seat as u8, signature?))).collect();
         self.cosign(Attested { statement, signatures })
     }

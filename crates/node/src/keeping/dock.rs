@@ -1,7 +1,7 @@
 //! The loads that a member has staged for one leader, and that the log has yet to take.
 //!
-//! A leader need never take them there, so it has room for one convoy. A new load pushes out those that it overlaps. Once
-//! the member has signed, nothing is pushed out and nothing comes in, until the log takes the loads or no longer can.
+//! A leader need never take them there, so it has room for one convoy. A new load pushes out those that it overlaps. One
+//! that the member has signed for is never pushed out, until the log takes it or no longer can.
 
 use std::collections::VecDeque;
 
@@ -30,12 +30,21 @@ impl Dock {
         self.0.iter().any(|staged| staged.name == *name)
     }
 
-    /// Takes a load in, unless it is pledged. Returns the names of those that are to be discarded for it.
+    /// Whether a load of some batches could come in without pushing out one that is pledged.
+    pub fn has_room(&self, batches: &Ranges) -> bool {
+        let pledged = || self.0.iter().filter(|staged| staged.signed_until_ms.is_some());
+        pledged().count() < Resharing::MAX_LOADS && !pledged().any(|staged| staged.batches.meets(batches))
+    }
+
+    /// Takes a load in, if there is room. Returns the names of those that are to be discarded for it.
     pub fn admit(&mut self, name: Digest, batches: Ranges, until_ms: u64) -> Option<Vec<Digest>> {
-        (!self.is_pledged()).then_some(())?;
+        self.has_room(&batches).then_some(())?;
         let mut ousted = Vec::from_iter(self.0.iter().filter(|it| it.batches.meets(&batches)).map(|it| it.name));
         self.0.retain(|staged| !ousted.contains(&staged.name));
-        ousted.extend(self.0.drain(..self.0.len().saturating_sub(Resharing::MAX_LOADS - 1)).map(|it| it.name));
+        if self.0.len() == Resharing::MAX_LOADS {
+            let oldest = self.0.iter().position(|staged| staged.signed_until_ms.is_none())?;
+            ousted.extend(self.0.remove(oldest).map(|it| it.name));
+        }
         self.0.push_back(Staged { name, batches, until_ms, signed_until_ms: None });
         Some(ousted)
     }
@@ -81,6 +90,18 @@ mod tests {
         (0..Resharing::MAX_LOADS as u8).for_each(|name| assert_eq!(admit(&mut dock, name, name.into()), Some(vec![])));
         assert_eq!((admit(&mut dock, 100, 7), admit(&mut dock, 101, 500)), (Some(vec![7]), Some(vec![0])));
         assert_eq!(dock.pledge(&[Digest([7; 32])], 0), None);
+    }
+
+    #[test]
+    fn other_loads_come_in_beside_those_that_are_signed_for_and_never_push_them_out() {
+        let mut dock = Dock::default();
+        for name in 0..Resharing::MAX_LOADS as u8 - 1 {
+            assert_eq!(admit(&mut dock, name, name.into()), Some(vec![]));
+            dock.pledge(&[Digest([name; 32])], 0).unwrap();
+        }
+        assert_eq!((admit(&mut dock, 100, 100), admit(&mut dock, 101, 101)), (Some(vec![]), Some(vec![100])));
+        dock.pledge(&[Digest([101; 32])], 0).unwrap();
+        assert_eq!(admit(&mut dock, 102, 102), None);
     }
 
     #[test]

@@ -73,12 +73,16 @@ impl Leading {
         self.idlers = Some((seats, known.map_or_else(Instant::now, |(_, at)| at)));
     }
 
-    /// Takes note of the parcels that were never handed to members who then `missed` a part. Says whether it is worth
-    /// carrying again, without a dealer that has only now been found out. One that cannot be done without must stop nothing.
+    /// How many dealers have been found to keep parcels back.
+    pub fn withholders(&self) -> usize {
+        self.withholders.len()
+    }
+
+    /// Takes note of the parcels that were never handed to members who then `missed` a part. Says whether there were any.
     pub fn note_debts(&mut self, from: u64, debts: &[(Place, Place)], missed: Seats) -> bool {
-        let known = self.withholders.len();
-        self.withholders.extend(debts.iter().filter(|debt| missed.contains(debt.0)).map(|debt| (from, debt.1)));
-        self.withholders.len() > known
+        let dealers = Vec::from_iter(debts.iter().filter(|debt| missed.contains(debt.0)).map(|debt| (from, debt.1)));
+        self.withholders.extend(&dealers);
+        !dealers.is_empty()
     }
 }
 
@@ -284,15 +288,15 @@ impl Keeper {
         let is_needless = |current: &Snapshot| {
             self.receiving(current).is_none_or(|own| needy.without(own.holders_of_all(&batches)).is_empty())
         };
+        let _helm = self.unless(is_needless, self.helm.lock()).await.ok_or(Setback::Overtaken)?;
         let run = async {
-            let _helm = self.helm.lock().await;
             self.serving.await_dock(self.seat.place).await;
             Convoy::new(self, route, sponsor, ATTEMPTS * (1 + failures.min(7))).run().await.inspect_err(|setback| {
                 tracing::warn!(%partition, from, to, rescue, %setback, "an errand came to nothing");
-                self.seat.node.tell_fellows(&self.seat.committee, &Message::GaveUp(partition, to));
             })
         };
         let outcome = self.unless(is_needless, run).await.unwrap_or(Err(Setback::Overtaken));
+        self.seat.node.tell_fellows(&self.seat.committee, &Message::GaveUp(partition, to));
         // Senders may only have been slow, so a rescue and a salvage take turns while they fail for want of them.
         let is_salvage = !route.errands[0].sharings.is_empty();
         lock(&self.leading).salvages = match outcome {

@@ -47,6 +47,8 @@ struct Rival {
     is_marked: bool,
     /// Whether it has given up since it was last heard. Its account stays, or a liar would give up now and then.
     has_given_up: bool,
+    /// Whether it has said that more loads are to follow those that it last had signed.
+    goes_on: bool,
 }
 
 impl Rivals {
@@ -65,6 +67,7 @@ impl Rivals {
 
     /// Notes that a fellow has called for a part of an errand, which is to follow the log's last re-sharing.
     pub fn hear(&mut self, leader: PublicKey, previous: Position, now: Instant) {
+        let known = self.leaders.remove(&leader);
         let fresh = Rival {
             previous,
             heard: now,
@@ -72,8 +75,9 @@ impl Rivals {
             idled: Duration::ZERO,
             is_marked: false,
             has_given_up: false,
+            goes_on: known.as_ref().is_some_and(|rival| rival.goes_on),
         };
-        let known = self.leaders.remove(&leader).filter(|rival| rival.previous == previous);
+        let known = known.filter(|rival| rival.previous >= previous);
         self.leaders.insert(leader, Rival { heard: now, has_given_up: false, ..known.unwrap_or(fresh) });
     }
 
@@ -86,9 +90,18 @@ impl Rivals {
         }
     }
 
-    /// Notes that a fellow's convoy has come to nothing.
+    /// Notes that a fellow is having the successor of `previous` signed, and whether its convoy goes on after that.
+    pub fn hear_of_entry(&mut self, leader: &PublicKey, previous: Position, goes_on: bool) {
+        let Some(rival) = self.leaders.get_mut(leader) else { return };
+        if rival.previous < previous {
+            (rival.previous, rival.waited) = (previous, Duration::ZERO);
+        }
+        rival.goes_on = goes_on;
+    }
+
+    /// Notes that a fellow's convoy has ended.
     pub fn dismiss(&mut self, leader: &PublicKey) {
-        self.leaders.entry(*leader).and_modify(|rival| rival.has_given_up = true);
+        self.leaders.entry(*leader).and_modify(|rival| (rival.has_given_up, rival.goes_on) = (true, false));
     }
 
     /// Notes that a wait has ended, and has brought this member so many elements that it lacked.
@@ -129,7 +142,7 @@ impl Rivals {
     /// While `links_lag`, a leader that misses a probe is most likely behind its own errand's bytes.
     pub fn defer(&mut self, previous: Position, pause: Duration, now: Instant, links_lag: bool) -> bool {
         let (Self { committee, bench, leaders, debts, defaulters, .. }, mut deferred) = (self, false);
-        for (leader, rival) in leaders.iter_mut().filter(|(_, rival)| rival.previous >= previous) {
+        for (leader, rival) in leaders.iter_mut().filter(|(_, rival)| rival.goes_on || rival.previous >= previous) {
             if !rival.is_marked && (rival.idled >= COURTESY || rival.waited >= ABANDONED) {
                 bench.mark_conductor(*leader, COURTESY.as_secs_f32());
                 rival.is_marked = true;

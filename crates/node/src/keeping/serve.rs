@@ -5,16 +5,17 @@ use std::mem::take;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use ledgerline_client::errands::{Adopt, Errand, Join};
+use ledgerline_client::errands::{Adopt, Countersign, Errand, Join};
 use ledgerline_client::saving::Papers;
 use ledgerline_committee::{Committee, Place, PublicKey, Signature, Task};
-use ledgerline_ledger::{History, Load, Ranges, Resharing, Snapshot, Span, Statement};
+use ledgerline_ledger::{History, Load, Ranges, Snapshot, Span, Statement};
 use ledgerline_sharing::{Digest, Shares};
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::allowance::Allowance;
+use super::berth::{Arrival, Berth, Fetched, Parts, Receiving};
 use super::cargo::{Cargo, Carry};
 use super::dock::Dock;
 use super::jigsaw::Jigsaw;
@@ -22,7 +23,7 @@ use super::lead::Plea;
 use super::starts::Starts;
 use super::{Keeper, READYING, custody_of};
 use crate::seat::{Bid, Saved};
-use crate::tasks::{Report, Running};
+use crate::tasks::Running;
 use crate::{blocking, lock};
 
 /// An errand whose leader has said nothing for this long is forgotten.
@@ -42,16 +43,16 @@ pub struct Serving {
     papers: Mutex<Vec<(Ranges, Weak<Fetched>)>>,
 }
 
-type Fetched = OnceCell<Vec<Vec<Papers>>>;
-
 /// It stays locked while its batches are read, so a leader has one copy of them in memory however often it asks.
 type Lane = tokio::sync::Mutex<Option<Sending>>;
 
 struct Sending {
     errand: Errand,
-    /// Its shares of the batches, with the hash of their sharings' names, until the last part has been cut.
-    held: Option<Arc<(Digest, Shares)>>,
-    running: Running<Shares>,
+    /// Its shares of the batches, with the hash of their sharings' names, until every part has been cut.
+    held: Option<(Digest, Shares)>,
+    /// How many have.
+    cut: usize,
+    workers: [Option<Running<Shares>>; Errand::PARTS],
     joined: Instant,
 }
 
@@ -62,32 +63,6 @@ struct Desk {
     berths: [Berth; Errand::LANES],
     /// Its receivers wake when a pledge ends.
     dock: watch::Sender<Dock>,
-}
-
-type Berth = tokio::sync::Mutex<Option<Receiving>>;
-
-pub struct Receiving {
-    errand: Errand,
-    arrival: Arrival,
-    /// The part that the worker is for. It has as many results as its leader likes, and they fit no other part.
-    part: usize,
-    pub running: Running<Shares>,
-    /// The last result of the present part.
-    pub result: Option<(Digest, Shares)>,
-    joined: Instant,
-}
-
-/// What has come of an errand so far.
-struct Arrival {
-    batches: Vec<Saved>,
-    cargo: Cargo,
-    /// They come beside the parts. A member that joined only once it had them would on narrow links be left out.
-    papers: JoinSet<Option<Arc<Fetched>>>,
-    elements: Shares,
-    /// Of the parts adopted.
-    names: Vec<Digest>,
-    /// If the senders have only a part of the range.
-    jigsaw: Option<Jigsaw>,
 }
 
 impl Serving {
@@ -117,7 +92,10 @@ impl Serving {
 
     /// Whether this member has its place in any errand as a receiver.
     pub fn is_receiving(&self) -> bool {
-        self.desks.iter().flat_map(|desk| &desk.berths).any(|berth| berth.try_lock().map_or(true, |it| it.is_some()))
+        self.desks
+            .iter()
+            .flat_map(|desk| &desk.berths)
+            .any(|berth| berth.arrival.try_lock().map_or(true, |it| it.is_some()))
     }
 
     /// Whether a leader could repeat an errand, and still have its next one soon.
@@ -212,37 +190,44 @@ impl Keeper {
         task: Arc<Task>,
         carry: Carry,
     ) -> Option<()> {
-        let (seat, key, is_last) =
-            (self.seat.clone(), (errand.to, carry.leader, errand.lane), part + 1 == cargo.parts());
+        let (seat, key) = (self.seat.clone(), (errand.to, carry.leader, errand.lane));
         seat.within_reach(batches.last()?.number + 1).await;
         let lane = lock(&self.serving.sending).entry(key).or_default().clone();
         let mut lane = lane.lock_owned().await;
-        let earlier = lane.take().and_then(|earlier| {
-            earlier.running.end();
-            earlier.held.filter(|_| earlier.errand == errand)
-        });
+        if let Some(earlier) = lane.take_if(|earlier| earlier.errand != errand) {
+            earlier.workers.into_iter().flatten().for_each(Running::end);
+        }
+        let joined = self.clock.now();
+        let fresh = Sending { errand: errand.clone(), held: None, cut: 0, workers: Default::default(), joined };
         batches.iter_mut().zip(&errand.sharings).for_each(|(saved, name)| saved.sharing = *name);
         let (numbers, is_salvage) = (errand.batches.clone(), !errand.sharings.is_empty());
         // The read goes on if the request is given up, and so must the lock.
-        let (mut lane, (held, piece)) = blocking(move || {
+        let (mut lane, piece) = blocking(move || {
             let names = Digest::of("sharings", &Vec::from_iter(batches.iter().map(|saved| saved.sharing)));
             let are_offered = |all: Vec<_>| batches.iter().all(|saved| all.contains(&saved.id()));
             let read = || {
                 (!is_salvage || seat.all_sharings(&numbers).is_ok_and(are_offered)).then_some(())?;
-                Some(Arc::new((names, seat.elements_for(key.0, &batches).ok()?)))
+                Some((names, seat.elements_for(key.0, &batches).ok()?))
             };
-            (lane, earlier.or_else(read).map(|held| (held.clone(), (held.0, cargo.cut(part, &held.1)))).unzip())
+            let sending = lane.get_or_insert(fresh);
+            let held = sending.held.take().or_else(read);
+            let piece = held.as_ref().map(|(names, shares)| (*names, cargo.cut(part, shares)));
+            sending.cut += 1;
+            sending.held = held.filter(|_| sending.cut < cargo.parts());
+            (lane, piece)
         })
         .await;
         let current = self.seat.node.replica().current();
         let missing = custody_of(&self.seat, &current)?.1.missing(self.seat.place)?;
-        if held.is_none() && !is_salvage && !errand.batches.meets(missing) {
+        if piece.is_none() && !is_salvage && !errand.batches.meets(missing) {
             self.seat.doubt();
         }
-        let (place, holds): (Place, _) = (task.committee.n() + self.seat.place, held.is_some());
-        let running = self.tasks.stand_by(task, place, Carry { held: piece, ..carry });
-        let held = held.filter(|_| !is_last);
-        *lane = Some(Sending { errand, held, running, joined: self.clock.now() });
+        let (place, holds): (Place, _) = (task.committee.n() + self.seat.place, piece.is_some());
+        let sending = lane.as_mut()?;
+        let worker = &mut sending.workers[part % Errand::PARTS];
+        worker.take().into_iter().for_each(Running::end);
+        *worker = Some(self.tasks.stand_by(task, place, Carry { held: piece, ..carry }));
+        sending.joined = self.clock.now();
         holds.then_some(())
     }
 
@@ -254,33 +239,29 @@ impl Keeper {
         task: Arc<Task>,
         carry: Carry,
     ) -> Option<()> {
-        self.serving.await_dock(carry.leader).await;
-        let mut berth = self.serving.berth(carry.leader, &errand)?.lock().await;
-        let range = self.senders_range(&errand)?;
-        let earlier = berth.take().map(|earlier| {
-            earlier.running.end();
-            (earlier.errand, earlier.arrival)
-        });
-        let arrival = match earlier {
-            Some((same, arrival)) if same == errand && arrival.names.len() == part => arrival,
-            earlier if part == 0 => {
-                let mut jigsaw = earlier.and_then(|(_, arrival)| arrival.jigsaw?.go_on(&errand, range));
-                if jigsaw.is_none() {
-                    lock(&self.serving.desks[carry.leader].allowance)
-                        .admits(&errand.batches, Instant::now())
-                        .then_some(())?;
-                    if range != self.seat.range {
-                        jigsaw = Some(Jigsaw::new(&self.seat, &errand, range)?);
-                    }
+        let desk = &self.serving.desks[carry.leader];
+        _ = desk.dock.subscribe().wait_for(|dock| dock.has_room(&errand.batches)).await;
+        let berth = self.serving.berth(carry.leader, &errand)?;
+        let mut worker = berth.worker(part).lock().await;
+        let mut arrival = berth.arrival.lock().await;
+        if arrival.as_ref().is_none_or(|it| it.errand != errand) {
+            berth.end_workers();
+            let range = self.senders_range(&errand)?;
+            let mut jigsaw = arrival.take().and_then(|earlier| earlier.jigsaw?.go_on(&errand, range));
+            if jigsaw.is_none() {
+                lock(&desk.allowance).admits(&errand.batches, Instant::now()).then_some(())?;
+                if range != self.seat.range {
+                    jigsaw = Some(Jigsaw::new(&self.seat, &errand, range)?);
                 }
-                let (papers, elements) =
-                    (self.send_for_papers(batches.clone()).await?, Shares::zeros(cargo.elements()));
-                Arrival { batches, cargo, papers, elements, names: Vec::new(), jigsaw }
             }
-            _ => return None,
-        };
-        let (running, joined) = (self.tasks.stand_by(task, self.seat.place, carry), self.clock.now());
-        *berth = Some(Receiving { errand, arrival, part, running, result: None, joined });
+            let papers = self.send_for_papers(batches.clone()).await?;
+            let (parts, joined) = (Parts::new(&cargo), self.clock.now());
+            *arrival = Some(Arrival { errand: errand.clone(), joined, batches, cargo, papers, parts, jigsaw });
+        }
+        arrival.as_mut().filter(|it| it.parts.lacks(part))?.joined = self.clock.now();
+        worker.take().into_iter().for_each(|earlier| earlier.running.end());
+        let running = self.tasks.stand_by(task, self.seat.place, carry);
+        *worker = Some(Receiving { errand, part, running, result: None });
         Some(())
     }
 
@@ -301,35 +282,30 @@ impl Keeper {
     /// Waits for the result that the leader names, and keeps it. With the last part it stages the batches.
     pub(super) async fn adopt(self: Arc<Self>, caller: PublicKey, Adopt { errand, part, name }: Adopt) -> Option<()> {
         let leader = self.seat.committee.seat_of(&caller)?;
-        let mut berth = self.serving.berth(leader, &errand)?.lock().await;
-        let part = part as usize;
-        let open =
-            berth.as_mut().filter(|it| it.errand == errand && it.part == part && it.arrival.names.len() == part)?;
-        let shares = loop {
-            if let Some((_, shares)) = open.result.take().filter(|result| result.0 == name) {
-                break shares;
-            } else if let Report::Done { name, output, .. } = open.running.next().await {
-                open.result = Some((name, output));
-            }
-        };
+        let (berth, part) = (self.serving.berth(leader, &errand)?, part as usize);
+        let mut worker = berth.worker(part).lock().await;
+        let is_open = |arrival: &Arrival| arrival.errand == errand && arrival.parts.lacks(part);
+        berth.arrival.lock().await.as_ref().filter(|it| is_open(it))?;
+        let shares = worker.as_mut().filter(|it| it.errand == errand && it.part == part)?.result(name).await;
+        let mut arrival = berth.arrival.lock().await;
+        let Arrival { batches, cargo, papers, parts, jigsaw, .. } = arrival.as_mut().filter(|it| is_open(it))?;
         lock(&self.rivals).credit(&caller, self.clock.now());
-        let Arrival { batches, cargo, papers, elements, names, jigsaw } = &mut open.arrival;
-        if names.is_empty() && jigsaw.as_ref().is_none_or(Jigsaw::is_empty) {
+        if parts.is_empty() && jigsaw.as_ref().is_none_or(Jigsaw::is_empty) {
             lock(&self.serving.desks[leader].allowance).charge(&errand.batches, Instant::now());
         }
-        cargo.paste(part, &shares, elements)?;
-        names.push(name);
-        if names.len() < cargo.parts() {
+        parts.add(part, name, shares);
+        if !parts.is_whole() {
             return Some(());
         }
+        let (mut elements, mut names) = parts.assemble(cargo)?;
         if let Some(jigsaw) = jigsaw {
-            let Some(whole) = jigsaw.add(&self.seat, &take(elements), names) else { return Some(()) };
-            (*batches, *elements, *names) = whole;
+            let Some(whole) = jigsaw.add(&self.seat, &elements, &names) else { return Some(()) };
+            (*batches, elements, names) = whole;
         }
-        // The worker stays, for the sake of members that lag.
+        // The workers stay, for the sake of members that lag.
         let papers = papers.join_next().await?.ok()??;
-        let (keeper, batches, elements) = (self.clone(), take(batches), take(elements));
-        let load = load(&errand, jigsaw.as_ref().map_or_else(|| vec![errand.from], Jigsaw::heirs), names);
+        let (keeper, batches) = (self.clone(), take(batches));
+        let load = load(&errand, jigsaw.as_ref().map_or_else(|| vec![errand.from], Jigsaw::heirs), &names);
         blocking(move || keeper.stage(leader, load, batches, papers.get()?, &elements)).await
     }
 
@@ -366,12 +342,14 @@ impl Keeper {
     }
 
     /// Signs for sharings that are on this member's disk, unless that would drop a holder that it has no reason to.
-    pub(super) async fn countersign(&self, caller: PublicKey, resharing: Resharing) -> Option<Signature> {
+    pub(super) async fn countersign(&self, caller: PublicKey, call: Countersign) -> Option<Signature> {
+        let Countersign { resharing, goes_on } = call;
         let (node, leader, batches) = (&self.seat.node, self.seat.committee.seat_of(&caller)?, resharing.batches()?);
         // So the signature is not dated ahead, nor after the log took any of its loads, which it then soon forgets.
         let reached = |now: &Arc<Snapshot>| (now.tip.moment.time_ms >= resharing.made_ms).then(|| now.clone());
         let current = node.replica().until(reached).await;
         self.seat.reach(&current).await;
+        lock(&self.rivals).hear_of_entry(&caller, custody_of(&self.seat, &current)?.1.reshared, goes_on);
         let names =
             Vec::from_iter(resharing.loads.iter().flat_map(|load| resharing.sharings(load).take(1)).map(|it| it.1));
         let (desk, store) = (&self.serving.desks[leader], self.seat.store.clone());
@@ -439,9 +417,13 @@ impl Keeper {
             lock(&self.serving.sending).retain(|_, lane| Arc::strong_count(lane) > 1 || is_taken(lane));
             let receives = |to| current.state.partitions().any(|it| it.receives(to));
             lock(&self.serving.starts).retain(|key, _| receives(key.0));
-            let berths = self.serving.desks.iter().flat_map(|desk| &desk.berths);
-            for mut berth in berths.filter_map(|berth| berth.try_lock().ok()) {
-                berth.take_if(|it| !is_live(&it.errand, it.joined));
+            for berth in self.serving.desks.iter().flat_map(|desk| &desk.berths) {
+                if let Ok(mut arrival) = berth.arrival.try_lock()
+                    && arrival.as_ref().is_none_or(|it| !is_live(&it.errand, it.joined))
+                {
+                    *arrival = None;
+                    berth.end_workers();
+                }
             }
         }
     }

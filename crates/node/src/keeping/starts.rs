@@ -20,8 +20,8 @@ const FORGIVENESS_MS: u64 = 60_000;
 /// What one leader has begun with this member, as a sender or as a receiver.
 #[derive(Default)]
 pub struct Starts {
-    /// The last part that was begun in each lane.
-    lanes: [Option<(Errand, u32)>; Errand::LANES],
+    /// The last errand that was begun in each lane, and which of its parts.
+    lanes: [Option<(Errand, Ranges)>; Errand::LANES],
     /// The batches of the present pass.
     begun: Ranges,
     passes: u32,
@@ -29,10 +29,10 @@ pub struct Starts {
 }
 
 impl Starts {
-    /// Counts a part, unless it has to wait. An errand's later parts belong to its start.
+    /// Counts a part, unless it has to wait. An errand's other parts belong to its start.
     pub fn admit(&mut self, errand: &Errand, part: u32, now_ms: u64) -> bool {
-        let lane = usize::from(errand.lane);
-        let goes_on = self.lanes[lane].as_ref().is_some_and(|(last, done)| last == errand && *done < part);
+        let (lane, part) = (&mut self.lanes[usize::from(errand.lane)], u64::from(part));
+        let goes_on = lane.as_ref().is_some_and(|(last, begun)| last == errand && !begun.contains(part));
         if !goes_on && errand.batches.meets(&self.begun) {
             let pause_ms = FIRST_PAUSE_MS << (self.passes.saturating_sub(FREE) / DOUBLING);
             if self.passes >= FREE && now_ms / pause_ms <= self.last_ms / pause_ms {
@@ -43,7 +43,8 @@ impl Starts {
             (self.begun, self.last_ms) = (Ranges::default(), now_ms);
         }
         self.begun.add(&errand.batches);
-        self.lanes[lane] = Some((errand.clone(), part));
+        lane.take_if(|_| !goes_on);
+        lane.get_or_insert_with(|| (errand.clone(), Ranges::default())).1.insert(part..part + 1);
         true
     }
 }

@@ -13,7 +13,6 @@ use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::audit::{Depth, lacking};
-use super::pace::is_routine;
 use super::{Keeper, TURN, custody_of};
 use crate::lock;
 
@@ -41,6 +40,13 @@ pub type ReadBack = Option<(Ranges, Instant)>;
 /// age of the oldest, whose chunks may each outlast such a tenure.
 fn for_jobs(epoch: Duration, age: Duration, oldest_job: Duration) -> Duration {
     FOR_JOBS.min(if age + epoch / 8 < epoch { epoch / 8 } else { age.max(oldest_job / 2) })
+}
+
+/// Whether a partition's handoff can wait, because its sitting committee is whole.
+fn is_routine(partition: &Partition, current: &Snapshot) -> bool {
+    let (committee, roster) = (&partition.committee, current.state.roster());
+    roster.serving(committee).count() == committee.n()
+        && partition.demands(Stride::Seat, roster).is_some_and(|(_, bulk)| !bulk.is_empty())
 }
 
 impl Keeper {
