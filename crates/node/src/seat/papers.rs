@@ -16,8 +16,11 @@ use crate::{blocking, lock};
 
 /// How long a fellow may be silent. A large batch has megabytes of papers.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// How long one fellow has before the next is asked too.
+/// How long one fellow has before the next is asked too, and how much longer for each row. On links that a handoff fills, a
+/// load's papers take seconds, and every fellow that is asked meanwhile sends them all.
 const STAGGER: Duration = Duration::from_millis(150);
+const STAGGER_A_ROW: Duration = Duration::from_micros(400);
+const LONGEST_STAGGER: Duration = Duration::from_secs(2);
 /// Drivers who were saved together tend to come back together.
 const RECENT: usize = 8;
 
@@ -103,6 +106,8 @@ impl Seat {
         let (seat, wanted) = (self.clone(), numbers(batches));
         let listed =
             Some(blocking(move || seat.listed(&wanted)).await).filter(|listed| listed.len() == batches.len())?;
+        let rows: usize = batches.iter().map(|saved| self.shape(saved).rows).sum();
+        let mut stagger = LONGEST_STAGGER.min(STAGGER + STAGGER_A_ROW * rows as u32);
         let batches = numbers(batches);
         let state = &node.replica().current().state;
         let mut fellows = Vec::new();
@@ -113,20 +118,23 @@ impl Seat {
             fellows.extend(seats.map(|seat| (!likely.contains(seat), custody.committee.members[seat].id)));
         }
         fellows.sort_by_key(|&(unlikely, member)| (unlikely, member != node.id()));
-        let mut calls = tokio::task::JoinSet::new();
-        for (turn, (_, member)) in (0..).zip(fellows) {
-            let node = node.clone();
-            let call = FetchPapers { partition, batches: batches.clone() };
-            calls.spawn(async move {
-                tokio::time::sleep(STAGGER * turn).await;
+        let ask = |member: PublicKey| {
+            let (node, call) = (node.clone(), FetchPapers { partition, batches: batches.clone() });
+            async move {
                 let (endpoint, peer) = (node.follower().endpoint(), node.follower().peer(&member)?);
                 endpoint.while_moving(&member, PATIENCE, wire::call(endpoint, peer, call, Duration::MAX)).await?.ok()?
-            });
-        }
+            }
+        };
+        let (mut unasked, mut calls) = (fellows.into_iter(), tokio::task::JoinSet::new());
         // Heirs may each have only some.
         let mut found = HashMap::<_, _>::from_iter(listed.iter().flatten().map(|&digest| (digest, None)));
-        while let Some(reply) = calls.join_next().await {
-            let Ok(Some(all)) = reply else { continue };
+        while unasked.next().map(|(_, member)| calls.spawn(ask(member))).is_some() || !calls.is_empty() {
+            let Ok(reply) = tokio::time::timeout(stagger, calls.join_next()).await else {
+                // Or t silent fellows in a row would keep this member from its loads.
+                stagger = STAGGER.max(stagger / 2);
+                continue;
+            };
+            let Some(Ok(Some(all))) = reply else { continue };
             for papers in all.into_iter().flatten() {
                 found.entry(papers.digest()).and_modify(|slot| *slot = Some(papers));
             }
