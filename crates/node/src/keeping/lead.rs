@@ -12,8 +12,8 @@ use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 use tokio::time::{Instant, sleep};
 
-use super::allowance::FORGIVENESS;
 use super::convoy::{Convoy, Setback};
+use super::rate_limit::FORGIVENESS;
 use super::rivals::COURTESY;
 use super::route::Route;
 use super::serve::ABANDONED;
@@ -149,11 +149,11 @@ impl Keeper {
     /// Leads an errand that another could not finish without passing over a holder. The other may have left the holder
     /// out on purpose, or the holder may take no part on purpose, and only an errand of its own tells a member which.
     ///
-    /// A plea costs a liar little, so leaders are heard by turns, and only with what this member's allowance can spare.
+    /// A plea costs a liar little, so leaders are heard by turns, and only with what this member's rate limit can spare.
     pub(super) async fn stand_in(&self) {
         let (index, mut last) = (self.seat.index(), 0);
         loop {
-            while !self.serving.can_spare(self.seat.place) {
+            while !self.can_spare_a_pass() {
                 sleep(TURN).await;
             }
             let next = {
@@ -189,7 +189,7 @@ impl Keeper {
     }
 
     /// Leads errands for fellows who get nowhere with their own, while too few hold everything for a job to run. They may
-    /// well take part in another's. It comes out of this member's allowance, so each time is given room to be forgiven.
+    /// well take part in another's. It counts against this member's rate limit, so each time is given room to be forgiven.
     pub(super) async fn relieve(&self) {
         let node = &self.seat.node;
         loop {

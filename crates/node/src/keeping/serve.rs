@@ -14,13 +14,12 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::allowance::Allowance;
 use super::berth::{Arrival, Berth, Fetched, Parts, Receiving};
 use super::cargo::{Cargo, Carry};
 use super::dock::Dock;
 use super::jigsaw::Jigsaw;
 use super::lead::Plea;
-use super::starts::Starts;
+use super::rate_limit::RateLimit;
 use super::{Keeper, READYING, custody_of};
 use crate::seat::{Bid, Saved};
 use crate::tasks::Running;
@@ -36,7 +35,7 @@ pub struct Serving {
     /// By the receivers' tenure, the leader's seat and the lane.
     sending: Mutex<HashMap<(u64, Place, u8), Arc<Lane>>>,
     /// By the receivers' tenure, the leader's seat, and whether this member sends.
-    starts: Mutex<HashMap<(u64, Place, bool), Starts>>,
+    limits: Mutex<HashMap<(u64, Place, bool), RateLimit>>,
     /// By the leader's seat.
     desks: Vec<Desk>,
     /// Of the errands that it receives, by their batches. Leaders who call for the same ones have them fetched once.
@@ -59,7 +58,6 @@ struct Sending {
 /// What a receiver keeps for one leader.
 #[derive(Default)]
 struct Desk {
-    allowance: Mutex<Allowance>,
     berths: [Berth; Errand::LANES],
     /// Its receivers wake when a pledge ends.
     dock: watch::Sender<Dock>,
@@ -68,7 +66,7 @@ struct Desk {
 impl Serving {
     pub fn new(committee: &Committee) -> Self {
         let desks = committee.members.iter().map(|_| Desk::default()).collect();
-        Self { sending: Mutex::default(), starts: Mutex::default(), desks, papers: Mutex::default() }
+        Self { sending: Mutex::default(), limits: Mutex::default(), desks, papers: Mutex::default() }
     }
 
     pub fn berth(&self, leader: Place, errand: &Errand) -> Option<&Berth> {
@@ -96,11 +94,6 @@ impl Serving {
             .iter()
             .flat_map(|desk| &desk.berths)
             .any(|berth| berth.arrival.try_lock().map_or(true, |it| it.is_some()))
-    }
-
-    /// Whether a leader could repeat an errand, and still have its next one soon.
-    pub fn can_spare(&self, leader: Place) -> bool {
-        lock(&self.desks[leader].allowance).can_spare(Instant::now())
     }
 }
 
@@ -146,7 +139,7 @@ impl Keeper {
         let (key, now_ms) = ((errand.to, seat, sending), current.tip.moment.time_ms);
         // A jigsaw's later ranges belong to its start. Their senders count them.
         if self.senders_range(&errand)?.first == self.seat.range.first {
-            lock(&self.serving.starts).entry(key).or_default().admit(&errand, part as u32, now_ms).then_some(())?;
+            lock(&self.serving.limits).entry(key).or_default().admit(&errand, part as u32, now_ms).then_some(())?;
         }
         if !sending && seat != self.seat.place {
             lock(&self.rivals).hear(leader, errand.previous, self.clock.now());
@@ -162,6 +155,13 @@ impl Keeper {
             true => self.send(errand, (batches, cargo), part, task, carry).await,
             false => self.receive(errand, (batches, cargo), part, task, carry).await,
         }
+    }
+
+    /// Whether this member could repeat an errand of its own, and still have its next one soon.
+    pub(super) fn can_spare_a_pass(&self) -> bool {
+        let now_ms = self.seat.node.replica().current().tip.moment.time_ms;
+        let own = (self.seat.tenure.number, self.seat.place, false);
+        lock(&self.serving.limits).get(&own).is_none_or(|limit| limit.can_spare(now_ms))
     }
 
     /// `None` unless this seat knows all of an errand's batches, and they may travel together. They have the senders' drivers only.
@@ -248,11 +248,8 @@ impl Keeper {
             berth.end_workers();
             let range = self.senders_range(&errand)?;
             let mut jigsaw = arrival.take().and_then(|earlier| earlier.jigsaw?.go_on(&errand, range));
-            if jigsaw.is_none() {
-                lock(&desk.allowance).admits(&errand.batches, Instant::now()).then_some(())?;
-                if range != self.seat.range {
-                    jigsaw = Some(Jigsaw::new(&self.seat, &errand, range)?);
-                }
+            if jigsaw.is_none() && range != self.seat.range {
+                jigsaw = Some(Jigsaw::new(&self.seat, &errand, range)?);
             }
             let papers = self.send_for_papers(batches.clone()).await?;
             let (parts, joined) = (Parts::new(&cargo), self.clock.now());
@@ -291,7 +288,8 @@ impl Keeper {
         let Arrival { batches, cargo, papers, parts, jigsaw, .. } = arrival.as_mut().filter(|it| is_open(it))?;
         lock(&self.rivals).credit(&caller, self.clock.now());
         if parts.is_empty() && jigsaw.as_ref().is_none_or(Jigsaw::is_empty) {
-            lock(&self.serving.desks[leader].allowance).charge(&errand.batches, Instant::now());
+            let now_ms = self.seat.node.replica().current().tip.moment.time_ms;
+            lock(&self.serving.limits).entry((errand.to, leader, false)).or_default().serve(&errand.batches, now_ms);
         }
         parts.add(part, name, shares);
         if !parts.is_whole() {
@@ -416,7 +414,7 @@ impl Keeper {
                 |lane: &Lane| lane.try_lock().is_ok_and(|it| it.iter().any(|it| is_live(&it.errand, it.joined)));
             lock(&self.serving.sending).retain(|_, lane| Arc::strong_count(lane) > 1 || is_taken(lane));
             let receives = |to| current.state.partitions().any(|it| it.receives(to));
-            lock(&self.serving.starts).retain(|key, _| receives(key.0));
+            lock(&self.serving.limits).retain(|key, _| receives(key.0));
             for berth in self.serving.desks.iter().flat_map(|desk| &desk.berths) {
                 if let Ok(mut arrival) = berth.arrival.try_lock()
                     && arrival.as_ref().is_none_or(|it| !is_live(&it.errand, it.joined))
