@@ -1,0 +1,60 @@
+# Filling the links in a repair
+
+## The problem
+
+On links of 50 Mbit/s and 60 ms, a committee of 22 used 17% of them to replace one member: 288 s for 100,000 trips, on real TCP. That makes about 50 minutes for 1.25 million,
+and such a committee loses a member every 55. Three things kept one part under way at a time:
+
+- An errand's parts went one after another.
+- A convoy began with one lane, and took on no errand after 10 s. Its first took 11 to 15, so 21 convoys of 22 had one errand.
+- All links stood idle while a convoy was signed and logged, and the next leader took over.
+
+## The roofline
+
+With t = 7, for each element stored, 8 senders each send one to the kings. Then each of the crew of 15 deals an eighth of one to 14 members. That is 34.25 elements, or 1.56 a member, each way.
+Notes add about 4%, and headers and acknowledgements 6%.
+
+| For a seat of 2.25 GB (1.25 million trips), calculated | Work | Floor |
+| --- | --- | --- |
+| a link, each way | 3.9 GB | 10.3 minutes |
+| one core | about 0.13 s for each of 1,070 parts | 2.3 minutes |
+| the disk | read once, written once, read back | under a minute |
+| one part alone | two bulk steps and five round trips | 2 s, of which the mean link is busy for 0.57 |
+
+So it takes at least four parts at once, and more in practice, since each step waits for the fullest of 15 queues.
+
+## What was changed
+
+1. **A window.** An errand's parts run four at a time, in four lanes. The leader keeps as many under way as arrive in 8 s. It has loads signed every 10 s while the next ones travel,
+   and leads until its 64 loads are done. A member's dock takes new loads beside those that it has signed for.
+2. **The leader is not always a king.** A conductor put itself first in every plan. Its link then had 4.4 MB to send for each part, where the mean is 3.3, which capped the rest at 74% (calculated).
+3. **Seeds go to the members outside the crew.** A dealer gives t members a seed in place of shares, and chose the t seats after its own. So every member received 1.25 times its seat, even one
+   that was kept out of every crew: 39 minutes at 10 Mbit/s. Now all dealers choose the last t of the plan. The bytes are the same, and so is secrecy, since any t may have seeds.
+4. **Papers are asked of one fellow at a time.** A new member asked one more every 150 ms, and on full links an answer takes seconds. This was found by reading, and not measured alone.
+
+In the simulator, with 40,000 trips (27 parts), from the draw until all hold everything. Its links have no headers or loss, and its processors are nearly free. Each is one run of `world --scenario repair` or `uneven-repair`.
+
+| Seconds; MB in all | Before | With 1 and 2 | With 3 too |
+| --- | --- | --- | --- |
+| 22 members | 37.7; 1,974 | | 23.9; 1,976 |
+| 13 members | 35.0; 1,068 | | 22.1; 1,061 |
+| 13, of whom one has 10 Mbit/s | 76.4; 1,360 | **105.4; 2,121** | 22.4; 1,063 |
+
+Runs this short spend a quarter of their time opening the window and draining it.
+
+## Wrong guesses
+
+- **That the window alone could do no harm.** With one slow member it made a repair slower than before, and doubled its bytes: that member missed loads, and all were dealt again for it.
+- **That fellows need only hear that a convoy goes on.** As its last loads were signed they stopped waiting, and one began two parts in vain. A request to sign now counts as leading the next entry.
+- **That parts could be put in place as they come.** Each part of a rescue has another sharing of the batch's key, and members must keep the same one. This was caught before it ran, and has a test.
+
+## Not chosen
+
+| Option | Why not |
+| --- | --- |
+| four lanes from the start, and nothing else | 1.7 times as fast on real TCP, at 30% of the link |
+| sixteen lanes of one part | each lane holds a whole load, or one batch of up to 180 MB, and one large batch would still go a part at a time |
+| convoys of 100 s, with one entry | the links drain at each end, one missed load wastes more, and loads go stale on narrow links |
+| no window, leaving it to the links' queues | at 1 Mbit/s sixteen parts take seven minutes, and a failure wastes them all |
+| recover only the lost seat, on the same polynomials | 9 elements in place of 34. But the one who left and t-1 fellows, with the newcomer, would have t+1 shares of one sharing. Adding a fresh sharing of zero costs 26 more |
+| all 22 in the crew, with 15 kings | 28.5 elements, or 17% less. Every part would wait for the slowest of all, and no member could live on seeds |
