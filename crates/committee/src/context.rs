@@ -11,6 +11,7 @@ use borsh::BorshSerialize;
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
 use crate::exchange::{Objection, Reply, Round, Setting, Slot, Speech};
+use crate::gadget::Stock;
 use crate::note::Purpose;
 use crate::workings::Unproved;
 use crate::{Input, Moment, Place, Task};
@@ -43,6 +44,7 @@ pub struct Context {
     challenges: u64,
     pub(crate) has_keyless_sender: bool,
     pub(crate) coins: Prg,
+    pub(crate) stock: Stock,
     pub(crate) unproved: Option<Unproved>,
 }
 
@@ -57,6 +59,7 @@ impl Context {
             challenges: 0,
             has_keyless_sender: false,
             coins,
+            stock: Stock::default(),
             unproved: None,
         }
     }

@@ -144,6 +144,12 @@ impl Dir {
         self.open_with(name, OpenOptions::new().create(true).truncate(false).mode(0o600))
     }
 
+    /// Makes a private file that has no name, and so ends with its handle.
+    pub fn nameless_file(&self) -> Result<File> {
+        let handle = self.in_place(|| attempt(Call::Open, &self.path, || tempfile::tempfile_in(&self.path)))?;
+        Ok(File { handle, path: self.path.clone() })
+    }
+
     /// A file's bytes, unless it is absent.
     pub fn read(&self, name: impl AsRef<Path>) -> Result<Option<Vec<u8>>> {
         self.file(name)?.map(|file| file.read()).transpose()

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
-use ledgerline_committee::gadget::{Masks, Stock};
+use ledgerline_committee::gadget::{DIGITS, Masks, Stock};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Analysis, Refusal};
 use ledgerline_sharing::{Digest, Shares};
@@ -81,6 +81,16 @@ impl Round {
             Home::Screening(_) => 0,
             Home::Gain(round) => round.masks(),
         }
+    }
+
+    /// About how many masks a chunk with these runs spends, and no fewer unless it has lost what the round before left.
+    pub fn masks_of(&self, runs: &[Run]) -> usize {
+        let Loads { row, run, driver, .. } = self.loads();
+        let (rows, drivers) =
+            (runs.iter().map(|run| run.rows).sum(), runs.chunk_by(|a, b| a.driver == b.driver).count());
+        let parts = [(row, rows), (run, runs.len()), (driver, drivers)];
+        // The last mask of a column may be part empty.
+        parts.map(|(load, count)| (load.masks * (count + DIGITS) as f64) as usize).iter().sum()
     }
 
     /// The hash of its circuits, and of where each sum lies. Builds that differ in those would add unlike sums up, to a wrong answer.

@@ -19,9 +19,9 @@ pub struct Masks {
     left: Stock,
 }
 
-/// Masks that one attempt has made ahead of time, and that are its result. They cannot be copied or stored, so each member
-/// brings them to one later attempt at most, and none after a restart. Two crews always share an honest member, so no two
-/// attempts can both get as far as opening anything under them.
+/// Masks that one attempt has made ahead of time, and that are its result. Each member brings them to one later attempt at
+/// most, and to none after a restart. Two crews always share an honest member, so no two attempts can both get as far as
+/// opening anything under them.
 #[derive(Default)]
 pub struct Stock {
     /// Each has a digit of its masks for each place, lowest first.
@@ -29,9 +29,20 @@ pub struct Stock {
 }
 
 impl Stock {
+    /// What a member's shares of a mask take.
+    pub const BYTES_A_MASK: usize = 3 * DIGITS * size_of::<Fp>();
+
     /// Makes `count` masks.
     pub async fn new(cx: &mut Context, count: usize) -> Result<Self, Halt> {
         Ok(Masks::new(cx, count).await?.left)
+    }
+
+    /// Cuts them into lots of so many masks, to be stored. **Whoever does that must let each be collected only once.**
+    pub fn into_lots(mut self, masks: usize) -> Vec<Shares> {
+        let count = self.len() / masks;
+        let places = self.take(count * masks);
+        let columns = || (0..3).flat_map(|value| places.iter().map(move |place| &place.0[value]));
+        (0..count).map(|lot| Shares::concat(columns().map(|column| &column[lot * masks..][..masks]))).collect()
     }
 
     fn len(&self) -> usize {
@@ -75,6 +86,24 @@ impl Stock {
     }
 }
 
+impl FromIterator<Shares> for Stock {
+    /// Puts [lots](Self::into_lots) together again.
+    fn from_iter<I: IntoIterator<Item = Shares>>(lots: I) -> Self {
+        let batch = |lot: Shares| {
+            let len = lot.len() / 3;
+            OneHot([0, 1, 2].map(|value| lot[value * len..][..len].into())).pieces(DIGITS)
+        };
+        Self { batches: lots.into_iter().map(batch).collect() }
+    }
+}
+
+impl Context {
+    /// Has all [`Masks`] of this attempt draw on a stock before they make any. The attempt's inputs must name it.
+    pub fn bring(&mut self, stock: Stock) {
+        self.stock = stock;
+    }
+}
+
 /// Values that have been hidden under masks and opened.
 pub struct Masked {
     /// Each value plus its mask, modulo p.
@@ -104,6 +133,8 @@ impl Masks {
 
     /// Makes more, all together, if fewer than `count` are left.
     pub async fn top_up(&mut self, cx: &mut Context, count: usize) -> Result<(), Halt> {
+        let drawn = count.saturating_sub(self.len()).min(cx.stock.len());
+        self.left.batches.extend((drawn > 0).then(|| cx.stock.take(drawn)));
         while self.len() < count {
             let (mut made, lacking) = (Stock::default(), count - self.len());
             let slice = lacking.div_ceil(lacking.div_ceil(SLICE));

@@ -12,6 +12,7 @@ use ledgerline_store::{BatchId, Error};
 use super::attic::{Attic, Stowed};
 use super::excuses::Excuses;
 use super::pieces::Pieces;
+use super::rack::Allotment;
 use super::scattered::Scattered;
 use super::slot::Slot;
 use crate::seat::{LOGBOOKS, Seat, Selection, TRIPS, Tenure};
@@ -84,7 +85,7 @@ pub(super) fn firsts(portions: impl Iterator<Item = Portion>) -> Arc<[usize]> {
 }
 
 /// The task of summing one chunk. Its first input is the sharings of the chunk's batches, named together, and then come any
-/// pieces that it closes. Last is what the round before made of the chunk, unless somebody lacks it.
+/// pieces that it closes. Last is what the round before made of the chunk, and lots of masks, unless somebody lacks them.
 #[derive(Clone)]
 pub(super) struct SumChunk {
     pub seat: Arc<Seat>,
@@ -92,6 +93,7 @@ pub(super) struct SumChunk {
     pub cut: Arc<Cut>,
     pub pieces: Pieces,
     pub before: Arc<Slot<Stowed<Summed>>>,
+    pub masks: Allotment,
     pub excuses: Arc<Excuses>,
     pub attic: Arc<Attic>,
 }
@@ -140,7 +142,7 @@ impl Program for SumChunk {
     type Output = Stowed<Summed>;
 
     fn holdings(&self) -> Vec<Input> {
-        let pieces = self.pieces.offers();
+        let pieces = self.pieces.offers().into_iter().chain(self.masks.offers());
         self.held().map(|held| held.0).into_iter().chain(pieces).chain(self.before.offers(self.needed())).collect()
     }
 
@@ -151,7 +153,7 @@ impl Program for SumChunk {
         // Of a piece that was summed again, the result that most hold is taken, so that whoever asked for it can join.
         let widest = if self.pieces.range.is_empty() { quorum } else { offers.len() };
         let without_before = || (quorum..=widest).rev().find_map(|it| one_of_each_and_extra(self.needed(), offers, it));
-        one_of_each(self.needed() + 1, offers, enough).or_else(without_before)
+        one_of_each(self.needed() + 1, offers, enough).or_else(without_before).map(|it| self.masks.choose(it, offers))
     }
 
     fn excuses(&self, left_out: Place) -> bool {
@@ -164,7 +166,8 @@ impl Program for SumChunk {
 
     async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
         let (batches, ids) = self.held().ok_or(Halt::Abstained)?;
-        let inputs = cx.inputs().to_vec();
+        let mut inputs = cx.inputs().to_vec();
+        cx.bring(self.masks.take(&mut inputs).ok_or(Halt::Abstained)?);
         if inputs.first() != Some(&batches) {
             return Err(Halt::Abstained);
         }

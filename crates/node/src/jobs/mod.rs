@@ -21,9 +21,11 @@ mod pieces;
 mod post;
 mod pressure;
 mod pulse;
+mod rack;
 mod scattered;
 mod shelf;
 mod slot;
+mod spill;
 mod stock;
 mod summing;
 mod tree;
@@ -68,7 +70,7 @@ pub(crate) struct Jobs {
     node: Arc<Node>,
     tasks: Arc<Tasks>,
     seating: Arc<Seating>,
-    stocks: Stocks,
+    stocks: Arc<Stocks>,
     /// How many bytes the node may have.
     memory: u64,
     attic: Arc<Attic>,

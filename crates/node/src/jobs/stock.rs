@@ -1,27 +1,41 @@
-//! Preprocessing: [masks](super::shelf) for the home's comparisons, made ahead of time so that a job need not make them while
-//! the researcher waits. Products need none.
+//! Preprocessing: masks that are made ahead of time, so that a job need not make them while the researcher waits. Products need none.
 //!
-//! It is little, so it is made whatever else is running. It is lost at a restart or a handoff, so it can be neither replayed
-//! from an old disk nor found on one. Without it a job is slower, and no less exact.
+//! The [home's](super::shelf) are few, and are made whatever else is running. The [chunks'](super::rack) are made while no job or handoff is.
+//! All are lost at a restart or a handoff, so they can be neither replayed from an old disk nor found on one. Without them a job
+//! is slower, and no less exact.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use ledgerline_client::wire::Stocked;
-use ledgerline_committee::{Committee, Task};
+use ledgerline_committee::{Committee, Task, gadget};
 use ledgerline_engine::masks_a_round;
 use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::Digest;
+use tokio::time::sleep;
 
+use super::rack::{MASKS_A_BAY, Rack};
 use super::shelf::{MakeLot, Shelf};
-use crate::lock;
 use crate::seat::Seat;
-use crate::tasks::{Report, Tasks};
+use crate::tasks::{Report, Running, Tasks};
+use crate::{blocking, lock};
 
 /// One for each round of a usual median.
 const SHELVES: usize = 3;
+/// What the median driver takes. The rack holds that, and twice as much once a job has drawn on it.
+const MASKS_A_LOGBOOK: usize = 3;
+/// Twice this is 403 MB.
+const MOST_BAYS: usize = 64;
+/// With two, one can send while the other proves.
+const BAYS_AT_ONCE: usize = 2;
+/// How long things must have been quiet, so that no bay is begun between jobs that follow each other, or during a bulk load.
+const QUIET: Duration = Duration::from_secs(3);
+/// Shares come first: no masks go on a disk with less room than this.
+const ROOM: u64 = 1 << 30;
 
 /// The stock of each committee that the node sits on.
 #[derive(Default)]
@@ -30,6 +44,7 @@ pub(super) struct Stocks(Mutex<HashMap<Digest, Weak<Stock>>>);
 #[derive(Default)]
 pub(super) struct Stock {
     shelves: [Arc<Shelf>; SHELVES],
+    pub rack: Arc<Rack>,
 }
 
 impl Stocks {
@@ -47,14 +62,27 @@ impl Stocks {
         let stock = self.of(&seat.committee);
         async move {
             seat.node.caught_up().await;
-            loop {
-                let ended = seat.node.replica().until(|current| occasion(current, &seat)).await;
-                let over = seat.node.replica().until(|current| (occasion(current, &seat) != Some(ended)).then_some(()));
-                tokio::select! {
-                    () = over => {}
-                    _ = join_all((0..SHELVES).map(|shelf| stock.fill(shelf, &tasks, &seat, ended))) => {}
-                }
-            }
+            let (stock, tasks, seat) = (&stock, &tasks, &seat);
+            let shelves = |ended| join_all((0..SHELVES).map(move |shelf| stock.fill(shelf, tasks, seat, ended)));
+            let bays =
+                |spell: Spell| join_all((0..2 * spell.bays).map(move |bay| stock.fill_bay(bay, tasks, seat, spell)));
+            tokio::join!(at_each(seat, occasion, shelves), at_each(seat, idle_spell, bays));
+        }
+    }
+}
+
+/// Works at each of some occasions for as long as it lasts.
+async fn at_each<T: Copy + PartialEq, Work: Future>(
+    seat: &Seat,
+    occasion: fn(&Snapshot, &Seat) -> Option<T>,
+    work: impl Fn(T) -> Work,
+) {
+    loop {
+        let now = seat.node.replica().until(|current| occasion(current, seat)).await;
+        let over = seat.node.replica().until(|current| (occasion(current, seat) != Some(now)).then_some(()));
+        tokio::select! {
+            () = over => {}
+            _ = work(now) => {}
         }
     }
 }
@@ -71,6 +99,27 @@ fn occasion(current: &Snapshot, seat: &Seat) -> Option<u64> {
     (is_wanted && is_settled).then(|| state.public().count())
 }
 
+/// A time without jobs, by a name that all members share, and how many bays the median driver takes.
+#[derive(Clone, Copy, PartialEq)]
+struct Spell {
+    name: u64,
+    bays: usize,
+}
+
+/// The present spell. A partition that is too small for one bay has none.
+fn idle_spell(current: &Snapshot, seat: &Seat) -> Option<Spell> {
+    let (name, partition) = (occasion(current, seat)?, current.state.partition(seat.tenure.partition).ok()?);
+    let bays = (partition.extent.logbooks as usize * MASKS_A_LOGBOOK / MASKS_A_BAY).min(MOST_BAYS);
+    let is_idle = partition.incoming().is_none() && current.state.jobs().under_way().next().is_none();
+    (is_idle && bays > 0).then_some(Spell { name, bays })
+}
+
+/// Joins in whenever a member wishes for so many masks.
+fn stand_by(tasks: &Arc<Tasks>, seat: &Seat, work: Digest, masks: usize) -> Running<gadget::Stock> {
+    let (network, committee) = (seat.node.network().id_with_rules(), seat.committee.clone());
+    tasks.stand_by(Arc::new(Task { network, work, committee, senders: None }), seat.place, MakeLot(masks))
+}
+
 impl Stock {
     pub fn shelf(&self, round: u32) -> Option<Arc<Shelf>> {
         self.shelves.get(round as usize).cloned()
@@ -78,14 +127,13 @@ impl Stock {
 
     pub fn level(&self, seat: &Seat) -> Stocked {
         let lots = self.shelves.iter().filter(|shelf| !shelf.is_empty()).count();
-        Stocked { masks: (lots * masks_a_round(&seat.format)) as u64 }
+        Stocked { masks: (lots * masks_a_round(&seat.format) + self.rack.masks()) as u64 }
     }
 
     /// Serves every member's wish for a lot, for ever, and wishes for one too if the shelves before it are full and it is not.
     async fn fill(&self, index: usize, tasks: &Arc<Tasks>, seat: &Seat, occasion: u64) {
-        let (network, committee) = (seat.node.network().id_with_rules(), seat.committee.clone());
-        let task = Task { network, work: Digest::of("lot of masks", &(occasion, index)), committee, senders: None };
-        let mut running = tasks.stand_by(Arc::new(task), seat.place, MakeLot(masks_a_round(&seat.format)));
+        let work = Digest::of("lot of masks", &(occasion, index));
+        let mut running = stand_by(tasks, seat, work, masks_a_round(&seat.format));
         let mut its_turn = join_all(self.shelves[..index].iter().map(|earlier| earlier.stocked())).fuse();
         loop {
             tokio::select! {
@@ -95,6 +143,33 @@ impl Stock {
                 report = running.next() => if let Report::Done { name, output, .. } = report {
                     tracing::info!(lot = %name, "masks are in stock");
                     self.shelves[index].put(name, output);
+                },
+            }
+        }
+    }
+
+    /// The same for a bay. A member whose disk takes none gets no further than the first, and so costs the others little.
+    async fn fill_bay(&self, bay: usize, tasks: &Arc<Tasks>, seat: &Seat, spell: Spell) {
+        let mut running = stand_by(tasks, seat, Digest::of("bay of masks", &(spell.name, bay)), MASKS_A_BAY);
+        let its_turn = async {
+            sleep(QUIET).await;
+            self.rack.full(0..(bay + 1).saturating_sub(BAYS_AT_ONCE)).await;
+        };
+        let mut its_turn = pin!(its_turn.fuse());
+        loop {
+            tokio::select! {
+                () = &mut its_turn => if !self.rack.is_full(bay) && (bay < spell.bays || self.rack.was_lent()) {
+                    running.conduct();
+                },
+                report = running.next() => if let Report::Done { name, output, .. } = report {
+                    let (node, rack) = (seat.node.clone(), self.rack.clone());
+                    let put = move || match node.free_bytes().is_ok_and(|free| free > ROOM) {
+                        true => rack.put(node.folder.data_dir()?, bay, name, output),
+                        false => Ok(()),
+                    };
+                    if let Err(error) = blocking(put).await {
+                        tracing::warn!(%error, "cannot put masks on disk");
+                    }
                 },
             }
         }

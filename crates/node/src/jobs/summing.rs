@@ -22,6 +22,7 @@ use super::collector::Collector;
 use super::cover::{SendSums, Sums};
 use super::pieces::Pieces;
 use super::post::{Post, Rows};
+use super::rack::Loan;
 use super::slot::{Backoff, Slot};
 use super::tree::Tree;
 use super::work::{Duty, Leg, Work, supervise};
@@ -44,6 +45,7 @@ pub(super) struct Summing {
     pace: Pace,
     sums: Sums,
     chunks: Vec<SumChunk>,
+    loan: Option<Loan>,
     /// The last chunk that it has summed.
     front: Arc<watch::Sender<usize>>,
 }
@@ -51,23 +53,36 @@ pub(super) struct Summing {
 impl Summing {
     pub fn new(post: Arc<Post>, rows: &Rows, leg: Arc<Leg>, pace: Pace) -> Self {
         let sums = post.sums(rows, &leg);
+        let needs = Vec::from_iter(rows.cuts.iter().map(|cut| leg.round.masks_of(&cut.runs)));
+        let borrower = (post.work.began_ms, Digest::of("borrower", &(post.work.id, post.partition)));
+        let (loan, masks) = post.work.stocks.of(&post.committee).rack.lend(borrower, &needs);
         let chunk = |(index, (cut, before)): (_, (Arc<Cut>, _))| {
             let pieces = Pieces { sums: sums.clone(), range: cut.portion.pieces(index) };
             let (seat, round, excuses) = (rows.seat.clone(), leg.round.clone(), post.excuses.clone());
-            SumChunk { seat, round, cut, pieces, before, excuses, attic: post.work.attic.clone() }
+            SumChunk {
+                seat,
+                round,
+                cut,
+                pieces,
+                before,
+                masks: masks[index].clone(),
+                excuses,
+                attic: post.work.attic.clone(),
+            }
         };
         let before = post.results_before(rows, leg.number);
         let chunks = rows.cuts.iter().cloned().zip(before.iter().cloned()).enumerate().map(chunk).collect();
-        Self { sums, post, leg, pace, chunks, front: Arc::default() }
+        Self { sums, post, leg, pace, chunks, loan, front: Arc::default() }
     }
 
     /// It never ends. `again` is told when too few members hold the same sums.
-    pub async fn run(self, tree: Tree, order: Order, again: Arc<Notify>) {
+    pub async fn run(mut self, tree: Tree, order: Order, again: Arc<Notify>) {
         let (Post { work, committee, place, partition, .. }, mut tasks) = (&*self.post, JoinSet::new());
         let (work, committee, leg) = (work.clone(), committee.clone(), self.leg.clone());
         let collector = Collector { work, tree: tree.clone(), committee, place: *place, leg, order, pace: self.pace };
         let children = collector.start(tree.children(*partition), &mut tasks);
         let lacking = self.open_chunks(&mut tasks);
+        let loan = self.loan.take();
         let summing = async {
             let asked = Instant::now();
             if self.pace == Pace::Behind && !self.sums.gaps().is_empty() {
@@ -78,6 +93,7 @@ impl Summing {
             tracing::info!(?job, round, chunks, carried = self.sums.carried(), waited_ms, "summing a round");
             let began = Instant::now();
             self.sum_all().await;
+            drop(loan);
             let (partition, took, gaps) = (self.post.partition.0, began.elapsed(), self.sums.gaps().len());
             tracing::info!(?job, round, partition, ?took, gaps, "summed a round");
             tokio::join!(self.send(&tree, &children), self.mend(), self.repeat(&again, &children))

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use super::Jobs;
 use super::attic::Attic;
+use super::stock::Stocks;
 use super::tree::Tree;
 use crate::tasks::Tasks;
 use crate::{Node, blocking, lock};
@@ -25,6 +26,7 @@ pub(super) struct Work {
     pub node: Arc<Node>,
     pub tasks: Arc<Tasks>,
     pub attic: Arc<Attic>,
+    pub stocks: Arc<Stocks>,
     pub format: Arc<Format>,
     pub id: JobId,
     pub request: JobRequest,
@@ -76,6 +78,7 @@ impl Work {
             node,
             tasks,
             attic: jobs.attic.clone(),
+            stocks: jobs.stocks.clone(),
             format,
             id,
             request,

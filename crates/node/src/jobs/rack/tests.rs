@@ -1,0 +1,102 @@
+use std::collections::BTreeSet;
+
+use ledgerline_disk::faults::{self, Call};
+use ledgerline_sharing::{Fp, Prg, Seed, Shares};
+
+use super::*;
+
+const JOB: Borrower = (1, Digest([1; 32]));
+const LATER_JOB: Borrower = (2, Digest([0; 32]));
+
+fn lot(position: usize) -> Shares {
+    Prg::new(&Seed([position as u8; 32])).elements(LOT * Stock::BYTES_A_MASK / size_of::<Fp>()).into()
+}
+
+fn fill(rack: &Rack, folder: &Dir, bay: usize, attempt: u8) -> ledgerline_disk::Result<()> {
+    rack.put(folder, bay, Digest([attempt; 32]), positions(bay..bay + 1).map(lot).collect())
+}
+
+fn stocked(bays: Range<usize>) -> (Arc<Rack>, Dir, tempfile::TempDir) {
+    let (rack, folder) = (Arc::<Rack>::default(), tempfile::tempdir().unwrap());
+    let dir = Dir::open(folder.path()).unwrap();
+    bays.for_each(|bay| fill(&rack, &dir, bay, 0).unwrap());
+    (rack, dir, folder)
+}
+
+fn plan(chunk: &Allotment) -> Vec<Input> {
+    chunk.choose(Vec::new(), &[&chunk.offers()])
+}
+
+#[test]
+fn no_two_chunks_attempts_or_jobs_get_the_same_masks_and_none_are_left_over() {
+    let ((rack, _dir, _folder), mut seen) = (stocked(0..2), BTreeSet::new());
+    for _job in 0..2 {
+        let (_loan, chunks) = rack.lend(JOB, &[3 * LOT, 0, 4 * LOT + 1]);
+        for _attempt in 0..2 {
+            let plans = Vec::from_iter(chunks.iter().map(plan));
+            assert!(plans.iter().map(Vec::len).eq([3, 0, 5]));
+            for (chunk, mut plan) in chunks.iter().zip(plans) {
+                let lots = chunk.take(&mut plan).unwrap().into_lots(LOT);
+                assert!(plan.is_empty() && lots.into_iter().all(|lot| seen.insert(Digest::of("lot", &lot[..]))));
+            }
+        }
+    }
+    assert_eq!(seen, positions(0..2).map(|position| Digest::of("lot", &lot(position)[..])).collect());
+    assert_eq!(rack.masks(), 0);
+}
+
+#[test]
+fn a_plan_that_names_a_lot_again_or_twice_or_another_chunks_gets_nothing() {
+    let (rack, _dir, _folder) = stocked(0..2);
+    let (_loan, chunks) = rack.lend(JOB, &[2 * LOT; 2]);
+    let first = plan(&chunks[0]);
+    assert!(chunks[0].take(&mut first.clone()).is_some() && chunks[0].take(&mut first.clone()).is_none());
+    assert!(chunks[0].take(&mut vec![plan(&chunks[0])[0]; 2]).is_none());
+    assert!(chunks[0].take(&mut plan(&chunks[1])).is_none());
+    assert!(chunks[0].take(&mut chunks[0].offers()).is_none());
+    assert!(chunks[1].take(&mut plan(&chunks[1])).is_some());
+}
+
+#[test]
+fn a_bay_that_one_member_lacks_is_passed_over_and_made_again() {
+    let [(rack, dir, _folder), (other, _, _other_folder)] = [stocked(0..2), stocked(1..2)];
+    let [(_loan, own), (_other_loan, others)] = [&rack, &other].map(|rack| rack.lend(JOB, &[4 * LOT]));
+    let chosen = own[0].choose(Vec::new(), &[&own[0].offers(), &others[0].offers()]);
+    assert_eq!(chosen, plan(&others[0]));
+    assert!(own[0].take(&mut chosen.clone()).is_some() && !rack.is_full(0));
+
+    let stale = plan(&own[0]);
+    fill(&rack, &dir, 0, 1).unwrap();
+    assert!(rack.is_full(0) && own[0].take(&mut stale.clone()).is_none());
+}
+
+#[test]
+fn the_earliest_job_has_it_and_one_that_needs_far_more_leaves_it_alone() {
+    let (rack, _dir, _folder) = stocked(0..1);
+    let (none, huge) = rack.lend((0, JOB.1), &[MASKS_A_BAY; 5]);
+    assert!(none.is_none() && huge[0].offers().is_empty() && huge[0].take(&mut Vec::new()).is_some());
+    let [(_later_loan, later), (loan, earlier)] = [LATER_JOB, JOB].map(|job| rack.lend(job, &[LOT]));
+    assert_eq!([plan(&earlier[0]).len(), plan(&later[0]).len()], [1, 0]);
+    drop(loan);
+    assert_eq!([plan(&earlier[0]).len(), plan(&later[0]).len(), rack.masks()], [0, 1, MASKS_A_BAY]);
+}
+
+#[test]
+fn the_disk_can_lose_masks_but_can_neither_change_them_nor_bring_old_ones_back() {
+    let (rack, dir, folder) = stocked(0..1);
+    assert_eq!(dir.list().unwrap(), []);
+    let (_loan, chunks) = rack.lend(JOB, &[LOT]);
+    let take = || chunks[0].take(&mut plan(&chunks[0]));
+    let failing = faults::fail(folder.path(), Call::Read);
+    assert!(take().is_none());
+    drop(failing);
+
+    let old = rack.file.get().unwrap().read().unwrap();
+    assert!(take().is_some());
+    fill(&rack, &dir, 0, 1).unwrap();
+    rack.file.get().unwrap().write_at(0, &old).unwrap();
+    assert!(take().is_none());
+
+    let _failing = faults::fail(folder.path(), Call::Write);
+    assert!(fill(&rack, &dir, 0, 2).is_err() && rack.masks() == 0);
+}
