@@ -56,3 +56,40 @@ fn a_median_is_the_same_with_stock_after_a_restart_and_with_a_liar_who_is_named(
     let named = Vec::from_iter(network.run(&["verdicts"]).ok().iter().map(|verdict| verdict["node"].clone()));
     assert_eq!(named, [network.nodes()[2]["id"].clone()]);
 }
+
+#[test]
+fn chunks_draw_on_masks_from_disk_which_are_made_again_after_a_job_and_after_a_restart() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --version-gap 0");
+    let file = network.dir().join("trips.csv");
+    network.run(&["synth", "--rows", "1400", "--out", file.to_str().unwrap()]).ok();
+    // A driver for each trip makes enough logbooks for one bay.
+    let text = std::fs::read_to_string(&file).unwrap();
+    let mut lines = Vec::from_iter(text.lines().map(|line| Vec::from_iter(line.split(',').map(str::to_owned))));
+    let [driver, pay, duration] =
+        ["driver_id", "base_pay_cents", "duration_s"].map(|name| lines[0].iter().position(|it| it == name).unwrap());
+    lines.iter_mut().enumerate().skip(1).for_each(|(at, line)| line[driver] = format!("driver-{at}"));
+    std::fs::write(&file, String::from_iter(lines.iter().map(|line| line.join(",") + "\n"))).unwrap();
+    network.run(&["load", file.to_str().unwrap(), "--timeout", "180s"]).ok();
+
+    let number = |text: &str| text.parse::<u64>().unwrap();
+    let count = lines[1..].iter().filter(|line| number(&line[pay]) > number(&line[duration])).count();
+    let ask = || {
+        let sql = "SELECT count(*) FROM trips WHERE base_pay_cents > duration_s";
+        assert_eq!(network.run(&["query", sql, "--timeout", "180s"]).ok().pop().unwrap()["rows"], json!([[count]]));
+    };
+    let stock = || network.status()["partitions"][0]["stock"]["masks"].as_u64().unwrap_or(0);
+    let draws = || std::fs::read_to_string(network.log(1)).unwrap().matches("a chunk draws on the stock").count();
+    for restarts in [false, false, true] {
+        if restarts {
+            network.kill(&[1]);
+            network.restart();
+            ask();
+        }
+        let before = draws();
+        eventually("a chunk has drawn on the stock", || {
+            eventually("a bay is full", || stock() >= 4096);
+            ask();
+            draws() > before
+        });
+    }
+}

@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use ledgerline_client::rounds::Order;
 use ledgerline_engine::CHUNKS_OF_A_JOB;
 use ledgerline_ledger::Snapshot;
-use ledgerline_sharing::Shares;
+use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
