@@ -35,3 +35,20 @@ for 22 seats and 19 trips a logbook, each with nothing else changed:
 
 Months go by stretches of twelve from the first, and not by years, so any twelve in a row are free. Beside another key than the city, years would multiply its lanes:
 month by platform would have gone from 400 products to 750 (calculated), so it keeps the old way. A quotient that is needed anyway is compared by its own digits.
+
+## Clamped quotients, and short drivers
+
+We first meant to rank whole quotients always, with no second try and one circuit for every driver, and guessed that this would cost a quarter more. We had counted masks
+by the digit. But a driver's sums have 18 to 25 digits, so that each took a whole mask, and it cost two thirds more.
+
+| The median driver, for each logbook | Gates | Masks | kB a trip |
+| --- | --- | --- | --- |
+| long division, on bits | 859 | 7 | 36.6 |
+| one estimate, in radix 4 | 360 | 4.5 | 17.5 |
+| clamped, with its own circuit for drivers of up to 1,024 rows | 225 | 2.5 | 10.5 |
+
+A longer driver's dividend is too wide to be multiplied as it is, so it is opened and moved first: 4.5 masks, and about 25 gates more. Such drivers have chunks of their own.
+Net pay by trip went from 583 kB to 239 and then 174, and the median take rate from 563 to 212 and 171. The mean take rate went from 405 to 143.
+
+A quantile outside the span makes the whole job begin again, and one small cell can force that. It then costs about 28 kB, which is still less than it did. We did not work out the lower
+digits lazily instead, since every later round would open the quotient again. The span starts at 0 where it can, because the median of a tip rate is often just that.

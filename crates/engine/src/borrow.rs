@@ -10,7 +10,6 @@ use crate::circuit::Circuit;
 use crate::wire::{Part, Wire};
 
 /// What is known of a place for nothing. It depends on the mask, so no output may depend on it. It is not zero on padding.
-#[cfg_attr(not(test), expect(dead_code))]
 pub(crate) struct Rough {
     /// The digits from this place up, plus the borrow into it.
     pub above: Wire,
@@ -19,7 +18,6 @@ pub(crate) struct Rough {
 }
 
 impl Circuit {
-    #[cfg_attr(not(test), expect(dead_code))]
     pub fn rough(&mut self, number: &Binary, place: u32) -> Rough {
         let pack = self.pack(number);
         let [above, generate, propagate] =

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ledgerline_sharing::{Digest, Shares};
 
 use crate::Portion;
+use crate::gather::SHORT;
 
 /// Consecutive rows of one logbook. A logbook, and a driver, may have any number of runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +93,12 @@ impl Chunk {
         // A closing chunk has no rows, so its driver takes the place of the last piece's last.
         let first = self.first - usize::from(subtotals.is_some());
         Self { portion, first, subtotals: subtotals.unwrap_or_default(), ..self }
+    }
+
+    /// Whether it has only whole drivers who are [short](SHORT).
+    pub(crate) fn is_short(&self) -> bool {
+        let mut drivers = self.runs.chunk_by(|a, b| a.driver == b.driver);
+        self.portion == Portion::Whole && drivers.all(|own| own.iter().map(|run| run.rows).sum::<usize>() <= SHORT)
     }
 
     pub(crate) fn rows(&self) -> usize {

@@ -11,6 +11,7 @@ use ledgerline_query::{Expr, Filter, Format, Grouping};
 use ledgerline_sharing::{Field, Fp};
 
 use crate::binary::Binary;
+use crate::clamp::Clamped;
 use crate::wire::{Part, Source, Wire};
 
 /// The layers between two openings of packs. An opening takes a proof and many steps, so each waits for the last layer of its
@@ -77,6 +78,10 @@ pub(crate) struct Circuit {
     #[borsh(skip)]
     pub comparisons: Memo<Expr, usize>,
     #[borsh(skip)]
+    pub clamped: Memo<Expr, Clamped>,
+    /// Whether its rows are all cells of [short drivers](crate::gather::SHORT).
+    pub is_short: bool,
+    #[borsh(skip)]
     packed: HashMap<(Wire, u32), usize>,
     #[borsh(skip)]
     known: HashMap<Vec<(Wire, Wire)>, usize>,
@@ -93,6 +98,8 @@ impl Circuit {
             cell_sets,
             is_too_wide: false,
             has_rows: None,
+            clamped: Memo::default(),
+            is_short: false,
             comparisons: Memo::default(),
             filters,
             numbers,

@@ -56,7 +56,7 @@ impl Circuit {
 
     /// Whether some digits spell at least a constant. This and the next halve the digits, so that they are shallow, and all
     /// constants share most of their gates.
-    fn reach(&mut self, number: &Binary, places: Range<u32>, constant: i128) -> Wire {
+    pub fn reach(&mut self, number: &Binary, places: Range<u32>, constant: i128) -> Wire {
         let [(low, below), (high, above)] = halves(&places, constant);
         match constant {
             ..=0 => Wire::present(),

@@ -8,6 +8,7 @@ use ledgerline_committee::gadget::DIGITS;
 use crate::ChunkLimit;
 use crate::circuit::Circuit;
 use crate::pass::Pass;
+use crate::prepare::Preparation;
 use crate::rollup::Rollup;
 use crate::tally::{Axis, Tallies, Tally};
 
@@ -108,6 +109,14 @@ impl Circuit {
     }
 }
 
+impl Preparation {
+    /// Most of the drivers in a partition that has many are short, but a chunk must have room for any.
+    fn of_circuit(&self) -> Load {
+        let any = self.circuit.load();
+        self.for_short.as_ref().map_or(any, |(circuit, _)| Load { held: any.held, ..circuit.load() })
+    }
+}
+
 impl Tallies {
     pub fn loads(&self) -> Loads {
         let worked_out = |tally: &Tally| tally.wires().into_iter().filter(|wire| !wire.is_a_column()).count();
@@ -168,7 +177,7 @@ impl Pass {
         }
         if prepares {
             let columns = preparation.circuit.columns(preparation.columns.iter()).len() + preparation.columns.len();
-            loads.row = loads.row + preparation.circuit.load() + held(columns);
+            loads.row = loads.row + preparation.of_circuit() + held(columns);
         }
         match &preparation.rollup {
             Some(rollup) if prepares => rollup.loads(loads),

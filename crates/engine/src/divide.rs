@@ -10,6 +10,7 @@ use ledgerline_sharing::{Field, Fp};
 
 use crate::binary::{Binary, two_to, width};
 use crate::circuit::{Circuit, Number};
+use crate::gather::SHORT;
 use crate::normal::{Normal, four_to, reciprocal};
 use crate::wire::{Wire, element};
 
@@ -64,15 +65,20 @@ fn within(magnitude: i128) -> Bounds {
 }
 
 impl Circuit {
+    /// Bounds that may be narrower for short drivers. So no layout of columns or sums may depend on them.
+    pub fn tight_bounds(&self, of: &Expr) -> Bounds {
+        if self.is_short { of.bounds(SHORT as u64) } else { self.bounds(of) }
+    }
+
     /// An expression with its constant factor taken out.
     pub fn multiple(&mut self, of: &Expr) -> Multiple {
-        Multiple::new(&self.number(of).value, self.bounds(of), of.factor().max(1).into())
+        Multiple::new(&self.number(of).value, self.tight_bounds(of), of.factor().max(1).into())
     }
 
     /// `left / right`, rounded towards zero, where NULL counts as zero. It is NULL for a divisor of zero.
     pub fn quotient(&mut self, left: &Expr, right: &Expr) -> Number {
         let [mut above, mut below] = [left, right].map(|side| self.multiple(side));
-        let result = self.bounds(&left.clone().with(Op::Divide, right.clone()));
+        let result = self.tight_bounds(&left.clone().with(Op::Divide, right.clone()));
         if below.bounds.low < 0 {
             let sign = Wire::present().plus(-Fp::new(2), &self.is_negative(&below.of, below.bounds));
             [above.of, below.of] = [&above.of, &below.of].map(|side| self.times(&sign, side));

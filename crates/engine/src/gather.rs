@@ -15,6 +15,9 @@ use crate::Run;
 /// How many chunks one job works towards at once. Some compute while the others wait for the network.
 pub const CHUNKS_OF_A_JOB: usize = 3;
 
+/// A driver with no more rows than this is *short*. Their sums are narrower, so they have chunks of their own, and a cheaper circuit.
+pub(crate) const SHORT: usize = 1024;
+
 /// How large a chunk may be, so that an attempt fits in some tens of megabytes, or about a hundred with masks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChunkLimit {
@@ -87,7 +90,7 @@ impl ChunkLimit {
         parts.into_iter().map(|part| (Portion::Whole, part)).collect()
     }
 
-    /// Puts each driver's runs side by side. Drivers go by their first run, which keeps reads close together.
+    /// Puts each driver's runs side by side. Short drivers come last, and either kind goes by first run, which keeps reads close together.
     fn gather(&self, runs: &[Run]) -> Vec<Gathered> {
         let (mut places, mut drivers) = (HashMap::new(), Vec::<Vec<_>>::new());
         for (at, run) in runs.iter().enumerate() {
@@ -95,6 +98,9 @@ impl ChunkLimit {
             drivers.resize(drivers.len().max(place + 1), Vec::new());
             drivers[place].push((at, 0..run.rows));
         }
+        let is_short = |own: &[(usize, Range<usize>)]| own.iter().map(|(_, rows)| rows.len()).sum::<usize>() <= SHORT;
+        drivers.sort_by_cached_key(|own| is_short(own));
+        let mut was_short = false;
         let (most, mut used) = ([self.rows, self.runs, self.drivers.unwrap_or(usize::MAX)], [0; 3]);
         let (mut chunks, mut long) = (Vec::<Gathered>::new(), Vec::new());
         for own in drivers {
@@ -104,7 +110,8 @@ impl ChunkLimit {
                 long.extend(self.pieces(&own));
                 continue;
             }
-            match chunks.last_mut().filter(|_| (0..3).all(|i| used[i] + size[i] <= most[i])) {
+            let is_alike = std::mem::replace(&mut was_short, is_short(&own)) == was_short;
+            match chunks.last_mut().filter(|_| is_alike && (0..3).all(|i| used[i] + size[i] <= most[i])) {
                 Some((_, last)) => last.extend(own),
                 None => {
                     used = [0; 3];

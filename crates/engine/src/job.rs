@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_query::budget::{FOR_CIRCUITS, metered};
-use ledgerline_query::{Analysis, Class, Filter, Format, Outputs, Plan, Refusal, Regression, Scores};
+use ledgerline_query::{
+    Analysis, Class, Expr, Filter, Format, Measure, Op, Outputs, Plan, Refusal, Regression, Scores,
+};
 use ledgerline_sharing::{Digest, Fp, Shares};
 
 use crate::circuit::Subject;
@@ -15,7 +17,7 @@ use crate::reading::Reading;
 use crate::regression::{RegressionRound, first_sums};
 use crate::round::{Home, Round};
 use crate::screening::Screening;
-use crate::table::{Leading, Query, TableRound};
+use crate::table::{Cells, Leading, Query, TableRound};
 use crate::{ChunkLimit, Cost};
 
 /// The most rows that a version may have. Any one column can be summed over so many without wrapping.
@@ -69,12 +71,14 @@ pub struct Progress {
     pub(crate) cells: Vec<Option<Vec<i128>>>,
     /// If the question is audited, whether each atom has enough drivers.
     pub(crate) fat: Vec<bool>,
+    /// If the job has begun again, the same two from its [clamped](crate::clamp) round. That is not counted in `round`.
+    pub(crate) abandoned: Option<(Cells, Vec<bool>)>,
 }
 
 impl Progress {
     /// How many rounds are done.
     pub fn rounds_done(&self) -> u32 {
-        self.round
+        self.round.saturating_add(self.abandoned.is_some().into())
     }
 }
 
@@ -105,6 +109,8 @@ pub struct Job {
     pub(crate) query: Option<Arc<Query>>,
     /// If this is the plan's sums test, how many drivers each cell must have gained.
     gain: Option<usize>,
+    /// If its quotients are [clamped](crate::clamp), the job that takes over where a quantile is out of their reach.
+    whole: Option<Arc<Job>>,
     limit: Arc<OnceLock<ChunkLimit>>,
     pub(crate) terms: Terms,
 }
@@ -112,26 +118,43 @@ pub struct Job {
 impl Job {
     /// The plan must have been made for the format's schema.
     pub fn new(format: Arc<Format>, plan: Plan, terms: Terms) -> Result<Self, Refusal> {
-        metered(FOR_CIRCUITS, || Self::checked(format, plan, terms, None))
+        let whole = metered(FOR_CIRCUITS, || Self::checked(format.clone(), plan.into(), terms, None, false))?;
+        let is_a_ratio =
+            |it: &Measure| matches!(it, Measure::Quantile(it) if matches!(it.of, Expr::Binary(Op::Divide, _)));
+        if !whole.query.as_ref().is_some_and(|query| query.table.measures.iter().any(is_a_ratio)) {
+            return Ok(whole);
+        }
+        let products = |job: &Self| job.query.as_ref().map(|query| query.reading.preparation.circuit.load().products);
+        Ok(match metered(FOR_CIRCUITS / 4, || Self::checked(format, whole.plan.clone(), terms, None, true)) {
+            Ok(clamped) if products(&clamped) < products(&whole) => Self { whole: Some(whole.into()), ..clamped },
+            _ => whole,
+        })
     }
 
     /// The sums test of a standard question about sums: whether its cells have gained the trips of so many drivers.
     pub fn sums_test(format: Arc<Format>, plan: Plan, terms: Terms, drivers: usize) -> Result<Self, Refusal> {
         matches!(plan.class(), Class::Sums(_)).then_some(()).ok_or(Refusal::ForeignOutputs)?;
-        metered(FOR_CIRCUITS, || Self::checked(format, plan, terms, Some(drivers)))
+        metered(FOR_CIRCUITS, || Self::checked(format, plan.into(), terms, Some(drivers), false))
     }
 
-    fn checked(format: Arc<Format>, plan: Plan, terms: Terms, gain: Option<usize>) -> Result<Self, Refusal> {
+    fn checked(
+        format: Arc<Format>,
+        plan: Arc<Plan>,
+        terms: Terms,
+        gain: Option<usize>,
+        clamps: bool,
+    ) -> Result<Self, Refusal> {
         too_large("rows to read", terms.rows as usize, MAX_ROWS as usize)?;
         too_large("drivers to tell apart in a cell", terms.min_drivers.max(gain.unwrap_or(0)), MAX_SUMS.isqrt())?;
         let query =
             if let (Analysis::Table(table), None) = (plan.analysis(), gain) { Some(table.clone()) } else { None }.map(
                 |table| {
-                    let reading = Reading::new(Subject { format: format.clone(), cells: None }, &table, terms.rows);
+                    let reading =
+                        Reading::new(Subject { format: format.clone(), cells: None }, &table, terms.rows, clamps);
                     Arc::new(Query { table, reading, terms })
                 },
             );
-        let job = Self { format, plan: plan.into(), query, gain, limit: Arc::default(), terms };
+        let job = Self { format, plan, query, gain, whole: None, limit: Arc::default(), terms };
         let first = job.round(&Progress::default()).expect("every job has a first round");
         first.check()?;
         if let Home::Screening(screening) = &first.home {
@@ -147,6 +170,7 @@ impl Job {
 
     /// Refuses it if a member could not keep what it makes of a partition with so many rows and logbooks.
     pub fn fits(&self, rows: u64, logbooks: u64) -> Result<(), Refusal> {
+        self.whole.iter().try_for_each(|whole| whole.fits(rows, logbooks))?;
         let (size, limit) = ([rows as usize, logbooks as usize], self.limit());
         let kept =
             self.rounds(Leading::Scattered).map(|round| round.pass.kept(!round.resumes(), limit, size[0], size[1]));
@@ -161,6 +185,12 @@ impl Job {
 
     /// Works out the round that follows some progress.
     pub fn round(&self, progress: &Progress) -> Result<Round, ForeignProgress> {
+        if progress.abandoned.is_some() {
+            let mut round =
+                self.whole.as_ref().ok_or(ForeignProgress)?.round(&Progress { abandoned: None, ..progress.clone() })?;
+            round.progress.clone_from(progress);
+            return Ok(round);
+        }
         let (pass, home) = match (&self.query, self.plan.analysis()) {
             _ if let Some(drivers) = self.gain => {
                 (*progress == Progress::default()).then_some(()).ok_or(ForeignProgress)?;
@@ -221,6 +251,10 @@ impl Job {
     pub fn earlier(&self, later: Progress, rounds: u32) -> Option<Progress> {
         match rounds {
             0 => Some(Progress::default()),
+            _ if let abandoned @ Some(_) = later.abandoned.clone() => Some(Progress {
+                abandoned,
+                ..self.whole.as_ref()?.earlier(Progress { abandoned: None, ..later }, rounds - 1)?
+            }),
             _ if rounds < later.round && rounds == self.screenings() => {
                 Some(Progress { round: rounds, cells: Vec::new(), ..later })
             }

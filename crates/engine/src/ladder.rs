@@ -1,20 +1,26 @@
 //! The digits by which a quantile is found. An indexed column has them stored. Any other number gets them under a
 //! mask: it leads with its order of magnitude, so that the rounds depend on the answer's size and not on the bounds'.
 
+use std::ops::Range;
+
 use ledgerline_query::{Expr, Tier};
 
 use crate::circuit::Circuit;
+use crate::clamp::{Clamped, DIGITS, SPAN};
 use crate::select::wires;
 use crate::wire::Wire;
 
 /// Numbers from zero that have no more digits than this lead with the highest two, and those with one more with that.
 const EVEN: usize = 6;
+const ALL: Range<i128> = i128::MIN..i128::MAX;
 
 /// One-hot digits of a number's distance from `least`. It is laid out as an [`Index`](ledgerline_query::Index) is.
 pub(crate) struct Ladder {
     pub least: i128,
     pub lead: Vec<Wire>,
     pub tiers: Vec<(Tier, Vec<Vec<Wire>>)>,
+    /// The values that it tells apart. If the number is [clamped](crate::clamp), the one at either end of those stands for all beyond.
+    pub exact: Range<i128>,
 }
 
 impl Ladder {
@@ -38,7 +44,7 @@ impl Ladder {
         let lead = digit(&self.lead);
         let tiers =
             self.tiers.into_iter().map(|(tier, digits)| (tier, digits.iter().map(&mut digit).collect())).collect();
-        Self { least: self.least, lead, tiers }
+        Self { lead, tiers, ..self }
     }
 }
 
@@ -52,7 +58,16 @@ impl Circuit {
                 least: (*attribute.range().start()).into(),
                 lead: wires(&index.lead),
                 tiers: tiers.collect(),
+                exact: ALL,
             };
+        }
+        if let Some(Clamped { least, number, under, inside, .. }) = self.clamped.get(of).cloned() {
+            let digits = Vec::from_iter((0..DIGITS).map(|place| self.one_hot(&number, place).to_vec()));
+            let mut ladder = Ladder { least: 0, lead: Vec::new(), tiers: Vec::new(), exact: least..least + SPAN };
+            ladder.push(vec![under.clone(); least as usize], &[]);
+            self.climb(&mut ladder, &digits, std::slice::from_ref(&inside));
+            ladder.push(vec![(under + &inside).not()], &[]);
+            return ladder;
         }
         let (value, bounds) = (self.number(of).value, self.bounds(of));
         let number = self.binary(&value, bounds);
@@ -60,11 +75,18 @@ impl Circuit {
         let top = digits.last_mut().expect("every number has a digit");
         let negative = number.is_signed.then(|| top.remove(0));
         top.truncate(1 + top.iter().rposition(|value| *value != Wire::ZERO).unwrap_or(0));
-        let zero_from = self.all_from(&Vec::from_iter(digits.iter().skip(EVEN).map(|digit| digit[0].clone())));
 
-        let mut ladder = Ladder { least: -number.lift, lead: Vec::new(), tiers: Vec::new() };
+        let mut ladder = Ladder { least: -number.lift, lead: Vec::new(), tiers: Vec::new(), exact: ALL };
         // Negative answers are rare, so they are one bucket, and take the most rounds.
         ladder.push(Vec::from_iter(negative), &digits[..digits.len() - 1]);
+        self.climb(&mut ladder, &digits, &[]);
+        ladder
+    }
+
+    /// Adds the tiers of the numbers that some digits spell, lowest first, on the rows that meet some conditions.
+    fn climb(&mut self, ladder: &mut Ladder, digits: &[Vec<Wire>], conditions: &[Wire]) {
+        let zeros = digits.iter().skip(EVEN).map(|digit| &digit[0]).chain(conditions);
+        let zero_from = self.all_from(&Vec::from_iter(zeros.cloned()));
         let even = EVEN.min(digits.len());
         let (lower, leading) = digits[..even].split_at(even.saturating_sub(2));
         let mut buckets = vec![zero_from[0].clone()];
@@ -72,7 +94,7 @@ impl Circuit {
             buckets = buckets.iter().flat_map(|bucket| self.divided_among(bucket, digit)).collect();
         }
         ladder.push(buckets, lower);
-        for (place, pair) in (EVEN..).zip(zero_from.windows(2)) {
+        for (place, pair) in (EVEN..digits.len()).zip(zero_from.windows(2)) {
             let (values, lower) = (&digits[place][1..], &digits[..place]);
             if place == EVEN || values.len() < 2 {
                 ladder.push(values.iter().map(|value| self.times(&pair[1], value)).collect(), lower);
@@ -81,7 +103,6 @@ impl Circuit {
                 ladder.push(vec![pair[1].clone() - &pair[0]], &[lower, &[first]].concat());
             }
         }
-        ladder
     }
 
     /// Some rows, sorted by a digit.

@@ -14,6 +14,7 @@ mod borrow;
 mod calendar;
 mod chunk;
 mod circuit;
+mod clamp;
 mod compare;
 mod cost;
 mod descent;

@@ -24,17 +24,34 @@ pub(crate) struct Preparation {
     pub columns: Vec<Wire>,
     /// How many of the columns, from the first, later rounds read.
     pub lasting: usize,
+    /// A cheaper circuit for a chunk of short drivers, and its wires for the same columns.
+    pub for_short: Option<(Circuit, Vec<Wire>)>,
+    /// What each export has given.
+    #[borsh(skip)]
+    exported: Vec<Wire>,
 }
 
 impl Preparation {
     pub fn new(trips: Subject, subquery: Option<&Subquery>) -> Self {
         let rollup = subquery.map(|subquery| Rollup::of(trips.clone(), subquery));
         let circuit = Circuit::new(rollup.as_ref().map_or(trips, |rollup| rollup.subject.clone()));
-        Self { rollup, circuit, columns: Vec::new(), lasting: 0 }
+        Self { rollup, circuit, columns: Vec::new(), lasting: 0, for_short: None, exported: Vec::new() }
+    }
+
+    /// Takes the circuit of one that was made in the same way for short drivers, if that is cheaper and has come to the same columns.
+    pub fn offer(&mut self, short: Self) {
+        let is_cheaper = short.circuit.load().products < self.circuit.load().products && !short.circuit.is_too_wide;
+        self.for_short = (is_cheaper && short.exported == self.exported).then_some((short.circuit, short.columns));
     }
 
     /// One of its circuit's wires, as the tallies can read it.
     pub fn export(&mut self, wire: &Wire) -> Wire {
+        let column = self.column_of(wire);
+        self.exported.push(column.clone());
+        column
+    }
+
+    fn column_of(&mut self, wire: &Wire) -> Wire {
         let is_stored = self.rollup.is_none() && wire.terms().all(|(source, _)| matches!(source, Source::Stored(_)));
         if is_stored || wire.as_constant().is_some() {
             return wire.clone();
@@ -54,8 +71,12 @@ impl Preparation {
             None => None,
         };
         let rows = rolled.as_ref().unwrap_or(trips).into();
-        let values = Values::new(cx, &self.circuit, rows, &mut Masks::from_stock(cx, None)).await?;
-        let columns = self.columns.iter().map(|wire| Arc::new(values.wire(wire).into_owned().into())).collect();
+        let (circuit, columns) = match &self.for_short {
+            Some((circuit, columns)) if trips.is_short() => (circuit, columns),
+            _ => (&self.circuit, &self.columns),
+        };
+        let values = Values::new(cx, circuit, rows, &mut Masks::from_stock(cx, None)).await?;
+        let columns = columns.iter().map(|wire| Arc::new(values.wire(wire).into_owned().into())).collect();
         Ok((rolled, columns))
     }
 }

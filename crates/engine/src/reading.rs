@@ -17,6 +17,9 @@ const LOW_PLACE: u32 = 28;
 /// What a place of a sum of products may add up to, so that the home can carry into it.
 const PLACE_LIMIT: i128 = 1 << 61;
 
+/// A circuit with more gates than this is not made again for short drivers, which could spend the budget for planning.
+const WORTH_TWO: usize = 2048;
+
 /// What is summed, in pieces.
 pub(crate) struct Places {
     /// Lowest first.
@@ -57,13 +60,34 @@ pub(crate) fn fits(bounds: Bounds) -> bool {
 }
 
 impl Reading {
-    pub fn new(trips: Subject, table: &Table, rows: u64) -> Self {
-        let mut preparation = Preparation::new(trips, table.subquery.as_ref());
+    /// `clamps` says whether the quotients that it ranks are [clamped](crate::clamp).
+    pub fn new(trips: Subject, table: &Table, rows: u64, clamps: bool) -> Self {
+        let read = |is_short| {
+            let mut preparation = Preparation::new(trips.clone(), table.subquery.as_ref());
+            preparation.circuit.is_short = is_short;
+            Self::by(preparation, table, rows, clamps)
+        };
+        let mut reading = read(false);
+        if table.subquery.is_some()
+            && let Some(own) = Arc::get_mut(&mut reading.preparation)
+            && own.circuit.gates.len() <= WORTH_TWO
+            && let Some(short) = Arc::into_inner(read(true).preparation)
+        {
+            own.offer(short);
+        }
+        reading
+    }
+
+    fn by(mut preparation: Preparation, table: &Table, rows: u64, clamps: bool) -> Self {
         let it = &mut preparation;
         // Conditions are cheaper on quotients that have been worked out anyway.
         for measure in &table.measures {
-            if let Measure::Quantile(Quantile { of, .. }) | Measure::Sum(of @ Expr::Binary(..)) = measure {
-                it.circuit.number(of);
+            match measure {
+                Measure::Quantile(Quantile { of, .. }) if clamps && it.circuit.clamp(of).is_some() => {}
+                Measure::Quantile(Quantile { of, .. }) | Measure::Sum(of @ Expr::Binary(..)) => {
+                    _ = it.circuit.number(of)
+                }
+                _ => {}
             }
         }
         let chosen = it.circuit.filter(&table.filter);

@@ -200,7 +200,7 @@ impl RegressionRound {
         let fat = progress.fat.clone();
         if progress.cells.is_empty() && regression.scores(&sums).is_some() {
             let cells = vec![Some(sums.into_iter().map(u128::cast_signed).collect())];
-            let progress = Progress { round: progress.round + 1, cells, fat };
+            let progress = Progress { round: progress.round + 1, cells, fat, abandoned: None };
             return Ok(Conclusion::Next { progress, kept: Shares::default() });
         } else if regression.audit.is_some() {
             return Ok(Conclusion::Done(Outputs::AuditedSums { fat, sums: Some(sums) }));

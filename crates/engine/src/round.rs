@@ -212,7 +212,7 @@ impl Round {
         if total.len() != self.sums() {
             return Err(Halt::Abstained);
         }
-        match (&self.home, self.job.plan().analysis()) {
+        let mut conclusion = match (&self.home, self.job.plan().analysis()) {
             (Home::Table(round), _) if kept.len() == round.kept() => round.conclude(cx, total, kept, masks).await,
             (Home::Regression(round), Analysis::Regression(regression)) => {
                 round.conclude(cx, (regression, &self.progress), total, masks).await
@@ -220,7 +220,11 @@ impl Round {
             (Home::Screening(round), _) => round.conclude(cx, total).await,
             (Home::Gain(round), _) => round.conclude(cx, total, masks).await.map(Conclusion::Done),
             _ => Err(Halt::Abstained),
+        }?;
+        if let (Conclusion::Next { progress, .. }, Some(_)) = (&mut conclusion, &self.progress.abandoned) {
+            progress.abandoned.clone_from(&self.progress.abandoned);
         }
+        Ok(conclusion)
     }
 
     /// What [`conclude`](Self::conclude) would keep, given the progress that it is known to lead to. It takes no step, so a
@@ -238,7 +242,8 @@ impl Round {
     /// serves to rebuild it.
     fn earlier(&self) -> impl Iterator<Item = Round> {
         let cells = if self.resumes() { &self.progress.cells[..] } else { &[] };
-        let progress = |round| Progress { round, cells: cells.to_vec(), fat: self.progress.fat.clone() };
+        let progress =
+            |round| Progress { round, cells: cells.to_vec(), fat: self.progress.fat.clone(), abandoned: None };
         (1..self.progress.round).map(move |round| self.job.round(&progress(round)).expect("this round came after it"))
     }
 

@@ -40,7 +40,12 @@ impl Screening {
     /// Progress that it could make. Fat atoms with no pattern cost the next round most.
     pub fn plausible_progress(&self) -> Progress {
         let is_fat = |atom: u64| (atom * atom).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 63 == 0;
-        Progress { round: 1, cells: Vec::new(), fat: (0..self.audit.grid.atoms().len() as u64).map(is_fat).collect() }
+        Progress {
+            round: 1,
+            cells: Vec::new(),
+            fat: (0..self.audit.grid.atoms().len() as u64).map(is_fat).collect(),
+            abandoned: None,
+        }
     }
 
     /// Opens which atoms are fat and, if that matters, whether there is any trip in one that fails. Not in which, nor how many.
@@ -50,7 +55,7 @@ impl Screening {
         let failing = self.audit.grid.atoms().zip(&passing).filter(|(_, passes)| !**passes).flat_map(|(own, _)| own);
         let strays = Shares::from_iter(failing.filter_map(|&at| Some(total[self.counts.as_ref()?[at].start])));
         Ok(if passing.contains(&true) && are_all_zero(cx, &strays).await? {
-            Conclusion::Next { progress: Progress { round: 1, cells: Vec::new(), fat }, kept: Shares::default() }
+            Conclusion::Next { progress: Progress { round: 1, fat, ..Progress::default() }, kept: Shares::default() }
         } else {
             Conclusion::Done(Outputs::AuditedSums { fat, sums: None })
         })

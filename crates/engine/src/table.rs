@@ -22,7 +22,7 @@ use crate::tally::Tallies;
 use crate::wire::Wire;
 use crate::{Conclusion, ForeignProgress, Progress, Terms};
 
-type Cells = Vec<Option<Vec<i128>>>;
+pub(crate) type Cells = Vec<Option<Vec<i128>>>;
 
 /// A query, as the engine runs it.
 pub(crate) struct Query {
@@ -83,7 +83,17 @@ impl Query {
                 cells[cell].as_mut()?[measure] = descent.floor_after(floor, round)?;
             }
         }
-        Some(Progress { round, cells, fat: later.fat.clone() })
+        Some(Progress { round, cells, fat: later.fat.clone(), abandoned: None })
+    }
+
+    /// Whether any quantile lies where its ladder does not tell values apart.
+    fn has_missed(&self, cells: &Cells) -> bool {
+        self.reading.measures.iter().enumerate().any(|(measure, read)| match read {
+            Read::Quantile(_, ladder) => {
+                published(&self.table, cells, measure).any(|(_, floor)| !ladder.exact.contains(&floor))
+            }
+            _ => false,
+        })
     }
 
     /// Whether a later round has a digit to find. `None` if the progress cannot be this table's.
@@ -241,7 +251,7 @@ impl TableRound {
             let floor = search.floors[if from_top { search.floors.len() - 1 - at } else { at }];
             cells[search.cell].iter_mut().for_each(|measures| measures[search.measure] = floor);
         }
-        Progress { round: self.progress.round + 1, cells, fat: Vec::new() }
+        Progress { round: self.progress.round + 1, cells, ..Progress::default() }
     }
 
     pub async fn conclude(
@@ -265,7 +275,11 @@ impl TableRound {
             kept[slot(search)] = search.still_spare(total, spare, digit);
             cells[search.cell].iter_mut().for_each(|measures| measures[search.measure] = search.floors[digit]);
         }
-        let progress = Progress { round: self.progress.round + 1, cells, fat };
+        if self.query.has_missed(&cells) {
+            let progress = Progress { abandoned: Some((cells, fat)), ..Progress::default() };
+            return Ok(Conclusion::Next { progress, kept: Shares::default() });
+        }
+        let progress = Progress { round: self.progress.round + 1, cells, fat, abandoned: None };
         Ok(match self.query.goes_on(&progress) {
             Some(true) => Conclusion::Next { progress, kept },
             _ if self.query.table.audit.is_some() => {

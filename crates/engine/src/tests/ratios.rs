@@ -3,6 +3,8 @@
 use ledgerline_query::MAX_DRIVER_ROWS;
 
 use super::*;
+use crate::clamp::{Clamped, SPAN};
+use crate::gather::SHORT;
 
 fn times(of: Expr, factor: i128) -> Expr {
     Expr::integer(factor).with(Op::Multiply, of)
@@ -122,6 +124,65 @@ fn a_quotient_is_compared_without_dividing_and_is_on_neither_side_where_it_is_nu
                 );
             }
             assert_eq!(evaluate(&circuit, &sides.each_ref(), &[0, 0, 0]), [0, 0]);
+        }
+    }
+}
+
+#[test]
+fn a_clamped_quotient_is_exact_in_its_span_and_any_other_stays_on_its_side() {
+    let mut coins = Prg::new(&Seed([8; 32]));
+    let net = ([18, 5], [[-42 * 1_048_575, 3000 * 131_071], [1, 131_070]]);
+    let take = ([1000, 1], [[-131_071, 131_071], [0, 131_071]]);
+    let others = [
+        ([3600, 1], [[0, 393_213], [1, 65_535]]),
+        ([1, 1], [[0, 20_000], [0, 2]]),
+        ([1, 977], [[-5, 1 << 36], [1, 1 << 20]]),
+    ];
+    for (factors @ [a, b], ranges) in [net, take].into_iter().chain(others) {
+        for (most, is_short) in [(1, false), (SHORT as u64, true), (MAX_DRIVER_ROWS, false)] {
+            let mut circuit = circuit();
+            circuit.subject.cells = Some((Grouping::default().into(), if is_short { MAX_DRIVER_ROWS } else { most }));
+            circuit.is_short = is_short;
+            let [left, right] = [0, 1].map(|side| times(Expr::Total(side, ranges[side]), factors[side]));
+            let of = left.with(Op::Divide, right);
+            let Clamped { least, number, under, inside, .. } = circuit.clamp(&of).unwrap();
+            let value = circuit.shifted(&number, 0);
+            let edges = [1, 1500, least + SPAN];
+            let floors = edges.map(|edge| {
+                circuit.filter(&Filter::Among(of.clone(), Ranges::between(0, Ranges::position(edge)), true))
+            });
+            // A long driver's quotient by what can be zero is too wide for anything but a whole division.
+            let may_divide = most == MAX_DRIVER_ROWS && ranges[1][0] == 0;
+            assert!(!circuit.is_too_wide && (may_divide || !circuit.is_at_hand(&of)), "{factors:?} for {most} rows");
+            assert!((factors, is_short) != (net.0, true) || circuit.masks(2) == 5);
+            let wires = Vec::from_iter([&value, &inside, &under].into_iter().chain(&floors));
+            for _ in 0..500 {
+                let rows = [most.into(), 1, draw(&mut coins, [1, most.into()])][coins.below(3) as usize];
+                let [above, below] = ranges.map(|range| range.map(|end| end * rows));
+                let y = [draw(&mut coins, below), below[0] + i128::from(coins.below((below[1] - below[0]) as u64))]
+                    [coins.below(2) as usize];
+                let wanted = [
+                    0,
+                    1,
+                    -1,
+                    1500,
+                    SPAN,
+                    SPAN + 1,
+                    SPAN - i128::from(coins.below(999)),
+                    1 << 62,
+                    -1 << 62,
+                    draw(&mut coins, above),
+                ];
+                let x = (wanted[coins.below(10) as usize] * b * y / a + i128::from(coins.below(3)) - 1)
+                    .clamp(above[0], above[1]);
+                let (quotient, found) = ((a * x).checked_div(b * y), evaluate(&circuit, &wires, &[1, x, y]));
+                let distance = quotient.unwrap_or(0) - least;
+                let sides = [(0..SPAN).contains(&distance), distance < 0].into_iter();
+                let expected = sides.chain(edges.map(|edge| quotient.is_some_and(|it| it < edge))).map(i128::from);
+                assert_eq!(found[1..], Vec::from_iter(expected), "{a} * {x} // ({b} * {y})");
+                assert!(found[1] == 0 || found[0] == distance, "{a} * {x} // ({b} * {y})");
+            }
+            assert!(evaluate(&circuit, &wires, &[0, 0, 0]).iter().all(|&it| it == 0));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use chrono::Datelike;
 use ledgerline_engine::Cost;
 use ledgerline_lab::rehearsal::Rehearsal;
-use ledgerline_query::{Question, Trip};
+use ledgerline_query::{Answer, MAX_DRIVER_ROWS, Question, Trip};
 use serde_json::json;
 
 use crate::general::grouped;
@@ -100,4 +100,59 @@ fn a_filter_by_city_and_service_takes_no_product_a_trip_and_is_withheld_where_it
     assert!(expected.iter().any(|row| row[3].is_null()) && expected.iter().any(|row| row[3].is_number()));
     assert_eq!(json!(rows(&pool, sql).rows), json!(expected));
     assert_eq!(cost(&pool, sql).products_per_row, 0);
+}
+
+const NET: &str = "SELECT city, median(net), sum(if(net < 1500, 1, 0)) FROM (SELECT driver_id, city, \
+    18 * sum(1000 * (base_pay_cents + tip_cents + bonus_cents) - 42 * distance_m) // (5 * sum(duration_s + wait_s)) AS net \
+    FROM trips GROUP BY ALL) GROUP BY city";
+
+/// An hour's trip that leaves so many cents after its costs.
+fn netting(cents: i32, city: &str) -> Trip {
+    Trip { wait_s: 0, distance_m: 100_000, ..oracle::paying((cents + 4200) as u32, city) }
+}
+
+fn drivers_netting(oslo: [i32; 3]) -> Rehearsal {
+    let trips =
+        [netting(1499, "lima"), netting(1500, "lima")].into_iter().chain(oslo.map(|cents| netting(cents, "oslo")));
+    pool(&oracle::schema(), &(0..).zip(trips).collect(), 1)
+}
+
+#[test]
+fn a_median_ratio_out_of_the_usual_span_is_exact_and_what_is_opened_follows_from_the_answer() {
+    for median in [-4000, 0, 1, 2047, 16_384, 16_385, 100_000] {
+        let (floor, job) = (if median < 1500 { -4200 } else { 1500 }, Question::Sql(NET.into()));
+        let others = [[median; 2], [floor, if median < 1500 { 1499 } else { 120_000 }]];
+        let [near, far] =
+            others.map(|[low, high]| drivers_netting([low, median, high])).map(|it| it.run(&it.job(&job).unwrap()));
+        assert_eq!((&near.progress, &near.answer), (&far.progress, &far.answer));
+        assert!(near.progress.iter().zip(1..).all(|(progress, rounds)| progress.rounds_done() == rounds));
+        let Ok(Answer::Rows(answer)) = near.answer else { panic!("it is not answered") };
+        assert_eq!(json!(answer.rows), json!([["lima", 1499, 1], ["oslo", median, if median < 1500 { 3 } else { 0 }]]));
+    }
+}
+
+/// Sums that are too wide for a short driver's circuit would spoil those of the drivers beside them too.
+#[test]
+fn drivers_at_the_most_rows_of_either_kind_and_with_the_largest_trips_are_ranked_exactly() {
+    let mut pool = drivers_netting([900, 1700, 2500]);
+    (pool.chunk_rows, pool.forgetting) = (usize::MAX, usize::MAX);
+    let most = Trip {
+        tip_cents: 131_071,
+        bonus_cents: 131_071,
+        distance_m: 0,
+        duration_s: 65_535,
+        wait_s: 65_535,
+        ..oracle::paying(131_071, "")
+    };
+    for (city, trips) in [("pune", 1024), ("accra", 5120), ("nowhere", MAX_DRIVER_ROWS as usize)] {
+        pool.contribute(city, &vec![Trip { city: city.into(), ..most.clone() }; trips]).unwrap();
+    }
+    let expected = json!([
+        ["accra", 10_800, 0],
+        ["lima", 1499, 1],
+        ["nowhere", 10_800, 0],
+        ["oslo", 1700, 1],
+        ["pune", 10_800, 0]
+    ]);
+    assert_eq!(json!(rows(&pool, NET).rows), expected);
 }
