@@ -46,8 +46,8 @@ struct Sums([__m512i; 7]);
 impl Split {
     #[inline]
     #[target_feature(enable = "avx512f")]
-    fn of(elements: [Fp; LANES]) -> Self {
-        let whole = bytemuck::cast(elements.map(Fp::value));
+    fn of(elements: &[Fp; LANES]) -> Self {
+        let whole = bytemuck::pod_read_unaligned(bytemuck::cast_slice(elements));
         Self { whole, top: _mm512_srli_epi64::<52>(whole) }
     }
 }
@@ -88,7 +88,9 @@ impl Sums {
             let sum = _mm512_add_epi64(sum, term);
             _mm512_mask_add_epi64(sum, _mm512_cmplt_epu64_mask(sum, term), sum, halves)
         });
-        bytemuck::cast::<_, [u64; LANES]>(sum).map(Fp::new)
+        let (words, mut lanes) = (bytemuck::cast::<_, [u64; LANES]>(sum), [Fp::ZERO; LANES]);
+        lanes.iter_mut().zip(&words).for_each(|(lane, &word)| *lane = Fp::new(word));
+        lanes
     }
 }
 
@@ -100,9 +102,10 @@ fn dots<const N: usize>(one: &[Fp], others: [&[Fp]; N]) -> [Fp; N] {
     for (block, one) in whole.chunks(MOST_TERMS / LANES).enumerate() {
         let others = others.map(|other| &other[block * MOST_TERMS..].as_chunks::<LANES>().0[..one.len()]);
         let mut sums = [Sums([_mm512_setzero_si512(); 7]); N];
-        for (k, &a) in one.iter().enumerate() {
-            for (sums, other) in sums.iter_mut().zip(others) {
-                sums.add(Split::of(a), Split::of(other[k]));
+        for k in 0..one.len() {
+            // With an iterator over the others, the sums do not stay in registers.
+            for other in 0..N {
+                sums[other].add(Split::of(&one[k]), Split::of(&others[other][k]));
             }
         }
         for (total, sums) in totals.iter_mut().zip(sums) {
@@ -118,7 +121,7 @@ fn combine(weights: &[Vec<Fp>], vectors: &[&[Fp]], sink: &mut impl FnMut(usize, 
     const ABREAST: usize = 2;
     const STRETCH: usize = 4;
     assert!(vectors.len() <= MOST_TERMS / LANES);
-    let split = |row: &Vec<Fp>| Vec::from_iter(row.iter().map(|&weight| Split::of([weight; LANES])));
+    let split = |row: &Vec<Fp>| Vec::from_iter(row.iter().map(|&weight| Split::of(&[weight; LANES])));
     let weights = Vec::from_iter(weights.iter().map(split));
     let vectors: Vec<&[[[[Fp; LANES]; ABREAST]; STRETCH]]> =
         vectors.iter().map(|vector| vector.as_chunks().0.as_chunks().0.as_chunks().0).collect();
@@ -128,7 +131,7 @@ fn combine(weights: &[Vec<Fp>], vectors: &[&[Fp]], sink: &mut impl FnMut(usize, 
             for (part, totals) in totals.iter_mut().enumerate() {
                 let mut sums = [Sums([_mm512_setzero_si512(); 7]); ABREAST];
                 for (&weight, vector) in weights.iter().zip(&vectors) {
-                    for (sums, elements) in sums.iter_mut().zip(vector[block][part]) {
+                    for (sums, elements) in sums.iter_mut().zip(&vector[block][part]) {
                         sums.add(weight, Split::of(elements));
                     }
                 }
