@@ -2,9 +2,11 @@
 
 use std::fmt;
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock, OnceLock};
 
+use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use ed25519_dalek::{Sha512, Signer, VerifyingKey};
 use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
@@ -63,10 +65,21 @@ impl PublicKey {
         message.len() > size_of::<Digest>() && self.signed_bytes(message, signature)
     }
 
+    /// The rule is ed25519-dalek's strict one. AWS-LC checks the same equation in half the time, and they can differ only on
+    /// points that no honest signer makes.
     fn signed_bytes(&self, message: &[u8], signature: &Signature) -> bool {
-        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
+        let strict = ed25519_dalek::Signature::from_bytes(&signature.0);
+        let is_usual = is_usual_point(&self.0) && is_usual_point(strict.r_bytes());
+        (is_usual && UnparsedPublicKey::new(&ED25519, self.0).verify(message, &signature.0).is_ok())
+            || VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(message, &strict).is_ok())
     }
+}
+
+/// False of every encoding of a point of small order, and of every one that is not canonical: its y is then within 19 of 2^255, or is ±1.
+/// Those all share their middle bytes with one of the eight such points.
+fn is_usual_point(encoded: &[u8; 32]) -> bool {
+    static SMALL: LazyLock<[[u8; 32]; 8]> = LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
+    SMALL.iter().all(|small| small[1..31] != encoded[1..31])
 }
 
 impl fmt::Display for PublicKey {
@@ -113,7 +126,14 @@ pub struct EpochKey(pub [u8; 32]);
 #[derive(Clone)]
 pub struct EpochSecret {
     key: <Kem as hpke::Kem>::PrivateKey,
-    unwrapped: Arc<Unwrapped>,
+    derived: Arc<Derived>,
+}
+
+/// What is worked out from an epoch secret only once, and wiped with its last copy.
+#[derive(Default)]
+struct Derived {
+    signer: OnceLock<(ExpandedSecretKey, VerifyingKey)>,
+    unwrapped: Unwrapped,
 }
 
 /// An Ed25519 signature by an [`EpochSecret`], which shows that the signer has not come by its seat since that was erased.
@@ -153,7 +173,7 @@ impl EpochKey {
 impl EpochSecret {
     /// Derives a key from a seed, which must itself be erased with the epoch.
     pub fn new(seed: &Seed) -> Self {
-        Self { key: Kem::derive_keypair(&seed.0).0, unwrapped: Arc::default() }
+        Self { key: Kem::derive_keypair(&seed.0).0, derived: Arc::default() }
     }
 
     /// The public half.
@@ -169,13 +189,16 @@ impl EpochSecret {
 
     /// The same, for a digest that covers the key as a point of Ed25519's curve.
     pub(crate) fn sign_as(&self, digest: impl FnOnce(PublicKey) -> Digest) -> (PublicKey, Signature) {
-        let (scalar, mut bytes) = (self.scalar(), Zeroizing::new([0; 64]));
-        bytes[..32].copy_from_slice(&scalar.0);
-        bytes[32..].copy_from_slice(&scalar.derive(&"nonces of an epoch key").0);
-        let secret = ExpandedSecretKey::from_bytes(&bytes);
-        let key = VerifyingKey::from(&secret);
+        let (secret, key) = self.derived.signer.get_or_init(|| {
+            let (scalar, mut bytes) = (self.scalar(), Zeroizing::new([0; 64]));
+            bytes[..32].copy_from_slice(&scalar.0);
+            bytes[32..].copy_from_slice(&scalar.derive(&"nonces of an epoch key").0);
+            let secret = ExpandedSecretKey::from_bytes(&bytes);
+            let key = VerifyingKey::from(&secret);
+            (secret, key)
+        });
         let public = PublicKey(key.to_bytes());
-        (public, Signature(raw_sign::<Sha512>(&secret, &digest(public).0, &key).to_bytes()))
+        (public, Signature(raw_sign::<Sha512>(secret, &digest(public).0, key).to_bytes()))
     }
 
     /// Decrypts what was encrypted to this key in `context`.
@@ -192,12 +215,49 @@ impl EpochSecret {
     }
 
     pub(crate) fn unwrapped(&self) -> &Unwrapped {
-        &self.unwrapped
+        &self.derived.unwrapped
     }
 
     fn scalar(&self) -> Seed {
         let mut scalar = Seed([0; 32]);
         self.key.write_exact(&mut scalar.0);
         scalar
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::{EdwardsPoint, Scalar};
+    use ed25519_dalek::Verifier;
+
+    use super::*;
+
+    /// Each sign bit, with y as it is and, if that fits, with y + 2^255 - 19.
+    fn encodings(point: EdwardsPoint) -> impl Iterator<Item = [u8; 32]> {
+        let (canonical, mut wrapped) = (point.compress().0, [0xff; 32]);
+        wrapped[0] = canonical[0].wrapping_sub(19);
+        let all = [canonical].into_iter().chain((canonical[1..31] == [0; 30]).then_some(wrapped));
+        all.flat_map(|it| [0, 0x80].map(|sign| std::array::from_fn(|at| if at == 31 { it[at] ^ sign } else { it[at] })))
+    }
+
+    /// Replicas of the log would part over any other.
+    #[test]
+    fn a_signature_counts_only_by_the_strict_rule_whatever_points_it_has() {
+        let points = || {
+            let both =
+                [Scalar::ZERO, Scalar::from(7u8)].into_iter().flat_map(|it| EIGHT_TORSION.map(|small| (it, small)));
+            both.flat_map(|(log, small)| encodings(EdwardsPoint::mul_base(&log) + small).map(move |it| (log, it)))
+        };
+        let (digest, mut strict, mut lax) = (Digest([5; 32]), 0, 0);
+        for ((secret, key), (nonce, point)) in points().flat_map(|key| points().map(move |point| (key, point))) {
+            let response = nonce + secret * Scalar::hash_from_bytes::<Sha512>(&[point, key, digest.0].concat());
+            let signature = ed25519_dalek::Signature::from_components(point, response.to_bytes());
+            let verifier = VerifyingKey::from_bytes(&key).unwrap();
+            let counts = verifier.verify_strict(&digest.0, &signature).is_ok();
+            assert_eq!(PublicKey(key).signed(&digest, &Signature(signature.to_bytes())), counts);
+            strict += usize::from(counts);
+            lax += usize::from(verifier.verify(&digest.0, &signature).is_ok());
+        }
+        assert!(0 < strict && strict < lax, "{strict} of {lax}");
     }
 }
