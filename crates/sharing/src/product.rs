@@ -7,6 +7,9 @@ use crate::sumcheck::Claimed;
 use crate::vector::{self, CACHED, ExtVec, spread};
 use crate::{Ext, Field, Fp, Outline, Prg};
 
+/// From so many rows on average, each run is worth a loop of its own.
+const LONG_RUN: usize = 128;
+
 /// Which rows are summed together. This is public.
 #[derive(Clone, Copy, Debug)]
 pub enum Runs<'a> {
@@ -136,6 +139,12 @@ impl<'a> Product<'a> {
                 for (pair, (i, j)) in self.pairs().enumerate() {
                     vector::add_products(&mut outputs[pair * runs..][..runs], left[i], right[j]);
                 }
+                continue;
+            } else if let Runs::Ragged(lengths) | Runs::Weighted(lengths, _) = self.runs
+                && self.rows() < LONG_RUN * runs
+            {
+                let pairs = Vec::from_iter(self.pairs().map(|(i, j)| (left[i], right[j])));
+                vector::add_dots_by_run(&mut outputs, &pairs, lengths);
                 continue;
             }
             for (run, rows) in self.ranges().enumerate() {

@@ -3,9 +3,11 @@
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 mod kernels;
+mod runs;
 
 pub use kernels::{add, dot, dots, subtract};
 pub(crate) use kernels::{add_products, combine_into, multiply, multiply_ext, square};
+pub(crate) use runs::add_dots_by_run;
 
 use crate::{Ext, Field, Fp, Prg};
 
@@ -122,13 +124,10 @@ impl ExtVec {
 
     /// Puts the inner product of two vectors within each run of rows onto the end.
     pub(crate) fn append_dots_by_run(&mut self, a: &Self, b: &[Fp], lengths: &[usize]) {
-        let mut start = 0;
-        for &rows in lengths {
-            let dot = a.dot_from(start, &b[start..][..rows]);
-            self.re.push(dot.re);
-            self.im.push(dot.im);
-            start += rows;
-        }
+        let mut dots = vec![Fp::ZERO; 2 * lengths.len()];
+        add_dots_by_run(&mut dots, &[(&a.re, b), (&a.im, b)], lengths);
+        self.re.extend_from_slice(&dots[..lengths.len()]);
+        self.im.extend_from_slice(&dots[lengths.len()..]);
     }
 
     /// Makes room for `more` elements.
