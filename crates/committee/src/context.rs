@@ -33,6 +33,9 @@ pub enum Halt {
     Spoilt,
 }
 
+/// On a home link, a step's hop takes about so many times as long as its notes do.
+const HOP: usize = 8;
+
 /// One member's seat in one attempt.
 pub struct Context {
     setting: Arc<Setting>,
@@ -42,6 +45,7 @@ pub struct Context {
     /// Whether the crew has signed everything in the view that its speakers could have told two ways.
     endorsed: bool,
     challenges: u64,
+    is_hurried: bool,
     pub(crate) has_keyless_sender: bool,
     pub(crate) coins: Prg,
     pub(crate) stock: Stock,
@@ -57,6 +61,7 @@ impl Context {
             step: 0,
             endorsed: false,
             challenges: 0,
+            is_hurried: false,
             has_keyless_sender: false,
             coins,
             stock: Stock::default(),
@@ -93,6 +98,16 @@ impl Context {
     pub(crate) fn challenge_seed(&mut self) -> Seed {
         self.challenges += 1;
         self.oracle(&("program", self.view, self.challenges))
+    }
+
+    /// Says that no other attempt fills the links while this one waits, so that it should spend bytes to save steps.
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
+    /// Whether `len` elements should go by a way with more steps, which saves bytes from `least` on.
+    pub(crate) fn is_worth_steps(&self, len: usize, least: usize) -> bool {
+        len >= least * if self.is_hurried { HOP } else { 1 }
     }
 
     /// Opens a vector to the committee. Every product so far is proved first.

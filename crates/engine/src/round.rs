@@ -208,6 +208,7 @@ impl Round {
         kept: &Shares,
         stock: Option<Stock>,
     ) -> Result<Conclusion, Halt> {
+        cx.hurry();
         let masks = &mut Masks::from_stock(cx, stock);
         if total.len() != self.sums() {
             return Err(Halt::Abstained);

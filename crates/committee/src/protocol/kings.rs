@@ -22,8 +22,8 @@ use crate::note::Purpose;
 use crate::workings::Reshared;
 use crate::{Context, Place};
 
-/// From this many elements, kings save more than their second step costs.
-pub const WORTH_KINGS: usize = 1 << 12;
+/// From this many products, kings save more bytes than their second step costs. That is about the same from 7 seats to 31.
+pub const WORTH_KINGS: usize = 384;
 
 impl Context {
     /// The first step: the senders pack their points for the crew. A sender passes its own.

@@ -17,7 +17,7 @@ impl Context {
     ///
     /// They can be used at once. They are proved before the next opening, or else before the attempt gives its result.
     pub async fn multiply(&mut self, products: &[Product<'_>]) -> Result<Vec<Shares>, Halt> {
-        match is_for_kings(products) {
+        match self.is_for_kings(products) {
             true => self.multiply_through_kings(products).await,
             false => self.multiply_by_dealing(products).await,
         }
@@ -40,7 +40,7 @@ impl Context {
     /// it may tell only of randomness that a failed attempt never uses. The program sees it after the proof.
     pub async fn open_harmless(&mut self, product: Product<'_>) -> Result<Vec<Fp>, Halt> {
         let products = [product];
-        if !is_for_kings(&products) {
+        if !self.is_for_kings(&products) {
             let made = self.multiply_by_dealing(&products).await?;
             return self.open(&made[0]).await;
         }
@@ -147,15 +147,15 @@ impl Context {
         Ok(dealings)
     }
 
+    fn is_for_kings(&self, products: &[Product]) -> bool {
+        let bulk: usize = products.iter().map(|product| product.outline().bulk()).sum();
+        self.is_worth_steps(outputs(products), WORTH_KINGS) && bulk <= MOST_WEIGHTS
+    }
+
     /// What takes the crew's points on a polynomial of degree 2t to its secret.
     pub(super) fn crew_weights(&self) -> Vec<Fp> {
         lagrange(&Vec::from_iter(self.crew().into_iter().map(Point::seat)), Point::SECRET)
     }
-}
-
-fn is_for_kings(products: &[Product]) -> bool {
-    let bulk: usize = products.iter().map(|product| product.outline().bulk()).sum();
-    outputs(products) >= WORTH_KINGS && bulk <= MOST_WEIGHTS
 }
 
 fn outputs(products: &[Product]) -> usize {

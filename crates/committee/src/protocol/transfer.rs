@@ -9,12 +9,15 @@ use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::vector::Fingerprint;
 use ledgerline_sharing::{Ext, Field, Fp, Shares, decode};
 
-use super::{Judgement, WORTH_KINGS, accounts};
+use super::{Judgement, accounts};
 use crate::exchange::Round;
 use crate::fold::{Fold, MOST_WEIGHTS, Recipe};
 use crate::note::Purpose;
 use crate::workings::Batch;
 use crate::{Context, Halt, Place, Plan, Task};
+
+/// From this many elements, kings save a sender's link more time than their two further steps take.
+const WORTH_KINGS: usize = 1 << 12;
 
 /// Gives the committee fresh shares of the `len` elements that the senders hold. A sender passes its own shares.
 pub async fn transfer(cx: &mut Context, len: usize, held: Option<&[Fp]>) -> Result<Shares, Halt> {
