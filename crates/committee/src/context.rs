@@ -8,9 +8,10 @@ use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
 use borsh::BorshSerialize;
-use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
+use ledgerline_sharing::{Digest, Factor, Field, Fp, Prg, Product, Seed, Shares};
 
 use crate::exchange::{Objection, Reply, Round, Setting, Slot, Speech};
+use crate::fold::MOST_WEIGHTS;
 use crate::gadget::Stock;
 use crate::note::Purpose;
 use crate::workings::Unproved;
@@ -33,6 +34,8 @@ pub enum Halt {
     Spoilt,
 }
 
+/// From this many values, it takes fewer bytes to have the crew state them and prove that than to send all shares to all.
+const WORTH_STATING: usize = 1 << 10;
 /// On a home link, a step's hop takes about so many times as long as its notes do.
 const HOP: usize = 8;
 
@@ -111,8 +114,14 @@ impl Context {
     }
 
     /// Opens a vector to the committee. Every product so far is proved first.
+    ///
+    /// A long one is multiplied by one, and the crew state the products. In a committee of 22 that takes a ninth of the bytes.
     pub async fn open(&mut self, shares: &[Fp]) -> Result<Vec<Fp>, Halt> {
         self.settle().await?;
+        if self.is_worth_steps(shares.len(), WORTH_STATING) && shares.len() <= MOST_WEIGHTS {
+            let one = Factor::ByRun(&[Fp::ONE], &[shares.len()]);
+            return self.open_products(&[Product::sum_each([(shares, one)])]).await;
+        }
         self.reveal(Purpose::Values, shares.to_vec()).await
     }
 

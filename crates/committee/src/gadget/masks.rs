@@ -1,6 +1,6 @@
 //! Random field elements whose digits in radix 4 are shared.
 
-use ledgerline_sharing::{Digest, Factor, Field, Fp, Product, Shares};
+use ledgerline_sharing::{Digest, Field, Fp, Product, Shares};
 
 use super::{OneHot, random_digits};
 use crate::{Context, Halt};
@@ -9,8 +9,6 @@ use crate::{Context, Halt};
 pub const DIGITS: usize = 32;
 /// So many masks' digits are made between two proofs, which bounds the memory that they wait in.
 const SLICE: usize = 1 << 12;
-/// From this many values the crew state them. That takes a proof's steps, and in a committee of 22 a ninth of the bytes.
-const WORTH_STATING: usize = 1 << 10;
 
 /// Uniform field elements with their digits shared. Use consumes them, and they serve only the attempt that made
 /// them or took them from [`Stock`]. Making many at once saves steps.
@@ -165,13 +163,7 @@ impl Masks {
         }
         self.top_up(cx, values.len()).await?;
         let digits = self.left.take(values.len());
-        let hidden = spell(&digits) + values;
-        let sums = if values.len() < WORTH_STATING {
-            cx.open(&hidden).await?
-        } else {
-            cx.settle().await?;
-            cx.open_products(&[Product::sum_each([(&hidden[..], Factor::ByRun(&[Fp::ONE], &[values.len()]))])]).await?
-        };
+        let sums = cx.open(&(spell(&digits) + values)).await?;
         Ok(Masked { sums: sums.into_iter().map(Fp::value).collect(), digits })
     }
 }
