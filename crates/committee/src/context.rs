@@ -10,10 +10,11 @@ use std::task::Poll;
 use borsh::BorshSerialize;
 use ledgerline_sharing::{Digest, Factor, Field, Fp, Prg, Product, Seed, Shares};
 
-use crate::exchange::{Objection, Reply, Round, Setting, Slot, Speech};
+use crate::exchange::{Objection, Reply, Request, Round, Setting, Slot, Speech};
 use crate::fold::MOST_WEIGHTS;
 use crate::gadget::Stock;
 use crate::note::Purpose;
+use crate::protocol::Sharing;
 use crate::workings::Unproved;
 use crate::{Input, Moment, Place, Task};
 
@@ -53,6 +54,7 @@ pub struct Context {
     pub(crate) coins: Prg,
     pub(crate) stock: Stock,
     pub(crate) unproved: Option<Unproved>,
+    pub(crate) sharing: Sharing,
 }
 
 impl Context {
@@ -69,6 +71,7 @@ impl Context {
             coins,
             stock: Stock::default(),
             unproved: None,
+            sharing: Sharing::default(),
         }
     }
 
@@ -89,7 +92,7 @@ impl Context {
 
     /// The inputs that the conductor chose.
     pub fn inputs(&self) -> &[Input] {
-        &self.setting.plan.inputs
+        self.setting.plan.sharings()
     }
 
     /// Public randomness that depends on the plan and on everything dealt so far. Whoever spoke last can try many
@@ -131,6 +134,10 @@ impl Context {
         self.endorse().await
     }
 
+    pub(crate) fn is_crew_only(&self) -> bool {
+        self.setting.plan.is_crew_only()
+    }
+
     pub(crate) fn attempt(&self) -> Digest {
         self.setting.id
     }
@@ -139,9 +146,18 @@ impl Context {
         self.view
     }
 
-    /// The name of the result, if the program ends here.
-    pub(crate) fn name(&self) -> Digest {
+    /// The name of the result that this member has [awaited](Self::await_result).
+    pub fn awaited_name(&self) -> Digest {
         self.setting.plan.name_result(self.view)
+    }
+
+    /// Ends the program, and returns the view after which its result is named.
+    pub(crate) async fn conclude(&mut self) -> Result<Digest, Halt> {
+        if self.is_crew_only() && !matches!(self.sharing, Sharing::Done) {
+            return Err(Halt::Abstained);
+        }
+        self.settle().await?;
+        Ok(self.view)
     }
 
     pub(crate) fn crew(&self) -> Vec<Place> {
@@ -170,7 +186,8 @@ impl Context {
     }
 
     /// A step in which each speaker deals a vector. Returns this member's shares of each dealing.
-    pub(crate) async fn deal(&mut self, round: Round, values: Option<Vec<Fp>>) -> Result<Vec<Shares>, Halt> {
+    pub(crate) async fn deal(&mut self, mut round: Round, values: Option<Vec<Fp>>) -> Result<Vec<Shares>, Halt> {
+        round.overheard |= matches!(self.sharing, Sharing::Next);
         self.endorsed = false;
         Ok(self.take_step(round, values.map_or(Speech::Silence, |it| Speech::Dealing(it.into()))).await.vectors)
     }
@@ -202,7 +219,8 @@ impl Context {
     /// The only way to open anything: never before the whole crew, and so 2t+1 members, have signed this view.
     pub(crate) async fn reveal(&mut self, purpose: Purpose, shares: Vec<Fp>) -> Result<Vec<Fp>, Halt> {
         self.endorse().await?;
-        let (members, shares) = (self.setting.plan.members(self.task()), self.uttered(purpose, shares));
+        let members = if self.is_crew_only() { self.crew() } else { self.members() };
+        let shares = self.uttered(purpose, shares);
         let mut opened = self.take_step(Round::new(purpose, &members, shares.len()), Speech::Elements(shares)).await;
         Ok(opened.vectors.remove(0).into_vec())
     }
@@ -215,9 +233,19 @@ impl Context {
         Ok(())
     }
 
+    /// All that a follower does in a crew-only attempt. The crew's confirmations stand for its endorsement.
+    pub(crate) async fn follow_crew(&mut self, len: usize) -> Shares {
+        self.endorsed = true;
+        self.request(Request::Result(len)).await.vectors.remove(0)
+    }
+
     async fn take_step(&mut self, round: Round, speech: Speech) -> Reply {
+        self.request(Request::Step(round, speech)).await
+    }
+
+    async fn request(&mut self, request: Request) -> Reply {
         let slot = || self.slot.lock().expect("nothing panics while it holds the slot");
-        slot().request = Some((round, speech));
+        slot().request = Some(request);
         let reply = poll_fn(|_| slot().reply.take().map_or(Poll::Pending, Poll::Ready)).await;
         (self.view, self.step) = (reply.view, self.step + 1);
         self.has_keyless_sender |= reply.is_keyless;

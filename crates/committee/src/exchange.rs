@@ -18,13 +18,21 @@ pub(crate) struct Setting {
     pub conduct: Arc<dyn Conduct>,
 }
 
+impl Setting {
+    /// Whether a place gets shares of all that is dealt, and so may ask for what it lacks.
+    pub fn is_owed_parcels(&self, place: Place) -> bool {
+        self.task.computes(place) && (!self.plan.is_crew_only() || self.plan.rank(&self.task, place).is_some())
+    }
+}
+
 /// The public shape of a step.
 pub(crate) struct Round {
     pub purpose: Purpose,
     pub speakers: Vec<Place>,
     /// How many elements each speaker deals or says, or has in a slice of what it packs.
     pub len: usize,
-    /// Whether the senders listen too, because they need the challenge that follows.
+    /// Whether all of the plan listen: senders because they need the challenge that follows, or the followers of a
+    /// crew-only attempt because this deals its result.
     pub overheard: bool,
     /// The hash of any [`Terms`]. They include the view so far, and stand for it.
     pub terms: Option<Digest>,
@@ -45,6 +53,13 @@ pub(crate) enum Speech {
     Pieces(Arc<[Shares]>),
 }
 
+/// What a program waits for.
+pub(crate) enum Request {
+    Step(Round, Speech),
+    /// The result of a crew-only attempt, of so many elements.
+    Result(usize),
+}
+
 pub(crate) struct Reply {
     pub view: Digest,
     /// What each speaker dealt to this member or said, in order; or the one vector that was opened.
@@ -63,7 +78,7 @@ pub(crate) struct Objection {
 
 #[derive(Default)]
 pub(crate) struct Slot {
-    pub request: Option<(Round, Speech)>,
+    pub request: Option<Request>,
     pub reply: Option<Reply>,
     pub objection: Option<Objection>,
 }

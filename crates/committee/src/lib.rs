@@ -46,7 +46,7 @@ pub use fold::{Recipe, Terms};
 pub use keys::{EpochKey, EpochSecret, EpochSignature, Keys, PublicKey, Signature, SigningKey};
 pub use parties::{Committee, Member};
 pub use protocol::{
-    SealKey, SealedTable, WORTH_KINGS, rescue, rescue_through_kings, transfer, transfer_by_dealing,
+    Fallback, SealKey, SealedTable, WORTH_KINGS, rescue, rescue_through_kings, transfer, transfer_by_dealing,
     transfer_through_kings,
 };
 pub use rules::Rules;

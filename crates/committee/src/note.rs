@@ -56,6 +56,12 @@ impl Purpose {
         self == Self::Pieces
     }
 
+    /// Whether a crew-only attempt may have such a step. It makes products and proves them, and nothing else.
+    pub(crate) fn suits_crew_only(self) -> bool {
+        let proves = matches!(self, Self::Folding | Self::Proof | Self::Endorsement | Self::ProofCheck);
+        proves || matches!(self, Self::Products | Self::Pieces | Self::Sums)
+    }
+
     /// Whether notes hold shares, of which any 2t+1 that agree will do.
     pub fn opens(self) -> bool {
         matches!(self, Self::ProofCheck | Self::Differences | Self::Values)

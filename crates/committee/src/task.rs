@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::{Digest, packing};
 
-use crate::{Class, Committee, Context, Halt, Member};
+use crate::{Class, Committee, Context, Fallback, Halt, Member};
 
 /// A part in a task. The committee's seats come first, then the senders'. A node that sits in both has two places.
 pub type Place = usize;
@@ -81,6 +81,9 @@ impl Input {
 /// The most inputs that one member may offer, and so the most that a plan can list. Every verdict quotes its plan.
 pub(crate) const MOST_INPUTS: usize = 1 << 14;
 
+/// The last input of a [crew-only](Plan::is_crew_only) plan. Logged verdicts quote plans, so those can get no further field.
+const CREW_ONLY: Input = Input { slot: usize::MAX, name: Digest([0; 32]) };
+
 /// What a task computes.
 pub trait Program: Send + Sync + 'static {
     /// What a member of the committee is left with.
@@ -100,6 +103,17 @@ pub trait Program: Send + Sync + 'static {
     /// up to t of them are lies. See [`one_of_each`](crate::one_of_each).
     fn choose(&self, _offers: &[&[Input]], _quorum: usize) -> Option<Vec<Input>> {
         Some(Vec::new())
+    }
+
+    /// What it falls back by, if its attempts may be [crew-only](Plan::is_crew_only). Its result must be one that can be worked out
+    /// again: nothing that is stored, and no masks.
+    fn fallback(&self) -> Option<&Fallback> {
+        None
+    }
+
+    /// [Chooses](Self::choose) inputs for such an attempt. Only its crew needs them, and the conductor is one of that.
+    fn choose_for_crew(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
+        self.choose(offers, quorum)
     }
 
     /// The fewest holders of the inputs that an attempt needs. Only a rescue can do with fewer than 2t+1.
@@ -161,7 +175,7 @@ pub struct Plan {
     pub serial: u32,
     /// Who takes part, most trusted first. The committee's first 2t+1 are the crew; the first t+1 senders deal.
     pub roll: Vec<(Place, Ticket)>,
-    /// The sharings to work on.
+    /// The [sharings](Self::sharings) to work on, and then the mark of a crew-only plan.
     pub inputs: Vec<Input>,
 }
 
@@ -176,6 +190,21 @@ impl Plan {
     pub fn name_result(&self, mut view: Digest) -> Digest {
         view.0[0] = self.conductor as u8;
         view
+    }
+
+    /// Makes it [crew-only](Self::is_crew_only).
+    pub fn keep_to_crew(&mut self) {
+        self.inputs.push(CREW_ONLY);
+    }
+
+    /// Whether only the crew holds the inputs and what is made on the way. The followers get just the result.
+    pub fn is_crew_only(&self) -> bool {
+        self.inputs.last() == Some(&CREW_ONLY)
+    }
+
+    /// The sharings to work on.
+    pub fn sharings(&self) -> &[Input] {
+        self.inputs.strip_suffix(&[CREW_ONLY]).unwrap_or(&self.inputs)
     }
 
     /// Everybody who takes part.

@@ -93,6 +93,12 @@ impl Round {
         parts.map(|(load, count)| (load.masks * (count + DIGITS) as f64) as usize).iter().sum()
     }
 
+    /// Whether a chunk may need masks, if only because it has lost what the earlier rounds left.
+    pub fn chunks_need_masks(&self) -> bool {
+        let earlier = self.recap().iter().map(|tallies| &tallies.circuit);
+        self.pass.circuits().chain(earlier).any(|circuit| circuit.load().masks > Default::default())
+    }
+
     /// The hash of its circuits, and of where each sum lies. Builds that differ in those would add unlike sums up, to a wrong answer.
     pub fn layout(&self) -> Digest {
         Digest::of("layout of a round", &self.pass)

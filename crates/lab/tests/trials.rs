@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use ledgerline_committee::Offence;
+use ledgerline_committee::{Offence, WORTH_KINGS};
 use ledgerline_lab::liar::Attack;
 use ledgerline_lab::sim::TIMEOUT;
 use ledgerline_lab::sweep::Sweep;
@@ -64,6 +64,30 @@ fn deserters_and_scribblers_are_named_in_products_transfers_and_rescues() {
         let sweep = Sweep::run(n, Trial::DESERTERS..Trial::DESERTERS + seeds, threads);
         let offences = [Offence::WrongProduct, Offence::WrongTransfer, Offence::BadNote];
         assert!(sweep.failures.is_empty() && offences.iter().all(|it| sweep.named.contains_key(it)), "{sweep}");
+    }
+}
+
+#[test]
+fn crew_only_attempts_keep_the_promises() {
+    for (n, seeds) in [(4, 200), (7, 100), (13, 25), (22, 4)] {
+        let threads = ledgerline_lab::default_threads().get();
+        let sweep = Sweep::run(n, Trial::CREW_ONLY..Trial::CREW_ONLY + seeds, threads);
+        assert!(sweep.failures.is_empty() && sweep.slowest.0 < SOON, "{sweep}");
+    }
+}
+
+/// Two neighbours in each place in turn are conductor, kings, maskers and followers.
+#[test]
+fn every_kind_of_liar_in_a_crew_only_attempt_costs_only_time_and_is_named_if_it_can_be() {
+    use Attack::*;
+    for &attack in Attack::value_variants() {
+        let named = (0..7).flat_map(|first| {
+            let liars = [first, (first + 1) % 7].map(|place| (place, (attack, 1))).into();
+            let trial = Trial { liars, ..Trial::calm(1, 7, Workload::CrewOnly { rows: WORTH_KINGS + first }) };
+            trial.run().unwrap_or_else(|violation| panic!("{attack:?} at {first}: {violation}")).named
+        });
+        let leaves_no_evidence = [LoadedDice, Grudging, Withholder, Staller, Mute, Tyrant, Babbler].contains(&attack);
+        assert_eq!(named.count() == 0, leaves_no_evidence, "{attack:?}");
     }
 }
 

@@ -61,20 +61,15 @@ enum Contents {
 impl Dealing {
     /// Shares `values` among `n` seats. The t seats that follow `after` get seeds.
     pub fn new(context: &Digest, n: usize, after: usize, values: &[Fp], coins: &mut Prg) -> Self {
-        Self::seeding(context, n, (1..n).map(|k| (after + k) % n), values, coins)
+        Self::among(context, n, &Vec::from_iter((1..=n).map(|k| (after + k) % n)), values, coins)
     }
 
-    /// The same, but seeds go to the first t of some distinct seats.
-    pub fn seeding(
-        context: &Digest,
-        n: usize,
-        seats: impl Iterator<Item = usize>,
-        values: &[Fp],
-        coins: &mut Prg,
-    ) -> Self {
+    /// The same among some distinct `holders`, of whom the first t get seeds. Any other seat is promised a hash that no
+    /// parcel has, so nothing that it shows can be held against the dealer.
+    pub fn among(context: &Digest, n: usize, holders: &[usize], values: &[Fp], coins: &mut Prg) -> Self {
         let t = (n - 1) / 3;
-        let seeds: Vec<_> = seats.take(t).map(|seat| (seat, coins.seed())).collect();
-        assert_eq!(seeds.len(), t, "fewer seeds would hide the values from fewer seats");
+        let (seeded, others) = holders.split_at(t);
+        let seeds: Vec<_> = seeded.iter().map(|&seat| (seat, coins.seed())).collect();
         let mut points = vec![Point::SECRET];
         let mut vectors = vec![[values, &coins.elements(PAD)].concat()];
         for (seat, seed) in &seeds {
@@ -88,8 +83,7 @@ impl Dealing {
         for (seat, seed) in &seeds {
             parcels[*seat].extend([SEEDED].iter().chain(&seed.0));
         }
-        let others: Vec<_> = (0..n).filter(|&seat| !points.contains(&Point::seat(seat))).collect();
-        for &seat in &others {
+        for &seat in others {
             parcels[seat].reserve_exact(1 + size_of_val(vectors[0]));
             parcels[seat].push(SPELLED_OUT);
         }
@@ -98,7 +92,8 @@ impl Dealing {
         let parcels: Vec<_> = parcels.into_iter().map(Bytes::from).collect();
 
         let len = values.len().try_into().expect("a dealing has fewer than 2^32 elements");
-        let mut commitment = Commitment { len, hashes: parcels.iter().map(|p| hash(p)).collect(), check: Vec::new() };
+        let promise = |seat| if holders.contains(&seat) { hash(&parcels[seat]) } else { Digest::default() };
+        let mut commitment = Commitment { len, hashes: (0..n).map(promise).collect(), check: Vec::new() };
         let fingerprint = commitment.fingerprint();
         let checks: Vec<_> = points.into_iter().zip(vectors).map(|(at, v)| (at, padded(&fingerprint, v))).collect();
         commitment.check = Polynomial::through(&checks).coefficients().to_vec();

@@ -3,6 +3,7 @@
 //! A step ends when every speaker has been heard, or, in an opening, when 2t+1 shares agree. Only notes that were signed
 //! under this member's own view count. Finished steps are kept, to check latecomers and to help those who fell behind.
 
+mod follower;
 mod opening;
 mod step;
 mod witness;
@@ -16,8 +17,9 @@ use bytes::Bytes;
 use ledgerline_sharing::dealing::{Dealing, ParcelError, label, longest_parcel};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
+use self::follower::{Follower, result_view};
 use self::step::Step;
-use crate::exchange::{Objection, Reply, Round, Setting, Slot, Speech};
+use crate::exchange::{Objection, Reply, Request, Round, Setting, Slot, Speech};
 use crate::message::{Message, Word};
 use crate::note::{Header, Note, Purpose, Signed, dealing_context};
 use crate::{Context, Evidence, Halt, Moment, Place, Program, Task, Verdict};
@@ -49,6 +51,8 @@ pub(crate) struct Attempt<O> {
     secret: Seed,
     view: Digest,
     steps: Vec<Step>,
+    /// In place of steps, while this member follows a crew-only attempt.
+    follower: Option<Follower>,
     accused: BTreeSet<Place>,
 }
 
@@ -57,9 +61,11 @@ impl<O: Send> Attempt<O> {
         let (setting, slot) = (Arc::new(setting), Arc::<Mutex<Slot>>::default());
         let mut cx = Context::new(setting.clone(), slot.clone(), Prg::new(&secret.derive(&"program")));
         let program = Box::pin(async move {
+            if cx.is_crew_only() && program.fallback().is_none() {
+                return Err(Halt::Abstained);
+            }
             let output = program.run(&mut cx).await?;
-            cx.settle().await?;
-            Ok((cx.name(), output))
+            Ok((cx.conclude().await?, output))
         });
         let mut attempt = Self {
             view: setting.id,
@@ -69,6 +75,7 @@ impl<O: Send> Attempt<O> {
             slot,
             secret,
             steps: Vec::new(),
+            follower: None,
             accused: BTreeSet::new(),
         };
         attempt.resume();
@@ -81,17 +88,38 @@ impl<O: Send> Attempt<O> {
 
     /// Whether the current step cannot end without `speaker`.
     pub fn waits_for(&self, speaker: Place) -> bool {
-        self.is_running() && self.steps.last().is_some_and(|step| step.needs(speaker))
+        let needs_all = |step: &&Step| !step.round.purpose.opens() || self.setting.plan.is_crew_only();
+        self.is_running() && self.steps.last().filter(needs_all).is_some_and(|step| step.missing().contains(&speaker))
     }
 
     /// Whether `step` has begun here. Words about later steps have to wait.
     pub fn has_reached(&self, step: usize) -> bool {
-        step < self.steps.len()
+        step < self.steps.len() || self.is_idle()
+    }
+
+    /// Whether this member only waits for the result of a crew-only attempt.
+    pub fn is_idle(&self) -> bool {
+        self.follower.is_some() && self.is_running()
+    }
+
+    /// Whether it still does so, though an honest member has that.
+    pub fn is_passed_over(&self) -> bool {
+        self.is_running() && self.is_confirmed()
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.follower.as_ref().is_some_and(|follower| follower.confirmed(self.setting.task.committee.t()).is_some())
+    }
+
+    /// Whether a crew-only attempt has got as far as the opening of a check, and begun nothing since.
+    pub fn has_reached_check(&self) -> bool {
+        self.is_confirmed() || self.steps.last().is_some_and(|step| step.round.purpose.opens())
     }
 
     /// Takes a word about a step that [has begun](Self::has_reached).
     pub fn receive(&mut self, from: Place, step: usize, word: Word) {
         match word {
+            _ if self.is_idle() => return self.follow(from, step, word),
             Word::Note { note, parcel } => self.take_note(step, note, parcel),
             Word::Missing(speakers, mailboxes) => self.hear_complaint(step, from, &speakers, &mailboxes),
             Word::Demand(member, mailbox) => self.hand_over(step, from, member, mailbox),
@@ -115,17 +143,64 @@ impl<O: Send> Attempt<O> {
         let Some(program) = &mut self.program else { return };
         self.effects.progress = true;
         if let Poll::Ready(ending) = program.as_mut().poll(&mut std::task::Context::from_waker(Waker::noop())) {
-            (self.program, self.effects.ending) = (None, Some(ending));
+            self.program = None;
+            self.effects.ending = Some(ending.map(|(view, output)| (self.name_result(view), output)));
             return self.raise_objection();
         }
         let request = self.slot.lock().expect("nothing panics while it holds the slot").request.take();
-        let (round, speech) = request.expect("a program waits for nothing but its context");
+        let Setting { task, plan, me, .. } = &*self.setting;
+        let is_idle = plan.is_crew_only() && plan.rank(task, *me).is_none();
+        let is_allowed = |round: &Round| !plan.is_crew_only() || (!is_idle && round.purpose.suits_crew_only());
+        let (round, speech) = match request.expect("a program waits for nothing but its context") {
+            Request::Step(round, speech) if is_allowed(&round) => (round, speech),
+            Request::Result(len) if is_idle => return self.follower = Some(Follower::new(len)),
+            Request::Step(..) | Request::Result(_) => return self.halt(Halt::Abstained),
+        };
         let listens = round.overheard || self.setting.task.computes(self.setting.me);
         self.steps.push(Step::new(round, self.view));
         self.speak(speech);
         if !listens {
             self.halt(Halt::Dismissed);
         }
+    }
+
+    /// Takes a word as the follower of a crew-only attempt.
+    fn follow(&mut self, from: Place, step: usize, word: Word) {
+        let (setting, t) = (self.setting.clone(), self.setting.task.committee.t());
+        let Some(follower) = self.follower.as_mut().filter(|_| setting.plan.rank(&setting.task, from).is_some()) else {
+            return;
+        };
+        let before = follower.progress(t);
+        if let Some(evidence) = follower.hear(&setting, from, step, word) {
+            return self.accuse(from, evidence);
+        }
+        self.effects.progress |= follower.progress(t) > before;
+        if let Some((view, result)) = follower.take_result(&setting) {
+            self.slot.lock().expect("nothing panics while it holds the slot").reply =
+                Some(Reply { view, vectors: vec![result], is_keyless: false });
+            self.resume();
+        }
+    }
+
+    /// The name of the result of a program that has ended in `view`. The crew of a crew-only attempt goes by the dealings that
+    /// the followers have heard instead, and confirms those to them.
+    fn name_result(&mut self, mut view: Digest) -> Digest {
+        let Setting { task, plan, .. } = &*self.setting.clone();
+        if let Some(dealt) = self.steps.iter().find(|step| plan.is_crew_only() && step.round.overheard) {
+            view =
+                result_view(&Vec::from_iter(dealt.round.speakers.iter().map(|dealer| *dealt.notes[dealer].header())));
+            let note = self.sign(self.steps.len(), Purpose::Endorsement, view, Bytes::new());
+            for follower in plan.members(task).split_off(task.committee.quorum()) {
+                self.send(follower, self.steps.len(), Word::Note { note: note.clone(), parcel: None });
+            }
+        }
+        plan.name_result(view)
+    }
+
+    fn sign(&self, step: usize, purpose: Purpose, view: Digest, body: Bytes) -> Note {
+        let Setting { id, me, keys, .. } = &*self.setting;
+        let header = Header { attempt: *id, step, speaker: *me, key: keys.signing.public(), purpose, view, body: view };
+        Note::new(header, body, keys)
     }
 
     /// Names a sender, if that is why the program has ended.
@@ -150,15 +225,12 @@ impl<O: Send> Attempt<O> {
             (None, _) => return,
         };
         let Round { purpose, overheard, .. } = self.steps[step].round;
-        let view = self.steps[step].view;
-        let key = setting.keys.signing.public();
-        let header = Header { attempt: setting.id, step, speaker: setting.me, key, purpose, view, body: view };
-        let note = Note::new(header, body, &setting.keys);
+        let note = self.sign(step, purpose, self.steps[step].view, body);
         // A slip in a program must not get its member named.
         if self.steps[step].shape.flaw(setting.task.committee.n(), &note).is_some() {
             return self.halt(Halt::Abstained);
         }
-        for place in setting.plan.everybody().filter(|&place| overheard || setting.task.computes(place)) {
+        for place in setting.plan.everybody().filter(|&place| overheard || setting.is_owed_parcels(place)) {
             self.send(place, step, Word::Note { note: note.clone(), parcel: parcels.get(place).cloned() });
         }
         self.steps[step].notes.insert(setting.me, note);
@@ -172,15 +244,31 @@ impl<O: Send> Attempt<O> {
             Speech::Silence | Speech::Elements(_) => None,
             Speech::Dealing(values) => {
                 let mut coins = Prg::new(&self.secret.derive(&("dealing", step)));
-                // Slow members come last in a plan. With a seed from every dealer, they keep up on any line.
-                let seeded = plan.members(task).into_iter().rev().filter(|seat| seat != me);
-                Some(Dealing::seeding(&context, n, seeded, values, &mut coins))
+                Some(Dealing::among(&context, n, &self.holders(step), values, &mut coins))
             }
             Speech::Pieces(pieces) => {
                 let piece = |seat| plan.rank(task, seat).map_or(&[][..], |rank| &pieces[rank]);
                 Some(Dealing::scatter(&context, self.steps[step].round.len, &Vec::from_iter((0..n).map(piece))))
             }
         }
+    }
+
+    /// Who gets shares of what this member deals in a step. The first t get seeds.
+    fn holders(&self, step: usize) -> Vec<Place> {
+        let Setting { task, plan, me, .. } = &*self.setting;
+        let mut holders = plan.members(task);
+        if plan.is_crew_only() && !self.steps[step].round.overheard {
+            // Kings have the pieces to take in. Each dealer passes over another of them, so that all the crew get alike.
+            let kings = task.committee.t() + 1;
+            holders.truncate(task.committee.quorum());
+            holders[..kings].rotate_left(plan.rank(task, *me).map_or(0, |rank| rank % kings + 1));
+        } else {
+            // Slow members come last in a plan. With a seed from every dealer, they keep up on any line.
+            holders.reverse();
+            holders.retain(|seat| seat != me);
+            holders.extend(Vec::from_iter((0..task.committee.n()).filter(|seat| !holders.contains(seat))));
+        }
+        holders
     }
 
     /// Records a note, and examines it if it is of use.

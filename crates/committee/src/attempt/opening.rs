@@ -45,7 +45,11 @@ impl<O: Send> Attempt<O> {
         });
         let late = tally.decoded.is_some();
         let wrong = tally.add(member, &step.vectors[&member], self.setting.task.committee.t());
-        if late {
+        // Only the crew has shares, so no other can come that would settle it.
+        let is_hopeless = self.setting.plan.is_crew_only() && tally.decoded.is_none() && step.missing().is_empty();
+        if is_hopeless {
+            return self.halt(Halt::Spoilt);
+        } else if late {
             step.vectors.remove(&member);
         }
         for culprit in wrong {

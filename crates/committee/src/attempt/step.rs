@@ -58,11 +58,6 @@ impl Step {
         self.round.speakers.iter().copied().filter(|speaker| !self.heard.contains(speaker)).collect()
     }
 
-    /// Whether the step cannot end without `speaker`.
-    pub fn needs(&self, speaker: Place) -> bool {
-        !self.round.purpose.opens() && self.missing().contains(&speaker)
-    }
-
     /// The vectors that end this step: every speaker's, or in an opening those of 2t+1 who agree.
     pub fn take_vectors(&mut self) -> Option<Vec<Shares>> {
         let speakers = match &self.tally {

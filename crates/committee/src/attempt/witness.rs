@@ -69,10 +69,15 @@ impl<O: Send> Attempt<O> {
         }
     }
 
-    /// Says that nothing is missing from the step just finished, which gives the conductor a reason to wait.
+    /// Says that nothing is missing from the step just finished. That gives the conductor a reason to wait, and so it does
+    /// any followers who hear no steps.
     pub fn report(&mut self) {
-        if let Some(finished) = self.steps.len().checked_sub(2).filter(|_| self.is_running()) {
-            self.send(self.setting.plan.conductor, finished, Word::Missing(Vec::new(), Vec::new()));
+        let Some(finished) = self.steps.len().checked_sub(2).filter(|_| self.is_running()) else { return };
+        let setting = self.setting.clone();
+        for place in setting.plan.members(&setting.task).into_iter().filter(|&place| place != setting.me) {
+            if place == setting.plan.conductor || !setting.is_owed_parcels(place) {
+                self.send(place, finished, Word::Missing(Vec::new(), Vec::new()));
+            }
         }
     }
 
@@ -116,10 +121,10 @@ impl<O: Send> Attempt<O> {
         }
         let Step { round, witnessed, .. } = &mut self.steps[index];
         let (computes, lacked) =
-            (setting.task.computes(member), |speaker| speakers.iter().position(|&it| it == speaker));
+            (setting.is_owed_parcels(member), |speaker| speakers.iter().position(|&it| it == speaker));
         let lacked = Vec::from_iter(round.speakers.iter().filter_map(|&speaker| Some((speaker, lacked(speaker)?))));
         let wants_parcels = computes && round.purpose.deals();
-        if (computes || round.overheard) && witnessed.complainers.insert(member) {
+        if (computes || (round.overheard && !setting.task.computes(member))) && witnessed.complainers.insert(member) {
             for &(speaker, position) in &lacked {
                 let case = match mailboxes.get(position) {
                     _ if !wants_parcels => Case::Wanted,
@@ -177,7 +182,7 @@ impl<O: Send> Attempt<O> {
         let (setting, is_witness) = (self.setting.clone(), self.witnesses().contains(&witness));
         let (label, step) = (self.label(index, setting.me, member), &mut self.steps[index]);
         let Some(note) = step.notes.get(&setting.me).cloned() else { return };
-        let is_new = is_witness && setting.task.computes(member) && step.witnessed.handed.insert((witness, member));
+        let is_new = is_witness && setting.is_owed_parcels(member) && step.witnessed.handed.insert((witness, member));
         if is_new
             && mailbox.is_genuine(&setting.task, member, &label)
             && let Some(parcel) = self.parcel(index, member)

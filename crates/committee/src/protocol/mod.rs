@@ -1,6 +1,7 @@
 //! The protocols that everything else is made of.
 
 mod accounts;
+mod crew_only;
 mod kings;
 mod multiply;
 mod proof;
@@ -10,7 +11,10 @@ mod transfer;
 
 use ledgerline_sharing::Fp;
 
+pub use self::crew_only::Fallback;
+pub(crate) use self::crew_only::{Sharing, combine_result};
 pub use self::kings::WORTH_KINGS;
+pub(crate) use self::proof::longest_kit;
 pub use self::seal::{SealKey, SealedTable, rescue, rescue_through_kings};
 pub use self::transfer::{transfer, transfer_by_dealing, transfer_through_kings};
 use crate::note::Purpose;

@@ -26,6 +26,11 @@ const SOLO: usize = 1 << 15;
 /// Enough for vectors of 2^27 elements, which would take 4 GB, and for the last round.
 const PADS: usize = 9 * (2 * RADIX - 2) + 2;
 
+/// The most elements that a dealing carries for the proof: a kit, and the pads of pieces.
+pub(crate) fn longest_kit(crew: usize) -> usize {
+    Unproved::default().kit_wanted(crew) + 4
+}
+
 impl Unproved {
     /// How many random elements each dealer has yet to deal for the proof: its own pads, then its part of everybody's blinds.
     pub(super) fn kit_wanted(&self, crew: usize) -> usize {

@@ -264,7 +264,9 @@ impl<P: Program> Worker<P> {
         let (task, bench, places) = (&self.task, &self.host.bench, self.task.places());
         let fewest = self.program.fewest_holders(task.source());
         let offers: Vec<&[Input]> = sources.iter().map(|place| &present[place].1[..]).collect();
-        let inputs = self.conducting.doubts.choose(&*self.program, &offers, fewest);
+        let for_crew = self.choose_for_crew(&sources, &offers);
+        let is_crew_only = for_crew.is_some();
+        let inputs = for_crew.or_else(|| self.conducting.doubts.choose(&*self.program, &offers, fewest));
         let holds = |place: &Place| {
             let held = BTreeSet::from_iter(&present[place].1);
             inputs.as_ref().is_some_and(|inputs| inputs.iter().all(|input| held.contains(input)))
@@ -281,7 +283,8 @@ impl<P: Program> Worker<P> {
             let wanted = holders.iter().filter(in_good_standing).count();
             holders.truncate(if self.program.is_thrifty() { fewest } else { wanted.max(fewest) });
         }
-        roll.extend(holders);
+        roll.extend(&holders);
+        roll.extend(sources.iter().filter(|place| is_crew_only && !holders.contains(place)));
         self.conducting.partly_held = some_lacked.then(|| inputs.clone());
         if !roll.contains(&self.me) {
             self.doubt_inputs();
@@ -291,7 +294,10 @@ impl<P: Program> Worker<P> {
         }
 
         let roll = roll.into_iter().map(|place| (place, present[&place].0)).collect();
-        let plan = Plan { conductor: self.me, serial: self.conducting.serial, roll, inputs };
+        let mut plan = Plan { conductor: self.me, serial: self.conducting.serial, roll, inputs };
+        if is_crew_only {
+            plan.keep_to_crew();
+        }
         for &place in unheard {
             if self.is_reliable(place) {
                 bench.mark(self.node(place), 0.5);

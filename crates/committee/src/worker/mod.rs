@@ -6,6 +6,7 @@
 mod backlog;
 mod bench;
 mod conductor;
+mod crew_only;
 mod doubts;
 mod floor;
 mod left_out;
@@ -126,6 +127,8 @@ pub struct Worker<P: Program> {
     coins: Prg,
     following: BTreeMap<Place, Following<P::Output>>,
     conducting: Conducting,
+    /// The last crew-only plan that it has joined, until another shows how that went.
+    crew_only: Option<Plan>,
     resting: bool,
     /// Those with a plan that had a step which no link carries.
     hopeless: BTreeSet<Place>,
@@ -154,6 +157,7 @@ impl<P: Program> Worker<P> {
             program: Arc::new(program),
             coins: Prg::new(seed),
             following: BTreeMap::new(),
+            crew_only: None,
             resting: false,
             hopeless: BTreeSet::new(),
             slanderers: BTreeSet::new(),
@@ -350,7 +354,8 @@ impl<P: Program> Worker<P> {
             return;
         }
         following.ration.join(self.now, self.host.timeout, allowance);
-        if let Some(old) = following.run.take() {
+        self.weigh_fallback(&plan);
+        if let Some(old) = self.following.get_mut(&conductor).and_then(|following| following.run.take()) {
             self.backlog.forget(&old.attempt.setting.id);
             self.events.push_back(Event::Replaced(old.attempt.setting.id));
         }
@@ -358,13 +363,14 @@ impl<P: Program> Worker<P> {
         if let Some(None) = footing {
             return self.drop_out(conductor, plan.attempt(&self.task), Halt::Abstained);
         }
-        let timeout = patience(self.host.timeout, plan.serial.min(following.joined));
+        let timeout = patience(self.host.timeout, plan.serial.min(self.following[&conductor].joined));
         let Host { keys, conduct, .. } = self.host.clone();
         let source = self.task.source();
         let (id, takes_keyless_senders) =
             (plan.attempt(&self.task), self.program.fewest_holders(source) < source.quorum());
         let setting = Setting { id, task: self.task.clone(), plan, me: self.me, keys, takes_keyless_senders, conduct };
         let attempt = Attempt::start(setting, self.program.clone(), self.coins.seed());
+        let Some(following) = self.following.get_mut(&conductor) else { return };
         following.joined = following.joined.saturating_add(1);
         following.run = Some(Run {
             attempt,
@@ -472,7 +478,7 @@ impl<P: Program> Worker<P> {
     /// cause to complain, and then withhold the shares that only it can make up for.
     fn report(&mut self, conductor: Place, now: Duration) {
         let Some(run) = self.following.get_mut(&conductor).and_then(|following| following.run.as_mut()) else { return };
-        if now >= *run.reported.get_or_insert(now) + run.timeout && run.since.is_none() && conductor != self.me {
+        if now >= *run.reported.get_or_insert(now) + run.timeout && run.since.is_none() {
             run.reported = Some(now);
             run.attempt.report();
             self.follow_up(conductor);
@@ -504,12 +510,16 @@ impl<P: Program> Worker<P> {
         // After a pause, each timeout still gets its full length.
         run.since = Some(now - run.timeout * (run.waited + 1));
         run.waited += 1;
-        if run.waited == STALL - 1 && run.attempt.is_running() {
+        if run.waited == STALL - 1 && run.attempt.is_running() && !run.attempt.is_idle() {
             bench.mark_conductor(task.committee.members[conductor].id, 2.0);
         }
         let next = now + run.timeout;
         if run.waited < STALL {
             run.attempt.grumble();
+        } else if run.attempt.is_passed_over() {
+            // The crew have their results, and will not conduct.
+            self.conducting.stop_holding_back();
+            self.conducting.take_turn();
         } else if conductor == self.me {
             // Only a member's own attempts teach it whom to bench: another conductor can make anybody look slow.
             let is_barred = |place| task.member(place).is_some_and(|it| bench.is_barred(&task.committee, &it.id));

@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 
-use ledgerline_committee::{Committee, Context, Halt, Input, Program, one_of_each};
+use ledgerline_committee::{Committee, Context, Fallback, Halt, Input, Program, one_of_each};
 use ledgerline_sharing::{Digest, Seed};
 
 use super::{Cast, Sim, TIMEOUT};
@@ -22,12 +22,14 @@ pub struct Script<S, O> {
     pub rescuing: bool,
     /// Whether no more senders are called on than will do.
     pub thrifty: bool,
+    /// What it falls back by, if its attempts may be crew-only.
+    pub fallback: Option<Fallback>,
 }
 
 impl<S, O> Script<S, O> {
     /// A script for a member that holds the same input as all the others.
     pub fn new(state: S, run: Step<S, O>) -> Self {
-        Self { state, run, input: Some(Digest::default()), rescuing: false, thrifty: false }
+        Self { state, run, input: Some(Digest::default()), rescuing: false, thrifty: false, fallback: None }
     }
 }
 
@@ -46,13 +48,17 @@ impl<S: Send + Sync + 'static, O: Send + 'static> Program for Script<S, O> {
         if self.rescuing { source.t() + 1 } else { source.quorum() }
     }
 
+    fn fallback(&self) -> Option<&Fallback> {
+        self.fallback.as_ref()
+    }
+
     fn is_thrifty(&self) -> bool {
         self.thrifty
     }
 
     async fn run(&self, cx: &mut Context) -> Result<O, Halt> {
         let is_source = cx.task().computes(cx.place()) == cx.task().senders.is_none();
-        if is_source && cx.inputs() != self.holdings() {
+        if is_source && !cx.is_idle() && cx.inputs() != self.holdings() {
             return Err(Halt::Abstained);
         }
         (self.run)(&self.state, cx).await

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use ledgerline_committee::{Moment, Offence, Place};
+use ledgerline_committee::{Fallback, Moment, Offence, Place, WORTH_KINGS};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
 use self::audit::Audit;
@@ -98,6 +98,8 @@ impl Trial {
     pub const KING_TRANSFERS: u64 = 2 * Self::KINGS;
     /// From this seed on they do any work through kings, and all the liars desert or scribble.
     pub const DESERTERS: u64 = 3 * Self::KINGS;
+    /// From this seed on their first attempts are crew-only, and there are liars of every kind.
+    pub const CREW_ONLY: u64 = 4 * Self::KINGS;
 
     /// Honest members on a calm network.
     pub fn calm(seed: u64, n: usize, workload: Workload) -> Self {
@@ -110,6 +112,8 @@ impl Trial {
         let (mut coins, t) = (Prg::new(&Digest::of("trial", &(seed, n)).into()), n / 3);
         let size = coins.below(40) as usize;
         let workload = match coins.below(16) {
+            0..=3 if seed >= Self::CREW_ONLY => Workload::CrewOnly { rows: WORTH_KINGS + size },
+            _ if seed >= Self::CREW_ONLY => Workload::CrewOnly { rows: size },
             0..=6 if seed >= Self::DESERTERS => Workload::Kings { rows: size },
             7..=11 if seed >= Self::DESERTERS => Workload::KingRescue { rows: size },
             _ if seed >= Self::KING_TRANSFERS => Workload::KingTransfer { len: size },
@@ -133,8 +137,15 @@ impl Trial {
         };
         let attack = |coins: &mut Prg| {
             let of_kings = [Attack::Deserter, Attack::Deserter, Attack::Scribbler];
-            let attacks = Attack::value_variants().iter().copied().filter(|attack| !of_kings.contains(attack));
-            let attacks = if seed >= Self::DESERTERS { of_kings.into() } else { Vec::from_iter(attacks) };
+            let attacks = Attack::value_variants()
+                .iter()
+                .copied()
+                .filter(|attack| seed >= Self::CREW_ONLY || !of_kings.contains(attack));
+            let attacks = if (Self::DESERTERS..Self::CREW_ONLY).contains(&seed) {
+                of_kings.into()
+            } else {
+                Vec::from_iter(attacks)
+            };
             (attacks[coins.below(attacks.len() as u64) as usize], [1, 2, 5][coins.below(3) as usize])
         };
         let (common, alike) = (attack(&mut coins), coins.below(2) == 0);
@@ -185,6 +196,7 @@ impl Trial {
         let mut sim = Sim::new(cast.clone(), &seed, move |place| Script {
             rescuing: matches!(workload, Workload::Rescue { .. } | Workload::KingRescue { .. }),
             thrifty: matches!(workload, Workload::KingRescue { .. }),
+            fallback: matches!(workload, Workload::CrewOnly { .. }).then(Fallback::default),
             ..Script::new((workload, shares[place].clone()), |(workload, input), cx| Box::pin(workload.run(cx, input)))
         });
         sim.weather = self.weather.clone();
@@ -211,7 +223,10 @@ impl Trial {
     }
 
     fn has_senders(&self) -> bool {
-        !matches!(self.workload, Workload::Products { .. } | Workload::Kings { .. } | Workload::Comparison)
+        !matches!(
+            self.workload,
+            Workload::Products { .. } | Workload::Kings { .. } | Workload::CrewOnly { .. } | Workload::Comparison
+        )
     }
 }
 

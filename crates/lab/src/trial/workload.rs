@@ -17,6 +17,11 @@ pub enum Workload {
         /// The length of each of the three input columns.
         rows: usize,
     },
+    /// Two layers of products whose attempts may be crew-only. The rows decide how each is made, and how followers get the result.
+    CrewOnly {
+        /// The length of each of the three input columns.
+        rows: usize,
+    },
     /// A comparison, which takes random bits, zero tests and a tree of products.
     Comparison,
     /// A transfer.
@@ -58,7 +63,7 @@ impl Workload {
     /// A random input.
     pub fn input(self, coins: &mut Prg) -> Vec<Fp> {
         match self {
-            Self::Products { rows } | Self::Kings { rows } => coins.elements(3 * rows),
+            Self::Products { rows } | Self::Kings { rows } | Self::CrewOnly { rows } => coins.elements(3 * rows),
             Self::Comparison => (0..2).map(|_| Fp::new(coins.below(1 << COMPARED_BITS))).collect(),
             Self::Transfer { len } | Self::KingTransfer { len } => coins.elements(len),
             Self::Rescue { rows } | Self::KingRescue { rows } => {
@@ -83,6 +88,9 @@ impl Workload {
                 let cross = [(x, x), (x, &xy), (&xy, &xy)].map(|(a, b)| products(a, b).sum::<Fp>());
                 (cross.to_vec(), runs.iter().map(|&sum: &Fp| sum * (sum + cross[0])).collect())
             }
+            Self::CrewOnly { rows } => {
+                (Vec::new(), (0..rows).map(|row| input[row] * input[rows + row] * input[2 * rows + row]).collect())
+            }
             Self::Comparison => (vec![Fp::from(input[0].value() < input[1].value())], Vec::new()),
             Self::Transfer { .. } | Self::KingTransfer { .. } | Self::Rescue { .. } | Self::KingRescue { .. } => {
                 (Vec::new(), input.to_vec())
@@ -104,6 +112,19 @@ impl Workload {
                 let opened = cx.open(&made[1]).await?;
                 let shifted = Shares::constant(opened[0], 3) + &made[0];
                 (opened, multiply(cx, &[Product::each(&made[0], &shifted)], kings).await?.remove(0))
+            }
+            Self::CrewOnly { rows } if cx.is_idle() => (Vec::new(), cx.await_result(rows).await?),
+            Self::CrewOnly { rows } => {
+                let [x, y, z] = [0, 1, 2].map(|k| &input[k * rows..][..rows]);
+                let xy = multiply(cx, &[Product::each(x, y)], rows % 2 == 0).await?.remove(0);
+                if rows % 5 == 0 {
+                    cx.prove().await?;
+                }
+                let xyz = match rows % 3 {
+                    0 => cx.times(&xy, z).await?,
+                    _ => cx.multiply_into_result(&[Product::each(&xy, z)]).await?,
+                };
+                (Vec::new(), cx.share_result(xyz).await?)
             }
             Self::Comparison => {
                 let mut masks = Masks::new(cx, 1).await?;

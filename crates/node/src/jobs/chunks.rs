@@ -3,13 +3,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ledgerline_committee::{Context, Halt, Input, Place, Program, PublicKey, one_of_each, one_of_each_and_extra};
+use ledgerline_committee::{
+    Context, Fallback, Halt, Input, Place, Program, PublicKey, one_of_each, one_of_each_and_extra,
+};
 use ledgerline_engine::{Chunk, ChunkLimit, Gathered, Portion, Round, Run, Summed};
 use ledgerline_ledger::{Position, Ranges, Snapshot};
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error};
 
 use super::attic::{Attic, Stowed};
+use super::crews::Crews;
 use super::excuses::Excuses;
 use super::pieces::Pieces;
 use super::rack::Allotment;
@@ -95,6 +98,7 @@ pub(super) struct SumChunk {
     pub before: Arc<Slot<Stowed<Summed>>>,
     pub masks: Allotment,
     pub excuses: Arc<Excuses>,
+    pub crews: Arc<Crews>,
     pub attic: Arc<Attic>,
 }
 
@@ -117,6 +121,19 @@ impl SumChunk {
     /// How many inputs it cannot do without.
     fn needed(&self) -> usize {
         1 + self.pieces.range.len()
+    }
+
+    /// What it can offer of the round before.
+    fn kept(&self) -> impl Iterator<Item = Input> {
+        self.before.offers(self.needed()).into_iter().filter(|result| self.crews.has_kept(result))
+    }
+
+    /// Chooses inputs, and with them what the round before left if `enough` hold that.
+    fn choose_resuming_with(&self, enough: usize, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
+        // Of a piece that was summed again, the result that most hold is taken, so that whoever asked for it can join.
+        let widest = if self.pieces.range.is_empty() { quorum } else { offers.len() };
+        let without_before = || (quorum..=widest).rev().find_map(|it| one_of_each_and_extra(self.needed(), offers, it));
+        one_of_each(self.needed() + 1, offers, enough).or_else(without_before)
     }
 
     /// The sharings that the store has of the chunk's batches, if it has one of each.
@@ -143,17 +160,24 @@ impl Program for SumChunk {
 
     fn holdings(&self) -> Vec<Input> {
         let pieces = self.pieces.offers().into_iter().chain(self.masks.offers());
-        self.held().map(|held| held.0).into_iter().chain(pieces).chain(self.before.offers(self.needed())).collect()
+        self.held().map(|held| held.0).into_iter().chain(pieces).chain(self.kept()).collect()
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
         // A conductor that lacks what the round before made, and was not excused from it, must not leave itself out.
         let may_spare = !self.before.is_empty() || self.before.is_excused();
         let enough = if may_spare { self.excuses.enough(offers.len(), quorum) } else { offers.len() };
-        // Of a piece that was summed again, the result that most hold is taken, so that whoever asked for it can join.
-        let widest = if self.pieces.range.is_empty() { quorum } else { offers.len() };
-        let without_before = || (quorum..=widest).rev().find_map(|it| one_of_each_and_extra(self.needed(), offers, it));
-        one_of_each(self.needed() + 1, offers, enough).or_else(without_before).map(|it| self.masks.choose(it, offers))
+        self.choose_resuming_with(enough, offers, quorum).map(|it| self.masks.choose(it, offers))
+    }
+
+    /// A piece's subtotals are for everybody, and masks are never made among the crew alone.
+    fn fallback(&self) -> Option<&Fallback> {
+        self.crews.fallback.as_ref().filter(|_| self.cut.portion == Portion::Whole && !self.round.chunks_need_masks())
+    }
+
+    /// The crew of the round before goes on from what it has kept, if the conductor was one of it.
+    fn choose_for_crew(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
+        self.choose_resuming_with(if self.kept().next().is_some() { quorum } else { offers.len() }, offers, quorum)
     }
 
     fn excuses(&self, left_out: Place) -> bool {
@@ -165,6 +189,9 @@ impl Program for SumChunk {
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
+        if cx.is_idle() {
+            return Ok(self.attic.stow(self.crews.follow(cx, self.round.sums()).await?));
+        }
         let (batches, ids) = self.held().ok_or(Halt::Abstained)?;
         let mut inputs = cx.inputs().to_vec();
         cx.bring(self.masks.take(&mut inputs).ok_or(Halt::Abstained)?);
@@ -175,7 +202,9 @@ impl Program for SumChunk {
         let subtotals = pieces.and_then(|inputs| self.pieces.chosen(inputs, len)).ok_or(Halt::Abstained)?;
         let before = match &inputs[self.needed()..] {
             [] => None,
-            [before] => Some(self.before.fetch(self.needed(), before).ok_or(Halt::Abstained)?),
+            [before] if self.crews.has_kept(before) => {
+                Some(self.before.fetch(self.needed(), before).ok_or(Halt::Abstained)?)
+            }
             _ => return Err(Halt::Abstained),
         };
         let (members, resumes) = (cx.members().len(), before.is_some());
@@ -185,7 +214,9 @@ impl Program for SumChunk {
             self.seat.doubt();
         });
         let chunk = chunk.map_err(|_| Halt::Abstained)?.being(self.cut.portion, subtotals);
-        Ok(self.attic.stow(self.round.sum_chunk(cx, &chunk).await?))
+        let mut summed = self.round.sum_chunk(cx, &chunk).await?;
+        summed.sums = cx.share_result(summed.sums).await?;
+        Ok(self.attic.stow(summed))
     }
 }
 

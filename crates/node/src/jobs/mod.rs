@@ -13,6 +13,7 @@ mod baton;
 mod chunks;
 mod collector;
 mod cover;
+mod crews;
 mod excuses;
 mod home;
 mod masks;

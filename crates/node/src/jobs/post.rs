@@ -14,6 +14,7 @@ use super::REPEAT;
 use super::attic::Stowed;
 use super::chunks::{self, Cut};
 use super::cover::{Baton, Sums};
+use super::crews::Crews;
 use super::excuses::Excuses;
 use super::slot::Slot;
 use super::work::{Leg, Work};
@@ -31,6 +32,7 @@ pub(super) struct Post {
     pub committee: Committee,
     pub place: Place,
     pub excuses: Arc<Excuses>,
+    pub crews: Arc<Crews>,
     /// Whether the job was running before the committee sat, so that another may have summed some of it.
     pub is_heir: bool,
     uncut: watch::Sender<Option<Arc<Uncut>>>,
@@ -64,6 +66,7 @@ impl Post {
             partition: partition.id,
             tenure,
             excuses: Excuses::new(&committee).into(),
+            crews: Crews::new().into(),
             committee,
             place,
             is_heir,

@@ -67,6 +67,7 @@ impl Summing {
                 before,
                 masks: masks[index].clone(),
                 excuses,
+                crews: post.crews.clone(),
                 attic: post.work.attic.clone(),
             }
         };

@@ -1,0 +1,98 @@
+//! Attempts in which only the crew holds what is made on the way. Followers read nothing and compute nothing, and are dealt
+//! just the result. In a committee of 22 a product then takes 27 elements in place of 40, and a step 210 messages for 315.
+//!
+//! A check has no share to spare in such an attempt, so one liar can spoil it and not be named. So it opens nothing else,
+//! and the work [falls back](Fallback) to ordinary attempts as soon as a task needs a second.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use ledgerline_sharing::packing::Packing;
+use ledgerline_sharing::polynomial::{Point, interpolate};
+use ledgerline_sharing::{Factor, Field, Fp, Product, Shares};
+
+use crate::note::Purpose;
+use crate::{Context, Halt, Place};
+
+/// Whether crew-only attempts have failed this member in some work. All the tasks of a job share one.
+#[derive(Clone, Default)]
+pub struct Fallback(Arc<AtomicBool>);
+
+impl Fallback {
+    /// Whether this member conducts only ordinary attempts from now on.
+    pub fn is_taken(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    /// Has it do so.
+    pub fn take(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// How far the crew has got with the result of a crew-only attempt.
+#[derive(Default)]
+pub(crate) enum Sharing {
+    #[default]
+    NotYet,
+    /// The next dealing of shares is for the followers too.
+    Next,
+    Dealt(Shares),
+    /// The program has said that what was dealt is its result.
+    Done,
+}
+
+impl Context {
+    /// Whether this member follows a crew-only attempt. Its program can then only [await the result](Self::await_result).
+    pub fn is_idle(&self) -> bool {
+        self.is_crew_only() && self.rank().is_none()
+    }
+
+    /// Gives an [idle](Self::is_idle) member its shares of the `len` elements that the crew [shares](Self::share_result).
+    pub async fn await_result(&mut self, len: usize) -> Result<Shares, Halt> {
+        let result = self.follow_crew(len).await;
+        self.sharing = Sharing::Done;
+        Ok(result)
+    }
+
+    /// Makes products whose outputs, end to end, are all of the result. That saves [sharing](Self::share_result) it afterwards.
+    pub async fn multiply_into_result(&mut self, products: &[Product<'_>]) -> Result<Shares, Halt> {
+        let is_due = self.is_crew_only() && matches!(self.sharing, Sharing::NotYet);
+        if is_due {
+            self.sharing = Sharing::Next;
+        }
+        let result = Shares::concat(self.multiply(products).await?);
+        if is_due {
+            self.sharing = Sharing::Dealt(result.clone());
+        }
+        Ok(result)
+    }
+
+    /// Returns a sharing of `result` that the followers have too. A program that has a [fallback](crate::Program::fallback)
+    /// ends with this. Whatever else it keeps, only those who were not [idle](Self::is_idle) have.
+    pub async fn share_result(&mut self, mut result: Shares) -> Result<Shares, Halt> {
+        if !self.is_crew_only() {
+            return Ok(result);
+        } else if matches!(self.sharing, Sharing::NotYet) {
+            let one = Factor::ByRun(&[Fp::ONE], &[result.len()]);
+            result = self.multiply_into_result(&[Product::sum_each([(&result[..], one)])]).await?;
+        }
+        match std::mem::replace(&mut self.sharing, Sharing::Done) {
+            Sharing::Dealt(dealt) if dealt[..] == result[..] => Ok(result),
+            // After this slip in a program, followers would hold another vector under the same name, and be named for it.
+            _ => Err(Halt::Abstained),
+        }
+    }
+}
+
+/// A follower's shares of a result of `len` elements, given those of what each of the crew dealt in a step with this purpose.
+pub(crate) fn combine_result(len: usize, purpose: Purpose, dealt: &[(Place, &Shares)]) -> Option<Shares> {
+    let packing = Packing::new(dealt.len() / 2, len);
+    let used = if purpose == Purpose::Sums { packing.slice() } else { len };
+    let dealt =
+        dealt.iter().map(|(dealer, shares)| Some((*dealer, shares.get(..used)?))).collect::<Option<Vec<_>>>()?;
+    Some(match purpose {
+        Purpose::Sums => packing.unpack(&Vec::from_iter(dealt.iter().map(|(_, sum)| sum))),
+        _ => interpolate(&dealt, Point::SECRET).into(),
+    })
+}

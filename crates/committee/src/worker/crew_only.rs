@@ -1,0 +1,38 @@
+//! When an attempt is crew-only, and when the work falls back to ordinary ones.
+
+use super::{Run, Worker};
+use crate::{Input, Place, Plan, Program};
+
+impl<P: Program> Worker<P> {
+    /// The inputs of a crew-only attempt, if this member's next is to be one. The offers are those of `sources`.
+    ///
+    /// Only members in good standing count. What a crew has kept would else bring its stallers into the next.
+    pub(super) fn choose_for_crew(&self, sources: &[Place], offers: &[&[Input]]) -> Option<Vec<Input>> {
+        let is_first = self.conducting.serial == 0 && self.following.values().all(|following| following.joined == 0);
+        self.program.fallback().filter(|fallback| is_first && !fallback.is_taken() && self.task.senders.is_none())?;
+        let is_good = |place: Place| place == self.me || self.distrust(place) == Default::default();
+        let good = Vec::from_iter(sources.iter().zip(offers).filter(|it| is_good(*it.0)).map(|it| *it.1));
+        let quorum = self.task.committee.quorum();
+        let inputs = self.program.choose_for_crew(if good.len() < quorum { offers } else { &good }, quorum)?;
+        (sources[0] == self.me && inputs.iter().all(|input| offers[0].contains(input))).then_some(inputs)
+    }
+
+    /// Falls back if a plan that this member joins shows a crew-only attempt to have failed somebody who was in it.
+    ///
+    /// A link that broke before the check is no reason to, since any attempt would have failed there.
+    pub(super) fn weigh_fallback(&mut self, plan: &Plan) {
+        let earlier = self.crew_only.take_if(|earlier| earlier.everybody().any(|place| place == plan.conductor));
+        if let Some((earlier, fallback)) = earlier.zip(self.program.fallback()) {
+            let is_cut_short = |run: &Run<_>| {
+                earlier.crew(&self.task).iter().any(|member| run.lost.contains(member))
+                    && !run.attempt.has_reached_check()
+            };
+            if !self.following[&earlier.conductor].run.as_ref().is_some_and(is_cut_short) {
+                fallback.take();
+            }
+        }
+        if plan.is_crew_only() {
+            self.crew_only = Some(plan.clone());
+        }
+    }
+}
