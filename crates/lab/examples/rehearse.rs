@@ -66,6 +66,7 @@ fn report(pool: &Rehearsal, question: &Question, only_explain: bool) -> Result<V
     } else {
         let outcome = pool.run(&job);
         report["bytes"] = json!({"partitions": outcome.partition_bytes, "home": outcome.home_bytes});
+        report["steps"] = json!({"partitions": outcome.partition_steps, "home": outcome.home_steps});
         let estimate = pool.estimate(&job);
         report["products"] = json!(outcome.products);
         report["estimate"] = json!({"products": estimate.products, "bytes": estimate.bytes, "masks": estimate.masks});

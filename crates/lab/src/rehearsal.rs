@@ -59,6 +59,10 @@ pub struct Outcome {
     pub partition_bytes: u64,
     /// The bytes that the home's members did.
     pub home_bytes: u64,
+    /// The steps of all chunks together.
+    pub partition_steps: usize,
+    /// The home's steps, with those that make its masks.
+    pub home_steps: usize,
     /// The outputs of products that needed traffic.
     pub products: usize,
     /// The most of those in one chunk.
@@ -138,7 +142,7 @@ impl Rehearsal {
     pub fn run(&self, job: &Job) -> Outcome {
         let mut stage =
             Stage { committee: self.committee, coins: Prg::new(&Seed([1; 32])), opened: Vec::new(), products: 0 };
-        let (mut history, mut partition_bytes, mut home_bytes) = (Vec::new(), 0, 0);
+        let (mut history, mut partitions, mut home) = (Vec::new(), Traffic::default(), Traffic::default());
         let mut kept = vec![Shares::default(); self.committee];
         let (mut summed, mut most_products, mut limit) = (Vec::new(), 0, None);
         loop {
@@ -156,7 +160,7 @@ impl Rehearsal {
                 let first = cuts[..chunk].iter().map(|(rows, ..)| rows.len()).sum();
                 let inputs = (before(chunk), &made[cut.2.pieces(chunk)]);
                 let earlier = stage.products;
-                made.push(self.sum_chunk(&mut stage, &round, (first, cut), inputs, &mut partition_bytes));
+                made.push(self.sum_chunk(&mut stage, &round, (first, cut), inputs, &mut partitions));
                 most_products = most_products.max(stage.products - earlier);
             }
             summed = made;
@@ -168,7 +172,7 @@ impl Rehearsal {
             let conclusions = stage.perform(
                 states,
                 |(round, total, kept), cx| Box::pin(round.conclude(cx, total, kept, None)),
-                &mut home_bytes,
+                &mut home,
             );
             kept = Vec::new();
             for conclusion in conclusions {
@@ -185,8 +189,10 @@ impl Rehearsal {
                             outputs,
                             progress: history,
                             opened,
-                            partition_bytes,
-                            home_bytes,
+                            partition_bytes: partitions.bytes,
+                            home_bytes: home.bytes,
+                            partition_steps: partitions.steps,
+                            home_steps: home.steps,
                             products,
                             most_products,
                         };
@@ -207,7 +213,7 @@ impl Rehearsal {
         round: &Arc<Round>,
         (first, (rows, runs, portion)): (usize, &Cut),
         (before, pieces): (Option<&Vec<Summed>>, &[Vec<Summed>]),
-        bytes: &mut u64,
+        traffic: &mut Traffic,
     ) -> Vec<Summed> {
         let cast = Cast::new(self.committee, &stage.coins.seed());
         let (mut columns, mut cities) = (BTreeMap::new(), BTreeMap::new());
@@ -231,7 +237,7 @@ impl Rehearsal {
             )
         };
         let states = (0..self.committee).map(load).collect();
-        stage.perform(states, |(round, chunk), cx| Box::pin(round.sum_chunk(cx, chunk)), bytes)
+        stage.perform(states, |(round, chunk), cx| Box::pin(round.sum_chunk(cx, chunk)), traffic)
     }
 
     /// The chunks that a node would make.
@@ -249,6 +255,12 @@ impl Rehearsal {
     }
 }
 
+#[derive(Default)]
+struct Traffic {
+    bytes: u64,
+    steps: usize,
+}
+
 struct Stage {
     committee: usize,
     coins: Prg,
@@ -256,9 +268,9 @@ struct Stage {
     products: usize,
 }
 
-/// An honest member that remembers its shares of what is opened, and counts its products.
+/// An honest member that remembers its shares of what is opened, and counts its products and its steps.
 #[derive(Default)]
-struct Openings(Mutex<Vec<Fp>>, AtomicUsize);
+struct Openings(Mutex<Vec<Fp>>, AtomicUsize, AtomicUsize);
 
 impl Conduct for Openings {
     fn uttering(&self, at: Moment, shares: &mut [Fp]) {
@@ -268,15 +280,19 @@ impl Conduct for Openings {
             self.1.fetch_add(shares.len(), Relaxed);
         }
     }
+
+    fn heard(&self, at: Moment, _: &[Shares]) {
+        self.2.fetch_max(at.step + 1, Relaxed);
+    }
 }
 
 impl Stage {
-    /// Runs one task among honest members, and adds its traffic to `bytes`.
+    /// Runs one task among honest members, and counts its traffic.
     fn perform<S: Clone + Send + Sync + 'static, O: Send + 'static>(
         &mut self,
         states: Vec<S>,
         step: Step<S, O>,
-        bytes: &mut u64,
+        traffic: &mut Traffic,
     ) -> Vec<O> {
         let (cast, seed) = (Cast::new(self.committee, &self.coins.seed()), self.coins.seed());
         let members = cast.members();
@@ -284,7 +300,8 @@ impl Stage {
         let openings = Vec::from_iter(members.iter().map(|_| Arc::new(Openings::default())));
         members.iter().for_each(|&place| sim.set_conduct(place, openings[place].clone()));
         assert!(sim.finish(&members, TIMEOUT * 10_000), "honest members on a calm network finish");
-        *bytes += sim.record.bytes;
+        traffic.bytes += sim.record.bytes;
+        traffic.steps += openings.iter().map(|member| member.2.load(Relaxed)).max().unwrap_or(0);
         self.products += openings.iter().map(|member| member.1.load(Relaxed)).max().unwrap_or(0);
         let shares = openings.iter().map(|member| member.0.lock().expect("no member panicked").clone()).enumerate();
         self.opened.extend(sim.cast.reconstruct(&Vec::from_iter(shares)).expect("honest members' shares agree"));
