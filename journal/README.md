@@ -80,6 +80,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [The store](store.md)
 - [The third run at full size](full-size.md)
 - [Topping up](topping-up.md)
+- [Two counts in an element](paired-counts.md)
 - [Uploads that come to nothing](wasted-uploads.md)
 - [Verdicts carry their own evidence](verdicts.md)
 - [What a browser believes](what-a-browser-believes.md)

@@ -9,34 +9,22 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ledgerline_query::Quantile;
-use ledgerline_sharing::Fp;
 
 use crate::groups::Groups;
 use crate::ladder::Ladder;
+use crate::probing::{Counting, Search, block_of};
 use crate::tally::Tallies;
 use crate::wire::Wire;
 
 /// Narrow digits are taken together up to this radix, for fewer rounds.
 const JOINT_RADIX: usize = 8;
 
-/// The search for the next digit of one quantile of one cell.
-#[derive(Clone)]
-pub(crate) struct Search {
-    pub cell: usize,
-    pub measure: usize,
-    /// The quantile's numerator and denominator.
-    pub fraction: [u64; 2],
-    /// Where the counts lie: one for each value of the digit but zero, and in the first round that of all rows last.
-    pub counts: Range<usize>,
-    /// The least that the quantile can be, for each value of the digit.
-    pub floors: Vec<i128>,
-}
-
 /// How one quantile is found.
 pub(crate) struct Descent<'a> {
     measure: usize,
     fraction: [u64; 2],
     index: &'a Ladder,
+    counting: Counting,
 }
 
 /// Where a value lies in an index.
@@ -46,9 +34,18 @@ struct Path {
     digits: Vec<usize>,
 }
 
+/// In its lowest terms, so that more rows fit a pair of counts.
+pub(crate) fn fraction(&Quantile { numerator, denominator, .. }: &Quantile) -> [u64; 2] {
+    let (mut divisor, mut rest) = (denominator, numerator);
+    while rest > 0 {
+        (divisor, rest) = (rest, divisor % rest);
+    }
+    [numerator / divisor, denominator / divisor]
+}
+
 impl<'a> Descent<'a> {
-    pub fn new(measure: usize, quantile: &Quantile, index: &'a Ladder) -> Self {
-        Self { measure, fraction: [quantile.numerator, quantile.denominator], index }
+    pub fn new(measure: usize, quantile: &Quantile, index: &'a Ladder, counting: Counting) -> Self {
+        Self { measure, fraction: fraction(quantile), index, counting }
     }
 
     /// Each bucket's tier and least value.
@@ -104,7 +101,8 @@ impl<'a> Descent<'a> {
     /// The first round: every chosen row is in play.
     pub fn begin(&self, tallies: &mut Tallies, groups: &Groups, chosen: &Wire) -> Vec<Search> {
         let floors: Vec<_> = self.buckets().map(|(_, floor)| floor).collect();
-        let by_cell = groups.sums(tallies, chosen, &[&self.index.lead[1..], &[Wire::present()]].concat());
+        let by_cell =
+            groups.sums(tallies, chosen, &[self.counting.of_digit(&self.index.lead), vec![Wire::present()]].concat());
         by_cell.into_iter().enumerate().map(|(cell, counts)| self.search(cell, counts, floors.clone())).collect()
     }
 
@@ -132,12 +130,11 @@ impl<'a> Descent<'a> {
             let in_play = in_play(tallies, groups, [before, &groups.lanes[lane]], &Vec::from_iter(opened), &paths);
             all_in_play = all_in_play + &in_play;
 
-            let mut next = tallies.circuit.joint(digits[step.clone()].iter().cloned());
+            let next = tallies.circuit.joint(digits[step.clone()].iter().cloned());
             let (radix, unit) =
                 (next.len() as i128, digits[step.end..].iter().map(|d| d.len() as i128).product::<i128>());
-            next.remove(0);
             let axis = groups.axis.only(paths.iter().map(|(entry, _)| *entry));
-            let block = tallies.sums(&axis, &in_play, next);
+            let block = tallies.sums(&axis, &in_play, self.counting.of_digit(&next));
             searches.extend(cells.iter().enumerate().map(|(i, &(cell, floor, _))| {
                 self.search(cell, block.entry(i), (0..radix).map(|digit| floor + digit * unit).collect())
             }));
@@ -146,7 +143,14 @@ impl<'a> Descent<'a> {
     }
 
     fn search(&self, cell: usize, counts: Range<usize>, floors: Vec<i128>) -> Search {
-        Search { cell, measure: self.measure, fraction: self.fraction, counts, floors }
+        Search {
+            cell,
+            measure: self.measure,
+            fraction: self.fraction,
+            counts: counts.collect(),
+            block: block_of(floors.len()),
+            floors,
+        }
     }
 }
 
@@ -170,17 +174,4 @@ fn in_play(
     let conditions = Vec::from_iter(conditions.into_iter().filter(|condition| !condition.is_present()));
     let met = tallies.circuit.dot(terms) + &conditions.iter().copied().sum();
     tallies.circuit.all_counted(&met, (opened.len() + conditions.len()) as u64)
-}
-
-impl Search {
-    /// What is spare at the start, from the first round's total.
-    pub fn first_spare(&self, total: &[Fp]) -> Fp {
-        total[self.counts.end - 1] * Fp::new(self.fraction[1] - self.fraction[0])
-    }
-
-    /// What is still spare if the digit is this. It is the first for which that is not negative.
-    pub fn still_spare(&self, total: &[Fp], spare: Fp, digit: usize) -> Fp {
-        let above = &total[self.counts.start..][digit..self.floors.len() - 1];
-        spare - above.iter().copied().sum::<Fp>() * Fp::new(self.fraction[1])
-    }
 }

@@ -13,6 +13,7 @@ use ledgerline_sharing::{Digest, Fp, Shares};
 use crate::circuit::Subject;
 use crate::cost::Loads;
 use crate::gain::GainRound;
+use crate::probing::ALL_AT_ONCE;
 use crate::reading::Reading;
 use crate::regression::{RegressionRound, first_sums};
 use crate::round::{Home, Round};
@@ -314,7 +315,9 @@ fn screened<'a>(regression: &'a Regression, progress: &Progress) -> Result<Cow<'
     }
 }
 
-/// How many masks are enough for the home in one round of a quantile by city: two goes of two masks find any digit.
+/// How many masks are enough for the home in one round of a quantile by city: two goes of two masks find any usual digit.
+/// Where only a few cells are published, one go of twelve does.
 pub fn masks_a_round(format: &Format) -> usize {
-    4 * format.schema().places()
+    let cities = format.schema().places();
+    (12 * cities).min(ALL_AT_ONCE).max(4 * cities)
 }

@@ -33,6 +33,7 @@ mod logarithm;
 mod measures;
 mod normal;
 mod number;
+mod pairs;
 mod pass;
 mod prepare;
 mod probing;

@@ -1,105 +1,244 @@
-//! The home's part in a quantile: opening the next digit of each [search](Search).
+//! What partitions count of a quantile's next digit, and how the home opens the digit from that.
 //!
-//! Each comparison that is opened says only whether the digit is above some value. Two fit under one mask, and a committee
-//! waits as long for one as for many. So a digit's range is cut in five at a time, which finds any usual digit in two goes.
+//! The digit's values are cut into *blocks* of about five. Partitions count the rows above each block, and within each block those above
+//! each value. The home compares the first with the rank and opens the block, and then does the same within that block.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
-
-use ledgerline_committee::gadget::Masks;
+use ledgerline_committee::gadget::{Masks, is_negative, masks_for_signs};
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Bounds, PRESENT};
-use ledgerline_sharing::{Digest, Field, Fp, Shares};
+use ledgerline_sharing::{Fp, Shares, vector};
 
-use crate::circuit::{Circuit, Subject};
-use crate::descent::Search;
-use crate::values::Values;
-use crate::wire::{Source, Wire};
-use crate::{Chunk, Run};
+use crate::enough::MOST_MASKS;
+use crate::pairs::{HALF, MOST_BITS, Signs};
+use crate::wire::Wire;
 
-/// The comparisons that each search makes in one go.
-const PROBES: usize = 4;
-/// With no more comparisons than this to make, round trips cost more than masks, and all are made at once.
-const ALL_AT_ONCE: usize = 48;
+/// With no more masks than this to spend, round trips cost more than masks, and all counts are compared at once.
+pub(crate) const ALL_AT_ONCE: usize = 256;
 /// How many searches share a batch of masks.
 const BATCH: usize = 1024;
 
-/// How some searches make their comparisons.
-pub(crate) struct Probing {
-    /// Its rows are searches, and its columns what would be spare at each probe.
-    circuit: Circuit,
-    /// For each probe, whether the digit is above it.
-    is_above: Vec<Wire>,
-    /// How many masks the searches are sure to spend. Any more are made when the need is known.
-    pub masks: usize,
+/// The search for the next digit of one quantile of one cell.
+pub(crate) struct Search {
+    pub cell: usize,
+    pub measure: usize,
+    /// The quantile's numerator and denominator.
+    pub fraction: [u64; 2],
+    /// Where the counts lie: those by block, and then each block's. In the first round that of all rows comes last.
+    pub counts: Vec<usize>,
+    /// The least that the quantile can be, for each value of the digit.
+    pub floors: Vec<i128>,
+    /// How many of those a block has. The last may have fewer.
+    pub block: usize,
 }
 
-impl Probing {
-    pub fn new(subject: Subject, searches: &[Search], rows: u64) -> Self {
-        let widest = i128::from(searches.iter().map(|search| search.fraction[1]).max().unwrap_or(1) * rows.max(1));
-        let radices = searches.iter().map(|search| search.floors.len());
-        let exhaustive = radices.clone().max().map_or(0, |radix| radix - 1);
-        let probes = if exhaustive * searches.len() <= ALL_AT_ONCE { exhaustive } else { exhaustive.min(PROBES) };
+/// Some ranges of a search's values, side by side.
+#[derive(Clone, Copy)]
+struct Parts<'a> {
+    search: &'a Search,
+    count: usize,
+    /// Where the counts of the rows above each but the last begin, among the search's.
+    first: usize,
+    /// What is spare if the digit is in the last.
+    spare: Fp,
+}
 
-        let mut circuit = Circuit::new(subject);
-        let is_above = Vec::from_iter((1..=probes).map(|column| {
-            let spare = circuit.binary(&Wire::of(Source::Stored(column)), Bounds::new(-widest, widest));
-            circuit.negative(&spare)
-        }));
-        // A range of more than half of (probes + 1)^k values nearly always takes k goes.
-        let goes: usize = radices.map(|radix| (2 * radix - 1).ilog(probes.max(1) + 1).max(1) as usize).sum();
-        Self { masks: circuit.masks(goes), circuit, is_above }
+/// How a query's counts lie in elements: two in each, if they fit.
+#[derive(Clone, Copy)]
+pub(crate) struct Counting {
+    /// Of whatever can be spare, beside its sign.
+    bits: u32,
+}
+
+/// How many of a digit's values make a block. It is odd, so that a block's counts pair up.
+pub(crate) fn block_of(radix: usize) -> usize {
+    if radix <= 5 { radix } else { ((radix - 1).isqrt() + 1) | 1 }
+}
+
+impl Search {
+    /// Where the first round has the count of all its rows.
+    pub fn all_rows(&self) -> usize {
+        self.counts[self.counts.len() - 1]
     }
 
-    /// Opens the digit of each search, given what it has spare.
+    /// What is spare at the start.
+    pub fn first_spare(&self, total: &[Fp]) -> Fp {
+        total[self.all_rows()] * Fp::new(self.fraction[1] - self.fraction[0])
+    }
+
+    fn blocks(&self) -> impl ExactSizeIterator<Item = usize> {
+        self.floors.chunks(self.block).map(<[i128]>::len)
+    }
+}
+
+impl Counting {
+    /// For quantiles of these fractions, among so many rows at most.
+    pub fn new(fractions: impl Iterator<Item = [u64; 2]>, rows: u64) -> Self {
+        let weight = fractions.map(|[numerator, denominator]| numerator.max(denominator - numerator)).max();
+        Self { bits: (weight.unwrap_or(1) * rows.max(1)).ilog2() + 1 }
+    }
+
+    fn is_paired(self) -> bool {
+        self.bits <= MOST_BITS
+    }
+
+    fn in_an_element(self) -> usize {
+        1 + usize::from(self.is_paired())
+    }
+
+    /// How many elements tell so many parts apart.
+    fn elements(self, parts: usize) -> usize {
+        (parts - 1).div_ceil(self.in_an_element())
+    }
+
+    /// Those elements, on a row. `parts` says which one it is in.
+    pub fn above(self, parts: &[Wire]) -> Vec<Wire> {
+        let above = Vec::from_iter((1..parts.len()).map(|first| parts[first..].iter().sum::<Wire>()));
+        let element = |some: &[Wire]| some.iter().rfold(Wire::ZERO, |high, low| &high * Fp::new(1 << HALF) + low);
+        above.chunks(self.in_an_element()).map(element).collect()
+    }
+
+    /// All that is counted of a one-hot digit.
+    pub fn of_digit(self, digit: &[Wire]) -> Vec<Wire> {
+        let blocks = || digit.chunks(block_of(digit.len()));
+        let by_block = self.above(&Vec::from_iter(blocks().map(|block| block.iter().sum())));
+        by_block.into_iter().chain(blocks().flat_map(|block| self.above(block))).collect()
+    }
+
+    /// The most masks that some searches spend.
+    pub fn masks<'a>(self, searches: impl Iterator<Item = &'a Search> + Clone) -> usize {
+        let in_turn = |search: &Search| self.elements(search.blocks().len()) + self.elements(search.block);
+        self.at_once(searches.clone()).unwrap_or_else(|| self.masks_for(searches.map(in_turn).sum()))
+    }
+
+    /// The masks that it takes to compare all their counts, if that is few enough.
+    fn at_once<'a>(self, searches: impl Iterator<Item = &'a Search>) -> Option<usize> {
+        let parts = searches.flat_map(|search| search.blocks().chain([search.blocks().len()]));
+        Some(self.masks_for(parts.map(|parts| self.elements(parts)).sum())).filter(|&masks| masks <= ALL_AT_ONCE)
+    }
+
+    fn masks_for(self, elements: usize) -> usize {
+        if self.is_paired() { elements } else { masks_for_signs(elements, self.bits) }
+    }
+
+    /// Opens the digit of each search, given what it has spare. Also returns what is then still spare.
     pub async fn open_digits(
-        &self,
+        self,
         cx: &mut Context,
         total: &[Fp],
         searches: &[(&Search, Fp)],
         masks: &mut Masks,
-    ) -> Result<Vec<usize>, Halt> {
-        let mut digits = Vec::new();
+    ) -> Result<Vec<(usize, Fp)>, Halt> {
+        let (mut found, at_once) = (Vec::new(), self.at_once(searches.iter().map(|it| it.0)).is_some());
         for batch in searches.chunks(BATCH) {
-            let mut ranges = Vec::from_iter(batch.iter().map(|(search, _)| 0..search.floors.len()));
-            loop {
-                let open = Vec::from_iter((0..batch.len()).filter(|&at| ranges[at].len() > 1));
-                if open.is_empty() {
-                    break;
-                }
-                let spare =
-                    |probe, at: usize| batch[at].0.still_spare(total, batch[at].1, self.probe(&ranges[at], probe));
-                let column = |probe| open.iter().map(|&at| spare(probe, at)).collect();
-                let above = self.compare(cx, (0..self.is_above.len()).map(column).collect(), masks).await?;
-                for (row, &at) in open.iter().enumerate() {
-                    let passed = above[row..].iter().step_by(open.len()).filter(|&&above| above == Fp::ONE).count();
-                    ranges[at] = self.part(&ranges[at], passed);
-                }
-            }
-            digits.extend(ranges.into_iter().map(|range| range.start));
+            masks.top_up(cx, self.masks(batch.iter().map(|it| it.0)).min(MOST_MASKS)).await?;
+            found.extend(self.open_batch(cx, total, batch, at_once, masks).await?);
         }
-        Ok(digits)
+        Ok(found)
     }
 
-    /// One of the parts, some of them empty, into which the probes cut a range.
-    fn part(&self, range: &Range<usize>, part: usize) -> Range<usize> {
-        let edge = |part: usize| range.start + (range.len() * part).div_ceil(self.is_above.len() + 1);
-        edge(part)..edge(part + 1)
+    async fn open_batch(
+        self,
+        cx: &mut Context,
+        total: &[Fp],
+        batch: &[(&Search, Fp)],
+        at_once: bool,
+        masks: &mut Masks,
+    ) -> Result<Vec<(usize, Fp)>, Halt> {
+        let by_block =
+            batch.iter().map(|&(search, spare)| Parts { search, count: search.blocks().len(), first: 0, spare });
+        let mut probes = Probes::new(self, batch.len());
+        let by_block = probes.add(cx, total, &Vec::from_iter(by_block.map(|parts| vec![parts])), masks).await?;
+        let blocks: Vec<_> = if at_once {
+            by_block.iter().map(|spares| 0..spares.len()).collect()
+        } else {
+            let probes = std::mem::replace(&mut probes, Probes::new(self, batch.len()));
+            probes.open(cx, masks).await?.into_iter().map(|block| block..block + 1).collect()
+        };
+
+        let within = batch.iter().zip(&blocks).zip(&by_block).map(|(((search, _), blocks), spares)| {
+            Vec::from_iter(blocks.clone().map(|block| self.within(search, block, spares[block])))
+        });
+        let by_value = probes.add(cx, total, &Vec::from_iter(within), masks).await?;
+        let passed = probes.open(cx, masks).await?;
+        let found = |at: usize| (blocks[at].start * batch[at].0.block + passed[at], by_value[at][passed[at]]);
+        Ok((0..batch.len()).map(found).collect())
     }
 
-    /// The last digit of a part, or of the part before if it is empty.
-    fn probe(&self, range: &Range<usize>, part: usize) -> usize {
-        self.part(range, part).end - 1
+    /// The values of one block.
+    fn within(self, search: &Search, block: usize, spare: Fp) -> Parts<'_> {
+        let first = self.elements(search.blocks().len()) + block * self.elements(search.block);
+        Parts { search, count: search.block.min(search.floors.len() - block * search.block), first, spare }
+    }
+}
+
+/// Comparisons whose outcomes are opened together. The digit lies in the first part at which what is spare is not negative.
+struct Probes {
+    counting: Counting,
+    spares: Spares,
+    searches: usize,
+    /// For each addition, how many each search had in it.
+    lengths: Vec<Vec<usize>>,
+}
+
+enum Spares {
+    Paired(Signs),
+    Single(Shares),
+}
+
+impl Probes {
+    fn new(counting: Counting, searches: usize) -> Self {
+        let spares = if counting.is_paired() {
+            Spares::Paired(Signs::new(counting.bits))
+        } else {
+            Spares::Single(Shares::default())
+        };
+        Self { counting, spares, searches, lengths: Vec::new() }
     }
 
-    /// Opens whether each element of each column is negative.
-    async fn compare(&self, cx: &mut Context, columns: Vec<Shares>, masks: &mut Masks) -> Result<Vec<Fp>, Halt> {
-        let rows = columns[0].len();
-        let mut columns = BTreeMap::from_iter((1..).zip(columns));
-        columns.insert(PRESENT, Shares::constant(Fp::ONE, rows));
-        let chunk =
-            Chunk { runs: vec![Run { rows, driver: Digest::default(), is_old: false }], columns, ..Chunk::default() };
-        let values = Values::new(cx, &self.circuit, (&chunk).into(), masks).await?;
-        cx.open(&Shares::concat(values.wires(&self.is_above))).await
+    /// Adds some parts of each search. Returns what the search would have spare if its digit were in each.
+    async fn add(
+        &mut self,
+        cx: &mut Context,
+        total: &[Fp],
+        parts: &[Vec<Parts<'_>>],
+        masks: &mut Masks,
+    ) -> Result<Vec<Shares>, Halt> {
+        let mut elements = Vec::new();
+        for &Parts { search, count, first, spare } in parts.iter().flatten() {
+            for (at, &place) in search.counts[first..][..self.counting.elements(count)].iter().enumerate() {
+                let has_high = self.counting.is_paired() && 2 * at + 2 < count;
+                let spares = spare * Fp::new(1 + (u64::from(has_high) << HALF));
+                elements.push((spares - total[place] * Fp::new(search.fraction[1]), has_high));
+            }
+        }
+        let spares = match &mut self.spares {
+            _ if elements.is_empty() => Shares::default(),
+            Spares::Paired(signs) => signs.part(cx, &elements, masks).await?,
+            Spares::Single(all) => {
+                let more = Shares::from_iter(elements.iter().map(|element| element.0));
+                *all = Shares::concat([&*all, &more]);
+                more
+            }
+        };
+
+        self.lengths.push(parts.iter().map(|own| own.iter().map(|parts| parts.count - 1).sum()).collect());
+        let mut rest = &spares[..];
+        let mut with_last = |parts: &Parts| {
+            Shares::concat([rest.split_off(..parts.count - 1).expect("each has its counts"), &[parts.spare]])
+        };
+        Ok(parts.iter().map(|own| Shares::concat(own.iter().map(&mut with_last))).collect())
+    }
+
+    /// Opens, for each search, how many of its parts the digit is above.
+    async fn open(self, cx: &mut Context, masks: &mut Masks) -> Result<Vec<usize>, Halt> {
+        if self.lengths.iter().flatten().all(|&length| length == 0) {
+            return Ok(vec![0; self.searches]);
+        }
+        let negative = match self.spares {
+            Spares::Paired(signs) => signs.negative(cx).await?,
+            Spares::Single(all) => is_negative(cx, &all, self.counting.bits, masks).await?,
+        };
+        let by_addition = Shares::from(vector::sum_runs(&negative, &self.lengths.concat()));
+        let passed = cx.open(&Shares::sum(&by_addition.pieces(self.lengths.len()))).await?;
+        Ok(passed.into_iter().map(|passed| passed.value() as usize).collect())
     }
 }

@@ -73,7 +73,7 @@ impl Round {
         too_large("products to sort one driver's sums by city", self.pass.products_to_sort(), MAX_IN_ONE_PIECE)
     }
 
-    /// The fewest masks that the home spends, if no cell is withheld.
+    /// About how many masks the home spends, if no cell is withheld.
     pub fn masks(&self) -> usize {
         match &self.home {
             Home::Table(round) => round.masks(),
@@ -232,17 +232,6 @@ impl Round {
             progress.abandoned.clone_from(&self.progress.abandoned);
         }
         Ok(conclusion)
-    }
-
-    /// What [`conclude`](Self::conclude) would keep, given the progress that it is known to lead to. It takes no step, so a
-    /// new home soon gets back to where the last was. `None` if the round has to be concluded again.
-    pub fn recall(&self, total: &Shares, kept: &Shares, next: &Progress) -> Option<Shares> {
-        match &self.home {
-            Home::Table(round) if (total.len(), kept.len()) == (self.sums(), round.kept()) => {
-                round.recall(total, kept, next)
-            }
-            _ => None,
-        }
     }
 
     /// The rounds between the first and this. Each of a query's matches only the digits that were open by then, so today's progress

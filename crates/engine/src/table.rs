@@ -10,12 +10,12 @@ use ledgerline_sharing::{Fp, Shares};
 
 use crate::atoms::Atoms;
 use crate::circuit::Circuit;
-use crate::descent::{Descent, Search};
-use crate::enough::{Drivers, MOST_MASKS, Tests};
+use crate::descent::{Descent, fraction};
+use crate::enough::{Drivers, Tests};
 use crate::groups::{ByCell, Groups};
 use crate::measures::{Measures, Summand};
 use crate::pass::Pass;
-use crate::probing::Probing;
+use crate::probing::{Counting, Search};
 use crate::reading::{Places, Read, Reading};
 use crate::rollup::Rollup;
 use crate::tally::Tallies;
@@ -69,10 +69,18 @@ impl Query {
     fn descents(&self) -> impl Iterator<Item = (usize, &Wire, Descent<'_>)> {
         self.table.measures.iter().zip(&self.reading.measures).enumerate().filter_map(|(i, measure)| match measure {
             (Measure::Quantile(quantile), Read::Quantile(among, ladder)) => {
-                Some((i, among, Descent::new(i, quantile, ladder)))
+                Some((i, among, Descent::new(i, quantile, ladder, self.counting())))
             }
             _ => None,
         })
+    }
+
+    fn counting(&self) -> Counting {
+        let fractions = self.table.measures.iter().filter_map(|measure| match measure {
+            Measure::Quantile(quantile) => Some(fraction(quantile)),
+            _ => None,
+        });
+        Counting::new(fractions, self.terms.rows)
     }
 
     /// See [`Job::earlier`](crate::Job::earlier).
@@ -197,7 +205,7 @@ impl TableRound {
                 && fewest > terms.min_drivers.max(1) as u64
                 && let Some(test) = table.measures.iter().position(|it| *it == Measure::Tails(measure))
             {
-                tests.counts.push((test, searches.iter().map(|search| search.counts.end - 1).collect(), fewest));
+                tests.counts.push((test, searches.iter().map(Search::all_rows).collect(), fewest));
             }
             self.searches.extend(searches);
         }
@@ -226,10 +234,10 @@ impl TableRound {
         self.progress.cells.len() * self.shape.1
     }
 
-    /// The fewest masks that the home spends, if no cell is withheld.
+    /// About how many masks the home spends, if no cell is withheld.
     pub fn masks(&self) -> usize {
         let first = self.first.as_ref().map_or(0, |(tests, measures)| tests.masks() + measures.masks() * self.shape.0);
-        first + self.probing().masks
+        first + self.query.counting().masks(self.searches.iter())
     }
 
     /// Progress that this round could make: every cell published, and digits after the leading one of every value.
@@ -267,12 +275,10 @@ impl TableRound {
         let searches = self.searches.iter().filter(|search| self.is_due(search, &cells[search.cell]));
         let searches: Vec<_> = searches.map(|search| (search, self.spare(search, total, kept))).collect();
 
-        let probing = self.probing();
-        masks.top_up(cx, (probing.masks * searches.len() / self.searches.len().max(1)).min(MOST_MASKS)).await?;
-        let digits = probing.open_digits(cx, total, &searches, masks).await?;
+        let found = self.query.counting().open_digits(cx, total, &searches, masks).await?;
         let mut kept = Shares::zeros(cells.len() * width);
-        for ((search, spare), digit) in searches.into_iter().zip(digits) {
-            kept[slot(search)] = search.still_spare(total, spare, digit);
+        for ((search, _), (digit, spare)) in searches.into_iter().zip(found) {
+            kept[slot(search)] = spare;
             cells[search.cell].iter_mut().for_each(|measures| measures[search.measure] = search.floors[digit]);
         }
         if self.query.has_missed(&cells) {
@@ -290,30 +296,12 @@ impl TableRound {
         })
     }
 
-    /// What is still spare, given the digits that this round is known to open.
-    pub fn recall(&self, total: &[Fp], kept: &[Fp], next: &Progress) -> Option<Shares> {
-        let (cells, width) = self.shape;
-        let mut still = Shares::zeros(cells * width);
-        for search in &self.searches {
-            let (cell, slot) = (next.cells.get(search.cell)?, search.cell * width + search.measure);
-            cell.as_ref().is_none_or(|measures| measures.len() == width).then_some(())?;
-            let Some(measures) = cell.as_ref().filter(|_| self.is_due(search, cell)) else { continue };
-            let digit = search.floors.iter().position(|floor| Some(floor) == measures.get(search.measure))?;
-            still[slot] = search.still_spare(total, self.spare(search, total, kept), digit);
-        }
-        Some(still)
-    }
-
     /// What a search has spare as the round begins.
     fn spare(&self, search: &Search, total: &[Fp], kept: &[Fp]) -> Fp {
         match self.progress.round {
             0 => search.first_spare(total),
             _ => kept[search.cell * self.shape.1 + search.measure],
         }
-    }
-
-    fn probing(&self) -> Probing {
-        Probing::new(self.query.reading.circuit().subject, &self.searches, self.query.terms.rows)
     }
 
     /// In the first round, opens which cells pass their tests, and only then, and only of those, the sums.

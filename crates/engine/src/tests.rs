@@ -254,7 +254,7 @@ mod sizes {
             FROM trips WHERE started_at >= '2025-01-01' AND started_at < '2026-01-01' GROUP BY ALL";
         let job = admit(sql, 32).unwrap();
         assert_eq!(job.fits(100, 10), Ok(()));
-        for (rows, logbooks) in [(100_000, 1500), FULL] {
+        for (rows, logbooks) in [(300_000, 4500), FULL] {
             assert!(job.fits(rows, logbooks).unwrap_err().to_string().contains("megabytes for a node to keep"));
         }
     }

@@ -109,6 +109,24 @@ fn four_billion_rows_wrap_nothing() {
     );
 }
 
+/// Two counts share an element until what is spare could reach 2^28. Each city has all its trips at one end of every digit.
+#[test]
+fn quantiles_are_exact_with_the_most_rows_whose_counts_are_paired_and_with_one_copy_more() {
+    for cents in [0, 10_050] {
+        let trips = vec![(0, paying(cents, "oslo")); 8];
+        let mut pool = pool(&oracle::schema(), &trips, 1);
+        for (fraction, weight) in [(0.5, 1), (0.01, 99), (0.99, 99)] {
+            let sql = format!("SELECT city, quantile_disc(hourly_pay, {fraction}) FROM trips GROUP BY city");
+            let sums = [0, 1].map(|more| {
+                pool.copies = ((1 << 28) - 1) / (weight * pool.rows() as u64) + more;
+                assert_eq!(json!(rows(&pool, &sql).rows), json!([["oslo", cents]]), "{sql}");
+                pool.job(&Question::Sql(sql.clone())).unwrap().cost().sums
+            });
+            assert!(sums[0] < sums[1], "{sql}");
+        }
+    }
+}
+
 /// There are several lanes, and cells and quantiles whose tiers take four rounds and twelve.
 #[test]
 fn quantiles_are_exact_whichever_rounds_lose_the_rows_in_play() {
@@ -153,7 +171,7 @@ fn the_main_job_takes_three_products_a_row_and_rejects_foreign_progress() {
     let pool = pool(&oracle::schema(), &vec![(0, paying(2345, "oslo"))], 1);
     let job = |sql: &str| pool.job(&Question::Sql(sql.to_owned())).unwrap();
     let cost = job(MEDIAN_BY_CITY).cost();
-    assert_eq!((cost.rounds, cost.products_per_row, cost.products_per_run), (3, 3, 39));
+    assert_eq!((cost.rounds, cost.products_per_row, cost.products_per_run), (3, 3, 20));
 
     let progress: Vec<Progress> = run(&pool, MEDIAN_BY_CITY).progress;
     assert!(job(MEDIAN_BY_CITY).round(&progress[0]).is_ok());

@@ -2,7 +2,7 @@
 //! end post the outcome.
 //!
 //! What a round opens goes in the log too. A new home, or a restarted member, takes up the log's last round at once. Beside
-//! that it gets the earlier rounds' totals again, and recalls from them what the home keeps in secret.
+//! that it gets the earlier rounds' totals again, and concludes those again for what the home keeps in secret.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra}
 use ledgerline_engine::{Conclusion, Progress};
 use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Opening, Outcome, Rejection, Rules};
 use ledgerline_query::{Outputs, Refusal, Sums};
-use ledgerline_sharing::{Digest, Shares};
+use ledgerline_sharing::Shares;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -173,7 +173,7 @@ impl Home {
             futures::future::join_all(previous.iter().map(|previous| previous.first())).await;
             self.announce(round).await;
             let (summed, is_new) = (began.elapsed(), work.last_logged() <= round);
-            let program = Conclude { work: work.clone(), leg, totals, previous, shelf: masks.shelf.clone() };
+            let program = Conclude { leg, totals, previous, shelf: masks.shelf.clone() };
             let running = work.tasks.stand_by(task, place, program.clone());
             let over = async {
                 tokio::select! {
@@ -226,10 +226,9 @@ impl Home {
 }
 
 /// The home's own task. Its inputs are exactly one total for each branch of the tree, and then the last round's conclusion.
-/// One more may follow: the log's word on what this round opens, or else a lot of masks.
+/// One more may follow: a lot of masks.
 #[derive(Clone)]
 struct Conclude {
-    work: Arc<Work>,
     leg: Arc<Leg>,
     totals: Vec<Arc<Slot<Stowed<Shares>>>>,
     previous: Option<Arc<Slot<Conclusion>>>,
@@ -239,12 +238,6 @@ struct Conclude {
 impl Conclude {
     fn inputs(&self) -> usize {
         self.totals.len() + usize::from(self.previous.is_some())
-    }
-
-    /// What this round is known to open, and the input that says so.
-    fn logged(&self) -> Option<(Input, Progress)> {
-        let next = self.work.logged(self.leg.number + 1)?;
-        Some((Input { slot: self.inputs(), name: Digest::of("logged progress", &next) }, next))
     }
 
     fn remake_inputs(&self) {
@@ -260,7 +253,6 @@ impl Program for Conclude {
         let totals = self.totals.iter().enumerate().flat_map(|(slot, total)| total.offers(slot));
         totals
             .chain(self.previous.iter().flat_map(|previous| previous.offers(self.totals.len())))
-            .chain(self.logged().map(|logged| logged.0))
             .chain(self.shelf.offers(self.inputs()))
             .collect()
     }
@@ -270,10 +262,9 @@ impl Program for Conclude {
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Conclusion, Halt> {
-        let (inputs, next, stock) = match (cx.inputs().split_at_checked(self.inputs()), self.logged()) {
-            (Some((inputs, [])), _) => (inputs, None, None),
-            (Some((inputs, [extra])), Some((word, next))) if *extra == word => (inputs, Some(next), None),
-            (Some((inputs, [lot])), _) => (inputs, None, Some(self.shelf.take(&lot.name).ok_or(Halt::Abstained)?)),
+        let (inputs, stock) = match cx.inputs().split_at_checked(self.inputs()) {
+            Some((inputs, [])) => (inputs, None),
+            Some((inputs, [lot])) => (inputs, Some(self.shelf.take(&lot.name).ok_or(Halt::Abstained)?)),
             _ => return Err(Halt::Abstained),
         };
         let (round, slot, nothing) = (&self.leg.round, self.totals.len(), Shares::default());
@@ -284,9 +275,6 @@ impl Program for Conclude {
         let previous =
             self.previous.as_ref().map(|it| it.chosen(slot, &inputs[slot]).ok_or(Halt::Abstained)).transpose()?;
         let kept = if let Some(Conclusion::Next { kept, .. }) = previous.as_deref() { kept } else { &nothing };
-        match next.and_then(|next| Some((round.recall(&sum, kept, &next)?, next))) {
-            Some((kept, progress)) => Ok(Conclusion::Next { progress, kept }),
-            None => round.conclude(cx, &sum, kept, stock).await,
-        }
+        round.conclude(cx, &sum, kept, stock).await
     }
 }
