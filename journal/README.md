@@ -58,6 +58,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Overlapping cells, and the audit](overlapping-cells.md)
 - [Products through kings](kings.md)
 - [Quotients, logarithms and their quantiles](ratios.md)
+- [Quantiles above $100 an hour](high-quantiles.md)
 - [Randomness made ahead of time](stock.md)
 - [Reading apps' exports](exports.md)
 - [Real exports](real-exports.md)

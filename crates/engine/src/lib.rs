@@ -16,6 +16,7 @@ mod chunk;
 mod circuit;
 mod clamp;
 mod compare;
+mod conjunction;
 mod cost;
 mod descent;
 mod divide;
@@ -43,6 +44,7 @@ mod rollup;
 mod round;
 mod screening;
 mod select;
+mod steps;
 mod table;
 mod tally;
 #[cfg(test)]

@@ -214,18 +214,11 @@ impl TableRound {
         self.first = Some((tests, Measures::new(&pass.tallies.circuit.subject.format, table, terms.rows, summands)));
     }
 
-    /// Keeps the rows in play for each quantile, if there will be another round.
     fn resume(&mut self, tallies: &mut Tallies, groups: &Groups) {
-        let Progress { round, cells, .. } = &self.progress;
-        for (quantile, (measure, among, descent)) in self.query.descents().enumerate() {
-            let before = if *round == 1 { among.clone() } else { Wire::kept(quantile) };
-            let (searches, in_play) =
-                descent.resume(tallies, groups, &before, *round, published(&self.query.table, cells, measure));
-            self.searches.extend(searches);
-            tallies.keeps.push(in_play);
-        }
-        if self.query.goes_on(&Progress { round: round + 1, ..self.progress.clone() }) != Some(true) {
-            tallies.keeps.clear();
+        let (Progress { round, cells, .. }, mut kept) = (&self.progress, 0..);
+        for (measure, among, descent) in self.query.descents() {
+            let floors = published(&self.query.table, cells, measure);
+            self.searches.extend(descent.resume(tallies, groups, (among, &mut kept), *round as usize, floors));
         }
     }
 

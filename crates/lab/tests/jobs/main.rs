@@ -17,6 +17,7 @@ mod regressions;
 mod rounding;
 mod secrecy;
 mod statistics;
+mod tiers;
 
 use ledgerline_lab::rehearsal::Rehearsal;
 use ledgerline_query::Schema;
