@@ -95,3 +95,4 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Who gets a seat](who-gets-a-seat.md)
 - [Who keeps old questions](volumes.md)
 - [Whole nodes in the simulator](whole-nodes.md)
+- [Windows of time](windows.md)

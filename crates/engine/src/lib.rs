@@ -50,6 +50,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod values;
+mod window;
 mod wire;
 mod within;
 

@@ -5,6 +5,7 @@ use ledgerline_query::{Attribute, Bounds, Digit, Expr, Filter, Format, Index, Ke
 
 use crate::circuit::{Circuit, Number, Subject};
 use crate::divide::Multiple;
+use crate::window::Window;
 use crate::wire::Wire;
 
 /// A digit, and how many positions each of its values spans.
@@ -14,7 +15,7 @@ pub(crate) fn wires(digit: &Digit) -> Vec<Wire> {
     digit.iter().map(Wire::from).collect()
 }
 
-fn index_of(format: &Format, attribute: Attribute) -> &Index {
+pub(crate) fn index_of(format: &Format, attribute: Attribute) -> &Index {
     format.column(attribute).index.as_ref().expect("categories and the calendar are always indexed")
 }
 
@@ -26,6 +27,10 @@ fn places(digits: &[Digit], width: u64) -> impl Iterator<Item = Place<'_>> {
     })
 }
 
+fn window_of(filter: &Filter) -> Option<Window> {
+    if let Filter::Within(Scale::Clock, times) = filter { Window::of(times) } else { None }
+}
+
 impl Circuit {
     /// 1 on the rows that a filter chooses.
     pub fn filter(&mut self, filter: &Filter) -> Wire {
@@ -34,10 +39,8 @@ impl Circuit {
         }
         let chosen = match filter {
             _ if self.is_hopeless() => Wire::ZERO,
-            Filter::All(parts) => {
-                let bits = parts.iter().map(|part| self.filter(part)).collect();
-                self.all(bits)
-            }
+            Filter::All(parts) => self.all_of(parts),
+            _ if let Some(window) = window_of(filter) => self.in_window(window, Vec::new()),
             Filter::Any(parts) => {
                 let bits = parts.iter().map(|part| self.filter(part).not()).collect();
                 self.all(bits).not()
@@ -48,6 +51,17 @@ impl Circuit {
         };
         self.filters.insert(filter.clone(), chosen.clone());
         chosen
+    }
+
+    /// A window's gates have room for the other conditions.
+    fn all_of(&mut self, parts: &[Filter]) -> Wire {
+        let window = parts.iter().enumerate().find_map(|(at, part)| Some((at, window_of(part)?)));
+        let others = parts.iter().enumerate().filter(|(at, _)| window.is_none_or(|(own, _)| own != *at));
+        let bits = others.map(|(_, part)| self.filter(part)).collect();
+        match window {
+            Some((_, window)) => self.in_window(window, bits),
+            None => self.all(bits),
+        }
     }
 
     /// An index is used if there is one. Otherwise this takes the number's binary digits.
