@@ -37,3 +37,36 @@ That is an argument from failed attempts, and no proof.
 Sixteen bits are tested in four gates, because the constants 0, 14, 26, 36, 44, 50, 54 and 56 fall into two halves of one sum.
 
 The first four also serve `duration_s` and computed numbers. They keep three columns a round in place of one, which go to a node's disk when its memory is short.
+
+## A middle tier
+
+That left a median of $150 at four times the usual. Only wider digits can do better, and a charter fixes its layout, so the standard layout of new charters has a third tier.
+Tiers share their stored elements, so it costs few of those. But each has its own bits in an upload.
+
+| Layout | Leading digit | Cheap up to | Elements; upload bits | A usual median, a logbook |
+| --- | --- | --- | --- | --- |
+| the first: 24 × 21·20 | 25 | $100 | 172; 433 | 20 |
+| and 5 × 11·10·10·10 | 30 | $650 | 177; 479 | 20; but a mask more a city, and 3 products more with a filter |
+| and 5 × 14·14·13, a round fewer | 30 | $228 | 177; 479 | the same |
+| 21 × 23·21, and 3 × 11⁴ | 25 | $540 | 175; 480 | 21 |
+| **19 × 23·23, and 5 × 13·12·11·11** | 25 | $1,044 | 178; 485 | 22 |
+| 16 × 25·25, and 8 × 13·13·12·12 | 25 | $2,047 | 181; 492 | 24 |
+
+Those are calculated. Wide digits for the whole range would take 70 more elements, and still 9 rounds. I kept the leading digit at 25, since two goes of two masks find that.
+
+## Measured
+
+The simulator, with four members, 40,000 trips and 32 cities. The figures are megabytes, with the home's and its masks, and then rounds. Each answer was the same under both layouts.
+
+| The high medians | The first layout | The new one |
+| --- | --- | --- |
+| none | 10.9; 3 | 11.1; 3 |
+| $150 in one city | 46.5; 6 | 17.9; 5 |
+| $150 to $300 in eight | 52.8; 6 | 22.1; 5 |
+| $150 to $814 in all | 120.7; 12 | 21.6; 5 |
+| $2,000 in one | 86.5; 12 | 52.7; 7 |
+| $300,000 in one | 86.5; 12 | 86.7; 12 |
+| $300,000 to $600,000 in eight | 104.1; 12 | 104.3; 12 |
+
+So the aim is met here up to $1,044 an hour, and missed beyond. The chunks alone send 1.7 times the usual with one high city and 2.2 with several, and a larger pool tends to that.
+A driver who invents trips of one second can still make a median cost ten times the usual.

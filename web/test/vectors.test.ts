@@ -27,6 +27,13 @@ test("a trip has the Rust client's bits and tag", () => {
   }
 });
 
+test("a trip is spelt as its charter's layout says", () => {
+  const format = vectors.standard.row as unknown as Terms["row"];
+  assert.notEqual(format.width, terms.row.width);
+  for (const { trip, bits } of vectors.standard.rows)
+    assert.deepEqual(new Set(setBits(format, terms.platforms, trip)), new Set(bits));
+});
+
 test("a run is padded to the same length", () => {
   vectors.padded_rows.forEach((rows, less) => assert.equal(paddedRows(less + 1), rows));
 });

@@ -178,7 +178,7 @@ impl Storage {
 pub struct Layout(pub Vec<(Attribute, Storage)>);
 
 impl Layout {
-    /// Indexes the categories, the calendar, `duration_s` and `hourly_pay`, in 172 elements with 16 platforms.
+    /// Indexes the categories, the calendar, `duration_s` and `hourly_pay`, in 178 elements with 16 platforms.
     pub fn standard(platforms: usize) -> Self {
         let storage = |attribute| match attribute {
             Attribute::Platform => Storage::digits(platforms as u32, &[]),
@@ -195,14 +195,25 @@ impl Layout {
                 Tier { buckets: 4, radices: vec![2, 2, 3, 5] },
                 Tier { buckets: 1, radices: vec![2; 16] },
             ]),
-            // Three digits up to $100.80 an hour, and plain bits from there on.
+            // Three digits up to $100.50 an hour, five up to $1,044.30, and plain bits from there on.
             Attribute::HourlyPay => Storage::Indexed(vec![
-                Tier { buckets: 24, radices: vec![21, 20] },
+                Tier { buckets: 19, radices: vec![23, 23] },
+                Tier { buckets: 5, radices: vec![13, 12, 11, 11] },
                 Tier { buckets: 1, radices: vec![2; 31] },
             ]),
             _ => Storage::Plain,
         };
         Self(Attribute::all().map(|attribute| (attribute, storage(attribute))).collect())
+    }
+
+    /// The standard one of the first release, which its charters keep. Hourly pay is plain bits from $100.80 on.
+    pub fn first(platforms: usize) -> Self {
+        let mut layout = Self::standard(platforms);
+        layout.0[Attribute::HourlyPay as usize].1 = Storage::Indexed(vec![
+            Tier { buckets: 24, radices: vec![21, 20] },
+            Tier { buckets: 1, radices: vec![2; 31] },
+        ]);
+        layout
     }
 
     /// Indexes the same in narrower digits, and so in 128 elements. Handoffs are cheaper, and quantiles and filters dearer.

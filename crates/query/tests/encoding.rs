@@ -72,9 +72,9 @@ fn assert_coherent(format: &Format, row: &[Fp]) {
 }
 
 #[test]
-fn a_trip_with_its_seal_takes_172_elements() {
-    assert_eq!(format(16).trips().stored_width() + 1, 172);
-    assert_eq!(format(16).trips().upload_width(), 433);
+fn a_trip_with_its_seal_takes_178_elements() {
+    assert_eq!(format(16).trips().stored_width() + 1, 178);
+    assert_eq!(format(16).trips().upload_width(), 485);
     let compact = Schema::with_layout(names("c", 1), names("p", 16), Layout::compact(16)).unwrap();
     assert_eq!(Format::new(&compact).trips().stored_width() + 1, 128);
 }
@@ -104,7 +104,7 @@ fn whatever_a_hostile_driver_gets_past_the_rules_is_coherent() {
     for trip in examples() {
         let honest = format.encode_trip(&trip).unwrap();
         // Related bits lie near each other, so these are all the flips of one or two bits that could cancel.
-        for (a, b) in (1..honest.len()).flat_map(|a| (a..honest.len().min(a + 75)).map(move |b| (a, b))) {
+        for (a, b) in (1..honest.len()).flat_map(|a| (a..honest.len().min(a + 127)).map(move |b| (a, b))) {
             let mut upload = honest.clone();
             (upload[a], upload[b]) = (Fp::ONE - honest[a], Fp::ONE - honest[b]);
             if format.trips().is_valid(&upload) {
@@ -158,7 +158,7 @@ fn decoding_a_schema_checks_it() {
     assert_eq!(borsh::from_slice::<Schema>(&borsh::to_vec(&schema).unwrap()).unwrap(), schema);
     let json = serde_json::to_string(&schema).unwrap();
     assert_eq!(serde_json::from_str::<Schema>(&json).unwrap(), schema);
-    assert!(serde_json::from_str::<Schema>(&json.replace("[21,20]", "[21,0]")).is_err());
+    assert!(serde_json::from_str::<Schema>(&json.replace("[23,23]", "[23,0]")).is_err());
     assert_eq!(Schema::new(vec!["a".into(), "a".into()], names("p", 1)), Err(SchemaError::Repeated("a".into())));
 }
 

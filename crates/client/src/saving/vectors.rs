@@ -8,7 +8,7 @@ use ledgerline_ledger::{
     Bulletin, CertifiedBulletin, CertifiedSnapshot, Checkpoint, Enrolment, JobRequest, Position, Signed, Sitting, Span,
     Statement, Trail,
 };
-use ledgerline_query::{Format, Origin, Question, Schema, StandardErrors, Traits, Trip, padded_rows};
+use ledgerline_query::{Format, Layout, Origin, Question, Schema, StandardErrors, Traits, Trip, padded_rows};
 use ledgerline_sharing::{Digest, Field, Fp, Seed};
 use serde_json::{Value, json};
 
@@ -140,26 +140,42 @@ fn job(question: Question, version: Option<u64>) -> Value {
     json!({"question": signed.statement.question, "version": version, "signed": hex::encode(encode(&signed))})
 }
 
+fn set_bits(format: &Format, trip: &Trip) -> Vec<usize> {
+    let row = format.encode_trip(trip).unwrap();
+    (0..row.len()).filter(|&at| row[at] == Fp::ONE).collect()
+}
+
+/// Trips on both sides of the places where hourly pay changes its tier.
+fn in_each_tier(format: &Format) -> Value {
+    let row = |base_pay_cents| {
+        let trip = Trip { duration_s: 3600, base_pay_cents, tip_cents: 0, ..trips().remove(0) };
+        json!({"bits": set_bits(format, &trip), "trip": trip})
+    };
+    json!({"row": format.row(), "rows": ([10_050, 10_051, 104_430, 104_431].map(row))})
+}
+
 #[test]
 fn the_web_pages_vectors_are_this_clients() {
     let list = |names: [&str; 3]| names.map(String::from).to_vec();
-    let schema = Schema::new(list(["chicago", "boston", "austin"]), list(["uber", "lyft", "doordash"])).unwrap();
+    let (cities, platforms) = (list(["chicago", "boston", "austin"]), list(["uber", "lyft", "doordash"]));
+    let standard = Format::new(&Schema::new(cities.clone(), platforms.clone()).unwrap());
+    let schema = Schema::with_layout(cities, platforms, Layout::first(3)).unwrap();
     let format = Arc::new(Format::new(&schema.with_spare(2).unwrap()));
     let schema = format.schema();
     let driver =
         Driver::new(&SECRET, |driver| Enrolment { driver, signature: ledgerline_committee::Signature([0x55; 64]) });
     let row = |trip: Trip| {
-        let bits = format.encode_trip(&trip).unwrap().into_iter().enumerate().filter(|(_, bit)| *bit == Fp::ONE);
         let tag = |origin| hex::encode(driver.tag(schema, &trip, &origin, 0));
         let exported =
             tag(Origin::Export { traits: vec![Some(Traits { span_s: trip.duration_s + 60, ..Traits::default() })] });
-        json!({"tag": tag(Origin::Columns), "exported": exported, "bits": bits.map(|(at, _)| at).collect::<Vec<_>>(), "trip": trip})
+        json!({"tag": tag(Origin::Columns), "exported": exported, "bits": set_bits(&format, &trip), "trip": trip})
     };
     let (formula, filter) = ("tip_cents ~ distance_m".into(), Some("city = 'boston'".into()));
     let vectors = json!({
         "terms": {"network": NETWORK.to_string(), "cities": schema.cities(), "places": schema.places(), "platforms": schema.platforms(), "row": format.row()},
         "padded_rows": (1..=256).map(padded_rows).collect::<Vec<_>>(),
         "rows": trips().into_iter().map(row).collect::<Vec<_>>(),
+        "standard": in_each_tier(&standard),
         "uploads": ([(4, 1), (13, 1), (4, 60)].map(|size| upload(&format, &driver, size))),
         "bulletin": bulletin(&driver),
         "testimony": statement(&Account("{}".into())).to_string(),

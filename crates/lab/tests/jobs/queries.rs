@@ -7,6 +7,7 @@ use serde_json::json;
 
 use crate::oracle::{self, Aggregate, CITIES, Dice, KEYS, NUMBERS, Query, Trips, everything, paying};
 use crate::pool;
+use crate::tiers::schema;
 
 const MEDIAN_BY_CITY: &str = "SELECT city, median(hourly_pay) FROM trips GROUP BY city";
 
@@ -145,14 +146,17 @@ fn quantiles_are_exact_whichever_rounds_lose_the_rows_in_play() {
     }
     let filter: oracle::Test = std::rc::Rc::new(|trip| trip.duration_s <= 3550);
     let filtered = ("duration_s <= 3550".to_owned(), filter);
-    for (keys, condition) in [(vec![KEYS[0], KEYS[1]], filtered), (vec![KEYS[1]], everything())] {
+    for (keys, condition, if_standard) in [(vec![KEYS[0], KEYS[1]], filtered, 11), (vec![KEYS[1]], everything(), 4)] {
         let aggregates = [(100, 0), (900, 0), (500, 1)].map(|(q, of)| (Aggregate::Thousandths(q), NUMBERS[of])).into();
-        let (query, mut pool) = (Query { keys, aggregates, condition }, pool(&oracle::schema(), &trips, 1));
-        for forgetting in [1, 2, usize::MAX] {
-            pool.forgetting = forgetting;
-            assert!(check(&pool, &trips, &query) > 1);
+        let query = Query { keys, aggregates, condition };
+        for (schema, later_rounds) in [(schema(Layout::first), 11), (schema(Layout::standard), if_standard)] {
+            let mut pool = pool(&schema, &trips, 1);
+            for forgetting in [1, 2, usize::MAX] {
+                pool.forgetting = forgetting;
+                assert!(check(&pool, &trips, &query) > 1);
+            }
+            assert_eq!(run(&pool, &query.sql()).progress.len(), later_rounds);
         }
-        assert_eq!(run(&pool, &query.sql()).progress.len(), 11);
     }
 }
 
@@ -171,7 +175,7 @@ fn the_main_job_takes_three_products_a_row_and_rejects_foreign_progress() {
     let pool = pool(&oracle::schema(), &vec![(0, paying(2345, "oslo"))], 1);
     let job = |sql: &str| pool.job(&Question::Sql(sql.to_owned())).unwrap();
     let cost = job(MEDIAN_BY_CITY).cost();
-    assert_eq!((cost.rounds, cost.products_per_row, cost.products_per_run), (3, 3, 20));
+    assert_eq!((cost.rounds, cost.products_per_row, cost.products_per_run), (3, 3, 22));
 
     let progress: Vec<Progress> = run(&pool, MEDIAN_BY_CITY).progress;
     assert!(job(MEDIAN_BY_CITY).round(&progress[0]).is_ok());

@@ -1,6 +1,6 @@
 //! What gives stored shares their meaning is as the first release had it. `fixtures/record_vectors` runs this file there.
 
-use ledgerline_query::{Format, Layout, Schema, Trip};
+use ledgerline_query::{Attribute, Format, Layout, Schema, Storage, Tier, Trip};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed};
 
 fn trip(started_at: &str, numbers: [u32; 7], rider_fare_cents: Option<u32>) -> Trip {
@@ -35,6 +35,14 @@ fn logbook(layout: fn(usize) -> Layout, platforms: usize) -> Digest {
     Digest::of("logbook", &(&schema, format.trips().store(&rows), format.headers().store(&header), rows, header))
 }
 
+/// It is spelt out, since the first release has no `Layout::first`.
+fn first_standard(platforms: usize) -> Layout {
+    let mut layout = Layout::standard(platforms);
+    layout.0[Attribute::HourlyPay as usize].1 =
+        Storage::Indexed(vec![Tier { buckets: 24, radices: vec![21, 20] }, Tier { buckets: 1, radices: vec![2; 31] }]);
+    layout
+}
+
 #[test]
 fn hashes_coins_the_field_and_rows_are_the_first_releases() {
     let mut coins = Prg::new(&Seed([1; 32]));
@@ -42,7 +50,7 @@ fn hashes_coins_the_field_and_rows_are_the_first_releases() {
     now += &format!("coins {:?} {}\n", coins.bytes::<8>(), coins.below(1_000_003));
     now += &format!("field {:?}\n", Fp::as_bytes(&[Fp::new(3 << 58) * Fp::new(5 << 57) - Fp::new(7)]));
     for platforms in [1, 3, 16] {
-        now += &format!("standard rows, {platforms} platforms {}\n", logbook(Layout::standard, platforms));
+        now += &format!("standard rows, {platforms} platforms {}\n", logbook(first_standard, platforms));
         now += &format!("compact rows, {platforms} platforms {}\n", logbook(Layout::compact, platforms));
     }
     now.lines().for_each(|line| println!("vector: {line}"));
