@@ -31,6 +31,7 @@ mod parties;
 mod pouch;
 mod protocol;
 mod rules;
+mod scheduler;
 mod task;
 mod upload;
 mod verdict;
@@ -50,7 +51,8 @@ pub use protocol::{
     transfer_through_kings,
 };
 pub use rules::Rules;
+pub use scheduler::{Grant, Scheduler, budget};
 pub use task::{Input, Place, Plan, Program, Task, Ticket};
 pub use upload::{Upload, UploadError};
 pub use verdict::{Evidence, Offence, Verdict};
-pub use worker::{Bench, Event, Floor, Host, WaitingRoom, Worker};
+pub use worker::{Bench, Event, Host, WaitingRoom, Worker};

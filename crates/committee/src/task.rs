@@ -139,12 +139,22 @@ pub trait Program: Send + Sync + 'static {
         None
     }
 
-    /// Whether an attempt holds tens of megabytes, so that a node has [room](crate::Floor) for only a few.
-    fn is_bulky(&self) -> bool {
-        false
+    /// The bytes that one attempt holds at this member, for which it waits its [turn](crate::Scheduler). Zero for a few.
+    fn memory(&self) -> usize {
+        0
     }
 
-    /// Whether a member that was left out of such an attempt can do without its result.
+    /// Its place among the tasks of its class that wait for memory, the lowest first. All members must give the same.
+    fn rank(&self) -> u64 {
+        0
+    }
+
+    /// Its number in a series of tasks that run side by side, whose crews then follow each other round the committee.
+    fn rotation(&self) -> Option<usize> {
+        None
+    }
+
+    /// Whether a member that was left out of a job's chunk can do without its result.
     fn excuses(&self, _left_out: Place) -> bool {
         false
     }

@@ -18,7 +18,7 @@ const RUN_BUDGET: usize = 3 << 20;
 /// With masks an attempt has many steps, each with its signatures. It may hold 88 MB, to spread them over more rows.
 const BUDGET_WITH_MASKS: usize = 11 << 20;
 /// Roughly what a king holds for an output until its proof: the pieces and the sums that it got, and the fold's weights.
-const HELD_FOR_AN_OUTPUT: usize = 9;
+pub(crate) const HELD_FOR_AN_OUTPUT: usize = 9;
 /// Of that, what it holds until the attempt ends: the result, and what it sent, in case a latecomer asks.
 const KEPT_OF_AN_OUTPUT: usize = 3;
 /// A term's two sides wait for the proof in the extension field.

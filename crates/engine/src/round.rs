@@ -124,6 +124,14 @@ impl Round {
         limits.fold(self.job.limit(), ChunkLimit::followed_by)
     }
 
+    /// About how many bytes an attempt at a chunk of these runs holds.
+    pub fn memory(&self, runs: &[Run]) -> usize {
+        let (Loads { row, run, driver }, rows) = (self.loads(), runs.iter().map(|run| run.rows).sum::<usize>());
+        let drivers = runs.chunk_by(|one, next| one.driver == next.driver).count();
+        let sums = self.sums() * crate::cost::HELD_FOR_AN_OUTPUT;
+        (rows * row.held + runs.len() * run.held + drivers * driver.held + sums) * size_of::<u64>()
+    }
+
     /// [`Job::fits`] again, for the rounds so far as they were really cut.
     pub fn fits(&self, rows: u64, logbooks: u64) -> Result<(), Refusal> {
         let ([rows, runs], mut limit, last) = ([rows as usize, logbooks as usize], self.job.limit(), self.limit());

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_committee::message::{Envelope, Message};
-use ledgerline_committee::{Context, Event, Floor, Halt, Honest, Host, Place, Plan, Program, Task, Ticket, Worker};
+use ledgerline_committee::{
+    Bench, Class, Context, Event, Halt, Honest, Host, Place, Plan, Program, Task, Ticket, Worker, budget,
+};
 use ledgerline_lab::sim::{Cast, Sim, TIMEOUT};
 use ledgerline_sharing::{Digest, Seed};
 
@@ -17,13 +19,19 @@ const ME: Place = 0;
 struct Bulky {
     bulk: Arc<()>,
     excuses: bool,
+    rank: u64,
 }
 
 impl Program for Bulky {
     type Output = ();
 
-    fn is_bulky(&self) -> bool {
-        true
+    /// There is room for four, and for a fifth beyond that.
+    fn memory(&self) -> usize {
+        budget::share(Class::Job).ceiling / 5
+    }
+
+    fn rank(&self) -> u64 {
+        self.rank
     }
 
     fn excuses(&self, _: Place) -> bool {
@@ -41,6 +49,7 @@ struct Crowded {
     cast: Cast,
     workers: Vec<(Arc<Task>, Worker<Bulky>)>,
     program: Bulky,
+    bench: Bench,
     now: Duration,
 }
 
@@ -51,24 +60,30 @@ impl Crowded {
 
     fn with_links(tasks: u8, longest: usize) -> Self {
         let (cast, program) = (Cast::new(N, &SEED), Bulky::default());
-        let (bench, room, floor) = (Default::default(), Default::default(), Floor::default());
+        let (bench, room, scheduler) = Default::default();
         let host = Host {
             keys: cast.keys[ME].clone(),
             bench,
             room,
-            floor,
+            scheduler,
             conduct: Arc::new(Honest),
             timeout: TIMEOUT,
             longest,
         };
         let worker = |index| {
             let task = Arc::new(Task { work: Digest([index; 32]), ..Task::clone(&cast.task) });
-            let mut worker = Worker::new(task.clone(), ME, program.clone(), host.clone(), &Seed([index; 32]));
+            let mut worker = Worker::new(
+                task.clone(),
+                ME,
+                Bulky { rank: index.into(), ..program.clone() },
+                host.clone(),
+                &Seed([index; 32]),
+            );
             worker.stand_by();
             while worker.next_event().is_some() {}
             (task, worker)
         };
-        Self { workers: (0..tasks).map(worker).collect(), cast, program, now: Duration::ZERO }
+        Self { workers: (0..tasks).map(worker).collect(), cast, program, bench: host.bench, now: Duration::ZERO }
     }
 
     fn running(&self) -> usize {
@@ -91,6 +106,16 @@ impl Crowded {
             Event::Send(_, Envelope { message: Message::Present { ticket, .. }, .. }) => Some(ticket),
             _ => None,
         })
+    }
+
+    /// A ticket for each of the first tasks. Their conductors make no plans, and wait until no place is kept for them.
+    fn save_up(&mut self, tasks: usize, conductor: fn(usize) -> Place) -> Vec<Ticket> {
+        let save = |task| {
+            let ticket = self.call(task, conductor(task)).unwrap();
+            self.wait(1);
+            ticket
+        };
+        (0..tasks).map(save).collect()
     }
 
     fn plan(&mut self, task: usize, conductor: Place, ticket: Ticket) {
@@ -156,16 +181,29 @@ fn a_member_that_ends_no_attempt_joins_few_and_yet_no_conductor_is_shut_out_for_
 #[test]
 fn a_conductor_that_saves_up_consents_cannot_spend_them_all_at_once() {
     let mut node = Crowded::new(40);
-    let tickets = Vec::from_iter((0..40).map(|task| node.call(task, 1).unwrap()));
+    let tickets = node.save_up(40, |_| 1);
     tickets.into_iter().enumerate().for_each(|(task, ticket)| node.plan(task, 1, ticket));
-    assert_eq!(node.running(), 6);
+    assert_eq!(node.running(), 1);
+}
+
+#[test]
+fn a_member_consents_to_no_more_at_once_than_it_has_room_for_and_idle_callers_soon_lose_their_places() {
+    let (mut node, honest) = (Crowded::new(41), 40);
+    let tickets = Vec::from_iter((0..40).map(|task| node.call(task, 1 + task % 4)));
+    assert_eq!((tickets.iter().flatten().count(), node.call(honest, 5)), (4, None));
+    node.wait(3);
+    let ticket = node.answer(honest).unwrap();
+    node.plan(honest, 5, ticket);
+    assert_eq!(node.running(), 1);
 }
 
 /// Each further attempt has longer timeouts and is kept for longer, so theirs would stay for days.
 #[test]
-fn liars_who_park_attempts_on_the_floor_do_not_keep_the_honest_off_it() {
+fn liars_who_park_attempts_do_not_keep_the_honest_out() {
     let (mut node, honest) = (Crowded::new(25), 24);
-    let mut tickets = Vec::from_iter((0..24).map(|task| node.call(task, 1 + task % 4)));
+    let mut tickets = Vec::from_iter(node.save_up(24, |task| 1 + task % 4).into_iter().map(Some));
+    // Everybody has wasted as much, so that the liars do not stand out.
+    node.cast.keys.iter().for_each(|keys| node.bench.mark_conductor(keys.signing.public(), 64.0));
     for serial in 0..40 {
         for (task, ticket) in tickets.iter_mut().enumerate() {
             // They go on for as long as their rations last.
@@ -175,9 +213,13 @@ fn liars_who_park_attempts_on_the_floor_do_not_keep_the_honest_off_it() {
             *ticket = node.call(task, conductor);
         }
     }
-    assert_eq!((node.running(), node.call(honest, 5)), (24, None));
+    assert_eq!((node.running(), node.call(honest, 5)), (4, None));
     node.wait(5);
-    assert!(node.answer(honest).is_some());
+    let (ticket, parked) = (node.answer(honest).unwrap(), node.running());
+    node.plan(honest, 5, ticket);
+    assert_eq!(node.running(), parked + 1);
+    node.wait(10);
+    assert!(node.call(honest, 6).is_some(), "they still cost every attempt a wait");
 }
 
 #[test]

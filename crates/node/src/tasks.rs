@@ -9,8 +9,8 @@ use ledgerline_client::age;
 use ledgerline_client::wire::Message;
 use ledgerline_committee::message::{self, Envelope, Pouch};
 use ledgerline_committee::{
-    Bench, Committee, Conduct, EpochSecret, Event, Floor, Host, Keys, Place, Program, PublicKey, Task, WaitingRoom,
-    Worker,
+    Bench, Class, Committee, Conduct, EpochSecret, Event, Host, Keys, Place, Program, PublicKey, Scheduler, Task,
+    WaitingRoom, Worker,
 };
 use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::{Digest, Seed};
@@ -47,10 +47,10 @@ pub(crate) struct Tasks {
     pub court: Arc<Court>,
     pub session_keys: Arc<SessionKeys>,
     pub lags: Arc<Lags>,
+    pub scheduler: Scheduler,
     node: Arc<Node>,
     bench: Bench,
     room: WaitingRoom,
-    floor: Floor,
     strain: Strain,
     threads: Threads,
     conduct: Arc<dyn Conduct>,
@@ -175,7 +175,7 @@ impl Tasks {
             node,
             bench,
             room: WaitingRoom::default(),
-            floor: Floor::default(),
+            scheduler: Scheduler::default(),
             strain: Strain::default(),
             threads: Threads::default(),
             quiet: Mutex::default(),
@@ -228,12 +228,12 @@ impl Tasks {
         let is_rescue = program.fewest_holders(task.source()) < task.source().quorum();
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
         let Some(keys) = self.keys_for(&task, place, is_rescue) else { return running };
-        let (timeout, is_bulky) = (TIMEOUT * program.leisure(), program.is_bulky());
+        let (timeout, gives_way) = (TIMEOUT * program.leisure(), program.class() >= Class::Job && program.memory() > 0);
         let host = Host {
             keys,
             bench: self.bench.clone(),
             room: self.room.clone(),
-            floor: self.floor.clone(),
+            scheduler: self.scheduler.clone(),
             conduct: self.conduct.clone(),
             timeout,
             longest: self.node.tap.longest(ledgerline_net::Config::default().node.frame - WRAPPING),
@@ -244,7 +244,7 @@ impl Tasks {
         tokio::spawn(async move {
             tasks.node.tap.joined(&task, place, &host.keys);
             let make = move || Worker::new(task, place, program, host, &Seed::fresh());
-            let mut worker = tasks.threads.compute(is_bulky, make).await;
+            let mut worker = tasks.threads.compute(gives_way, make).await;
             worker.stand_by();
             let committees = [&route.task.committee].into_iter().chain(&route.task.senders).cloned().collect();
             let clock = tasks.lags.clock(Scope::Committees(committees), timeout);
@@ -257,7 +257,7 @@ impl Tasks {
                 chronicle,
                 roll,
                 timeout,
-                is_bulky,
+                gives_way,
                 too_long: 0,
                 origin: clock.now(),
                 clock,
@@ -392,7 +392,7 @@ struct Driver<P: Program> {
     roll: Arc<Mutex<Vec<Place>>>,
     /// On a machine that is not busy.
     timeout: Duration,
-    is_bulky: bool,
+    gives_way: bool,
     /// Of how many conductors an attempt was.
     too_long: usize,
     clock: Clock,
@@ -429,7 +429,7 @@ impl<P: Program> Driver<P> {
                 delivery = deliveries.recv() => delivery,
                 () = self.clock.sleep_until(end.map_or(due, |end| due.min(end))) => None,
             };
-            let (tasks, is_bulky) = (self.tasks.clone(), self.is_bulky);
+            let (tasks, gives_way) = (self.tasks.clone(), self.gives_way);
             let step = move || {
                 let tasks = self.tasks.clone();
                 self.worker.set_timeout(tasks.strain.stretch(self.timeout));
@@ -438,7 +438,7 @@ impl<P: Program> Driver<P> {
                 self.chronicle.send_if_modified(|known| std::mem::replace(known, aftermath) != *known);
                 (self, deliveries, due)
             };
-            (self, deliveries, due) = tasks.threads.compute(is_bulky, step).await;
+            (self, deliveries, due) = tasks.threads.compute(gives_way, step).await;
         }
     }
 

@@ -13,8 +13,8 @@ use crate::blocking;
 pub const BLOCKING_THREADS: usize = 48;
 /// How many of those workers may have at once, so that the log and the disk never wait for them.
 const WORKERS: usize = 24;
-/// Twice the chunks that a node has [room](ledgerline_committee::Floor) for, so that a long step keeps no short one waiting.
-const JOB_THREADS: usize = 8;
+/// One for each large attempt that is [admitted](ledgerline_committee::Scheduler), so that a long step keeps no short one waiting.
+const JOB_THREADS: usize = 16;
 /// Linux then gives such a thread a third of the time of another.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 5;
@@ -39,8 +39,8 @@ impl Default for Threads {
 
 impl Threads {
     /// Runs a step of a worker.
-    pub async fn compute<T: Send + 'static>(&self, is_bulky: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
-        if !is_bulky || ledgerline_net::simulator::installed().is_some() {
+    pub async fn compute<T: Send + 'static>(&self, gives_way: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if !gives_way || ledgerline_net::simulator::installed().is_some() {
             // The work goes on if its caller gives up, and so must its turn.
             let turn = self.0.clone().acquire_owned().await;
             return blocking(move || {

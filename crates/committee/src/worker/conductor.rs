@@ -139,8 +139,15 @@ impl<P: Program> Worker<P> {
 
     /// Every seat, in an order that all members share. Each task starts at another.
     fn order(&self) -> impl Iterator<Item = Place> + use<P> {
-        let (n, first) = (self.task.committee.n(), usize::from(u16::from_le_bytes([self.id.0[0], self.id.0[1]])));
+        let n = self.task.committee.n();
+        let first = self.first_in_rotation().unwrap_or(usize::from(u16::from_le_bytes([self.id.0[0], self.id.0[1]])));
         (first..first + n).map(move |seat| seat % n)
+    }
+
+    /// Where the crew of a task in a series begins: just after the last one's. Any three in a row then load all members alike.
+    fn first_in_rotation(&self) -> Option<Place> {
+        let (n, crew) = (self.task.committee.n(), self.task.committee.quorum());
+        self.program.rotation().map(|number| number % n * crew % n)
     }
 
     /// Moves the conducting on. Returns its next deadline.
@@ -164,12 +171,12 @@ impl<P: Program> Worker<P> {
         }
     }
 
-    /// Several members call the roll at once if they want a bulky task done again, or if one passes over another as a laggard.
+    /// Several members call the roll at once if they want a chunk done again, or if one passes over another as a laggard.
     /// All pause but the latest in the task's order, unless its result has been had before.
     pub(super) fn give_way(&mut self, caller: Place) {
         let is_eager = matches!(self.conducting.state, State::Calling(_) | State::Waiting { pause: Some(_), .. });
         let outranks = || self.may_conduct(caller) && !self.conducts_badly(caller) && self.outranks(caller, self.me);
-        if self.program.is_bulky() && is_eager && outranks() && self.conducting.given_way.insert(caller) {
+        if self.is_chunk() && is_eager && outranks() && self.conducting.given_way.insert(caller) {
             self.conducting.hold_back(self.now + self.host.timeout);
         }
     }
@@ -178,7 +185,7 @@ impl<P: Program> Worker<P> {
     /// that call, and let both go ahead.
     pub(super) fn awaits_giving_way(&self, caller: Place) -> bool {
         let is_unheard = matches!(&self.conducting.state, State::Calling(call) if !call.present.contains_key(&caller));
-        self.program.is_bulky() && is_unheard && self.outranks(self.me, caller)
+        self.is_chunk() && is_unheard && self.outranks(self.me, caller)
     }
 
     fn outranks(&self, one: Place, other: Place) -> bool {
@@ -339,7 +346,8 @@ impl<P: Program> Worker<P> {
             Some(seat) => (seat, self.task.source().n()),
             None => (place, self.task.committee.n()),
         };
-        (seat + usize::from(u16::from_le_bytes([self.id.0[2], self.id.0[3]]))) % n
+        let shift = self.first_in_rotation().map(|first| n - first % n);
+        (seat + shift.unwrap_or(usize::from(u16::from_le_bytes([self.id.0[2], self.id.0[3]])))) % n
     }
 
     pub(super) fn node(&self, place: Place) -> PublicKey {

@@ -1,4 +1,4 @@
-//! Telling a member that a bulky task was done without it. It would else wait for its turn, when nobody ahead of it will conduct.
+//! Telling a member that a chunk was done without it. It would else wait for its turn, when nobody ahead of it will conduct.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +13,7 @@ pub(super) struct Notices(BTreeMap<Place, bool>);
 impl<P: Program> Worker<P> {
     /// Tells those whom a successful plan left out.
     pub(super) fn notify_left_out(&mut self, plan: &Plan) {
-        if !self.program.is_bulky() {
+        if !self.is_chunk() {
             return;
         }
         let members = plan.members(&self.task);
@@ -29,6 +29,10 @@ impl<P: Program> Worker<P> {
             return;
         }
         self.notices.0.entry(from).or_insert(excused);
+        if self.is_excused().is_some() {
+            // The calls that it has put off are over.
+            self.following.values_mut().for_each(|following| following.put_off = None);
+        }
         match self.is_excused() {
             Some(true) => {
                 self.conducting.stop();

@@ -3,12 +3,12 @@
 //! Members need not agree on who conducts. Two conductors at once waste work and harm nothing, so a member serves every
 //! conductor, one attempt of each at a time, and holds back only while another's attempt is getting somewhere.
 
+mod admission;
 mod backlog;
 mod bench;
 mod conductor;
 mod crew_only;
 mod doubts;
-mod floor;
 mod left_out;
 mod loss;
 mod marks;
@@ -22,12 +22,11 @@ use std::time::Duration;
 
 use ledgerline_sharing::{Digest, Prg, Seed};
 
+use self::admission::Admission;
 pub use self::backlog::WaitingRoom;
 use self::backlog::{Backlog, Early};
 pub use self::bench::Bench;
 use self::conductor::Conducting;
-pub use self::floor::Floor;
-use self::floor::Footing;
 use self::left_out::Notices;
 use self::ration::Ration;
 use self::standing::Vigil;
@@ -35,7 +34,7 @@ use self::tickets::Tickets;
 use crate::attempt::Attempt;
 use crate::exchange::Setting;
 use crate::message::{Envelope, Message};
-use crate::{Conduct, Evidence, Halt, Keys, Place, Plan, Program, PublicKey, Task, Ticket, Verdict};
+use crate::{Conduct, Evidence, Grant, Halt, Keys, Place, Plan, Program, PublicKey, Scheduler, Task, Ticket, Verdict};
 
 /// What a node lends to each of its workers.
 #[derive(Clone)]
@@ -47,7 +46,7 @@ pub struct Host {
     /// Its memory for words that come early.
     pub room: WaitingRoom,
     /// Its memory for attempts.
-    pub floor: Floor,
+    pub scheduler: Scheduler,
     /// How it behaves.
     pub conduct: Arc<dyn Conduct>,
     /// How long a message is waited for before complaining: a few slow round trips. It grows with each failed attempt.
@@ -93,6 +92,7 @@ struct Following<O> {
     tickets: Tickets,
     /// A call that there was no room for or that should give way, and when it first came.
     put_off: Option<(u32, Duration)>,
+    admission: Admission,
     joined: u32,
     ration: Ration,
     run: Option<Run<O>>,
@@ -100,8 +100,8 @@ struct Following<O> {
 
 struct Run<O> {
     attempt: Attempt<O>,
-    /// While it is running, if it is bulky.
-    footing: Option<Footing>,
+    /// Its memory, while it is running.
+    grant: Option<Grant>,
     timeout: Duration,
     /// When the wait began, or `None` if there has been progress since the last tick.
     since: Option<Duration>,
@@ -197,7 +197,7 @@ impl<P: Program> Worker<P> {
             next = next.min(self.watch(conductor, now, start).unwrap_or(next));
             next = next.min(self.mark_late(conductor, busy_since, now).unwrap_or(next));
             self.lose_patience(conductor, now);
-            next = next.min(self.charge_rent(conductor).unwrap_or(next));
+            next = next.min(self.evict(conductor).unwrap_or(next));
             next = next.min(self.reconsider(conductor).unwrap_or(next));
         }
         next = next.min(self.conduct(now).unwrap_or(next));
@@ -258,7 +258,7 @@ impl<P: Program> Worker<P> {
     pub fn refresh(&mut self) {
         let open =
             self.following.iter().flat_map(|(&conductor, it)| it.tickets.serials().map(move |at| (conductor, at)));
-        open.collect::<Vec<_>>().into_iter().for_each(|(conductor, serial)| self.answer_call(conductor, serial));
+        open.collect::<Vec<_>>().into_iter().for_each(|(conductor, serial)| self.answer(conductor, serial, None));
     }
 
     /// How many bytes of early messages are being kept. It is bounded for each sender.
@@ -301,30 +301,31 @@ impl<P: Program> Worker<P> {
     /// Answers the first conductor unasked. Either this or its call comes second, so it does not matter who is ready first.
     fn volunteer(&mut self) {
         if let Some(first) = self.turns().into_iter().next().filter(|&first| first != self.me) {
-            self.answer_call(first, 0);
+            self.answer(first, 0, None);
         }
     }
 
     fn answer_call(&mut self, conductor: Place, serial: u32) {
         let put_off = self.following.get_mut(&conductor).and_then(|following| following.put_off.take());
-        self.answer_call_since(conductor, serial, put_off.map_or(self.now, |(_, since)| since));
+        self.answer(conductor, serial, Some(put_off.map_or(self.now, |(_, since)| since)));
     }
 
-    fn answer_call_since(&mut self, conductor: Place, serial: u32, since: Duration) {
+    /// Gives a conductor a ticket. Only one that has `called`, and since when, waits in line for it.
+    fn answer(&mut self, conductor: Place, serial: u32, called: Option<Duration>) {
         let is_welcome = self.may_conduct(conductor) && !self.hopeless.contains(&conductor);
         if self.resting || !is_welcome || self.is_deferring(conductor) {
             return;
         }
-        let has_room = self.has_room(conductor, since);
-        let is_early = self.now < since + self.host.timeout / 16 && self.awaits_giving_way(conductor);
-        let fresh =
-            Following { tickets: Tickets::default(), put_off: None, joined: 0, ration: Ration::default(), run: None };
-        let following = self.following.entry(conductor).or_insert(fresh);
-        if !following.ration.is_open(self.now) {
+        let (tickets, put_off, admission, ration) = Default::default();
+        let fresh = Following { tickets, put_off, admission, joined: 0, ration, run: None };
+        if !self.following.entry(conductor).or_insert(fresh).ration.is_open(self.now) {
             return;
         }
-        // An attempt that it is in would make way for the next.
-        if is_early || (!has_room && following.run.as_ref().is_none_or(|run| run.footing.is_none())) {
+        let since = called.unwrap_or(self.now);
+        let is_early = self.now < since + self.host.timeout / 16 && self.awaits_giving_way(conductor);
+        let must_wait = is_early || (called.is_some() && !self.finds_room(conductor));
+        let Some(following) = self.following.get_mut(&conductor) else { return };
+        if must_wait {
             following.put_off = Some((serial, since));
             return;
         }
@@ -359,22 +360,24 @@ impl<P: Program> Worker<P> {
             self.backlog.forget(&old.attempt.setting.id);
             self.events.push_back(Event::Replaced(old.attempt.setting.id));
         }
-        let footing = self.program.is_bulky().then(|| self.host.floor.enter(self.task.committee.members[conductor].id));
-        if let Some(None) = footing {
-            return self.drop_out(conductor, plan.attempt(&self.task), Halt::Abstained);
-        }
-        let timeout = patience(self.host.timeout, plan.serial.min(self.following[&conductor].joined));
+        self.admit(plan);
+    }
+
+    fn begin(&mut self, plan: Plan, grant: Option<Grant>) {
+        let conductor = plan.conductor;
+        let Some(following) = self.following.get_mut(&conductor) else { return };
+        let timeout = patience(self.host.timeout, plan.serial.min(following.joined));
         let Host { keys, conduct, .. } = self.host.clone();
         let source = self.task.source();
         let (id, takes_keyless_senders) =
             (plan.attempt(&self.task), self.program.fewest_holders(source) < source.quorum());
         let setting = Setting { id, task: self.task.clone(), plan, me: self.me, keys, takes_keyless_senders, conduct };
         let attempt = Attempt::start(setting, self.program.clone(), self.coins.seed());
-        let Some(following) = self.following.get_mut(&conductor) else { return };
+        let grant = grant.filter(|_| !attempt.is_idle());
         following.joined = following.joined.saturating_add(1);
         following.run = Some(Run {
             attempt,
-            footing: footing.flatten(),
+            grant,
             timeout,
             since: None,
             waited: 0,
@@ -395,7 +398,7 @@ impl<P: Program> Worker<P> {
             attempt.receive(from, early.step, *early.word);
         }
         let (effects, setting) = (std::mem::take(&mut attempt.effects), attempt.setting.clone());
-        run.footing.take_if(|_| effects.ending.is_some());
+        run.grant.take_if(|_| effects.ending.is_some());
         if effects.progress {
             (run.since, run.waited) = (None, 0);
         }
@@ -434,7 +437,7 @@ impl<P: Program> Worker<P> {
     fn drop_out(&mut self, conductor: Place, attempt: Digest, why: Halt) {
         if conductor == self.me {
             // They would else keep its memory, and defer to it, until it had stalled.
-            let told = 0..if self.program.is_bulky() { self.task.committee.n() } else { 0 };
+            let told = 0..if self.is_chunk() { self.task.committee.n() } else { 0 };
             told.filter(|&place| place != conductor).for_each(|place| self.send(place, Message::Abstention(attempt)));
             self.own_attempt_failed(why);
         } else if why == Halt::Abstained {

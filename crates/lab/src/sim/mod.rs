@@ -260,7 +260,7 @@ impl<P: Program> Sim<P> {
                     conduct,
                     bench: node.bench.clone().unwrap_or_default(),
                     room: Default::default(),
-                    floor: Default::default(),
+                    scheduler: Default::default(),
                     timeout: TIMEOUT,
                     longest: usize::MAX,
                 };

@@ -100,6 +100,9 @@ pub(super) struct SumChunk {
     pub excuses: Arc<Excuses>,
     pub crews: Arc<Crews>,
     pub attic: Arc<Attic>,
+    pub memory: usize,
+    /// By its job's position in the log, and then by its index.
+    pub rank: u64,
 }
 
 impl SumChunk {
@@ -184,8 +187,17 @@ impl Program for SumChunk {
         !matches!(self.cut.portion, Portion::Piece { .. }) && self.excuses.grant(left_out)
     }
 
-    fn is_bulky(&self) -> bool {
-        true
+    fn memory(&self) -> usize {
+        self.memory
+    }
+
+    fn rank(&self) -> u64 {
+        self.rank
+    }
+
+    /// It is the same in every round, so that a chunk keeps its crew.
+    fn rotation(&self) -> Option<usize> {
+        Some(self.rank as usize)
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {

@@ -8,6 +8,7 @@ use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use ledgerline_client::rounds::Order;
+use ledgerline_committee::budget::WINDOW;
 use ledgerline_engine::CHUNKS_OF_A_JOB;
 use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::{Digest, Shares};
@@ -29,9 +30,9 @@ use super::work::{Duty, Leg, Work, supervise};
 use crate::blocking;
 use crate::tasks::Pace;
 
-/// How many all jobs share, though each gets one. A node has [room](ledgerline_committee::Floor) for about that many.
-const CHUNKS_OF_A_NODE: usize = 4;
-/// Fewer when they are summed again, since then every member conducts at once.
+/// More than a job has chunks. It is prime, so that jobs begin at every seat of any committee.
+const RANKS_OF_A_JOB: u64 = 1_000_003;
+/// Few chunks are summed again at a time, since then every member conducts at once.
 const REDONE_AT_ONCE: usize = 2;
 /// A member that has a chunk this far beyond one that it lacks was left out of that one.
 const OVERTAKEN: usize = 2 * CHUNKS_OF_A_JOB;
@@ -59,6 +60,7 @@ impl Summing {
         let chunk = |(index, (cut, before)): (_, (Arc<Cut>, _))| {
             let pieces = Pieces { sums: sums.clone(), range: cut.portion.pieces(index) };
             let (seat, round, excuses) = (rows.seat.clone(), leg.round.clone(), post.excuses.clone());
+            let (memory, rank) = (round.memory(&cut.runs), post.work.asked.0 * RANKS_OF_A_JOB + index as u64);
             SumChunk {
                 seat,
                 round,
@@ -69,6 +71,8 @@ impl Summing {
                 excuses,
                 crews: post.crews.clone(),
                 attic: post.work.attic.clone(),
+                memory,
+                rank,
             }
         };
         let before = post.results_before(rows, leg.number);
@@ -128,17 +132,22 @@ impl Summing {
         lacking
     }
 
-    /// Goes through the chunks in order, as many at once as is this job's share.
+    /// Goes through the chunks in order, as many at once as fit in this job's part of the window.
     ///
     /// An heir works up to that from one. The next handoff undoes all that is under way, and may come before several are done.
     async fn sum_all(&self) {
         let jobs = || self.post.work.node.replica().current().state.jobs().under_way().count().max(1);
         let (mut under_way, mut most) = (FuturesUnordered::new(), if self.post.is_heir { 1 } else { CHUNKS_OF_A_JOB });
+        let mut memory = 0;
         for index in 0..self.chunks.len() {
-            while under_way.len() >= (CHUNKS_OF_A_NODE / jobs()).clamp(1, most.min(CHUNKS_OF_A_JOB)) {
-                most += usize::from(under_way.next().await == Some(true));
+            memory += self.chunks[index].memory;
+            while (under_way.len() >= most.min(CHUNKS_OF_A_JOB) || memory > WINDOW / jobs())
+                && let Some::<usize>(ended) = under_way.next().await
+            {
+                memory -= self.chunks[ended].memory;
+                most += usize::from(!self.sums.chunks[ended].is_empty());
             }
-            under_way.push(self.sum(index).map(move |()| !self.sums.chunks[index].is_empty()));
+            under_way.push(self.sum(index).map(move |()| index));
         }
         under_way.count().await;
     }

@@ -1,0 +1,63 @@
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Wake};
+
+use super::*;
+
+const PIECE: usize = 1 << 20;
+
+fn all_it_can(scheduler: &Scheduler, class: Class) -> Vec<Grant> {
+    std::iter::from_fn(|| scheduler.try_admit(class, PIECE)).collect()
+}
+
+/// Two fit.
+fn attempt(rank: u8) -> Request {
+    let attempt = Some((rank.into(), Digest([rank; 32]), PublicKey([rank; 32])));
+    Request { class: Class::Job, bytes: share(Class::Job).room / 2, attempt }
+}
+
+#[test]
+fn greedy_classes_keep_within_the_budget_and_leave_each_other_their_floors() {
+    for first in 0..Class::ALL.len() {
+        let (scheduler, mut classes) = (Scheduler::default(), Class::ALL);
+        classes.rotate_left(first);
+        let grants = classes.map(|class| all_it_can(&scheduler, class));
+        assert!(classes.iter().zip(&grants).all(|(&class, its)| its.len() * PIECE >= share(class).floor.max(PIECE)));
+        assert!(grants.iter().flatten().count() * PIECE <= TOTAL + PIECE);
+        drop(grants);
+        assert_eq!(all_it_can(&scheduler, Class::Job).len() * PIECE, share(Class::Job).room);
+    }
+}
+
+#[test]
+fn members_admit_the_same_attempts_in_whatever_order_they_hear_of_them() {
+    for ranks in [[0, 1, 2, 3], [3, 2, 1, 0], [2, 0, 3, 1]] {
+        let scheduler = Scheduler::default();
+        let places = ranks.map(|rank| scheduler.line_up(attempt(rank)).unwrap());
+        assert_eq!(places.each_ref().map(|place| place.is_next(Urgency::default())), ranks.map(|rank| rank < 2));
+    }
+}
+
+#[test]
+fn a_large_request_is_not_overtaken_by_small_ones_and_is_woken_when_there_is_room() {
+    struct Woken(AtomicBool);
+    impl Wake for Woken {
+        fn wake(self: Arc<Self>) {
+            self.0.store(true, Relaxed);
+        }
+    }
+    let (scheduler, woken) = (Scheduler::default(), Arc::new(Woken(false.into())));
+    let (small, waker) = (scheduler.try_admit(Class::Repair, PIECE), Waker::from(woken.clone()));
+    let mut large = pin!(scheduler.admit(Class::Repair, usize::MAX));
+    assert!(large.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
+    drop(small);
+    assert!(woken.0.load(Relaxed) && scheduler.try_admit(Class::Repair, PIECE).is_none());
+    assert!(large.as_mut().poll(&mut Context::from_waker(&waker)).is_ready());
+}
+
+#[test]
+fn one_conductor_cannot_make_the_line_long() {
+    let scheduler = Scheduler::default();
+    let places = Vec::from_iter((0..1000).filter_map(|_| scheduler.line_up(attempt(1))));
+    assert!(places.len() == PLACES && scheduler.line_up(attempt(2)).is_some());
+}

@@ -1,0 +1,158 @@
+//! Getting an attempt its [memory](Program::memory) from the node's [`Scheduler`](crate::Scheduler).
+//!
+//! Nobody waits for a member outside the crew, so a slow one would join attempts faster than it ends them. Without room,
+//! it puts off its answer to a roll call. The conductor waits a little, and then goes on without it if it can.
+//!
+//! An answer keeps its place in the line for a timeout. A plan that comes later, or is overtaken, waits for its memory.
+
+use std::time::Duration;
+
+use super::{STALL, Worker};
+use crate::scheduler::{Request, Urgency};
+use crate::{Class, Grant, Halt, Place, Plan, Program};
+
+/// After so many timeouts in the line, an attempt is overdue.
+const PATIENCE: u32 = 3;
+/// How often in a timeout a member looks whether there is room by now.
+const LOOKS: u32 = 32;
+
+/// Where one conductor's next attempt stands.
+#[derive(Default)]
+pub(super) struct Admission {
+    queued: Option<Queued>,
+    /// Whether a place has been kept for it in vain. None is again until it has made a plan.
+    has_lapsed: bool,
+    /// How many of its attempts have had to give their memory up.
+    evictions: u32,
+}
+
+struct Queued {
+    place: Grant,
+    since: Duration,
+    stage: Stage,
+}
+
+enum Stage {
+    Called,
+    Answered(Duration),
+    Planned(Plan, Duration),
+}
+
+impl<P: Program> Worker<P> {
+    /// Whether the task is one of a job's many large ones, which it is dear to do twice.
+    pub(super) fn is_chunk(&self) -> bool {
+        self.program.class() == Class::Job && self.program.memory() > 0
+    }
+
+    /// Whether a conductor's call can be answered now. If not, it waits in line.
+    pub(super) fn finds_room(&mut self, conductor: Place) -> bool {
+        let (following, now) = (&self.following[&conductor], self.now);
+        // An attempt that it is in would make way for the next.
+        let has_one = following.run.as_ref().is_some_and(|run| run.grant.is_some());
+        if has_one || self.program.memory() == 0 {
+            return true;
+        }
+        let Some(mut queued) = self.place_in_line(conductor) else { return false };
+        if matches!(queued.stage, Stage::Called) && queued.place.is_next(self.urgency(conductor, &queued)) {
+            if self.admission(conductor).has_lapsed {
+                return true;
+            }
+            queued.stage = Stage::Answered(now);
+        }
+        !matches!(self.admission(conductor).queued.insert(queued).stage, Stage::Called)
+    }
+
+    /// Begins a plan that this member has consented to, as soon as there is room.
+    pub(super) fn admit(&mut self, plan: Plan) {
+        let conductor = plan.conductor;
+        if self.program.memory() == 0 {
+            return self.begin(plan, None);
+        }
+        let Some(queued) = self.place_in_line(conductor) else {
+            return self.drop_out(conductor, plan.attempt(&self.task), Halt::Abstained);
+        };
+        // Rival roll calls end here.
+        for following in self.following.values_mut() {
+            following.admission.queued.take_if(|queued| matches!(queued.stage, Stage::Answered(_)));
+        }
+        self.admission(conductor).queued = Some(Queued { stage: Stage::Planned(plan, self.now), ..queued });
+        self.admission(conductor).has_lapsed = false;
+        self.move_up(conductor);
+    }
+
+    /// Answers a call that was put off, or begins a plan, if there is room by now. Returns when to look again.
+    pub(super) fn reconsider(&mut self, conductor: Place) -> Option<Duration> {
+        if let Some((serial, since)) = self.following.get_mut(&conductor)?.put_off.take() {
+            self.answer(conductor, serial, Some(since));
+        }
+        let soon = self.now + self.host.timeout / LOOKS;
+        self.move_up(conductor).into_iter().chain(self.following[&conductor].put_off.map(|_| soon)).min()
+    }
+
+    fn move_up(&mut self, conductor: Place) -> Option<Duration> {
+        let mut queued = self.admission(conductor).queued.take()?;
+        let (urgency, now, timeout) = (self.urgency(conductor, &queued), self.now, self.host.timeout);
+        let is_granted = urgency.is_begun && queued.place.take(urgency);
+        let next = match queued.stage {
+            Stage::Called => self.following[&conductor].put_off.map(|_| now + timeout / LOOKS)?,
+            Stage::Answered(at) if now < at + timeout => at + timeout,
+            Stage::Answered(_) => {
+                self.admission(conductor).has_lapsed = true;
+                self.host.bench.mark_conductor(self.node(conductor), 1.0);
+                return None;
+            }
+            Stage::Planned(plan, _) if is_granted => {
+                self.begin(plan, Some(queued.place));
+                return Some(now);
+            }
+            Stage::Planned(plan, at) if now >= at + timeout * 2 * STALL => {
+                self.drop_out(conductor, plan.attempt(&self.task), Halt::Abstained);
+                return None;
+            }
+            Stage::Planned(..) => now + timeout / LOOKS,
+        };
+        self.admission(conductor).queued = Some(queued);
+        Some(next)
+    }
+
+    /// Ends another's attempt that stands idle while memory is short. Returns when to look again.
+    ///
+    /// A conductor's later attempts have long timeouts, so liars could park theirs for days. Each is borne twice as long as the
+    /// last that was ended, so that on any network one has time enough.
+    pub(super) fn evict(&mut self, conductor: Place) -> Option<Duration> {
+        let is_suspect =
+            self.following[&conductor].run.as_ref()?.grant.as_ref().map(|_| self.conducts_badly(conductor))?;
+        let following = self.following.get_mut(&conductor).filter(|_| conductor != self.me)?;
+        let run = following.run.as_mut()?;
+        let due = run.since? + self.host.timeout * STALL * (1 << following.admission.evictions.min(16));
+        if !run.grant.as_ref()?.is_in_the_way(is_suspect) || self.now < due {
+            return Some(if self.now < due { due } else { self.now + self.host.timeout });
+        }
+        run.attempt.halt(Halt::Spoilt);
+        following.admission.evictions += 1;
+        self.host.bench.mark_conductor(self.node(conductor), STALL as f32);
+        self.follow_up(conductor);
+        None
+    }
+
+    /// Takes out the conductor's place in the line, or a new one.
+    fn place_in_line(&mut self, conductor: Place) -> Option<Queued> {
+        self.admission(conductor).queued.take().or_else(|| {
+            let attempt = Some((self.program.rank(), self.id, self.node(conductor)));
+            let request = Request { class: self.program.class(), bytes: self.program.memory(), attempt };
+            Some(Queued { place: self.host.scheduler.line_up(request)?, since: self.now, stage: Stage::Called })
+        })
+    }
+
+    fn urgency(&self, conductor: Place, queued: &Queued) -> Urgency {
+        Urgency {
+            is_begun: matches!(queued.stage, Stage::Planned(..)),
+            is_overdue: self.now >= queued.since + self.host.timeout * PATIENCE,
+            is_suspect: self.conducts_badly(conductor),
+        }
+    }
+
+    fn admission(&mut self, conductor: Place) -> &mut Admission {
+        &mut self.following.get_mut(&conductor).expect("it has been answered or put off").admission
+    }
+}

@@ -1,0 +1,37 @@
+//! One committee whose members all have home lines, and no faults.
+
+use std::time::Duration;
+
+use super::{HOME_LINE, Query, SECOND, Scenario, Step, WIDE_LINE};
+
+impl Scenario {
+    /// Its lines are narrowed only once the trips are saved.
+    fn at_home(committee: usize, trips: usize) -> Self {
+        let mut scenario = Self::calm(committee, vec![(HOME_LINE.0, WIDE_LINE.1); committee], SECOND * 3600);
+        scenario.load(100, trips / 100);
+        scenario.at(SECOND * 10, [Step::NarrowNodes(HOME_LINE.1 * 1000)]);
+        scenario
+    }
+
+    pub(super) fn large_job(committee: usize, trips: usize) -> Self {
+        let mut scenario = Self::at_home(committee, trips);
+        scenario.at(SECOND * 10, [Step::Phase("receipts")]);
+        (0..5).for_each(|nth| scenario.at(SECOND * (10 + nth), [newcomer(nth), Step::Settle]));
+        scenario.at(SECOND * 15, [Step::Phase("job"), Step::Ask(Query::Quartiles), Step::Settle]);
+        scenario
+    }
+
+    pub(super) fn burst(committee: usize, trips: usize) -> Self {
+        const START: Duration = Duration::from_secs(10);
+        let mut scenario = Self::at_home(committee, trips);
+        scenario.at(START, [Step::Phase("burst"), Step::Ask(Query::Quartiles)]);
+        scenario.at(START + SECOND, Query::ALL.into_iter().cycle().take(60).map(Step::Ask));
+        (0..30).for_each(|nth| scenario.at(START + SECOND * 2 * nth, [newcomer(nth)]));
+        scenario.at(START + SECOND * 60, [Step::Settle]);
+        scenario
+    }
+}
+
+fn newcomer(nth: u32) -> Step {
+    Step::Contribute { driver: 1000 + nth as usize, trips: 12, repeats: 0 }
+}
