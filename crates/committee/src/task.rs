@@ -139,7 +139,7 @@ pub trait Program: Send + Sync + 'static {
         None
     }
 
-    /// The bytes that one attempt holds at this member, for which it waits its [turn](crate::Scheduler). Zero for a few.
+    /// The bytes that one attempt holds at this member, for which it waits its [turn](crate::Scheduler).
     fn memory(&self) -> usize {
         0
     }
@@ -154,7 +154,12 @@ pub trait Program: Send + Sync + 'static {
         None
     }
 
-    /// Whether a member that was left out of a job's chunk can do without its result.
+    /// Whether it is one of a job's many large tasks, which it is dear to do twice.
+    fn is_chunk(&self) -> bool {
+        false
+    }
+
+    /// Whether a member that was left out of a chunk can do without its result.
     fn excuses(&self, _left_out: Place) -> bool {
         false
     }

@@ -25,9 +25,13 @@ struct Bulky {
 impl Program for Bulky {
     type Output = ();
 
+    fn is_chunk(&self) -> bool {
+        true
+    }
+
     /// There is room for four, and for a fifth beyond that.
     fn memory(&self) -> usize {
-        budget::share(Class::Job).ceiling / 5
+        budget::Use::Work(Class::Job).share().ceiling / 5
     }
 
     fn rank(&self) -> u64 {
@@ -219,7 +223,9 @@ fn liars_who_park_attempts_do_not_keep_the_honest_out() {
     node.plan(honest, 5, ticket);
     assert_eq!(node.running(), parked + 1);
     node.wait(10);
-    assert!(node.call(honest, 6).is_some(), "they still cost every attempt a wait");
+    let at_once = node.call(honest, 6);
+    node.wait(1);
+    assert!(at_once.or(node.answer(honest)).is_some(), "they still cost every attempt a long wait");
 }
 
 #[test]

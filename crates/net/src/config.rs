@@ -3,6 +3,8 @@
 use std::num::NonZero;
 use std::time::Duration;
 
+use ledgerline_committee::Scheduler;
+
 const KB: usize = 1 << 10;
 const MB: usize = 1 << 20;
 
@@ -68,6 +70,8 @@ pub struct Config {
     // Off by default, since a cap slows jobs and handoffs. A node turns it on for its volunteer's `upload_mbit_s`, to
     // leave room on a shared line. That gain was not measured. See journal/bugs/H3-narrow-job.md.
     pub upload: Option<NonZero<u64>>,
+    /// The budget on which frames draw, besides their caps.
+    pub scheduler: Scheduler,
 }
 
 impl Config {
@@ -117,6 +121,7 @@ impl Default for Config {
             stall: STALL,
             patience: Duration::from_secs(5),
             upload: None,
+            scheduler: Scheduler::default(),
         }
     }
 }

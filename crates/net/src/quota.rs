@@ -6,7 +6,8 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use ledgerline_committee::PublicKey;
+use ledgerline_committee::budget::Use;
+use ledgerline_committee::{Grant, PublicKey, Scheduler};
 use tokio::sync::Notify;
 
 use crate::party::{Owner, Party};
@@ -19,6 +20,8 @@ const ASSURED: usize = 512;
 pub(crate) struct Quota {
     usage: Mutex<Usage>,
     released: Notify,
+    /// If it is of memory.
+    scheduler: Option<Scheduler>,
 }
 
 #[derive(Default)]
@@ -35,12 +38,17 @@ pub(crate) struct Claim {
     standing: Standing,
     cap: Cap,
     amount: usize,
+    grant: Option<Grant>,
 }
 
 impl Quota {
+    pub fn of_memory(scheduler: &Scheduler) -> Arc<Self> {
+        Arc::new(Self { scheduler: Some(scheduler.clone()), ..Self::default() })
+    }
+
     /// An empty claim, to be grown.
     pub fn claim(self: &Arc<Self>, party: Party, standing: Standing, cap: Cap) -> Claim {
-        Claim { quota: self.clone(), party, standing, cap, amount: 0 }
+        Claim { quota: self.clone(), party, standing, cap, amount: 0, grant: None }
     }
 }
 
@@ -60,6 +68,13 @@ impl Claim {
             && usage.by_standing[self.standing as usize] < 2 * self.cap.all;
         if own >= self.cap.each || (!is_assured && (left == 0 || owners > left)) {
             return false;
+        }
+        if let Some(scheduler) = &self.quota.scheduler {
+            let purpose = if self.standing == Standing::Node { Use::NodeFrames } else { Use::ClientFrames };
+            if owners > scheduler.spare(purpose).max(self.cap.all / ASSURED) {
+                return false;
+            }
+            self.grant.get_or_insert_with(|| scheduler.charge(purpose, 0)).grow(more);
         }
         usage.by_key.insert(key, own + more);
         usage.by_owner.insert(owner, owners + more);

@@ -31,6 +31,7 @@ pub struct Node {
     pub(crate) log: Log,
     pub(crate) chamber: Chamber,
     pub(crate) ailments: seat::Ailments,
+    pub(crate) scheduler: ledgerline_committee::Scheduler,
     pub(crate) used: Mutex<Consumption>,
     /// When this process took the folder over from the previous release's, if it did.
     pub(crate) took_over_ms: Option<u64>,

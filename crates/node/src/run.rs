@@ -209,7 +209,12 @@ fn open(
     let replica = Replica::new(network.clone());
     let log = Log::open(&folder, key.public(), &replica)?;
     let network = Arc::new(network.in_era(replica.current().state.era()));
-    let links = ledgerline_net::Config { upload: config.limits.upload_bytes_a_second(), ..Default::default() };
+    let scheduler = ledgerline_committee::Scheduler::default();
+    let links = ledgerline_net::Config {
+        upload: config.limits.upload_bytes_a_second(),
+        scheduler: scheduler.clone(),
+        ..Default::default()
+    };
     let endpoint = Endpoint::new(key, links, dispatch);
     let follower = Follower::new(replica, endpoint, files::read_hints(&folder.hints()));
     let ailments = Ailments::new(network.parameters());
@@ -227,6 +232,7 @@ fn open(
         used,
         reachability,
         took_over_ms,
+        scheduler,
     }))
 }
 

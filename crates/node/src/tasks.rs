@@ -172,10 +172,10 @@ impl Tasks {
             court,
             session_keys: Arc::default(),
             lags: Lags::new(node.clone(), bench.clone()),
+            room: WaitingRoom::new(node.scheduler.clone()),
+            scheduler: node.scheduler.clone(),
             node,
             bench,
-            room: WaitingRoom::default(),
-            scheduler: Scheduler::default(),
             strain: Strain::default(),
             threads: Threads::default(),
             quiet: Mutex::default(),
@@ -228,7 +228,7 @@ impl Tasks {
         let is_rescue = program.fewest_holders(task.source()) < task.source().quorum();
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
         let Some(keys) = self.keys_for(&task, place, is_rescue) else { return running };
-        let (timeout, gives_way) = (TIMEOUT * program.leisure(), program.class() >= Class::Job && program.memory() > 0);
+        let (timeout, gives_way) = (TIMEOUT * program.leisure(), program.is_chunk() || program.class() > Class::Job);
         let host = Host {
             keys,
             bench: self.bench.clone(),

@@ -86,6 +86,11 @@ impl<O: Send> Attempt<O> {
         self.program.is_some()
     }
 
+    /// The bytes that it keeps of its steps.
+    pub fn kept_bytes(&self) -> usize {
+        self.steps.iter().map(Step::bytes).sum()
+    }
+
     /// Whether the current step cannot end without `speaker`.
     pub fn waits_for(&self, speaker: Place) -> bool {
         let needs_all = |step: &&Step| !step.round.purpose.opens() || self.setting.plan.is_crew_only();

@@ -49,6 +49,16 @@ impl Step {
         }
     }
 
+    pub fn bytes(&self) -> usize {
+        let dealt = match &self.dealt {
+            Some(Speech::Dealing(values)) => std::slice::from_ref(values),
+            Some(Speech::Pieces(pieces)) => pieces,
+            _ => &[],
+        };
+        let vectors = dealt.iter().chain(self.vectors.values()).map(|vector| size_of_val(&vector[..]));
+        vectors.chain(self.notes.values().map(|note| note.body.len())).sum()
+    }
+
     pub fn hear(&mut self, speaker: Place, vector: Shares) {
         self.heard.insert(speaker);
         self.vectors.insert(speaker, vector);

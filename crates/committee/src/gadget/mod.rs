@@ -15,5 +15,5 @@ pub use layout::{capacity, masks_for};
 pub use masks::{DIGITS, Masked, Masks, Stock};
 pub use one_hot::{OneHot, random_digits};
 pub use subtraction::{Place, Subtraction};
-pub use validity::{Form, Rules, validate};
+pub use validity::{Form, Rules, validate, validate_beside};
 pub use zero::{is_zero, open_is_zero};

@@ -27,6 +27,15 @@ pub struct Rules {
 /// All of an upload's conditions are summed under random weights, which is one inner product. For a valid upload that is
 /// zero; for any other it is zero with probability 1/p², and tells only of the cheat's own mistakes.
 pub async fn validate(cx: &mut Context, uploads: &[Vec<(&Rules, &[Fp])>]) -> Result<Vec<bool>, Halt> {
+    Ok(validate_beside(cx, uploads, None).await?.0)
+}
+
+/// The same, and makes another product in the same step and under the same proof. Its outputs come second.
+pub async fn validate_beside(
+    cx: &mut Context,
+    uploads: &[Vec<(&Rules, &[Fp])>],
+    other: Option<Product<'_>>,
+) -> Result<(Vec<bool>, Shares), Halt> {
     let mut challenge = cx.challenge();
     let mut terms = Terms::default();
     let mut lengths = Vec::new();
@@ -36,9 +45,10 @@ pub async fn validate(cx: &mut Context, uploads: &[Vec<(&Rules, &[Fp])>]) -> Res
         lengths.push(terms.right.len() - before);
     }
     let product = Product::new(vec![&terms.left.re, &terms.left.im], vec![&terms.right], Runs::Ragged(&lengths));
-    let sums = cx.product(product).await?;
-    let sums = Shares::from(cx.open(&sums).await?).pieces(2);
-    Ok(sums[0].iter().zip(sums[1].iter()).map(|(&re, &im)| re == Fp::ZERO && im == Fp::ZERO).collect())
+    let mut outputs = cx.multiply(&Vec::from_iter([product].into_iter().chain(other))).await?;
+    let sums = Shares::from(cx.open(&outputs.remove(0)).await?).pieces(2);
+    let verdicts = sums[0].iter().zip(sums[1].iter()).map(|(&re, &im)| re == Fp::ZERO && im == Fp::ZERO);
+    Ok((verdicts.collect(), outputs.pop().unwrap_or_default()))
 }
 
 /// Pairs whose products must add up to zero. The left one of each is multiplied by its condition's random weight.

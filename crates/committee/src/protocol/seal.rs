@@ -22,9 +22,26 @@ pub struct SealKey(Shares);
 impl SealKey {
     /// Makes a key for rows of `width` elements.
     pub async fn generate(cx: &mut Context, width: usize) -> Result<Self, Halt> {
-        let random = cx.random(2 * width).await?;
-        let seal = cx.product(Product::inner(&random[..width], &random[width..])).await?;
-        Ok(Self(Shares::concat([random, seal])))
+        let mut key = Self::draw(cx, width).await?;
+        let seal = cx.product(key.sealing(vec![key.own_row()])).await?;
+        key.set_own_seal(seal[0]);
+        Ok(key)
+    }
+
+    /// The first step of that, for a caller who seals the key's [own row](Self::own_row) with others.
+    pub async fn draw(cx: &mut Context, width: usize) -> Result<Self, Halt> {
+        Ok(Self(cx.random(2 * width).await?.resized(Self::stored_len(width))))
+    }
+
+    /// The random row that is stored with the key.
+    pub fn own_row(&self) -> &[Fp] {
+        &self.0[self.width()..2 * self.width()]
+    }
+
+    /// Completes a key that was [drawn](Self::draw).
+    pub fn set_own_seal(&mut self, seal: Fp) {
+        let last = 2 * self.width();
+        self.0[last] = seal;
     }
 
     /// How many elements a key for rows of `width` takes to store.

@@ -13,7 +13,7 @@ use std::task::{Poll, Waker};
 
 use ledgerline_sharing::Digest;
 
-use self::budget::{TOTAL, share};
+use self::budget::{TOTAL, Use};
 use crate::{Class, PublicKey};
 
 /// How many places in the line one conductor may have.
@@ -28,19 +28,20 @@ pub struct Scheduler(Arc<Mutex<Books>>);
 #[derive(Default)]
 struct Books {
     held: Demand,
+    peak: usize,
     /// The line, and the attempts that hold memory, by the order of their coming.
     entries: BTreeMap<u64, Entry>,
     arrivals: u64,
 }
 
-/// Bytes, by class.
+/// Bytes, by use.
 #[derive(Clone, Copy, Default)]
-struct Demand([usize; Class::ALL.len()]);
+struct Demand([usize; Use::ALL.len()]);
 
 /// What an attempt asks for.
 #[derive(Clone, Copy)]
 pub(crate) struct Request {
-    pub class: Class,
+    pub purpose: Use,
     pub bytes: usize,
     /// Its task's [rank](crate::Program::rank) and name, and its conductor. Memory for the node's own use has none.
     pub attempt: Option<(u64, Digest, PublicKey)>,
@@ -65,18 +66,17 @@ struct Entry {
 }
 
 /// Some memory or, inside this crate, a place in the line for it. Either is free again once this is dropped.
-#[must_use]
 pub struct Grant {
     scheduler: Scheduler,
     number: u64,
-    class: Class,
+    purpose: Use,
     held: usize,
 }
 
 impl Scheduler {
-    /// Waits for memory. More than the class has room for is granted alone.
-    pub async fn admit(&self, class: Class, bytes: usize) -> Grant {
-        let mut grant = self.enter(Request { class, bytes, attempt: None });
+    /// Waits for memory. More than there is room for is granted alone.
+    pub async fn admit(&self, purpose: impl Into<Use>, bytes: usize) -> Grant {
+        let mut grant = self.enter(Request { purpose: purpose.into(), bytes, attempt: None });
         std::future::poll_fn(|cx| {
             self.books().entry(grant.number).waker = Some(cx.waker().clone());
             if grant.take(Urgency::default()) { Poll::Ready(()) } else { Poll::Pending }
@@ -86,9 +86,26 @@ impl Scheduler {
     }
 
     /// The same, if it need not wait.
-    pub fn try_admit(&self, class: Class, bytes: usize) -> Option<Grant> {
-        let mut grant = self.enter(Request { class, bytes, attempt: None });
+    pub fn try_admit(&self, purpose: impl Into<Use>, bytes: usize) -> Option<Grant> {
+        let mut grant = self.enter(Request { purpose: purpose.into(), bytes, attempt: None });
         grant.take(Urgency::default()).then_some(grant)
+    }
+
+    /// Counts memory that is held whether or not there is room, so that other uses make way.
+    pub fn charge(&self, purpose: Use, bytes: usize) -> Grant {
+        let mut grant = Grant { scheduler: self.clone(), number: 0, purpose, held: 0 };
+        grant.grow(bytes);
+        grant
+    }
+
+    /// How many more bytes a use has room for.
+    pub fn spare(&self, purpose: Use) -> usize {
+        self.books().held.spare(purpose, purpose.share().room)
+    }
+
+    /// The most that has been held at once.
+    pub fn peak(&self) -> usize {
+        self.books().peak
     }
 
     /// A place in the line, unless the conductor has too many.
@@ -99,12 +116,12 @@ impl Scheduler {
     }
 
     fn enter(&self, request: Request) -> Grant {
-        let request = Request { bytes: request.bytes.min(share(request.class).room), ..request };
+        let request = Request { bytes: request.bytes.min(request.purpose.share().room), ..request };
         let books = &mut *self.books();
         books.arrivals += 1;
         let entry = Entry { request, urgency: Urgency::default(), is_held: false, waker: None };
         books.entries.insert(books.arrivals, entry);
-        Grant { scheduler: self.clone(), number: books.arrivals, class: request.class, held: 0 }
+        Grant { scheduler: self.clone(), number: books.arrivals, purpose: request.purpose, held: 0 }
     }
 
     fn books(&self) -> MutexGuard<'_, Books> {
@@ -112,7 +129,19 @@ impl Scheduler {
     }
 }
 
+impl std::fmt::Debug for Scheduler {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_map().entries(Use::ALL.iter().zip(self.books().held.0)).finish()
+    }
+}
+
 impl Grant {
+    /// [Charges](Scheduler::charge) more.
+    pub fn grow(&mut self, more: usize) {
+        self.scheduler.books().hold(self.purpose, more);
+        self.held += more;
+    }
+
     /// Whether the memory could be taken now.
     pub(crate) fn is_next(&self, urgency: Urgency) -> bool {
         self.scheduler.books().admits(self.number, urgency)
@@ -130,16 +159,18 @@ impl Grant {
         if entry.request.attempt.is_none() {
             books.entries.remove(&self.number);
         }
-        books.held.add(self.class, self.held);
+        books.hold(self.purpose, self.held);
         true
     }
 
-    /// Whether this attempt's memory keeps, or would keep, another like it out.
+    /// Whether this attempt's memory may be what keeps another waiting.
     pub(crate) fn is_in_the_way(&self, is_suspect: bool) -> bool {
         let mut books = self.scheduler.books();
         books.entry(self.number).urgency.is_suspect = is_suspect;
-        let is_kept_out = |other: &Entry| !other.is_held && other.urgency.is_overdue;
-        !books.held.fits(self.class, self.held, share(self.class).room) || books.entries.values().any(is_kept_out)
+        let is_kept_out = |Entry { request: Request { purpose, bytes, .. }, is_held, .. }: &Entry| {
+            !is_held && !books.held.fits(*purpose, *bytes, purpose.share().room)
+        };
+        books.entries.values().any(is_kept_out)
     }
 }
 
@@ -147,7 +178,7 @@ impl Drop for Grant {
     fn drop(&mut self) {
         let mut books = self.scheduler.books();
         books.entries.remove(&self.number);
-        books.held.0[self.class as usize] -= self.held;
+        *books.held.of(self.purpose) -= self.held;
         let wakers = Vec::from_iter(books.entries.values_mut().filter_map(|entry| entry.waker.take()));
         drop(books);
         wakers.into_iter().for_each(Waker::wake);
@@ -155,6 +186,11 @@ impl Drop for Grant {
 }
 
 impl Books {
+    fn hold(&mut self, purpose: Use, bytes: usize) {
+        *self.held.of(purpose) += bytes;
+        self.peak = self.peak.max(self.held.0.iter().sum());
+    }
+
     fn entry(&mut self, number: u64) -> &mut Entry {
         self.entries.get_mut(&number).expect("an entry lasts as long as its place or its attempt")
     }
@@ -163,8 +199,8 @@ impl Books {
     fn admits(&mut self, number: u64, urgency: Urgency) -> bool {
         self.entry(number).urgency = urgency;
         let own = &self.entries[&number];
-        let (Request { class, bytes, .. }, share) = (own.request, share(own.request.class));
-        let holders = || self.entries.values().filter(|entry| entry.is_held && entry.request.class == class);
+        let (Request { purpose, bytes, .. }, share) = (own.request, own.request.purpose.share());
+        let holders = || self.entries.values().filter(|entry| entry.is_held && entry.request.purpose == purpose);
         if urgency.is_suspect {
             let theirs: usize = holders().filter(|it| it.urgency.is_suspect).map(|it| it.request.bytes).sum();
             if theirs > 0 && theirs + bytes > share.room / FOR_SUSPECTS {
@@ -174,9 +210,9 @@ impl Books {
         let mut served = BTreeSet::from_iter(holders().map(|holder| holder.request.conductor()));
         let is_owed = !urgency.is_suspect && !served.contains(&own.request.conductor());
         if is_owed && urgency.is_begun {
-            self.ahead_of(number, |other| served.insert(other.conductor())).fits(class, bytes, share.ceiling)
+            self.ahead_of(number, |other| served.insert(other.conductor())).fits(purpose, bytes, share.ceiling)
         } else {
-            (is_owed && urgency.is_overdue) || self.ahead_of(number, |_| true).fits(class, bytes, share.room)
+            (is_owed && urgency.is_overdue) || self.ahead_of(number, |_| true).fits(purpose, bytes, share.room)
         }
     }
 
@@ -187,7 +223,7 @@ impl Books {
         for (&arrival, other) in &self.entries {
             let is_ahead = !other.is_held && other.order(arrival) < own.order(number);
             if is_ahead && counts(&other.request) && other.request.task().is_none_or(|task| tasks.insert(task)) {
-                demand.add(other.request.class, other.request.bytes);
+                *demand.of(other.request.purpose) += other.request.bytes;
             }
         }
         demand
@@ -195,10 +231,11 @@ impl Books {
 }
 
 impl Entry {
-    /// The overdue go as they came, so that no rank starves.
+    /// The overdue go as they came, so that no class or rank starves.
     fn order(&self, arrival: u64) -> impl Ord + use<> {
         let Urgency { is_begun, is_overdue, is_suspect } = self.urgency;
-        (self.request.class, is_suspect, !is_begun, self.request.attempt.filter(|_| !is_overdue), arrival)
+        let Request { purpose, attempt, .. } = self.request;
+        (is_suspect, !is_begun, (!is_overdue).then_some((purpose, attempt)), arrival)
     }
 }
 
@@ -213,15 +250,21 @@ impl Request {
 }
 
 impl Demand {
-    fn add(&mut self, class: Class, bytes: usize) {
-        self.0[class as usize] += bytes;
+    fn of(&mut self, purpose: Use) -> &mut usize {
+        &mut self.0[Use::ALL.iter().position(|&it| it == purpose).expect("every use is listed")]
     }
 
-    /// Whether a class could have more, and stay within a `limit` and the budget. One that has nothing always can.
-    fn fits(mut self, class: Class, bytes: usize, limit: usize) -> bool {
-        self.add(class, bytes);
-        let taken = |class: Class| self.0[class as usize].clamp(share(class).floor, share(class).ceiling);
-        let own = self.0[class as usize];
-        own <= share(class).floor.max(bytes) || (own <= limit && Class::ALL.map(taken).iter().sum::<usize>() <= TOTAL)
+    /// How much more a use could have, within a `limit` of its own and what the others leave.
+    fn spare(mut self, purpose: Use, limit: usize) -> usize {
+        let others = Use::ALL.into_iter().zip(self.0).filter(|&(other, _)| other != purpose);
+        let taken: usize = others.map(|(other, bytes)| bytes.max(other.share().floor)).sum();
+        TOTAL.saturating_sub(taken).clamp(purpose.share().floor, limit).saturating_sub(*self.of(purpose))
+    }
+
+    /// So that none starves, a use that has nothing may take one thing if that is no larger than a chunk, or no attempt runs.
+    fn fits(mut self, purpose: Use, bytes: usize, limit: usize) -> bool {
+        let is_idle = Class::ALL.iter().all(|&class| *self.of(class.into()) == 0);
+        let is_first = *self.of(purpose) == 0 && (is_idle || bytes <= Use::Work(Class::Job).share().floor);
+        is_first || bytes <= self.spare(purpose, limit)
     }
 }

@@ -4,28 +4,29 @@ use std::task::{Context, Wake};
 
 use super::*;
 
+const JOBS: Use = Use::Work(Class::Job);
 const PIECE: usize = 1 << 20;
 
-fn all_it_can(scheduler: &Scheduler, class: Class) -> Vec<Grant> {
-    std::iter::from_fn(|| scheduler.try_admit(class, PIECE)).collect()
+fn all_it_can(scheduler: &Scheduler, purpose: Use) -> Vec<Grant> {
+    std::iter::from_fn(|| scheduler.try_admit(purpose, PIECE)).collect()
 }
 
 /// Two fit.
 fn attempt(rank: u8) -> Request {
     let attempt = Some((rank.into(), Digest([rank; 32]), PublicKey([rank; 32])));
-    Request { class: Class::Job, bytes: share(Class::Job).room / 2, attempt }
+    Request { purpose: JOBS, bytes: JOBS.share().room / 2, attempt }
 }
 
 #[test]
-fn greedy_classes_keep_within_the_budget_and_leave_each_other_their_floors() {
-    for first in 0..Class::ALL.len() {
-        let (scheduler, mut classes) = (Scheduler::default(), Class::ALL);
-        classes.rotate_left(first);
-        let grants = classes.map(|class| all_it_can(&scheduler, class));
-        assert!(classes.iter().zip(&grants).all(|(&class, its)| its.len() * PIECE >= share(class).floor.max(PIECE)));
-        assert!(grants.iter().flatten().count() * PIECE <= TOTAL + PIECE);
+fn greedy_uses_keep_within_the_budget_and_leave_each_other_their_floors() {
+    for first in 0..Use::ALL.len() {
+        let (scheduler, mut uses) = (Scheduler::default(), Use::ALL);
+        uses.rotate_left(first);
+        let grants = uses.map(|purpose| all_it_can(&scheduler, purpose));
+        assert!(uses.iter().zip(&grants).all(|(&purpose, its)| its.len() * PIECE >= purpose.share().floor.max(PIECE)));
+        assert!(grants.iter().flatten().count() * PIECE <= TOTAL + 3 * PIECE, "three have no floor");
         drop(grants);
-        assert_eq!(all_it_can(&scheduler, Class::Job).len() * PIECE, share(Class::Job).room);
+        assert_eq!(all_it_can(&scheduler, JOBS).len() * PIECE, JOBS.share().room);
     }
 }
 

@@ -8,8 +8,9 @@
 use std::time::Duration;
 
 use super::{STALL, Worker};
+use crate::budget::SMALL;
 use crate::scheduler::{Request, Urgency};
-use crate::{Class, Grant, Halt, Place, Plan, Program};
+use crate::{Grant, Halt, Place, Plan, Program};
 
 /// After so many timeouts in the line, an attempt is overdue.
 const PATIENCE: u32 = 3;
@@ -39,9 +40,8 @@ enum Stage {
 }
 
 impl<P: Program> Worker<P> {
-    /// Whether the task is one of a job's many large ones, which it is dear to do twice.
-    pub(super) fn is_chunk(&self) -> bool {
-        self.program.class() == Class::Job && self.program.memory() > 0
+    fn is_small(&self) -> bool {
+        !self.program.is_chunk() && self.program.memory() < SMALL
     }
 
     /// Whether a conductor's call can be answered now. If not, it waits in line.
@@ -49,7 +49,7 @@ impl<P: Program> Worker<P> {
         let (following, now) = (&self.following[&conductor], self.now);
         // An attempt that it is in would make way for the next.
         let has_one = following.run.as_ref().is_some_and(|run| run.grant.is_some());
-        if has_one || self.program.memory() == 0 {
+        if has_one || self.is_small() {
             return true;
         }
         let Some(mut queued) = self.place_in_line(conductor) else { return false };
@@ -65,7 +65,7 @@ impl<P: Program> Worker<P> {
     /// Begins a plan that this member has consented to, as soon as there is room.
     pub(super) fn admit(&mut self, plan: Plan) {
         let conductor = plan.conductor;
-        if self.program.memory() == 0 {
+        if self.is_small() {
             return self.begin(plan, None);
         }
         let Some(queued) = self.place_in_line(conductor) else {
@@ -126,7 +126,7 @@ impl<P: Program> Worker<P> {
         let run = following.run.as_mut()?;
         let due = run.since? + self.host.timeout * STALL * (1 << following.admission.evictions.min(16));
         if !run.grant.as_ref()?.is_in_the_way(is_suspect) || self.now < due {
-            return Some(if self.now < due { due } else { self.now + self.host.timeout });
+            return Some(if self.now < due { due } else { self.now + self.host.timeout / 4 });
         }
         run.attempt.halt(Halt::Spoilt);
         following.admission.evictions += 1;
@@ -139,7 +139,7 @@ impl<P: Program> Worker<P> {
     fn place_in_line(&mut self, conductor: Place) -> Option<Queued> {
         self.admission(conductor).queued.take().or_else(|| {
             let attempt = Some((self.program.rank(), self.id, self.node(conductor)));
-            let request = Request { class: self.program.class(), bytes: self.program.memory(), attempt };
+            let request = Request { purpose: self.program.class().into(), bytes: self.program.memory(), attempt };
             Some(Queued { place: self.host.scheduler.line_up(request)?, since: self.now, stage: Stage::Called })
         })
     }

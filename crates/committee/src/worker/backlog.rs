@@ -5,15 +5,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use ledgerline_sharing::Digest;
 
+use crate::budget::Use;
 use crate::message::Word;
-use crate::{Place, PublicKey};
+use crate::{Grant, Place, PublicKey, Scheduler};
 
+/// What all of a node's tasks keep from one sender.
+const NODE_EACH: usize = Use::EarlyWords.share().room / 4;
 /// What one task keeps from each sender. Its oldest words make way for its newest; witnesses make up for what is lost.
-const MOST_BYTES: usize = 48 << 20;
 const MOST_WORDS: usize = 512;
-/// What all of a node's tasks keep from one sender, and from all senders.
-const NODE_EACH: usize = 128 << 20;
-const NODE_ALL: usize = 512 << 20;
 /// What a sender may have kept however much the others have, so that liars cannot fill the room for everybody.
 const ASSURED: usize = 1 << 20;
 /// What a word counts for beyond its length.
@@ -28,12 +27,9 @@ pub(super) struct Early {
 
 /// The memory that a node has for early words. Clones share it.
 #[derive(Clone, Default)]
-pub struct WaitingRoom(Arc<Mutex<Occupancy>>);
-
-#[derive(Default)]
-struct Occupancy {
-    each: BTreeMap<PublicKey, usize>,
-    all: usize,
+pub struct WaitingRoom {
+    scheduler: Scheduler,
+    each: Arc<Mutex<BTreeMap<PublicKey, usize>>>,
 }
 
 /// Some of it, which is free again once dropped.
@@ -41,28 +37,32 @@ struct Held {
     room: WaitingRoom,
     sender: PublicKey,
     bytes: usize,
+    _grant: Grant,
 }
 
 impl WaitingRoom {
+    /// One that draws on a node's budget.
+    pub fn new(scheduler: Scheduler) -> Self {
+        Self { scheduler, each: Arc::default() }
+    }
+
     fn hold(&self, sender: PublicKey, bytes: usize) -> Option<Held> {
-        let Occupancy { each, all } = &mut *self.occupancy();
+        let mut each = self.each();
         let own = each.get(&sender).unwrap_or(&0) + bytes;
-        (own <= NODE_EACH && (own <= ASSURED || *all + bytes <= NODE_ALL)).then(|| {
-            *all += bytes;
+        (own <= ASSURED || (own <= NODE_EACH && bytes <= self.scheduler.spare(Use::EarlyWords))).then(|| {
             each.insert(sender, own);
-            Held { room: self.clone(), sender, bytes }
+            Held { room: self.clone(), sender, bytes, _grant: self.scheduler.charge(Use::EarlyWords, bytes) }
         })
     }
 
-    fn occupancy(&self) -> MutexGuard<'_, Occupancy> {
-        self.0.lock().expect("nothing panics while it holds the waiting room")
+    fn each(&self) -> MutexGuard<'_, BTreeMap<PublicKey, usize>> {
+        self.each.lock().expect("nothing panics while it holds the waiting room")
     }
 }
 
 impl Drop for Held {
     fn drop(&mut self) {
-        let Occupancy { each, all } = &mut *self.room.occupancy();
-        *all -= self.bytes;
+        let mut each = self.room.each();
         if let Some(own) = each.remove(&self.sender).filter(|&own| own > self.bytes) {
             each.insert(self.sender, own - self.bytes);
         }
@@ -75,14 +75,14 @@ pub(super) struct Backlog(BTreeMap<Place, VecDeque<(Early, Held)>>);
 impl Backlog {
     pub fn keep(&mut self, room: &WaitingRoom, sender: PublicKey, from: Place, early: Early) {
         let queue = self.0.entry(from).or_default();
-        let mut bytes = early.size + queue.iter().map(|kept| kept.0.size).sum::<usize>();
         loop {
-            let fits = bytes <= MOST_BYTES && queue.len() < MOST_WORDS;
+            let fits = queue.len() < MOST_WORDS;
             if let Some(held) = fits.then(|| room.hold(sender, early.size + OVERHEAD)).flatten() {
                 return queue.push_back((early, held));
             }
-            let Some((oldest, _)) = queue.pop_front() else { return };
-            bytes -= oldest.size;
+            if queue.pop_front().is_none() {
+                return;
+            }
         }
     }
 
@@ -126,7 +126,7 @@ mod tests {
         let room = WaitingRoom::default();
         let floods = Vec::from_iter((0..10).map(|liar| flood(&room, liar, (8 << 20) - OVERHEAD)));
         assert!((NODE_EACH / 2..=NODE_EACH).contains(&kept(&floods[0])));
-        assert!(floods.iter().map(|tasks| kept(tasks)).sum::<usize>() <= NODE_ALL);
+        assert!(floods.iter().map(|tasks| kept(tasks)).sum::<usize>() <= Use::EarlyWords.share().room);
         assert_eq!((kept(&flood(&room, 10, 1000)), kept(&flood(&room, 10, 2 * ASSURED))), (100_000, 0));
         drop(floods);
         assert!(kept(&flood(&room, 10, 2 * ASSURED)) > 0);

@@ -176,7 +176,7 @@ impl<P: Program> Worker<P> {
     pub(super) fn give_way(&mut self, caller: Place) {
         let is_eager = matches!(self.conducting.state, State::Calling(_) | State::Waiting { pause: Some(_), .. });
         let outranks = || self.may_conduct(caller) && !self.conducts_badly(caller) && self.outranks(caller, self.me);
-        if self.is_chunk() && is_eager && outranks() && self.conducting.given_way.insert(caller) {
+        if self.program.is_chunk() && is_eager && outranks() && self.conducting.given_way.insert(caller) {
             self.conducting.hold_back(self.now + self.host.timeout);
         }
     }
@@ -185,7 +185,7 @@ impl<P: Program> Worker<P> {
     /// that call, and let both go ahead.
     pub(super) fn awaits_giving_way(&self, caller: Place) -> bool {
         let is_unheard = matches!(&self.conducting.state, State::Calling(call) if !call.present.contains_key(&caller));
-        self.is_chunk() && is_unheard && self.outranks(self.me, caller)
+        self.program.is_chunk() && is_unheard && self.outranks(self.me, caller)
     }
 
     fn outranks(&self, one: Place, other: Place) -> bool {

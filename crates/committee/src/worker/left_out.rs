@@ -13,7 +13,7 @@ pub(super) struct Notices(BTreeMap<Place, bool>);
 impl<P: Program> Worker<P> {
     /// Tells those whom a successful plan left out.
     pub(super) fn notify_left_out(&mut self, plan: &Plan) {
-        if !self.is_chunk() {
+        if !self.program.is_chunk() {
             return;
         }
         let members = plan.members(&self.task);

@@ -32,6 +32,7 @@ use self::ration::Ration;
 use self::standing::Vigil;
 use self::tickets::Tickets;
 use crate::attempt::Attempt;
+use crate::budget::Use;
 use crate::exchange::Setting;
 use crate::message::{Envelope, Message};
 use crate::{Conduct, Evidence, Grant, Halt, Keys, Place, Plan, Program, PublicKey, Scheduler, Task, Ticket, Verdict};
@@ -102,6 +103,8 @@ struct Run<O> {
     attempt: Attempt<O>,
     /// Its memory, while it is running.
     grant: Option<Grant>,
+    /// And afterwards.
+    remains: Option<Grant>,
     timeout: Duration,
     /// When the wait began, or `None` if there has been progress since the last tick.
     since: Option<Duration>,
@@ -378,6 +381,7 @@ impl<P: Program> Worker<P> {
         following.run = Some(Run {
             attempt,
             grant,
+            remains: None,
             timeout,
             since: None,
             waited: 0,
@@ -398,7 +402,9 @@ impl<P: Program> Worker<P> {
             attempt.receive(from, early.step, *early.word);
         }
         let (effects, setting) = (std::mem::take(&mut attempt.effects), attempt.setting.clone());
-        run.grant.take_if(|_| effects.ending.is_some());
+        if effects.ending.is_some() {
+            (run.grant, run.remains) = (None, Some(self.host.scheduler.charge(Use::Finished, attempt.kept_bytes())));
+        }
         if effects.progress {
             (run.since, run.waited) = (None, 0);
         }
@@ -437,7 +443,7 @@ impl<P: Program> Worker<P> {
     fn drop_out(&mut self, conductor: Place, attempt: Digest, why: Halt) {
         if conductor == self.me {
             // They would else keep its memory, and defer to it, until it had stalled.
-            let told = 0..if self.is_chunk() { self.task.committee.n() } else { 0 };
+            let told = 0..if self.program.is_chunk() { self.task.committee.n() } else { 0 };
             told.filter(|&place| place != conductor).for_each(|place| self.send(place, Message::Abstention(attempt)));
             self.own_attempt_failed(why);
         } else if why == Halt::Abstained {
@@ -502,7 +508,10 @@ impl<P: Program> Worker<P> {
             // Liars can drag an attempt out for many timeouts, and then complain of a dealer that has let it go. They can
             // do so only for a bounded number, so each further attempt is kept twice as long. Then it goes, even if it is
             // still running: a conductor that has given it up does not say so.
-            let end = due + run.timeout * STALL * (1 << following.joined.min(16));
+            // A fast job's first attempts would fill the memory meanwhile.
+            let is_dear =
+                following.joined == 1 && self.program.is_chunk() && self.host.scheduler.spare(Use::Finished) == 0;
+            let end = if is_dear { now } else { due + run.timeout * STALL * (1 << following.joined.min(16)) };
             if let Some(run) = following.run.take_if(|_| now >= end) {
                 self.backlog.forget(&run.attempt.setting.id);
             }

@@ -79,7 +79,7 @@ impl<P: Program> Worker<P> {
             (true, false) if wants_everybody => timeout * 3,
             (true, false) | (false, true) => timeout / 2,
             (false, false) if wants_everybody => timeout / 2,
-            (false, false) if self.is_chunk() => timeout / 8,
+            (false, false) if self.program.is_chunk() => timeout / 8,
             (false, false) => timeout / 64,
         };
         unheard.iter().map(grace).max().unwrap_or_default()

@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout};
 use super::ballot::Signatures;
 use super::pool::{Admission, LARGE_ROOM, Piece, Pool};
 use crate::blocking;
+use crate::jobs::attic::Attic;
 use crate::seat::{Index, Seat};
 
 /// How long an offer waits for room, or for this member to see in the log what the driver has seen there.
@@ -40,16 +41,18 @@ pub(super) struct Desk {
     index: watch::Receiver<Index>,
     openers: Arc<Semaphore>,
     readers: Semaphore,
+    attic: Arc<Attic>,
 }
 
 impl Desk {
-    pub fn new(seat: Arc<Seat>) -> Self {
+    pub fn new(seat: Arc<Seat>, attic: Arc<Attic>) -> Self {
         Self {
             pool: watch::Sender::default(),
             signatures: watch::Sender::default(),
             index: seat.index(),
             openers: Arc::new(Semaphore::new(OPENERS)),
             readers: Semaphore::new(READERS),
+            attic,
             seat,
         }
     }
@@ -178,6 +181,7 @@ impl Desk {
             UploadError::Parcel(_) => Refusal::BadParcel,
         })?;
         self.check_space(&manifest)?;
+        let shares = self.attic.stow(shares);
         Ok(Piece { index: piece as usize, papers: Papers { manifest, tags, dealings: Vec::new() }, dealing, shares })
     }
 

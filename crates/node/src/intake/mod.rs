@@ -11,6 +11,7 @@ mod pool;
 mod program;
 mod quota;
 mod round;
+mod slices;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
@@ -18,11 +19,13 @@ use std::sync::{Arc, Mutex, Weak};
 use ledgerline_client::saving::{Fate, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
 use ledgerline_client::wire::BatchSignature;
 use ledgerline_committee::PublicKey;
+use ledgerline_committee::budget::Use;
 use ledgerline_ledger::{PartitionId, Position};
 use tokio::time::timeout;
 
 use self::desk::Desk;
 use self::guests::Guests;
+use crate::jobs::attic::Attic;
 use crate::seat::Seating;
 use crate::tasks::Tasks;
 use crate::{Node, NodeError, lock};
@@ -43,8 +46,9 @@ impl Intake {
 
     /// Makes batches at each of the node's seats.
     pub async fn run(self: Arc<Self>, tasks: Arc<Tasks>) -> Result<(), NodeError> {
+        let attic = Attic::at(&self.node, Use::Uploads);
         let open = |seat| {
-            let desk = Arc::new(Desk::new(seat));
+            let desk = Arc::new(Desk::new(seat, attic.clone()));
             lock(&self.desks).insert(desk.seat.tenure.partition, Arc::downgrade(&desk));
             round::make_batches(desk, tasks.clone())
         };

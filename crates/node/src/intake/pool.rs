@@ -3,6 +3,7 @@
 //! An upload leaves when its sequence number is spent, when it is refused, or long after it was last offered to a
 //! conductor. Nothing that a driver sends can take a whole one out sooner, or a driver could spoil an attempt by withdrawing.
 //!
+//! Pieces wait in memory as far as the node's budget allows, and beyond that on disk.
 //! Room is taken a piece at a time, so nobody holds more than it has sent. When it runs short, the upload that came first
 //! is served first, if need be with the room of later ones that are still arriving. Those keep their places in line, so every
 //! upload is in the end the first. One that has been *idle* for a minute stays only until its room is wanted.
@@ -12,6 +13,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +23,7 @@ use ledgerline_sharing::{Digest, Shares};
 use tokio::time::Instant;
 
 use super::quota::Quota;
+use crate::jobs::attic::Stowed;
 
 /// The room, in elements, for uploads of one piece: eight batches.
 const SMALL_ROOM: usize = 1 << 24;
@@ -47,7 +50,8 @@ pub(super) struct Pooled {
     /// The digest of its papers.
     pub name: Digest,
     pub papers: Papers,
-    pub shares: Shares,
+    pieces: Vec<Stowed<Shares>>,
+    pub elements: usize,
     /// When its last piece came.
     pub since: Instant,
 }
@@ -58,7 +62,7 @@ pub(super) struct Piece {
     /// Without its dealings.
     pub papers: Papers,
     pub dealing: Upload,
-    pub shares: Shares,
+    pub shares: Stowed<Shares>,
 }
 
 /// What an offer is to do next.
@@ -76,7 +80,7 @@ enum Stage {
     Waiting,
     Arriving {
         papers: Box<Papers>,
-        pieces: Vec<Shares>,
+        pieces: Vec<Stowed<Shares>>,
     },
     Whole(Arc<Pooled>),
 }
@@ -120,6 +124,20 @@ impl Default for Pool {
     fn default() -> Self {
         let (pooled, invalid) = (Quota::pooled(), Quota::invalid());
         Self { drivers: HashMap::new(), arrivals: 0, refused: VecDeque::new(), pooled, invalid }
+    }
+}
+
+impl Pooled {
+    /// Some of its elements, unless the disk has lost them. It may block.
+    pub fn read(&self, elements: Range<usize>) -> Option<Shares> {
+        let each = self.papers.manifest.piece_elements();
+        let (mut shares, mut at) = (Shares::zeros(elements.len()), elements.start);
+        while at < elements.end {
+            let (piece, len) = (self.pieces[at / each].fetch()?, (each - at % each).min(elements.end - at));
+            shares[at - elements.start..][..len].copy_from_slice(&piece[at % each..][..len]);
+            at += len;
+        }
+        Some(shares)
     }
 }
 
@@ -313,8 +331,13 @@ impl Pool {
         entry.stage = if entry.held < entry.elements {
             Stage::Arriving { papers, pieces }
         } else {
-            let shares = if index == 0 { pieces.remove(0) } else { Shares::concat(pieces) };
-            Stage::Whole(Arc::new(Pooled { name: papers.digest(), papers: *papers, shares, since: now }))
+            Stage::Whole(Arc::new(Pooled {
+                name: papers.digest(),
+                papers: *papers,
+                pieces,
+                elements: entry.elements,
+                since: now,
+            }))
         };
         self.pooled.charge(driver, claim.elements, now);
         true
@@ -340,7 +363,7 @@ impl Pool {
         let driver = pooled.papers.manifest.driver;
         // Rival attempts may each find the same upload invalid.
         if refusal == Refusal::Invalid && self.entry(&pooled.papers.manifest).is_some() {
-            self.invalid.charge(driver, pooled.shares.len(), now);
+            self.invalid.charge(driver, pooled.elements, now);
             if self.invalid.is_exhausted(&driver, now) {
                 self.retire(&driver, now);
             }
@@ -434,7 +457,10 @@ mod tests {
         let dealing = Upload { driver: DRIVER, manifest: Digest::default(), commitment, signature: Signature([0; 64]) };
         let papers = Papers { manifest: manifest.clone(), tags: Default::default(), dealings: Vec::new() };
         pool.claim(manifest, index, elements, now) == Admission::Come
-            && pool.add(Piece { index, papers, dealing, shares: vec![Fp::ZERO].into() }, now)
+            && pool.add(
+                Piece { index, papers, dealing, shares: crate::jobs::attic::Attic::of(8).stow(vec![Fp::ZERO].into()) },
+                now,
+            )
     }
 
     fn upload_of(driver: u8, nonce: usize) -> Manifest {

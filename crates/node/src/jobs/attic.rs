@@ -11,16 +11,19 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 
+use ledgerline_committee::budget::Use;
+use ledgerline_committee::{Grant, Scheduler};
 use ledgerline_engine::Summed;
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
-use crate::lock;
+use crate::{Node, lock};
 
-/// One for all of a node's jobs.
-pub(super) struct Attic {
-    /// How many bytes may be in memory.
-    room: u64,
-    in_memory: AtomicU64,
+/// One for all of a node's jobs, or for all its uploads.
+pub(crate) struct Attic {
+    scheduler: Scheduler,
+    purpose: Use,
+    /// How much of that use's room it leaves alone.
+    unused: u64,
     on_disk: AtomicU64,
     folder: PathBuf,
     free_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
@@ -34,7 +37,7 @@ struct Spill {
 }
 
 /// A result that is nothing but vectors of shares.
-pub(super) trait Stow: Sized {
+pub(crate) trait Stow: Sized {
     /// The vectors, and a number that tells which is which.
     fn vectors(&self) -> (usize, Vec<&Shares>);
     fn from_vectors(shape: usize, vectors: Vec<Shares>) -> Self;
@@ -61,14 +64,14 @@ impl Stow for Summed {
 }
 
 /// Its room is free again once it is dropped.
-pub(super) struct Stowed<T> {
+pub(crate) struct Stowed<T> {
     attic: Arc<Attic>,
     bytes: u64,
     whereabouts: Whereabouts<T>,
 }
 
 enum Whereabouts<T> {
-    Memory(Arc<T>),
+    Memory(Arc<T>, #[expect(dead_code, reason = "it is only held")] Grant),
     Disk(Box<Written>),
 }
 
@@ -83,23 +86,36 @@ struct Written {
 }
 
 impl Attic {
-    pub fn new(room: u64, folder: PathBuf, free_bytes: impl Fn() -> u64 + Send + Sync + 'static) -> Arc<Self> {
-        let (in_memory, on_disk, file) = Default::default();
-        Arc::new(Self { room, in_memory, on_disk, folder, free_bytes: Box::new(free_bytes), file })
+    pub fn at(node: &Arc<Node>, purpose: Use) -> Arc<Self> {
+        let (owner, room) = (node.clone(), node.tap.room(purpose.share().room as u64));
+        Self::new(node.scheduler.clone(), purpose, room, node.folder.data(), move || owner.free_bytes().unwrap_or(0))
+    }
+
+    fn new(
+        scheduler: Scheduler,
+        purpose: Use,
+        room: u64,
+        folder: PathBuf,
+        free_bytes: impl Fn() -> u64 + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let ((on_disk, file), unused) = (Default::default(), (purpose.share().room as u64).saturating_sub(room));
+        Arc::new(Self { scheduler, purpose, unused, on_disk, folder, free_bytes: Box::new(free_bytes), file })
     }
 
     /// It may block. What the disk does not take stays in memory all the same, for which the node has [another limit](super::pressure).
     pub fn stow<T: Stow>(self: &Arc<Self>, result: T) -> Stowed<T> {
         let bytes = result.vectors().1.iter().map(|vector| size_of_val(&vector[..]) as u64).sum();
-        let is_full = self.in_memory.load(Relaxed) + bytes > self.room;
+        let is_full = self.unused + bytes > self.scheduler.spare(self.purpose) as u64;
         // Half of what is free is left for trips.
         let written = (is_full && 2 * (self.on_disk.load(Relaxed) + bytes) <= (self.free_bytes)())
             .then(|| self.write(&result, bytes).inspect_err(|error| tracing::warn!(%error, "cannot put sums on disk")));
-        let (count, whereabouts) = match written {
-            Some(Ok(written)) => (&self.on_disk, Whereabouts::Disk(written.into())),
-            _ => (&self.in_memory, Whereabouts::Memory(result.into())),
+        let whereabouts = match written {
+            Some(Ok(written)) => {
+                self.on_disk.fetch_add(bytes, Relaxed);
+                Whereabouts::Disk(written.into())
+            }
+            _ => Whereabouts::Memory(result.into(), self.scheduler.charge(self.purpose, bytes as usize)),
         };
-        count.fetch_add(bytes, Relaxed);
         Stowed { attic: self.clone(), bytes, whereabouts }
     }
 
@@ -118,7 +134,7 @@ impl Attic {
         if let Some(spill) = known.upgrade() {
             return Ok(spill);
         }
-        tracing::info!(room = self.room, "sums go to disk");
+        tracing::info!(purpose = ?self.purpose, "sums go to disk");
         let spill = Arc::new(Spill { file: tempfile::tempfile_in(&self.folder)?, end: AtomicU64::default() });
         *known = Arc::downgrade(&spill);
         Ok(spill)
@@ -132,7 +148,7 @@ impl<T: Stow> Stowed<T> {
     /// It may block. `None` if the disk has lost it.
     pub fn fetch(&self) -> Option<Arc<T>> {
         let written = match &self.whereabouts {
-            Whereabouts::Memory(result) => return Some(result.clone()),
+            Whereabouts::Memory(result, _) => return Some(result.clone()),
             Whereabouts::Disk(written) => written,
         };
         let mut sealed = vec![0; self.bytes as usize];
@@ -150,12 +166,9 @@ impl<T: Stow> Stowed<T> {
 
 impl<T> Drop for Stowed<T> {
     fn drop(&mut self) {
-        match &self.whereabouts {
-            Whereabouts::Memory(_) => _ = self.attic.in_memory.fetch_sub(self.bytes, Relaxed),
-            Whereabouts::Disk(written) => {
-                written.spill.give_back(written.start, self.bytes.next_multiple_of(BLOCK));
-                self.attic.on_disk.fetch_sub(self.bytes, Relaxed);
-            }
+        if let Whereabouts::Disk(written) = &self.whereabouts {
+            written.spill.give_back(written.start, self.bytes.next_multiple_of(BLOCK));
+            self.attic.on_disk.fetch_sub(self.bytes, Relaxed);
         }
     }
 }
@@ -176,11 +189,11 @@ impl Spill {
 impl Attic {
     /// With so much room in memory, and plenty on disk.
     pub fn of(room: u64) -> Arc<Self> {
-        Self::new(room, std::env::temp_dir(), || u64::MAX)
+        Self::new(Scheduler::default(), Use::Results, room, std::env::temp_dir(), || u64::MAX)
     }
 
     pub fn in_memory(&self) -> u64 {
-        self.in_memory.load(Relaxed)
+        (self.purpose.share().room - self.scheduler.spare(self.purpose)) as u64
     }
 }
 
@@ -225,7 +238,7 @@ mod tests {
 
     #[test]
     fn half_of_the_free_disk_is_left_and_nothing_is_lost_for_that() {
-        let attic = Attic::new(0, std::env::temp_dir(), || 16_000);
+        let attic = Attic::new(Scheduler::default(), Use::Results, 0, std::env::temp_dir(), || 16_000);
         let all = [1, 2, 3].map(|seed| attic.stow(shares(seed, 500)));
         assert_eq!((attic.on_disk.load(Relaxed), attic.in_memory()), (8000, 4000));
         assert!(all.iter().zip(1..).all(|(stowed, seed)| stowed.fetch().unwrap()[..] == shares(seed, 500)[..]));

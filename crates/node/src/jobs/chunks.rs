@@ -187,6 +187,10 @@ impl Program for SumChunk {
         !matches!(self.cut.portion, Portion::Piece { .. }) && self.excuses.grant(left_out)
     }
 
+    fn is_chunk(&self) -> bool {
+        true
+    }
+
     fn memory(&self) -> usize {
         self.memory
     }

@@ -7,7 +7,7 @@
 //! the job ends, and each member keeps at a task until it has a result of its own. What was opened goes in the log, and
 //! what was summed is passed to each new committee as a [baton](baton). Where that is lost too, it is worked out again.
 
-mod attic;
+pub(crate) mod attic;
 mod ballot;
 mod baton;
 mod chunks;
@@ -42,6 +42,7 @@ use futures::FutureExt;
 use ledgerline_client::rounds::{News, Order, Vote, Watch};
 use ledgerline_client::wire::{Inventory, Stocked};
 use ledgerline_committee::PublicKey;
+use ledgerline_committee::budget::Use;
 use ledgerline_ledger::{Custody, Entry, Hindrance, Inability, JobId, Partition, PartitionId, Signed, Snapshot};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
@@ -63,8 +64,6 @@ use crate::{Node, NodeError, lock, memory};
 /// How often something that may have been lost is said again.
 const REPEAT: Duration = Duration::from_secs(2);
 const ORDERS: usize = 64;
-/// Results may take one part in so many of the node's memory.
-const FOR_RESULTS: u64 = 8;
 
 /// The node's part in all running jobs.
 pub(crate) struct Jobs {
@@ -108,8 +107,7 @@ impl Jobs {
     pub fn new(node: Arc<Node>, tasks: Arc<Tasks>, seating: Arc<Seating>) -> Arc<Self> {
         let (stocks, begun, given_up, works, roles) = Default::default();
         let memory = node.config.limits.memory_bytes().min(memory::allowed().unwrap_or(u64::MAX));
-        let (owner, room) = (node.clone(), node.tap.room(memory / FOR_RESULTS));
-        let attic = Attic::new(room, node.folder.data(), move || owner.free_bytes().unwrap_or(0));
+        let attic = Attic::at(&node, Use::Results);
         Arc::new(Self { node, tasks, seating, stocks, memory, attic, begun, given_up, works, roles })
     }
 

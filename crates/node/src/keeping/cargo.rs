@@ -238,8 +238,11 @@ mod tests {
             let key = coins.elements(SealKey::stored_len(width));
             let headers = coins.elements(runs * format.headers().upload_width());
             let unsealed = Unsealed::new(&format, (&headers, &coins.elements(rows * format.trips().upload_width())));
-            let seals = unsealed.rows().map(|row| dot(row, &key[..width])).collect();
-            Contents::new(&format, SealKey::from_stored(key.into()).unwrap(), vec![(unsealed, seals)])
+            let seals: Vec<_> = unsealed.rows().map(|row| dot(row, &key[..width])).collect();
+            let shape = crate::seat::Shape { logbooks: runs, ..crate::seat::Shape::new(&format, [rows]) };
+            let mut contents = Contents::new(shape, SealKey::from_stored(key.into()).unwrap());
+            contents.append(&unsealed, &seals);
+            contents
         }));
         let (tables, mut stored) = (Vec::from_iter(batches.iter().map(Contents::tables)), Vec::new());
         for table in 0..3 {

@@ -4,6 +4,7 @@
 //! is sealed as a few *strips*, each as wide as a trip.
 
 use std::iter::{repeat, repeat_n};
+use std::ops::RangeFrom;
 
 use ledgerline_committee::SealKey;
 use ledgerline_query::Format;
@@ -113,29 +114,30 @@ pub struct Contents {
     key: SealKey,
     trips: Vec<Shares>,
     logbooks: Vec<Shares>,
+    next_trip: RangeFrom<usize>,
+    next_logbook: RangeFrom<usize>,
 }
 
 impl Contents {
-    /// Lays uploads end to end. Each comes with the seals of its rows under `key`.
-    pub fn new(format: &Format, key: SealKey, uploads: Vec<(Unsealed, Shares)>) -> Self {
-        let logbooks = uploads.iter().map(|(upload, _)| upload.shape.logbooks).sum();
-        let shape = Shape { logbooks, ..Shape::new(format, uploads.iter().map(|(upload, _)| upload.shape.rows)) };
-        let mut trips = vec![Shares::zeros(shape.rows); shape.width + 1];
-        let mut logbooks = vec![Shares::zeros(shape.logbooks); shape.cities + shape.strips()];
-        let (mut next_trip, mut next_logbook) = (0.., 0..);
-        for (upload, seals) in &uploads {
-            let (trip_rows, strips) = upload.rows.split_at(upload.shape.rows * shape.width);
-            let (trip_seals, strip_seals) = seals.split_at(upload.shape.rows);
-            for ((row, seal), at) in trip_rows.chunks(shape.width).zip(trip_seals).zip(&mut next_trip) {
-                trips.iter_mut().zip(row.iter().chain([seal])).for_each(|(column, &share)| column[at] = share);
-            }
-            let headers = strips.chunks(shape.strips() * shape.width).zip(strip_seals.chunks(shape.strips()));
-            for ((header, seals), at) in headers.zip(&mut next_logbook) {
-                let row = header[..shape.cities].iter().chain(seals);
-                logbooks.iter_mut().zip(row).for_each(|(column, &share)| column[at] = share);
-            }
+    /// Room for a batch, whose rows must then be [appended](Self::append).
+    pub fn new(shape: Shape, key: SealKey) -> Self {
+        let trips = vec![Shares::zeros(shape.rows); shape.width + 1];
+        let logbooks = vec![Shares::zeros(shape.logbooks); shape.cities + shape.strips()];
+        Self { key, trips, logbooks, next_trip: 0.., next_logbook: 0.. }
+    }
+
+    /// Lays rows after the last ones, with their seals under the key.
+    pub fn append(&mut self, Unsealed { shape, rows }: &Unsealed, seals: &[Fp]) {
+        let (trip_rows, strips) = rows.split_at(shape.rows * shape.width);
+        let (trip_seals, strip_seals) = seals.split_at(shape.rows);
+        for ((row, seal), at) in trip_rows.chunks(shape.width).zip(trip_seals).zip(&mut self.next_trip) {
+            self.trips.iter_mut().zip(row.iter().chain([seal])).for_each(|(column, &share)| column[at] = share);
         }
-        Self { key, trips, logbooks }
+        let headers = strips.chunks(shape.strips() * shape.width).zip(strip_seals.chunks(shape.strips()));
+        for ((header, seals), at) in headers.zip(&mut self.next_logbook) {
+            let row = header[..shape.cities].iter().chain(seals);
+            self.logbooks.iter_mut().zip(row).for_each(|(column, &share)| column[at] = share);
+        }
     }
 
     /// What the store is given.
@@ -189,12 +191,16 @@ mod tests {
             let header = coins.elements(runs * format.headers().upload_width());
             let run = coins.elements(rows * format.trips().upload_width());
             let unsealed = Unsealed::new(&format, (&header, &run));
-            let seals = unsealed.rows().map(|row| dot(row, &key[..width])).collect();
+            let seals: Shares = unsealed.rows().map(|row| dot(row, &key[..width])).collect();
             uploads.push((unsealed, seals));
             headers.extend(header);
             trips.extend(run);
         }
-        let contents = Contents::new(&format, SealKey::from_stored(key.clone().into()).unwrap(), uploads);
+        let mut contents = Contents::new(
+            Shape { logbooks: 6, ..Shape::new(&format, [36]) },
+            SealKey::from_stored(key.into()).unwrap(),
+        );
+        uploads.iter().for_each(|(unsealed, seals)| contents.append(unsealed, seals));
         let begins_with =
             |table: &[Shares], stored: Vec<Vec<Fp>>| stored.iter().zip(table).all(|(a, b)| a[..] == b[..]);
         assert!(begins_with(&contents.trips, format.trips().store(&trips)));
