@@ -1,7 +1,7 @@
 //! Cutting a partition's version into chunks, and summing one.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::{
     Context, Fallback, Halt, Input, Place, Program, PublicKey, one_of_each, one_of_each_and_extra,
@@ -18,10 +18,10 @@ use super::pieces::Pieces;
 use super::rack::Allotment;
 use super::scattered::Scattered;
 use super::slot::Slot;
+use crate::lock;
 use crate::seat::{LOGBOOKS, Seat, Selection, TRIPS, Tenure};
 
 /// Where a chunk lies. It may begin and end anywhere, even inside a run, or be some drivers' runs from all over.
-#[derive(Debug, PartialEq, Eq)]
 pub(super) struct Cut {
     batches: Ranges,
     /// Its rows, and its runs' headers, counted from the start of its first batch.
@@ -31,6 +31,8 @@ pub(super) struct Cut {
     pub portion: Portion,
     /// How many rows the earlier chunks have.
     first: usize,
+    /// The name of the sharings that the store was last found to have of its batches.
+    found: Mutex<Option<Digest>>,
 }
 
 /// Cuts the runs that a version counts into chunks within `limit`.
@@ -65,6 +67,7 @@ pub(super) fn cut(
             runs: own.iter().map(|(run, part)| Run { rows: part.len(), ..runs[*run] }).collect(),
             portion,
             first: earlier - length,
+            found: Mutex::default(),
         }
     };
     limit.cut(&runs).into_iter().map(cut).collect()
@@ -140,12 +143,29 @@ impl SumChunk {
     }
 
     /// The sharings that the store has of the chunk's batches, if it has one of each.
+    ///
+    /// A live chunk has thousands of batches, and this is asked several times a round. So the store's directories are read again
+    /// only if the log has named other sharings since.
     fn held(&self) -> Option<(Input, Vec<BatchId>)> {
+        let named = |ids: Vec<BatchId>| {
+            let name = Digest::of("sharings of a chunk", &())
+                .keyed(Vec::from_iter(ids.iter().map(|id| id.name.0)).as_flattened());
+            (Input { slot: 0, name }, ids)
+        };
+        let (index, found) = (self.seat.index(), *lock(&self.cut.found));
+        let current = {
+            let batches = &index.borrow().batches;
+            self.cut.batches.iter().map(|number| Some(batches.get(number as usize)?.id())).collect::<Option<_>>()
+        };
+        if let Some(current) = current.map(named).filter(|(input, _)| Some(input.name) == found) {
+            return Some(current);
+        }
         // A job checks no seals, so it takes no sharing that the log has not named.
-        let (mut ids, index) = (self.seat.sharings(&self.cut.batches).ok()?, self.seat.index());
+        let mut ids = self.seat.sharings(&self.cut.batches).ok()?;
         ids.retain(|id| index.borrow().knows(id));
-        let name = Digest::of("sharings of a chunk", &Vec::from_iter(ids.iter().map(|id| id.name)));
-        ids.iter().map(|id| id.sequence).eq(self.cut.batches.iter()).then_some((Input { slot: 0, name }, ids))
+        let held = ids.iter().map(|id| id.sequence).eq(self.cut.batches.iter()).then(|| named(ids))?;
+        *lock(&self.cut.found) = Some(held.0.name);
+        Some(held)
     }
 
     fn load(&self, ids: &[BatchId], before: Option<&Summed>) -> Result<Chunk, Error> {
@@ -227,6 +247,7 @@ impl Program for SumChunk {
         tracing::debug!(batches = ?self.cut.batches, members, resumes, "summing a chunk");
         let chunk = self.load(&ids, before.as_deref()).inspect_err(|error| {
             tracing::warn!(%error, "cannot read a chunk");
+            lock(&self.cut.found).take();
             self.seat.doubt();
         });
         let chunk = chunk.map_err(|_| Halt::Abstained)?.being(self.cut.portion, subtotals);
