@@ -46,6 +46,7 @@ impl Contribute {
             let schema = home::trial_schema(loader.client(), options.timeout).await;
             return Ok(self.rehearse(&schema, options.output())?);
         }
+        loader.prepare_for("");
         let (schema, options) = &learn_schema(&loader, options).await?;
         let Some(Imported { trips, places, origin, .. }) = self.mapping.read(&self.files, schema, options.output())?
         else {

@@ -109,6 +109,11 @@ impl Loader {
         self.shared.clone().contribute(driver, run, overlaps)
     }
 
+    /// See [`Courier::prepare_for`].
+    pub fn prepare_for(&self, driver_id: &str) {
+        self.shared.courier.prepare_for(self.pseudonyms()(driver_id));
+    }
+
     /// Its view of the log.
     pub fn client(&self) -> &Client {
         &self.client
@@ -137,6 +142,8 @@ impl Loader {
     pub async fn load(&self, runs: impl Iterator<Item = Run> + Send + 'static, mut report: impl FnMut(Loaded)) {
         let (sender, mut read) = mpsc::channel(64);
         std::thread::spawn(move || runs.into_iter().try_for_each(|run| sender.blocking_send(run).map_err(drop)));
+        let mut first = read.recv().await;
+        first.iter().for_each(|run| self.prepare_for(&run.driver_id));
         self.client.ready().await;
 
         // The drivers that have a run on its way, each with its later runs.
@@ -155,7 +162,7 @@ impl Loader {
                     weight -= loaded.rows.max(LEAST_WEIGHT);
                     report(loaded);
                 }
-                Some(run) = read.recv(), if weight < READ_AHEAD => {
+                Some(run) = async { if first.is_some() { first.take() } else { read.recv().await } }, if weight < READ_AHEAD => {
                     weight += run.rows.max(LEAST_WEIGHT);
                     let name = self.shared.keys.name(&run.driver_id);
                     if let Some(queue) = queues.get_mut(name) {

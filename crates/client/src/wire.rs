@@ -21,7 +21,7 @@ use crate::amending::{Amend, Gaps, StandIns};
 use crate::errands::{Adopt, Approve, Countersign, Join, Rummage};
 use crate::reach::DialBack;
 use crate::rounds::{News, Order, Vote, Watch};
-use crate::saving::{Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
+use crate::saving::{AwaitSaved, Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
 use crate::testimony::{Testify, Testimony};
 
 /// What is sent without waiting for an answer. It may be lost.
@@ -117,6 +117,7 @@ calls! {
     Gaps => Option<Ranges>,
     StandIns => Option<Vec<(u64, Record)>>,
     Amend => Option<Signature>,
+    AwaitSaved => Option<Secured>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.

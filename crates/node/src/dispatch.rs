@@ -93,6 +93,7 @@ impl Parts {
             Request::Introduce(call) => answer(call, |call| self.intake.introduce(from, call)).await,
             Request::Offer(call) => answer(call, |call| self.intake.offer(call)).await,
             Request::Inquire(call) => answer(call, |call| self.intake.inquire(call)).await,
+            Request::AwaitSaved(call) => answer(call, |call| self.intake.await_saved(call)).await,
             Request::Recall(call) => answer(call, |call| self.intake.recall(call)).await,
             Request::Testify(call) => {
                 let gateway = (self.standing(&from) == Standing::Node).then_some(from);

@@ -33,6 +33,16 @@ pub struct Offer {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Inquire(pub Manifest);
 
+/// Asks a member to answer as soon as it has [secured](crate::wire::Secured) the block that saves one of a driver's uploads, with that
+/// block's position. It waits only a little.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AwaitSaved {
+    /// The driver's pseudonym.
+    pub driver: PublicKey,
+    /// The upload's sequence number.
+    pub sequence: u64,
+}
+
 /// One member's word on an upload. It proves nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Fate {

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{
@@ -25,7 +26,7 @@ use super::receipts::{Receipts, Slot};
 use super::securing::Securing;
 use super::sifting::{Overlaps, Sent, Standing};
 use super::tag::Tag;
-use super::{Driver, Filing, MAX_ROWS, Recall, Refusal};
+use super::{AwaitSaved, Driver, Filing, MAX_ROWS, Recall, Refusal};
 use crate::wire::Secured;
 use crate::{Client, lock, now_ms};
 
@@ -37,6 +38,8 @@ const LEAST_WEIGHT: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(2);
 const MAX_PATIENCE: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(200);
+/// How many things are done early at once. A bulk load gains nothing by them.
+const AHEAD: usize = 4;
 
 /// The log's acknowledgement of a contribution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +75,9 @@ pub struct Courier {
     client: Client,
     depot: Arc<Depot>,
     windows: Mutex<HashMap<PartitionId, Arc<Semaphore>>>,
-    securing: Securing,
+    securing: Arc<Securing>,
+    /// What is done early, to save round trips. Nothing depends on it.
+    ahead: Mutex<JoinSet<()>>,
     _watching: JoinSet<()>,
 }
 
@@ -82,7 +87,32 @@ impl Courier {
         let (receipts, mut watching) = (Arc::new(Receipts::new(client.clone())), JoinSet::new());
         watching.spawn(receipts.clone().watch(client.replica().subscribe()));
         let depot = Arc::new(Depot::new(Links::new(client.clone(), enrolment), receipts));
-        Self { client, depot, windows: Mutex::default(), securing: Securing::default(), _watching: watching }
+        Self {
+            client,
+            depot,
+            windows: Mutex::default(),
+            securing: Arc::default(),
+            ahead: Mutex::default(),
+            _watching: watching,
+        }
+    }
+
+    /// Begins to open the links to a driver's committee, as far as that is known by now. The client need not be ready.
+    pub fn prepare_for(&self, driver: PublicKey) {
+        let (client, depot) = (self.client.clone(), self.depot.clone());
+        self.do_ahead(async move {
+            let seated = |now: &Arc<Snapshot>| now.state.partition_of(&driver).ok().map(|it| it.committee.clone());
+            let committee = client.replica().until(seated).await;
+            join_all(committee.members.iter().map(|member| depot.links.open(member.id, PATIENCE))).await;
+        });
+    }
+
+    fn do_ahead(&self, work: impl Future<Output = ()> + Send + 'static) {
+        let mut ahead = lock(&self.ahead);
+        while ahead.try_join_next().is_some() {}
+        if ahead.len() < AHEAD {
+            ahead.spawn(work);
+        }
     }
 
     /// Saves, all together or not at all, those of `trips` that the driver has not sent before. It waits for as long as the
@@ -100,6 +130,7 @@ impl Courier {
         origin: &Origin,
         overlaps: &Overlaps,
     ) -> Result<(Receipt, Vec<usize>), ContributeError> {
+        self.prepare_for(driver.pseudonym());
         loop {
             let era = self.enter(driver);
             let attempt = async {
@@ -322,6 +353,10 @@ impl Courier {
             if draft.manifest.rows() > MAX_ROWS {
                 return Err(ContributeError::TooLarge(new.len()));
             }
+            let (depot, securing, asked) = (self.depot.clone(), self.securing.clone(), committee.clone());
+            let upload = AwaitSaved { driver: driver.pseudonym(), sequence: draft.manifest.sequence };
+            let whose = (current.state.era(), partition);
+            self.do_ahead(async move { securing.ask_ahead(&depot.links, whose, &asked, upload).await });
             let delivery = Delivery { depot: &self.depot, partition, draft: Arc::new(draft) };
             let taken = delivery.run().await.map_err(ContributeError::Refused)?;
             if let Some(papers) = delivery.draft.papers().filter(|papers| papers.digest() == taken.digest) {

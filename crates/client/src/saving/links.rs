@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::Enrolment;
+use ledgerline_net::Peer;
 use ledgerline_sharing::{Prg, Seed};
 use tokio::time::timeout;
 
@@ -48,16 +49,27 @@ impl Links {
         reply
     }
 
-    async fn exchange<C: Call>(&self, member: PublicKey, call: C) -> Option<C::Reply> {
+    /// Opens a link and shows the enrolment ahead of any call, which saves that three round trips.
+    pub async fn open(&self, member: PublicKey, patience: Duration) {
+        let link = self.link(member);
+        if link.introduced.try_lock().is_ok_and(|is_introduced| !*is_introduced) && !link.failed.load(Relaxed) {
+            _ = timeout(patience, self.introduce(member)).await;
+        }
+    }
+
+    async fn introduce(&self, member: PublicKey) -> Option<Peer> {
         let (link, follower) = (self.link(member), self.client.follower());
-        let (peer, endpoint) = (follower.peer(&member)?, follower.endpoint());
-        let mut introduced = link.introduced.lock().await;
+        let (peer, mut introduced) = (follower.peer(&member)?, link.introduced.lock().await);
         if !*introduced || link.failed.load(Relaxed) {
-            *introduced = wire::call(endpoint, peer, Introduce(self.enrolment), Duration::MAX).await.ok()?;
+            *introduced = wire::call(follower.endpoint(), peer, Introduce(self.enrolment), Duration::MAX).await.ok()?;
             link.failed.store(false, Relaxed);
         }
-        drop(introduced);
-        wire::call(endpoint, peer, call, Duration::MAX).await.ok()
+        Some(peer)
+    }
+
+    async fn exchange<C: Call>(&self, member: PublicKey, call: C) -> Option<C::Reply> {
+        let peer = self.introduce(member).await?;
+        wire::call(self.client.follower().endpoint(), peer, call, Duration::MAX).await.ok()
     }
 
     /// A committee's members in a random order, those that answered their last call first.

@@ -14,7 +14,7 @@ mod tag;
 #[cfg(test)]
 mod vectors;
 
-pub use self::calls::{Fate, FetchPapers, Filing, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
+pub use self::calls::{AwaitSaved, Fate, FetchPapers, Filing, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
 pub use self::courier::{ContributeError, Courier, Receipt};
 pub use self::driver::Driver;
 pub use self::papers::{DRIVERS_ROWS, DRIVERS_UPLOADS, MAX_ROWS, Manifest, PIECE, Papers, TAG_BYTES};

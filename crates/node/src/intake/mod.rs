@@ -16,8 +16,8 @@ mod slices;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 
-use ledgerline_client::saving::{Fate, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
-use ledgerline_client::wire::BatchSignature;
+use ledgerline_client::saving::{AwaitSaved, Fate, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
+use ledgerline_client::wire::{BatchSignature, Follow, Secured};
 use ledgerline_committee::PublicKey;
 use ledgerline_committee::budget::Use;
 use ledgerline_ledger::{PartitionId, Position};
@@ -28,7 +28,7 @@ use self::guests::Guests;
 use crate::jobs::attic::Attic;
 use crate::seat::Seating;
 use crate::tasks::Tasks;
-use crate::{Node, NodeError, lock};
+use crate::{Node, NodeError, lock, log};
 
 /// The part of a node that drivers talk to.
 pub(crate) struct Intake {
@@ -87,6 +87,17 @@ impl Intake {
 
     pub async fn recall(&self, recall: Recall) -> Option<Recalled> {
         Some(self.desk_after(&recall.driver, recall.seen).await?.recall(recall).await)
+    }
+
+    pub async fn await_saved(&self, AwaitSaved { driver, sequence }: AwaitSaved) -> Option<Secured> {
+        let (mut index, sequence) = (self.desk_of(&driver).ok()?.seat.index(), usize::try_from(sequence).ok()?);
+        let saved = async {
+            let index = index.wait_for(|index| index.uploads_of(&driver).len() > sequence).await.ok()?;
+            Some(index.batches[index.uploads_of(&driver)[sequence] as usize].position)
+        };
+        let era = self.node.replica().current().state.era();
+        let secured = Secured { era, position: timeout(Follow::WAIT, saved).await.ok()?? };
+        log::serve_secured(&self.node, secured).await.then_some(secured)
     }
 
     /// The batch and the position of each of a driver's uploads.
