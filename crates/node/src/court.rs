@@ -3,12 +3,11 @@
 //! Whoever holds true evidence keeps it on disk and goes on until the log names the culprit, through lost messages,
 //! redrawn committees and its own restarts. So one honest finder is enough, however long the evidence.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
 use ledgerline_client::wire::{self, Exhibit, Judge};
 use ledgerline_committee::{Committee, PublicKey, Signature, Verdict};
 use ledgerline_disk::{FileError, Found};
@@ -17,6 +16,7 @@ use ledgerline_sharing::Digest;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
+use crate::quorum::Quorum;
 use crate::{Node, NodeError, blocking, lock};
 
 const EVIDENCE: &str = "evidence";
@@ -165,21 +165,20 @@ impl Court {
     /// Shows the evidence to the culprit's present jury, until t+1 of them have signed.
     async fn poll_jury(&self, verdict: &Arc<Verdict>, finding: Finding) -> Option<Accusation> {
         let jury: Committee = self.node.replica().current().state.jury(&finding.culprit).ok()?.clone();
-        let (follower, digest) = (self.node.follower(), finding.digest(self.node.network()));
-        let ask = async |juror: PublicKey| {
-            let reply = wire::call(follower.endpoint(), follower.peer(&juror)?, Judge(verdict.clone()), PATIENCE).await;
-            Some((juror, reply.ok()?.filter(|signature| juror.signed(&digest, signature))?))
+        let mut sworn = Quorum::new(&jury, finding.digest(self.node.network()), jury.t() + 1);
+        let (follower, juror) = (self.node.follower(), |seat: usize| jury.members[seat].id);
+        let ask = async |seat: usize| {
+            let reply =
+                wire::call(follower.endpoint(), follower.peer(&juror(seat))?, Judge(verdict.clone()), PATIENCE).await;
+            Some((seat, reply.ok()??))
         };
         // Each call holds a copy of the evidence. Of 2t+1 jurors, t+1 are honest.
-        let mut waiting = jury.members.iter().map(|member| member.id).filter(|id| *id != finding.culprit).map(ask);
-        let (mut asked, mut jurors) =
-            (FuturesUnordered::from_iter(waiting.by_ref().take(jury.quorum())), BTreeMap::new());
-        while jurors.len() <= jury.t() {
-            match asked.next().await? {
-                Some((juror, signature)) => _ = jurors.insert(juror, signature),
-                None => asked.extend(waiting.next()),
-            }
+        let calls = Vec::from_iter((0..jury.n()).filter(|&seat| juror(seat) != finding.culprit).map(ask));
+        let mut replies = stream::iter(calls).buffer_unordered(jury.quorum());
+        while !sworn.is_reached() {
+            sworn.count(replies.next().await?);
         }
+        let jurors = sworn.signatures::<Vec<_>>().into_iter().map(|(seat, it)| (juror(seat.into()), it)).collect();
         Some(Accusation::Sworn { finding, jurors })
     }
 }

@@ -15,8 +15,8 @@ use ledgerline_sharing::Fp;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
-use super::ballot::Signatures;
 use super::pool::{Admission, LARGE_ROOM, Piece, Pool};
+use super::staged::Signatures;
 use crate::blocking;
 use crate::jobs::attic::Attic;
 use crate::seat::{Index, Seat};

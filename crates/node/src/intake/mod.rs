@@ -3,7 +3,6 @@
 //! Nothing here is on disk before a batch is staged. A member that restarts has an empty pool, and drivers, who keep asking
 //! about their uploads until the log shows them, fill it again.
 
-mod ballot;
 mod choice;
 mod desk;
 mod guests;
@@ -12,6 +11,7 @@ mod program;
 mod quota;
 mod round;
 mod slices;
+mod staged;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};

@@ -12,10 +12,10 @@ use ledgerline_store::Error;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::ballot::{Ballot, RIVALS};
 use super::desk::Desk;
 use super::pool::LIFE;
 use super::program::{Saving, Tested};
+use super::staged::{RIVALS, Staged};
 use crate::blocking;
 use crate::seat::{Bid, Seat};
 use crate::tasks::{Pace, Report, Running, Tasks};
@@ -44,7 +44,7 @@ pub(super) async fn make_batches(desk: Arc<Desk>, tasks: Arc<Tasks>) {
         desk.prune();
         let mut round = Round::new(desk.clone(), &tasks, partition);
         if let Some(winner) = round.run().await
-            && round.ballots.iter().all(|ballot| ballot.batch.sharing != winner)
+            && round.staged.iter().all(|staged| staged.batch.sharing != winner)
         {
             while finishing.try_join_next().is_some() {}
             finishing.spawn(timeout(LATE, round.finish(winner)));
@@ -64,7 +64,7 @@ struct Round {
     first_result: Option<Instant>,
     /// How many members come before this one when results lead to no batch.
     turn: u32,
-    ballots: VecDeque<Ballot>,
+    staged: VecDeque<Staged>,
     submitting: JoinSet<()>,
 }
 
@@ -82,7 +82,7 @@ impl Round {
         let attempts = Arc::<()>::default();
         let saving = Saving { desk: desk.clone(), number, tries: 0.into(), attempts: attempts.clone() };
         let running = tasks.stand_by(Arc::new(task), seat.place, saving);
-        let (ballots, submitting, turn) = (VecDeque::new(), JoinSet::new(), tasks.turn(&seat.committee, &work));
+        let (staged, submitting, turn) = (VecDeque::new(), JoinSet::new(), tasks.turn(&seat.committee, &work));
         Self {
             desk,
             number,
@@ -92,7 +92,7 @@ impl Round {
             conducting: false,
             first_result: None,
             turn,
-            ballots,
+            staged,
             submitting,
         }
     }
@@ -107,7 +107,7 @@ impl Round {
         loop {
             beat = beat.or_else(|| pool.borrow().is_busy(Instant::now()).then(|| Instant::now() + BEAT));
             let is_dozing = beat.is_none() && !pool.borrow().is_empty();
-            let due = self.ballots.iter().filter_map(|ballot| ballot.due(&self.desk.seat)).min();
+            let due = self.staged.iter().filter_map(|staged| staged.due(&self.desk.seat)).min();
             let taken =
                 async { index.wait_for(|it| it.batches.len() > number).await.map(|it| it.batches[number].sharing) };
             tokio::select! {
@@ -127,7 +127,7 @@ impl Round {
                         return None;
                     }
                     self.renew().await;
-                    self.ballots.iter().for_each(|ballot| ballot.announce(&self.desk.seat));
+                    self.staged.iter().for_each(|staged| staged.announce(&self.desk.seat));
                     self.offer();
                 }
                 () = sleep(LIFE), if is_dozing => self.desk.prune(),
@@ -139,7 +139,7 @@ impl Round {
 
     /// On narrow links, an attempt and its signatures can outlast their uploads' time in the pool.
     fn is_under_way(&self) -> bool {
-        let awaits_signatures = !self.ballots.is_empty() && self.first_result.is_some_and(|at| at.elapsed() < LIFE);
+        let awaits_signatures = !self.staged.is_empty() && self.first_result.is_some_and(|at| at.elapsed() < LIFE);
         // The round has one, and its program another.
         Arc::strong_count(&self.attempts) > 2 || awaits_signatures || !self.submitting.is_empty()
     }
@@ -150,7 +150,8 @@ impl Round {
     /// for their turns, one by one, or a lying conductor could keep the task by choosing invalid uploads for ever.
     fn offer(&mut self) {
         let in_vain = self.first_result.map_or(Duration::ZERO, |first| first.elapsed());
-        let wanted = (self.ballots.is_empty() || in_vain >= RETRY) && !self.ballots.iter().any(Ballot::has_quorum);
+        let wanted =
+            (self.staged.is_empty() || in_vain >= RETRY) && !self.staged.iter().any(|it| it.quorum.is_reached());
         if wanted && !self.conducting && self.desk.pool.borrow().on_offer(Instant::now()).next().is_some() {
             self.conducting = true;
             self.running.conduct_at(if in_vain >= RETRY * (self.turn + 1) { Pace::Behind } else { Pace::InTurn });
@@ -162,21 +163,21 @@ impl Round {
         let Report::Done { name, output, .. } = report else { return };
         self.conducting = false;
         self.first_result.get_or_insert_with(Instant::now);
-        let members = output.members.clone();
+        let members = output.members.iter().copied().collect();
         if let Some(uploads) = stage(&self.desk, self.number, name, output).await {
             let seat = &self.desk.seat;
             let (partition, number, previous) = (seat.tenure.partition, self.number, self.previous);
-            let ballot = Ballot::sign(
+            let staged = Staged::sign(
                 seat,
                 Batch { partition, tenure: seat.tenure.number, number, previous, sharing: name, uploads },
                 members,
             );
-            ballot.announce(seat);
-            if self.ballots.is_empty() {
+            staged.announce(seat);
+            if self.staged.is_empty() {
                 self.first_result = Some(Instant::now());
             }
-            self.ballots.truncate(RIVALS - 1);
-            self.ballots.push_front(ballot);
+            self.staged.truncate(RIVALS - 1);
+            self.staged.push_front(staged);
             self.count();
         }
         self.offer();
@@ -185,29 +186,23 @@ impl Round {
     /// Signs again for the batches that the log is slow to take, if they are still on disk.
     async fn renew(&mut self) {
         let (seat, store) = (&self.desk.seat, self.desk.seat.store.clone());
-        if self.ballots.iter().any(|ballot| ballot.is_ageing(seat)) {
-            let Ok(staged) = blocking(move || store.staged()).await else { return };
-            self.ballots.retain(|ballot| staged.contains(&ballot.batch.sharing));
-            self.ballots.iter_mut().for_each(|ballot| ballot.renew(seat));
+        if self.staged.iter().any(|staged| staged.is_ageing(seat)) {
+            let Ok(on_disk) = blocking(move || store.staged()).await else { return };
+            self.staged.retain(|staged| on_disk.contains(&staged.batch.sharing));
+            self.staged.iter_mut().for_each(|staged| staged.renew(seat));
             self.count();
         }
     }
 
     fn count(&mut self) {
-        for ballot in &mut self.ballots {
-            let mut taken = Vec::new();
-            self.desk.signatures.send_if_modified(|signatures| {
-                taken = signatures.take(ballot.digest);
-                false
-            });
-            ballot.count(&self.desk.seat, taken);
-        }
+        let signatures = self.desk.signatures.borrow();
+        self.staged.iter_mut().for_each(|staged| staged.count(&self.desk.seat, &signatures));
     }
 
     fn submit(&mut self) {
         let seat = &self.desk.seat;
-        for ballot in self.ballots.iter_mut().filter(|it| it.due(seat).is_some_and(|due| due <= Instant::now())) {
-            let (node, entry) = (seat.node.clone(), ballot.submit());
+        for staged in self.staged.iter_mut().filter(|it| it.due(seat).is_some_and(|due| due <= Instant::now())) {
+            let (node, entry) = (seat.node.clone(), staged.submit());
             self.submitting.spawn(async move {
                 match node.submit(&entry).await {
                     Ok(_) | Err(Rejection::Repeated | Rejection::NotTheSuccessor | Rejection::Outdated) => {}

@@ -1,21 +1,21 @@
-//! Gathering t+1 of the home's signatures on a round's opening, or on what it opened. One of them is honest, so it is true.
+//! Exchanging t+1 of the home's signatures on a round's opening, or on what it opened. One of them is honest, so it is true.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_client::rounds::Vote;
 use ledgerline_client::wire::Message;
 use ledgerline_committee::{Committee, PublicKey, Signature};
 use ledgerline_ledger::{Attested, JobId, Statement};
-use ledgerline_sharing::Digest;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::REPEAT;
 use crate::Node;
+use crate::quorum::{Inbox, Quorum};
 
 /// More than any job has.
-const MOST_ROUNDS: u32 = 256;
+const MOST_MOTIONS: usize = 512;
 
 /// A round, and whether the vote is on its result. They sort in the order in which a member signs.
 type Motion = (u32, bool);
@@ -25,8 +25,7 @@ pub(super) struct Ballot {
     job: JobId,
     pub committee: Committee,
     pub seat: usize,
-    /// By motion and seat, unchecked.
-    signatures: watch::Sender<BTreeMap<(Motion, usize), Signature>>,
+    signatures: watch::Sender<Inbox<Motion, Signature, MOST_MOTIONS>>,
 }
 
 impl Ballot {
@@ -36,61 +35,40 @@ impl Ballot {
     }
 
     pub fn take(&self, from: &PublicKey, vote: &Vote) {
-        let Some(seat) = self.committee.seat_of(from).filter(|_| vote.round < MOST_ROUNDS) else { return };
+        let Some(seat) = self.committee.seat_of(from) else { return };
         let motion = (vote.round, vote.is_result);
-        self.signatures.send_modify(|signatures| _ = signatures.insert((motion, seat), vote.signature));
+        self.signatures.send_modify(|signatures| signatures.keep(seat, motion, vote.signature));
         // A member that has restarted learns from the later ones how far behind it is.
-        let own = |(&((round, is_result), seat), &signature): (&(Motion, usize), &Signature)| {
-            (vote.asking && seat == self.seat).then_some(Vote {
-                job: self.job,
-                round,
-                is_result,
-                signature,
-                asking: false,
-            })
-        };
-        self.signatures
-            .borrow()
-            .range((motion, 0)..)
-            .filter_map(own)
-            .for_each(|own| self.node.send(from, &Message::Vote(own)));
+        let signatures = self.signatures.borrow();
+        for (_, motion, own) in signatures.iter().filter(|it| vote.asking && it.0 == self.seat && it.1 >= motion) {
+            self.node.send(from, &self.vote(motion, own, false));
+        }
     }
 
     /// Whether an honest member has finished this round, or a later one.
     pub fn is_past(&self, round: u32) -> bool {
-        BTreeSet::from_iter(self.signatures.borrow().range(((round, true), 0)..).map(|(key, _)| key.1)).len()
+        let signatures = self.signatures.borrow();
+        BTreeSet::from_iter(signatures.iter().filter(|it| it.1 >= (round, true)).map(|it| it.0)).len()
             > self.committee.t()
     }
 
     /// Signs what this member made of a round, and waits for t others to have signed the same.
-    pub async fn attest<T: Statement>(&self, motion @ (round, is_result): Motion, statement: T) -> Attested<T> {
-        let digest = statement.digest(self.node.network());
-        let signature = self.node.keys().signing.sign(&digest);
-        self.signatures.send_modify(|signatures| _ = signatures.insert((motion, self.seat), signature));
-        let mut gathering = std::pin::pin!(self.gather(motion, digest));
-        loop {
-            let vote = Message::Vote(Vote { job: self.job, round, is_result, signature, asking: true });
-            self.node.tell_fellows(&self.committee, &vote);
-            if let Ok(signatures) = timeout(REPEAT, &mut gathering).await {
-                return Attested { statement, signatures };
-            }
+    pub async fn attest<T: Statement>(&self, motion: Motion, statement: T) -> Attested<T> {
+        let mut quorum = Quorum::new(&self.committee, statement.digest(self.node.network()), self.committee.t() + 1);
+        let (own, mut arrivals) = (self.node.keys().signing.sign(&quorum.statement), self.signatures.subscribe());
+        self.signatures.send_modify(|signatures| signatures.keep(self.seat, motion, own));
+        while !quorum.is_reached() {
+            self.node.tell_fellows(&self.committee, &self.vote(motion, own, true));
+            let counting = arrivals.wait_for(|signatures| {
+                quorum.count(signatures.on(motion));
+                quorum.is_reached()
+            });
+            _ = timeout(REPEAT, counting).await;
         }
+        Attested { statement, signatures: quorum.signatures() }
     }
 
-    /// Checks each seat's first signature for a motion, until t+1 are good.
-    async fn gather(&self, motion: Motion, digest: Digest) -> Vec<(u8, Signature)> {
-        let (mut arrivals, mut unheard) = (self.signatures.subscribe(), Vec::from_iter(0..self.committee.n()));
-        let mut good = Vec::new();
-        while good.len() <= self.committee.t() {
-            let next = |signatures: &BTreeMap<_, Signature>| {
-                unheard.iter().find_map(|&seat| Some((seat, *signatures.get(&(motion, seat))?)))
-            };
-            let arrived =
-                arrivals.wait_for(|signatures| next(signatures).is_some()).await.ok().and_then(|all| next(&all));
-            let (seat, signature) = arrived.expect("the ballot holds the sender");
-            unheard.retain(|&other| other != seat);
-            good.extend(self.committee.members[seat].id.signed(&digest, &signature).then_some((seat as u8, signature)));
-        }
-        good
+    fn vote(&self, (round, is_result): Motion, signature: Signature, asking: bool) -> Message {
+        Message::Vote(Vote { job: self.job, round, is_result, signature, asking })
     }
 }
