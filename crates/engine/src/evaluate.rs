@@ -10,11 +10,14 @@ use crate::values::{Column, Rows, Values};
 use crate::wire::Basis;
 
 /// Runs one round's circuit and tallies on some rows. Returns the sums, and the columns that are kept.
+///
+/// `is_result` says that the attempt's sums are these and no others.
 pub(crate) async fn sum_rows(
     cx: &mut Context,
     tallies: &Tallies,
     seed: Digest,
     rows: Rows<'_>,
+    is_result: bool,
 ) -> Result<(Shares, Vec<Shares>), Halt> {
     let counts_drivers = tallies.list.iter().any(|tally| tally.cells_tested() > 0);
     let powers = powers(seed, rows.chunk, if counts_drivers { tallies.powers } else { 0 });
@@ -30,9 +33,13 @@ pub(crate) async fn sum_rows(
         perform(cx, tallies.list.iter().map(|tally| values.over_rows(tally, [&powers, &buckets], &stripes)).collect())
             .await?;
     let over_runs = tallies.list.iter().zip(over_rows).map(|(tally, sums)| values.over_runs(tally, sums, &powers));
-    let sums = perform(cx, over_runs.collect()).await?;
+    let over_runs = Vec::from_iter(over_runs);
+    let sums = match over_runs.iter().map(Work::product).collect::<Option<Vec<_>>>() {
+        Some(products) if is_result && !products.is_empty() => cx.multiply_into_result(&products).await?,
+        _ => Shares::concat(perform(cx, over_runs).await?),
+    };
     let kept = tallies.keeps.iter().map(|wire| values.wire(wire).into_owned().into()).collect();
-    Ok((Shares::concat(sums), kept))
+    Ok((sums, kept))
 }
 
 /// For each exponent, that power of each run's driver's point. It is zero for an old run.
@@ -68,16 +75,22 @@ enum Work<'a> {
     Cross(Vec<Column<'a>>, Vec<Column<'a>>, Runs<'a>),
 }
 
+impl Work<'_> {
+    fn product(&self) -> Option<Product<'_>> {
+        fn borrow<'a>(columns: &'a [Column]) -> Vec<&'a [Fp]> {
+            columns.iter().map(AsRef::as_ref).collect()
+        }
+        match self {
+            Self::Done(_) => None,
+            Self::Matrix(left, right, runs) => Some(Product::new(borrow(left), borrow(right), *runs)),
+            Self::Cross(columns, border, runs) => Some(Product::cross(borrow(columns), *runs).bordered(borrow(border))),
+        }
+    }
+}
+
 /// Makes all the products in one step, or takes no step if there are none.
 async fn perform(cx: &mut Context, works: Vec<Work<'_>>) -> Result<Vec<Shares>, Halt> {
-    fn borrow<'a>(columns: &'a [Column]) -> Vec<&'a [Fp]> {
-        columns.iter().map(AsRef::as_ref).collect()
-    }
-    let products = Vec::from_iter(works.iter().filter_map(|work| match work {
-        Work::Done(_) => None,
-        Work::Matrix(left, right, runs) => Some(Product::new(borrow(left), borrow(right), *runs)),
-        Work::Cross(columns, border, runs) => Some(Product::cross(borrow(columns), *runs).bordered(borrow(border))),
-    }));
+    let products = Vec::from_iter(works.iter().filter_map(Work::product));
     let mut made = if products.is_empty() { Vec::new() } else { cx.multiply(&products).await? }.into_iter();
     Ok(works
         .into_iter()

@@ -113,7 +113,7 @@ impl GainRound {
 
     /// A partition's part, on a chunk that has no new row.
     pub async fn sum_old(&self, cx: &mut Context, chunk: &Chunk, sums: usize) -> Result<Shares, Halt> {
-        let (totals, _) = sum_rows(cx, &self.of_old, Digest::default(), chunk.into()).await?;
+        let (totals, _) = sum_rows(cx, &self.of_old, Digest::default(), chunk.into(), false).await?;
         Ok(Shares::concat([totals, Shares::zeros(sums - self.of_old.len)]))
     }
 

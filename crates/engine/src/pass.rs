@@ -128,11 +128,11 @@ impl Pass {
         let (rows, mut recapped) =
             (Rows { chunk: rolled.as_ref().unwrap_or(trips), derived: &derived, kept: &[] }, Vec::new());
         for earlier in recap {
-            (_, recapped) = sum_rows(cx, earlier, seed, Rows { kept: &recapped, ..rows }).await?;
+            (_, recapped) = sum_rows(cx, earlier, seed, Rows { kept: &recapped, ..rows }, false).await?;
             cx.prove().await?;
         }
         let kept = trips.left.as_ref().map_or(&recapped, |left| &left.kept);
-        let (sums, kept) = sum_rows(cx, &self.tallies, seed, Rows { kept, ..rows }).await?;
+        let (sums, kept) = sum_rows(cx, &self.tallies, seed, Rows { kept, ..rows }, self.distinct.is_none()).await?;
         let (counts, subtotals) = match (&self.distinct, rows.chunk.portion) {
             (Some((rollup, tallies)), Portion::Piece { .. }) => {
                 (Shares::zeros(tallies.len), rollup.subtotals(cx, rows).await?)
@@ -147,6 +147,6 @@ impl Pass {
     async fn count(&self, cx: &mut Context, seed: Digest, rows: Rows<'_>) -> Result<Shares, Halt> {
         let Some((rollup, tallies)) = &self.distinct else { return Ok(Shares::default()) };
         let drivers = rollup.run(cx, rows).await?;
-        Ok(sum_rows(cx, tallies, seed, (&drivers).into()).await?.0)
+        Ok(sum_rows(cx, tallies, seed, (&drivers).into(), false).await?.0)
     }
 }

@@ -74,7 +74,7 @@ impl Levels {
             columns.insert(PRESENT, Shares::constant(Fp::ONE, levels.len()));
             let runs = vec![Run { rows: levels.len(), driver: Digest::default(), is_old: false }];
             let chunk = Chunk { runs, first, columns, ..Chunk::default() };
-            sums = sums + &sum_rows(cx, tallies, Digest::default(), (&chunk).into()).await?.0;
+            sums = sums + &sum_rows(cx, tallies, Digest::default(), (&chunk).into(), false).await?.0;
             cx.prove().await?;
         }
         self.products.carried(cx, &sums, masks).await
