@@ -107,7 +107,7 @@ impl Context {
         };
         let due = (!batches.is_empty()).then(|| self.call_to_account(batches));
         let mut proofs = Proofs { dealers, due, balances: Vec::new() };
-        while claimed.terms() > SOLO {
+        while self.is_worth_steps(claimed.terms(), SOLO + 1) {
             let mine = own_pads.as_mut().map(|pads| self.uttered(Purpose::Folding, pads.hide(&claimed.statement())));
             let mine = mine.map(|statement| [proofs.own_accounts(), statement].concat());
             let (stated, start) = proofs.state(self, Purpose::Folding, 2 * (2 * RADIX - 2), mine).await?;
