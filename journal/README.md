@@ -32,6 +32,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Every column is used, or asked about](unused-columns.md)
 - [Exact sums](exact-sums.md)
 - [Excluding uploads, and ending jobs](exclusions.md)
+- [Fewer steps, and cheaper ones](cheaper-steps.md)
 - [Files of trips, and synthetic ones](trip-files.md)
 - [Finding quantiles](quantile-descent.md)
 - [Finding the honest survivors](rescue.md)
@@ -83,6 +84,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Topping up](topping-up.md)
 - [Two counts in an element](paired-counts.md)
 - [Uploads that come to nothing](wasted-uploads.md)
+- [Values that only the crew holds](crew-only.md)
 - [Verdicts carry their own evidence](verdicts.md)
 - [What a browser believes](what-a-browser-believes.md)
 - [What a browser keeps for a driver](a-browsers-store.md)

@@ -1,0 +1,38 @@
+# Values that only the crew holds
+
+## The problem
+
+At 22 seats a product through kings sends 40.25 elements: 14 in pieces, and 26.25 when 15 members each deal an eighth to the 14 who have no seed. Half of those 14 are followers, who
+never multiply. They read every column and fold every product, only to have a share of the proof's check and of the chunk's sums. At full size a product a row costs 3.3 s of each
+link, and chunks are over two thirds of a median's bytes.
+
+## What was built
+
+A conductor's first attempt at a chunk is *crew-only*: [the protocol](../docs/protocol.md#crew-only-attempts) has the steps and the argument. In the simulator a product takes 217 bytes for 322, which a test pins, and a step
+210 messages for 315. Seven of 22 members read nothing and compute nothing.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Followers run the program on blank columns, and hear every note without its parcel. This was the prototype: chunks' bytes fell by 27 to 32%, CPU by 12%, and a dated regression's wait by 28%. | Every operator of the engine needs a blank path, and every proof a copy that only counts steps. Followers still check a third of all signatures. And their empty parcels counted as faulty, so that one who demanded its own could frame the dealer. |
+| No followers at all, and one crew for all of a partition's chunks. | 217 bytes over 15 links is what 322 is over 22. Crews must rotate, so every member needs every chunk's sums. |
+| The crew repairs the followers' shares of the sums. | 8 masked elements for each of 7 followers is 56 an output. Dealing the last product to them is 13 more, and a further product by one is 40. |
+| Followers complain and demand, as they do elsewhere. | One silent member could then put honest dealers in debt. A follower that lacks anything has the chunk done again instead. |
+| Followers hear the check, which saves the confirmations' hop. | They cannot tell which dealings its view covers without hearing every step. |
+| Drop commitments and signatures, and prove one sum for the whole crew, since a failure only falls back. | It would save perhaps a third of the crew's CPU (not measured), but no wrong product would be named in the attempt that it spoilt. |
+| A field in the plan for the mode. | Logged verdicts quote plans, and must decode for ever. A last input in a reserved slot marks it. |
+
+## Traps that were met
+
+- **Followers hear nothing for seconds,** would take the attempt for stalled, and would conduct. Hearing the conductor alone is not enough: a liar could feign progress for ever, and keep t honest members from
+  every other roll call. So all the crew report, and the step that t+1 have reached counts.
+- **A follower's result has the crew's name, without the kept columns.** It must not offer it to the next round, and must abstain if a lying conductor names it.
+- **Who learns of a failure.** The first rule had whoever saw the attempt fail fall back. But if a dealer slights only followers, the conductors never see that. So the rule is that a member falls back when it joins a second attempt.
+- **A lost member** should not cost the job its mode. But a liar could break a link and then spoil the check, in every chunk, and be excused each time. So a loss excuses only an attempt that ended before its check.
+- **Seeds.** Kings take in 14 pieces, and maskers none. With seeds for the next seven seats kings would receive 21 slices, and maskers 7. So seeds go to kings, and each of the crew gets about 14.
+
+## The floor
+
+27.125 elements is near the least that we can find for this degree. A masker that chose its sum could seed one more share, which is 3%. Making all 15 kings, with masks from a Vandermonde matrix, comes to the same 27.125,
+and public kings as in Damgård and Nielsen to 34. Pseudorandom secret sharing needs 3,432 seeds a member, and so over 4 µs of AES a product, where the link takes 1.6.
