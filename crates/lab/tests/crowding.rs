@@ -295,3 +295,32 @@ fn a_member_that_was_left_out_and_is_not_excused_does_not_wait_for_its_turn() {
         assert!(std::iter::from_fn(|| worker.next_event()).any(is_call));
     }
 }
+
+/// Its result is its crew, the conductor first.
+struct InSeries(usize);
+
+impl Program for InSeries {
+    type Output = Vec<Place>;
+
+    fn rotation(&self) -> Option<usize> {
+        Some(self.0)
+    }
+
+    async fn run(&self, cx: &mut Context) -> Result<Vec<Place>, Halt> {
+        Ok(cx.members()[..cx.task().committee.quorum()].to_vec())
+    }
+}
+
+#[test]
+fn at_any_point_in_a_series_of_chunks_no_member_has_been_in_two_more_crews_than_another() {
+    let (mut crews, mut conducted) = ([0; N], [0; N]);
+    for number in 100..100 + N {
+        let mut sim = Sim::new(Cast::new(N, &SEED), &SEED, move |_| InSeries(number));
+        sim.run_for(TIMEOUT * 10);
+        let crew = &sim.record.results[ME][0].1;
+        crew.iter().for_each(|&member| crews[member] += 1);
+        conducted[crew[0]] += 1;
+        assert!(crews.iter().max().unwrap() - crews.iter().min().unwrap() <= 1, "{crews:?}");
+    }
+    assert_eq!(conducted, [1; N]);
+}

@@ -11,7 +11,9 @@ const UNCOUNTED: usize = 144 * MB;
 /// What all uses may hold together.
 pub const TOTAL: usize = 800 * MB;
 /// What the chunks that all jobs work towards may hold. It is the same at every member, so that they want the same chunks.
-pub const WINDOW: usize = 384 * MB;
+pub(super) const WINDOW: usize = 384 * MB;
+/// What the window leaves of the jobs' room, so that a member that is a chunk behind the others still answers them.
+pub(super) const SLACK: usize = 64 * MB;
 /// An attempt that holds less never waits for memory, unless it is a chunk. A usual batch of uploads is one.
 pub const SMALL: usize = 4 * MB;
 
@@ -70,7 +72,7 @@ impl Use {
         let [floor, room, ceiling] = match self {
             Self::Work(Class::Control) => [0, 16, 16],
             Self::Work(Class::Intake) => [64, 288, 288],
-            Self::Work(Class::Rescue | Class::Repair) => [16, 192, 256],
+            Self::Work(Class::Rescue | Class::Repair) => [16, 288, 352],
             Self::Work(Class::Job) => [48, 448, 544],
             Self::Work(Class::Background) => [8, 96, 128],
             Self::NodeFrames => [32, 256, 256],
@@ -102,6 +104,6 @@ const _: () = {
     let (jobs, left_by_jobs) = (Use::Work(Class::Job).share(), Use::Finished.share().room + Use::Results.share().room);
     assert!(UNCOUNTED + TOTAL <= NODE);
     assert!(floors + widest <= TOTAL, "each use can reach its ceiling while the others keep their floors");
-    assert!(WINDOW + jobs.floor <= jobs.room, "a member that is a chunk behind the others still answers them");
-    assert!(floors + WINDOW + left_by_jobs <= TOTAL, "it does so however much the earlier chunks have left");
+    assert!(WINDOW + SLACK <= jobs.room);
+    assert!(floors + WINDOW + left_by_jobs <= TOTAL, "what earlier chunks have left hardly narrows the window");
 };

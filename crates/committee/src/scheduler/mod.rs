@@ -13,7 +13,7 @@ use std::task::{Poll, Waker};
 
 use ledgerline_sharing::Digest;
 
-use self::budget::{TOTAL, Use};
+use self::budget::{SLACK, TOTAL, Use, WINDOW};
 use crate::{Class, PublicKey};
 
 /// How many places in the line one conductor may have.
@@ -28,7 +28,6 @@ pub struct Scheduler(Arc<Mutex<Books>>);
 #[derive(Default)]
 struct Books {
     held: Demand,
-    peak: usize,
     /// The line, and the attempts that hold memory, by the order of their coming.
     entries: BTreeMap<u64, Entry>,
     arrivals: u64,
@@ -103,9 +102,11 @@ impl Scheduler {
         self.books().held.spare(purpose, purpose.share().room)
     }
 
-    /// The most that has been held at once.
-    pub fn peak(&self) -> usize {
-        self.books().peak
+    /// What the chunks that jobs work towards may hold now. It narrows as other uses grow, before a roll call finds no room.
+    pub fn window(&self) -> usize {
+        let (mut others, jobs) = (self.books().held, Use::Work(Class::Job));
+        *others.of(jobs) = 0;
+        others.spare(jobs, WINDOW + SLACK).saturating_sub(SLACK)
     }
 
     /// A place in the line, unless the conductor has too many.
@@ -138,7 +139,7 @@ impl std::fmt::Debug for Scheduler {
 impl Grant {
     /// [Charges](Scheduler::charge) more.
     pub fn grow(&mut self, more: usize) {
-        self.scheduler.books().hold(self.purpose, more);
+        *self.scheduler.books().held.of(self.purpose) += more;
         self.held += more;
     }
 
@@ -159,7 +160,7 @@ impl Grant {
         if entry.request.attempt.is_none() {
             books.entries.remove(&self.number);
         }
-        books.hold(self.purpose, self.held);
+        *books.held.of(self.purpose) += self.held;
         true
     }
 
@@ -186,11 +187,6 @@ impl Drop for Grant {
 }
 
 impl Books {
-    fn hold(&mut self, purpose: Use, bytes: usize) {
-        *self.held.of(purpose) += bytes;
-        self.peak = self.peak.max(self.held.0.iter().sum());
-    }
-
     fn entry(&mut self, number: u64) -> &mut Entry {
         self.entries.get_mut(&number).expect("an entry lasts as long as its place or its attempt")
     }

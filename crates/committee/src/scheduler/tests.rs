@@ -57,6 +57,15 @@ fn a_large_request_is_not_overtaken_by_small_ones_and_is_woken_when_there_is_roo
 }
 
 #[test]
+fn the_window_narrows_so_that_all_of_it_and_a_chunk_more_still_find_room() {
+    let scheduler = Scheduler::default();
+    assert_eq!(scheduler.window(), WINDOW);
+    let _others = [Use::Work(Class::Repair), Use::Results].map(|purpose| all_it_can(&scheduler, purpose));
+    let (window, chunks) = (scheduler.window(), all_it_can(&scheduler, JOBS));
+    assert!(window < WINDOW && scheduler.window() == window && chunks.len() * PIECE == window + SLACK);
+}
+
+#[test]
 fn one_conductor_cannot_make_the_line_long() {
     let scheduler = Scheduler::default();
     let places = Vec::from_iter((0..1000).filter_map(|_| scheduler.line_up(attempt(1))));

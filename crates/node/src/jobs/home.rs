@@ -23,7 +23,7 @@ use super::attic::Stowed;
 use super::ballot::Ballot;
 use super::collector::Collector;
 use super::masks::Supply;
-use super::shelf::Shelf;
+use super::shelf::{HELD_FOR_A_MASK, Shelf};
 use super::slot::Slot;
 use super::stock::Stock;
 use super::tree::Tree;
@@ -259,6 +259,10 @@ impl Program for Conclude {
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
         one_of_each_and_extra(self.inputs(), offers, quorum)
+    }
+
+    fn memory(&self) -> usize {
+        self.leg.round.masks() * HELD_FOR_A_MASK + 4 * self.leg.round.sums() * size_of::<u64>()
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Conclusion, Halt> {

@@ -87,6 +87,10 @@ struct Make {
 impl Program for Make {
     type Output = <MakeLot as Program>::Output;
 
+    fn memory(&self) -> usize {
+        self.lot.memory()
+    }
+
     async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
         self.has_begun.store(true, Relaxed);
         self.lot.run(cx).await

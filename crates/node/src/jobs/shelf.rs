@@ -47,11 +47,18 @@ impl Shelf {
 /// Makes so many masks.
 pub(super) struct MakeLot(pub usize);
 
+/// About how many bytes an attempt holds for each mask that it makes or spends.
+pub(super) const HELD_FOR_A_MASK: usize = 9 << 10;
+
 impl Program for MakeLot {
     type Output = Stock;
 
     fn class(&self) -> Class {
         Class::Background
+    }
+
+    fn memory(&self) -> usize {
+        self.0 * HELD_FOR_A_MASK
     }
 
     fn wants_everybody(&self) -> bool {

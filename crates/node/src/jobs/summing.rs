@@ -8,7 +8,6 @@ use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use ledgerline_client::rounds::Order;
-use ledgerline_committee::budget::WINDOW;
 use ledgerline_engine::CHUNKS_OF_A_JOB;
 use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::{Digest, Shares};
@@ -134,14 +133,17 @@ impl Summing {
 
     /// Goes through the chunks in order, as many at once as fit in this job's part of the window.
     ///
-    /// An heir works up to that from one. The next handoff undoes all that is under way, and may come before several are done.
+    /// Until it has summed a whole round, an heir works up to that from one. The next handoff undoes all that is under way, and may
+    /// come before several are done.
     async fn sum_all(&self) {
         let jobs = || self.post.work.node.replica().current().state.jobs().under_way().count().max(1);
-        let (mut under_way, mut most) = (FuturesUnordered::new(), if self.post.is_heir { 1 } else { CHUNKS_OF_A_JOB });
+        let is_new = self.post.is_heir && self.chunks.iter().any(|chunk| chunk.before.is_empty());
+        let (mut under_way, mut most) = (FuturesUnordered::new(), if is_new { 1 } else { CHUNKS_OF_A_JOB });
         let mut memory = 0;
         for index in 0..self.chunks.len() {
             memory += self.chunks[index].memory;
-            while (under_way.len() >= most.min(CHUNKS_OF_A_JOB) || memory > WINDOW / jobs())
+            while (under_way.len() >= most.min(CHUNKS_OF_A_JOB)
+                || memory > self.post.work.tasks.scheduler.window() / jobs())
                 && let Some::<usize>(ended) = under_way.next().await
             {
                 memory -= self.chunks[ended].memory;

@@ -195,6 +195,12 @@ impl Program for Carry {
         self.is_hopeful && matches!(self.method, Method::Rescue(_))
     }
 
+    /// Kings hold a few times the part. In a rescue by dealing, a member has every sender's copy.
+    fn memory(&self) -> usize {
+        let copies = if matches!(self.method, Method::Rescue(_)) && !self.is_hopeful { 16 } else { 4 };
+        copies * self.method.elements() * size_of::<u64>()
+    }
+
     fn sole_conductor(&self) -> Option<Place> {
         Some(self.leader)
     }

@@ -1,4 +1,4 @@
-//! One committee whose members all have home lines, and no faults.
+//! One committee whose members all have home lines.
 
 use std::time::Duration;
 
@@ -18,6 +18,18 @@ impl Scenario {
         scenario.at(SECOND * 10, [Step::Phase("receipts")]);
         (0..5).for_each(|nth| scenario.at(SECOND * (10 + nth), [newcomer(nth), Step::Settle]));
         scenario.at(SECOND * 15, [Step::Phase("job"), Step::Ask(Query::Quartiles), Step::Settle]);
+        scenario
+    }
+
+    pub(super) fn job_amid_loss(committee: usize, trips: usize) -> Self {
+        let (mut scenario, job) = (Self::at_home(committee, trips), || Step::Ask(Query::Quartiles));
+        scenario.lines.push(HOME_LINE);
+        scenario.at(SECOND * 10, [Step::Start(committee), Step::Phase("calm"), job(), Step::Settle]);
+        scenario.at(SECOND * 10, [Step::Phase("loss"), job()]);
+        scenario.at(
+            SECOND * 12,
+            [Step::Decimate(1), Step::AwaitDraw, Step::Settle, Step::Phase("repair"), job(), Step::Settle],
+        );
         scenario
     }
 
