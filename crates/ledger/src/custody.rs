@@ -7,7 +7,8 @@ use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::Digest;
 
 use crate::{
-    Accumulator, Forebear, Holding, Origin, PartitionId, Position, Ranges, Rejection, Resharing, Seats, Statement,
+    Accumulator, Derived, DerivedHoldings, Forebear, Holding, Origin, PartitionId, Position, Ranges, Rejection,
+    Resharing, Seats, Statement,
 };
 
 /// What the log knows of one seat's disk.
@@ -78,6 +79,9 @@ pub struct Custody {
     /// The batches that it has never had a sharing of. This is exact, for it says what is lost by erasing the others.
     unshared: Ranges,
     shelves: Vec<Shelf>,
+    /// Only questions about given batches count these. What a seat lacks, or who holds everything, is of saved batches alone.
+    #[borsh(skip)]
+    pub derived: DerivedHoldings,
 }
 
 impl Custody {
@@ -104,6 +108,7 @@ impl Custody {
             origin: None,
             unshared,
             shelves,
+            derived: DerivedHoldings::default(),
         }
     }
 
@@ -143,20 +148,38 @@ impl Custody {
         self.seats_where(Ranges::is_empty)
     }
 
-    /// The seats that hold the current sharing of one saved batch.
+    /// The seats that hold the current sharing of one batch.
     pub fn holders_of(&self, batch: u64) -> Seats {
+        if batch >= Derived::SERIES {
+            return self.derived.holders_of(batch);
+        }
         self.seats_where(|missing| !missing.contains(batch))
     }
 
-    /// The seats that hold the current sharings of all of some saved batches.
+    /// The seats that hold the current sharings of all of some batches.
     pub fn holders_of_all(&self, batches: &Ranges) -> Seats {
+        if Derived::are(batches) {
+            return self.seats_with_derived(|held| batches.without(held).is_empty());
+        }
         self.seats_where(|missing| batches.without(missing) == *batches)
     }
 
-    /// The seats that may hold the current sharing of any of some saved batches.
+    /// The seats that may hold the current sharing of any of some batches.
     pub fn holders_of_any(&self, batches: &Ranges) -> Seats {
+        if Derived::are(batches) {
+            return self.seats_with_derived(|held| batches.meets(held));
+        }
         let may_hold = |&seat: &usize| self.lacked(seat).is_some_and(|lacked| !batches.without(&lacked).is_empty());
         (0..self.shelves.len()).filter(may_hold).collect()
+    }
+
+    /// The position of its last re-sharing of batches like these, saved or derived.
+    pub fn reshared_like(&self, batches: &Ranges) -> Position {
+        if Derived::are(batches) { self.derived.reshared } else { self.reshared }
+    }
+
+    fn seats_with_derived(&self, test: impl Fn(&Ranges) -> bool) -> Seats {
+        (0..self.shelves.len()).filter(|&seat| test(&self.derived.held_by(|holders| holders.contains(seat)))).collect()
     }
 
     fn seats_where(&self, test: impl Fn(&Ranges) -> bool) -> Seats {
@@ -228,19 +251,15 @@ impl Custody {
         by: Seats,
     ) -> Result<Ranges, Rejection> {
         let batches = self.sponsored(resharing.sponsor, &resharing.batches().ok_or(Rejection::Malformed)?);
-        let is_live = |since_ms: u64| now_ms <= since_ms.saturating_add(Resharing::LIFE_MS);
-        let transcripts = || resharing.loads.iter().map(|load| load.transcripts);
         let sponsor = resharing.sponsor.map(usize::from);
         // Signers weighed the sponsor's room against what it lacked then.
         let lacks_more = |seat: usize| resharing.made_ms < self.shelves[seat].bereft_ms;
         if sponsor.is_some_and(|sponsor| by.iter().all(|seat| seat != sponsor)) {
             return Err(Rejection::Malformed);
-        } else if resharing.made_ms > now_ms {
-            return Err(Rejection::Premature);
-        } else if !is_live(resharing.made_ms) || sponsor.is_some_and(lacks_more) {
+        }
+        self.check_fresh(now_ms, resharing)?;
+        if sponsor.is_some_and(lacks_more) {
             return Err(Rejection::Outdated);
-        } else if self.recent.iter().any(|&(taken, ms)| is_live(ms) && transcripts().any(|it| it == taken)) {
-            return Err(Rejection::Repeated);
         } else if by.without(self.holders_of_all(&batches)).is_empty() {
             return Err(Rejection::NoNewHolder);
         } else if !self.holders_of_any(&batches).without(by).without(resharing.passed_over).is_empty() {
@@ -248,10 +267,29 @@ impl Custody {
         }
         self.reshared = at;
         self.holders_of_any(&batches).without(by).iter().for_each(|seat| self.shelves[seat].bereft_ms = now_ms);
-        self.recent.retain(|&(_, ms)| is_live(ms));
-        self.recent.extend(transcripts().map(|it| (it, now_ms)));
+        self.remember(now_ms, resharing);
         self.set_holders(&batches, by);
         Ok(batches)
+    }
+
+    /// Checks that a re-sharing's signatures still count, and have not been used.
+    pub(crate) fn check_fresh(&self, now_ms: u64, resharing: &Resharing) -> Result<(), Rejection> {
+        let has_load = |taken: Digest| resharing.loads.iter().any(|load| load.transcripts == taken);
+        if resharing.made_ms > now_ms {
+            Err(Rejection::Premature)
+        } else if !is_live(resharing.made_ms, now_ms) {
+            Err(Rejection::Outdated)
+        } else if self.recent.iter().any(|&(taken, ms)| is_live(ms, now_ms) && has_load(taken)) {
+            Err(Rejection::Repeated)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Notes that they have now.
+    pub(crate) fn remember(&mut self, now_ms: u64, resharing: &Resharing) {
+        self.recent.retain(|&(_, ms)| is_live(ms, now_ms));
+        self.recent.extend(resharing.loads.iter().map(|load| (load.transcripts, now_ms)));
     }
 
     /// Nobody lacks a batch that has been given up.
@@ -274,4 +312,8 @@ impl Custody {
             shelf.coarsen();
         }
     }
+}
+
+fn is_live(since_ms: u64, now_ms: u64) -> bool {
+    now_ms <= since_ms.saturating_add(Resharing::LIFE_MS)
 }

@@ -9,9 +9,9 @@ use ledgerline_sharing::Digest;
 
 use crate::{
     Abort, Accusation, Alarm, Amendment, Approval, Attested, Batch, Bequest, Cancellation, Chime, Contact, Dated,
-    Descent, Endorsed, Exclusion, Handover, Headway, Holding, Inability, Installation, JobId, JobRequest, Milestone,
-    Motion, Opening, Outcome, PartitionId, Reached, Resharing, Resignation, Resolution, Resolved, Reveal, Rules,
-    Signed, Speech, Target, Vouch,
+    Demand, Derivation, Descent, Disclaimer, Endorsed, Exclusion, Handover, Headway, Holding, Inability, Installation,
+    JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached, Resharing, Resignation, Resolution,
+    Resolved, Reveal, Rules, Signed, Speech, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -87,6 +87,7 @@ impl Item {
             Entry::Resharing(Attested { signatures, .. })
             | Entry::Outcome(Attested { signatures, .. })
             | Entry::Amendment(Attested { signatures, .. })
+            | Entry::Derivation(Attested { signatures, .. })
             | Entry::Handover(Attested { signatures, .. })
             | Entry::Opening(Attested { signatures, .. })
             | Entry::Milestone(Attested { signatures, .. }) => signatures.len(),
@@ -169,6 +170,12 @@ pub enum Entry {
     Proposal(Resolved),
     /// A node says whether it has the program for them.
     Installation(Signed<Installation>),
+    /// A member says that a job has read some derived columns.
+    Demand(Signed<Demand>),
+    /// 2t+1 members or more have made a derived batch.
+    Derivation(Attested<Derivation>),
+    /// A member has lost some derived batches.
+    Disclaimer(Signed<Disclaimer>),
 }
 
 impl Entry {
@@ -177,6 +184,7 @@ impl Entry {
         match self {
             Self::Resolution(Resolved { resolution: Resolution::Upgrade { rules, .. }, .. }) => Rules(2).max(*rules),
             Self::Amendment(_) | Self::Proposal(_) | Self::Installation(_) => Rules(2),
+            Self::Demand(_) | Self::Derivation(_) | Self::Disclaimer(_) => Rules(2),
             _ => Rules::FIRST,
         }
     }

@@ -70,7 +70,7 @@ pub(crate) struct Succession {
     pub drawn: u64,
     pub incoming: Option<Custody>,
     /// How many batches there were when that was drawn.
-    bulk: u64,
+    pub bulk: u64,
     /// Each with whether it ever sat.
     pub outgoing: Vec<(Custody, bool)>,
     /// When the sitting committee took its seat.
@@ -84,7 +84,7 @@ pub(crate) struct Succession {
     /// When the last committee was drawn.
     drawn_ms: u64,
     /// When that last came nearer to having everything, or took its seat.
-    advanced_ms: u64,
+    pub advanced_ms: u64,
     /// Its members who have told of [`Headway`] since.
     hopeful: Seats,
     /// How many stuck handoffs have been drawn again since a renewal last found the partition at rest.
@@ -204,6 +204,7 @@ impl Partition {
         let overdue = now.time_ms >= self.succession.stocked_ms.saturating_add(network.parameters().grace_ms);
         holders.among(roster.serving(committee)).count() >= committee.quorum()
             && (stride == Stride::Seat || overdue || holders.count() == committee.n())
+            && !self.awaits_derived(stride, roster, now)
     }
 
     /// Draw.

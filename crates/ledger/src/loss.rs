@@ -65,6 +65,7 @@ impl Partition {
             return Err(Rejection::NotLost);
         }
         self.lost.add(batches);
+        self.dissolve_row_groups();
         if self.lost.count() == self.extent.batches {
             self.begin_again();
         }

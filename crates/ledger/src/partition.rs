@@ -9,8 +9,8 @@ use ledgerline_sharing::Digest;
 
 use crate::handoff::Succession;
 use crate::{
-    Accumulator, Attested, Batch, Custody, Extent, Holding, Moment, Network, Position, Ranges, Rejection, Resharing,
-    Span,
+    Accumulator, Attested, Batch, Custody, Derived, Extent, Holding, Moment, Network, Position, Ranges, Rejection,
+    Resharing, Span,
 };
 
 /// Names a partition.
@@ -100,6 +100,8 @@ pub struct Partition {
     pub forgotten: Accumulator,
     pub(crate) sitting: Custody,
     pub(crate) succession: Succession,
+    #[borsh(skip)]
+    pub(crate) row_groups: Vec<Ranges>,
 }
 
 impl Deref for Partition {
@@ -128,6 +130,7 @@ impl Partition {
             history: Accumulator::default(),
             lost: Ranges::default(),
             forgotten: Accumulator::default(),
+            row_groups: Vec::new(),
         }
     }
 
@@ -216,7 +219,9 @@ impl Partition {
         attested: &Attested<Resharing>,
     ) -> Result<(Seats, Ranges), Rejection> {
         let (tenure, batches) = (attested.statement.tenure, attested.statement.batches().ok_or(Rejection::Malformed)?);
-        if !batches.is_tidy_below(self.extent.batches) {
+        if Derived::are(&batches) {
+            return self.reshare_derived(network, at, now, (attested, &batches)).map(|signers| (signers, batches));
+        } else if !batches.is_tidy_below(self.extent.batches) {
             return Err(Rejection::Premature);
         } else if !self.receives(tenure) {
             return Err(Rejection::Outdated);

@@ -2,7 +2,7 @@
 //!
 //! A split forks a partition at an epoch's draw. Both halves begin as copies of it, with its history, its batch numbers and
 //! its committee, whose members each divide their own store. The same draw gives each half a committee of its own, and two
-//! ordinary handoffs do the rest. The lower half keeps the partition's name.
+//! ordinary handoffs do the rest. The lower half keeps the partition's name. Each half makes its derived batches again.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -96,6 +96,7 @@ impl Partition {
         let (batches, resharings) = (self.extent.batches, self.resharings.count());
         self.sitting.forebear = Some(Forebear { partition: self.id, tenure: self.tenure, batches, resharings });
         self.sitting.tenure = self.succession.next_tenure();
+        self.retain_derived(|_| false);
         let ((low, high), lower) = (self.range.halves(), Extent { batches, ..std::mem::take(&mut self.lower) });
         let upper = Extent { batches, ..self.extent.each(lower, u64::saturating_sub) };
         (self.range, self.extent) = (low, lower);

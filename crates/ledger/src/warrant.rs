@@ -128,6 +128,8 @@ fn is_forged(network: &Network, entry: &Entry) -> bool {
         Entry::Approval(signed) => signed.verify(network).is_err(),
         Entry::Resignation(signed) => signed.verify(network).is_err(),
         Entry::Headway(signed) => signed.verify(network).is_err(),
+        Entry::Demand(signed) => signed.verify(network).is_err(),
+        Entry::Disclaimer(signed) => signed.verify(network).is_err(),
         Entry::Inability(signed) => signed.verify(network).is_err(),
         Entry::Installation(signed) => signed.verify(network).is_err(),
         Entry::Exclusion(Exclusion::ByDriver(signed)) => signed.verify(network).is_err(),

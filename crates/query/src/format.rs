@@ -19,7 +19,7 @@ use serde::Serialize;
 use self::advice::Advice;
 use self::builder::Builder;
 use self::spelling::Spelling;
-use crate::{Attribute, Encoding, Form, PRESENT, Schema, Tier, Trip, TripError, padded_rows};
+use crate::{Attribute, DerivedColumns, Encoding, Form, PRESENT, Schema, Tier, Trip, TripError, padded_rows};
 
 /// Limb `i` of a number has weight `2^(i * LIMB_BITS)`.
 pub const LIMB_BITS: u32 = 16;
@@ -68,6 +68,7 @@ pub struct Format {
     headers: Encoding,
     columns: Vec<(Column, Spelling)>,
     advice: Vec<(Advice, Spelling)>,
+    derived: DerivedColumns,
 }
 
 impl Format {
@@ -78,7 +79,13 @@ impl Format {
         let entries = schema.layout().0.iter();
         let columns = entries.map(|(attribute, storage)| builder.column(*attribute, storage, platforms)).collect();
         let (trips, advice) = builder.finish();
-        Self { schema: schema.clone(), trips, headers: headers(schema.places()), columns, advice }
+        let derived = DerivedColumns::new(schema, trips.stored_width());
+        Self { schema: schema.clone(), trips, headers: headers(schema.places()), columns, advice, derived }
+    }
+
+    /// The columns that a committee may store after a trip's own.
+    pub fn derived(&self) -> &DerivedColumns {
+        &self.derived
     }
 
     /// The schema that it came from.

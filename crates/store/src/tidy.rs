@@ -3,6 +3,8 @@
 //! Segments of like size are merged eight or more at a time, so a row is rewritten only a few times, and at most 21
 //! segments are short of full. The result takes its generation before its inputs are read: a batch that is repaired
 //! during the merge has a higher one, and still counts.
+//!
+//! Each *series*, the sequence numbers with one top byte, is merged by itself. So rot in one puts no other's batches in doubt.
 
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
@@ -49,7 +51,9 @@ impl Store {
         loop {
             let _merging = MERGES.read().unwrap_or_else(PoisonError::into_inner);
             let segments = lock(&self.catalogue).overlapping(&(0..=u64::MAX));
-            if let Some(inputs) = mergeable(&segments) {
+            let mut by_series = segments.clone();
+            by_series.sort_by_key(series);
+            if let Some(inputs) = by_series.chunk_by(|a, b| series(a) == series(b)).find_map(mergeable) {
                 self.merge(&inputs)?;
             } else if let Some(segment) = segments.iter().find(|segment| segment.overlapped.swap(false, SeqCst)) {
                 self.review(segment).inspect_err(|_| segment.overlapped.store(true, SeqCst))?;
@@ -150,6 +154,10 @@ impl Store {
 fn reads_back(segment: &Arc<Segment>) -> bool {
     let batches = segment.file().map(|file| file.drop_cache()).and_then(|()| segment.batches());
     batches.is_ok_and(|batches| snapshot::check(&batches).is_ok())
+}
+
+fn series(segment: &Arc<Segment>) -> u8 {
+    segment.name.sequences().start().to_be_bytes()[0]
 }
 
 /// The earliest segments of the lowest tier that has enough.

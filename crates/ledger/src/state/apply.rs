@@ -49,6 +49,7 @@ impl State {
                 self.seat_committees(network, beacon, now, reveal)
                     .inspect(|_| self.erase_withdrawn(network, now, &before))
                     .inspect(|_| self.fork_unconfirmed(before.len()))
+                    .inspect(|_| self.expire_demands(now))
             }
             Entry::Batch(batch) => self.save(network, now, batch),
             Entry::Holding(claim) => self.claim(network, now, claim),
@@ -76,6 +77,9 @@ impl State {
             Entry::Proposal(upgrade) => self.propose(network, now, upgrade).map(|()| None),
             Entry::Installation(word) => self.note_installation(network, word).map(|()| None),
             Entry::Amendment(amendment) => self.amend(network, amendment).map(|()| None),
+            Entry::Demand(demand) => self.demand(network, now, demand).map(|()| None),
+            Entry::Derivation(derivation) => self.derive(network, now, derivation),
+            Entry::Disclaimer(disclaimer) => self.disclaim(network, now, disclaimer).map(|()| None),
         }?;
         let position = self.next();
         (self.position, self.changed_ms) = (position, now.time_ms);

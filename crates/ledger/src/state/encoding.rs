@@ -1,6 +1,7 @@
 //! A state's bytes: those of the first release, and before them, under later rules, the [`Extension`].
 
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -20,7 +21,10 @@ impl BorshSerialize for State {
         }
         (self.position, self.changed_ms, self.marked, &self.clock, &self.landmarks, &self.musters).serialize(writer)?;
         (&self.roster, &self.cities, &self.council, &self.partitions, &self.searches).serialize(writer)?;
-        (&self.growth, &self.jobs, &self.exclusions, &self.verdicts, &self.witnesses, &self.public).serialize(writer)
+        (&self.growth, &self.jobs, &self.exclusions, &self.verdicts, &self.witnesses, &self.public)
+            .serialize(writer)?;
+        let mut extended = self.partitions.iter().filter(|_| self.rules() > Rules::FIRST);
+        extended.try_for_each(|partition| partition.write_extension(writer))
     }
 }
 
@@ -30,7 +34,7 @@ impl BorshDeserialize for State {
             EXTENDED => (read_extension(reader)?, read(reader)?),
             position => (Extension::under(Rules::FIRST), position),
         };
-        Ok(Self {
+        let mut state = Self {
             extension,
             position,
             changed_ms: read(reader)?,
@@ -49,7 +53,11 @@ impl BorshDeserialize for State {
             verdicts: read(reader)?,
             witnesses: read(reader)?,
             public: read(reader)?,
-        })
+        };
+        if state.rules() > Rules::FIRST {
+            state.partitions.iter_mut().try_for_each(|partition| Arc::make_mut(partition).read_extension(reader))?;
+        }
+        Ok(state)
     }
 }
 

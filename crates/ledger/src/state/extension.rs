@@ -1,12 +1,14 @@
 //! The state's section for all that rules 1 did not have. Under those it takes no bytes, so their checkpoints keep their hashes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_query::ColumnSet;
 
 use super::records::Unconfirmed;
-use crate::{JobId, PartitionId, Position, Proposal, Ranges, Rules};
+use crate::{JobId, Partition, PartitionId, Position, Proposal, Ranges, Rules};
 
 /// Under rules 1 every field but the first must keep its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,10 +25,28 @@ pub(crate) struct Extension {
     pub unconfirmed: Arc<Unconfirmed>,
     /// The batches that [await a salvage](crate::State::salvaging), for each partition that has any.
     pub salvaging: Arc<BTreeMap<PartitionId, Ranges>>,
+    /// When each set of derived columns that is kept was last [demanded](crate::Demand).
+    pub demands: BTreeMap<ColumnSet, u64>,
 }
 
 impl Extension {
     pub fn under(rules: Rules) -> Self {
         Self { rules, ..Self::default() }
+    }
+}
+
+/// Fields that begin and end with a partition or a committee lie in those. Their bytes come last, and only under later rules.
+impl Partition {
+    pub(super) fn write_extension(&self, writer: &mut impl Write) -> io::Result<()> {
+        self.row_groups.serialize(writer)?;
+        self.custodies().try_for_each(|custody| custody.derived.serialize(writer))
+    }
+
+    pub(super) fn read_extension(&mut self, reader: &mut impl Read) -> io::Result<()> {
+        self.row_groups = BorshDeserialize::deserialize_reader(reader)?;
+        for custody in self.custodies_mut() {
+            custody.derived = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        Ok(())
     }
 }

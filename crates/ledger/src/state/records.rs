@@ -11,8 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
 use crate::{
-    Accumulator, Amendment, Attested, Custody, Entry, Event, Filed, Handover, History, Moment, Network, Partition,
-    Record, Rejection, Resharing,
+    Accumulator, Amendment, Attested, Custody, Derivation, Entry, Event, Filed, Handover, History, Moment, Network,
+    Partition, Record, Rejection, Resharing,
 };
 
 /// The last records of each history, with their times by the log's clock. A history is listed from its committee's first
@@ -81,7 +81,8 @@ impl State {
     pub(super) fn carry_records(&mut self, entry: &Entry, filed: Option<&Filed>, now: Moment) {
         match entry {
             Entry::Batch(batch) => self.confirm(History::Partition(batch.statement.partition), u64::MAX),
-            &Entry::Resharing(Attested { statement: Resharing { partition, tenure, made_ms, .. }, .. }) => {
+            &Entry::Resharing(Attested { statement: Resharing { partition, tenure, made_ms, .. }, .. })
+            | &Entry::Derivation(Attested { statement: Derivation { partition, tenure, made_ms, .. }, .. }) => {
                 self.confirm(History::Custody(partition, tenure), made_ms);
             }
             &Entry::Handover(Attested { statement: Handover { partition, tenure, made_ms, .. }, .. }) => {

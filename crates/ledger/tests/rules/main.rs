@@ -2,6 +2,7 @@
 
 mod batches;
 mod council;
+mod derived;
 mod exclusions;
 mod fixture;
 mod handoffs;

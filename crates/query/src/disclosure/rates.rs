@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::Review;
 use super::topic::{Topic, conjuncts, topics};
 use crate::budget::spend;
+use crate::linear::Linear;
 use crate::{Attribute, Expr, Filter, Key, Measure, Op, Quantile, Scale, Schema, Table};
 
 /// The fractions that may be asked for, in hundredths.
@@ -87,23 +88,5 @@ fn is_hourly_pay(of: &Expr, costs: &[u32]) -> bool {
 
 /// The weight of each column, if it is a weighted sum of them.
 fn weights(of: &Expr) -> Option<BTreeMap<Attribute, i128>> {
-    spend(16);
-    let add = |mut sum: BTreeMap<_, i128>, scale: i128, more: &Expr| {
-        for (column, weight) in weights(more)? {
-            let total = sum.remove(&column).unwrap_or(0).checked_add(weight.checked_mul(scale)?)?;
-            sum.extend((total != 0).then_some((column, total)));
-        }
-        Some(sum)
-    };
-    match of {
-        Expr::Constant(_) => (of.as_integer() == Some(0)).then(BTreeMap::new),
-        Expr::Column(column, _) if !column.is_nullable() => Some([(*column, 1)].into()),
-        Expr::Binary(Op::Add, sides) => add(weights(&sides[0])?, 1, &sides[1]),
-        Expr::Binary(Op::Subtract, sides) => add(weights(&sides[0])?, -1, &sides[1]),
-        Expr::Binary(Op::Multiply, sides) => match sides[0].as_integer() {
-            Some(scale) => add(BTreeMap::new(), scale, &sides[1]),
-            None => add(BTreeMap::new(), sides[1].as_integer()?, &sides[0]),
-        },
-        _ => None,
-    }
+    Linear::of(of).filter(|sum| sum.constant == 0).map(|sum| sum.weights)
 }

@@ -124,6 +124,18 @@ fn a_table_may_change_its_width_between_batches() {
 }
 
 #[test]
+fn no_segment_has_batches_of_two_series() {
+    let (folder, store) = fresh();
+    let empty = files(&folder);
+    let samples =
+        Vec::from_iter([0, 1 << 56].into_iter().flat_map(|first| first..first + 8).map(|it| Sample::new(it, 0, 3)));
+    samples.iter().for_each(|sample| sample.save(&store).unwrap());
+    store.tidy().unwrap();
+    assert_eq!(files(&folder), empty + 2);
+    read_back(&store, &samples).unwrap();
+}
+
+#[test]
 fn ragged_empty_and_repeated_tables_are_refused() {
     let (_folder, store) = fresh();
     let column = [Fp::new(1); 2];

@@ -1,0 +1,294 @@
+//! Derived batches: what a committee has worked out from its saved batches, and keeps as it keeps those.
+//!
+//! A partition's batches are cut into *row groups*. A derived batch holds one set of columns for one row group, and its number says
+//! which, for good. It is sealed, stored, handed over, topped up and rescued like a saved batch. But it can be made again, so
+//! nothing that protects the saved ones counts it, and a handoff waits for it only while it is arriving.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::PublicKey;
+use ledgerline_query::ColumnSet;
+use ledgerline_sharing::Digest;
+
+use crate::{
+    Attested, Custody, Load, Moment, Network, Parameters, Partition, PartitionId, Position, Ranges, Rejection,
+    Resharing, Roster, Seats, Statement, Stride,
+};
+
+/// How long a step of a handoff waits for the next derived batch to arrive.
+const PATIENCE_MS: u64 = 60_000;
+
+/// What a derived batch holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Derived {
+    /// Its columns.
+    pub set: ColumnSet,
+    /// Its row group.
+    pub group: u32,
+}
+
+impl Derived {
+    /// Each set's batches are numbered from its own multiple of this, and saved batches from zero.
+    pub const SERIES: u64 = 1 << 56;
+
+    /// Its number among the partition's batches.
+    pub fn number(self) -> u64 {
+        (1 + self.set as u64) * Self::SERIES + u64::from(self.group)
+    }
+
+    /// What the batch of some number holds, unless it is a saved one.
+    pub fn numbered(number: u64) -> Option<Self> {
+        let set = *ColumnSet::ALL.get((number / Self::SERIES).checked_sub(1)? as usize)?;
+        Some(Self { set, group: (number % Self::SERIES).try_into().ok()? })
+    }
+
+    /// Whether some batches are derived ones. No entry and no errand mixes them with saved ones.
+    pub fn are(batches: &Ranges) -> bool {
+        batches.as_slice().first().is_some_and(|first| first.start >= Self::SERIES)
+    }
+}
+
+impl Parameters {
+    /// A row group ends with the batch that brings it to so many rows.
+    pub fn row_group_rows(&self) -> u64 {
+        (self.partition_rows / 64).clamp(1, 1 << 15)
+    }
+}
+
+/// A member's word that a job has read a set of columns. Only sets that are in demand are made and kept, since each adds to every handoff.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Demand {
+    /// The set.
+    pub set: ColumnSet,
+    /// When, by the council's clock.
+    pub made_ms: u64,
+}
+
+impl Demand {
+    /// A set is dropped at the first draw after this long.
+    pub const LIFE_MS: u64 = 7 * Self::RENEWAL_MS;
+    /// The log takes a demand for one set only so often.
+    pub const RENEWAL_MS: u64 = 86_400_000;
+}
+
+impl Statement for Demand {
+    const DOMAIN: &'static str = "demand";
+}
+
+/// A derived batch that the signers have worked out together, and hold.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Derivation {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The signers' committee, which sits.
+    pub tenure: u64,
+    /// When they signed, as in a [`Resharing`].
+    pub made_ms: u64,
+    /// Which batch.
+    pub batch: Derived,
+    /// The saved batches of its row group. The state has no batch's size, so the first derivation of a group says where that ends.
+    pub sources: Ranges,
+    /// The name of the attempt's result that sealed it.
+    pub transcript: Digest,
+}
+
+impl Derivation {
+    /// What the committee's history has of it: a load that came from nobody.
+    pub fn resharing(&self) -> Resharing {
+        let transcripts = Digest::of("derived sharing", &(&self.sources, self.transcript));
+        let load = Load { from: Vec::new(), batches: Ranges::from_iter([self.batch.number()]), transcripts };
+        let Self { partition, tenure, made_ms, .. } = *self;
+        Resharing { partition, tenure, made_ms, loads: vec![load], passed_over: Seats::default(), sponsor: None }
+    }
+
+    /// The name of its sharing.
+    pub fn sharing(&self) -> Digest {
+        self.resharing().loads[0].sharing(self.partition, self.tenure, self.batch.number())
+    }
+}
+
+impl Statement for Derivation {
+    const DOMAIN: &'static str = "derivation";
+    const IS_OF_AN_ERA: bool = true;
+}
+
+/// A member's word that its disk has lost some derived batches.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Disclaimer {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The member's committee.
+    pub tenure: u64,
+    /// When, by the council's clock. It counts for as long as a [`Resharing`] does.
+    pub made_ms: u64,
+    /// Their numbers.
+    pub batches: Ranges,
+}
+
+impl Statement for Disclaimer {
+    const DOMAIN: &'static str = "disclaimer";
+    const IS_OF_AN_ERA: bool = true;
+}
+
+/// One committee's derived batches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DerivedHoldings {
+    /// The holders of the current sharing of each that it has had.
+    holders: BTreeMap<u64, Seats>,
+    /// The position at which it last got a sharing of any, or 0.
+    pub reshared: Position,
+}
+
+impl DerivedHoldings {
+    pub(crate) fn holders_of(&self, batch: u64) -> Seats {
+        self.holders.get(&batch).copied().unwrap_or_default()
+    }
+
+    /// Those whose holders pass a test.
+    pub fn held_by(&self, test: impl Fn(Seats) -> bool) -> Ranges {
+        self.holders.iter().filter(|(_, holders)| test(**holders)).map(|(&number, _)| number).collect()
+    }
+
+    fn retain(&mut self, stays: impl Fn(Derived) -> bool) {
+        self.holders.retain(|&number, _| Derived::numbered(number).is_some_and(&stays));
+    }
+}
+
+impl Custody {
+    /// The derived batches that so many of its members hold, who also serve.
+    pub fn derived_held(&self, needed: usize, roster: &Roster) -> Ranges {
+        let serving = roster.serving(&self.committee);
+        self.derived.held_by(|holders| holders.among(serving).count() >= needed)
+    }
+
+    /// A holder that does not sign is passed over without more ado, and is topped up again.
+    fn hold_derived(&mut self, at: Position, now: Moment, resharing: &Resharing, by: Seats) -> Result<(), Rejection> {
+        self.check_fresh(now.time_ms, resharing)?;
+        self.remember(now.time_ms, resharing);
+        self.derived.reshared = at;
+        self.derived.holders.extend(resharing.loads.iter().flat_map(|load| load.batches.iter()).map(|it| (it, by)));
+        Ok(())
+    }
+
+    pub(crate) fn disclaim(&mut self, now: Moment, member: &PublicKey, said: &Disclaimer) -> Result<(), Rejection> {
+        let seat = self.committee.seat_of(member).ok_or(Rejection::NotAMember)?;
+        if !said.batches.is_tidy_below(u64::MAX) {
+            return Err(Rejection::Malformed);
+        } else if now.time_ms.abs_diff(said.made_ms) > Resharing::LIFE_MS {
+            return Err(Rejection::Outdated);
+        }
+        let listed = self.derived.holders.iter_mut().filter(|it| it.1.contains(seat) && said.batches.contains(*it.0));
+        let lost = listed.map(|(_, holders)| *holders = holders.without(Seats::default().with(seat))).count();
+        (lost > 0).then_some(()).ok_or(Rejection::Repeated)
+    }
+}
+
+impl Partition {
+    /// The saved batches of each row group. One that has lost any is emptied, and the rest go into a new one.
+    pub fn row_groups(&self) -> &[Ranges] {
+        &self.row_groups
+    }
+
+    /// The saved batches that are in none, and are not lost. The next row group has the first of these.
+    pub fn ungrouped(&self) -> Ranges {
+        let all = Ranges::from(0..self.extent.batches);
+        self.row_groups.iter().chain([&self.lost]).fold(all, |rest, group| rest.without(group))
+    }
+
+    /// The derived batches that some committee has enough holders of to rescue them.
+    pub fn derived_within_reach(&self, roster: &Roster) -> Ranges {
+        let mut all = Ranges::default();
+        self.custodies().for_each(|custody| all.add(&custody.derived_held(custody.committee.t() + 1, roster)));
+        all
+    }
+
+    /// Whether a step waits for derived batches that are arriving. Jobs would be slow after a Seat without them, and a Release
+    /// would have them made again. A Seat that makes the saved batches safer never waits.
+    pub fn awaits_derived(&self, stride: Stride, roster: &Roster, now: Moment) -> bool {
+        let (receiver, sender) = match (stride, self.incoming()) {
+            (Stride::Seat, Some(incoming)) => {
+                let holders = self.holders_of_all(&(0..self.succession.bulk).into());
+                let working = holders.among(roster.serving(&self.committee)).without(self.resigned);
+                let is_whole = incoming.vacancies(|member| roster.serves(member)) == 0;
+                (incoming, (is_whole && working.count() > self.committee.quorum()).then_some(&self.sitting))
+            }
+            (Stride::Release(tenure), None) => (&self.sitting, self.custody(tenure)),
+            _ => return false,
+        };
+        let to_come = sender.map(|it| it.derived_held(it.committee.t() + 1, roster)).unwrap_or_default();
+        now.time_ms < self.succession.advanced_ms.saturating_add(PATIENCE_MS)
+            && to_come.iter().any(|batch| !receiver.derived.holders.contains_key(&batch))
+    }
+
+    /// Takes a derived batch that is due. Returns the signers.
+    pub(crate) fn derive(
+        &mut self,
+        network: &Network,
+        at: Position,
+        now: Moment,
+        attested: &Attested<Derivation>,
+    ) -> Result<Seats, Rejection> {
+        let Derivation { batch, sources, .. } = &attested.statement;
+        let signers = attested.verify(network, &self.committee, self.committee.quorum())?;
+        let known = self.row_groups.get(batch.group as usize);
+        let next = || sources.as_slice().last().map(|last| self.ungrouped().below(last.end));
+        if known.cloned().or_else(next).as_ref() != Some(sources) {
+            return Err(Rejection::Outdated);
+        }
+        let is_new = known.is_none();
+        self.sitting.hold_derived(at, now, &attested.statement.resharing(), signers)?;
+        self.row_groups.extend(is_new.then(|| sources.clone()));
+        Ok(signers)
+    }
+
+    /// Takes new sharings of derived batches, and returns the signers. It changes nothing that saved batches depend on.
+    pub(crate) fn reshare_derived(
+        &mut self,
+        network: &Network,
+        at: Position,
+        now: Moment,
+        (attested, batches): (&Attested<Resharing>, &Ranges),
+    ) -> Result<Seats, Rejection> {
+        let resharing @ &Resharing { tenure, .. } = &attested.statement;
+        let was_sent = |load: &Load| matches!(load.from[..], [from] if self.has_batches(from, &load.batches));
+        if resharing.sponsor.is_some() {
+            return Err(Rejection::Malformed);
+        } else if !self.receives(tenure) || !resharing.loads.iter().all(was_sent) {
+            return Err(Rejection::Outdated);
+        }
+        // Or else liars could keep a handoff of the saved batches from counting as stuck.
+        let has_the_rest = self.latest().unshared().below(self.succession.bulk).is_empty();
+        let advances = tenure == self.latest().tenure && has_the_rest && !self.has_batches(tenure, batches);
+        let custody = self.custody_mut(tenure)?;
+        let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
+        if signers.without(custody.holders_of_all(batches)).is_empty() {
+            return Err(Rejection::NoNewHolder);
+        }
+        custody.hold_derived(at, now, resharing, signers)?;
+        if advances {
+            self.succession.advance(now);
+        }
+        Ok(signers)
+    }
+
+    /// Whether a committee may be asked for some batches: the log has saved them, or it has had them if they are derived.
+    pub fn has_batches(&self, tenure: u64, batches: &Ranges) -> bool {
+        self.custody(tenure).is_some_and(|custody| match Derived::are(batches) {
+            true => batches.iter().all(|batch| custody.derived.holders.contains_key(&batch)),
+            false => batches.is_tidy_below(self.extent.batches),
+        })
+    }
+
+    /// Empties the row groups that have lost a batch. Their numbers are not used again, so none comes to mean other rows.
+    pub(crate) fn dissolve_row_groups(&mut self) {
+        self.row_groups.iter_mut().filter(|group| group.meets(&self.lost)).for_each(|group| *group = Ranges::default());
+        let groups = self.row_groups.clone();
+        self.retain_derived(|batch| !groups[batch.group as usize].is_empty());
+    }
+
+    /// The others are handed on no more, and so go when the stores that have them are erased.
+    pub(crate) fn retain_derived(&mut self, stays: impl Fn(Derived) -> bool) {
+        self.custodies_mut().for_each(|custody| custody.derived.retain(&stays));
+    }
+}

@@ -1,0 +1,83 @@
+//! Which derived batches are due, and the entries that speak of them.
+
+use ledgerline_query::ColumnSet;
+
+use super::State;
+use super::apply::Filing;
+use crate::{
+    Attested, Demand, Derivation, Derived, Disclaimer, Event, History, Moment, Network, Partition, Ranges, Rejection,
+    Signed,
+};
+
+impl State {
+    /// Whether the log would take a demand.
+    pub fn is_news(&self, Demand { set, made_ms }: Demand) -> bool {
+        self.extension.demands.get(&set).is_none_or(|last| made_ms >= last.saturating_add(Demand::RENEWAL_MS))
+    }
+
+    /// The derived batches that a partition's committee may make now, in order: those in demand that no quorum holds. The last
+    /// of each set would begin a row group, if there are the rows for one. None is due in a handoff.
+    pub fn derived_due(&self, partition: &Partition) -> Vec<Derived> {
+        let sets = self.extension.demands.keys().filter(|_| partition.custodies().count() == 1);
+        let is_dissolved = |group: u32| partition.row_groups().get(group as usize).is_some_and(Ranges::is_empty);
+        let groups = (0..=partition.row_groups().len() as u32).filter(|&group| !is_dissolved(group));
+        let mut due = Vec::from_iter(sets.flat_map(|&set| groups.clone().map(move |group| Derived { set, group })));
+        if !due.is_empty() {
+            let held = partition.derived_held(partition.committee.quorum(), &self.roster);
+            due.retain(|batch| !held.contains(batch.number()));
+        }
+        due
+    }
+
+    pub(super) fn demand(&mut self, network: &Network, now: Moment, signed: &Signed<Demand>) -> Result<(), Rejection> {
+        let demand @ Demand { set, made_ms } = signed.statement;
+        self.seats_of(signed.signer).next().ok_or(Rejection::NotAMember)?;
+        signed.verify(network)?;
+        if made_ms > now.time_ms {
+            return Err(Rejection::Premature);
+        } else if now.time_ms - made_ms > Demand::RENEWAL_MS {
+            return Err(Rejection::Outdated);
+        } else if !self.is_news(demand) {
+            return Err(Rejection::Repeated);
+        }
+        self.extension.demands.insert(set, made_ms);
+        Ok(())
+    }
+
+    /// Follows a draw, so that no committee is handed what jobs have stopped reading.
+    pub(super) fn expire_demands(&mut self, now: Moment) {
+        let has_expired = |_: &ColumnSet, made_ms: &mut u64| now.time_ms >= made_ms.saturating_add(Demand::LIFE_MS);
+        for (set, _) in self.extension.demands.extract_if(.., has_expired) {
+            for partition in self.partitions.iter_mut().map(std::sync::Arc::make_mut) {
+                partition.retain_derived(|batch| batch.set != set);
+            }
+        }
+    }
+
+    pub(super) fn derive(
+        &mut self,
+        network: &Network,
+        now: Moment,
+        attested: &Attested<Derivation>,
+    ) -> Result<Filing, Rejection> {
+        let (&Derivation { partition: id, tenure, batch, .. }, at) = (&attested.statement, self.next());
+        let partition = self.partition(id)?;
+        if tenure != partition.tenure || !self.derived_due(partition).contains(&batch) {
+            return Err(Rejection::Outdated);
+        }
+        let signers = self.partition_mut(id)?.derive(network, at, now, attested)?;
+        let (resharing, taken) = (attested.statement.resharing(), Ranges::from_iter([batch.number()]));
+        Ok(Some((History::Custody(id, tenure), Event::Reshared { resharing, signers, taken })))
+    }
+
+    pub(super) fn disclaim(
+        &mut self,
+        network: &Network,
+        now: Moment,
+        it: &Signed<Disclaimer>,
+    ) -> Result<(), Rejection> {
+        let Disclaimer { partition, tenure, .. } = it.statement;
+        it.verify(network)?;
+        self.partition_mut(partition)?.custody_mut(tenure)?.disclaim(now, &it.signer, &it.statement)
+    }
+}
