@@ -1,5 +1,6 @@
 //! `ledgerline status` and `ledgerline verdicts`
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,8 @@ use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use ledgerline_client::wire::{self, Inventory, Stocked};
 use ledgerline_client::{Backlog, Client, Holdup, Upgrade, age, is_fresh};
-use ledgerline_ledger::{Custody, Partition, Roster, Rules, Seats, Snapshot};
+use ledgerline_ledger::{Custody, Derived, Partition, Roster, Rules, Seats, Snapshot};
+use ledgerline_query::ColumnSet;
 use serde_json::{Value, json};
 
 use crate::home::anonymous;
@@ -150,8 +152,20 @@ fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocke
         "batches_to_come": Backlog::of(partition).map_or(0, |backlog| backlog.to_come),
         "uploads": partition.extent.uploads,
         "padded_rows": partition.extent.rows,
+        "derived": derived_record(partition, roster),
         "stock": stock.map(|stock| json!({"masks": stock.masks})),
     })
+}
+
+/// For each set of derived columns that a quorum holds any of, how many of the saved batches have it.
+fn derived_record(partition: &Partition, roster: &Roster) -> BTreeMap<ColumnSet, u64> {
+    let mut batches = BTreeMap::new();
+    for Derived { set, group } in
+        partition.derived_held(partition.committee.quorum(), roster).iter().filter_map(Derived::numbered)
+    {
+        *batches.entry(set).or_default() += partition.row_groups()[group as usize].count();
+    }
+    batches
 }
 
 fn custody_record(custody: &Custody) -> Value {

@@ -1,7 +1,7 @@
 //! What members ask of one another to get batches to those who lack them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_ledger::{Handover, PartitionId, Position, Ranges, Resharing};
+use ledgerline_ledger::{Derivation, Handover, PartitionId, Position, Ranges, Resharing};
 use ledgerline_sharing::Digest;
 
 /// A try at making new sharings of some batches. A member of the receiving committee leads it.
@@ -77,6 +77,10 @@ pub struct Countersign {
     /// Whether the caller has more loads on their way, so that nobody need take over from it.
     pub goes_on: bool,
 }
+
+/// Asks a member to write a derived batch to disk, whose sealing the caller has conducted, and to sign for it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Certify(pub Derivation);
 
 /// Asks a member to sign for a step of a handoff.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

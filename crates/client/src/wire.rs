@@ -18,7 +18,7 @@ use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
 use crate::amending::{Amend, Gaps, StandIns};
-use crate::errands::{Adopt, Approve, Countersign, Join, Rummage};
+use crate::errands::{Adopt, Approve, Certify, Countersign, Join, Rummage};
 use crate::reach::DialBack;
 use crate::rounds::{News, Order, Vote, Watch};
 use crate::saving::{AwaitSaved, Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
@@ -118,6 +118,7 @@ calls! {
     StandIns => Option<Vec<(u64, Record)>>,
     Amend => Option<Signature>,
     AwaitSaved => Option<Secured>,
+    Certify => Option<Signature>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.

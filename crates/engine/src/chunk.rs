@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ledgerline_sharing::{Digest, Shares};
 
 use crate::Portion;
+use crate::derived::Lacking;
 use crate::gather::SHORT;
 
 /// Consecutive rows of one logbook. A logbook, and a driver, may have any number of runs.
@@ -20,13 +21,17 @@ pub struct Run {
 }
 
 /// One member's shares of what a round reads from a chunk. [`Round::chunk`](crate::Round::chunk) loads it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Chunk {
     pub(crate) runs: Vec<Run>,
     /// How many rows the partition's earlier chunks have.
     pub(crate) first: usize,
     /// Stored columns of the trips, by number.
     pub(crate) columns: BTreeMap<usize, Shares>,
+    /// The rows on which the derived ones among those have yet to be worked out.
+    pub(crate) lacking: Option<Box<Lacking>>,
+    /// Whether every row came with all that the round could use.
+    pub(crate) has_derived: bool,
     /// Stored columns of the headers, by city, with an element for each run.
     pub(crate) cities: BTreeMap<usize, Shares>,
     /// If the rows stand for the cells of a grouping, which each is.

@@ -67,6 +67,8 @@ pub(crate) struct Circuit {
     pub cell_sets: Vec<Vec<bool>>,
     /// Whether some number might not fit the field. Then the job must be refused.
     pub is_too_wide: bool,
+    /// Whether it reads [derived columns](crate::derived), where it could work them out.
+    pub reads_derived: bool,
     #[borsh(skip)]
     pub filters: Memo<Filter, Wire>,
     #[borsh(skip)]
@@ -90,8 +92,10 @@ pub(crate) struct Circuit {
 impl Circuit {
     pub fn new(subject: Subject) -> Self {
         let (gates, packs, city_sets, cell_sets, filters, numbers, packed, known) = Default::default();
+        let reads_derived = subject.cells.is_none();
         Self {
             subject,
+            reads_derived,
             gates,
             packs,
             city_sets,

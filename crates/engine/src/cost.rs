@@ -168,6 +168,13 @@ impl Rollup {
     }
 }
 
+impl Preparation {
+    /// That of a row, after any rollup.
+    pub fn load(&self) -> Load {
+        self.of_circuit() + held(self.circuit.columns(self.columns.iter()).len() + self.columns.len())
+    }
+}
+
 impl Pass {
     /// Its loads, with the preparation or without.
     pub fn loads(&self, prepares: bool) -> Loads {
@@ -176,14 +183,15 @@ impl Pass {
             loads = loads + rollup.loads(tallies.loads());
         }
         if prepares {
-            let columns = preparation.circuit.columns(preparation.columns.iter()).len() + preparation.columns.len();
-            loads.row = loads.row + preparation.of_circuit() + held(columns);
+            loads.row = loads.row + preparation.load();
         }
-        match &preparation.rollup {
+        let derived = if prepares { self.derived().preparation.load() } else { Load::default() };
+        let of_trips = match &preparation.rollup {
             Some(rollup) if prepares => rollup.loads(loads),
             Some(rollup) => Loads { run: loads.row * rollup.lanes.len() + loads.run, ..Loads::default() },
             None => loads,
-        }
+        };
+        Loads { row: of_trips.row + derived, ..of_trips }
     }
 
     /// The products that sort one driver's sums by city, at most. No cut makes them fewer.

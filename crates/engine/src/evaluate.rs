@@ -25,8 +25,10 @@ pub(crate) async fn sum_rows(
         tallies.list.iter().find_map(|it| if let Tally::Buckets { count, .. } = it { Some(*count) } else { None });
     let buckets = self::buckets(seed, rows.chunk, buckets.unwrap_or(0));
     let values = Values::new(cx, &tallies.circuit, rows, &mut Masks::from_stock(cx, None)).await?;
-    let stripes =
-        tallies.list.iter().find_map(|tally| if let Tally::Stripes { shape, .. } = tally { Some(shape) } else { None });
+    let stripes = tallies.list.iter().find_map(|tally| match tally {
+        Tally::Stripes { shape, .. } | Tally::StoredCross { shape, is_striped: true, .. } => Some(shape),
+        _ => None,
+    });
     let stripes = stripes.map(|shape| shape.stripe_lengths(rows.chunk.place())).unwrap_or_default();
 
     let over_rows =
@@ -107,6 +109,10 @@ impl Values<'_> {
                 Work::Cross(self.wires(limbs), self.wires(&levels.wires), Runs::Whole)
             }
             Tally::Stripes { limbs, .. } => Work::Cross(self.wires(limbs), Vec::new(), Runs::Ragged(stripes)),
+            Tally::StoredCross { weight, products, is_striped, .. } => {
+                let runs = if *is_striped { Runs::Ragged(stripes) } else { Runs::Whole };
+                Work::Matrix(self.wires([weight]), self.wires(products), runs)
+            }
             Tally::ByCity { weight, values, .. } => {
                 let multiplied = self.wires(values.iter().filter(|value| !weight.is_present() && !value.is_present()));
                 if multiplied.is_empty() {
@@ -156,7 +162,12 @@ impl Values<'_> {
                 let [cross, by_level] = shape.regroup(&over_rows);
                 return Work::Done(Shares::concat([cross, levels.expand(by_level)]));
             }
-            Tally::Stripes { shape, .. } => return Work::Done(shape.regroup_stripes(&over_rows)),
+            Tally::StoredCross { shape, is_striped: false, .. } => {
+                return Work::Done(Shares::concat(shape.regroup(&over_rows)));
+            }
+            Tally::Stripes { shape, .. } | Tally::StoredCross { shape, .. } => {
+                return Work::Done(shape.regroup_stripes(&over_rows));
+            }
             _ => return Work::Done(over_rows),
         };
         Work::Matrix(self.cities(cities), by_run.into_iter().map(Column::Owned).collect(), Runs::Whole)

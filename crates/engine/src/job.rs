@@ -212,8 +212,11 @@ impl Job {
             (_, Analysis::Regression(regression))
                 if progress.round == self.screenings() && progress.cells.is_empty() =>
             {
-                let (pass, home) = RegressionRound::first(self.trips(), &*screened(regression, progress)?, self.terms);
-                (pass, Home::Regression(home.into()))
+                let regression = screened(regression, progress)?;
+                let (pass, home) = RegressionRound::first(self.trips(), &regression, self.terms);
+                let round = Round::new(self.clone(), pass, Home::Regression(home.into()), progress.clone());
+                let (trips, regression, terms) = (self.trips(), regression.into_owned(), self.terms);
+                return Ok(round.or_by(move || RegressionRound::by_stored_products(trips, &regression, terms)));
             }
             (_, Analysis::Regression(regression)) if progress.round == self.screenings() + 1 => {
                 let scores = screened(regression, progress)?.scores(&first_sums(progress)).ok_or(ForeignProgress)?;

@@ -18,6 +18,7 @@ mod clamp;
 mod compare;
 mod conjunction;
 mod cost;
+mod derived;
 mod descent;
 mod divide;
 mod enough;
@@ -45,6 +46,7 @@ mod round;
 mod screening;
 mod select;
 mod steps;
+mod stored_products;
 mod table;
 mod tally;
 #[cfg(test)]
@@ -56,6 +58,7 @@ mod within;
 
 pub use chunk::{Chunk, Run, Summed};
 pub use cost::Cost;
+pub use derived::DerivedCircuit;
 pub use estimate::{Estimate, Pool};
 pub use gather::{CHUNKS_OF_A_JOB, ChunkLimit, Gathered, Portion};
 pub use job::{Conclusion, ForeignProgress, Job, MAX_ROWS, Progress, Terms, masks_a_round};

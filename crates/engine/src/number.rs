@@ -24,6 +24,11 @@ impl Circuit {
         let never_null = |value| Number { value, known: Wire::present() };
         let number = match of {
             _ if *of == Expr::NULL || self.is_hopeless() => Number { value: Wire::ZERO, known: Wire::ZERO },
+            _ if self.reads_derived
+                && let Some([value, known]) = self.subject.format.derived().number(of) =>
+            {
+                Number { value: (&value).into(), known: (&known).into() }
+            }
             Expr::Constant(_) => never_null(Wire::constant(of.as_integer().unwrap_or(0))),
             Expr::Column(attribute, _) => {
                 let column = self.subject.format.column(*attribute);

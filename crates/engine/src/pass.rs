@@ -1,7 +1,7 @@
 //! All that a partition does to one chunk in one round, and what that takes.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use borsh::BorshSerialize;
 use ledgerline_committee::{Context, Halt};
@@ -16,7 +16,7 @@ use crate::rollup::Rollup;
 use crate::tally::{Tallies, Tally};
 use crate::values::Rows;
 use crate::wire::{Source, Wire};
-use crate::{Chunk, Portion, Summed};
+use crate::{Chunk, DerivedCircuit, Portion, Summed};
 
 #[derive(BorshSerialize)]
 pub(crate) struct Pass {
@@ -24,6 +24,8 @@ pub(crate) struct Pass {
     pub tallies: Tallies,
     /// For counting distinct drivers, and for their fixed effects: the prepared rows summed by driver, and tallies of those. Their sums come last.
     pub distinct: Option<(Rollup, Tallies)>,
+    #[borsh(skip)]
+    pub derived: OnceLock<DerivedCircuit>,
 }
 
 impl Circuit {
@@ -59,7 +61,7 @@ impl Tallies {
 
 impl Pass {
     pub fn new(preparation: Arc<Preparation>, tallies: Tallies) -> Self {
-        Self { preparation, tallies, distinct: None }
+        Self { preparation, tallies, distinct: None, derived: OnceLock::new() }
     }
 
     /// How many sums it gives.
@@ -79,7 +81,8 @@ impl Pass {
 
     pub fn circuits(&self) -> impl Iterator<Item = &Circuit> {
         let tallies = [&self.tallies].into_iter().chain(self.distinct.iter().map(|(_, tallies)| tallies));
-        self.rollups().map(|it| &it.circuit).chain([&self.preparation.circuit]).chain(tallies.map(|it| &it.circuit))
+        let prepared = [&self.derived().preparation.circuit, &self.preparation.circuit];
+        self.rollups().map(|it| &it.circuit).chain(prepared).chain(tallies.map(|it| &it.circuit))
     }
 
     /// The stored columns of trips, and of headers, that it reads. `recap` is given unless the chunk has been prepared.
@@ -106,6 +109,8 @@ impl Pass {
 
     /// `recap` has the earlier rounds' circuits, for a chunk that has lost what they left.
     pub async fn run(&self, cx: &mut Context, seed: Digest, trips: &Chunk, recap: &[Tallies]) -> Result<Summed, Halt> {
+        let completed = self.complete(cx, trips).await?;
+        let trips = completed.as_ref().unwrap_or(trips);
         let nothing = |subtotals| Summed::piece(self.len(), subtotals);
         match (&self.preparation.rollup, trips.portion, &trips.left) {
             // All else is done to the driver's sums, and so by the closing chunk.

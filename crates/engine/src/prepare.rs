@@ -52,7 +52,9 @@ impl Preparation {
     }
 
     fn column_of(&mut self, wire: &Wire) -> Wire {
-        let is_stored = self.rollup.is_none() && wire.terms().all(|(source, _)| matches!(source, Source::Stored(_)));
+        let width = self.circuit.subject.format.trips().stored_width();
+        let is_own = |(source, _)| matches!(source, Source::Stored(column) if column < width);
+        let is_stored = self.rollup.is_none() && wire.terms().all(is_own);
         if is_stored || wire.as_constant().is_some() {
             return wire.clone();
         }

@@ -126,6 +126,7 @@ impl Reading {
     pub fn circuit(&self) -> Circuit {
         let mut circuit = Circuit::new(self.preparation.circuit.subject.clone());
         circuit.filters.clone_from(&self.levels);
+        circuit.reads_derived = false;
         circuit
     }
 }

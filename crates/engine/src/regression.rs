@@ -73,6 +73,21 @@ impl Products {
         (Self { cross: cross.entry(0), stripes: stripes.entry(0), shape }, numbers, by_level)
     }
 
+    /// The same from stored products, if there are those. The numbers are then as they are on every row.
+    fn stored(
+        tallies: &mut Tallies,
+        chosen: &Wire,
+        (of, entries): (&[Expr], &[Vec<[usize; 2]>]),
+        levels: &[Wire],
+        rows: u64,
+    ) -> Option<(Self, Vec<Wire>, Block)> {
+        let (numbers, bounds): (_, Vec<_>) =
+            of.iter().map(|number| tallies.circuit.limbs(number).swap_remove(0)).map(|it| (it.0, vec![it.1])).unzip();
+        let shape = Arc::new(CrossProducts::new(&bounds, entries, rows));
+        let [cross, by_level, stripes] = tallies.stored_cross(chosen, of, levels, &shape)?;
+        Some((Self { cross: cross.entry(0), stripes: stripes.entry(0), shape }, numbers, by_level))
+    }
+
     /// The sums, in places that may be opened.
     pub async fn carried(&self, cx: &mut Context, total: &[Fp], masks: &mut Masks) -> Result<Shares, Halt> {
         self.shape.carry(cx, &total[self.cross.clone()], &total[self.stripes.clone()], masks).await
@@ -112,6 +127,16 @@ fn prepared(trips: Subject, regression: &Regression) -> (Preparation, impl Fn() 
 
 impl RegressionRound {
     pub fn first(trips: Subject, regression: &Regression, terms: Terms) -> (Pass, Self) {
+        Self::first_from(trips, regression, terms, false).expect("any regression can be scanned")
+    }
+
+    /// A pass with the same sums as the first, for rows whose products are stored.
+    pub fn by_stored_products(trips: Subject, regression: &Regression, terms: Terms) -> Option<Pass> {
+        regression.numbers.iter().all(|number| trips.format.product(number, number).is_some()).then_some(())?;
+        Some(Self::first_from(trips, regression, terms, true)?.0)
+    }
+
+    fn first_from(trips: Subject, regression: &Regression, terms: Terms, has_products: bool) -> Option<(Pass, Self)> {
         let (preparation, circuits) = prepared(trips, regression);
         let mut tallies = Tallies::new(circuits(), power_sums_needed(terms.min_drivers));
         let chosen = tallies.circuit.filter(&regression.filter);
@@ -121,10 +146,14 @@ impl RegressionRound {
                 .iter()
                 .map(|grouping| (Groups::new(&mut tallies, grouping), regression.summed_by(grouping))),
         );
-        let levels =
+        let levels: Vec<_> =
             groups.iter().flat_map(|(groups, summed)| summed_levels(groups, *summed)).flatten().cloned().collect();
         let all = (&regression.numbers[..], &triangle(regression.numbers.len())[..]);
-        let (products, numbers, by_level) = Products::new(&mut tallies, &chosen, all, levels, terms.rows);
+        // A scan's numbers are zero on the other rows already.
+        let ((products, numbers, by_level), weight) = match has_products {
+            true => (Products::stored(&mut tallies, &chosen, all, &levels, terms.rows)?, chosen.clone()),
+            false => (Products::new(&mut tallies, &chosen, all, levels, terms.rows), Wire::present()),
+        };
         let mut round = Self { drivers: Vec::new(), counts: Vec::new(), sums: Vec::new(), products, levels: None };
         let circuit = &mut tallies.circuit;
         circuit.is_too_wide |= !regression.numbers.iter().all(|number| fits(circuit.bounds(number).summed(terms.rows)));
@@ -134,10 +163,9 @@ impl RegressionRound {
                 round.drivers.extend(groups.drivers(&mut tallies, &chosen));
             }
             round.counts.extend(groups.sums(&mut tallies, &chosen, &[Wire::present()]).iter().map(|count| count.start));
-            // The numbers are zero on the other rows already.
             match summed_levels(&groups, summed) {
                 Some(levels) => round.sums.extend(by_level.by_ref().take(levels.len())),
-                None => round.sums.extend(groups.sums(&mut tallies, &Wire::present(), &numbers[..summed])),
+                None => round.sums.extend(groups.sums(&mut tallies, &weight, &numbers[..summed])),
             }
         }
         let mut pass = Pass::new(preparation.into(), tallies);
@@ -148,7 +176,7 @@ impl RegressionRound {
         if regression.audit.is_none() || regression.absorbs_drivers {
             round.levels = Levels::new(&mut pass, circuits(), regression, place, terms.rows);
         }
-        (pass, round)
+        Some((pass, round))
     }
 
     pub fn second(trips: Subject, scores: &Scores, terms: Terms) -> (Pass, Self) {

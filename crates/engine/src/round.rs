@@ -1,11 +1,11 @@
 //! One of a job's rounds: a partition's part in it, and the home's.
 
 use std::collections::BTreeSet;
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 
 use ledgerline_committee::gadget::{DIGITS, Masks, Stock};
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Analysis, Refusal};
+use ledgerline_query::{Analysis, ColumnSet, Refusal};
 use ledgerline_sharing::{Digest, Shares};
 
 use crate::chunk::Left;
@@ -34,6 +34,9 @@ pub struct Round {
     /// The circuits of the earlier rounds, for a chunk that has lost what they kept.
     recap: OnceLock<Vec<Tallies>>,
     loads: OnceLock<Loads>,
+    /// A pass with the same sums, for a chunk that has stored products on every row. Planning need not work it out.
+    shortcut: LazyLock<Option<Pass>, Box<dyn FnOnce() -> Option<Pass> + Send>>,
+    derived_sets: OnceLock<BTreeSet<ColumnSet>>,
 }
 
 pub(crate) enum Home {
@@ -45,7 +48,25 @@ pub(crate) enum Home {
 
 impl Round {
     pub(crate) fn new(job: Job, pass: Pass, home: Home, progress: Progress) -> Self {
-        Self { job, pass, home, progress, recap: OnceLock::new(), loads: OnceLock::new() }
+        let (recap, loads, derived_sets) = Default::default();
+        Self { job, pass, home, progress, recap, loads, shortcut: LazyLock::new(Box::new(|| None)), derived_sets }
+    }
+
+    /// Gives it a shortcut, if that takes fewer products.
+    pub(crate) fn or_by(self, shortcut: impl FnOnce() -> Option<Pass> + Send + 'static) -> Self {
+        let gates = self.pass.tallies.circuit.gates.len();
+        let shortcut = move || shortcut().filter(|pass| pass.tallies.circuit.gates.len() < gates);
+        Self { shortcut: LazyLock::new(Box::new(shortcut)), ..self }
+    }
+
+    /// The derived columns that would save it work.
+    pub fn derived_sets(&self) -> &BTreeSet<ColumnSet> {
+        let passes = [&self.pass].into_iter().chain(&*self.shortcut);
+        self.derived_sets.get_or_init(|| passes.flat_map(Pass::derived_sets).collect())
+    }
+
+    fn pass_over(&self, has_derived: bool) -> &Pass {
+        self.shortcut.as_ref().filter(|_| has_derived).unwrap_or(&self.pass)
     }
 
     /// Refuses one that is too large to run, or could not be exact.
@@ -101,7 +122,7 @@ impl Round {
 
     /// The hash of its circuits, and of where each sum lies. Builds that differ in those would add unlike sums up, to a wrong answer.
     pub fn layout(&self) -> Digest {
-        Digest::of("layout of a round", &self.pass)
+        Digest::of("layout of a round", &(&self.pass, self.pass.derived(), &*self.shortcut))
     }
 
     /// How many sums each chunk gives.
@@ -168,24 +189,30 @@ impl Round {
     /// in play are worked out from the start. `first` is how many rows the partition's earlier chunks have, and
     /// exactness rests on it.
     ///
+    /// `column` is also asked for those of its [derived sets](Self::derived_sets), and may give anything on the rows that are `lacking` them.
+    ///
     /// # Panics
     /// If a column has the wrong length.
     pub fn chunk<E>(
         &self,
         (first, runs): (usize, Vec<Run>),
         before: Option<&Summed>,
+        lacking: Vec<usize>,
         mut column: impl FnMut(usize) -> Result<Shares, E>,
         mut city: impl FnMut(usize) -> Result<Shares, E>,
     ) -> Result<Chunk, E> {
         let (rows, left) =
             (runs.iter().map(|run| run.rows).sum(), before.filter(|_| self.resumes()).map(|it| it.left.clone()));
-        let [columns, cities] = self.pass.reads(left.is_none().then(|| self.recap()));
+        let has_derived = lacking.is_empty() && rows > 0;
+        let [columns, cities] = self.pass_over(has_derived).reads(left.is_none().then(|| self.recap()));
         let load = |all: BTreeSet<usize>, read: &mut dyn FnMut(usize) -> Result<Shares, E>| {
             all.into_iter().map(|at| Ok((at, read(at)?))).collect::<Result<_, E>>()
         };
         let chunk = Chunk {
             runs,
             first,
+            has_derived,
+            lacking: self.pass.lacking(&columns, lacking, &mut column)?,
             columns: if rows == 0 {
                 columns.into_iter().map(|at| (at, Shares::default())).collect()
             } else {
@@ -210,7 +237,9 @@ impl Round {
         {
             return Ok(Summed { sums: round.sum_old(cx, chunk, self.sums()).await?, left: Left::default() });
         }
-        self.pass.run(cx, self.job.terms.seed, chunk, if chunk.left.is_some() { &[] } else { self.recap() }).await
+        self.pass_over(chunk.has_derived)
+            .run(cx, self.job.terms.seed, chunk, if chunk.left.is_some() { &[] } else { self.recap() })
+            .await
     }
 
     /// The home's part. `kept` is what its last round left, and empty in the first. It abstains if that or the total has

@@ -39,6 +39,11 @@ impl Circuit {
         }
         let chosen = match filter {
             _ if self.is_hopeless() => Wire::ZERO,
+            _ if self.reads_derived
+                && let Some(stored) = self.subject.format.derived().filter(filter) =>
+            {
+                (&stored).into()
+            }
             Filter::All(parts) => self.all_of(parts),
             _ if let Some(window) = window_of(filter) => self.in_window(window, Vec::new()),
             Filter::Any(parts) => {

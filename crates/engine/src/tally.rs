@@ -60,6 +60,8 @@ pub(crate) enum Tally {
     Cross { limbs: Vec<Wire>, levels: Basis, shape: Arc<CrossProducts> },
     /// Those of the products that must be summed a stripe at a time.
     Stripes { limbs: Vec<Wire>, shape: Arc<CrossProducts> },
+    /// Either of those two, as `weight` times each of some [stored products](crate::stored_products).
+    StoredCross { weight: Wire, products: Vec<Wire>, shape: Arc<CrossProducts>, is_striped: bool },
 }
 
 impl Tally {
@@ -69,6 +71,7 @@ impl Tally {
                 left.iter().chain(right).collect()
             }
             Self::ByCity { weight, values: wires, .. }
+            | Self::StoredCross { products: wires, weight, .. }
             | Self::Buckets { entries: wires, weight, .. }
             | Self::Drivers { axis: Axis::Wires(wires), weight } => wires.iter().chain([weight]).collect(),
             Self::Drivers { axis: Axis::Cities(_), weight } => vec![weight],
@@ -138,14 +141,14 @@ impl Tallies {
         Self { circuit, list: Vec::new(), keeps: Vec::new(), powers, len: 0 }
     }
 
-    fn reserve(&mut self, entries: usize, width: usize) -> Block {
+    pub fn reserve(&mut self, entries: usize, width: usize) -> Block {
         // Each entry's place is listed, and perhaps searched.
         spend(8 * entries);
         self.len += entries * width;
         Block { start: self.len - entries * width, width }
     }
 
-    fn push(&mut self, tally: Tally, entries: usize, width: usize) -> Block {
+    pub fn push(&mut self, tally: Tally, entries: usize, width: usize) -> Block {
         if entries * width > 0 {
             self.list.push(tally);
         }

@@ -9,9 +9,9 @@ use std::sync::{Arc, Mutex};
 use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{Conduct, Moment};
 use ledgerline_engine::{
-    ChunkLimit, Conclusion, Estimate, Gathered, Job, Pool, Portion, Progress, Round, Run, Summed, Terms,
+    ChunkLimit, Conclusion, DerivedCircuit, Estimate, Gathered, Job, Pool, Portion, Progress, Round, Run, Summed, Terms,
 };
-use ledgerline_query::{Answer, Format, Outputs, Plan, Question, Refusal, Schema, Trip, TripError};
+use ledgerline_query::{Answer, ColumnSet, Format, Outputs, Plan, Question, Refusal, Schema, Trip, TripError};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
 use crate::sim::{Cast, Script, Sim, Step, TIMEOUT};
@@ -35,6 +35,9 @@ pub struct Rehearsal {
     pub copies: u64,
     format: Arc<Format>,
     columns: Vec<Vec<Fp>>,
+    /// So many of the first rows have their derived columns.
+    derived_rows: usize,
+    derived: BTreeMap<usize, Vec<Fp>>,
     runs: Runs,
 }
 
@@ -84,6 +87,8 @@ impl Rehearsal {
             copies: 1,
             format,
             columns,
+            derived_rows: 0,
+            derived: BTreeMap::new(),
             runs: Vec::new(),
         }
     }
@@ -106,6 +111,39 @@ impl Rehearsal {
     pub fn pad(&mut self, driver: &str, rows: usize) {
         self.runs.push((Run { rows, driver: Digest::of("driver", driver), is_old: false }, 0));
         self.columns.iter_mut().for_each(|column| column.resize(column.len() + rows, Fp::new(0)));
+    }
+
+    /// Gives the trips so far all their derived columns, which are worked out on shares. Later ones have none.
+    pub fn derive(&mut self) {
+        let (format, rows, mut stage) = (&self.format, self.rows(), self.stage());
+        for columns in ColumnSet::ALL.map(|set| format.derived().of_set(set)) {
+            let circuit = Arc::new(DerivedCircuit::new(format, columns.clone()));
+            // Every member's share of a constant is that constant.
+            let Ok(chunk) = circuit.chunk(rows, |at| Ok::<_, Infallible>(self.columns[at].clone().into()));
+            let states = vec![(circuit, Arc::new(chunk)); self.committee];
+            let opened = stage.perform(
+                states,
+                |(circuit, chunk), cx| {
+                    Box::pin(async move {
+                        let made = circuit.run(cx, chunk).await?;
+                        cx.open(&Shares::concat(made.iter().map(|column| &column[..]))).await
+                    })
+                },
+                &mut Traffic::default(),
+            );
+            self.derived.extend(columns.zip(opened[0].chunks(rows).map(Vec::from)));
+        }
+        self.derived_rows = rows;
+    }
+
+    /// A row that lacks a derived column has rubbish there, which no job may read.
+    fn element(&self, column: usize, row: usize) -> Fp {
+        let stored = self.columns.get(column).or(self.derived.get(&column));
+        stored.and_then(|column| column.get(row)).copied().unwrap_or(Fp::new(1 << 50))
+    }
+
+    fn stage(&self) -> Stage {
+        Stage { committee: self.committee, coins: Prg::new(&Seed([1; 32])), opened: Vec::new(), products: 0 }
     }
 
     /// How many rows are stored, padding included.
@@ -140,8 +178,7 @@ impl Rehearsal {
 
     /// Runs a job to its end.
     pub fn run(&self, job: &Job) -> Outcome {
-        let mut stage =
-            Stage { committee: self.committee, coins: Prg::new(&Seed([1; 32])), opened: Vec::new(), products: 0 };
+        let mut stage = self.stage();
         let (mut history, mut partitions, mut home) = (Vec::new(), Traffic::default(), Traffic::default());
         let mut kept = vec![Shares::default(); self.committee];
         let (mut summed, mut most_products, mut limit) = (Vec::new(), 0, None);
@@ -221,8 +258,8 @@ impl Rehearsal {
         let load = |member: usize| {
             let column = |at: usize| {
                 let deal =
-                    || cast.share(&Vec::from_iter(rows.iter().map(|&row| self.columns[at][row])), &mut for_columns);
-                Ok::<_, Infallible>(std::mem::take(&mut columns.entry(at).or_insert_with(deal)[member]))
+                    || cast.share(&Vec::from_iter(rows.iter().map(|&row| self.element(at, row))), &mut for_columns);
+                Ok::<_, Infallible>(columns.entry(at).or_insert_with(deal)[member].clone())
             };
             let city = |at: usize| {
                 let deal =
@@ -230,7 +267,8 @@ impl Rehearsal {
                 Ok(std::mem::take(&mut cities.entry(at).or_insert_with(deal)[member]))
             };
             let before = before.map(|summed| &summed[member]);
-            let Ok(chunk) = round.chunk((first, runs.iter().map(|run| run.0).collect()), before, column, city);
+            let lacking = (0..rows.len()).filter(|&at| rows[at] >= self.derived_rows).collect();
+            let Ok(chunk) = round.chunk((first, runs.iter().map(|run| run.0).collect()), before, lacking, column, city);
             (
                 round.clone(),
                 Arc::new(chunk.being(*portion, pieces.iter().map(|piece| piece[member].subtotals().clone()))),

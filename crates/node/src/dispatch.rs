@@ -104,6 +104,7 @@ impl Parts {
             Request::Rummage(call) => answer(call, |call| self.keeping.rummage(from, call)).await,
             Request::Adopt(call) => answer(call, |call| self.keeping.adopt(from, call)).await,
             Request::Approve(call) => answer(call, |call| self.keeping.approve(from, call)).await,
+            Request::Certify(call) => answer(call, |call| self.keeping.certify(from, call)).await,
             Request::Countersign(call) => answer(call, |call| self.keeping.countersign(from, call)).await,
             Request::Gaps(call) => answer(call, |call| async move { self.amending.gaps(call) }).await,
             Request::StandIns(call) => answer(call, |call| self.amending.serve(from, call)).await,

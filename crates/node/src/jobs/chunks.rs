@@ -13,6 +13,7 @@ use ledgerline_store::{BatchId, Error};
 
 use super::attic::{Attic, Stowed};
 use super::crews::Crews;
+use super::derived::DerivedBatches;
 use super::excuses::Excuses;
 use super::pieces::Pieces;
 use super::rack::Allotment;
@@ -139,7 +140,8 @@ impl SumChunk {
         // Of a piece that was summed again, the result that most hold is taken, so that whoever asked for it can join.
         let widest = if self.pieces.range.is_empty() { quorum } else { offers.len() };
         let without_before = || (quorum..=widest).rev().find_map(|it| one_of_each_and_extra(self.needed(), offers, it));
-        one_of_each(self.needed() + 1, offers, enough).or_else(without_before)
+        let with_derived = || Some(self.derived().choose(without_before()?, offers, quorum));
+        one_of_each(self.needed() + 1, offers, enough).or_else(with_derived)
     }
 
     /// The sharings that the store has of the chunk's batches, if it has one of each.
@@ -168,13 +170,20 @@ impl SumChunk {
         Some(held)
     }
 
-    fn load(&self, ids: &[BatchId], before: Option<&Summed>) -> Result<Chunk, Error> {
+    fn derived(&self) -> DerivedBatches {
+        DerivedBatches::held(&self.seat, &self.cut.batches, self.round.derived_sets())
+    }
+
+    fn load(&self, ids: &[BatchId], derived: &DerivedBatches, before: Option<&Summed>) -> Result<Chunk, Error> {
         let (Cut { rows, headers, runs, first, .. }, snapshot) = (&*self.cut, self.seat.store.snapshot(ids)?);
         let (trips, logbooks) =
             (snapshot.select_all(TRIPS, &rows.windows)?, snapshot.select_all(LOGBOOKS, &headers.windows)?);
         let (mut trips, mut logbooks) = (trips.columns(), logbooks.columns());
-        let trip = |at| Ok(rows.pick(trips.read(at)?.into()));
-        self.round.chunk((*first, runs.clone()), before, trip, |at| Ok(headers.pick(logbooks.read(at)?.into())))
+        let derived = derived.locate(&self.seat, &self.cut.batches, rows);
+        let trip = |at| derived.read(at).unwrap_or_else(|| Ok(rows.pick(trips.read(at)?.into())));
+        self.round.chunk((*first, runs.clone()), before, derived.lacking(), trip, |at| {
+            Ok(headers.pick(logbooks.read(at)?.into()))
+        })
     }
 }
 
@@ -182,7 +191,7 @@ impl Program for SumChunk {
     type Output = Stowed<Summed>;
 
     fn holdings(&self) -> Vec<Input> {
-        let pieces = self.pieces.offers().into_iter().chain(self.masks.offers());
+        let pieces = self.pieces.offers().into_iter().chain(self.masks.offers()).chain(self.derived().offer());
         self.held().map(|held| held.0).into_iter().chain(pieces).chain(self.kept()).collect()
     }
 
@@ -190,7 +199,9 @@ impl Program for SumChunk {
         // A conductor that lacks what the round before made, and was not excused from it, must not leave itself out.
         let may_spare = !self.before.is_empty() || self.before.is_excused();
         let enough = if may_spare { self.excuses.enough(offers.len(), quorum) } else { offers.len() };
-        self.choose_resuming_with(enough, offers, quorum).map(|it| self.masks.choose(it, offers))
+        let inputs = self.choose_resuming_with(enough, offers, quorum)?;
+        // Lots are allotted as if no row had derived columns, and would be spent unused.
+        Some(if DerivedBatches::are_among(&inputs) { inputs } else { self.masks.choose(inputs, offers) })
     }
 
     /// A piece's subtotals are for everybody, and masks are never made among the crew alone.
@@ -231,6 +242,7 @@ impl Program for SumChunk {
         let (batches, ids) = self.held().ok_or(Halt::Abstained)?;
         let mut inputs = cx.inputs().to_vec();
         cx.bring(self.masks.take(&mut inputs).ok_or(Halt::Abstained)?);
+        let derived = self.derived().chosen(&mut inputs).ok_or(Halt::Abstained)?;
         if inputs.first() != Some(&batches) {
             return Err(Halt::Abstained);
         }
@@ -245,7 +257,7 @@ impl Program for SumChunk {
         };
         let (members, resumes) = (cx.members().len(), before.is_some());
         tracing::debug!(batches = ?self.cut.batches, members, resumes, "summing a chunk");
-        let chunk = self.load(&ids, before.as_deref()).inspect_err(|error| {
+        let chunk = self.load(&ids, &derived, before.as_deref()).inspect_err(|error| {
             tracing::warn!(%error, "cannot read a chunk");
             lock(&self.cut.found).take();
             self.seat.doubt();

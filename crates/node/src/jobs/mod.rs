@@ -14,6 +14,7 @@ mod chunks;
 mod collector;
 mod cover;
 mod crews;
+mod derived;
 mod excuses;
 mod home;
 mod masks;

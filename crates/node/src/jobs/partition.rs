@@ -10,11 +10,11 @@ use ledgerline_ledger::Snapshot;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
-use super::baton;
 use super::post::Post;
 use super::summing::Summing;
 use super::tree::Tree;
 use super::work::{Work, supervise};
+use super::{baton, derived};
 use crate::seat::Seating;
 use crate::tasks::Pace;
 
@@ -62,6 +62,7 @@ impl Post {
                 if leg.fits.is_err() {
                     continue;
                 }
+                tasks.spawn(derived::demand(self.clone(), leg.clone()));
                 let summing = Summing::new(self.clone(), &*self.rows(&leg).await, leg, pace);
                 let again = rounds.entry(order.round).or_default().clone();
                 tasks.spawn(summing.run(tree.clone(), Order { again: false, ..order }, again));

@@ -11,6 +11,8 @@ const GAP: usize = 256;
 pub(super) struct Scattered {
     /// What to read, in order and apart.
     pub windows: Vec<Range<usize>>,
+    /// Where each begins in what is read.
+    offsets: Vec<usize>,
     /// Where the wanted rows lie in what is read.
     picks: Vec<Range<usize>>,
 }
@@ -41,7 +43,23 @@ impl Scattered {
             let start = offsets[window] + stretch.start - windows[window].start;
             start..start + stretch.len()
         };
-        Self { picks: wanted.into_iter().map(pick).collect(), windows }
+        Self { picks: wanted.into_iter().map(pick).collect(), windows, offsets }
+    }
+
+    /// How many rows the windows have.
+    pub fn read_len(&self) -> usize {
+        self.windows.iter().map(Range::len).sum()
+    }
+
+    /// The parts of a stretch that are in a window, each with where it begins in what is read.
+    pub fn read_of(&self, stretch: Range<usize>) -> impl Iterator<Item = (Range<usize>, usize)> {
+        let first = self.windows.partition_point(|window| window.end <= stretch.start);
+        let reaching =
+            self.windows.iter().zip(&self.offsets).skip(first).take_while(move |it| it.0.start < stretch.end);
+        reaching.map(move |(window, offset)| {
+            let part = window.start.max(stretch.start)..window.end.min(stretch.end);
+            (part.clone(), offset + part.start - window.start)
+        })
     }
 
     /// The wanted rows of a column of the windows.

@@ -255,9 +255,7 @@ impl Keeper {
             is_overtaken = self.unless(|it| self.is_past(it, own.reshared), self.clock.sleep(pause)).await.is_none();
         }
         let lacked = |state: &Snapshot| self.wants(state, u64::MAX).unwrap_or_default();
-        let (gained, index) = (lacked(&before).without(&lacked(&replica.current())), self.seat.index());
-        let size = |batch| index.borrow().batches.get(batch as usize).map_or(0, |it| self.seat.shape(it).stored_len());
-        let gained = gained.iter().map(size).sum();
+        let gained = self.seat.stored_len(&lacked(&before).without(&lacked(&replica.current())));
         lock(&self.rivals).settle(gained);
         is_overtaken
     }

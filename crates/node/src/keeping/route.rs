@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use futures::future::join_all;
 use ledgerline_client::errands::Errand;
-use ledgerline_ledger::{Custody, Load, Ranges, Resharing, Seats, Snapshot};
+use ledgerline_ledger::{Custody, Derived, Load, Ranges, Resharing, Seats, Snapshot};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
 use super::cargo::{LOAD, fewest_senders};
@@ -55,7 +55,7 @@ impl Keeper {
     }
 
     /// Batches closest to loss go first, except that those which have `failed` must not keep the member from others.
-    async fn route_by_the_log(
+    pub(super) async fn route_by_the_log(
         &self,
         current: &Snapshot,
         wanted: &Ranges,
@@ -101,7 +101,7 @@ impl Keeper {
             partition: self.seat.tenure.partition,
             from: source.tenure,
             to: own.tenure,
-            previous: own.reshared,
+            previous: own.reshared_like(&batches),
             batches,
             sharings: Vec::new(),
             rescue,
@@ -113,7 +113,7 @@ impl Keeper {
 
     /// Fills load after load, each with batches that enough senders have in common.
     fn pack(&self, stretches: Vec<Range<u64>>, (source, present): Source<'_>, rescue: bool) -> Vec<Ranges> {
-        let (index, mut loads) = (self.seat.index(), Vec::<Ranges>::new());
+        let mut loads = Vec::<Ranges>::new();
         let (mut common, mut elements) = (Seats::default(), 0);
         for stretch in stretches {
             let holders = source.holders_of(stretch.start).among(present);
@@ -122,7 +122,7 @@ impl Keeper {
                 if rescue { common == holders } else { common.among(holders).count() >= source.committee.quorum() }
             };
             for batch in stretch {
-                let size = self.seat.shape(&index.borrow().batches[batch as usize]).stored_len();
+                let size = self.seat.batch(batch).map_or(LOAD, |saved| self.seat.shape(&saved).stored_len());
                 // A sender may have the batches from before a split only in the store of the whole, and the rest in its own.
                 let is_inherited = |batch| source.forebear.is_some_and(|forebear| batch < forebear.batches);
                 let has_room = |load: &Ranges| {
@@ -153,7 +153,8 @@ fn stretches(wanted: &Ranges, failed: &Ranges, sources: &[Source<'_>]) -> Vec<Ra
     let shelves =
         sources.iter().flat_map(|(custody, _)| (0..custody.committee.n()).filter_map(|seat| custody.missing(seat)));
     let ranges = shelves.chain([wanted, failed]).flat_map(Ranges::as_slice);
-    let cuts = Vec::from_iter(BTreeSet::from_iter(ranges.flat_map(|range| [range.start, range.end])));
+    let derived = wanted.iter().take_while(|&batch| batch >= Derived::SERIES);
+    let cuts = Vec::from_iter(BTreeSet::from_iter(ranges.flat_map(|range| [range.start, range.end]).chain(derived)));
     cuts.windows(2).map(|pair| pair[0]..pair[1]).filter(|stretch| wanted.contains(stretch.start)).collect()
 }
 

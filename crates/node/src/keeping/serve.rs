@@ -8,7 +8,7 @@ use std::time::Duration;
 use ledgerline_client::errands::{Adopt, Countersign, Errand, Join};
 use ledgerline_client::saving::Papers;
 use ledgerline_committee::{Committee, Place, PublicKey, Signature, Task};
-use ledgerline_ledger::{History, Load, Ranges, Snapshot, Span, Statement};
+use ledgerline_ledger::{Derived, History, Load, Ranges, Snapshot, Span, Statement};
 use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -125,9 +125,8 @@ impl Keeper {
     pub(super) async fn join(&self, leader: PublicKey, Join { errand, part, sending }: Join) -> Option<()> {
         let reached = |current: &Arc<Snapshot>| {
             let partition = current.state.partition(errand.partition).ok()?;
-            let known =
-                errand.batches.is_tidy_below(partition.extent.batches) && partition.custody(errand.from).is_some();
-            (known && partition.custody(errand.to)?.reshared >= errand.previous).then_some(())
+            let is_abreast = partition.custody(errand.to)?.reshared_like(&errand.batches) >= errand.previous;
+            (is_abreast && partition.has_batches(errand.from, &errand.batches)).then_some(())
         };
         self.seat.node.replica().until(reached).await;
         let current = self.seat.node.caught_up().await;
@@ -142,7 +141,7 @@ impl Keeper {
             lock(&self.serving.limits).entry(key).or_default().admit(&errand, part as u32, now_ms).then_some(())?;
         }
         if !sending && seat != self.seat.place {
-            lock(&self.rivals).hear(leader, errand.previous, self.clock.now());
+            self.rivals_for(&errand.batches).hear(leader, errand.previous, self.clock.now());
         }
         let carry = Carry { method: cargo.method(part), leader: seat, is_hopeful: errand.is_hopeful, held: None };
         let task = Arc::new(Task {
@@ -166,7 +165,7 @@ impl Keeper {
 
     /// `None` unless this seat knows all of an errand's batches, and they may travel together. They have the senders' drivers only.
     pub(super) fn cargo(&self, errand: &Errand) -> Option<(Vec<Saved>, Cargo)> {
-        let (mut batches, range) = (self.seat.index().borrow().load(&errand.batches)?, self.senders_range(errand)?);
+        let (mut batches, range) = (self.seat.load(&errand.batches)?, self.senders_range(errand)?);
         if range != self.seat.range {
             batches.iter_mut().for_each(|saved| *saved = saved.within(range));
         }
@@ -218,8 +217,8 @@ impl Keeper {
         })
         .await;
         let current = self.seat.node.replica().current();
-        let missing = custody_of(&self.seat, &current)?.1.missing(self.seat.place)?;
-        if piece.is_none() && !is_salvage && !errand.batches.meets(missing) {
+        let holders = custody_of(&self.seat, &current)?.1.holders_of_all(&errand.batches);
+        if piece.is_none() && !is_salvage && holders.contains(self.seat.place) {
             self.seat.doubt();
         }
         let (place, holds): (Place, _) = (task.committee.n() + self.seat.place, piece.is_some());
@@ -286,7 +285,7 @@ impl Keeper {
         let shares = worker.as_mut().filter(|it| it.errand == errand && it.part == part)?.result(name).await;
         let mut arrival = berth.arrival.lock().await;
         let Arrival { batches, cargo, papers, parts, jigsaw, .. } = arrival.as_mut().filter(|it| is_open(it))?;
-        lock(&self.rivals).credit(&caller, self.clock.now());
+        self.rivals_for(&errand.batches).credit(&caller, self.clock.now());
         if parts.is_empty() && jigsaw.as_ref().is_none_or(Jigsaw::is_empty) {
             let now_ms = self.seat.node.replica().current().tip.moment.time_ms;
             lock(&self.serving.limits).entry((errand.to, leader, false)).or_default().serve(&errand.batches, now_ms);
@@ -347,7 +346,8 @@ impl Keeper {
         let reached = |now: &Arc<Snapshot>| (now.tip.moment.time_ms >= resharing.made_ms).then(|| now.clone());
         let current = node.replica().until(reached).await;
         self.seat.reach(&current).await;
-        lock(&self.rivals).hear_of_entry(&caller, custody_of(&self.seat, &current)?.1.reshared, goes_on);
+        let previous = custody_of(&self.seat, &current)?.1.reshared_like(&batches);
+        self.rivals_for(&batches).hear_of_entry(&caller, previous, goes_on);
         let names =
             Vec::from_iter(resharing.loads.iter().flat_map(|load| resharing.sharings(load).take(1)).map(|it| it.1));
         let (desk, store) = (&self.serving.desks[leader], self.seat.store.clone());
@@ -361,7 +361,7 @@ impl Keeper {
         if !doubtful.is_empty() {
             doubtful = doubtful.among(self.presence.of(&self.seat.committee).await);
         }
-        if !doubtful.is_empty() {
+        if !doubtful.is_empty() && !Derived::are(&batches) {
             let plea = Plea::new(resharing.passed_over, &batches, &self.seat.index().borrow());
             lock(&self.leading).pleas.insert(leader, plea);
             self.pleaded.notify_one();

@@ -4,16 +4,17 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, Extent, Load, Position, Ranges, Record, Resharing, Seats, Span};
+use ledgerline_ledger::{Derived, Event, Extent, Load, Position, Ranges, Record, Resharing, Seats, Span};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 
+use super::derived::DerivedIndex;
 use super::formers::{Former, Formers};
 
 /// The room that a batch takes besides its rows, in rows.
 const OVERHEAD: u64 = 4;
 
-/// A batch that the log has, whether or not this member holds it.
+/// A batch that the log has, whether or not this member holds it. A derived one has the runs of its row group.
 #[derive(Clone, Debug)]
 pub struct Saved {
     /// Its number, which is its sequence in the store and its index in the partition's history.
@@ -58,8 +59,13 @@ impl Saved {
         Self { runs: self.runs.iter().copied().filter(|run| range.covers(&run.0)).collect(), ..*self }
     }
 
+    /// Its rows, padding included.
+    pub fn rows(&self) -> usize {
+        self.runs.iter().map(|run| run.1).sum()
+    }
+
     fn room(&self) -> u64 {
-        OVERHEAD + self.runs.iter().map(|run| run.1 as u64).sum::<u64>()
+        OVERHEAD + self.rows() as u64
     }
 
     fn leading(&self) -> Taken {
@@ -70,8 +76,9 @@ impl Saved {
 /// The first records of a partition's batches, and of one committee's re-sharings, added up.
 #[derive(Debug, Default)]
 pub struct Index {
-    /// The batches, by number.
+    /// The saved batches, by number.
     pub batches: Vec<Saved>,
+    pub(super) derived: DerivedIndex,
     /// How many rows they have in this partition's range.
     pub rows: u64,
     /// Whether it has read a stand-in for some record, and so may not know every sharing that the log has named.
@@ -121,9 +128,14 @@ impl Index {
         Extent { batches, uploads, logbooks: rows.len() as u64, rows: rows.iter().sum() }
     }
 
+    /// A batch, saved or derived.
+    pub fn get(&self, number: u64) -> Option<&Saved> {
+        self.batches.get(usize::try_from(number).unwrap_or(usize::MAX)).or_else(|| self.derived.get(number))
+    }
+
     /// Whether a sharing is its batch's current one.
     pub fn has(&self, id: &BatchId) -> bool {
-        self.batches.get(id.sequence as usize).is_some_and(|saved| saved.sharing == id.name)
+        self.get(id.sequence).is_some_and(|saved| saved.sharing == id.name)
     }
 
     /// Whether the log has ever taken the load that is staged under this name.
@@ -137,7 +149,7 @@ impl Index {
         self.has(id) || self.replaced.contains(&id.name)
     }
 
-    /// Some batches that a peer has named, if they are known and one errand may carry that many.
+    /// Some saved batches that a peer has named, if they are known and one errand may carry that many.
     pub fn load(&self, batches: &Ranges) -> Option<Vec<Saved>> {
         let saved = |number| self.batches.get(usize::try_from(number).ok()?).cloned();
         Load::may_cover(batches).then(|| batches.iter().map(saved).collect())?
@@ -194,6 +206,13 @@ impl Index {
                     self.spent.push_back((at, BatchId { sequence: batch, name }));
                     continue;
                 }
+                // A derived batch can be made again, so no former sharing of it is kept.
+                if let Some(derived) = Derived::numbered(batch) {
+                    let replaced = self.reshare_derived(derived, name, signers);
+                    self.replaced.extend(replaced.map(|id| id.name));
+                    self.spent.extend(replaced.map(|id| (at, id)));
+                    continue;
+                }
                 let saved = &mut self.batches[batch as usize];
                 // A member may hold what it was too late to sign for. If so it signs now, or is passed over.
                 let holders = saved.signers.iter().chain(resharing.passed_over.iter()).chain(signers.iter()).collect();
@@ -203,9 +222,9 @@ impl Index {
                 (saved.sharing, saved.signers) = (name, signers);
             }
             let file = |(sequence, name)| {
-                (name, Taken { first: BatchId { sequence, name }, saved_at: self.batches[sequence as usize].position })
+                Some((name, Taken { first: BatchId { sequence, name }, saved_at: self.get(sequence)?.position }))
             };
-            self.files.extend(resharing.sharings(load).next().map(file));
+            self.files.extend(resharing.sharings(load).next().and_then(file));
         }
     }
 }

@@ -8,6 +8,7 @@ mod bids;
 mod commit;
 mod contents;
 mod deeds;
+mod derived;
 mod erasure;
 mod fitness;
 mod formers;
@@ -27,7 +28,8 @@ use ledgerline_client::wire;
 use ledgerline_committee::{Committee, Keys, Place};
 use ledgerline_disk::{Dir, FileError};
 use ledgerline_ledger::{
-    Custody, Event, Forebear, History, Origin, Partition, PartitionId, Position, Ranges, Record, Seats, Snapshot, Span,
+    Custody, Derived, Event, Forebear, History, Origin, Partition, PartitionId, Position, Ranges, Record, Seats,
+    Snapshot, Span,
 };
 use ledgerline_query::Format;
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
@@ -244,18 +246,27 @@ impl Seat {
         Ok(ids)
     }
 
-    /// The size of a saved batch.
+    /// The size of a batch. A derived one has no headers.
     pub fn shape(&self, saved: &Saved) -> Shape {
-        Shape::new(&self.format, saved.runs.iter().map(|run| run.1))
+        match Derived::numbered(saved.number).map(|it| self.format.derived().of_set(it.set).len()) {
+            Some(width) => Shape { width, cities: 0, rows: saved.rows(), logbooks: 0 },
+            None => Shape::new(&self.format, saved.runs.iter().map(|run| run.1)),
+        }
+    }
+
+    /// How many elements are stored for some batches.
+    pub(crate) fn stored_len(&self, batches: &Ranges) -> usize {
+        let index = self.index.borrow();
+        batches.iter().map_while(|batch| index.get(batch)).map(|saved| self.shape(saved).stored_len()).sum()
     }
 
     /// Writes a sharing to disk, after which the member may sign for it. If the log has taken it already, it is committed.
     /// This blocks.
     pub fn stage(&self, bid: Bid, name: Digest, papers: &[Papers], contents: &Contents) -> Result<(), Error> {
-        self.bid(bid, name, || self.store.stage(&name, &wire::encode(&papers), &contents.tables()))
+        self.bid(bid, name, true, || self.store.stage(&name, &wire::encode(&papers), &contents.tables()))
     }
 
-    /// The same for new sharings of saved batches, with their papers and their [elements](Self::elements).
+    /// The same for new sharings of saved or derived batches, with their papers and their [elements](Self::elements).
     pub fn stage_together(
         &self,
         bid: Bid,
@@ -263,7 +274,13 @@ impl Seat {
         papers: &[Vec<Papers>],
         elements: &[Fp],
     ) -> Result<(), Error> {
-        self.bid(bid, batches[0].sharing, || self.store.stage_together(&self.listing(batches, papers), elements))
+        let is_saved = batches[0].number < Derived::SERIES;
+        if !is_saved && !self.has_room_to_spare() {
+            return Err(Error::Full);
+        }
+        self.bid(bid, batches[0].sharing, is_saved, || {
+            self.store.stage_together(&self.listing(batches, papers), elements)
+        })
     }
 
     /// What the store is told of some batches, besides their elements.
@@ -275,9 +292,18 @@ impl Seat {
         batches.iter().map(held).zip(papers.iter().map(wire::encode)).collect()
     }
 
-    fn bid(&self, bid: Bid, name: Digest, stage: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
+    /// A node steps aside only for failing at what `is_a_duty`.
+    fn bid(
+        &self,
+        bid: Bid,
+        name: Digest,
+        is_a_duty: bool,
+        stage: impl FnOnce() -> Result<(), Error>,
+    ) -> Result<(), Error> {
         let staged = self.bids.add(bid, name).map_err(Error::from).and_then(|()| stage());
-        self.note(Duty::Stage, !matches!(staged, Err(Error::Full | Error::Io(_))));
+        if is_a_duty {
+            self.note(Duty::Stage, !matches!(staged, Err(Error::Full | Error::Io(_))));
+        }
         staged?;
         let settling = lock(&self.settling);
         if !bid.is_closed(&name, &self.index.borrow()) {
@@ -322,17 +348,22 @@ impl Seat {
     pub fn elements_for(&self, tenure: u64, batches: &[Saved]) -> Result<Shares, Error> {
         let current = self.node.replica().current();
         let stays = |saved: &Saved, driver| !current.state.exclusions().is_erased(tenure, &driver, saved.position);
-        let runs = batches.iter().flat_map(|saved| saved.runs.iter().map(move |run| (run.1, stays(saved, run.0))));
+        let sources = self.index.borrow().sources(batches);
+        let runs = sources.iter().flat_map(|saved| saved.runs.iter().map(move |run| (run.1, stays(saved, run.0))));
         let is_zero =
             |saved: &Saved, driver| current.state.exclusions().is_erased(self.tenure.number, &driver, saved.position);
         // An earlier committee would take them for the trips, and a decree could drop the draw that says otherwise.
-        if let Some(saved) = batches.iter().find(|it| it.runs.iter().any(|run| stays(it, run.0) && is_zero(it, run.0)))
+        if let Some(saved) = sources.iter().find(|it| it.runs.iter().any(|run| stays(it, run.0) && is_zero(it, run.0)))
         {
             return Err(Error::Missing(saved.id()));
         }
         let (runs, mut elements) = (Vec::from_iter(runs), self.elements(batches)?);
+        // A row group that has just been dissolved no longer says whose its rows are.
+        if runs.len() < batches.iter().map(|saved| saved.runs.len()).sum() {
+            return Err(Error::Missing(batches[0].id()));
+        }
         if runs.iter().any(|&(_, stays)| !stays) {
-            let marked = elements.iter_mut().zip(Shape::new(&self.format, []).mark(&runs));
+            let marked = elements.iter_mut().zip(self.shape(&batches[0]).mark(&runs));
             marked.filter(|(_, stays)| !stays).for_each(|(element, _)| *element = Fp::ZERO);
         }
         Ok(elements)
@@ -398,7 +429,12 @@ impl Seat {
         let is_own = |tenure| tenure == self.tenure.number || self.forebear.is_some_and(|it| it.tenure == tenure);
         let before = *self.settled.borrow();
         let read = Read { batches: before.batches + batches, resharings: before.resharings + more };
-        self.index.send_modify(|index| records.iter().for_each(|record| index.apply(self.range, is_own, record)));
+        let current = self.node.replica().current();
+        self.index.send_modify(|index| {
+            index.derived.groups =
+                current.state.partition(self.tenure.partition).map_or(Vec::new(), |it| it.row_groups().into());
+            records.iter().for_each(|record| index.apply(self.range, is_own, record));
+        });
         let settled = self.settle(lock(&self.settling));
         self.note(Duty::Commit, !matches!(settled, Err(Error::Full | Error::Io(_) | Error::Unavailable(_))));
         let failure = settled.err().filter(|error| !matches!(error, Error::Erased));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_client::saving::{FetchPapers, MAX_ROWS, Papers};
 use ledgerline_client::wire;
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, History, Ranges, Record};
+use ledgerline_ledger::{Derived, Event, History, Ranges, Record};
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error, Snapshot, Store};
 
@@ -57,8 +57,11 @@ impl Seat {
         Some(papers)
     }
 
-    /// The same for all the batches of an errand.
+    /// The same for all the batches of an errand. Derived ones have none.
     pub async fn fetch_all_papers(self: &Arc<Self>, batches: &[Saved]) -> Option<Vec<Vec<Papers>>> {
+        if Derived::are(&numbers(batches)) {
+            return Some(vec![Vec::new(); batches.len()]);
+        }
         let (seat, wanted) = (self.clone(), batches.to_vec());
         match blocking(move || seat.papers(&wanted)).await {
             Ok(papers) => Some(papers),
@@ -85,6 +88,8 @@ impl Seat {
     pub(super) fn is_true_sharing(&self, store: &Store, id: BatchId, counts: impl Fn(&Papers) -> bool) -> Option<bool> {
         if self.index.borrow().knows(&id) {
             return Some(true);
+        } else if id.sequence >= Derived::SERIES {
+            return Some(false);
         }
         let current = self.node.replica().current();
         let custody = current.state.partition(self.tenure.partition).ok().and_then(|it| it.custody(self.tenure.number));

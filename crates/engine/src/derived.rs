@@ -1,0 +1,116 @@
+//! Working out derived columns: for a batch that is to be stored, and in a job for the rows that have none yet.
+//!
+//! A round's circuits read a derived column as if every row had it. The rows that lack it get it first, from the very circuit that
+//! makes stored ones. So the sums are the same whichever rows those are, and a chunk is cut for the case that all are.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use ledgerline_committee::{Context, Halt};
+use ledgerline_query::{ColumnSet, Format};
+use ledgerline_sharing::{Digest, Shares};
+
+use crate::circuit::Subject;
+use crate::cost::Loads;
+use crate::pass::Pass;
+use crate::prepare::Preparation;
+use crate::{Chunk, Run};
+
+/// The circuit of some derived columns, which reads only a trip's own.
+#[derive(BorshSerialize)]
+pub struct DerivedCircuit {
+    pub(crate) preparation: Preparation,
+    /// Their numbers.
+    columns: Vec<usize>,
+}
+
+impl DerivedCircuit {
+    /// Of those among some columns that are derived.
+    pub fn new(format: &Arc<Format>, wanted: impl IntoIterator<Item = usize>) -> Self {
+        let mut preparation = Preparation::new(Subject { format: format.clone(), cells: None }, None);
+        preparation.circuit.reads_derived = false;
+        let mut columns = Vec::new();
+        for (column, (_, of)) in wanted.into_iter().filter_map(|column| Some((column, format.derived().get(column)?))) {
+            preparation.columns.push(preparation.circuit.number(of).value);
+            columns.push(column);
+        }
+        Self { preparation, columns }
+    }
+
+    /// How many rows one attempt may take.
+    pub fn most_rows(&self) -> usize {
+        Loads { row: self.preparation.load(), ..Loads::default() }.limit(false, 1).rows
+    }
+
+    /// Roughly how many bytes an attempt on so many holds.
+    pub fn memory(&self, rows: usize) -> usize {
+        rows * self.preparation.load().held * size_of::<u64>()
+    }
+
+    fn reads(&self) -> BTreeSet<usize> {
+        self.preparation.circuit.columns(self.preparation.columns.iter())
+    }
+
+    /// Loads what it reads of so many rows: `column` gives a stored column of theirs.
+    pub fn chunk<E>(&self, rows: usize, mut column: impl FnMut(usize) -> Result<Shares, E>) -> Result<Chunk, E> {
+        let columns = self.reads().into_iter().map(|at| Ok((at, column(at)?))).collect::<Result<_, E>>()?;
+        Ok(Chunk { runs: vec![Run { rows, driver: Digest::default(), is_old: false }], columns, ..Chunk::default() })
+    }
+
+    /// Gives each column.
+    pub async fn run(&self, cx: &mut Context, chunk: &Chunk) -> Result<Vec<Arc<Shares>>, Halt> {
+        Ok(self.preparation.run(cx, chunk).await?.1)
+    }
+}
+
+/// Those of a chunk's rows that lack the derived columns that are read.
+#[derive(Clone)]
+pub(crate) struct Lacking {
+    places: Vec<usize>,
+    rows: Chunk,
+}
+
+impl Pass {
+    /// The circuit of the derived columns that it reads.
+    pub fn derived(&self) -> &DerivedCircuit {
+        self.derived.get_or_init(|| {
+            let [columns, _] = self.reads(Some(&[]));
+            DerivedCircuit::new(&self.tallies.circuit.subject.format, columns)
+        })
+    }
+
+    pub fn derived_sets(&self) -> impl Iterator<Item = ColumnSet> {
+        let ([columns, _], derived) = (self.reads(Some(&[])), self.tallies.circuit.subject.format.derived());
+        columns.into_iter().filter_map(|column| Some(derived.get(column)?.0))
+    }
+
+    /// Loads what it takes to give some rows their derived columns, if any of the columns that are `read` is one.
+    pub fn lacking<E>(
+        &self,
+        read: &BTreeSet<usize>,
+        places: Vec<usize>,
+        mut column: impl FnMut(usize) -> Result<Shares, E>,
+    ) -> Result<Option<Box<Lacking>>, E> {
+        let derived = self.tallies.circuit.subject.format.derived();
+        if places.is_empty() || read.last().is_none_or(|&last| derived.get(last).is_none()) {
+            return Ok(None);
+        }
+        let pick = |whole: Shares| places.iter().map(|&row| whole[row]).collect();
+        let rows = self.derived().chunk(places.len(), |at| column(at).map(pick))?;
+        Ok(Some(Lacking { places, rows }.into()))
+    }
+
+    /// The chunk with those columns filled in, if it lacks any.
+    pub async fn complete(&self, cx: &mut Context, chunk: &Chunk) -> Result<Option<Chunk>, Halt> {
+        let Some(lacking) = &chunk.lacking else { return Ok(None) };
+        let made = self.derived().run(cx, &lacking.rows).await?;
+        let mut whole = Chunk { lacking: None, ..chunk.clone() };
+        for (number, made) in self.derived().columns.iter().zip(made) {
+            if let Some(column) = whole.columns.get_mut(number) {
+                lacking.places.iter().zip(made.iter()).for_each(|(&row, &share)| column[row] = share);
+            }
+        }
+        Ok(Some(whole))
+    }
+}

@@ -1,0 +1,185 @@
+//! Making the derived batches that the log says are due, one at a time and while no job runs.
+//!
+//! Every member reads the same state, so all take up the same batch. Whoever conducted its sealing gathers the signatures. Members
+//! that were left out are then [topped up](super::derived). Nothing of an unfinished batch outlives the process.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select_all;
+use ledgerline_client::errands::Certify;
+use ledgerline_committee::{Place, PublicKey, Signature, Task};
+use ledgerline_ledger::{Derivation, Derived, Entry, History, Ranges, Resharing, Snapshot, Statement};
+use ledgerline_sharing::{Digest, Shares};
+use tokio::sync::{OnceCell, watch};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::deriving::{Deriving, Step};
+use super::serve::ABANDONED;
+use super::{Keeper, custody_of};
+use crate::blocking;
+use crate::seat::{Bid, Saved};
+use crate::tasks::{Report, Running};
+
+/// A batch that t+1 members are said to hold is made again only if they have failed for this long to rescue it.
+const FOR_A_RESCUE: Duration = Duration::from_secs(120);
+/// How long the sealing may come to nothing before all is done again. Each time doubles it.
+const FIRST_PATIENCE: Duration = Duration::from_secs(20);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(3600);
+
+/// The last batch that each conductor has had sealed.
+pub(super) type Sealings = watch::Sender<BTreeMap<Place, Arc<Sealed>>>;
+
+pub(super) struct Sealed {
+    /// But for its time.
+    derivation: Derivation,
+    batch: Saved,
+    elements: Shares,
+    /// Once it is on disk, until when it stays there.
+    staged_until_ms: OnceCell<u64>,
+}
+
+impl Keeper {
+    pub(super) async fn backfill(&self) {
+        let replica = self.seat.node.replica();
+        loop {
+            let due = replica.until(|current| self.next_due(current)).await;
+            tokio::select! {
+                biased;
+                () = replica.until(|current| (self.next_due(current).as_ref() != Some(&due)).then_some(())) => {}
+                () = self.make(due.0, due.1.clone()) => {}
+            }
+            self.sealings.send_replace(BTreeMap::new());
+        }
+    }
+
+    /// The first batch that is due and has a whole row group, with that. Those that may yet be rescued come last.
+    fn next_due(&self, current: &Snapshot) -> Option<(Derived, Ranges)> {
+        let (partition, _) = custody_of(&self.seat, current).filter(|(it, own)| it.tenure == own.tenure)?;
+        let mut due = Some(current.state.derived_due(partition)).filter(|due| !due.is_empty())?;
+        let within_reach = partition.derived_within_reach(current.state.roster());
+        due.sort_by_key(|batch| within_reach.contains(batch.number()));
+        due.into_iter().find_map(|batch| Some((batch, self.seat.row_group(partition, batch.group)?)))
+    }
+
+    /// It never ends. A job ends the attempts that are under way, and the parts that are done wait in memory.
+    async fn make(&self, batch: Derived, sources: Ranges) {
+        let (seat, replica) = (self.seat.clone(), self.seat.node.replica());
+        let current = seat.node.caught_up().await;
+        seat.reach(&current).await;
+        let within_reach = custody_of(&seat, &current).map(|it| it.0.derived_within_reach(current.state.roster()));
+        if within_reach.is_some_and(|batches| batches.contains(batch.number())) {
+            sleep(FOR_A_RESCUE).await;
+        }
+        while !self.has_room_to_spare().await {
+            sleep(FIRST_PATIENCE).await;
+        }
+        let deriving = Arc::new(blocking(move || Deriving::new(seat, batch, sources)).await);
+        let is_idle = |current: &Snapshot| current.state.jobs().under_way().next().is_none();
+        loop {
+            replica.until(|current| is_idle(current).then_some(())).await;
+            let mut workers = Vec::from_iter(deriving.steps().map(|step| self.stand_by(step)));
+            tokio::select! {
+                biased;
+                () = replica.until(|current| (!is_idle(current)).then_some(())) => {}
+                () = self.work_through(&deriving, &mut workers) => {}
+            }
+            workers.into_iter().for_each(Running::end);
+        }
+    }
+
+    pub(super) async fn has_room_to_spare(&self) -> bool {
+        let seat = self.seat.clone();
+        blocking(move || seat.has_room_to_spare()).await
+    }
+
+    fn stand_by(&self, step: Step) -> Running<Shares> {
+        let (network, committee) = (self.seat.node.network().id_with_rules(), self.seat.committee.clone());
+        let task = Task { network, work: step.name(), committee, senders: None };
+        self.tasks.stand_by(task.into(), self.seat.place, step)
+    }
+
+    /// Works towards one step after another, for ever. The last worker seals.
+    async fn work_through(&self, deriving: &Deriving, workers: &mut [Running<Shares>]) {
+        let (sealing, mut patience) = (workers.len() - 1, FIRST_PATIENCE);
+        let (mut wanted, mut begun) = (Vec::from_iter((0..=sealing).map(|step| !deriving.has(step))), None);
+        let mut deadline = None;
+        loop {
+            if let Some(next) = wanted.iter().position(|&it| it).filter(|&next| begun != Some(next)) {
+                workers[next].conduct();
+                begun = Some(next);
+            }
+            if deadline.is_none() && !wanted[..sealing].contains(&true) {
+                deadline = Some(Instant::now() + patience);
+            }
+            let reports = select_all(workers.iter_mut().map(|worker| Box::pin(worker.next())));
+            let (report, step) = tokio::select! {
+                biased;
+                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
+                    // The sealing is cheap, so it has a second chance by itself.
+                    wanted[if patience == FIRST_PATIENCE { sealing } else { 0 }..].fill(true);
+                    (begun, deadline, patience) = (None, None, LONGEST_PATIENCE.min(2 * patience));
+                    continue;
+                }
+                (report, step, _) = reports => (report, step),
+            };
+            let Report::Done { name, conductor, output } = report else { continue };
+            wanted[step] = false;
+            if step < sealing {
+                deriving.keep(step, conductor, name, output);
+                continue;
+            }
+            let derivation = self.keep_sealed(deriving, conductor, name, output).await;
+            if conductor == self.seat.place {
+                self.submit(derivation).await;
+            }
+        }
+    }
+
+    /// A conductor has room for one, in memory and on disk.
+    async fn keep_sealed(&self, deriving: &Deriving, conductor: Place, name: Digest, elements: Shares) -> Derivation {
+        let (derivation, batch) = deriving.result(name);
+        let sealed = Sealed { derivation: derivation.clone(), batch, elements, staged_until_ms: OnceCell::new() };
+        let (seat, mut earlier) = (self.seat.clone(), None);
+        self.sealings.send_modify(|all| earlier = all.insert(conductor, sealed.into()));
+        if let Some(earlier) = earlier {
+            _ = blocking(move || seat.discard_loads(&[earlier.batch.sharing])).await;
+        }
+        derivation
+    }
+
+    async fn submit(&self, derivation: Derivation) {
+        let (node, present) = (&self.seat.node, self.presence.of(&self.seat.committee).await);
+        let made_ms = node.caught_up().await.tip.moment.time_ms;
+        let attested = self.attest(present, Derivation { made_ms, ..derivation }, Certify).await;
+        let (batch, holders) = (attested.statement.batch, attested.signatures.len());
+        tracing::info!(tenure = ?self.seat.tenure, ?batch, holders, "made a derived batch");
+        if holders >= self.seat.committee.quorum() {
+            _ = node.submit(&Entry::Derivation(attested)).await;
+        }
+    }
+
+    /// Writes a batch that the caller has had sealed to disk, and signs for it.
+    pub(super) async fn certify(&self, caller: PublicKey, derivation: Derivation) -> Option<Signature> {
+        let (node, conductor) = (&self.seat.node, self.seat.committee.seat_of(&caller)?);
+        let undated = Derivation { made_ms: 0, ..derivation.clone() };
+        let has_it = |all: &BTreeMap<_, Arc<Sealed>>| all.get(&conductor).is_some_and(|it| it.derivation == undated);
+        let sealed = self.sealings.subscribe().wait_for(has_it).await.ok()?[&conductor].clone();
+        // Waiting for the log's clock keeps a signature from being dated ahead.
+        let reached = |now: &Arc<Snapshot>| (now.tip.moment.time_ms >= derivation.made_ms).then(|| now.clone());
+        let current = node.replica().until(reached).await;
+        self.seat.reach(&current).await;
+
+        let (seat, it) = (self.seat.clone(), sealed.clone());
+        let until_ms = current.tip.moment.time_ms + ABANDONED.as_millis() as u64;
+        let stage = move || {
+            let batches = std::slice::from_ref(&it.batch);
+            seat.stage_together(Bid::Load { until_ms }, batches, &[Vec::new()], &it.elements).map(|()| until_ms)
+        };
+        let until_ms = *sealed.staged_until_ms.get_or_try_init(|| blocking(stage)).await.ok()?;
+        let is_kept = derivation.made_ms + Resharing::LIFE_MS <= until_ms
+            && node.has_on_disk(History::Custody(derivation.partition, derivation.tenure), &current).await;
+        is_kept.then(|| node.keys().signing.sign(&derivation.digest(node.network())))
+    }
+}
