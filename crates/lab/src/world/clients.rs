@@ -8,7 +8,7 @@ use ledgerline_client::{Client, Holdup, Scope, lock};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Enrolment, Entry, Position, Role, Signed, Span, Vouch};
 use ledgerline_net::Peer;
-use ledgerline_query::{Answer, Question, Trip};
+use ledgerline_query::{Answer, Trip};
 use ledgerline_sharing::Seed;
 
 use super::links::{self, Line};
@@ -221,7 +221,7 @@ impl Clients {
         }
         lock(&record).jobs.push(Job { query, asked: now(), named, outcome: None, hops: 0 });
         kernel::spawn(analyst.machine, async move {
-            let (client, question) = (&analyst.parts().0, Question::Sql(query.sql().into()));
+            let (client, question) = (&analyst.parts().0, query.question());
             let outcome = async {
                 let job =
                     client.ask(&analyst.key, question.clone(), Scope { version: named, ..Scope::default() }).await?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_client::lock;
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::Notary;
-use ledgerline_ledger::{Charter, CouncilSeat, Network, Parameters, Role, Signed, Vouch};
+use ledgerline_ledger::{Charter, CouncilSeat, Derived, Network, Parameters, Role, Signed, Vouch};
 use ledgerline_node::{Config, Folder, NodeError, Tap, Untapped};
 use ledgerline_query::Schema;
 use ledgerline_sharing::Seed;
@@ -49,7 +49,7 @@ pub struct Volunteer {
     is_mended: bool,
     /// The tap on its present process, if it lies.
     pub rogue: Option<Arc<Rogue>>,
-    path: PathBuf,
+    pub path: PathBuf,
     /// Its folder, while it is not running.
     at_rest: Option<Image>,
     backup: Image,
@@ -174,6 +174,14 @@ impl Nodes {
         kernel::with(|kernel| ["data", "epoch-keys"].map(|name| image.entry(name).rot(one_in, &mut kernel.coins)));
     }
 
+    /// Kills a node, and deletes its files of derived batches.
+    pub fn lose_derived(&mut self, index: usize) {
+        self.kill(index);
+        let first_batch = |name: &str| name.split_once("-to-")?.0.parse::<u64>().ok();
+        let image = self.all[index].at_rest.as_mut().expect("it was just killed");
+        image.delete(&|name| first_batch(name).is_some_and(|number| number >= Derived::SERIES));
+    }
+
     /// Kills a node, and leaves it only its name.
     pub fn renew(&mut self, index: usize) {
         self.kill(index);
@@ -204,7 +212,7 @@ fn charter(scenario: &Scenario, founders: &Founders, ids: &[PublicKey], notary: 
             // Nobody here approves questions, and the filtered median is not a standard one.
             reviewers: 0,
             founding_nodes: scenario.founding_nodes as u32,
-            partition_rows: 1 << 22,
+            partition_rows: scenario.partition_rows,
         },
         groups: founders.groups.iter().map(SigningKey::public).collect(),
         enrolment: founders.enrolment.public(),

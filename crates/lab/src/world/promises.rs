@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use ledgerline_ledger::{Position, State};
-use ledgerline_query::{Answer, Trip, Value};
+use dashu_ratio::RBig;
+use ledgerline_ledger::{Derived, Position, State};
+use ledgerline_query::{Answer, Question, StandardErrors, Trip, Value};
 
 use super::clients::{Job, Record};
 use super::nodes::Nodes;
@@ -17,6 +18,8 @@ pub enum Violation {
     WrongVersion { job: usize, version: Position, wanted: Position },
     #[error("the log has {logged} uploads in partition {partition}, whose drivers have {receipts} receipts")]
     WrongSize { partition: u32, logged: u64, receipts: usize },
+    #[error("the disks' sharing of {0:?} does not follow from their trips")]
+    WrongDerivedBatch(Derived),
     #[error("on a sound network, a driver was told that {0}")]
     FalseReason(String),
     #[error("{0} was refused: {1}")]
@@ -42,14 +45,30 @@ pub enum Query {
     FilteredMedian,
     /// Its home has far more to do than a partition of few trips has to hand over.
     Quartiles,
+    /// A regression with a filter. This and those below read derived columns.
+    Slope,
+    TakeRate,
+    TipsByDriver,
 }
 
 impl Query {
     /// Those that random scenarios ask.
     pub const ALL: [Self; 3] = [Self::Totals, Self::Medians, Self::FilteredMedian];
 
-    pub fn sql(self) -> &'static str {
-        match self {
+    pub fn question(self) -> Question {
+        let sql = match self {
+            Self::Slope => {
+                let (formula, filter) = ("tip_cents ~ 0 + distance_m".into(), Some("duration_s >= 600".into()));
+                return Question::Regression { formula, filter, errors: StandardErrors::Classical };
+            }
+            Self::TakeRate => {
+                "SELECT sum(1000 * (rider_fare_cents - base_pay_cents) // rider_fare_cents), \
+                 count(*) FILTER (WHERE tip_cents > 0) FROM trips"
+            }
+            Self::TipsByDriver => {
+                "SELECT sum(tipped * metres) FROM (SELECT driver_id, sum(distance_m) AS metres, \
+                 count(*) FILTER (WHERE tip_cents > 0) AS tipped FROM trips GROUP BY driver_id)"
+            }
             Self::Totals => "SELECT count(*), sum(distance_m), sum(base_pay_cents) FROM trips",
             Self::Medians => "SELECT city, median(hourly_pay) FROM trips GROUP BY city",
             Self::FilteredMedian => {
@@ -59,18 +78,47 @@ impl Query {
                 "SELECT hour(started_at), quantile_disc(hourly_pay, 0.25), quantile_disc(hourly_pay, 0.5), \
                  quantile_disc(hourly_pay, 0.75) FROM trips GROUP BY 1"
             }
-        }
+        };
+        Question::Sql(sql.into())
     }
 
     fn key(self, trip: &Trip) -> Option<Value> {
         match self {
-            Self::Totals | Self::FilteredMedian => None,
+            Self::Totals | Self::FilteredMedian | Self::Slope | Self::TakeRate | Self::TipsByDriver => None,
             Self::Medians => Some(Value::Text(trip.city.clone())),
             Self::Quartiles => trip.started_at.local().format("%H").to_string().parse().ok().map(Value::Integer),
         }
     }
 
-    fn rows(self, trips: &[&Trip]) -> Vec<Vec<Value>> {
+    /// Each trip comes with its driver.
+    fn rows(self, trips: &[(usize, &Trip)]) -> Vec<Vec<Value>> {
+        let sum =
+            |of: &dyn Fn(usize, &Trip) -> Option<i128>| trips.iter().filter_map(|it| of(it.0, it.1)).sum::<i128>();
+        let row = match self {
+            Self::Slope => {
+                let by_distance = |of: fn(&Trip) -> u32| {
+                    sum(&|_, it| (it.duration_s >= 600).then(|| i128::from(it.distance_m) * i128::from(of(it))))
+                };
+                let slope = RBig::from(by_distance(|it| it.tip_cents)) / RBig::from(by_distance(|it| it.distance_m));
+                vec![Value::Text(format!("{}/{}", slope.numerator(), slope.denominator()))]
+            }
+            Self::TakeRate => {
+                let taken = sum(&|_, trip| {
+                    let fare = i128::from(trip.rider_fare_cents?);
+                    (1000 * (fare - i128::from(trip.base_pay_cents))).checked_div(fare)
+                });
+                [taken, sum(&|_, trip| (trip.tip_cents > 0).then_some(1))].map(Value::Integer).into()
+            }
+            Self::TipsByDriver => {
+                let metres = |driver| sum(&|other, trip| (other == driver).then_some(trip.distance_m.into()));
+                vec![Value::Integer(sum(&|driver, trip| (trip.tip_cents > 0).then(|| metres(driver))))]
+            }
+            _ => return self.cells(&Vec::from_iter(trips.iter().map(|it| it.1))),
+        };
+        vec![row]
+    }
+
+    fn cells(self, trips: &[&Trip]) -> Vec<Vec<Value>> {
         let mut cells = BTreeMap::<_, Vec<&Trip>>::new();
         for &trip in
             trips.iter().filter(|it| self != Self::FilteredMedian || (it.platform == "bolt" && it.duration_s >= 300))
@@ -127,8 +175,14 @@ fn check_job(record: &Record, index: usize, job: &Job) -> Result<(), Violation> 
     let is_withdrawn = |driver, saved| record.withdrawn().any(|it| it.0 == driver && (saved..=version).contains(&it.2));
     let saved = record.receipts().filter(|receipt| receipt.2 <= version && !is_withdrawn(receipt.0.driver, receipt.2));
     let distinct: HashSet<_> = saved.flat_map(|(it, ..)| it.trips.iter().map(|trip| (it.driver, trip))).collect();
-    let wanted = job.query.rows(&Vec::from_iter(distinct.into_iter().map(|(_, trip)| trip)));
-    let mut got = if let Answer::Rows(table) = answer { table.rows.clone() } else { Vec::new() };
+    let wanted = job.query.rows(&Vec::from_iter(distinct));
+    let mut got = match answer {
+        Answer::Rows(table) => table.rows.clone(),
+        Answer::Fit(fit) => match &fit.coef[..] {
+            [(_, Value::Fraction(slope))] => vec![vec![Value::Text(slope.to_string())]],
+            _ => Vec::new(),
+        },
+    };
     got.sort();
     if got == wanted { Ok(()) } else { Err(Violation::WrongAnswer { job: index, version, got, wanted }) }
 }
