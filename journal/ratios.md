@@ -52,3 +52,24 @@ Net pay by trip went from 583 kB to 239 and then 174, and the median take rate f
 
 A quantile outside the span makes the whole job begin again, and one small cell can force that. It then costs about 28 kB, which is still less than it did. We did not work out the lower
 digits lazily instead, since every later round would open the quotient again. The span starts at 0 where it can, because the median of a tip rate is often just that.
+
+## Robust errors by limbs
+
+| Nine terms, in kB a trip | On bits | In radix 4 | By limbs |
+| --- | --- | --- | --- |
+| HC1 | 1,999 | 1,160 | 76 |
+| clustered | 257 | 166 | 63 |
+| clustered, with three logarithms, which are now kept between the passes | 1,809 | 1,116 | 412 |
+
+**The bound.** Let B be the inverse of XᵀX, and w = X·B_j the weights that coefficient j gives the trips, so that ‖w‖² = B_jj. Before its correction, its error is the length over clusters g of ⟨w_g, e_g⟩.
+If the residuals are off by δ, that length moves by at most that of ⟨w_g, δ_g⟩, which is at most ‖w‖ · max ‖δ_g‖. Here δ is the sum of each limb times what its weight lost, and for HC1 half
+a last place. A limb's length over a cluster is at most its length over all trips, and at most its largest value times the root of the cluster's rows, 1 or 2^18. The columns are exact. A driver's score is
+rounded once for each word, by half a unit u_a, which adds Σ_a |B_ja| · words · u_a/2 · √n. What logarithms add is as before.
+
+- Limbs lose their means beside an intercept. Otherwise a driver's sum of two logarithms' limbs takes 58 bits, and leaves a word two.
+- Words are shifted side by side, and not carried one into the next, so a pass has two openings in a row and not ten.
+- Cutting words by each chunk's longest driver would save about 30% of the masks (calculated), and only where drivers are many and short. We left it.
+- We meant to choose between the old pass and the new beforehand, by the classical error. But one trip that pays $4.7 million an hour makes that a poor guess, and errors that used to be given
+  would have been NULL. So the old pass follows the new one where an error is uncertain. How many sums there are tells which passes made them, so old answers read as they did.
+
+**What failed.** Sums of centred columns can be negative, and the home read them as positive. All but one of 47 tests passed, because the nonsense was uncertain and the third pass mended it. The tests now count rounds.

@@ -29,3 +29,5 @@ replaced by its own residual on the others, for a mask a trip. The weights are e
 
 **Since then** a bound on the rounding has shown that 30 bits are too few. Residuals and columns now have two words each, which also made the last two mends needless
 in that form: [K14](bugs/W4-W5-K14-rounded-fits.md#standard-errors-k14).
+
+That pass is now only for absorbed factors, and for errors that a [cheaper one](ratios.md#robust-errors-by-limbs) leaves uncertain.

@@ -7,7 +7,7 @@ use ledgerline_sharing::{Digest, Shares};
 
 use crate::Portion;
 use crate::derived::Lacking;
-use crate::gather::SHORT;
+use crate::gather::are_short;
 
 /// Consecutive rows of one logbook. A logbook, and a driver, may have any number of runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,10 +100,9 @@ impl Chunk {
         Self { portion, first, subtotals: subtotals.unwrap_or_default(), ..self }
     }
 
-    /// Whether it has only whole drivers who are [short](SHORT).
+    /// Whether it has only whole drivers who are short.
     pub(crate) fn is_short(&self) -> bool {
-        let mut drivers = self.runs.chunk_by(|a, b| a.driver == b.driver);
-        self.portion == Portion::Whole && drivers.all(|own| own.iter().map(|run| run.rows).sum::<usize>() <= SHORT)
+        self.portion == Portion::Whole && are_short(&self.runs)
     }
 
     pub(crate) fn rows(&self) -> usize {

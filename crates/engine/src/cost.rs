@@ -109,14 +109,6 @@ impl Circuit {
     }
 }
 
-impl Preparation {
-    /// Most of the drivers in a partition that has many are short, but a chunk must have room for any.
-    fn of_circuit(&self) -> Load {
-        let any = self.circuit.load();
-        self.for_short.as_ref().map_or(any, |(circuit, _)| Load { held: any.held, ..circuit.load() })
-    }
-}
-
 impl Tallies {
     pub fn loads(&self) -> Loads {
         let worked_out = |tally: &Tally| tally.wires().into_iter().filter(|wire| !wire.is_a_column()).count();
@@ -147,13 +139,13 @@ impl Rollup {
     /// How many it leaves of a driver with so many runs.
     pub fn subtotals_of(&self, runs: usize) -> usize {
         let slots = if self.by_city { runs.min(self.subject.format.schema().cities().len()) } else { 1 };
-        slots * self.lanes.len() * self.sums.len()
+        slots * self.lanes.len() * self.width()
     }
 
     /// Its own loads, with those of what is done to its result.
     fn loads(&self, after: Loads) -> Loads {
-        let (lanes, sums) = (self.lanes.len(), self.sums.len());
-        let row = self.circuit.load() + held(self.columns().len() + lanes + sums + HELD_FOR_A_TERM);
+        let (lanes, sums) = (self.lanes.len(), self.width());
+        let row = self.circuit.load() + held(self.columns().len() + lanes + self.sums.len() + HELD_FOR_A_TERM);
         let own = PRODUCT * (lanes * sums * usize::from(self.multiplies())) + held(lanes * sums);
         let (slot, cities) = (own + after.row * lanes + after.run, self.subject.format.schema().cities().len());
         if self.by_city {
@@ -169,23 +161,25 @@ impl Rollup {
 }
 
 impl Preparation {
-    /// That of a row, after any rollup.
-    pub fn load(&self) -> Load {
-        self.of_circuit() + held(self.circuit.columns(self.columns.iter()).len() + self.columns.len())
+    /// That of a row, after any rollup. It holds as much for short drivers, since a chunk must have room for any.
+    pub fn load(&self, is_short: bool) -> Load {
+        let any = self.circuit.load();
+        let own = self.for_short.as_ref().filter(|_| is_short).map_or(any, |(circuit, _)| circuit.load());
+        Load { held: any.held, ..own } + held(self.circuit.columns(self.columns.iter()).len() + self.columns.len())
     }
 }
 
 impl Pass {
-    /// Its loads, with the preparation or without.
-    pub fn loads(&self, prepares: bool) -> Loads {
+    /// Its loads, with the preparation or without, and for short drivers or any. Where a partition has many, most are short.
+    pub fn loads(&self, prepares: bool, is_short: bool) -> Loads {
         let (preparation, mut loads) = (&self.preparation, self.tallies.loads());
         if let Some((rollup, tallies)) = &self.distinct {
             loads = loads + rollup.loads(tallies.loads());
         }
         if prepares {
-            loads.row = loads.row + preparation.load();
+            loads.row = loads.row + preparation.load(is_short);
         }
-        let derived = if prepares { self.derived().preparation.load() } else { Load::default() };
+        let derived = if prepares { self.derived().preparation.load(false) } else { Load::default() };
         let of_trips = match &preparation.rollup {
             Some(rollup) if prepares => rollup.loads(loads),
             Some(rollup) => Loads { run: loads.row * rollup.lanes.len() + loads.run, ..Loads::default() },
@@ -207,7 +201,7 @@ impl Pass {
         let prepared = self.preparation.rollup.as_ref().map_or(rows, |rollup| runs * rollup.lanes.len());
         let subtotals = self.rollups().next().map_or(0, |rollup| {
             // A piece that ends for its runs has no more slots than runs.
-            let (whole, slot) = (rollup.subtotals_len(), rollup.lanes.len() * rollup.sums.len());
+            let (whole, slot) = (rollup.subtotals_len(), rollup.lanes.len() * rollup.width());
             2 * (rows / limit.rows * whole + (runs / limit.runs * whole).min(runs * slot))
         });
         sums + columns * prepared + subtotals

@@ -40,12 +40,12 @@ impl DerivedCircuit {
 
     /// How many rows one attempt may take.
     pub fn most_rows(&self) -> usize {
-        Loads { row: self.preparation.load(), ..Loads::default() }.limit(false, 1).rows
+        Loads { row: self.preparation.load(false), ..Loads::default() }.limit(false, 1).rows
     }
 
     /// Roughly how many bytes an attempt on so many holds.
     pub fn memory(&self, rows: usize) -> usize {
-        rows * self.preparation.load().held * size_of::<u64>()
+        rows * self.preparation.load(false).held * size_of::<u64>()
     }
 
     fn reads(&self) -> BTreeSet<usize> {

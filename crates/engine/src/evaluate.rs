@@ -5,6 +5,7 @@ use ledgerline_committee::{Context, Halt};
 use ledgerline_sharing::{Digest, Field, Fp, Product, Runs, Shares, vector};
 
 use crate::Chunk;
+use crate::squares::halves;
 use crate::tally::{Axis, Tallies, Tally};
 use crate::values::{Column, Rows, Values};
 use crate::wire::Basis;
@@ -24,12 +25,18 @@ pub(crate) async fn sum_rows(
     let buckets =
         tallies.list.iter().find_map(|it| if let Tally::Buckets { count, .. } = it { Some(*count) } else { None });
     let buckets = self::buckets(seed, rows.chunk, buckets.unwrap_or(0));
-    let values = Values::new(cx, &tallies.circuit, rows, &mut Masks::from_stock(cx, None)).await?;
+    let (masks, all) = (&mut Masks::from_stock(cx, None), rows.chunk.rows());
+    let mut stretches = Vec::new();
+    if let Some(Tally::Halves { left, right, rows }) = tallies.list.last() {
+        stretches.extend((0..all.max(1)).step_by(*rows).map(|start| (all - start).min(*rows)));
+        masks.top_up(cx, tallies.circuit.masks(all) + left.len() * right.len() * stretches.len()).await?;
+    }
+    let values = Values::new(cx, &tallies.circuit, rows, masks).await?;
     let stripes = tallies.list.iter().find_map(|tally| match tally {
         Tally::Stripes { shape, .. } | Tally::StoredCross { shape, is_striped: true, .. } => Some(shape),
         _ => None,
     });
-    let stripes = stripes.map(|shape| shape.stripe_lengths(rows.chunk.place())).unwrap_or_default();
+    let stripes = stripes.map(|shape| shape.stripe_lengths(rows.chunk.place())).unwrap_or(stretches);
 
     let over_rows =
         perform(cx, tallies.list.iter().map(|tally| values.over_rows(tally, [&powers, &buckets], &stripes)).collect())
@@ -38,7 +45,14 @@ pub(crate) async fn sum_rows(
     let over_runs = Vec::from_iter(over_runs);
     let sums = match over_runs.iter().map(Work::product).collect::<Option<Vec<_>>>() {
         Some(products) if is_result && !products.is_empty() => cx.multiply_into_result(&products).await?,
-        _ => Shares::concat(perform(cx, over_runs).await?),
+        _ => {
+            let mut sums = perform(cx, over_runs).await?;
+            if let (Some(Tally::Halves { .. }), Some(last)) = (tallies.list.last(), sums.last_mut()) {
+                let halves = Shares::concat(halves(cx, last, masks).await?);
+                *last = halves.chunks(stripes.len()).map(|own| own.iter().copied().sum()).collect();
+            }
+            Shares::concat(sums)
+        }
     };
     let kept = tallies.keeps.iter().map(|wire| values.wire(wire).into_owned().into()).collect();
     Ok((sums, kept))
@@ -105,6 +119,9 @@ impl Values<'_> {
     fn over_rows<'a>(&'a self, tally: &Tally, [powers, buckets]: [&'a [Vec<Fp>]; 2], stripes: &'a [usize]) -> Work<'a> {
         match tally {
             Tally::Matrix { left, right } => Work::Matrix(self.wires(left), self.wires(right), Runs::Whole),
+            Tally::Halves { left, right, .. } => {
+                Work::Matrix(self.wires(left), self.wires(right), Runs::Ragged(stripes))
+            }
             Tally::Cross { limbs, levels, .. } => {
                 Work::Cross(self.wires(limbs), self.wires(&levels.wires), Runs::Whole)
             }

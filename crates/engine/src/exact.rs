@@ -11,7 +11,7 @@ use std::ops::Range;
 use borsh::BorshSerialize;
 use ledgerline_committee::gadget::{Masks, carry, split};
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::LIMB_BITS;
+use ledgerline_query::{LIMB_BITS, in_triangle};
 use ledgerline_sharing::{Fp, Shares};
 
 /// Half of what a carry takes, which leaves room for what is split off the place below.
@@ -59,11 +59,6 @@ impl Entry {
         };
         Self { places: places.into_iter().map(place).collect(), is_wide }
     }
-}
-
-/// Where the product of two of some columns lies in their upper triangle.
-fn position(columns: usize, [a, b]: [usize; 2]) -> usize {
-    a.min(b) * (2 * columns - a.min(b) - 1) / 2 + a.max(b)
 }
 
 /// What some places or limbs spell, in the field.
@@ -163,7 +158,7 @@ impl CrossProducts {
     pub fn regroup(&self, products: &[Fp]) -> [Shares; 2] {
         let limbs = self.numbers.last().map_or(0, |last| last.end);
         let (triangle, border) = products.split_at(limbs * (limbs + 1) / 2);
-        let sum = |place: &Place| place.pairs.iter().map(|&pair| triangle[position(limbs, pair)]).sum();
+        let sum = |place: &Place| place.pairs.iter().map(|&pair| triangle[in_triangle(limbs, pair)]).sum();
         let mut sums = Shares::zeros(self.len());
         for (entry, span) in self.entries.iter().zip(self.spans()) {
             if entry.is_wide {
@@ -182,7 +177,7 @@ impl CrossProducts {
     pub fn regroup_stripes(&self, products: &[Fp]) -> Shares {
         let (limbs, all) = (self.striped_limbs(), self.stripes());
         let by_stripe = |pair: &[usize; 2]| {
-            &products[position(limbs.len(), pair.map(|limb| limbs.partition_point(|&it| it < limb))) * all..][..all]
+            &products[in_triangle(limbs.len(), pair.map(|limb| limbs.partition_point(|&it| it < limb))) * all..][..all]
         };
         let sums = self.striped().map(|(_, place, stripes)| {
             // Stripes that lie evenly apart take their turns evenly too.

@@ -18,6 +18,11 @@ pub const CHUNKS_OF_A_JOB: usize = 9;
 /// A driver with no more rows than this is *short*. Their sums are narrower, so they have chunks of their own, and a cheaper circuit.
 pub(crate) const SHORT: usize = 1024;
 
+/// Each driver's runs must be side by side.
+pub(crate) fn are_short(runs: &[Run]) -> bool {
+    runs.chunk_by(|a, b| a.driver == b.driver).all(|own| own.iter().map(|run| run.rows).sum::<usize>() <= SHORT)
+}
+
 /// How large a chunk may be, so that an attempt fits in some tens of megabytes, or about a hundred with masks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChunkLimit {

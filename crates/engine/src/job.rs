@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_query::budget::{FOR_CIRCUITS, metered};
 use ledgerline_query::{
-    Analysis, Class, Expr, Filter, Format, Measure, Op, Outputs, Plan, Refusal, Regression, Scores,
+    Analysis, Class, Expr, Filter, Format, Measure, Op, Outputs, Plan, Refusal, Regression, SecondPass,
 };
 use ledgerline_sharing::{Digest, Fp, Shares};
 
@@ -15,7 +15,8 @@ use crate::cost::Loads;
 use crate::gain::GainRound;
 use crate::probing::ALL_AT_ONCE;
 use crate::reading::Reading;
-use crate::regression::{RegressionRound, first_sums};
+use crate::regression::{RegressionRound, sums_so_far};
+use crate::robust::RobustRound;
 use crate::round::{Home, Round};
 use crate::screening::Screening;
 use crate::table::{Cells, Leading, Query, TableRound};
@@ -218,9 +219,12 @@ impl Job {
                 let (trips, regression, terms) = (self.trips(), regression.into_owned(), self.terms);
                 return Ok(round.or_by(move || RegressionRound::by_stored_products(trips, &regression, terms)));
             }
-            (_, Analysis::Regression(regression)) if progress.round == self.screenings() + 1 => {
-                let scores = screened(regression, progress)?.scores(&first_sums(progress)).ok_or(ForeignProgress)?;
-                return Ok(self.second(&scores, progress.clone()));
+            (_, Analysis::Regression(regression))
+                if progress.round == self.screenings() + progress.cells.len() as u32 =>
+            {
+                let regression = screened(regression, progress)?;
+                let second = regression.next_pass(&sums_so_far(progress)).ok_or(ForeignProgress)?;
+                return Ok(self.second(&regression, &second, progress.clone()));
             }
             _ => return Err(ForeignProgress),
         };
@@ -236,9 +240,9 @@ impl Job {
         Subject { format: self.format.clone(), cells: None }
     }
 
-    fn second(&self, scores: &Scores, progress: Progress) -> Round {
-        let (pass, home) = RegressionRound::second(self.trips(), scores, self.terms);
-        Round::new(self.clone(), pass, Home::Regression(home.into()), progress)
+    fn second(&self, regression: &Regression, second: &SecondPass, progress: Progress) -> Round {
+        let (pass, home) = RobustRound::new(self.trips(), regression, second, self.terms.rows);
+        Round::new(self.clone(), pass, Home::Robust(home.into()), progress)
     }
 
     /// How large a chunk may be. As a rule it is the same in all of a query's rounds, so that each can use what the last kept.
@@ -259,8 +263,9 @@ impl Job {
                 abandoned,
                 ..self.whole.as_ref()?.earlier(Progress { abandoned: None, ..later }, rounds - 1)?
             }),
-            _ if rounds < later.round && rounds == self.screenings() => {
-                Some(Progress { round: rounds, cells: Vec::new(), ..later })
+            _ if rounds < later.round && self.query.is_none() => {
+                let cells = later.cells.get(..(rounds - self.screenings()) as usize)?.to_vec();
+                Some(Progress { round: rounds, cells, ..later })
             }
             _ if rounds < later.round => self.query.as_ref()?.earlier(&later, rounds),
             _ => (rounds == later.round).then_some(later),
@@ -296,8 +301,10 @@ impl Job {
                 (Home::Regression(_), Analysis::Regression(regression))
                     if round.progress.round == self.screenings() =>
                 {
-                    let scores = screened(regression, &round.progress).ok()?.plausible_scores()?;
-                    Some(self.second(&scores, Progress { round: round.progress.round + 1, ..round.progress.clone() }))
+                    let regression = screened(regression, &round.progress).ok()?;
+                    let progress =
+                        Progress { round: round.progress.round + 1, cells: vec![None], ..round.progress.clone() };
+                    Some(self.second(&regression, &regression.plausible_pass()?, progress))
                 }
                 _ => None,
             }

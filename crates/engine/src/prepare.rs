@@ -33,7 +33,7 @@ pub(crate) struct Preparation {
 
 impl Preparation {
     pub fn new(trips: Subject, subquery: Option<&Subquery>) -> Self {
-        let rollup = subquery.map(|subquery| Rollup::of(trips.clone(), subquery));
+        let rollup = subquery.map(|subquery| Rollup::of(Circuit::new(trips.clone()), subquery));
         let circuit = Circuit::new(rollup.as_ref().map_or(trips, |rollup| rollup.subject.clone()));
         Self { rollup, circuit, columns: Vec::new(), lasting: 0, for_short: None, exported: Vec::new() }
     }

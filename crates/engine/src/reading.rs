@@ -138,7 +138,7 @@ impl Preparation {
     }
 
     /// Those of a grouping's levels that compare numbers.
-    fn levels(&mut self, grouping: &Grouping) -> Vec<(Filter, Wire)> {
+    pub fn levels(&mut self, grouping: &Grouping) -> Vec<(Filter, Wire)> {
         let levels = grouping.keys().iter().flat_map(|key| &key.levels).filter(|level| level.rows.compares());
         levels.map(|level| (level.rows.clone(), self.filter(&level.rows))).collect()
     }

@@ -1,4 +1,4 @@
-//! A regression, in one round, and a second for robust errors. Without a filter the first makes no product a row:
+//! A regression, in one round, and one or two more for robust errors. Without a filter the first makes no product a row:
 //! indicators and numbers are the two sides of one matrix product, and cities of another.
 
 use std::ops::Range;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ledgerline_committee::gadget::{Masks, open_is_zero, power_sums_needed};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::budget::Memo;
-use ledgerline_query::{Expr, LIMB_BITS, Outputs, Regression, Scores};
+use ledgerline_query::{Expr, LIMB_BITS, Outputs, Regression, StandardErrors};
 use ledgerline_sharing::{Fp, Shares};
 
 use crate::circuit::{Circuit, Number, Subject};
@@ -94,8 +94,23 @@ impl Products {
     }
 }
 
-/// The sums of the first pass, once it is over.
-pub(crate) fn first_sums(progress: &Progress) -> Vec<u128> {
+/// What follows a round that has opened some more sums. `is_within` says whether levels have stayed secret.
+pub(crate) fn after(regression: &Regression, progress: &Progress, more: Vec<u128>, is_within: bool) -> Conclusion {
+    let mut progress = Progress { round: progress.round + 1, ..progress.clone() };
+    progress.cells.push(Some(more.into_iter().map(u128::cast_signed).collect()));
+    let sums = sums_so_far(&progress);
+    if regression.next_pass(&sums).is_some() {
+        return Conclusion::Next { progress, kept: Shares::default() };
+    }
+    Conclusion::Done(match regression.audit {
+        Some(_) => Outputs::AuditedSums { fat: progress.fat, sums: Some(sums) },
+        None if is_within || regression.absorbs_drivers => Outputs::Within(sums),
+        None => Outputs::CrossProducts(sums),
+    })
+}
+
+/// Each pass's are one cell of the progress.
+pub(crate) fn sums_so_far(progress: &Progress) -> Vec<u128> {
     progress.cells.iter().flatten().flatten().map(|sum| sum.cast_unsigned()).collect()
 }
 
@@ -104,18 +119,23 @@ fn summed_levels(groups: &Groups, summed: usize) -> Option<&[Wire]> {
     if let (Axis::Wires(levels), 1..) = (&groups.axis, summed) { Some(levels) } else { None }
 }
 
-/// Driver effects read the trips with two circuits. So the filter and the numbers, which may take masks, are worked out
-/// first, once. Gives that, and a way to make circuits that have them.
-fn prepared(trips: Subject, regression: &Regression) -> (Preparation, impl Fn() -> Circuit + use<>) {
+/// Driver effects read the trips with two circuits, and robust errors in two rounds. So the filter and the numbers, which may take masks,
+/// are worked out first, once. Gives that, and a way to make circuits that have them.
+pub(crate) fn prepared(trips: Subject, regression: &Regression) -> (Preparation, impl Fn() -> Circuit + use<>) {
     let mut preparation = Preparation::new(trips.clone(), None);
     let (mut filters, mut numbers) = (Memo::default(), Memo::default());
-    if regression.absorbs_drivers {
+    let is_robust = regression.errors != StandardErrors::Classical;
+    if regression.absorbs_drivers || is_robust {
         let chosen = preparation.circuit.filter(&regression.filter);
         filters.insert(regression.filter.clone(), preparation.export(&chosen));
-        for of in &regression.numbers {
+        for (level, rows) in regression.groupings.iter().flat_map(|grouping| preparation.levels(grouping)) {
+            filters.insert(level, rows);
+        }
+        for of in regression.unshifted() {
             let Number { value, known } = preparation.circuit.number(of);
             numbers.insert(of.clone(), Number { value: preparation.export(&value), known: preparation.export(&known) });
         }
+        preparation.lasting = if is_robust { preparation.columns.len() } else { 0 };
     }
     let circuit = move || {
         let mut circuit = Circuit::new(trips.clone());
@@ -179,18 +199,6 @@ impl RegressionRound {
         Some((pass, round))
     }
 
-    pub fn second(trips: Subject, scores: &Scores, terms: Terms) -> (Pass, Self) {
-        let preparation = Preparation::new(trips, scores.subquery.as_ref());
-        let mut tallies = Tallies::new(Circuit::new(preparation.circuit.subject.clone()), 0);
-        let chosen = tallies.circuit.filter(&scores.filter);
-        let all = (&scores.numbers[..], &triangle(scores.numbers.len())[..]);
-        let (products, ..) = Products::new(&mut tallies, &chosen, all, Vec::new(), terms.rows);
-        (
-            Pass::new(preparation.into(), tallies),
-            Self { drivers: Vec::new(), counts: Vec::new(), sums: Vec::new(), products, levels: None },
-        )
-    }
-
     pub fn masks(&self) -> usize {
         let tests = self.drivers.len().saturating_sub(1);
         tests + self.products.shape.masks() + self.levels.as_ref().map_or(0, Levels::masks)
@@ -222,19 +230,10 @@ impl RegressionRound {
         let opened = cx.open(&Shares::concat([&plain, &cross, &between])).await?;
         let (plain, rest) = opened.split_at(plain.len());
         let (cross, between) = rest.split_at(cross.len());
-        let mut sums = first_sums(progress);
-        sums.extend(plain.iter().map(|sum| u128::from(sum.value())).chain(self.products.shape.read(cross)));
+        let mut sums =
+            Vec::from_iter(plain.iter().map(|sum| u128::from(sum.value())).chain(self.products.shape.read(cross)));
         sums.extend(levels.into_iter().flat_map(|levels| levels.products.shape.read(between)));
-        let fat = progress.fat.clone();
-        if progress.cells.is_empty() && regression.scores(&sums).is_some() {
-            let cells = vec![Some(sums.into_iter().map(u128::cast_signed).collect())];
-            let progress = Progress { round: progress.round + 1, cells, fat, abandoned: None };
-            return Ok(Conclusion::Next { progress, kept: Shares::default() });
-        } else if regression.audit.is_some() {
-            return Ok(Conclusion::Done(Outputs::AuditedSums { fat, sums: Some(sums) }));
-        }
-        let is_within = levels.is_some() || regression.absorbs_drivers;
-        Ok(Conclusion::Done(if is_within { Outputs::Within(sums) } else { Outputs::CrossProducts(sums) }))
+        Ok(after(regression, progress, sums, levels.is_some()))
     }
 
     /// Opens no more than the outputs will say: not whether a cell that passes is empty, nor which secret cells are thin.

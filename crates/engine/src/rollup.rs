@@ -27,6 +27,8 @@ pub(crate) struct Rollup {
     /// For each cell, its chosen rows.
     pub lanes: Vec<Wire>,
     pub sums: Vec<Wire>,
+    /// Whether it sums each of those times each from that on, instead. It then has one lane, of all rows.
+    is_crossed: bool,
     /// What the rows of the result are.
     #[borsh(skip)]
     pub subject: Subject,
@@ -38,14 +40,24 @@ impl Rollup {
         let lanes = circuit.joint(one_hots).iter().map(|lane| circuit.times(chosen, lane)).collect();
         let subject =
             Subject { format: circuit.subject.format.clone(), cells: Some((Arc::new(grouping), MAX_DRIVER_ROWS)) };
-        Self { circuit, by_city, lanes, sums, subject }
+        Self { circuit, by_city, lanes, sums, is_crossed: false, subject }
     }
 
-    pub fn of(trips: Subject, Subquery { filter, by_city, grouping, sums }: &Subquery) -> Self {
-        let mut circuit = Circuit::new(trips);
+    pub fn of(mut circuit: Circuit, Subquery { filter, by_city, grouping, sums }: &Subquery) -> Self {
         let chosen = circuit.filter(filter);
         let sums = sums.iter().map(|sum| circuit.number(sum).value).collect();
         Self::new(circuit, &chosen, *by_city, grouping.clone(), sums)
+    }
+
+    /// The same with the sums of products, if it has one lane.
+    pub fn crossed(mut self) -> Self {
+        let sums = self.sums.iter().map(|sum| self.circuit.times(&self.lanes[0], sum)).collect();
+        Self { lanes: vec![Wire::present()], sums, is_crossed: true, ..self }
+    }
+
+    /// How many sums each row of the result has.
+    pub fn width(&self) -> usize {
+        if self.is_crossed { self.sums.len() * (self.sums.len() + 1) / 2 } else { self.sums.len() }
     }
 
     /// Has each row of the result count its new trips in each cell of a grouping. It may have old ones too, so its run cannot tell.
@@ -58,7 +70,7 @@ impl Rollup {
 
     /// Whether it makes a product for each sum of each lane of each run.
     pub fn multiplies(&self) -> bool {
-        self.lanes[..] != [Wire::present()]
+        self.is_crossed || self.lanes[..] != [Wire::present()]
     }
 
     /// Each driver's runs, and how many slots they make.
@@ -98,7 +110,7 @@ impl Rollup {
     }
 
     pub async fn run(&self, cx: &mut Context, rows: Rows<'_>) -> Result<Chunk, Halt> {
-        let (chunk, drivers, sums) = (rows.chunk, self.drivers(rows.chunk), self.sums.len());
+        let (chunk, drivers, sums) = (rows.chunk, self.drivers(rows.chunk), self.width());
         let is_closing = matches!(chunk.portion, Portion::Closing { .. });
         let mut columns = if is_closing { chunk.subtotals.clone() } else { self.by_run(cx, rows).await? }
             .pieces(self.lanes.len() * sums);
@@ -141,7 +153,8 @@ impl Rollup {
             return Ok(Shares::concat(sums.iter().map(|sum| Shares::from(vector::sum_runs(sum, &lengths)))));
         }
         let [lanes, sums] = [&lanes, &sums].map(|side| side.iter().map(AsRef::as_ref).collect());
-        cx.product(Product::new(lanes, sums, Runs::Ragged(&lengths))).await
+        let runs = Runs::Ragged(&lengths);
+        cx.product(if self.is_crossed { Product::cross(sums, runs) } else { Product::new(lanes, sums, runs) }).await
     }
 }
 

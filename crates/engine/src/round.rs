@@ -12,9 +12,11 @@ use crate::chunk::Left;
 use crate::circuit::MOST_GATES;
 use crate::cost::Loads;
 use crate::gain::GainRound;
+use crate::gather::are_short;
 use crate::job::{Conclusion, Job, MAX_SUMS, Progress, check_kept, too_large};
 use crate::pass::Pass;
-use crate::regression::RegressionRound;
+use crate::regression::{RegressionRound, after};
+use crate::robust::RobustRound;
 use crate::screening::Screening;
 use crate::table::TableRound;
 use crate::tally::Tallies;
@@ -42,6 +44,7 @@ pub struct Round {
 pub(crate) enum Home {
     Table(Box<TableRound>),
     Regression(Box<RegressionRound>),
+    Robust(Box<RobustRound>),
     Screening(Box<Screening>),
     Gain(Box<GainRound>),
 }
@@ -99,6 +102,7 @@ impl Round {
         match &self.home {
             Home::Table(round) => round.masks(),
             Home::Regression(round) => round.masks(),
+            Home::Robust(round) => round.masks(),
             Home::Screening(_) => 0,
             Home::Gain(round) => round.masks(),
         }
@@ -106,7 +110,8 @@ impl Round {
 
     /// About how many masks a chunk with these runs spends, and no fewer unless it has lost what the round before left.
     pub fn masks_of(&self, runs: &[Run]) -> usize {
-        let Loads { row, run, driver, .. } = self.loads();
+        let Loads { row, run, driver } =
+            if are_short(runs) { self.loads() } else { self.pass.loads(!self.resumes(), false) };
         let (rows, drivers) =
             (runs.iter().map(|run| run.rows).sum(), runs.chunk_by(|a, b| a.driver == b.driver).count());
         let parts = [(row, rows), (run, runs.len()), (driver, drivers)];
@@ -177,11 +182,11 @@ impl Round {
 
     /// Whether it goes on from what the round before left.
     pub(crate) fn resumes(&self) -> bool {
-        self.progress.round > 0 && self.job.query.is_some()
+        !self.progress.cells.is_empty()
     }
 
     pub(crate) fn loads(&self) -> Loads {
-        *self.loads.get_or_init(|| self.pass.loads(!self.resumes()))
+        *self.loads.get_or_init(|| self.pass.loads(!self.resumes(), true))
     }
 
     /// Loads what this round reads of a chunk: `column` gives a stored column of its trips, and `city` one of the
@@ -261,6 +266,9 @@ impl Round {
             (Home::Regression(round), Analysis::Regression(regression)) => {
                 round.conclude(cx, (regression, &self.progress), total, masks).await
             }
+            (Home::Robust(round), Analysis::Regression(regression)) => {
+                Ok(after(regression, &self.progress, round.open(cx, total, masks).await?, false))
+            }
             (Home::Screening(round), _) => round.conclude(cx, total).await,
             (Home::Gain(round), _) => round.conclude(cx, total, masks).await.map(Conclusion::Done),
             _ => Err(Halt::Abstained),
@@ -277,7 +285,8 @@ impl Round {
         let cells = if self.resumes() { &self.progress.cells[..] } else { &[] };
         let progress =
             |round| Progress { round, cells: cells.to_vec(), fat: self.progress.fat.clone(), abandoned: None };
-        (1..self.progress.round).map(move |round| self.job.round(&progress(round)).expect("this round came after it"))
+        let rounds = if self.job.query.is_some() { self.progress.round } else { 0 };
+        (1..rounds).map(move |round| self.job.round(&progress(round)).expect("this round came after it"))
     }
 
     fn recap(&self) -> &[Tallies] {

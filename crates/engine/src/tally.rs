@@ -47,6 +47,9 @@ impl Axis {
 pub(crate) enum Tally {
     /// Each of `left` times each of `right`.
     Matrix { left: Vec<Wire>, right: Vec<Wire> },
+    /// The same, where the sums could wrap. They are taken over so many rows at a time, and cut in two. All low halves come first.
+    /// It must be the last tally, and no other may have stripes.
+    Halves { left: Vec<Wire>, right: Vec<Wire>, rows: usize },
     /// For each city, `weight` times each of `values`.
     ByCity { cities: Vec<Vec<usize>>, weight: Wire, values: Vec<Wire> },
     /// For each entry, `weight` times each power of the driver's point.
@@ -67,9 +70,9 @@ pub(crate) enum Tally {
 impl Tally {
     pub fn wires(&self) -> Vec<&Wire> {
         match self {
-            Self::Matrix { left, right } | Self::Cross { limbs: left, levels: Basis { wires: right, .. }, .. } => {
-                left.iter().chain(right).collect()
-            }
+            Self::Matrix { left, right }
+            | Self::Halves { left, right, .. }
+            | Self::Cross { limbs: left, levels: Basis { wires: right, .. }, .. } => left.iter().chain(right).collect(),
             Self::ByCity { weight, values: wires, .. }
             | Self::StoredCross { products: wires, weight, .. }
             | Self::Buckets { entries: wires, weight, .. }
@@ -170,6 +173,12 @@ impl Tallies {
             }
         };
         self.push(tally, axis.len(), width)
+    }
+
+    /// The low halves of the sums of each of `left` times each of `right`, and then the high ones. So many rows' sums must have room.
+    pub fn halves(&mut self, left: Vec<Wire>, right: Vec<Wire>, rows: usize) -> Block {
+        let (entries, width) = (2 * left.len(), right.len());
+        self.push(Tally::Halves { left, right, rows }, entries, width)
     }
 
     /// For each entry of the axis, the power sums of the drivers of the rows on which `weight` is 1.

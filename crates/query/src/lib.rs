@@ -57,7 +57,7 @@ pub use layout::{Attribute, Layout, Storage, Tier};
 pub use plan::{Analysis, Plan};
 pub use question::{Question, StandardErrors};
 pub use refusal::{Refusal, Unsupported};
-pub use regression::{Between, Regression, Scores, Thin};
+pub use regression::{Between, Narrow, Regression, Scores, SecondPass, Squares, Thin, in_triangle};
 pub use schema::{MAX_CITIES, MAX_PLATFORMS, Schema, SchemaError};
 pub use table::{Measure, Quantile, Subquery, Table};
 pub use time::Timestamp;

@@ -1,6 +1,7 @@
 //! The plan of a regression, and the way from its cross-products to a fit as R would report it.
 
 mod design;
+mod limbs;
 mod logarithms;
 mod moments;
 mod robust;
@@ -15,11 +16,12 @@ use dashu_ratio::RBig;
 
 use self::design::Column;
 pub(crate) use self::design::{Block, Part};
+pub use self::limbs::{Narrow, Squares};
 pub(crate) use self::logarithms::rest;
 pub(crate) use self::moments::Shifted;
 use self::moments::{Moments, Variable};
 pub(crate) use self::robust::MAX_SCORES;
-pub use self::robust::Scores;
+pub use self::robust::{Scores, SecondPass, in_triangle};
 use self::rounding::{Approximate, Rounding, float};
 pub use self::thin::Thin;
 pub(crate) use self::thin::{Wording, listed};
@@ -120,6 +122,11 @@ impl Regression {
     /// How many of the numbers are summed in each cell of a grouping.
     pub fn summed_by(&self, grouping: &Grouping) -> usize {
         if grouping.keys().len() < 2 { self.numbers.len() } else { 0 }
+    }
+
+    /// Its numbers, without what was added to keep them from being negative.
+    pub fn unshifted(&self) -> impl Iterator<Item = &Expr> {
+        self.shifts.iter().map(|it| &it.of)
     }
 
     fn rest_of(&self, variable: Variable) -> Option<usize> {

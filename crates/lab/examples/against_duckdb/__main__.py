@@ -20,7 +20,7 @@ from dice import CITIES, NUMBERS, PLATFORMS, THIN_CITY, pick, trip
 
 USUAL = ["queries"] * 3 + ["careless", "regressions"]
 # The most of each kind's questions that may be refused. A planner that refused everything would never be wrong.
-MOST_REFUSED = {"queries": 0.15, "careless": 0.8, "regressions": 0.15, "effects": 0.15}
+MOST_REFUSED = {"queries": 0.15, "careless": 0.8, "regressions": 0.15, "effects": 0.15, "ratios": 0.15}
 
 
 def simulate(program, file, questions, min_drivers):

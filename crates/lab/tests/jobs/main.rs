@@ -15,6 +15,7 @@ mod overlaps;
 mod queries;
 mod ratios;
 mod regressions;
+mod robust;
 mod rounding;
 mod secrecy;
 mod statistics;

@@ -10,11 +10,11 @@ use serde_json::json;
 use crate::oracle::{self, CITIES, Dice, Trips};
 use crate::pool;
 
-type Column = fn(&Trip) -> f64;
+pub type Column = fn(&Trip) -> f64;
 type Level = fn(&(u64, Trip)) -> String;
 
 /// Amounts of the usual size, far below what could be stored. One city has a lone driver.
-fn usual_trips() -> Trips {
+pub fn usual_trips() -> Trips {
     let mut dice = Dice::new(40);
     let trip = |at: u64| {
         let (driver, [seconds, metres]) = (at % 13, [1500, 12_500].map(|most| dice.below(most) as u32));
@@ -88,7 +88,7 @@ fn slopes(trips: &Trips, columns: &[Column], level: Level) -> Vec<f64> {
 }
 
 /// Their robust errors, if there are so many copies of each driver.
-fn robust(trips: &Trips, columns: &[Column], (level, errors): (Level, StandardErrors), copies: f64) -> Vec<f64> {
+pub fn robust(trips: &Trips, columns: &[Column], (level, errors): (Level, StandardErrors), copies: f64) -> Vec<f64> {
     let mut terms = centred(trips, columns, level);
     let residuals = unexplained(&terms.pop().unwrap(), &terms);
     let (all, levels) = (copies * trips.len() as f64, BTreeSet::from_iter(trips.iter().map(level)));
@@ -107,7 +107,7 @@ fn robust(trips: &Trips, columns: &[Column], (level, errors): (Level, StandardEr
 }
 
 /// Each slope's error is given, and within its stated bound of the truth, and that leaves it five digits.
-fn check_errors(fit: &Fit, truth: &[f64]) {
+pub fn check_errors(fit: &Fit, truth: &[f64]) {
     let (found, json) = (fit.se.iter().filter(|it| it.0 != "(Intercept)"), json!(fit));
     assert_eq!(found.clone().count(), truth.len(), "{fit:?}");
     for ((term, error), truth) in found.zip(truth) {
@@ -133,7 +133,7 @@ const PAY: Column = |trip| trip.base_pay_cents.into();
 const TIP: Column = |trip| trip.tip_cents.into();
 const LOG_METRES: Column = |trip| f64::from(trip.distance_m).ln();
 const LOG_SECONDS: Column = |trip| f64::from(trip.duration_s).ln();
-const POOLED: Level = |_| String::new();
+pub const POOLED: Level = |_| String::new();
 const ABSORBED: [(&str, Level); 2] = [("city", |row| row.1.city.clone()), ("driver_id", |row| row.0.to_string())];
 
 #[test]

@@ -1,48 +1,66 @@
 //! Standard errors that are robust to unequal variances, or clustered by driver. `journal/robust-errors.md` says why they
 //! take a second pass in fixed point, and `journal/bugs/W4-W5-K14-rounded-fits.md` derives the bound on its rounding.
 //!
-//! A *score* is a residual times a column, summed over a *cluster*: one trip, or one driver. Both factors are in two
-//! [words](Words), and so is the score, which lacks only the product of the two low ones.
+//! A *score* is a residual times a column, summed over a *cluster*: one trip, or one driver. As a rule the pass goes by
+//! [limbs](super::limbs). If something is absorbed, or that has left an error uncertain, both factors are in two [words](Words),
+//! and so is the score, which lacks only the product of the two low ones.
 
 use dashu_ratio::RBig;
 
 use super::moments::{Moments, Variable};
 use super::rounding::{Approximate, float};
 use super::words::{HIGH, Speller, Words, lifted, two_to};
-use super::{RESPONSE, Solved};
+use super::{Column, RESPONSE, Solved, Squares};
 use crate::least_squares::times;
 use crate::{Expr, Filter, Grouping, MAX_DRIVER_ROWS, Op, Regression, StandardErrors, Subquery, least_squares};
 
-/// Each costs two masks a trip, or a driver.
+/// Each may cost two masks a trip, or a driver.
 pub(crate) const MAX_SCORES: usize = 40;
 /// A score's words are within 2^this of zero.
-const ROOM: i32 = 60;
+pub(super) const ROOM: i32 = 60;
 /// A variable must be within 2^this of zero, so that it still has room once a mean is taken from it.
 const WIDEST: i32 = ROOM - 1;
 
-/// A second pass. It opens the sum of `numbers[i] * numbers[j]`, modulo 2^128, for each `i` and each `j` from `i` on.
+/// A pass that follows the first.
+#[expect(missing_docs, reason = "their types say it")]
+pub enum SecondPass {
+    Scores(Scores),
+    Squares(Squares),
+}
+
+/// A second pass that opens the sum of `numbers[i] * numbers[j]`, modulo 2^128, for each `i` and each `j` from `i` on.
 pub struct Scores {
     /// Where the rows come from, if they are drivers.
     pub subquery: Option<Subquery>,
+    /// Whether a driver has, in place of the subquery's sums, those of each of its numbers times each from that on.
+    pub is_crossed: bool,
     /// Which rows count.
     pub filter: Filter,
-    /// One, and then each score's high word and its low one, plus 2^60.
+    /// One, and then each score, or its high word and its low one, plus 2^60.
     pub numbers: Vec<Expr>,
 }
 
-/// The second pass, and how to read its results.
+/// The ways to a fit's robust errors.
 pub(super) struct Sandwich {
-    scores: Scores,
     /// The cross-products of the reported columns, less what the absorbed factor explains.
     gram: Vec<Vec<RBig>>,
+    by_limbs: Option<Summing>,
+    by_words: Summing,
+}
+
+/// A second pass, and how to read its results.
+pub(super) struct Summing {
+    pub pass: SecondPass,
     /// For each score, the power of two that it has been multiplied by.
-    scales: Vec<i32>,
-    /// The binary places of the low words.
-    places: i32,
+    pub scales: Vec<i32>,
+    /// For each column, the constant that has been taken from it. If any has, the first is the intercept.
+    pub offsets: Vec<RBig>,
+    /// The binary places of the low words, if scores have two.
+    pub places: Option<i32>,
     /// The most that the errors of one cluster's residuals can be, as a length.
-    residuals_error: f64,
+    pub residuals_error: f64,
     /// For each column, the length over all clusters of what else its scores can be off by.
-    scores_errors: Vec<f64>,
+    pub scores_errors: Vec<f64>,
 }
 
 /// Each column's score on a trip, as its two words.
@@ -55,30 +73,62 @@ fn products([high, low]: [&Expr; 2], columns: &[[Option<Expr>; 2]]) -> Vec<Expr>
 }
 
 impl Regression {
-    /// The second pass that follows some sums of the first, if one does.
-    pub fn scores(&self, sums: &[u128]) -> Option<Scores> {
+    /// The pass that follows the sums so far, if one does.
+    pub fn next_pass(&self, sums: &[u128]) -> Option<SecondPass> {
         (self.errors != StandardErrors::Classical).then_some(())?;
-        Some(self.sandwich(&self.solve(&mut sums.iter().copied(), self.absorbs_drivers).ok()?)?.scores)
+        let mut sums = sums.iter().copied();
+        let solved = self.solve(&mut sums, self.absorbs_drivers).ok()?;
+        let (sandwich, sums) = (self.sandwich(&solved)?, Vec::from_iter(sums));
+        if sums.is_empty() {
+            return Some(sandwich.by_limbs.unwrap_or(sandwich.by_words).pass);
+        }
+        sandwich.words_could_help(&solved, &sums)?.then_some(sandwich.by_words.pass)
     }
 
     pub(crate) fn has_room_for_scores(&self) -> bool {
         (0..self.numbers.len()).all(|at| self.value(Variable::Number(at)).bounds(1).magnitude() >> WIDEST == 0)
     }
 
-    /// A second pass as costly as most that could follow: each column is as long as one trip can make it.
-    pub fn plausible_scores(&self) -> Option<Scores> {
+    /// A second pass as costly as most that could follow.
+    pub fn plausible_pass(&self) -> Option<SecondPass> {
         let design = (self.errors != StandardErrors::Classical).then(|| self.design(|_, _| true))?;
-        let (mut moments, variables) = (Moments::default(), || design.iter().map(|it| it.variable).chain([RESPONSE]));
-        for of in variables().chain([Variable::One]) {
+        let variables = design.iter().map(|it| it.variable).chain([RESPONSE]);
+        let terms = Vec::from_iter(variables.zip((1..).map(|at| RBig::from(3 * at + 1) / RBig::from(3))));
+        let moments = self.plausible_moments(terms.iter().map(|term| term.0));
+        let squares = moments.squares(&moments.centred(vec![(RESPONSE, RBig::ONE)]));
+        Some(
+            self.by_limbs(&moments, &terms, &squares)
+                .map_or_else(|| self.plausible_words(&design, terms), |it| it.pass),
+        )
+    }
+
+    /// Those of 2^24 trips, on which numbers are unrelated, and keep to a small part of their ranges.
+    fn plausible_moments(&self, variables: impl Iterator<Item = Variable>) -> Moments {
+        let (mut moments, trips) = (Moments::default(), RBig::from(1 << 24));
+        variables.chain([Variable::One]).for_each(|of| moments.set(of, of, trips.clone()));
+        let means = Vec::from_iter(self.unshifted().map(|of| RBig::from(of.bounds(1).high / 2)));
+        for (a, mean) in means.iter().enumerate() {
+            let own = Variable::Number(a);
+            moments.set(own, Variable::One, mean * &trips);
+            (0..a).for_each(|b| moments.set(own, Variable::Number(b), mean * &means[b] * &trips));
+            moments.set(own, own, (mean.sqr() + (mean / RBig::from(16)).sqr()) * &trips);
+        }
+        moments.add_rests(&self.rests);
+        moments
+    }
+
+    /// Each column is as long as one trip can make it.
+    fn plausible_words(&self, design: &[Column], terms: Vec<(Variable, RBig)>) -> SecondPass {
+        let mut moments = Moments::default();
+        for of in terms.iter().map(|term| term.0).chain([Variable::One]) {
             let most = if let Variable::Number(_) = of { self.value(of).bounds(1).magnitude() } else { 1 };
             moments.set(of, of, RBig::from(most).sqr());
         }
         let speller = Speller { regression: self, moments: &moments, places: self.places(MAX_DRIVER_ROWS) };
-        let weights = (1..).map(|at| RBig::from(3 * at + 1) / RBig::from(3));
-        let residual = speller.sum(variables().zip(weights).collect(), &two_to(2 * HIGH));
+        let residual = speller.sum(terms, &two_to(2 * HIGH));
         let reported = design.iter().filter(|it| it.name.is_some()).map(|it| it.variable);
         let columns = Vec::from_iter(reported.map(|of| speller.column(of, &[], &moments.get(of, of))));
-        Some(self.pass(&residual, &columns, speller.places))
+        self.pass(&residual, &columns, speller.places)
     }
 
     /// The most trips that one cluster can have, of so many.
@@ -91,14 +141,15 @@ impl Regression {
         HIGH - self.widest_cluster(trips).next_power_of_two().ilog2().div_ceil(2) as i32
     }
 
-    fn pass(&self, residual: &Words, columns: &[Words], places: i32) -> Scores {
+    fn pass(&self, residual: &Words, columns: &[Words], places: i32) -> SecondPass {
         let words = [residual.high.clone(), residual.low.clone().unwrap_or(Expr::integer(0))];
         let columns = Vec::from_iter(columns.iter().map(|it| [Some(it.high.clone()), it.low.clone()]));
         let scores = products(words.each_ref(), &columns);
         let with_one =
             |all: Vec<Expr>| [Expr::ONE].into_iter().chain(all.into_iter().map(|it| lifted(it, ROOM))).collect();
         if self.errors != StandardErrors::Cluster {
-            return Scores { subquery: None, filter: self.filter.clone(), numbers: with_one(scores) };
+            let (filter, numbers) = (self.filter.clone(), with_one(scores));
+            return SecondPass::Scores(Scores { subquery: None, is_crossed: false, filter, numbers });
         }
         let (trips, mut sums) = (Expr::Total(0, [1, 1]), vec![Expr::ONE]);
         let mut total = |of: Expr, most: i128| {
@@ -115,7 +166,8 @@ impl Regression {
             let taken = products(mean.each_ref(), &columns);
             scores = scores.into_iter().zip(taken).map(|(score, taken)| score.with(Op::Subtract, taken)).collect();
         }
-        Scores {
+        SecondPass::Scores(Scores {
+            is_crossed: false,
             numbers: with_one(scores),
             filter: trips.positive(),
             subquery: Some(Subquery {
@@ -124,7 +176,7 @@ impl Regression {
                 grouping: Grouping::default(),
                 sums,
             }),
-        }
+        })
     }
 
     /// `None` if classical errors were asked for, or are the same since there are none or they are all exactly zero.
@@ -152,6 +204,7 @@ impl Regression {
         let columns = Vec::from_iter(reported.iter().map(|&of| speller.column(of, &absorbed, &centred(of, of))));
         let terms = solved.estimated().map(|(column, it)| (column.variable, -&it.coefficient));
         let terms = Vec::from_iter(terms.chain([(RESPONSE, RBig::ONE)]));
+        let by_limbs = self.by_limbs(moments, &terms, &solved.residual);
         let (terms, squares) = solved.pooled(terms.clone()).unwrap_or((terms, solved.residual.clone()));
         let (residual, places) = (speller.sum(terms, &squares), speller.places);
 
@@ -164,14 +217,15 @@ impl Regression {
             let unit = float(&two_to(-residual.scale - column.scale));
             length * column.error.over(widest) + (lows + mean) * widest.sqrt() * unit
         };
-        Some(Sandwich {
-            scores: self.pass(&residual, &columns, places),
-            gram,
+        let by_words = Summing {
+            pass: self.pass(&residual, &columns, places),
+            offsets: Vec::new(),
             scales: columns.iter().map(|column| residual.scale + column.scale).collect(),
-            places,
+            places: Some(places),
             residuals_error: residual.error.over(widest),
             scores_errors: columns.iter().map(error).collect(),
-        })
+        };
+        Some(Sandwich { gram, by_limbs, by_words })
     }
 }
 
@@ -185,35 +239,102 @@ impl Solved {
 }
 
 impl Sandwich {
-    /// The standard error of each reported coefficient, with the usual corrections for a small sample. `None` if the sums
-    /// are not those of this pass.
+    /// The standard error of each reported coefficient, with the usual corrections for a small sample. The sums are those of either
+    /// pass or of both, which their number tells. `None` if they are not.
     pub fn errors(&self, solved: &Solved, sums: &[u128]) -> Option<Vec<Option<Approximate>>> {
-        let size = self.scores.numbers.len();
-        (sums.len() == size * (size + 1) / 2).then_some(())?;
-        let sum = |a: usize, b: usize| sums[a.min(b) * (2 * size - a.min(b) - 1) / 2 + a.max(b)];
+        let (summing, sums) = match &self.by_limbs {
+            Some(first) if sums.len() == first.len() => (first, sums),
+            Some(first) if sums.len() > self.by_words.len() => (&self.by_words, &sums[first.len()..]),
+            _ => (&self.by_words, sums),
+        };
+        let (meat, trips) = (summing.meat(sums)?, solved.moments.trips());
+        let correction = match &summing.pass {
+            SecondPass::Scores(Scores { subquery: Some(_), .. }) => {
+                let drivers = RBig::from(sums[0]);
+                (drivers > RBig::ONE).then(|| (trips - RBig::ONE) * &drivers / (&drivers - RBig::ONE))
+            }
+            _ => Some(trips),
+        };
+        let error = |(own, bread): (usize, Vec<RBig>)| {
+            let factor = float(&(correction.as_ref()? / solved.freedom())).sqrt();
+            Some(
+                Approximate { value: summing.spread(&meat, &bread), bound: summing.bound(solved, own, &bread) }
+                    .times(factor),
+            )
+        };
+        Some(least_squares::inverse(&self.gram).into_iter().enumerate().map(error).collect())
+    }
+
+    /// Whether the pass by limbs has left an error uncertain that the other might not. `None` if these are not its sums.
+    fn words_could_help(&self, solved: &Solved, sums: &[u128]) -> Option<bool> {
+        let first = self.by_limbs.as_ref()?;
+        let meat = first.meat(sums)?;
+        let is_certain = |value, bound| Approximate { value, bound }.shown().0.is_some();
+        Some(least_squares::inverse(&self.gram).iter().enumerate().any(|(own, bread)| {
+            let (value, bound) = (first.spread(&meat, bread), first.bound(solved, own, bread));
+            !is_certain(value, bound) && is_certain(value + bound, self.by_words.bound(solved, own, bread))
+        }))
+    }
+}
+
+fn dot(a: &[RBig], b: &[RBig]) -> RBig {
+    a.iter().zip(b).fold(RBig::ZERO, |sum, (a, b)| sum + times(a, b))
+}
+
+impl Summing {
+    /// How many sums it opens.
+    fn len(&self) -> usize {
+        match &self.pass {
+            SecondPass::Scores(Scores { numbers, .. }) => numbers.len() * (numbers.len() + 1) / 2,
+            SecondPass::Squares(Squares { columns, .. }) => columns.len() * (columns.len() + 1),
+        }
+    }
+
+    /// The sums of the products of the scores. `None` if these are not its sums.
+    fn meat(&self, sums: &[u128]) -> Option<Vec<Vec<RBig>>> {
+        (sums.len() == self.len()).then_some(())?;
+        let count = self.scales.len();
+        let sum = |a, b| sums[in_triangle(1 + count * (1 + usize::from(self.places.is_some())), [a, b])];
         let words = |a: usize, b: usize| {
             let lifts = (sum(0, a).wrapping_add(sum(0, b)) << ROOM).wrapping_sub(sum(0, 0) << (2 * ROOM));
             RBig::from(sum(a, b).wrapping_sub(lifts) as i128)
         };
-        let (low, count) = (two_to(-self.places), self.scales.len());
-        let meat = |a: usize, b: usize| {
-            let with = |word| words(word, 1 + 2 * b) + words(word, 2 + 2 * b) * &low;
-            (with(1 + 2 * a) + with(2 + 2 * a) * &low) * two_to(-self.scales[a] - self.scales[b])
+        let scaled = |a: usize, b: usize| match (&self.pass, self.places.map(|places| two_to(-places))) {
+            (SecondPass::Squares(_), _) => {
+                let [low, high] = [0, 1].map(|word| RBig::from(sums[2 * in_triangle(count, [a, b]) + word] as i128));
+                low + high * two_to(Squares::WORD_BITS as i32)
+            }
+            (_, None) => words(1 + a, 1 + b),
+            (_, Some(low)) => {
+                let with = |word| words(word, 1 + 2 * b) + words(word, 2 + 2 * b) * &low;
+                with(1 + 2 * a) + with(2 + 2 * a) * &low
+            }
         };
-        let (trips, drivers) = (solved.moments.trips(), RBig::from(sum(0, 0)));
-        let correction = match self.scores.subquery {
-            None => Some(trips),
-            Some(_) => (drivers > RBig::ONE).then(|| (trips - RBig::ONE) * &drivers / (&drivers - RBig::ONE)),
-        };
-        let meat = Vec::from_iter((0..count).map(|a| Vec::from_iter((0..count).map(|b| meat(a, b)))));
-        let dot = |a: &[RBig], b: &[RBig]| a.iter().zip(b).fold(RBig::ZERO, |sum, (a, b)| sum + times(a, b));
-        let error = |(own, bread): (usize, Vec<RBig>)| {
-            let spread = dot(&bread, &Vec::from_iter(meat.iter().map(|row| dot(row, &bread))));
-            let by_scores: f64 = bread.iter().zip(&self.scores_errors).map(|(a, b)| float(a).abs() * b).sum();
-            let bound = by_scores + float(&bread[own]).sqrt() * (self.residuals_error + solved.drift);
-            let factor = float(&(correction.as_ref()? / solved.freedom())).sqrt();
-            Some(Approximate { value: float(&spread).sqrt(), bound }.times(factor))
-        };
-        Some(least_squares::inverse(&self.gram).into_iter().enumerate().map(error).collect())
+        let row = |a: usize| (0..count).map(|b| scaled(a, b) * two_to(-self.scales[a] - self.scales[b])).collect();
+        Some((0..count).map(row).collect())
     }
+
+    /// A coefficient's weights on the scores, given those on the columns as they were.
+    fn weights(&self, bread: &[RBig]) -> Vec<RBig> {
+        let mut weights = bread.to_vec();
+        weights[0] += dot(bread, &self.offsets);
+        weights
+    }
+
+    /// A coefficient's standard error, before its correction.
+    fn spread(&self, meat: &[Vec<RBig>], bread: &[RBig]) -> f64 {
+        let weights = self.weights(bread);
+        float(&dot(&weights, &Vec::from_iter(meat.iter().map(|row| dot(row, &weights))))).sqrt()
+    }
+
+    /// The furthest that this can be from the true one.
+    fn bound(&self, solved: &Solved, own: usize, bread: &[RBig]) -> f64 {
+        let by_scores: f64 = self.weights(bread).iter().zip(&self.scores_errors).map(|(a, b)| float(a).abs() * b).sum();
+        by_scores + float(&bread[own]).sqrt() * (self.residuals_error + solved.drift)
+    }
+}
+
+/// Where the product of two of so many numbers lies, among those of each with each from itself on.
+pub fn in_triangle(numbers: usize, [a, b]: [usize; 2]) -> usize {
+    a.min(b) * (2 * numbers - a.min(b) - 1) / 2 + a.max(b)
 }

@@ -24,17 +24,17 @@ pub(super) fn two_to(exponent: i32) -> RBig {
 }
 
 /// The least power of two that is above the root of a sum of squares.
-fn length(squares: &RBig) -> i32 {
+pub(super) fn length(squares: &RBig) -> i32 {
     (-FINEST..).find(|&bits| *squares < two_to(2 * bits)).expect("every number is below some power")
 }
 
 /// A weight, rounded. Only sums of weighted terms are known to be small, so it may as well wrap as they do.
-fn rounded(weight: &RBig) -> Expr {
+pub(super) fn rounded(weight: &RBig) -> Expr {
     Expr::integer(weight.round() % i128::from(Fp::MODULUS))
 }
 
 /// What that loses.
-fn fraction(weight: &RBig) -> RBig {
+pub(super) fn fraction(weight: &RBig) -> RBig {
     weight - RBig::from(weight.round())
 }
 
