@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::Signature;
-use ledgerline_ledger::{Attested, JobId, Milestone};
+use ledgerline_ledger::{Attested, JobId, Milestone, PartitionId};
 
 /// A home member's signature on a round's opening, or on the milestone or the outcome that it led to. Its hearers work that out themselves.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -32,6 +32,17 @@ pub struct Order {
     pub after: Option<Attested<Milestone>>,
     /// Too few members hold the same sums, so they should be made again.
     pub again: bool,
+}
+
+/// A member of a partition has its total of one round.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Ready {
+    /// The job.
+    pub job: JobId,
+    /// The sender's partition.
+    pub partition: PartitionId,
+    /// The round, from 0.
+    pub round: u32,
 }
 
 /// Asks a member of a job's home how far it has come. The member answers after [`Watch::WAIT`].

@@ -20,7 +20,7 @@ use ledgerline_sharing::Digest;
 use crate::amending::{Amend, Gaps, StandIns};
 use crate::errands::{Adopt, Approve, Certify, Countersign, Join, Rummage};
 use crate::reach::DialBack;
-use crate::rounds::{News, Order, Vote, Watch};
+use crate::rounds::{News, Order, Ready, Vote, Watch};
 use crate::saving::{AwaitSaved, Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
 use crate::testimony::{Testify, Testimony};
 
@@ -48,6 +48,8 @@ pub enum Message {
     GaveUp(PartitionId, u64),
     /// The sender's links to more than t of a committee lag by so many milliseconds, so it may be late.
     Lagging(u32),
+    /// From a partition to a job's home.
+    Ready(Ready),
 }
 
 /// A member's signature on a batch, for whichever member puts that in the log.

@@ -65,6 +65,7 @@ impl Parts {
             Message::Lagging(ms) if self.standing(&from) == Standing::Node => self.tasks.lags.hear(from, ms),
             Message::Hello | Message::Pouch(_) | Message::Decreed(_) | Message::Lagging(_) => {}
             Message::Task(envelope) => self.tasks.deliver(from, envelope, frame),
+            Message::Ready(ready) => self.jobs.take_ready(&from, ready),
             Message::Vote(vote) => self.jobs.take_vote(&from, &vote),
             Message::Order(order) => self.jobs.take_order(&from, &order),
             Message::Signed(signed) => self.intake.take_signature(from, signed),

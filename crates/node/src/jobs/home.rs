@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use ledgerline_client::rounds::Order;
 use ledgerline_client::{weigh, wire};
 use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
 use ledgerline_engine::{Conclusion, Progress};
-use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Opening, Outcome, Rejection, Rules};
+use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Opening, Outcome, PartitionId, Rejection, Rules};
 use ledgerline_query::{Outputs, Refusal, Sums};
 use ledgerline_sharing::Shares;
 use tokio::task::JoinSet;
@@ -167,11 +168,13 @@ impl Home {
         let masks = Supply::new(work, &leg, (committee, place), &self.stock, pace == Pace::InTurn, &mut tasks);
         let collector =
             Collector { work: work.clone(), tree, committee: committee.clone(), place, leg: leg.clone(), order, pace };
-        let totals = collector.start(branches, &mut tasks);
+        let totals = collector.start(branches.clone(), &mut tasks);
         let conclude = async {
-            futures::future::join_all(totals.iter().map(|total| total.first())).await;
-            futures::future::join_all(previous.iter().map(|previous| previous.first())).await;
+            join_all(branches.iter().zip(&totals).map(|(&branch, total)| self.until_summed(branch, round, total)))
+                .await;
+            join_all(previous.iter().map(|previous| previous.first())).await;
             self.announce(round).await;
+            join_all(totals.iter().map(|total| total.first())).await;
             let (summed, is_new) = (began.elapsed(), work.last_logged() <= round);
             let program = Conclude { leg, totals, previous, shelf: masks.shelf.clone() };
             let running = work.tasks.stand_by(task, place, program.clone());
@@ -188,6 +191,16 @@ impl Home {
             tokio::join!(conclusion.fill(work, running, pace, || program.remake_inputs()), over)
         };
         tokio::join!(conclude, supervise(&mut tasks));
+    }
+
+    /// Waits until a partition says that it has its total, or else until that is here.
+    async fn until_summed(&self, partition: PartitionId, round: u32, total: &Slot<Stowed<Shares>>) {
+        let committee = Work::committee(&self.work.node.replica().current(), partition);
+        tokio::select! {
+            biased;
+            _ = total.first() => {}
+            () = self.work.readiness.until_ready(partition, &committee, round) => {}
+        }
     }
 
     /// Has the log take a round's [`Opening`]. The job waits for that, so the members take no turns to post it.

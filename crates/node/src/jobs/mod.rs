@@ -24,6 +24,7 @@ mod post;
 mod pressure;
 mod pulse;
 mod rack;
+mod readiness;
 mod scattered;
 mod shelf;
 mod slot;
@@ -40,7 +41,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::FutureExt;
-use ledgerline_client::rounds::{News, Order, Vote, Watch};
+use ledgerline_client::rounds::{News, Order, Ready, Vote, Watch};
 use ledgerline_client::wire::{Inventory, Stocked};
 use ledgerline_committee::PublicKey;
 use ledgerline_committee::budget::Use;
@@ -170,6 +171,11 @@ impl Jobs {
                 _ = orders.try_send(order.clone());
             }
         }
+    }
+
+    /// Takes a member's word that it has its partition's total.
+    pub fn take_ready(&self, from: &PublicKey, ready: Ready) {
+        lock(&self.works).get(&ready.job).inspect(|work| work.take_ready(from, ready));
     }
 
     /// Says how far a job has come.

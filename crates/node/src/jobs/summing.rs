@@ -283,6 +283,9 @@ impl Summing {
             };
             let task = work.task(&self.leg, Duty::Transfer(*partition, tree.digest()), &above, Some(committee));
             let _sending = work.tasks.start(task, above.n() + place, total);
+            if tree.branches().contains(partition) && self.sums.gaps().is_empty() {
+                work.say_ready(&above, *partition, self.leg.number);
+            }
             std::future::pending().await
         };
         work.whenever(|current: &Snapshot| Work::committee(current, tree.parent(*partition)), offer).await;

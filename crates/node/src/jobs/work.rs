@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 
-use ledgerline_committee::{Committee, Task};
+use ledgerline_client::rounds::Ready;
+use ledgerline_client::wire::Message;
+use ledgerline_committee::{Committee, PublicKey, Task};
 use ledgerline_engine::{Job, Progress, Round, Terms};
 use ledgerline_ledger::{
     self as ledger, Extent, Hindrance, JobId, JobRequest, PartitionId, Position, Snapshot, Version,
@@ -17,6 +19,7 @@ use tokio::time::Instant;
 
 use super::Jobs;
 use super::attic::Attic;
+use super::readiness::Readiness;
 use super::stock::Stocks;
 use super::tree::Tree;
 use crate::tasks::Tasks;
@@ -42,6 +45,7 @@ pub(super) struct Work {
     /// When this node saw it begin.
     pub began: Instant,
     pub gauge: Gauge,
+    pub readiness: Readiness,
     /// Why the node has given it up, and whom to tell when it does.
     hindrance: OnceLock<Hindrance>,
     given_up: Arc<Notify>,
@@ -90,6 +94,7 @@ impl Work {
             began_ms: job.began_ms,
             began: Instant::now(),
             gauge,
+            readiness: Readiness::default(),
             hindrance: OnceLock::new(),
             given_up: jobs.given_up.clone(),
             plan,
@@ -164,6 +169,19 @@ impl Work {
     pub async fn until_opening(&self, round: u32) {
         let is_logged = |current: &Snapshot| current.state.jobs().get(&self.id).is_some_and(|job| job.openings > round);
         self.node.replica().until(|current| (self.is_test || is_logged(current)).then_some(())).await
+    }
+
+    /// Tells the home, this node too, that the node has a partition's total.
+    pub fn say_ready(&self, home: &Committee, partition: PartitionId, round: u32) {
+        let ready = Ready { job: self.id, partition, round };
+        self.node.tell_fellows(home, &Message::Ready(ready));
+        self.take_ready(&self.node.id(), ready);
+    }
+
+    pub fn take_ready(&self, from: &PublicKey, ready: Ready) {
+        if let Ok(partition) = self.node.replica().current().state.partition(ready.partition) {
+            self.readiness.take(&partition.committee, from, ready);
+        }
     }
 
     /// The last round that the log knows of.
