@@ -200,7 +200,7 @@ impl RegressionRound {
     }
 
     pub fn masks(&self) -> usize {
-        let tests = self.drivers.len().saturating_sub(1);
+        let tests = if self.drivers.len() > 1 { self.drivers.len() } else { 0 };
         tests + self.products.shape.masks() + self.levels.as_ref().map_or(0, Levels::masks)
     }
 
@@ -244,17 +244,18 @@ impl RegressionRound {
         may_be_secret: impl Fn(usize) -> bool,
         masks: &mut Masks,
     ) -> Result<Tested, Halt> {
-        let (selection, cells) = self.drivers.split_at(self.drivers.len().min(1));
-        if have_enough(cx, total, selection).await?.contains(&false) {
-            return Ok(Tested::Refused(vec![0]));
-        } else if cells.is_empty() {
-            return Ok(Tested::Passed { is_any_thin: false });
+        if self.drivers.len() <= 1 {
+            let passes = !have_enough(cx, total, &self.drivers).await?.contains(&false);
+            return Ok(if passes { Tested::Passed { is_any_thin: false } } else { Tested::Refused(vec![0]) });
         }
-        let too_few = have_too_few(cx, total, cells, masks).await?;
-        let thin = cx.times(&too_few, &Shares::from_iter(self.counts[1..].iter().map(|&at| total[at]))).await?;
-        let (secret, named): (Vec<_>, Vec<_>) = (1..self.drivers.len()).partition(|&cell| may_be_secret(cell));
-        let of = |cells: &[usize]| Shares::from_iter(cells.iter().map(|cell| thin[cell - 1]));
-        let passes = if named.is_empty() { Vec::new() } else { open_is_zero(cx, &of(&named)).await? };
+        // The first cell is the whole selection. If it has too few, so has every other, and then only it comes out as thin.
+        let too_few = have_too_few(cx, total, &self.drivers, masks).await?;
+        let others = Shares::from_iter(too_few[1..].iter().map(|&own| own - too_few[0]));
+        let others = cx.times(&others, &Shares::from_iter(self.counts[1..].iter().map(|&at| total[at]))).await?;
+        let thin = Shares::concat([&too_few[..1], &others]);
+        let (secret, named): (Vec<_>, Vec<_>) = (0..thin.len()).partition(|&cell| cell > 0 && may_be_secret(cell));
+        let of = |cells: &[usize]| Shares::from_iter(cells.iter().map(|&cell| thin[cell]));
+        let passes = open_is_zero(cx, &of(&named)).await?;
         let refused = Vec::from_iter(named.iter().zip(passes).filter(|it| !it.1).map(|it| *it.0 as u32));
         if !refused.is_empty() {
             return Ok(Tested::Refused(refused));
