@@ -2,6 +2,7 @@
 
 mod audited_fits;
 mod audited_tables;
+mod ceilings;
 mod derived;
 mod disclosure;
 mod editions;
