@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeFrom;
 
 use ledgerline_query::Quantile;
+use ledgerline_query::budget::spend;
 
 use crate::circuit::Circuit;
 use crate::conjunction::{Terms, linear};
@@ -205,6 +206,7 @@ impl<'a> Descent<'a> {
     }
 
     fn search(&self, cell: usize, counts: Vec<usize>, floors: Vec<i128>, block: usize) -> Search {
+        spend(floors.len() / 2);
         Search { cell, measure: self.measure, fraction: self.fraction, counts, floors, block }
     }
 }

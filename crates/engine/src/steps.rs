@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use ledgerline_query::budget::spend;
+
 use crate::conjunction::MANY;
 use crate::ladder::Ladder;
 
@@ -91,6 +93,7 @@ impl Ladder {
         let (bucket, (tier, floor)) =
             self.buckets().enumerate().take_while(|(_, (_, floor))| *floor <= value).last()?;
         let radices = Vec::from_iter(self.tiers[tier].1.iter().map(Vec::len));
+        spend(12 + radices.len());
         let span = |digits: &[usize]| digits.iter().map(|&radix| radix as i128).product::<i128>();
         (value.checked_sub(floor)? < span(&radices)).then_some(())?;
 
