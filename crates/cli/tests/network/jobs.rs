@@ -339,7 +339,7 @@ fn a_driver_with_many_logbooks_is_closed_in_parts_and_counted_once() {
 #[test]
 fn a_job_whose_sums_a_node_could_not_keep_is_refused_with_the_reason_and_the_next_runs() {
     let (network, rows) = loaded("--nodes 4", 100_000);
-    let sql = "SELECT city, date_trunc('week', started_at), platform, quantile_disc(hourly_pay, [0.25, 0.5, 0.75]) \
+    let sql = "SELECT city, date_trunc('week', started_at), platform, quantile_disc(hourly_pay, [0.2, 0.4, 0.6, 0.8]) \
         FROM trips WHERE started_at >= '2025-01-01' AND started_at < '2026-01-01' GROUP BY ALL";
     network.run(&["query", sql, "--timeout", "600s"]).fails(3, "megabytes for a node to keep");
     network.run(&["query", sql, "--explain"]).fails(3, "megabytes for a node to keep");
