@@ -79,6 +79,8 @@ impl<P: Program> Worker<P> {
             (true, false) if wants_everybody => timeout * 3,
             (true, false) | (false, true) => timeout / 2,
             (false, false) if wants_everybody => timeout / 2,
+            // A whole load is dealt again for a receiver that is left out of one of its parts.
+            (false, false) if self.program.sole_conductor().is_some() && self.task.computes(place) => timeout / 2,
             (false, false) if self.program.is_chunk() => timeout / 8,
             (false, false) => timeout / 64,
         };
