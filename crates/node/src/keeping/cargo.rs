@@ -195,9 +195,13 @@ impl Program for Carry {
         self.is_hopeful && matches!(self.method, Method::Rescue(_))
     }
 
-    /// Kings hold a few times the part. In a rescue by dealing, a member has every sender's copy.
+    /// Kings hold a few times the part, and a sender packs one copy. In a rescue by dealing, a member has every sender's copy.
     fn memory(&self) -> usize {
-        let copies = if matches!(self.method, Method::Rescue(_)) && !self.is_hopeful { 16 } else { 4 };
+        let copies = match self.method {
+            Method::Rescue(_) if !self.is_hopeful => 16,
+            _ if self.held.is_some() => 1,
+            _ => 4,
+        };
         copies * self.method.elements() * size_of::<u64>()
     }
 
