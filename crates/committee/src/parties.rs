@@ -1,6 +1,7 @@
 //! Who takes part in a task.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_sharing::Digest;
 use ledgerline_sharing::polynomial::MOST_SEATS;
 
 use crate::{EpochKey, PublicKey};
@@ -45,5 +46,15 @@ impl Committee {
     /// Where a node sits, if it does.
     pub fn seat_of(&self, id: &PublicKey) -> Option<usize> {
         self.members.iter().position(|member| member.id == *id)
+    }
+
+    /// The seat that comes first on an occasion when one member is enough. The others follow it round the committee.
+    pub fn first(&self, occasion: &Digest) -> usize {
+        usize::from(u16::from_le_bytes([occasion.0[0], occasion.0[1]])) % self.n()
+    }
+
+    /// How many seats come before one on an occasion.
+    pub fn rank(&self, seat: usize, occasion: &Digest) -> usize {
+        (seat + self.n() - self.first(occasion)) % self.n()
     }
 }

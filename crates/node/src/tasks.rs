@@ -12,7 +12,7 @@ use ledgerline_committee::{
     Bench, Class, Committee, Conduct, EpochSecret, Event, Host, Keys, Place, Program, PublicKey, Scheduler, Task,
     WaitingRoom, Worker,
 };
-use ledgerline_ledger::Snapshot;
+use ledgerline_ledger::{Seats, Snapshot};
 use ledgerline_sharing::{Digest, Seed};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -203,9 +203,14 @@ impl Tasks {
     /// How many members that seem to be alive come before this one, in an order that `occasion` picks. When one member
     /// is enough to do something, each waits in proportion to this.
     pub fn turn(&self, committee: &Committee, occasion: &Digest) -> u32 {
-        let order = committee.members.iter().cycle().skip(usize::from(occasion.0[0])).take(committee.n());
-        let before = order.take_while(|member| member.id != self.node.id());
-        before.filter(|member| self.bench().is_reliable(committee, &member.id)).count() as u32
+        self.turn_among(committee, (0..committee.n()).collect(), occasion)
+    }
+
+    /// The same, if only some seats could do it.
+    pub fn turn_among(&self, committee: &Committee, seats: Seats, occasion: &Digest) -> u32 {
+        let own = committee.seat_of(&self.node.id()).map_or(committee.n(), |seat| committee.rank(seat, occasion));
+        let before = seats.iter().filter(|&seat| committee.rank(seat, occasion) < own);
+        before.filter(|&seat| self.bench().is_reliable(committee, &committee.members[seat].id)).count() as u32
     }
 
     /// Takes up a place in a task, and works until there is a result.

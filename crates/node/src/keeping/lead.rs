@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_client::errands::Errand;
 use ledgerline_client::wire::Message;
-use ledgerline_committee::{Committee, Place};
+use ledgerline_committee::Place;
 use ledgerline_ledger::{Custody, Position, Ranges, Seats, Snapshot};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
@@ -238,8 +238,7 @@ impl Keeper {
 
     /// How many of some fellows come before this member on an occasion.
     pub(super) fn turn_among(&self, seats: Seats, occasion: &Digest) -> u32 {
-        let members = seats.iter().map(|seat| self.seat.committee.members[seat]).collect();
-        self.tasks.turn(&Committee { members }, occasion)
+        self.tasks.turn_among(&self.seat.committee, seats, occasion)
     }
 
     /// Leaves the floor to fellows who have it. Says whether this member has waited, and seen a re-sharing come of that.
