@@ -11,6 +11,7 @@ use crate::pass::Pass;
 use crate::prepare::Preparation;
 use crate::rollup::Rollup;
 use crate::tally::{Axis, Tallies, Tally};
+use crate::wire::Source;
 
 /// What one attempt may hold for its rows, and for its runs, in elements: 48 MB and 24 MB.
 const ROW_BUDGET: usize = 6 << 20;
@@ -116,11 +117,15 @@ impl Tallies {
             Tally::Drivers { axis: Axis::Wires(_), weight } if weight.is_present() => 0,
             Tally::Cross { .. } | Tally::Stripes { .. } => worked_out(tally) + HELD_FOR_A_TERM,
             Tally::Drivers { axis: Axis::Cities(_), .. } => worked_out(tally),
+            Tally::ByCity { weight, .. } if weight.is_present() => worked_out(tally),
             _ => worked_out(tally) + HELD_FOR_A_TERM,
         };
+        let sources =
+            self.circuit.gates.iter().flat_map(|gate| &gate.terms).flat_map(|(a, b)| a.terms().chain(b.terms()));
+        let restored = sources.map(|(of, _)| if let Source::Kept(at) = of { at + 1 } else { 0 }).max().unwrap_or(0);
         let for_tallies: usize = self.list.iter().map(for_tally).sum();
         let row = self.circuit.load()
-            + held(1 + self.circuit.columns(self.wires()).len() + 2 * self.keeps.len() + for_tallies);
+            + held(1 + self.circuit.columns(self.wires()).len() + restored + self.keeps.len() + for_tallies);
         let run = PRODUCT * self.list.iter().map(Tally::products_per_run).sum();
         Loads {
             row,
@@ -173,6 +178,7 @@ impl Pass {
     /// Its loads, with the preparation or without, and for short drivers or any. Where a partition has many, most are short.
     pub fn loads(&self, prepares: bool, is_short: bool) -> Loads {
         let (preparation, mut loads) = (&self.preparation, self.tallies.loads());
+        loads.row.held -= self.dropped_columns();
         if let Some((rollup, tallies)) = &self.distinct {
             loads = loads + rollup.loads(tallies.loads());
         }

@@ -1,6 +1,6 @@
 //! All that a partition does to one chunk in one round, and what that takes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::{Arc, OnceLock};
 
 use borsh::BorshSerialize;
@@ -87,9 +87,53 @@ impl Pass {
 
     /// The stored columns of trips, and of headers, that it reads. `recap` is given unless the chunk has been prepared.
     pub fn reads(&self, recap: Option<&[Tallies]>) -> [BTreeSet<usize>; 2] {
+        self.reads_beside(&HashSet::new(), recap)
+    }
+
+    /// What is summed by city and is made of a trip's own columns alone. A quantile's paired counts are half as many as those columns.
+    fn combinations(&self) -> HashSet<&Wire> {
+        let width = self.tallies.circuit.subject.format.trips().stored_width();
+        let is_own = |(source, _)| matches!(source, Source::Stored(column) if column < width);
+        let of_trips = self.tallies.list.iter().filter(|_| self.preparation.rollup.is_none());
+        let values =
+            of_trips.flat_map(|tally| if let Tally::ByCity { values, .. } = tally { &values[..] } else { &[] });
+        let mut wires = HashSet::from_iter(values);
+        wires.retain(|wire| wire.terms().nth(1).is_some() && wire.terms().all(is_own));
+        wires
+    }
+
+    /// Works those out, and drops the columns that nothing else reads, before the attempt waits for anybody.
+    pub fn combine(&self, chunk: &mut Chunk, recap: Option<&[Tallies]>) {
+        let wires = self.combinations();
+        for &wire in &wires {
+            let stored = |(source, weight)| match source {
+                Source::Stored(column) => (&chunk.columns[&column], weight),
+                _ => unreachable!("it reads only stored columns"),
+            };
+            let (columns, weights): (Vec<_>, Vec<_>) = wire.terms().map(stored).unzip();
+            chunk.combined.insert(wire.clone(), Shares::combine(&weights, &columns));
+        }
+        let [still_read, _] = self.reads_beside(&wires, recap);
+        chunk.columns.retain(|column, _| still_read.contains(column));
+    }
+
+    /// How many columns that drops, unless the chunk has to repeat earlier rounds.
+    pub fn dropped_columns(&self) -> usize {
+        let wires = self.combinations();
+        if wires.is_empty() {
+            0
+        } else {
+            self.reads(Some(&[]))[0].len() - self.reads_beside(&wires, Some(&[]))[0].len()
+        }
+    }
+
+    fn reads_beside(&self, combined: &HashSet<&Wire>, recap: Option<&[Tallies]>) -> [BTreeSet<usize>; 2] {
         let Preparation { rollup, circuit, columns: derived, .. } = &*self.preparation;
         let tallies = || recap.into_iter().flatten().chain([&self.tallies]);
-        let mut columns = BTreeSet::from_iter(tallies().flat_map(|tallies| tallies.circuit.columns(tallies.wires())));
+        let mut columns = BTreeSet::from_iter(
+            tallies()
+                .flat_map(|tallies| tallies.circuit.columns(tallies.wires().filter(|wire| !combined.contains(wire)))),
+        );
         let mut cities = BTreeSet::from_iter(tallies().flat_map(Tallies::cities));
         if recap.is_some() {
             columns.extend(circuit.columns(derived.iter()));

@@ -209,11 +209,12 @@ impl Round {
         let (rows, left) =
             (runs.iter().map(|run| run.rows).sum(), before.filter(|_| self.resumes()).map(|it| it.left.clone()));
         let has_derived = lacking.is_empty() && rows > 0;
-        let [columns, cities] = self.pass_over(has_derived).reads(left.is_none().then(|| self.recap()));
+        let (pass, recap) = (self.pass_over(has_derived), left.is_none().then(|| self.recap()));
+        let [columns, cities] = pass.reads(recap);
         let load = |all: BTreeSet<usize>, read: &mut dyn FnMut(usize) -> Result<Shares, E>| {
             all.into_iter().map(|at| Ok((at, read(at)?))).collect::<Result<_, E>>()
         };
-        let chunk = Chunk {
+        let mut chunk = Chunk {
             runs,
             first,
             has_derived,
@@ -229,6 +230,7 @@ impl Round {
         };
         assert!(chunk.columns.values().all(|column| column.len() == rows), "a column has an element for each row");
         assert!(chunk.cities.values().all(|city| city.len() == chunk.runs.len()), "a city has an element for each run");
+        pass.combine(&mut chunk, recap);
         Ok(chunk)
     }
 

@@ -115,6 +115,9 @@ impl<'a> Values<'a> {
 
     pub fn wire(&self, wire: &Wire) -> Column<'_> {
         let Rows { chunk, derived, kept } = self.rows;
+        if let Some(combined) = chunk.combined.get(wire) {
+            return Column::Borrowed(combined);
+        }
         let source = |source| match source {
             Source::Stored(column) => Column::Borrowed(&chunk.columns[&column]),
             Source::Gate(gate) => Column::Borrowed(&self.gates[gate]),
