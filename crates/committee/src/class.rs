@@ -2,6 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+/// The bytes a second that a volunteer's line is taken to send, until it has been measured: 50 Mbit/s.
+pub const USUAL_RATE: u64 = 6_250_000;
+
 /// A kind of work. The most urgent is the least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Class {

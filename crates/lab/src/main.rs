@@ -88,6 +88,9 @@ enum BenchPart {
     /// A receipt, jobs, a repair and a handoff, with each member behind a home link of its own. It needs root
     #[cfg(target_os = "linux")]
     Home(jobs::home::Options),
+    /// How full bare endpoints keep home links, and how long urgent messages then wait. It needs root
+    #[cfg(target_os = "linux")]
+    Links(jobs::home::endpoints::Options),
 }
 
 fn committee_size(text: &str) -> anyhow::Result<usize> {
@@ -153,6 +156,10 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench { part: Some(BenchPart::Handoff(options)), json, .. } => print(&options.measure()?, json)?,
         #[cfg(target_os = "linux")]
         Command::Bench { part: Some(BenchPart::Home(options)), json, .. } => print(&options.measure()?, json)?,
+        #[cfg(target_os = "linux")]
+        Command::Bench { part: Some(BenchPart::Links(options)), json, .. } => {
+            options.measure()?.map_or(Ok(()), |findings| print(&findings, json))?
+        }
         Command::Bench { part: None, options, json } => print(&jobs::Report::measure(&options)?, json)?,
     }
     Ok(())

@@ -56,7 +56,7 @@ pub struct Config {
     pub stranger: Limits,
     /// Incoming handshakes in progress, and as many again from the addresses of nodes. One too many ends the oldest from the address that has most.
     pub handshakes: usize,
-    /// Bytes waiting for one peer, in each of the three lanes, beyond which messages are dropped.
+    /// Bytes of messages waiting for all peers. Beyond that, the peer with most loses its newest.
     pub queue: usize,
     /// How long connecting and the handshake may take.
     pub connect: Duration,
@@ -72,6 +72,9 @@ pub struct Config {
     pub upload: Option<NonZero<u64>>,
     /// The budget on which frames draw, besides their caps.
     pub scheduler: Scheduler,
+    /// How many of the peers that it sends to may lie. It slows down only for a queue that more than these report.
+    /// With `None`, as for a client, it leaves the rate to TCP.
+    pub liars: Option<usize>,
 }
 
 impl Config {
@@ -115,13 +118,14 @@ impl Default for Config {
                 rate: Some(4000),
             },
             handshakes: 256,
-            queue: 128 * MB,
+            queue: 192 * MB,
             connect: Duration::from_secs(10),
             idle: Duration::from_secs(30),
             stall: STALL,
             patience: Duration::from_secs(5),
             upload: None,
             scheduler: Scheduler::default(),
+            liars: None,
         }
     }
 }

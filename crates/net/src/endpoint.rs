@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
-use std::sync::Arc;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_committee::{PublicKey, SigningKey};
+use ledgerline_committee::{Class, PublicKey, SigningKey};
 use tokio::net::TcpListener;
 use tokio::time::{Instant, timeout_at};
 
@@ -77,6 +77,8 @@ impl Endpoint {
     /// An endpoint whose tasks run on the current tokio runtime.
     pub fn new(key: &SigningKey, config: Config, host: Arc<dyn Host>) -> Self {
         let shared = Arc::new(Shared::new(key, config, host));
+        let task = shared.clone();
+        shared.spawn(async move { task.sender.run().await });
         Self { _last: Arc::new(CloseOnDrop(shared.clone())), links: Arc::default(), shared }
     }
 
@@ -95,25 +97,37 @@ impl Endpoint {
     }
 
     /// Sends a message, without waiting. It is lost if the peer is unreachable or too far behind, and otherwise arrives
-    /// once. Messages of up to 64 kB keep their order; longer ones may be overtaken.
+    /// once. Messages of up to 4 kB keep their order within a class; longer ones may be overtaken.
     pub fn send(&self, peer: Peer, message: Bytes) {
-        self.send_about(peer, message, None);
+        self.send_as(peer, Class::Control, message, None);
     }
 
-    /// The same, for a message that may be [retracted](Self::retract).
-    pub fn send_about(&self, peer: Peer, message: Bytes, topic: Option<Topic>) {
-        let stamp = self.shared.began.elapsed().as_millis() as u64;
+    /// The same, for a message of any class, which may be [retracted](Self::retract) if it has a topic.
+    pub fn send_as(&self, peer: Peer, class: Class, message: Bytes, topic: Option<Topic>) {
+        let stamp = self.shared.began.elapsed().as_micros() as u64;
         let config = &self.shared.config;
         if message.len() > config.node.frame {
             let (length, limit) = (message.len(), config.node.frame);
             tracing::error!(peer = ?peer.key, length, limit, "a message is too long to send");
-        }
-        let queued = message.len() <= config.node.frame
-            && self.with_link(peer, |link| {
-                link.outbox.offer(Outgoing::new(Kind::Message, stamp, message).about(topic), config.queue)
-            });
-        if !queued {
             self.shared.dropped.fetch_add(1, Relaxed);
+            return;
+        }
+        let is_full = self.shared.queued.load(Relaxed) >= config.queue;
+        let frame = Outgoing::new(Kind::Message, stamp, message).of_class(class).about(topic);
+        let frame = frame.counted_in(&self.shared.queued);
+        let excess = if is_full { frame.weight() } else { 0 };
+        self.with_link(peer, |link| link.outbox.push(frame));
+        self.shed(excess);
+    }
+
+    /// Drops messages of at least so many bytes, from the longest queues. A peer that does not read costs no other its messages.
+    fn shed(&self, mut excess: usize) {
+        while excess > 0
+            && let Some(link) = lock(&self.links).values().max_by_key(|link| link.outbox.sheddable())
+            && let Some(weight) = link.outbox.shed()
+        {
+            self.shared.dropped.fetch_add(1, Relaxed);
+            excess = excess.saturating_sub(weight);
         }
     }
 
@@ -123,12 +137,18 @@ impl Endpoint {
         self.shared.dropped.fetch_add(dropped, Relaxed);
     }
 
-    /// The peers whose links have lately been backed up, and how long frames then took. Each is that peer's word.
-    pub fn lags(&self) -> BTreeMap<PublicKey, Duration> {
-        self.shared.lags.all()
+    /// The peers whose links have lately been backed up, and how long a frame of a class must then expect to take. Each peer
+    /// can make its own whatever it likes.
+    pub fn lags(&self, class: Class) -> BTreeMap<PublicKey, Duration> {
+        self.shared.lags.all(class)
     }
 
-    /// Waits until there are any.
+    /// The bytes a second that it sends at most, over all its links: what the uplink is thought to carry, or the volunteer's limit.
+    pub fn capacity(&self) -> Option<u64> {
+        self.shared.sender.capacity().map(|rate| rate as u64)
+    }
+
+    /// Waits until some link lags.
     pub async fn lagging(&self) {
         self.shared.lags.any().await;
     }
@@ -175,6 +195,12 @@ impl Endpoint {
     /// The key that this endpoint proves.
     pub fn key(&self) -> PublicKey {
         self.shared.key
+    }
+
+    /// Where the newest link that `peer` has open to this endpoint comes from.
+    pub fn source_of(&self, peer: &PublicKey) -> Option<IpAddr> {
+        let caller = lock(&self.shared.callers).iter().filter_map(Weak::upgrade).rfind(|caller| caller.key == *peer);
+        caller.map(|caller| caller.address.to_canonical())
     }
 
     /// What it has sent and received.

@@ -25,6 +25,9 @@ pub trait Host: Send + Sync + 'static {
     /// Takes a message. Its link is not read meanwhile, so a slow host slows the sender.
     fn message(&self, from: PublicKey, message: Bytes) -> BoxFuture<'_, ()>;
 
+    /// Learns that some of a frame has come from a node, on any link.
+    fn heard(&self, _peer: &PublicKey) {}
+
     /// Learns that a link to `peer` has broken, or could not be made.
     fn lost(&self, _peer: &PublicKey) {}
 

@@ -13,14 +13,15 @@ use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
-use crate::frame::{CHUNK, Kind};
+use crate::frame::Kind;
 use crate::outbox::{Outbox, Outgoing};
 use crate::party::Party;
 use crate::reader::{Incoming, Reader, Shed};
 use crate::seats::{Doorway, Seats};
 use crate::shared::Shared;
 use crate::simulator::Arrivals;
-use crate::{Config, Peer, Standing};
+use crate::writer::Writer;
+use crate::{Config, Peer, Standing, lock};
 
 /// Accepting fails when descriptors run out; trying again at once would spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -28,6 +29,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// The bytes of refusals that may wait for a peer, on top of its replies. One that lets more pile up is not reading.
 const REFUSALS: usize = 1 << 20;
 const MOST_CHARGED: usize = 4 << 20;
+/// A longer reply does not wait for memory.
+const SHORT_REPLY: usize = 64 << 10;
 
 pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener) {
     let config = &shared.config;
@@ -68,6 +71,9 @@ fn seats_by_standing(config: &Config) -> [Seats; 3] {
 async fn admit(shared: Arc<Shared>, links: Arc<[Seats; 3]>, party: Party, stream: impl AsyncRead + AsyncWrite) {
     let standing = shared.host.standing(&party.key);
     let seat = links[standing as usize].take(party.owner(standing), Some(party.key));
+    let caller = Arc::new(party);
+    lock(&shared.callers).retain(|caller| caller.strong_count() > 0);
+    lock(&shared.callers).push(Arc::downgrade(&caller));
     let ended = seat.hold(serve(shared, party, stream)).await;
     tracing::trace!(peer = ?party.key, ?ended, "link closed");
 }
@@ -77,8 +83,9 @@ async fn serve(shared: Arc<Shared>, peer: Party, stream: impl AsyncRead + AsyncW
     let outbox = Arc::<Outbox>::default();
     let server =
         Server { shared: shared.clone(), peer, outbox: outbox.clone(), tasks: JoinSet::new(), calls: HashMap::new() };
+    let writer = Writer::new(outbox.clone(), peer, Some(shared.host.standing(&peer.key)));
     tokio::select! {
-        ended = outbox.drain(&mut write, &shared, || false) => ended,
+        ended = writer.run(&mut write, &shared, || false) => ended,
         ended = server.run(Reader::new(read, peer, &shared).telling(&outbox)) => ended,
     }
 }
@@ -116,7 +123,9 @@ impl Server {
                     self.calls.remove(&frame.header.call).inspect(AbortHandle::abort);
                     self.outbox.withdraw(frame.header.call);
                 }
-                Kind::Reply | Kind::Busy | Kind::TooLarge | Kind::Lag => return Err(io::ErrorKind::InvalidData.into()),
+                Kind::Reply | Kind::Busy | Kind::TooLarge | Kind::Lag | Kind::Ack => {
+                    return Err(io::ErrorKind::InvalidData.into());
+                }
             }
         }
     }
@@ -163,7 +172,7 @@ impl Server {
             let reply = shared.host.clone().request(peer.key, body).await;
             let mut memory = shared.replies.claim(peer, standing, limits.memory);
             // A reply that waits for memory already takes it.
-            let patience = if reply.len() <= CHUNK { shared.config.patience } else { Duration::ZERO };
+            let patience = if reply.len() <= SHORT_REPLY { shared.config.patience } else { Duration::ZERO };
             if reply.len() > shared.config.node.frame {
                 (call, too_large(call, shared.config.node.frame))
             } else if memory.grow(reply.len() + size_of::<Outgoing>(), patience).await {

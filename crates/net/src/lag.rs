@@ -1,14 +1,14 @@
 //! How long frames take to cross a link that is backed up.
 //!
-//! Only the receiver can tell, since much of a queue is in the sender's kernel or modem. So each message says when it was
-//! queued, by its sender's clock, and its *lag* is how much later it arrives than the quickest did, as in LEDBAT (RFC 6817).
-//! The receiver tells the sender. A peer can make its own link's lag whatever it likes, and no other's.
+//! The sender foresees it from the bytes that are waiting and the rate that they get. But the narrow place may be further on,
+//! where only the receiver can tell. So each message says when it was queued, and its *lag* is how much later it arrives than
+//! the quickest did. The receiver tells the sender. A peer can make its own link's lag whatever it likes, and no other's.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use ledgerline_committee::PublicKey;
+use ledgerline_committee::{Class, PublicKey};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -37,43 +37,87 @@ impl Peak {
     }
 }
 
-/// The lags of an endpoint's links, in either direction, each with when its bytes were last known to move.
+/// The lags of an endpoint's links, in either direction.
 #[derive(Default)]
-pub(crate) struct Lags(Mutex<BTreeMap<PublicKey, Peak>>, Notify);
+pub(crate) struct Lags(Mutex<BTreeMap<PublicKey, Lagging>>, Notify);
+
+#[derive(Default)]
+struct Lagging {
+    peaks: BTreeMap<Class, Peak>,
+    /// When bytes were last known to move.
+    moved: Option<Instant>,
+}
+
+impl Lagging {
+    /// A class must expect to wait as long as any that is more urgent.
+    fn of(&self, class: Class, now: Instant) -> Duration {
+        self.peaks.range(..=class).map(|(_, peak)| peak.at(now)).max().unwrap_or_default()
+    }
+}
 
 impl Lags {
-    pub fn note(&self, peer: PublicKey, lag: Duration) {
-        let (mut peaks, now) = (lock(&self.0), Instant::now());
-        let known = peaks.get(&peer).map(|peak| peak.at(now));
-        if known.is_none() {
-            peaks.retain(|_, peak| peak.at(now) >= LEAST);
+    /// Notes a lag that has been measured.
+    pub fn note(&self, peer: PublicKey, class: Class, lag: Duration) {
+        self.raise(peer, class, lag, Some(Instant::now()));
+    }
+
+    /// Notes how long the bytes that are waiting will take at the rate that they are getting.
+    pub fn foresee(&self, peer: PublicKey, class: Class, lag: Duration) {
+        if lag >= LEAST {
+            self.raise(peer, class, lag, None);
         }
-        peaks.insert(peer, Peak(lag.min(LONGEST_LAG).max(known.unwrap_or_default()), now));
+    }
+
+    fn raise(&self, peer: PublicKey, class: Class, lag: Duration, moved: Option<Instant>) {
+        let (mut peers, now) = (lock(&self.0), Instant::now());
+        if !peers.contains_key(&peer) {
+            peers.retain(|_, lagging| lagging.of(Class::Background, now) >= LEAST);
+        }
+        let lagging = peers.entry(peer).or_default();
+        let known = lagging.peaks.get(&class).map(|peak| peak.at(now)).unwrap_or_default();
+        lagging.peaks.insert(class, Peak(lag.min(LONGEST_LAG).max(known), now));
+        lagging.moved = lagging.moved.max(moved);
         self.1.notify_waiters();
     }
 
     pub async fn any(&self) {
         let noted = self.1.notified();
-        if self.all().is_empty() {
+        if self.all(Class::Background).is_empty() {
             noted.await;
         }
     }
 
-    pub fn all(&self) -> BTreeMap<PublicKey, Duration> {
-        let (mut peaks, now) = (lock(&self.0), Instant::now());
-        peaks.retain(|_, peak| peak.at(now) >= LEAST);
-        peaks.iter().map(|(&peer, peak)| (peer, peak.at(now))).collect()
+    pub fn all(&self, class: Class) -> BTreeMap<PublicKey, Duration> {
+        let (mut peers, now) = (lock(&self.0), Instant::now());
+        peers.retain(|_, lagging| lagging.of(Class::Background, now) >= LEAST);
+        peers.iter().map(|(&peer, lagging)| (peer, lagging.of(class, now))).filter(|&(_, lag)| lag >= LEAST).collect()
     }
 
     pub fn noted(&self, peer: &PublicKey) -> Option<Instant> {
-        lock(&self.0).get(peer).map(|peak| peak.1)
+        lock(&self.0).get(peer)?.moved
     }
 }
 
-/// Measures what arrives on one connection.
+/// The stamp of the quickest chunk on one connection, and when that arrived.
+#[derive(Default)]
+pub(crate) struct Quickest(Option<(Duration, Instant)>);
+
+impl Quickest {
+    /// How much longer a chunk has taken.
+    pub fn delay(&mut self, stamp: Duration, now: Instant) -> Duration {
+        let delay = self.0.map_or(Duration::ZERO, |(first, came)| {
+            (first + (now - came) - (now - came) / DRIFT).saturating_sub(stamp)
+        });
+        if delay.is_zero() {
+            self.0 = Some((stamp, now));
+        }
+        delay
+    }
+}
+
+/// Measures what arrives of one class on one connection.
+#[derive(Clone, Copy)]
 pub(crate) struct Gauge {
-    /// The stamp of the message that was quickest, and when that began to arrive.
-    quickest: Option<(u64, Instant)>,
     peak: Peak,
     heard: Instant,
     told: Instant,
@@ -81,20 +125,7 @@ pub(crate) struct Gauge {
 
 impl Gauge {
     pub fn new(now: Instant) -> Self {
-        Self { quickest: None, peak: Peak(Duration::ZERO, now), heard: now, told: now }
-    }
-
-    /// How long a message that begins to arrive has been kept waiting. Its stamp is in milliseconds.
-    pub fn waited(&mut self, stamp: u64, now: Instant) -> Duration {
-        let waited = self.quickest.map_or(Duration::ZERO, |(first, came)| {
-            let apart = Duration::from_millis(stamp.abs_diff(first).min(u32::MAX.into()));
-            let since = now - came - (now - came) / DRIFT;
-            if stamp < first { since + apart } else { since.saturating_sub(apart) }
-        });
-        if waited.is_zero() {
-            self.quickest = Some((stamp, now));
-        }
-        waited
+        Self { peak: Peak(Duration::ZERO, now), heard: now, told: now }
     }
 
     /// Notes that bytes have come which were so long on their way, and that the rest of their frame will take about so long.
@@ -123,10 +154,10 @@ mod tests {
     /// The worst lag that is told of messages that were queued, and came, at these seconds.
     fn lag(messages: impl IntoIterator<Item = (u32, u32)>) -> u64 {
         let start = Instant::now();
-        let mut gauge = Gauge::new(start);
+        let (mut gauge, mut quickest) = (Gauge::new(start), Quickest::default());
         let told = messages.into_iter().filter_map(|(queued, came)| {
             let now = start + SECOND * came;
-            let waited = gauge.waited(7_000_000 + 1000 * u64::from(queued), now);
+            let waited = quickest.delay(SECOND * (7000 + queued), now);
             gauge.note(waited, Duration::ZERO, now)
         });
         told.max().unwrap_or_default().as_secs_f64().round() as u64
@@ -142,9 +173,9 @@ mod tests {
     #[test]
     fn a_slow_clock_is_no_lag() {
         let start = Instant::now();
-        let mut gauge = Gauge::new(start);
+        let mut quickest = Quickest::default();
         assert!(
-            (0..100_000).all(|second| gauge.waited(u64::from(second) * 9999 / 10, start + SECOND * second) < LEAST)
+            (0..100_000).all(|second| quickest.delay(SECOND * second * 9999 / 10_000, start + SECOND * second) < LEAST)
         );
     }
 }

@@ -4,6 +4,8 @@
 //! say opens it, and closes it when idle. It carries *messages*, which may be lost, and *calls*, which end in a reply or
 //! an error. Nothing here retries: the protocols above know what is still worth sending.
 //!
+//! All links share one sender, which keeps to the rate of the uplink and divides it among [classes](ledgerline_committee::Class).
+//!
 //! Anyone may connect. The [`Host`] gives each key a [`Standing`], and each standing has [`Limits`] of its own, so a
 //! flood of strangers takes nothing that nodes need. Within a standing, whoever has most is the first to go short.
 
@@ -16,16 +18,18 @@ mod inbound;
 mod lag;
 mod outbound;
 mod outbox;
-mod pace;
 mod party;
 mod peer;
 mod quota;
+mod rate;
 mod reader;
 mod seats;
+mod sender;
 mod shared;
 pub mod simulator;
 mod tls;
 mod turnstile;
+mod writer;
 
 pub use config::{Cap, Config, Limits, Standing};
 pub use endpoint::{Endpoint, Listener, Traffic};
@@ -35,6 +39,7 @@ pub use lag::LONGEST_LAG;
 pub use outbox::Topic;
 pub use peer::Peer;
 pub use seats::{Doorway, Seat};
+pub use tls::UNSENT;
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

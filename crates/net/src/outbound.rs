@@ -11,11 +11,12 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use crate::frame::Kind;
+use crate::frame::{Ack, Kind};
 use crate::outbox::{Outbox, Outgoing};
 use crate::party::Party;
 use crate::reader::{Reader, Shed};
 use crate::shared::Shared;
+use crate::writer::Writer;
 use crate::{CallError, Peer, Standing, lock, simulator};
 
 /// The pause after a failure. It does not grow: a restarted peer should be found at once, and a dead one is dialled
@@ -29,7 +30,7 @@ pub(crate) type Links = Mutex<HashMap<Peer, Arc<Link>>>;
 /// Everything bound for one peer. It outlives a connection for as long as there is more to send.
 #[derive(Default)]
 pub(crate) struct Link {
-    pub outbox: Outbox,
+    pub outbox: Arc<Outbox>,
     calls: Mutex<Calls>,
 }
 
@@ -115,19 +116,27 @@ impl Link {
     ) -> Result<(), CallError> {
         let stream = timeout(shared.config.connect, dial()).await;
         let (read, mut write) = tokio::io::split(stream.map_err(|_| CallError::Unreachable(io::ErrorKind::TimedOut))??);
+        let party = Party { key: peer.key, address: peer.address.ip() };
+        let writer = Writer::new(self.outbox.clone(), party, None);
         tokio::select! {
-            ended = self.outbox.drain(&mut write, shared, || lock(&self.calls).waiting.is_empty()) => ended,
-            ended = self.take_replies(Reader::new(read, Party { key: peer.key, address: peer.address.ip() }, shared)) => ended,
+            ended = writer.run(&mut write, shared, || lock(&self.calls).waiting.is_empty()) => ended,
+            ended = self.take_replies(read, &writer, shared) => ended,
         }
         .map_err(|_| CallError::Closed)
     }
 
-    async fn take_replies(&self, mut reader: Reader<'_, impl AsyncRead + Unpin>) -> io::Result<()> {
+    async fn take_replies(&self, stream: impl AsyncRead + Unpin, writer: &Writer, shared: &Shared) -> io::Result<()> {
+        let mut reader = Reader::new(stream, writer.peer, shared);
         loop {
             let Some(frame) = reader.chunk(|| Standing::Node).await? else { continue };
             let outcome = match (frame.header.kind, frame.body) {
                 (Kind::Lag, _) => {
-                    reader.note_lag(Duration::from_millis(frame.header.call));
+                    shared.lags.note(writer.peer.key, frame.header.class, Duration::from_micros(frame.header.call));
+                    continue;
+                }
+                (Kind::Ack, body) => {
+                    let ack = body.ok().and_then(|body| Ack::decode(body.as_ref()));
+                    ack.map_or(Ok(()), |ack| writer.acknowledge(ack, shared))?;
                     continue;
                 }
                 (Kind::Reply, Ok(body)) => Ok(body.released()),

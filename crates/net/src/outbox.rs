@@ -1,19 +1,17 @@
 //! Frames waiting to leave on one link.
 
-use std::collections::VecDeque;
-use std::io;
-use std::sync::Mutex;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
-use bytes::{Buf, Bytes};
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use bytes::Bytes;
+use ledgerline_committee::Class;
 use tokio::sync::Notify;
-use tokio::time::timeout;
 
-use crate::frame::{CHUNK, Header, Kind, LANES};
+use crate::frame::{ChunkHeader, Header, Kind, Lane};
 use crate::lock;
 use crate::quota::Claim;
-use crate::shared::Shared;
 
 /// What some messages are about, by which they can be [taken back](crate::Endpoint::retract).
 pub type Topic = [u8; 32];
@@ -24,73 +22,105 @@ pub(crate) struct Outgoing {
     rest: Bytes,
     memory: Option<Claim>,
     topic: Option<Topic>,
+    total: Option<Arc<AtomicUsize>>,
+}
+
+impl Drop for Outgoing {
+    fn drop(&mut self) {
+        if let Some(total) = &self.total {
+            total.fetch_sub(self.weight(), Relaxed);
+        }
+    }
 }
 
 impl Outgoing {
     /// The caller has checked the length of `body` against a frame limit.
     pub fn new(kind: Kind, call: u64, body: Bytes) -> Self {
         let length = u32::try_from(body.len()).expect("frame limits are under 4 GB");
-        Self { header: Header { kind, call, length }, rest: body, memory: None, topic: None }
+        Self {
+            header: Header { kind, class: Class::Control, call, length },
+            rest: body,
+            memory: None,
+            topic: None,
+            total: None,
+        }
     }
 
     /// Keeps `memory` claimed until the frame has left.
-    pub fn holding(self, memory: Claim) -> Self {
-        Self { memory: Some(memory), ..self }
+    pub fn holding(mut self, memory: Claim) -> Self {
+        self.memory = Some(memory);
+        self
     }
 
-    pub fn about(self, topic: Option<Topic>) -> Self {
-        Self { topic, ..self }
+    /// Has its weight count towards a total until then.
+    pub fn counted_in(mut self, total: &Arc<AtomicUsize>) -> Self {
+        total.fetch_add(self.weight(), Relaxed);
+        self.total = Some(total.clone());
+        self
+    }
+
+    pub fn about(mut self, topic: Option<Topic>) -> Self {
+        self.topic = topic;
+        self
+    }
+
+    pub fn of_class(mut self, class: Class) -> Self {
+        self.header.class = class;
+        self
     }
 
     /// The memory that no claim accounts for. It includes the queue's own, or empty frames would be free.
-    fn weight(&self) -> usize {
+    pub fn weight(&self) -> usize {
         if self.memory.is_some() { 0 } else { self.header.length as usize + size_of::<Self>() }
     }
 }
 
-#[derive(Default)]
-struct Lane {
-    frames: VecDeque<Outgoing>,
-    weight: usize,
+/// Some of a frame, whose turn has come.
+pub(crate) struct Chunk {
+    pub header: Header,
+    pub bytes: Bytes,
+    /// The last chunk keeps all of its frame in memory.
+    _memory: Option<Claim>,
 }
 
-impl Lane {
-    /// Appends about a chunk's worth to `wire`: many short frames, or one piece of a long one.
-    fn take_turn(&mut self, wire: &mut Vec<u8>) {
-        let enough = wire.len() + CHUNK;
-        while let Some(frame) = self.frames.front_mut().filter(|_| wire.len() < enough) {
-            let length = frame.rest.len().min(CHUNK);
-            frame.header.encode(wire);
-            wire.extend_from_slice(&frame.rest[..length]);
-            frame.rest.advance(length);
-            if frame.rest.is_empty() {
-                self.weight -= frame.weight();
-                self.frames.pop_front();
-            }
-        }
-        if self.frames.is_empty() {
-            self.frames.shrink_to(8);
-        }
+#[derive(Default)]
+struct Queue {
+    frames: VecDeque<Outgoing>,
+    weight: usize,
+    awaits_turn: bool,
+}
+
+impl Queue {
+    /// The first frame stays, since some of it may have left.
+    fn sheddable(&self) -> usize {
+        self.weight - self.frames.front().map_or(0, Outgoing::weight)
     }
 }
 
 #[derive(Default)]
+struct Contents {
+    /// None is empty.
+    lanes: BTreeMap<Lane, Queue>,
+    due: Vec<Chunk>,
+}
+
+#[derive(Default)]
 pub(crate) struct Outbox {
-    lanes: Mutex<[Lane; LANES]>,
-    filled: Notify,
+    contents: Mutex<Contents>,
+    changed: Notify,
 }
 
 impl Outbox {
     /// Queues a frame, unless its lane holds `bound` bytes already.
     pub fn offer(&self, frame: Outgoing, bound: usize) -> bool {
-        let mut lanes = lock(&self.lanes);
-        let lane = &mut lanes[frame.header.lane()];
-        if lane.weight >= bound {
+        let lanes = &mut lock(&self.contents).lanes;
+        let queue = lanes.entry(frame.header.lane()).or_default();
+        if queue.weight >= bound {
             return false;
         }
-        lane.weight += frame.weight();
-        lane.frames.push_back(frame);
-        self.filled.notify_one();
+        queue.weight += frame.weight();
+        queue.frames.push_back(frame);
+        self.changed.notify_one();
         true
     }
 
@@ -112,7 +142,7 @@ impl Outbox {
 
     fn take_back(&self, is_unwanted: impl Fn(&Outgoing) -> bool) -> u64 {
         let mut taken = 0;
-        for Lane { frames, weight } in lock(&self.lanes).iter_mut() {
+        lock(&self.contents).lanes.retain(|_, Queue { frames, weight, .. }| {
             frames.retain(|frame| {
                 let goes = is_unwanted(frame) && frame.rest.len() == frame.header.length as usize;
                 if goes {
@@ -121,47 +151,76 @@ impl Outbox {
                 }
                 !goes
             });
-        }
+            !frames.is_empty()
+        });
         taken
+    }
+
+    /// The most that one lane could shed.
+    pub fn sheddable(&self) -> usize {
+        lock(&self.contents).lanes.values().map(Queue::sheddable).max().unwrap_or(0)
+    }
+
+    /// Drops that lane's newest message, and returns its weight.
+    pub fn shed(&self) -> Option<usize> {
+        let lanes = &mut lock(&self.contents).lanes;
+        let queue = lanes.values_mut().max_by_key(|queue| queue.sheddable())?;
+        let newest = queue.frames.iter().rposition(|frame| frame.header.kind == Kind::Message).filter(|&at| at > 0)?;
+        let weight = queue.frames.remove(newest)?.weight();
+        queue.weight -= weight;
+        Some(weight)
     }
 
     /// Drops every frame, and says how many were messages.
     pub fn clear(&self) -> u64 {
-        let lanes = std::mem::take(&mut *lock(&self.lanes));
-        lanes.iter().flat_map(|lane| &lane.frames).filter(|frame| frame.header.kind == Kind::Message).count() as u64
+        let lanes = std::mem::take(&mut *lock(&self.contents)).lanes;
+        lanes.values().flat_map(|queue| &queue.frames).filter(|frame| frame.header.kind == Kind::Message).count() as u64
     }
 
     pub fn is_empty(&self) -> bool {
-        lock(&self.lanes).iter().all(|lane| lane.frames.is_empty())
+        let contents = lock(&self.contents);
+        contents.lanes.is_empty() && contents.due.is_empty()
     }
 
-    /// Writes frames as they come. Returns once none has come for the idle time, if `may_close` agrees.
-    pub async fn drain(
-        &self,
-        stream: &mut (impl AsyncWrite + Unpin),
-        shared: &Shared,
-        may_close: impl Fn() -> bool,
-    ) -> io::Result<()> {
-        loop {
-            // The buffer lives for one burst, so an idle link has none.
-            let mut wire = Vec::new();
-            loop {
-                lock(&self.lanes).iter_mut().for_each(|lane| lane.take_turn(&mut wire));
-                if wire.is_empty() {
-                    break;
-                }
-                if let Some(pace) = &shared.pace {
-                    pace.admit(wire.len()).await;
-                }
-                shared.sent.fetch_add(wire.len() as u64, Relaxed);
-                timeout(shared.config.stall, stream.write_all(&wire)).await??;
-                wire.clear();
-            }
-            drop(wire);
-            timeout(shared.config.stall, stream.flush()).await??;
-            if timeout(shared.config.idle, self.filled.notified()).await.is_err() && may_close() && self.is_empty() {
-                return Ok(());
-            }
+    /// Waits until a frame has been queued or a chunk has fallen due, since the last such wait.
+    pub async fn changed(&self) {
+        self.changed.notified().await;
+    }
+
+    /// The lanes that have yet to ask for their next turn. The caller asks for them.
+    pub fn wanting_turns(&self) -> Vec<Lane> {
+        let lanes = &mut lock(&self.contents).lanes;
+        let ask = |(&lane, queue): (_, &mut Queue)| (!std::mem::replace(&mut queue.awaits_turn, true)).then_some(lane);
+        lanes.iter_mut().filter_map(ask).collect()
+    }
+
+    /// Makes about `enough` bytes due: many short frames, or one piece of a long one. Returns how many, and about how many are left.
+    pub fn take_turn(&self, lane: Lane, enough: usize) -> (usize, usize) {
+        let Contents { lanes, due } = &mut *lock(&self.contents);
+        let Some(queue) = lanes.get_mut(&lane).filter(|queue| queue.awaits_turn) else { return (0, 0) };
+        queue.awaits_turn = false;
+        let mut taken = 0;
+        while let Some(frame) = queue.frames.front_mut().filter(|it| taken == 0 || taken + it.rest.len() <= enough) {
+            let (header, bytes) = (frame.header, frame.rest.split_to(frame.rest.len().min(enough)));
+            let finished = queue.frames.pop_front_if(|frame| frame.rest.is_empty());
+            queue.weight -= finished.as_ref().map_or(0, Outgoing::weight);
+            taken += ChunkHeader::SIZE + bytes.len();
+            due.push(Chunk { header, bytes, _memory: finished.and_then(|mut frame| frame.memory.take()) });
         }
+        let gone = |first: &Outgoing| first.header.length as usize - first.rest.len();
+        let left = queue.frames.front().map(|first| queue.weight.saturating_sub(gone(first)));
+        if left.is_none() {
+            lanes.remove(&lane);
+        }
+        (taken, left.unwrap_or(0))
+    }
+
+    /// Tells the writer that chunks are due.
+    pub fn wake(&self) {
+        self.changed.notify_one();
+    }
+
+    pub fn take_due(&self) -> Vec<Chunk> {
+        std::mem::take(&mut lock(&self.contents).due)
     }
 }

@@ -21,6 +21,11 @@ pub(crate) enum Owner {
 }
 
 impl Party {
+    /// Whether it is on this machine, so that no line is in the way.
+    pub fn is_local(self) -> bool {
+        self.address.to_canonical().is_loopback()
+    }
+
     /// Keys cost a stranger nothing, so it is known by its address.
     pub fn owner(self, standing: Standing) -> Owner {
         if standing == Standing::Stranger { Owner::at(self.address) } else { Owner::Key(self.key) }

@@ -1,16 +1,18 @@
 //! Puts frames together from their chunks, in memory that grows only as their bytes arrive.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_committee::Class;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, timeout};
 
 use crate::Standing;
-use crate::frame::{CHUNK, Header, Kind, LANES};
-use crate::lag::Gauge;
+use crate::frame::{Ack, ChunkHeader, Header, Kind, LONGEST_CHUNK, Lane, SHORTEST_CHUNK};
+use crate::lag::{Gauge, Quickest};
 use crate::outbox::{Outbox, Outgoing};
 use crate::party::Party;
 use crate::quota::Claim;
@@ -22,8 +24,10 @@ const FIRST_ROOM: usize = 4 << 10;
 const ROOM_OF_A_NODE: usize = 512 << 10;
 /// A frame may take as long as each of its chunks may, or as this many. Other lanes must not have it hold memory for ever.
 const STALLS_PER_FRAME: u32 = 20;
-/// The bytes that may wait for a peer, beyond which it is not told of its lag.
-const NOTICES: usize = 1 << 10;
+/// The bytes that may wait for a peer, beyond which it is told of no lag and gets no acknowledgement.
+const NOTICES: usize = 4 << 10;
+/// Short frames are acknowledged together, once they come to so many bytes or are so late.
+const WORTH_AN_ACK: (u64, Duration) = (8 << 10, Duration::from_millis(80));
 
 /// A frame's bytes, which keep their memory claimed.
 pub(crate) struct Body {
@@ -72,62 +76,84 @@ pub(crate) struct Reader<'a, R> {
     stream: R,
     peer: Party,
     shared: &'a Shared,
-    unfinished: [Option<Incoming>; LANES],
-    gauge: Gauge,
+    unfinished: BTreeMap<Lane, Incoming>,
+    quickest: Quickest,
+    gauges: [Gauge; Class::ALL.len()],
+    unacknowledged: u64,
     /// The way back, on a link that this end accepted.
     back: Option<&'a Outbox>,
 }
 
 impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
     pub fn new(stream: R, peer: Party, shared: &'a Shared) -> Self {
-        Self { stream, peer, shared, unfinished: Default::default(), gauge: Gauge::new(Instant::now()), back: None }
+        let (unfinished, quickest) = Default::default();
+        let gauges = [Gauge::new(Instant::now()); _];
+        Self { stream, peer, shared, unfinished, quickest, gauges, unacknowledged: 0, back: None }
     }
 
-    /// Tells the peer when its frames lag.
+    /// Tells the peer how its frames arrive.
     pub fn telling(self, back: &'a Outbox) -> Self {
         Self { back: Some(back), ..self }
-    }
-
-    pub fn note_lag(&self, lag: Duration) {
-        self.shared.lags.note(self.peer.key, lag);
     }
 
     /// Reads one chunk, and returns its frame if that is now whole. The link is unusable if this is dropped half way.
     pub async fn chunk(&mut self, standing: impl FnOnce() -> Standing) -> io::Result<Option<Incoming>> {
         let config = &self.shared.config;
-        let mut header = [0; Header::SIZE];
-        self.stream.read_exact(&mut header).await?;
-        let header = Header::decode(&header).ok_or(io::ErrorKind::InvalidData)?;
-        let allowed = |frame: &Incoming| config.stall * STALLS_PER_FRAME.max(frame.header.length / CHUNK as u32);
-        if self.unfinished.iter().flatten().any(|frame| frame.began.elapsed() > allowed(frame)) {
+        let mut chunk = [0; ChunkHeader::SIZE];
+        self.stream.read_exact(&mut chunk).await?;
+        let chunk = ChunkHeader::decode(&chunk).ok_or(io::ErrorKind::InvalidData)?;
+        let (header, length, now) = (chunk.frame, usize::from(chunk.length), Instant::now());
+        let allowed = |it: &Incoming| config.stall * STALLS_PER_FRAME.max(it.header.length / LONGEST_CHUNK as u32);
+        if self.unfinished.values().any(|frame| now - frame.began > allowed(frame)) {
             return Err(io::ErrorKind::TimedOut.into());
         }
-        let mut frame = match self.unfinished[header.lane()].take() {
+        let delay = self.quickest.delay(chunk.stamp, now);
+        let mut frame = match self.unfinished.remove(&header.lane()) {
             Some(frame) if frame.header == header => frame,
             Some(_) => return Err(io::ErrorKind::InvalidData.into()),
-            None => self.begin(header, standing()),
+            None => self.begin(chunk, delay, standing()),
         };
-        let length = frame.missing.min(CHUNK);
+        if !(frame.missing.min(SHORTEST_CHUNK)..=frame.missing).contains(&length) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
         timeout(config.stall + config.patience, self.fill(&mut frame, length)).await??;
-        self.shared.received.fetch_add((Header::SIZE + length) as u64, Relaxed);
+        self.shared.received.fetch_add((ChunkHeader::SIZE + length) as u64, Relaxed);
         frame.missing -= length;
+        // What is written can no longer be overtaken, so the most urgent class would have taken as long.
+        self.measure(Class::Control, frame.standing, delay, Duration::ZERO);
+        if frame.standing == Standing::Node {
+            self.shared.host.heard(&self.peer.key);
+            self.acknowledge(chunk, delay + now.elapsed(), frame.missing > 0);
+        }
         if frame.missing == 0 {
             return Ok(Some(frame));
         }
-        self.unfinished[header.lane()] = Some(frame);
+        self.unfinished.insert(header.lane(), frame);
         Ok(None)
+    }
+
+    fn acknowledge(&mut self, chunk: ChunkHeader, delay: Duration, has_sequel: bool) {
+        let Some(back) = self.back.filter(|_| !self.peer.is_local()) else { return };
+        self.unacknowledged += ChunkHeader::SIZE as u64 + u64::from(chunk.length);
+        let ack = Ack { bytes: self.unacknowledged, stamp: chunk.stamp, delay };
+        let is_due =
+            has_sequel || ack.bytes >= WORTH_AN_ACK.0 || (delay >= WORTH_AN_ACK.1 && ack.bytes >= WORTH_AN_ACK.0 / 32);
+        if is_due && back.offer(Outgoing::new(Kind::Ack, 0, ack.encode().into()), NOTICES) {
+            self.unacknowledged = 0;
+        }
     }
 
     /// Sheds the request of `call`, if its cancellation has overtaken it.
     pub fn cancel(&mut self, call: u64) {
-        for frame in self.unfinished.iter_mut().flatten() {
+        for frame in self.unfinished.values_mut() {
             if (frame.header.kind, frame.header.call) == (Kind::Request, call) {
                 frame.body = Err(Shed::Cancelled);
             }
         }
     }
 
-    fn begin(&mut self, header: Header, standing: Standing) -> Incoming {
+    fn begin(&mut self, chunk: ChunkHeader, delay: Duration, standing: Standing) -> Incoming {
+        let header = chunk.frame;
         let limits = self.shared.config.limits(standing);
         let missing = header.length as usize;
         let body = if missing > limits.frame {
@@ -135,9 +161,9 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
         } else {
             Ok(Body { bytes: Vec::new(), memory: self.shared.incoming.claim(self.peer, standing, limits.memory) })
         };
-        let began = Instant::now();
-        let waited = if header.kind == Kind::Message { self.gauge.waited(header.call, began) } else { Duration::ZERO };
-        Incoming { header, body, standing, missing, began, waited }
+        let queued = if header.kind == Kind::Message { Duration::from_micros(header.call) } else { chunk.stamp };
+        let waited = chunk.stamp.saturating_sub(queued) + delay;
+        Incoming { header, body, standing, missing, began: Instant::now(), waited }
     }
 
     /// Reads `length` bytes into the frame, or past it if it is shed.
@@ -164,21 +190,21 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             left -= read;
-            self.measure(frame, frame.missing - length + left as usize);
+            let (missing, taken) = (frame.missing - length + left as usize, frame.began.elapsed());
+            let rest = taken.mul_f64(missing as f64 / (frame.header.length as usize - missing) as f64);
+            self.measure(frame.header.class, frame.standing, frame.waited + taken, rest);
         }
         Ok(())
     }
 
-    fn measure(&mut self, frame: &Incoming, missing: usize) {
-        let (now, come) = (Instant::now(), frame.header.length as usize - missing);
-        let rest = (now - frame.began).mul_f64(missing as f64 / come as f64);
-        let Some(lag) = self.gauge.note(frame.waited + (now - frame.began), rest, now) else { return };
+    fn measure(&mut self, class: Class, standing: Standing, took: Duration, rest: Duration) {
+        let Some(lag) = self.gauges[class as usize].note(took, rest, Instant::now()) else { return };
         // Anybody can make keys, and only a node's lag is of use.
-        if frame.standing == Standing::Node {
-            self.note_lag(lag);
+        if standing == Standing::Node {
+            self.shared.lags.note(self.peer.key, class, lag);
         }
         if let Some(back) = self.back {
-            back.offer(Outgoing::new(Kind::Lag, lag.as_millis() as u64, Bytes::new()), NOTICES);
+            back.offer(Outgoing::new(Kind::Lag, lag.as_micros() as u64, Bytes::new()).of_class(class), NOTICES);
         }
     }
 }
@@ -191,6 +217,8 @@ mod tests {
     use super::*;
     use crate::Endpoint;
 
+    const CHUNK: usize = 32 << 10;
+
     fn endpoint() -> Endpoint {
         Endpoint::client(&SigningKey::new(&Seed([0; 32])))
     }
@@ -201,8 +229,9 @@ mod tests {
 
     fn first_chunk(kind: Kind, call: u64, length: usize) -> Vec<u8> {
         let mut wire = Vec::new();
-        Header { kind, call, length: length as u32 }.encode(&mut wire);
-        wire.resize(Header::SIZE + length.min(CHUNK), 7);
+        let frame = Header { kind, class: Class::Control, call, length: length as u32 };
+        ChunkHeader { frame, length: length.min(CHUNK) as u16, stamp: Duration::ZERO }.encode(&mut wire);
+        wire.resize(ChunkHeader::SIZE + length.min(CHUNK), 7);
         wire
     }
 
@@ -211,7 +240,7 @@ mod tests {
         let (endpoint, wire) = (endpoint(), first_chunk(Kind::Message, 0, 64 << 20));
         let mut reader = Reader::new(wire.as_slice(), party(&endpoint), &endpoint.shared);
         assert!(reader.chunk(|| Standing::Node).await.unwrap().is_none());
-        assert_eq!(reader.unfinished[2].take().unwrap().body.unwrap().bytes.capacity(), CHUNK);
+        assert_eq!(reader.unfinished.pop_first().unwrap().1.body.unwrap().bytes.capacity(), CHUNK);
     }
 
     #[tokio::test]

@@ -1,7 +1,7 @@
 //! What an endpoint's tasks have in common.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, Weak};
 
 use ledgerline_committee::{PublicKey, SigningKey};
 use tokio::runtime::Handle;
@@ -9,8 +9,9 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::lag::Lags;
-use crate::pace::Pace;
+use crate::party::Party;
 use crate::quota::Quota;
+use crate::sender::Sender;
 use crate::tls::{Tls, version};
 use crate::turnstile::Turnstile;
 use crate::{Config, Host};
@@ -19,9 +20,9 @@ pub(crate) struct Shared {
     pub config: Config,
     pub host: Arc<dyn Host>,
     pub tls: Tls,
-    pub pace: Option<Pace>,
-    pub lags: Lags,
-    /// Messages are stamped with the time since.
+    pub sender: Sender,
+    pub lags: Arc<Lags>,
+    /// Chunks are stamped with the time since.
     pub began: Instant,
     /// Memory of frames received.
     pub incoming: Arc<Quota>,
@@ -30,6 +31,10 @@ pub(crate) struct Shared {
     pub requests: Arc<Quota>,
     /// By standing.
     pub turnstiles: [Turnstile; 3],
+    /// Who has opened links, the newest last. Each link holds its entry.
+    pub callers: Mutex<Vec<Weak<Party>>>,
+    /// Memory of messages not yet sent.
+    pub queued: Arc<AtomicUsize>,
     pub sent: AtomicU64,
     pub received: AtomicU64,
     pub dropped: AtomicU64,
@@ -40,9 +45,10 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub fn new(key: &SigningKey, config: Config, host: Arc<dyn Host>) -> Self {
+        let lags = Arc::<Lags>::default();
         Self {
-            pace: config.upload.map(Pace::new),
-            lags: Lags::default(),
+            sender: Sender::new(&config, lags.clone()),
+            lags,
             began: Instant::now(),
             turnstiles: [config.node, config.client, config.stranger].map(|limits| Turnstile::new(limits.rate)),
             incoming: Quota::of_memory(&config.scheduler),
@@ -51,6 +57,8 @@ impl Shared {
             host,
             tls: Tls::new(key, version()),
             requests: Arc::default(),
+            callers: Mutex::default(),
+            queued: Arc::default(),
             sent: AtomicU64::new(0),
             received: AtomicU64::new(0),
             dropped: AtomicU64::new(0),

@@ -22,7 +22,6 @@ use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::frame::CHUNK;
 use crate::{CallError, Peer};
 
 /// The version of everything that is said on a link. It is negotiated in the handshake, by ALPN.
@@ -35,6 +34,9 @@ const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x
 
 /// Room for one TLS record. It saves system calls: rustls alone reads 4 kB at a time.
 const READ_BUFFER: usize = 17 << 10;
+
+/// What the kernel may hold for a link, beyond what is on its way. Nothing can overtake it.
+pub const UNSENT: usize = 16 << 10;
 
 pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 
@@ -121,7 +123,8 @@ fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
         // have backed off, but also one whose reader pauses, so it waits as long as a writer does.
         // The second keeps the queue in the outbox, where short frames can overtake.
         let _ = options.set_tcp_user_timeout(Some(crate::config::STALL));
-        let _ = options.set_tcp_notsent_lowat(4 * CHUNK as u32);
+        let is_local = socket.peer_addr()?.ip().to_canonical().is_loopback();
+        let _ = options.set_tcp_notsent_lowat(if is_local { 16 * UNSENT } else { UNSENT } as u32);
     }
     Ok(BufReader::with_capacity(READ_BUFFER, socket))
 }

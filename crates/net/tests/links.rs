@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_committee::{PublicKey, SigningKey};
+use ledgerline_committee::{Class, PublicKey, SigningKey};
 use ledgerline_net::{BoxFuture, CallError, Cap, Config, Endpoint, Host, Peer, Standing};
 use ledgerline_sharing::Seed;
 use tokio::io::AsyncReadExt;
@@ -133,7 +133,8 @@ async fn short_messages_arrive_in_order_with_their_senders_key() {
     for length in 0..1000 {
         assert_eq!(server.next().await, (node.key(), pattern(length)));
     }
-    assert_eq!(node.traffic().sent, (0..1000).map(|length| 13 + length).sum::<u64>());
+    assert_eq!(server.endpoint.source_of(&node.key()), Some(Ipv4Addr::LOCALHOST.into()));
+    assert_eq!(node.traffic().sent, (0..1000).map(|length| 24 + length).sum::<u64>());
     assert_eq!(server.endpoint.traffic().received, node.traffic().sent);
 }
 
@@ -211,6 +212,34 @@ async fn the_queue_for_a_silent_peer_is_bounded() {
 }
 
 #[tokio::test]
+async fn a_silent_peer_that_has_filled_the_queue_costs_no_other_a_message() {
+    let (mut server, silent) = (Server::start(Config::default()), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let silent = Peer { key: key(9).public(), address: silent.local_addr().unwrap() };
+    let node = Endpoint::new(&key(NODE), Config { queue: 10 * MB, ..Config::default() }, echo().0);
+    (0..20).for_each(|_| node.send(silent, pattern(MB)));
+    (0..4).for_each(|_| node.send(server.peer, pattern(MB)));
+    assert_eq!(node.traffic().dropped, 14);
+    for _ in 0..4 {
+        assert_eq!(server.next().await.1.len(), MB);
+    }
+}
+
+#[tokio::test]
+async fn an_urgent_class_overtakes_a_backlog_which_still_gets_its_share() {
+    let (mut server, capped) =
+        (Server::start(Config::default()), Config { upload: 200_000.try_into().ok(), ..Config::default() });
+    let node = Endpoint::new(&key(NODE), capped, echo().0);
+    for class in [Class::Repair, Class::Intake] {
+        (0..50).for_each(|_| node.send_as(server.peer, class, vec![class as u8; 1000].into(), None));
+    }
+    let mut urgent = 0;
+    for _ in 0..50 {
+        urgent += usize::from(server.next().await.1[0] == Class::Intake as u8);
+    }
+    assert!((25..48).contains(&urgent), "{urgent}");
+}
+
+#[tokio::test]
 async fn a_restarted_peer_fails_old_calls_and_answers_new_ones() {
     let (server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
     let waiting = server.hang(&node).await;
@@ -265,7 +294,7 @@ async fn too_many_strangers_close_the_oldest_strangers_link_and_no_nodes() {
 async fn messages_that_are_retracted_before_they_leave_hold_up_no_other() {
     let (mut server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
     for (length, topic) in [(2 * MB, Some([1; 32])), (3 * MB, Some([2; 32])), (4 * MB, Some([1; 32])), (5 * MB, None)] {
-        node.send_about(server.peer, pattern(length), topic);
+        node.send_as(server.peer, Class::Job, pattern(length), topic);
     }
     node.retract(&[1; 32]);
     assert_eq!([server.next().await.1.len(), server.next().await.1.len()], [3 * MB, 5 * MB]);
@@ -277,7 +306,8 @@ async fn both_ends_of_a_narrow_link_learn_that_it_lags() {
         (Server::start(Config::default()), Config { upload: 500_000.try_into().ok(), ..Config::default() });
     let node = Endpoint::new(&key(NODE), narrow, echo().0);
     node.send(server.peer, pattern(32 * MB));
-    let lags = |at: &Endpoint, peer: &Endpoint| at.lags().get(&peer.key()).is_some_and(|lag| lag.as_secs() >= 1);
+    let lags =
+        |at: &Endpoint, peer: &Endpoint| at.lags(Class::Control).get(&peer.key()).is_some_and(|lag| lag.as_secs() >= 1);
     until(|| lags(&node, &server.endpoint) && lags(&server.endpoint, &node)).await;
 }
 

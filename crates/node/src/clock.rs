@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ledgerline_client::wire::Message;
-use ledgerline_committee::{Bench, Committee, PublicKey, Task};
+use ledgerline_committee::{Bench, Class, Committee, PublicKey, Task};
 use ledgerline_ledger::{PartitionId, Seats};
 use ledgerline_net::LONGEST_LAG;
 use tokio::time::{Instant, sleep, timeout};
@@ -51,7 +51,7 @@ impl Lags {
     /// Tells the members of some tasks, and of this node's partitions, what it has measured. What it was told is left out, or it
     /// would echo for ever.
     pub fn tell(&self, tasks: Vec<Arc<Task>>) {
-        let (measured, mut worst) = (self.node.follower().endpoint().lags(), ByNode::new());
+        let (measured, mut worst) = (self.node.follower().endpoint().lags(Class::Background), ByNode::new());
         let current = self.node.replica().current();
         let partitions = current.state.custodies_of(self.node.id());
         let circles = partitions.map(|(partition, ..)| Vec::from_iter(partition.custodies().map(|it| &it.committee)));
@@ -75,7 +75,7 @@ impl Lags {
     }
 
     pub fn all(&self) -> ByNode {
-        let (mut lags, mut told) = (self.node.follower().endpoint().lags(), lock(&self.told));
+        let (mut lags, mut told) = (self.node.follower().endpoint().lags(Class::Background), lock(&self.told));
         told.retain(|_, (_, at)| at.elapsed() < TOLD);
         for (&node, &(lag, _)) in told.iter() {
             lags.entry(node).and_modify(|measured| *measured = lag.max(*measured)).or_insert(lag);

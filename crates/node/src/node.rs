@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use ledgerline_client::reach::Reachability;
 use ledgerline_client::wire::{self, Health, Message};
 use ledgerline_client::{Follower, Replica, is_fresh};
-use ledgerline_committee::{Committee, PublicKey};
+use ledgerline_committee::{Class, Committee, PublicKey};
 use ledgerline_ledger::{
     Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Rules, Snapshot, State,
 };
@@ -117,13 +117,13 @@ impl Node {
 
     /// Sends a message to a node on the roster, without waiting. It may be lost.
     pub fn send(&self, to: &PublicKey, message: &Message) {
-        self.send_about(to, message, None);
+        self.send_as(to, Class::Control, message, None);
     }
 
-    /// The same, for one that may be retracted.
-    pub(crate) fn send_about(&self, to: &PublicKey, message: &Message, topic: Option<Topic>) {
+    /// The same, for one of any class, which may be retracted if it has a topic.
+    pub(crate) fn send_as(&self, to: &PublicKey, class: Class, message: &Message, topic: Option<Topic>) {
         if let Some(peer) = self.follower.peer(to).filter(|_| self.tap.lets_out(to, message)) {
-            self.follower.endpoint().send_about(peer, wire::encode(message), topic);
+            self.follower.endpoint().send_as(peer, class, wire::encode(message), topic);
         }
     }
 

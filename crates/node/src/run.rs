@@ -213,6 +213,7 @@ fn open(
     let links = ledgerline_net::Config {
         upload: config.limits.upload_bytes_a_second(),
         scheduler: scheduler.clone(),
+        liars: Some(network.parameters().committee_size as usize / 3),
         ..Default::default()
     };
     let endpoint = Endpoint::new(key, links, dispatch);

@@ -234,6 +234,7 @@ impl Tasks {
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
         let Some(keys) = self.keys_for(&task, place, is_rescue) else { return running };
         let (timeout, gives_way) = (TIMEOUT * program.leisure(), program.is_chunk() || program.class() > Class::Job);
+        let class = program.class();
         let host = Host {
             keys,
             bench: self.bench.clone(),
@@ -263,6 +264,7 @@ impl Tasks {
                 roll,
                 timeout,
                 gives_way,
+                class,
                 too_long: 0,
                 origin: clock.now(),
                 clock,
@@ -308,10 +310,11 @@ impl Tasks {
     }
 
     /// Sends a worker's message to another node. The tap sees it as it is, and then in its pouch if it needs one.
-    fn send(&self, task: &Task, to: &PublicKey, envelope: Envelope) {
+    fn send(&self, task: &Task, class: Class, to: &PublicKey, envelope: Envelope) {
         let attempt =
             if let message::Message::Step { attempt, .. } = &envelope.message { Some(attempt.0) } else { None };
-        let (message, send) = (Message::Task(envelope), |message: &Message| self.node.send_about(to, message, attempt));
+        let (message, send) =
+            (Message::Task(envelope), |message: &Message| self.node.send_as(to, class, message, attempt));
         match &message {
             Message::Task(envelope) if Pouch::is_needed(envelope) => {
                 let recipient = task.member(envelope.to).filter(|_| self.node.tap.lets_out(to, &message));
@@ -398,6 +401,7 @@ struct Driver<P: Program> {
     /// On a machine that is not busy.
     timeout: Duration,
     gives_way: bool,
+    class: Class,
     /// Of how many conductors an attempt was.
     too_long: usize,
     clock: Clock,
@@ -489,7 +493,7 @@ impl<P: Program> Driver<P> {
             }
             match event {
                 Event::Send(to, envelope) if to == tasks.node.id() => tasks.deliver(to, envelope, Bytes::new()),
-                Event::Send(to, envelope) => tasks.send(&self.task, &to, envelope),
+                Event::Send(to, envelope) => tasks.send(&self.task, self.class, &to, envelope),
                 Event::Replaced(attempt) => tasks.node.follower().endpoint().retract(&attempt.0),
                 Event::TooLong(length) => {
                     tracing::error!(length, "an attempt is given up, since no link carries its messages");

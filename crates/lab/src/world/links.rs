@@ -13,7 +13,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use ledgerline_client::lock;
 use ledgerline_committee::PublicKey;
 use ledgerline_net::simulator::{Arrivals, Socket};
-use ledgerline_net::{CallError, Peer};
+use ledgerline_net::{CallError, Peer, UNSENT};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 
@@ -22,7 +22,7 @@ use super::system::now;
 
 /// The most that a connection sends in one turn on its line.
 const SEGMENT: usize = 16 << 10;
-/// What either end's operating system holds for a connection.
+/// What the reader's operating system holds for a connection.
 const BUFFER: usize = 256 << 10;
 const RETRANSMISSION: Duration = Duration::from_millis(500);
 /// A connection ends when its peer has been silent for this long, as real ones are set to.
@@ -285,7 +285,7 @@ impl AsyncWrite for Stream {
         let pipe = &mut *lock(&self.outgoing.0);
         if pipe.has_ended || !kernel::with(|kernel| kernel.machines[pipe.from].has_power) {
             return Poll::Ready(Err(ErrorKind::BrokenPipe.into()));
-        } else if pipe.unsent.len() >= BUFFER {
+        } else if pipe.unsent.len() >= UNSENT {
             pipe.writer = Some(context.waker().clone());
             return Poll::Pending;
         }

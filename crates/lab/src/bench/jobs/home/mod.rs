@@ -6,6 +6,7 @@
 mod carrier;
 mod committee;
 mod drivers;
+pub mod endpoints;
 mod findings;
 mod hosts;
 mod links;

@@ -1,0 +1,71 @@
+//! A sender that always has more for each of 21 peers, behind a line with a queue of a second.
+
+use super::*;
+
+const MS: Duration = Duration::from_millis(1);
+const HOME: f64 = USUAL_RATE as f64;
+const LIARS: u8 = 7;
+
+/// The part of the line that is used, and the mean wait in its queue, once `settling` has passed. `word` is what a peer says.
+fn run(line: f64, settling: Duration, word: impl Fn(u8, Ack) -> Option<Ack>) -> (f64, Duration) {
+    let (mut estimator, mut acks) = (Estimator::new(LIARS.into()), VecDeque::<(Duration, u8, Ack)>::new());
+    let (mut now, mut free) = (Duration::ZERO, Duration::ZERO);
+    let (mut sent, mut waits) = (0.0, Vec::new());
+    let counted = 60_000 * MS;
+    for peer in (0..3 * LIARS).cycle() {
+        while let Some((came, peer, ack)) = acks.pop_front_if(|(came, ..)| *came <= now) {
+            estimator.acknowledge(came, PublicKey([peer; 32]), ack);
+        }
+        let bytes = chunk_at(estimator.rate()) as f64;
+        if now >= settling + counted {
+            break;
+        } else if now >= settling {
+            sent += bytes;
+            waits.push(free.saturating_sub(now));
+        }
+        free = free.max(now) + Duration::from_secs_f64(bytes / line);
+        let ack = word(peer, Ack { bytes: bytes as u64, stamp: now, delay: free - now });
+        acks.extend(ack.map(|ack| (free + 60 * MS, peer, ack)));
+        now += Duration::from_secs_f64(bytes / estimator.rate());
+        match free.checked_sub(1000 * MS).filter(|&room| room > now) {
+            Some(room) => now = room,
+            None => estimator.note_held_back(),
+        }
+    }
+    (sent / line / counted.as_secs_f64(), waits.iter().sum::<Duration>() / waits.len() as u32)
+}
+
+fn beside_liars(lie: impl Fn(Ack) -> Option<Ack>) -> (f64, Duration) {
+    run(HOME, 1000 * MS, |peer, ack| if peer % 3 == 0 { lie(ack) } else { Some(ack) })
+}
+
+#[test]
+fn lines_of_any_rate_are_soon_kept_full_with_a_short_queue() {
+    for (line, settling_ms, wait_ms) in
+        [(HOME, 0, 30), (20.0 * HOME, 10_000, 30), (HOME / 5.0, 10_000, 30), (HOME / 50.0, 60_000, 60)]
+    {
+        let (used, wait) = run(line, settling_ms * MS, |_, ack| Some(ack));
+        assert!(used > 0.85 && wait < wait_ms * MS, "{line}: {used}, {wait:?}");
+    }
+}
+
+#[test]
+fn t_peers_that_say_nothing_or_anything_do_not_empty_the_line() {
+    let lies: [fn(Ack) -> Option<Ack>; 5] = [
+        |_| None,
+        |ack| Some(Ack { delay: Duration::ZERO, ..ack }),
+        |ack| Some(Ack { delay: Duration::from_micros(u64::MAX), ..ack }),
+        |ack| Some(Ack { delay: 1000 * MS, bytes: 0, ..ack }),
+        |ack| Some(Ack { stamp: Duration::from_micros(u64::MAX), delay: 1000 * MS, bytes: ack.bytes / 100 }),
+    ];
+    for (number, lie) in lies.into_iter().enumerate() {
+        let (used, wait) = beside_liars(lie);
+        assert!(used > 0.7, "lie {number}: {used}, {wait:?}");
+    }
+}
+
+#[test]
+fn delay_that_the_sender_has_not_caused_does_not_slow_it() {
+    let (used, _) = run(HOME, 1000 * MS, |_, ack| Some(Ack { delay: ack.delay + 100 * MS, ..ack }));
+    assert!(used > 0.85, "{used}");
+}
