@@ -8,7 +8,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Pouch};
-use ledgerline_committee::{PublicKey, Signature, Verdict};
+use ledgerline_committee::{Class, PublicKey, Signature, Verdict};
 use ledgerline_council::{CertifiedBlock, Letter};
 use ledgerline_ledger::{
     CertifiedSnapshot, DatedSignature, Decree, Entry, Era, History, Item, PartitionId, Position, Proved, Ranges,
@@ -46,10 +46,19 @@ pub enum Message {
     Decreed(Era),
     /// The sender's convoy for this partition and tenure has come to nothing, so nobody need wait for it.
     GaveUp(PartitionId, u64),
-    /// The sender's links to more than t of a committee lag by so many milliseconds, so it may be late.
-    Lagging(u32),
+    /// The sender's links to more than t of a committee lag, so it may be late.
+    Lagging(Lagging),
     /// From a partition to a job's home.
     Ready(Ready),
+}
+
+/// A node's word on its own links.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Lagging {
+    /// By how many milliseconds each class lags.
+    pub ms: [u32; Class::ALL.len()],
+    /// As in [`Health`].
+    pub rate: Option<u64>,
 }
 
 /// A member's signature on a batch, for whichever member puts that in the log.
@@ -270,6 +279,8 @@ pub struct Health {
     pub lag_ms: u32,
     /// How many parts of errands have reached its present seats.
     pub parts: u64,
+    /// The bytes a second that it can send.
+    pub rate: Option<u64>,
 }
 
 /// Asks a member what it has in stock for a partition.

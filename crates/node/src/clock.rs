@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use ledgerline_client::wire::Message;
+use ledgerline_client::wire::{Lagging, Message};
 use ledgerline_committee::{Bench, Class, Committee, PublicKey, Task};
 use ledgerline_ledger::{PartitionId, Seats};
 use ledgerline_net::LONGEST_LAG;
@@ -36,7 +36,7 @@ pub(crate) struct Lags {
     node: Arc<Node>,
     bench: Bench,
     /// What each has said of itself, and when.
-    told: Mutex<BTreeMap<PublicKey, (Duration, Instant)>>,
+    told: Mutex<BTreeMap<PublicKey, (Lagging, Instant)>>,
 }
 
 impl Lags {
@@ -44,54 +44,60 @@ impl Lags {
         Arc::new(Self { node, bench, told: Mutex::default() })
     }
 
-    pub fn hear(&self, node: PublicKey, ms: u32) {
-        lock(&self.told).insert(node, (Duration::from_millis(ms.into()).min(LONGEST_LAG), Instant::now()));
+    pub fn hear(&self, node: PublicKey, word: Lagging) {
+        self.bench.note_rate(node, word.rate);
+        lock(&self.told).insert(node, (word, Instant::now()));
     }
 
     /// Tells the members of some tasks, and of this node's partitions, what it has measured. What it was told is left out, or it
     /// would echo for ever.
     pub fn tell(&self, tasks: Vec<Arc<Task>>) {
-        let (measured, mut worst) = (self.node.follower().endpoint().lags(Class::Background), ByNode::new());
+        let (endpoint, mut words) = (self.node.follower().endpoint(), BTreeMap::new());
+        let (measured, rate) = (Class::ALL.map(|class| endpoint.lags(class)), endpoint.capacity());
         let current = self.node.replica().current();
         let partitions = current.state.custodies_of(self.node.id());
         let circles = partitions.map(|(partition, ..)| Vec::from_iter(partition.custodies().map(|it| &it.committee)));
         for circle in circles.chain(tasks.iter().map(|task| vec![&task.committee, task.source()])) {
-            let lag = circle.iter().map(|committee| vouched_lag(committee, &measured)).max().unwrap_or_default();
-            for member in circle.iter().flat_map(|committee| &committee.members).filter(|_| !lag.is_zero()) {
-                worst.entry(member.id).and_modify(|known| *known = lag.max(*known)).or_insert(lag);
+            let lag = |lags| circle.iter().map(|committee| vouched_lag(committee, lags)).max().unwrap_or_default();
+            let ms = measured.each_ref().map(|lags| lag(lags).as_millis() as u32);
+            for member in circle.iter().flat_map(|committee| &committee.members).filter(|_| ms != [0; _]) {
+                let word = words.entry(member.id).or_insert(Lagging { ms, rate });
+                word.ms = std::array::from_fn(|class| word.ms[class].max(ms[class]));
             }
         }
-        for (member, lag) in worst {
+        for (member, word) in words {
             match member == self.node.id() {
-                true => self.hear(member, lag.as_millis() as u32),
-                false => self.node.send(&member, &Message::Lagging(lag.as_millis() as u32)),
+                true => self.hear(member, word),
+                false => self.node.send(&member, &Message::Lagging(word)),
             }
         }
     }
 
-    /// What this node tells others.
+    /// The worst that this node tells others.
     pub fn own(&self) -> Duration {
-        self.all().remove(&self.node.id()).unwrap_or_default()
+        self.all(Class::Background).remove(&self.node.id()).unwrap_or_default()
     }
 
-    pub fn all(&self) -> ByNode {
-        let (mut lags, mut told) = (self.node.follower().endpoint().lags(Class::Background), lock(&self.told));
+    pub fn all(&self, class: Class) -> ByNode {
+        let (mut lags, mut told) = (self.node.follower().endpoint().lags(class), lock(&self.told));
         told.retain(|_, (_, at)| at.elapsed() < TOLD);
-        for (&node, &(lag, _)) in told.iter() {
+        for (&node, (word, _)) in told.iter().filter(|(_, (word, _))| word.ms[class as usize] > 0) {
+            let lag = Duration::from_millis(word.ms[class as usize].into()).min(LONGEST_LAG);
             lags.entry(node).and_modify(|measured| *measured = lag.max(*measured)).or_insert(lag);
         }
         lags
     }
 
     /// A clock that keeps true time for as long as `timeout` is long enough.
-    pub fn clock(self: &Arc<Self>, scope: Scope, timeout: Duration) -> Clock {
-        Clock { lags: self.clone(), scope, timeout, last: Mutex::new((Instant::now(), Instant::now())) }
+    pub fn clock(self: &Arc<Self>, scope: Scope, class: Class, timeout: Duration) -> Clock {
+        Clock { lags: self.clone(), scope, class, timeout, last: Mutex::new((Instant::now(), Instant::now())) }
     }
 }
 
 pub(crate) struct Clock {
     lags: Arc<Lags>,
     scope: Scope,
+    class: Class,
     timeout: Duration,
     /// The true time when it was last read, and what it showed.
     last: Mutex<(Instant, Instant)>,
@@ -151,7 +157,7 @@ impl Clock {
     }
 
     fn lag(&self) -> Duration {
-        let lags = self.lags.all();
+        let lags = self.lags.all(self.class);
         if lags.is_empty() {
             return Duration::ZERO;
         }

@@ -55,14 +55,13 @@ impl Parts {
 
     /// The sender's link is not read until this returns. The sender's key is proved, but it may be anybody's.
     async fn message(&self, from: PublicKey, message: Message, frame: Bytes) {
-        self.tasks.hear(&from);
         self.tasks.bench().hear(&from);
         match message {
             Message::Post(entry) => self.relay.pass(self.standing(&from), entry).await,
             Message::Decreed(era) if self.standing(&from) == Standing::Node => {
                 log::hear_decree(self.node.clone(), from, era).await;
             }
-            Message::Lagging(ms) if self.standing(&from) == Standing::Node => self.tasks.lags.hear(from, ms),
+            Message::Lagging(word) if self.standing(&from) == Standing::Node => self.tasks.lags.hear(from, word),
             Message::Hello | Message::Pouch(_) | Message::Decreed(_) | Message::Lagging(_) => {}
             Message::Task(envelope) => self.tasks.deliver(from, envelope, frame),
             Message::Ready(ready) => self.jobs.take_ready(&from, ready),
@@ -75,7 +74,6 @@ impl Parts {
 
     /// Runs in a task of its own, which is dropped if the caller gives up.
     async fn request(&self, from: PublicKey, request: Request) -> Bytes {
-        self.tasks.hear(&from);
         match request {
             Request::Follow(call) => answer(call, |call| log::serve_update(&self.node, call)).await,
             Request::Piece(call) => answer(call, |call| async move { self.node.log.piece(call) }).await,
@@ -151,9 +149,16 @@ impl Host for Dispatch {
         })
     }
 
+    fn heard(&self, peer: &PublicKey) {
+        if let Some(parts) = self.0.get() {
+            parts.tasks.detector.hear(peer);
+        }
+    }
+
     fn lost(&self, peer: &PublicKey) {
         if let Some(parts) = self.0.get() {
             parts.tasks.lose(*peer);
+            parts.tasks.detector.lose(*peer);
         }
     }
 

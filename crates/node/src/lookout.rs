@@ -4,18 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use ledgerline_client::wire::{self, Probe};
 use ledgerline_ledger::{Alarm, Entry, PartitionId, Signed, State};
 use tokio::time::sleep;
 
-use crate::clock::{Clock, Lags, Scope};
+use crate::detector::Detector;
 use crate::{Node, NodeError};
 
-const PATIENCE: Duration = Duration::from_secs(5);
-
 /// While this node is on the council, it looks at one partition in each grace period. Each councillor starts at another.
-pub(crate) async fn run(node: Arc<Node>, lags: Arc<Lags>) -> Result<(), NodeError> {
+pub(crate) async fn run(node: Arc<Node>, detector: Arc<Detector>) -> Result<(), NodeError> {
     let grace = Duration::from_millis(node.network().parameters().grace_ms);
     let mut turn = u32::from(node.id().0[0]);
     loop {
@@ -26,11 +22,10 @@ pub(crate) async fn run(node: Arc<Node>, lags: Arc<Lags>) -> Result<(), NodeErro
         }
         turn = turn.wrapping_add(1);
         let Some(id) = turn.checked_rem(current.state.partitions().len() as u32).map(PartitionId) else { continue };
-        let clock = lags.clock(Scope::Partition(id), PATIENCE);
-        if is_deserted(&node, &clock, &current.state, id).await {
+        if is_deserted(&detector, &current.state, id).await {
             sleep(grace).await;
             let current = node.caught_up().await;
-            if is_deserted(&node, &clock, &current.state, id).await
+            if is_deserted(&detector, &current.state, id).await
                 && current.state.may_alarm(node.network(), &node.id(), current.tip.moment)
             {
                 tracing::warn!(partition = %id, "a committee is silent; calling a muster");
@@ -43,15 +38,12 @@ pub(crate) async fn run(node: Arc<Node>, lags: Arc<Lags>) -> Result<(), NodeErro
 
 /// Whether some members of a partition's sitting or incoming committee are silent, unknown to the log, and those who answer
 /// may all be liars.
-async fn is_deserted(node: &Node, clock: &Clock, state: &State, id: PartitionId) -> bool {
-    let (Ok(partition), follower) = (state.partition(id), node.follower()) else { return false };
+async fn is_deserted(detector: &Arc<Detector>, state: &State, id: PartitionId) -> bool {
+    let Ok(partition) = state.partition(id) else { return false };
     for custody in partition.custodies().filter(|it| partition.receives(it.tenure)) {
         let (committee, serving) = (&custody.committee, state.roster().serving(&custody.committee));
-        let peers = serving.iter().filter_map(|seat| follower.peer(&committee.members[seat].id));
-        let probe = |peer| clock.timeout(PATIENCE, wire::call(follower.endpoint(), peer, Probe, Duration::MAX));
-        let answers = join_all(peers.map(probe)).await;
-        let answered = answers.iter().flatten().flatten().count();
-        if answered <= committee.t() && answered < answers.len() {
+        let answered = detector.of(committee).await.among(serving).count();
+        if answered <= committee.t() && answered < serving.count() {
             return true;
         }
     }

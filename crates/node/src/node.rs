@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use ledgerline_client::reach::Reachability;
-use ledgerline_client::wire::{self, Health, Message};
+use ledgerline_client::wire::{self, Call, Health, Message};
 use ledgerline_client::{Follower, Replica, is_fresh};
 use ledgerline_committee::{Class, Committee, PublicKey};
 use ledgerline_ledger::{
@@ -133,6 +134,11 @@ impl Node {
         fellows.for_each(|member| self.send(&member.id, message));
     }
 
+    /// Makes a call to a node on the roster, and waits for as long as the link lives.
+    pub(crate) async fn ask<C: Call>(&self, id: &PublicKey, call: C) -> Option<C::Reply> {
+        wire::call(self.follower.endpoint(), self.follower.peer(id)?, call, Duration::MAX).await.ok()
+    }
+
     /// Puts an entry in the log, and says what became of it. See [`Follower::settle`].
     pub async fn submit(&self, entry: &Entry) -> Result<Accepted, Rejection> {
         self.follower.settle(entry, |again| self.post(entry, again)).await
@@ -193,6 +199,7 @@ impl Node {
             received: traffic.received,
             lag_ms: 0,
             parts: 0,
+            rate: self.follower.endpoint().capacity(),
         }
     }
 }

@@ -123,7 +123,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
     let workers = Tasks::new(node.clone(), node.tap.conduct());
     let jobs = Jobs::new(node.clone(), workers.clone(), seating.clone());
     let intake = Intake::new(node.clone(), seating.clone());
-    let keeping = Keeping::new(node.clone(), workers.clone());
+    let keeping = Keeping::new(workers.clone());
     let parts = Parts {
         node: node.clone(),
         relay: Relay::new(node.clone()),
@@ -153,7 +153,9 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
     tasks.spawn(once_upgraded(node.clone(), parts.intake.clone().run(parts.tasks.clone())));
     tasks.spawn(once_upgraded(node.clone(), parts.keeping.clone().run(seating.clone())));
     tasks.spawn(once_upgraded(node.clone(), parts.amending.clone().run()));
-    tasks.spawn(once_upgraded(node.clone(), lookout::run(node.clone(), parts.tasks.lags.clone())));
+    tasks.spawn(once_upgraded(node.clone(), lookout::run(node.clone(), parts.tasks.detector.clone())));
+    tasks.spawn(once_upgraded(node.clone(), parts.tasks.detector.clone().run()));
+    tasks.spawn(parts.tasks.clone().heed_detector());
     tasks.spawn(switch::complete(node.clone()));
     tasks.spawn(once_upgraded(node.clone(), switch::await_next(node.clone())));
     tasks.spawn(serve_browsers(node.clone()));

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::clock::{Clock, Lags, Scope, TELLING};
 use crate::court::Court;
+use crate::detector::Detector;
 use crate::session_keys::SessionKeys;
 use crate::strain::Strain;
 use crate::threads::Threads;
@@ -48,6 +49,7 @@ pub(crate) struct Tasks {
     pub session_keys: Arc<SessionKeys>,
     pub lags: Arc<Lags>,
     pub scheduler: Scheduler,
+    pub detector: Arc<Detector>,
     node: Arc<Node>,
     bench: Bench,
     room: WaitingRoom,
@@ -55,8 +57,6 @@ pub(crate) struct Tasks {
     threads: Threads,
     conduct: Arc<dyn Conduct>,
     routes: Mutex<HashMap<(Digest, Place), Arc<Route>>>,
-    /// Those that have sent nothing since somebody [listened](Self::listen) for them.
-    quiet: Mutex<HashSet<PublicKey>>,
     /// Told whenever a worker has computed.
     worked: Notify,
 }
@@ -168,17 +168,18 @@ impl<O> Running<O> {
 impl Tasks {
     pub fn new(node: Arc<Node>, conduct: Arc<dyn Conduct>) -> Arc<Self> {
         let (court, bench) = (Court::new(node.clone()), Bench::default());
+        let lags = Lags::new(node.clone(), bench.clone());
         Arc::new(Self {
             court,
             session_keys: Arc::default(),
-            lags: Lags::new(node.clone(), bench.clone()),
+            detector: Detector::new(node.clone(), bench.clone(), lags.clone()),
+            lags,
             room: WaitingRoom::new(node.scheduler.clone()),
             scheduler: node.scheduler.clone(),
             node,
             bench,
             strain: Strain::default(),
             threads: Threads::default(),
-            quiet: Mutex::default(),
             conduct,
             routes: Mutex::default(),
             worked: Notify::new(),
@@ -188,16 +189,6 @@ impl Tasks {
     /// The node's opinion of the others.
     pub fn bench(&self) -> &Bench {
         &self.bench
-    }
-
-    /// Notes that a node has sent something.
-    pub fn hear(&self, node: &PublicKey) {
-        lock(&self.quiet).remove(node);
-    }
-
-    /// Whether a node has sent nothing since the last time that this was asked.
-    pub fn listen(&self, node: PublicKey) -> bool {
-        !lock(&self.quiet).insert(node)
     }
 
     /// How many members that seem to be alive come before this one, in an order that `occasion` picks. When one member
@@ -253,7 +244,7 @@ impl Tasks {
             let mut worker = tasks.threads.compute(gives_way, make).await;
             worker.stand_by();
             let committees = [&route.task.committee].into_iter().chain(&route.task.senders).cloned().collect();
-            let clock = tasks.lags.clock(Scope::Committees(committees), timeout);
+            let clock = tasks.lags.clock(Scope::Committees(committees), class, timeout);
             let driver = Driver {
                 tasks: tasks.clone(),
                 task: route.task.clone(),
@@ -331,10 +322,12 @@ impl Tasks {
         self.lose_in(node, |_| true);
     }
 
-    /// The same for a node that only seems to be gone. Errands keep to their timeouts: on a narrow line their own first
+    /// The same for each node that only seems to be gone. Errands keep to their timeouts: on a narrow line their own first
     /// parcels make a dealer seem so, before anybody knows of the lag, and all would be dealt again for that.
-    pub fn suspect(&self, node: PublicKey) {
-        self.lose_in(node, |route| !route.is_errand);
+    pub async fn heed_detector(self: Arc<Self>) -> Result<(), NodeError> {
+        loop {
+            self.lose_in(self.detector.next_suspect().await, |route| !route.is_errand);
+        }
     }
 
     fn lose_in(&self, node: PublicKey, is_told: impl Fn(&Route) -> bool) {

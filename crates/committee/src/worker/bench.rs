@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use super::marks::Marks;
-use crate::{Committee, PublicKey};
+use crate::{Committee, PublicKey, USUAL_RATE};
+
+/// A member is slow if a whole crew can send more than this many times as fast. Measured rates swing by a third.
+const SLOWER: u64 = 2;
 
 /// Who has been slow, absent or named. A node keeps one for all its tasks; clones share it.
 #[derive(Clone, Default)]
@@ -25,6 +28,8 @@ struct Opinion {
     /// How long each node's turns have come to nothing. It costs a node only its turns.
     waste: Marks,
     absent: BTreeSet<PublicKey>,
+    /// The bytes a second that each says it can send.
+    rates: BTreeMap<PublicKey, u64>,
 }
 
 impl Bench {
@@ -42,9 +47,24 @@ impl Bench {
         named.get(node).is_some_and(|number| later(number) < committee.t())
     }
 
-    /// Whether a member has been far later than most of its committee.
+    /// Whether a member has been far later than most of its committee, or is bound to be.
     pub fn is_laggard(&self, committee: &Committee, node: &PublicKey) -> bool {
-        self.opinion().lateness.stands_out(committee, node)
+        self.is_slow(committee, node) || self.opinion().lateness.stands_out(committee, node)
+    }
+
+    /// Takes a node's word on how many bytes a second it can send.
+    pub fn note_rate(&self, node: PublicKey, rate: Option<u64>) {
+        self.opinion().rates.extend(rate.map(|rate| (node, rate)));
+    }
+
+    /// Whether a member's line is far narrower than the usual one, and than those of 2t+1 of its committee, as at most t can be.
+    /// A liar's word can make only itself so, or a member that t+1 honest ones outdo.
+    pub fn is_slow(&self, committee: &Committee, node: &PublicKey) -> bool {
+        let rates = &self.opinion().rates;
+        let rate = |node| rates.get(node).map_or(USUAL_RATE, |&rate| rate.min(USUAL_RATE));
+        let bar = SLOWER * rate(node);
+        bar < USUAL_RATE
+            && committee.members.iter().filter(|member| rate(&member.id) > bar).count() >= committee.quorum()
     }
 
     /// Whether a member's turns have come to nothing far more often than those of most of its committee.
@@ -109,5 +129,29 @@ impl Bench {
 
     fn opinion(&self) -> MutexGuard<'_, Opinion> {
         self.0.lock().expect("nothing panics while it holds the bench")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{EpochKey, Member};
+
+    /// Those of seven who are slow, if the first few say that they have lines of so many Mbit/s.
+    fn slow(mbit: &[u64]) -> Vec<u8> {
+        let member = |index| Member { id: PublicKey([index; 32]), epoch_key: EpochKey([0; 32]) };
+        let (committee, bench) = (Committee { members: (0..7).map(member).collect() }, Bench::default());
+        mbit.iter()
+            .zip(0..)
+            .for_each(|(mbit, index)| bench.note_rate(member(index).id, Some(mbit.saturating_mul(125_000))));
+        (0..7).filter(|&index| bench.is_slow(&committee, &member(index).id)).collect()
+    }
+
+    #[test]
+    fn a_member_is_slow_only_if_a_faster_crew_is_left_and_boasting_liars_make_nobody_so() {
+        assert_eq!([slow(&[10]), slow(&[50, 10, 0, 30])], [vec![0], vec![1, 2]]);
+        assert!(slow(&[10, 10, 10]).is_empty());
+        assert!(slow(&[u64::MAX, u64::MAX, 10, 10, 10, 10, 10]).is_empty());
+        assert!(slow(&[50, 1000, 1000, 1000, 1000, 1000, 1000]).is_empty());
     }
 }

@@ -40,6 +40,10 @@ impl<P: Program> Worker<P> {
         self.consult(place, Bench::is_barred)
     }
 
+    pub(super) fn is_slow(&self, place: Place) -> bool {
+        self.consult(place, Bench::is_slow)
+    }
+
     pub(super) fn is_laggard(&self, place: Place) -> bool {
         self.consult(place, Bench::is_laggard)
     }

@@ -22,7 +22,6 @@ mod partition;
 mod pieces;
 mod post;
 mod pressure;
-mod pulse;
 mod rack;
 mod readiness;
 mod scattered;
@@ -56,6 +55,7 @@ use self::post::Post;
 use self::pressure::Suspects;
 use self::stock::Stocks;
 use self::tree::has_rows;
+pub(crate) use self::tree::neighbours;
 use self::wariness::Wariness;
 use self::work::Work;
 use crate::intake::Intake;
@@ -121,7 +121,6 @@ impl Jobs {
         let suspects = Suspects::recall(self.node.folder.data().join("suspects")).await;
         let mut fatal = suspects.jobs();
         playing.spawn(pressure::watch(self.clone(), intake, suspects));
-        playing.spawn(pulse::keep(self.node.clone(), self.tasks.clone()));
         // The first jobs may be far along by now.
         let mut pace = Pace::Behind;
         loop {

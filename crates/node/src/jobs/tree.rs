@@ -4,6 +4,7 @@
 //! all of their dealings, so about the square root of them each add up a share of the rest first.
 
 use borsh::BorshSerialize;
+use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Partition, PartitionId, Span, State, Version};
 use ledgerline_sharing::Digest;
 
@@ -20,6 +21,21 @@ pub(super) struct Tree {
 
 pub(super) fn has_rows(partition: &Partition, version: Version) -> bool {
     partition.first_saved.is_some_and(|first| first <= version.position)
+}
+
+/// The members of the committees to which a node sends totals in running jobs, and if `also_below`, of those that send to it.
+pub(crate) fn neighbours(state: &State, node: PublicKey, also_below: bool) -> Vec<PublicKey> {
+    let mut partitions = Vec::new();
+    for (own, _) in state.seats_of(node) {
+        for (_, version, home) in state.jobs().under_way() {
+            let tree = Tree::new(state, version, home);
+            let branches = if own.id == home { tree.branches() } else { Vec::new() };
+            partitions.extend(tree.children(own.id).into_iter().chain(branches).filter(|_| also_below));
+            partitions.push(tree.parent(own.id));
+        }
+    }
+    let members = partitions.into_iter().flat_map(|id| state.partition(id)).flat_map(|it| &it.committee.members);
+    members.map(|member| member.id).filter(|id| *id != node).collect()
 }
 
 impl Tree {

@@ -78,7 +78,7 @@ impl Keeper {
     ) -> Vec<(usize, T)> {
         let mut calls = FuturesUnordered::new();
         for (seat, call) in seats.iter().zip(std::iter::repeat(call)) {
-            calls.push(async move { (seat, self.presence.ask(&committee.members[seat].id, call).await) });
+            calls.push(async move { (seat, self.seat.node.ask(&committee.members[seat].id, call).await) });
         }
         let (began, mut heard, mut good) = (self.clock.now(), spare, Vec::new());
         let (mut overdue, mut is_overdue) = (pin!(overdue), false);

@@ -150,7 +150,7 @@ impl Keeper {
     }
 
     async fn submit(&self, derivation: Derivation) {
-        let (node, present) = (&self.seat.node, self.presence.of(&self.seat.committee).await);
+        let (node, present) = (&self.seat.node, self.tasks.detector.of(&self.seat.committee).await);
         let made_ms = node.caught_up().await.tip.moment.time_ms;
         let attested = self.attest(present, Derivation { made_ms, ..derivation }, Certify).await;
         let (batch, holders) = (attested.statement.batch, attested.signatures.len());

@@ -63,7 +63,8 @@ impl Keeper {
         rescue: bool,
     ) -> Option<Route> {
         let (partition, own) = custody_of(&self.seat, current)?;
-        let probed = partition.custodies().map(async |custody| (custody, self.presence.of(&custody.committee).await));
+        let probed =
+            partition.custodies().map(async |custody| (custody, self.tasks.detector.of(&custody.committee).await));
         let sources = join_all(probed).await;
         let receivers = sources.iter().find(|source| source.0.tenure == own.tenure)?.1;
         if receivers.count() < own.committee.quorum() {

@@ -37,7 +37,7 @@ impl Keeper {
     /// Rescues of some of `wanted`, from any sharings that the same t+1 or more members say they have.
     pub(super) async fn salvage(&self, current: &Snapshot, wanted: &Ranges) -> Option<Route> {
         let ((partition, own), mut coins) = (custody_of(&self.seat, current)?, Prg::new(&Seed::fresh()));
-        let receivers = self.presence.of(&own.committee).await;
+        let receivers = self.tasks.detector.of(&own.committee).await;
         (receivers.count() >= own.committee.quorum()).then_some(())?;
         let batches = window(wanted, coins.below(wanted.count().max(1)));
         let found = join_all(partition.custodies().map(async |it| (it, self.holders(it, &batches).await))).await;
@@ -67,11 +67,11 @@ impl Keeper {
     async fn holders(&self, source: &Custody, batches: &Ranges) -> BTreeMap<Sharing, Seats> {
         let call = Rummage { partition: self.seat.tenure.partition, tenure: source.tenure, batches: batches.clone() };
         let ask = async |seat: usize| {
-            let answer = self.presence.ask(&source.committee.members[seat].id, call.clone());
+            let answer = self.seat.node.ask(&source.committee.members[seat].id, call.clone());
             (seat, self.clock.timeout(READYING, answer).await.flatten())
         };
         let mut holders = BTreeMap::<Sharing, Seats>::new();
-        for (seat, reply) in join_all(self.presence.of(&source.committee).await.iter().map(ask)).await {
+        for (seat, reply) in join_all(self.tasks.detector.of(&source.committee).await.iter().map(ask)).await {
             for sharing in reply.into_iter().flatten().take(MOST_NAMED).filter(|sharing| batches.contains(sharing.0)) {
                 let seats = holders.entry(sharing).or_default();
                 *seats = seats.with(seat);

@@ -359,7 +359,7 @@ impl Keeper {
         self.has_room(resharing.sponsor, &batches).then_some(())?;
         let mut doubtful = resharing.passed_over.without(lock(&self.leading).idlers());
         if !doubtful.is_empty() {
-            doubtful = doubtful.among(self.presence.of(&self.seat.committee).await);
+            doubtful = doubtful.among(self.tasks.detector.of(&self.seat.committee).await);
         }
         if !doubtful.is_empty() && !Derived::are(&batches) {
             let plea = Plea::new(resharing.passed_over, &batches, &self.seat.index().borrow());

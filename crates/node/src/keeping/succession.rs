@@ -29,6 +29,9 @@ const FOR_TOP_UPS: Duration = Duration::from_secs(120);
 /// Seat waits for the draw to be safe from decrees for a grace period, and at least this long.
 const LEAST_PATIENCE: Duration = Duration::from_secs(10);
 
+/// The alarm is raised this many times sooner when the silent members cost a committee its quorum.
+const HASTE: u32 = 5;
+
 /// What has read back is taken to be sound for as long as a signature counts, and for this many times as long as that took.
 const READ_BACK_REST: u32 = 4;
 
@@ -55,8 +58,8 @@ impl Keeper {
         let (node, committee) = (&self.seat.node, &self.seat.committee);
         let period = Duration::from_millis(node.network().parameters().grace_ms / 4);
         loop {
-            sleep(period).await;
-            self.presence.of(committee).await;
+            self.tasks.detector.until_silent(committee).await;
+            sleep(period / HASTE).await;
             if self.alarm(&*node.caught_up().await, period).is_none() {
                 continue;
             }
@@ -72,7 +75,9 @@ impl Keeper {
         let (node, state) = (&self.seat.node, &current.state);
         let (_, own) = custody_of(&self.seat, current).filter(|(partition, own)| partition.receives(own.tenure))?;
         let (committee, serving) = (&own.committee, state.roster().serving(&own.committee));
-        let is_missed = serving.iter().any(|seat| self.presence.silence(&committee.members[seat].id) >= silence);
+        let has_quorum = serving.without(self.tasks.detector.silent(committee)).count() >= committee.quorum();
+        let silence = if has_quorum { silence } else { silence / HASTE };
+        let is_missed = serving.iter().any(|seat| self.tasks.detector.silence(&committee.members[seat].id) >= silence);
         let allowed = is_missed && state.may_alarm(node.network(), &node.id(), current.tip.moment);
         allowed.then_some(Alarm { muster: state.muster() + 1 })
     }
@@ -176,7 +181,8 @@ impl Keeper {
     }
 
     async fn try_stride(&self, stride: Stride) -> bool {
-        let (node, tenure, present) = (&self.seat.node, self.seat.tenure, self.presence.of(&self.seat.committee).await);
+        let (node, tenure, present) =
+            (&self.seat.node, self.seat.tenure, self.tasks.detector.of(&self.seat.committee).await);
         let current = node.caught_up().await;
         self.seat.reach(&current).await;
         let Some((partition, _)) = custody_of(&self.seat, &current) else { return false };
