@@ -17,7 +17,7 @@ use ledgerline_ledger::{Seats, State};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::clock::{Lags, Scope};
+use crate::timing::{Lags, Scope};
 use crate::{Node, NodeError, jobs, lock};
 
 /// Time is counted in these, so that a pause of this node's own counts for little.
@@ -78,8 +78,8 @@ impl Detector {
         let (began, ids) = (Instant::now(), committee.members.iter().map(|member| member.id));
         let probes = ids.map(|id| (id, self.probe(id))).filter(|(id, _)| self.missed(id).is_none());
         let ended = join_all(probes.map(|(_, mut probe)| async move { probe.changed().await }));
-        let clock = self.lags.clock(Scope::Committees(vec![committee.clone()]), Class::Control, TICK * PATIENCE);
-        clock.timeout(TICK * PATIENCE, ended).await;
+        let timing = self.lags.timing(Scope::Committees(vec![committee.clone()]), Class::Job, TICK * PATIENCE);
+        timing.timeout(TICK * PATIENCE, ended).await;
         let was_heard = |id| lock(&self.peers).get(id).is_some_and(|record| record.heard >= Some(began));
         let answers = |id| was_heard(id) && self.missed(id).is_none();
         (0..committee.n()).filter(|&seat| answers(&committee.members[seat].id)).collect()
@@ -243,7 +243,8 @@ impl Detector {
         if silence < TICK * PATIENCE_IN_A_JOB {
             return false;
         }
-        let (lags, peers) = (self.lags.all(Class::Control), lock(&self.peers));
+        // A false suspicion costs a job some of its timeouts, so the longer those are, the surer it must be.
+        let (lags, peers) = (self.lags.all(Class::Job), lock(&self.peers));
         let time = |id: &PublicKey| peers.get(id).map(|record| record.round_trip).max(lags.get(id).copied());
         let mut times = Vec::from_iter(self.fellows(&current.state).iter().map(time));
         times.sort();

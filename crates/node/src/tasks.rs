@@ -15,18 +15,18 @@ use ledgerline_committee::{
 use ledgerline_ledger::{Seats, Snapshot};
 use ledgerline_sharing::{Digest, Seed};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::clock::{Clock, Lags, Scope, TELLING};
 use crate::court::Court;
 use crate::detector::Detector;
 use crate::session_keys::SessionKeys;
 use crate::strain::Strain;
 use crate::threads::Threads;
+use crate::timing::{Lags, Scope, TELLING, Timing};
 use crate::turns::Turns;
 use crate::{Node, NodeError, blocking, lock, memory};
 
-/// A few slow round trips, by a worker's [`Clock`]. It decides only how soon a silent member is worked around.
+/// A few slow round trips, unless its [`Timing`] stretches it. It decides only how soon a silent member is worked around.
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a worker that is no longer wanted goes on serving the attempts that it is in.
 const LINGER: Duration = Duration::from_secs(4);
@@ -244,7 +244,7 @@ impl Tasks {
             let mut worker = tasks.threads.compute(gives_way, make).await;
             worker.stand_by();
             let committees = [&route.task.committee].into_iter().chain(&route.task.senders).cloned().collect();
-            let clock = tasks.lags.clock(Scope::Committees(committees), class, timeout);
+            let timing = tasks.lags.timing(Scope::Committees(committees), class, timeout);
             let driver = Driver {
                 tasks: tasks.clone(),
                 task: route.task.clone(),
@@ -257,8 +257,8 @@ impl Tasks {
                 gives_way,
                 class,
                 too_long: 0,
-                origin: clock.now(),
-                clock,
+                origin: Instant::now(),
+                timing,
             };
             driver.run(deliveries, orders, &news).await;
             let mut routes = lock(&tasks.routes);
@@ -397,7 +397,7 @@ struct Driver<P: Program> {
     class: Class,
     /// Of how many conductors an attempt was.
     too_long: usize,
-    clock: Clock,
+    timing: Timing,
     origin: Instant,
 }
 
@@ -408,18 +408,19 @@ impl<P: Program> Driver<P> {
         mut orders: watch::Receiver<Pace>,
         news: &Notify,
     ) {
-        let (mut due, mut end) = (self.origin, None);
-        while end.is_none_or(|end| self.clock.now() < end) {
+        let (mut due, mut let_go) = (self.origin, None);
+        while let_go.is_none_or(|since| self.timing.is_running(since, LINGER)) {
+            let due_or_end = let_go.map_or(due, |since| due.min(self.timing.deadline(since, LINGER)));
             let first = tokio::select! {
                 biased;
-                order = orders.changed(), if end.is_none() => {
+                order = orders.changed(), if let_go.is_none() => {
                     match order {
                         _ if *orders.borrow() == Pace::Over => return,
                         Ok(()) if *orders.borrow() == Pace::Behind => self.worker.catch_up(),
                         Ok(()) => self.worker.again(),
                         Err(_unwanted) => {
                             self.worker.rest();
-                            end = Some(self.clock.now() + LINGER);
+                            let_go = Some(Instant::now());
                         }
                     }
                     None
@@ -429,13 +430,16 @@ impl<P: Program> Driver<P> {
                     None
                 }
                 delivery = deliveries.recv() => delivery,
-                () = self.clock.sleep_until(end.map_or(due, |end| due.min(end))) => None,
+                () = sleep_until(due_or_end) => None,
             };
             let (tasks, gives_way) = (self.tasks.clone(), self.gives_way);
             let step = move || {
                 let tasks = self.tasks.clone();
+                let stretch = self.timing.stretch();
+                self.worker.set_stretch(stretch);
                 self.worker.set_timeout(tasks.strain.stretch(self.timeout));
                 let due = tasks.strain.measure(|| self.work(first, &mut deliveries));
+                let due = if stretch > 1.0 { due.min(Instant::now() + TELLING) } else { due };
                 let aftermath = self.worker.aftermath();
                 self.chronicle.send_if_modified(|known| std::mem::replace(known, aftermath) != *known);
                 (self, deliveries, due)
@@ -473,7 +477,7 @@ impl<P: Program> Driver<P> {
     }
 
     fn elapsed(&self) -> Duration {
-        self.clock.now() - self.origin
+        self.origin.elapsed()
     }
 
     fn pass_on_events(&mut self) {

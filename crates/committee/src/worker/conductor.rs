@@ -102,6 +102,17 @@ impl Conducting {
         }
     }
 
+    /// Multiplies what is left of its waits.
+    pub fn stretch(&mut self, now: Duration, change: f64) {
+        let stretch = |end: &mut Duration| *end = now.min(*end) + end.saturating_sub(now).mul_f64(change);
+        self.held_until.iter_mut().for_each(stretch);
+        match &mut self.state {
+            State::Waiting { pause: Some(pause), .. } => *pause = pause.mul_f64(change),
+            State::Calling(call) => stretch(&mut call.again),
+            _ => {}
+        }
+    }
+
     pub fn stop_holding_back(&mut self) {
         self.held_until = None;
     }

@@ -145,6 +145,8 @@ pub struct Worker<P: Program> {
     busy_since: Option<Duration>,
     /// The time that the host last gave.
     now: Duration,
+    /// By what the timeouts have been multiplied.
+    stretch: f64,
 }
 
 impl<P: Program> Worker<P> {
@@ -170,6 +172,7 @@ impl<P: Program> Worker<P> {
             events: VecDeque::new(),
             busy_since: None,
             now: Duration::ZERO,
+            stretch: 1.0,
         };
         worker.volunteer();
         worker
@@ -217,9 +220,19 @@ impl<P: Program> Worker<P> {
 
     /// Takes another [timeout](Host::timeout). Attempts that have begun never get less than they had.
     pub fn set_timeout(&mut self, timeout: Duration) {
+        let timeout = timeout.mul_f64(self.stretch);
         self.host.timeout = timeout;
         let runs = self.following.values_mut().filter_map(|following| following.run.as_mut());
         runs.filter(|run| run.attempt.is_running()).for_each(|run| run.timeout = run.timeout.max(timeout));
+    }
+
+    /// Has every timeout take so many times its usual length, because links lag. That goes for the waits that have begun too.
+    pub fn set_stretch(&mut self, stretch: f64) {
+        let change = stretch / std::mem::replace(&mut self.stretch, stretch);
+        self.host.timeout = self.host.timeout.mul_f64(change);
+        let runs = self.following.values_mut().filter_map(|following| following.run.as_mut());
+        runs.for_each(|run| run.timeout = run.timeout.mul_f64(change));
+        self.conducting.stretch(self.now, change);
     }
 
     /// The next thing to do or to know.

@@ -9,6 +9,7 @@ use futures::stream::FuturesUnordered;
 use ledgerline_client::wire::Call;
 use ledgerline_committee::{Committee, Signature};
 use ledgerline_ledger::{Attested, Seats, Statement};
+use tokio::time::Instant;
 
 use super::{Keeper, READYING};
 use crate::lock;
@@ -80,27 +81,28 @@ impl Keeper {
         for (seat, call) in seats.iter().zip(std::iter::repeat(call)) {
             calls.push(async move { (seat, self.seat.node.ask(&committee.members[seat].id, call).await) });
         }
-        let (began, mut heard, mut good) = (self.clock.now(), spare, Vec::new());
+        let (began, mut heard, mut good) = (Instant::now(), spare, Vec::new());
         let (mut overdue, mut is_overdue) = (pin!(overdue), false);
         let mut quorate_after = None;
-        let mut deadline = began + patience;
+        let mut limits = FuturesUnordered::from_iter([self.timing.sleep_from(began, patience)]);
         loop {
             tokio::select! {
                 biased;
                 () = &mut overdue, if !is_overdue => is_overdue = true,
-                answer = self.clock.timeout_at(deadline, calls.next()) => {
-                    let Some(Some((seat, reply))) = answer else { break };
+                answer = calls.next() => {
+                    let Some((seat, reply)) = answer else { break };
                     heard = heard.with(seat);
                     good.extend(reply.and_then(|reply| Some((seat, accept(seat, reply)?))));
                 }
+                _ = limits.next() => break,
             }
             if good.len() >= committee.quorum() {
-                let now = self.clock.now();
+                let now = Instant::now();
                 let took = *quorate_after.get_or_insert(now - began);
                 if seats.without(heard).is_empty() {
-                    deadline = deadline.min(now + took + GLANCE);
+                    limits.push(self.timing.sleep_from(now + took, GLANCE));
                 } else if is_overdue {
-                    deadline = deadline.min(now + took + STRAGGLING);
+                    limits.push(self.timing.sleep_from(now + took, STRAGGLING));
                 }
             }
         }

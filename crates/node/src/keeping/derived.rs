@@ -103,10 +103,15 @@ impl Keeper {
             sleep(pause - TURN).await;
             let defers = || {
                 let links_lag = !self.tasks.lags.own().is_zero();
-                self.rivals_for(&wanted).defer(previous, pause, self.clock.now(), links_lag)
+                self.rivals_for(&wanted).defer(
+                    previous,
+                    pause,
+                    |since, base| self.timing.is_running(since, base),
+                    links_lag,
+                )
             };
             for _ in (0..ABANDONED.div_duration_f32(pause) as u32).take_while(|_| defers()) {
-                self.clock.sleep(pause).await;
+                self.timing.sleep(pause).await;
             }
             while !self.can_spare_a_pass() {
                 sleep(TURN).await;

@@ -194,8 +194,8 @@ impl Keeper {
         let node = &self.seat.node;
         loop {
             let (previous, holders, lacked) = node.replica().until(|current| self.scarcity(current)).await;
-            let (since, turn) = (self.clock.now(), self.turn_among(holders, &Digest::of("turn to relieve", &previous)));
-            if self.unless(|it| self.is_past(it, previous), self.clock.sleep(COURTESY * (1 + turn))).await.is_none() {
+            let (since, turn) = (Instant::now(), self.turn_among(holders, &Digest::of("turn to relieve", &previous)));
+            if self.unless(|it| self.is_past(it, previous), self.timing.sleep(COURTESY * (1 + turn))).await.is_none() {
                 continue;
             }
             let current = node.caught_up().await;
@@ -243,15 +243,20 @@ impl Keeper {
 
     /// Leaves the floor to fellows who have it. Says whether this member has waited, and seen a re-sharing come of that.
     async fn await_rivals(&self, turn: Duration) -> bool {
-        let (replica, began, pause) = (self.seat.node.replica(), self.clock.now(), TURN + turn);
+        let (replica, began, pause) = (self.seat.node.replica(), Instant::now(), TURN + turn);
         let before = replica.current();
         let Some((_, own)) = custody_of(&self.seat, &before) else { return true };
         let mut is_overtaken = false;
         while !is_overtaken
-            && self.clock.now() < began + ABANDONED
-            && lock(&self.rivals).defer(own.reshared, pause, self.clock.now(), !self.tasks.lags.own().is_zero())
+            && self.timing.is_running(began, ABANDONED)
+            && lock(&self.rivals).defer(
+                own.reshared,
+                pause,
+                |since, base| self.timing.is_running(since, base),
+                !self.tasks.lags.own().is_zero(),
+            )
         {
-            is_overtaken = self.unless(|it| self.is_past(it, own.reshared), self.clock.sleep(pause)).await.is_none();
+            is_overtaken = self.unless(|it| self.is_past(it, own.reshared), self.timing.sleep(pause)).await.is_none();
         }
         let lacked = |state: &Snapshot| self.wants(state, u64::MAX).unwrap_or_default();
         let gained = self.seat.stored_len(&lacked(&before).without(&lacked(&replica.current())));

@@ -133,14 +133,20 @@ impl Rivals {
     }
 
     /// Whether parts are still arriving. Between two convoys, the last one's count.
-    pub fn are_advancing(&self, now: Instant) -> bool {
-        self.arrival.is_some_and(|arrival| now < arrival + COURTESY)
+    pub fn are_advancing(&self, is_running: impl Fn(Instant, Duration) -> bool) -> bool {
+        self.arrival.is_some_and(|arrival| is_running(arrival, COURTESY))
     }
 
     /// Whether to leave the successor of `previous` to others for a further `pause`, which is charged to them.
     ///
     /// While `links_lag`, a leader that misses a probe is most likely behind its own errand's bytes.
-    pub fn defer(&mut self, previous: Position, pause: Duration, now: Instant, links_lag: bool) -> bool {
+    pub fn defer(
+        &mut self,
+        previous: Position,
+        pause: Duration,
+        is_running: impl Fn(Instant, Duration) -> bool,
+        links_lag: bool,
+    ) -> bool {
         let (Self { committee, bench, leaders, debts, defaulters, .. }, mut deferred) = (self, false);
         for (leader, rival) in leaders.iter_mut().filter(|(_, rival)| rival.goes_on || rival.previous >= previous) {
             if !rival.is_marked && (rival.idled >= COURTESY || rival.waited >= ABANDONED) {
@@ -148,7 +154,7 @@ impl Rivals {
                 rival.is_marked = true;
             }
             let is_there = links_lag || bench.is_expected(leader);
-            let is_live = is_there && !rival.has_given_up && now < rival.heard + COURTESY + pause;
+            let is_live = is_there && !rival.has_given_up && is_running(rival.heard, COURTESY + pause);
             if is_live && !bench.wastes_turns(committee, leader) && !defaulters.contains(leader) {
                 *debts.entry(*leader).or_default() += pause;
                 (rival.waited, rival.idled, deferred) = (rival.waited + pause, rival.idled + pause, true);
@@ -166,6 +172,10 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
+    fn at(now: Instant) -> impl Fn(Instant, Duration) -> bool {
+        move |since, base| now < since + base
+    }
+
     fn rivals() -> Rivals {
         let member = |index| Member { id: PublicKey([index; 32]), epoch_key: EpochKey([0; 32]) };
         Rivals::new(Committee { members: (0..7).map(member).collect() }, Bench::default())
@@ -180,7 +190,7 @@ mod tests {
                 rivals.hear(leader, Position(previous), now);
                 parts_arrive.then(|| rivals.credit(&leader, now));
             }
-            rivals.defer(Position(previous), SECOND, now, false)
+            rivals.defer(Position(previous), SECOND, at(now), false)
         };
         SECOND * (0..3600).take_while(|&second| defers(second)).count() as u32
     }
@@ -201,7 +211,7 @@ mod tests {
             let (mut rivals, now) = (rivals(), Instant::now());
             let is_awaited = |&convoy: &u64| {
                 rivals.hear(PublicKey([1; 32]), Position(convoy), now);
-                let deferred = rivals.defer(Position(convoy), 10 * SECOND, now, false);
+                let deferred = rivals.defer(Position(convoy), 10 * SECOND, at(now), false);
                 rivals.settle(gained);
                 deferred
             };
@@ -226,10 +236,10 @@ mod tests {
         for has_called in [true, false] {
             let (mut rivals, now, leader) = (rivals(), Instant::now(), PublicKey([1; 32]));
             has_called.then(|| rivals.hear(leader, Position(0), now));
-            assert!(!rivals.are_advancing(now));
+            assert!(!rivals.are_advancing(at(now)));
             rivals.credit(&leader, now);
             rivals.hear(leader, Position(1), now);
-            assert!(rivals.are_advancing(now + SECOND) && !rivals.are_advancing(now + COURTESY));
+            assert!(rivals.are_advancing(at(now + SECOND)) && !rivals.are_advancing(at(now + COURTESY)));
         }
     }
 

@@ -68,7 +68,7 @@ impl Keeper {
         let call = Rummage { partition: self.seat.tenure.partition, tenure: source.tenure, batches: batches.clone() };
         let ask = async |seat: usize| {
             let answer = self.seat.node.ask(&source.committee.members[seat].id, call.clone());
-            (seat, self.clock.timeout(READYING, answer).await.flatten())
+            (seat, self.timing.timeout(READYING, answer).await.flatten())
         };
         let mut holders = BTreeMap::<Sharing, Seats>::new();
         for (seat, reply) in join_all(self.tasks.detector.of(&source.committee).await.iter().map(ask)).await {

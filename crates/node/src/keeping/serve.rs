@@ -141,7 +141,7 @@ impl Keeper {
             lock(&self.serving.limits).entry(key).or_default().admit(&errand, part as u32, now_ms).then_some(())?;
         }
         if !sending && seat != self.seat.place {
-            self.rivals_for(&errand.batches).hear(leader, errand.previous, self.clock.now());
+            self.rivals_for(&errand.batches).hear(leader, errand.previous, Instant::now());
         }
         let carry = Carry { method: cargo.method(part), leader: seat, is_hopeful: errand.is_hopeful, held: None };
         let task = Arc::new(Task {
@@ -196,7 +196,7 @@ impl Keeper {
         if let Some(earlier) = lane.take_if(|earlier| earlier.errand != errand) {
             earlier.workers.into_iter().flatten().for_each(Running::end);
         }
-        let joined = self.clock.now();
+        let joined = Instant::now();
         let fresh = Sending { errand: errand.clone(), held: None, cut: 0, workers: Default::default(), joined };
         batches.iter_mut().zip(&errand.sharings).for_each(|(saved, name)| saved.sharing = *name);
         let (numbers, is_salvage) = (errand.batches.clone(), !errand.sharings.is_empty());
@@ -226,7 +226,7 @@ impl Keeper {
         let worker = &mut sending.workers[part % Errand::PARTS];
         worker.take().into_iter().for_each(Running::end);
         *worker = Some(self.tasks.stand_by(task, place, Carry { held: piece, ..carry }));
-        sending.joined = self.clock.now();
+        sending.joined = Instant::now();
         holds.then_some(())
     }
 
@@ -251,10 +251,10 @@ impl Keeper {
                 jigsaw = Some(Jigsaw::new(&self.seat, &errand, range)?);
             }
             let papers = self.send_for_papers(batches.clone()).await?;
-            let (parts, joined) = (Parts::new(&cargo), self.clock.now());
+            let (parts, joined) = (Parts::new(&cargo), Instant::now());
             *arrival = Some(Arrival { errand: errand.clone(), joined, batches, cargo, papers, parts, jigsaw });
         }
-        arrival.as_mut().filter(|it| it.parts.lacks(part))?.joined = self.clock.now();
+        arrival.as_mut().filter(|it| it.parts.lacks(part))?.joined = Instant::now();
         worker.take().into_iter().for_each(|earlier| earlier.running.end());
         let running = self.tasks.stand_by(task, self.seat.place, carry);
         *worker = Some(Receiving { errand, part, running, result: None });
@@ -285,7 +285,7 @@ impl Keeper {
         let shares = worker.as_mut().filter(|it| it.errand == errand && it.part == part)?.result(name).await;
         let mut arrival = berth.arrival.lock().await;
         let Arrival { batches, cargo, papers, parts, jigsaw, .. } = arrival.as_mut().filter(|it| is_open(it))?;
-        self.rivals_for(&errand.batches).credit(&caller, self.clock.now());
+        self.rivals_for(&errand.batches).credit(&caller, Instant::now());
         if parts.is_empty() && jigsaw.as_ref().is_none_or(Jigsaw::is_empty) {
             let now_ms = self.seat.node.replica().current().tip.moment.time_ms;
             lock(&self.serving.limits).entry((errand.to, leader, false)).or_default().serve(&errand.batches, now_ms);
@@ -407,9 +407,10 @@ impl Keeper {
     pub(super) async fn sweep(&self) {
         let mut states = self.seat.node.replica().watch();
         while states.changed().await.is_ok() {
-            let (current, now) = (self.seat.node.replica().current(), self.clock.now());
-            let is_live =
-                |errand: &Errand, joined: Instant| now < joined + ABANDONED && committees(errand, &current).is_some();
+            let current = self.seat.node.replica().current();
+            let is_live = |errand: &Errand, joined: Instant| {
+                self.timing.is_running(joined, ABANDONED) && committees(errand, &current).is_some()
+            };
             let is_taken =
                 |lane: &Lane| lane.try_lock().is_ok_and(|it| it.iter().any(|it| is_live(&it.errand, it.joined)));
             lock(&self.serving.sending).retain(|_, lane| Arc::strong_count(lane) > 1 || is_taken(lane));

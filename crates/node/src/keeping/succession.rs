@@ -232,7 +232,7 @@ impl Keeper {
     fn awaits_top_up(&self, current: &Snapshot, own: &Custody, batches: &Ranges) -> bool {
         let holders = own.holders_of_all(batches);
         current.state.roster().serving(&own.committee).iter().any(|seat| !holders.contains(seat))
-            && lock(&self.rivals).are_advancing(self.clock.now())
+            && lock(&self.rivals).are_advancing(|since, base| self.timing.is_running(since, base))
             && self.awaited_top_ups.get_or_init(Instant::now).elapsed() < FOR_TOP_UPS
     }
 

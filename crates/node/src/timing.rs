@@ -1,11 +1,10 @@
-//! A clock that runs slowly while the links that some work needs are backed up.
+//! How long to wait for other nodes: a base, or longer while the bytes that are on their way need longer.
 //!
 //! A timeout that runs out adds traffic: parcels are asked for again, and attempts made anew. So on narrow links fixed
-//! timeouts end in no progress at all. But longer ones would reward stallers. This clock goes by the [lag](ledgerline_net::Endpoint::lags)
-//! of a committee's links once the t worst are set aside, so liars cannot make it slower than an honest member's link does.
+//! timeouts end in no progress at all. But longer ones would reward stallers. A wait goes by the [lag](ledgerline_net::Endpoint::lags)
+//! of its class on a committee's links, once the t worst are set aside, so liars cannot make it longer than an honest member's link does.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ use ledgerline_client::wire::{Lagging, Message};
 use ledgerline_committee::{Bench, Class, Committee, PublicKey, Task};
 use ledgerline_ledger::{PartitionId, Seats};
 use ledgerline_net::LONGEST_LAG;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{Node, lock};
 
@@ -21,13 +20,10 @@ use crate::{Node, lock};
 const LAGS: u32 = 4;
 /// While members are away, fewer than t can be set aside, and a liar may have the say. Its word counts for no more than this.
 const UNVOUCHED: Duration = Duration::from_secs(10);
-/// A wait takes the lag anew at least this often, and no more often than the other.
-const LONGEST_NAP: Duration = Duration::from_secs(1);
-const SHORTEST_NAP: Duration = Duration::from_millis(20);
-
-/// How often a node whose links lag says so, and for how long that holds.
+/// How often a node whose links lag says so, and so how often a wait looks whether it has become shorter.
 pub(crate) const TELLING: Duration = Duration::from_secs(1);
-const TOLD: Duration = Duration::from_secs(10);
+/// For how many times that its word holds.
+const TOLD: u32 = 10;
 
 type ByNode = BTreeMap<PublicKey, Duration>;
 
@@ -80,7 +76,7 @@ impl Lags {
 
     pub fn all(&self, class: Class) -> ByNode {
         let (mut lags, mut told) = (self.node.follower().endpoint().lags(class), lock(&self.told));
-        told.retain(|_, (_, at)| at.elapsed() < TOLD);
+        told.retain(|_, (_, at)| at.elapsed() < TOLD * TELLING);
         for (&node, (word, _)) in told.iter().filter(|(_, (word, _))| word.ms[class as usize] > 0) {
             let lag = Duration::from_millis(word.ms[class as usize].into()).min(LONGEST_LAG);
             lags.entry(node).and_modify(|measured| *measured = lag.max(*measured)).or_insert(lag);
@@ -88,19 +84,17 @@ impl Lags {
         lags
     }
 
-    /// A clock that keeps true time for as long as `timeout` is long enough.
-    pub fn clock(self: &Arc<Self>, scope: Scope, class: Class, timeout: Duration) -> Clock {
-        Clock { lags: self.clone(), scope, class, timeout, last: Mutex::new((Instant::now(), Instant::now())) }
+    /// For waits of which one for a single message takes `step`, while that is long enough.
+    pub fn timing(self: &Arc<Self>, scope: Scope, class: Class, step: Duration) -> Timing {
+        Timing { lags: self.clone(), scope, class, step }
     }
 }
 
-pub(crate) struct Clock {
+pub(crate) struct Timing {
     lags: Arc<Lags>,
     scope: Scope,
     class: Class,
-    timeout: Duration,
-    /// The true time when it was last read, and what it showed.
-    last: Mutex<(Instant, Instant)>,
+    step: Duration,
 }
 
 /// Whose links count.
@@ -110,50 +104,37 @@ pub(crate) enum Scope {
     Partition(PartitionId),
 }
 
-impl Clock {
-    /// It cannot be compared with any other clock's.
-    pub fn now(&self) -> Instant {
-        self.read().0
+impl Timing {
+    /// How many times its base a wait takes at present.
+    pub fn stretch(&self) -> f64 {
+        (LAGS * self.lag()).div_duration_f64(self.step).max(1.0)
     }
 
-    pub async fn sleep_until(&self, moment: Instant) {
-        loop {
-            let (now, slowness) = self.read();
-            if now >= moment {
-                return;
-            }
-            let left = moment - now;
-            sleep(if slowness > 1.0 { left.mul_f64(slowness).clamp(SHORTEST_NAP, LONGEST_NAP) } else { left }).await;
+    /// When a wait ends, unless the lag changes.
+    pub fn deadline(&self, since: Instant, base: Duration) -> Instant {
+        since + base.mul_f64(self.stretch())
+    }
+
+    pub fn is_running(&self, since: Instant, base: Duration) -> bool {
+        Instant::now() < self.deadline(since, base)
+    }
+
+    pub async fn sleep_from(&self, since: Instant, base: Duration) {
+        while self.is_running(since, base) {
+            sleep_until(self.deadline(since, base).min(Instant::now() + TELLING)).await;
         }
     }
 
-    pub async fn sleep(&self, pause: Duration) {
-        self.sleep_until(self.now() + pause).await;
+    pub async fn sleep(&self, base: Duration) {
+        self.sleep_from(Instant::now(), base).await;
     }
 
-    pub async fn timeout_at<T>(&self, moment: Instant, work: impl Future<Output = T>) -> Option<T> {
-        let mut work = pin!(work);
-        loop {
-            let (now, slowness) = self.read();
-            match timeout((moment - now).mul_f64(slowness).min(LONGEST_NAP), &mut work).await {
-                Ok(done) => return Some(done),
-                Err(_) if now >= moment => return None,
-                Err(_) => {}
-            }
+    pub async fn timeout<T>(&self, base: Duration, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            done = work => Some(done),
+            () = self.sleep(base) => None,
         }
-    }
-
-    pub async fn timeout<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
-        self.timeout_at(self.now() + patience, work).await
-    }
-
-    /// The time, and how many times as long as it shows a wait now takes.
-    fn read(&self) -> (Instant, f64) {
-        let slowness = (LAGS * self.lag()).div_duration_f64(self.timeout).max(1.0);
-        let (mut last, now) = (lock(&self.last), Instant::now());
-        let passed = now - last.0;
-        *last = (now, last.1 + if slowness > 1.0 { passed.div_f64(slowness) } else { passed });
-        (last.1, slowness)
     }
 
     fn lag(&self) -> Duration {
