@@ -5,6 +5,7 @@
 
 pub mod amending;
 mod analyst;
+mod backoff;
 mod client;
 mod clock;
 pub mod errands;
@@ -24,6 +25,7 @@ pub use analyst::{
     Backlog, BadExhibit, Brief, Exhibit, Headway, Holdup, Listed, Listing, Precedents, Refused, Scope, Shown, Similar,
     Standing, Weighed, excluded, explanation, held_because, offered_version, weigh,
 };
+pub use backoff::Backoff;
 pub use client::{Client, recall};
 pub use clock::{age, is_fresh, now_ms};
 pub use follower::{Follower, Gatherer};

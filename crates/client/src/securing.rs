@@ -9,12 +9,11 @@ use ledgerline_ledger::{Entry, Era, Position, Rejection, State};
 use tokio::time::sleep;
 
 use crate::wire::{self, Secured};
-use crate::{Client, Follower};
+use crate::{Backoff, Client, Follower};
 
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 /// The pause before a member is asked again. It doubles.
-const PAUSE: Duration = Duration::from_millis(200);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const PAUSE: Backoff = Backoff::from_millis(200, 1000);
 /// How long one committee has before the next is asked too.
 const STAGGER: Duration = Duration::from_secs(1);
 
@@ -23,8 +22,7 @@ pub async fn await_quorum<F: Future<Output = bool>>(committee: &Committee, ask: 
     let await_one = async |member| {
         let mut pause = PAUSE;
         while !ask(member).await {
-            sleep(pause).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            pause.wait().await;
         }
     };
     let answers = FuturesUnordered::from_iter(committee.members.iter().map(|member| await_one(member.id)));

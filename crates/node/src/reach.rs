@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_client::Backoff;
 use ledgerline_client::now_ms;
 use ledgerline_client::reach::{self, DialBack, Reachability};
 use ledgerline_client::wire::{self, Probe};
@@ -15,8 +16,8 @@ use crate::{Node, NodeError};
 
 /// How often a node that has been reached asks again. Several tries may fail before the last signatures are too old.
 const RENEWAL: Duration = Duration::from_millis(Reached::LIFE_MS / 5);
-/// The pause after a try that has failed. It doubles while they do, five times at most.
-const RETRY: Duration = Duration::from_millis(250);
+/// The pause after a try that has failed.
+const RETRY: Backoff = Backoff::from_millis(250, 8000);
 
 /// Keeps [`Node::reachability`] true. Others' silence changes nothing, since it may be this node that is slow.
 pub(crate) async fn watch(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), NodeError> {
@@ -31,7 +32,7 @@ pub(crate) async fn watch(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), N
         if found != Reachability::Unknown {
             node.reachability.send_replace(found);
         }
-        sleep(if failures == 0 { RENEWAL } else { RETRY * (1 << (failures - 1).min(5)) }).await;
+        sleep(if failures == 0 { RENEWAL } else { RETRY.after(failures - 1) }).await;
     }
 }
 

@@ -12,11 +12,10 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{Follower, shuffled};
 use crate::wire::{self, Mark};
-use crate::{Step, lock};
+use crate::{Backoff, Step, lock};
 
 /// How long a mark may stay out of the log before two more of the council are asked. It doubles each time.
-const PAUSE: Duration = Duration::from_millis(300);
-const MAX_PAUSE: Duration = Duration::from_secs(2);
+const PAUSE: Backoff = Backoff::from_millis(300, 2000);
 /// How long one of them may take to answer.
 const PATIENCE: Duration = Duration::from_secs(20);
 
@@ -83,7 +82,7 @@ impl Follower {
                 () = sleep_until(next) => {
                     let members = shuffled(self.council()).into_iter().take(2);
                     calls.extend(members.map(|peer| wire::call(&self.endpoint, peer, Mark(mark), PATIENCE)));
-                    (next, pause) = (Instant::now() + pause, MAX_PAUSE.min(pause * 2));
+                    next = Instant::now() + pause.advance();
                 }
                 Some(reply) = calls.next() => {
                     let trail = reply.ok().flatten().filter(Trail::is_short);

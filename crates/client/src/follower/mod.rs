@@ -19,20 +19,18 @@ use ledgerline_ledger::{Snapshot, Trail};
 use ledgerline_net::{Endpoint, Peer};
 use ledgerline_sharing::{Prg, Seed};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 pub use self::marking::Gatherer;
 pub(crate) use self::turns::Turns;
 use crate::wire::{Follow, NoReply, Update};
-use crate::{BadUpdate, Replica, Step, is_fresh};
+use crate::{Backoff, BadUpdate, Replica, Step, is_fresh};
 
 /// How long an answer may take beyond [`Follow::WAIT`]. It doubles after each late one, for the sake of slow links.
-const PATIENCE: Duration = Duration::from_secs(1);
-const MAX_PATIENCE: Duration = Duration::from_secs(30);
+const PATIENCE: Backoff = Backoff::from_millis(1000, 30_000);
 
 /// The pause after a failure. It doubles while failures last.
-const PAUSE: Duration = Duration::from_millis(2);
-const MAX_PAUSE: Duration = Duration::from_millis(500);
+const PAUSE: Backoff = Backoff::from_millis(2, 500);
 
 /// Upstreams are picked afresh after one to two times this long. Else the first nodes would stay on the council for ever,
 /// since there were no relays yet when they picked.
@@ -131,9 +129,9 @@ impl Follower {
                 let is_lent = |lent: Option<Instant>| lent.is_some_and(|since| since.elapsed() < CATCHING_UP);
                 while (in_tenure() || is_lent(lent)) && self.upstreams.borrow()[1 - slot] != Some(peer) {
                     let follow = Follow::beyond(&self.replica.current(), starting);
-                    let reply = self.ask(peer, follow, Follow::WAIT + patience).await;
+                    let reply = self.ask(peer, follow, Follow::WAIT + patience.advance()).await;
                     let late = matches!(reply, Err(NoReply::Late));
-                    patience = if late { MAX_PATIENCE.min(patience * 2) } else { PATIENCE };
+                    patience = if late { patience } else { PATIENCE };
                     let is_decreed = |update: &Update| update.snapshot.as_ref().is_some_and(|it| it.era() > follow.era);
                     let Some(update) = reply.ok().filter(|it| it.height >= follow.after || is_decreed(it)) else {
                         break;
@@ -166,8 +164,7 @@ impl Follower {
                     starting = false;
                 }
                 self.upstreams.send_modify(|upstreams| upstreams[slot] = None);
-                sleep(pause).await;
-                pause = MAX_PAUSE.min(pause * 2);
+                pause.wait().await;
             }
         }
     }

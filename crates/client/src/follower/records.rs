@@ -10,8 +10,8 @@ use ledgerline_ledger::{Accumulator, History, Partition, Proved, Record, Snapsho
 use ledgerline_net::Peer;
 use tokio::time::sleep;
 
-use super::{Follower, MAX_PATIENCE, MAX_PAUSE, PAUSE, shuffled};
-use crate::wire::{self, Follow, Records};
+use super::{Follower, PATIENCE, PAUSE, shuffled};
+use crate::wire::{self, Records};
 
 /// Where all nodes are asked once, each has this long to itself before the next is asked too, and this long in all.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -38,18 +38,18 @@ impl Follower {
         limit: u32,
         against: impl Fn() -> F,
     ) -> Vec<Proved> {
-        let (mut patience, mut pause) = (Follow::WAIT, PAUSE);
+        let mut failures = 0;
         loop {
             let accumulator = against().await;
             let request = Records { history, from, limit, of: accumulator.count() };
             for peer in self.keepers(history, from) {
-                let proofs = self.proofs_from(peer, request, &accumulator, patience).await;
+                let proofs = self.proofs_from(peer, request, &accumulator, PATIENCE.after(failures + 1)).await;
                 if !proofs.is_empty() {
                     return proofs;
                 }
             }
-            sleep(pause).await;
-            (patience, pause) = (MAX_PATIENCE.min(patience * 2), MAX_PAUSE.min(pause * 2));
+            sleep(PAUSE.after(failures)).await;
+            failures += 1;
         }
     }
 

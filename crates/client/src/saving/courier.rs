@@ -28,15 +28,14 @@ use super::sifting::{Overlaps, Sent, Standing};
 use super::tag::Tag;
 use super::{AwaitSaved, Driver, Filing, MAX_ROWS, Recall, Refusal};
 use crate::wire::Secured;
-use crate::{Client, lock, now_ms};
+use crate::{Backoff, Client, lock, now_ms};
 
 /// The trips that may be on their way to one committee: enough to fill its next batch while it works on the last.
 const WINDOW: usize = 12_288;
 /// A contribution counts as at least this many trips, which keeps the calls to a member within its limits.
 const LEAST_WEIGHT: usize = 16;
 /// How long a member may take to recall a driver's uploads. It doubles each time that no member does.
-const PATIENCE: Duration = Duration::from_secs(2);
-const MAX_PATIENCE: Duration = Duration::from_secs(60);
+const PATIENCE: Backoff = Backoff::from_millis(2000, 60_000);
 const PAUSE: Duration = Duration::from_millis(200);
 /// How many things are done early at once. A bulk load gains nothing by them.
 const AHEAD: usize = 4;
@@ -103,7 +102,7 @@ impl Courier {
         self.do_ahead(async move {
             let seated = |now: &Arc<Snapshot>| now.state.partition_of(&driver).ok().map(|it| it.committee.clone());
             let committee = client.replica().until(seated).await;
-            join_all(committee.members.iter().map(|member| depot.links.open(member.id, PATIENCE))).await;
+            join_all(committee.members.iter().map(|member| depot.links.open(member.id, PATIENCE.after(0)))).await;
         });
     }
 
@@ -279,7 +278,7 @@ impl Courier {
     async fn count_uploads(&self, committee: &Committee, driver: PublicKey) -> u64 {
         let seen = Some(self.client.replica().current().state.position());
         let ask = async |member| loop {
-            match self.depot.links.call(member, Recall { driver, from: u64::MAX, seen }, MAX_PATIENCE).await {
+            match self.depot.links.call(member, Recall { driver, from: u64::MAX, seen }, PATIENCE.longest()).await {
                 Some(Some(recalled)) => return recalled.uploads,
                 _ => sleep(PAUSE).await,
             }
@@ -387,8 +386,9 @@ impl Courier {
     /// Learns the driver's uploads, of which there are known to be `at_least` so many, from any one member. If that member
     /// hides the latest, the next upload has a spent sequence number, and the committee says so.
     async fn recall(&self, partition: PartitionId, committee: &Committee, driver: &mut Driver, at_least: u64) {
-        let mut patience = PATIENCE;
+        let mut backoff = PATIENCE;
         loop {
+            let patience = backoff.advance();
             for member in self.depot.links.likeliest(committee) {
                 // One that drips its answers is left too, and the next goes on from there.
                 let began = Instant::now();
@@ -405,7 +405,6 @@ impl Courier {
                 }
             }
             sleep(PAUSE).await;
-            patience = MAX_PATIENCE.min(patience * 2);
         }
     }
 
@@ -438,7 +437,8 @@ impl Courier {
     /// Whether t+1 members say that an upload is lost, which a blank record cannot show. On a liar's word its trips could count twice.
     async fn is_said_to_be_lost(&self, committee: &Committee, (driver, from): Slot) -> bool {
         let ask = async |member| {
-            let recalled = self.depot.links.call(member, Recall { driver, from, seen: None }, MAX_PATIENCE).await??;
+            let recalled =
+                self.depot.links.call(member, Recall { driver, from, seen: None }, PATIENCE.longest()).await??;
             recalled.filings.first()?.papers.is_none().then_some(())
         };
         let answers = FuturesUnordered::from_iter(committee.members.iter().map(|member| ask(member.id)));

@@ -8,17 +8,17 @@ use ledgerline_ledger::{PartitionId, Position};
 use ledgerline_sharing::{Digest, Fp};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::draft::Draft;
 use super::links::Links;
 use super::receipts::{Receipts, Slot, Taken};
 use super::{Fate, Inquire, Offer, PIECE, Refusal};
+use crate::Backoff;
 use crate::blocking;
 
 /// The pause before members are asked about an upload that the log does not show. It doubles each time.
-const PAUSE: Duration = Duration::from_millis(500);
-const MAX_PAUSE: Duration = Duration::from_secs(4);
+const PAUSE: Backoff = Backoff::from_millis(500, 4000);
 /// How long a member may take over one call once it has all of it. It may wait for room in its pool.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long the other members are waited for once 2t+1 have answered, besides as long again as those took.
@@ -76,8 +76,7 @@ impl Delivery<'_> {
             if let Some(outcome) = self.judge(&fates).await {
                 return outcome;
             }
-            sleep(pause).await;
-            pause = MAX_PAUSE.min(pause * 2);
+            pause.wait().await;
             fates = self.inquire().await;
         }
     }
@@ -154,7 +153,7 @@ impl Delivery<'_> {
         }
         for record in records {
             let check = self.depot.receipts.check(self.partition, record, self.slot());
-            match timeout(MAX_PAUSE, check).await {
+            match timeout(PAUSE.longest(), check).await {
                 Ok(Some(taken)) => return Some(Ok(taken)),
                 Ok(None) if self.is_spent_in_blank(record, fates) => {
                     return Some(Ok(Taken { digest: Digest::default(), record, position: Position(0) }));

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_client::Backoff;
 use ledgerline_client::wire::{self, Bequeath};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::{Convened, Inheritance, Predecessor, Successor};
@@ -17,8 +18,8 @@ use crate::{Node, NodeError, blocking, lock};
 
 /// Most roll calls are over by then, with every sitting member present, and the rest of the roster need say nothing.
 const OUTSIDERS_WAIT: Duration = Duration::from_secs(1);
-/// The pause before a letter is sent again. It doubles, up to a second.
-const RESEND: Duration = Duration::from_millis(25);
+/// The pause before a letter is sent again.
+const RESEND: Backoff = Backoff::from_millis(25, 1000);
 
 /// Starts this node's duties at the step that `current` has reached.
 pub(super) fn begin(node: &Arc<Node>, current: &Arc<Snapshot>, duties: &mut JoinSet<()>) {
@@ -140,7 +141,7 @@ impl Duty {
             {
                 return Ok(Some(Speech::Succeeded(signature)));
             }
-            sleep(RESEND).await;
+            sleep(RESEND.after(0)).await;
         }
     }
 
@@ -172,7 +173,6 @@ async fn deliver(node: Arc<Node>, to: PublicKey, call: Bequeath, patience: Durat
         {
             return (to, acknowledgement);
         }
-        sleep(pause).await;
-        pause = Duration::from_secs(1).min(pause * 2);
+        pause.wait().await;
     }
 }

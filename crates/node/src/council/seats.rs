@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::mem::{Discriminant, discriminant};
 use std::sync::Arc;
-use std::time::Duration;
 
-use ledgerline_client::{files, is_fresh};
+use ledgerline_client::{Backoff, files, is_fresh};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::{Blocks, Config, Convened, Council, Error, GroupKey, Opening, Outside};
 use ledgerline_ledger::{Entry, LastBlock, Rotation, Snapshot};
@@ -22,7 +21,7 @@ use super::{
 use crate::{Folder, Node, NodeError, blocking, lock};
 
 /// The pause before a seat that failed is taken again. It doubles with each failure in a term, five times at most.
-const RETRY: Duration = Duration::from_millis(500);
+const RETRY: Backoff = Backoff::from_millis(500, 16_000);
 /// The free space without which a seat that has failed is not taken again: a full block, with its copies and its votes.
 const ROOM: u64 = 4 * ledgerline_council::MAX_BLOCK_BYTES as u64;
 
@@ -156,7 +155,7 @@ impl Usher {
             seat.stop().await;
         }
         node.chamber.pulse.send_replace(());
-        self.retry = Some(Instant::now() + RETRY * (1 << self.failures.min(5)));
+        self.retry = Some(Instant::now() + RETRY.after(self.failures));
         self.failures += 1;
     }
 
@@ -167,7 +166,7 @@ impl Usher {
         if self.term != Some(current.state.council().term()) {
             return;
         } else if node.folder.free_bytes().is_ok_and(|free| free < ROOM) {
-            return self.retry = Some(Instant::now() + RETRY);
+            return self.retry = Some(Instant::now() + RETRY.after(0));
         }
         self.sit(node, &current).await;
     }

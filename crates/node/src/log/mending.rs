@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use ledgerline_client::Backoff;
 use ledgerline_client::wire::{self, Unproved};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{Partition, Record};
@@ -19,26 +20,25 @@ use super::histories::Title;
 use crate::{Node, blocking};
 
 /// Proofs come a page at a time, and so have this long to themselves. It doubles with each try.
-const FIRST_PAUSE: Duration = Duration::from_millis(250);
-const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+const PAUSE: Backoff = Backoff::from_millis(250, 16_000);
 const PATIENCE: Duration = Duration::from_secs(20);
 /// How many nodes are asked at once.
 const CALLS: usize = 8;
 
 /// Returns a record that a book has lost, once others have shown what it was. For a partition's that it never had, it never returns.
 pub async fn find(node: &Arc<Node>, title: Title, index: u64) -> Record {
-    let mut pause = FIRST_PAUSE;
+    let mut backoff = PAUSE;
     loop {
+        let pause = backoff.advance();
         sleep(pause).await;
         let own = node.clone();
         // A batch's record can be made again, and a public one cannot.
-        let is_last_resort = pause == LONGEST_PAUSE && title.history().partition().is_none();
+        let is_last_resort = pause == PAUSE.longest() && title.history().partition().is_none();
         if (is_last_resort || blocking(move || own.log.histories.has_lost(title, index)).await)
             && let Some(record) = search(node, title, index).await
         {
             return record;
         }
-        pause = LONGEST_PAUSE.min(pause * 2);
     }
 }
 

@@ -10,8 +10,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
+use ledgerline_client::Backoff;
 use ledgerline_client::saving::Papers;
 use ledgerline_ledger::{Forebear, Ranges, State};
 use ledgerline_sharing::Shares;
@@ -21,8 +21,7 @@ use tokio::time::{Instant, sleep};
 use super::{Duty, Read, Saved, Seat, Seating, Shape, Tenure, commit_taken, papers};
 use crate::{blocking, lock};
 
-const RETRY: Duration = Duration::from_secs(1);
-const LONGEST_RETRY: Duration = Duration::from_secs(16);
+const RETRY: Backoff = Backoff::from_millis(1000, 16_000);
 /// The most batches, and about the most elements, that are read and written in one go.
 const WINDOW: u64 = 256;
 const ELEMENTS: usize = 1 << 20;
@@ -44,7 +43,7 @@ impl Seating {
                 // A member that only lacks room is still a holder.
                 let can_send = matches!(error, Error::Full) && heir.estate().is_some();
                 heir.note(if can_send { Duty::Stage } else { Duty::Inherit }, false);
-                sleep(RETRY).await;
+                sleep(RETRY.after(0)).await;
             }
             heir.note(Duty::Inherit, true);
             heir.note(Duty::Stage, true);
@@ -164,8 +163,7 @@ impl Seat {
             }
             if !unread.is_empty() {
                 tracing::warn!(tenure = ?self.tenure, batches = unread.count(), "cannot yet read all of the whole");
-                sleep(pause).await;
-                pause = LONGEST_RETRY.min(2 * pause);
+                pause.wait().await;
             }
         }
     }
