@@ -55,6 +55,16 @@ impl File {
         attempt(Call::Sync, &self.path, || self.handle.sync_data())
     }
 
+    /// Gives the disk back some blocks that are no longer needed. Only Linux takes them before the whole file ends.
+    #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+    pub fn punch_hole(&self, offset: u64, length: u64) {
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::fs::{FallocateFlags, fallocate};
+            _ = fallocate(&self.handle, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length);
+        }
+    }
+
     /// Has the kernel forget the pages that are synced, so that the next reads show what the disk holds.
     pub fn drop_cache(&self) {
         // It is only advice, and a file system may decline it.

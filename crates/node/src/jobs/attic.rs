@@ -1,21 +1,18 @@
 //! Where results are put by until a later task takes them: in memory while the node has room, and beyond that on disk.
 //!
 //! Any conductor can have every task of a job done again, and nothing tells a liar's result from one that a fellow needs. So a
-//! member may have to keep many times what was planned. On disk each result is under a key of its own, which is only in memory, in
-//! a file that has no name. So it still ends with the process.
+//! member may have to keep many times what was planned. What is [spilt](super::spill) to disk still ends with the process.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 
 use ledgerline_committee::budget::Use;
 use ledgerline_committee::{Grant, Scheduler};
+use ledgerline_disk::{File, Result};
 use ledgerline_engine::Summed;
-use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
+use ledgerline_sharing::Shares;
 
+use super::spill::Spilt;
 use crate::{Node, lock};
 
 /// One for all of a node's jobs, or for all its uploads.
@@ -25,7 +22,7 @@ pub(crate) struct Attic {
     /// How much of that use's room it leaves alone.
     unused: u64,
     on_disk: AtomicU64,
-    folder: PathBuf,
+    new_file: Box<dyn Fn() -> Result<File> + Send + Sync>,
     free_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
     /// While anything is in it.
     file: Mutex<Weak<Spill>>,
@@ -77,29 +74,35 @@ enum Whereabouts<T> {
 
 struct Written {
     spill: Arc<Spill>,
-    start: u64,
-    key: Seed,
-    /// Shares that have rotted would get this node named.
-    digest: Digest,
+    spilt: Spilt,
     shape: usize,
-    lengths: Vec<usize>,
 }
 
 impl Attic {
     pub fn at(node: &Arc<Node>, purpose: Use) -> Arc<Self> {
         let (owner, room) = (node.clone(), node.tap.room(purpose.share().room as u64));
-        Self::new(node.scheduler.clone(), purpose, room, node.folder.data(), move || owner.free_bytes().unwrap_or(0))
+        let folder = node.folder.clone();
+        let new_file = move || folder.data_dir()?.nameless_file();
+        Self::new(node.scheduler.clone(), purpose, room, new_file, move || owner.free_bytes().unwrap_or(0))
     }
 
     fn new(
         scheduler: Scheduler,
         purpose: Use,
         room: u64,
-        folder: PathBuf,
+        new_file: impl Fn() -> Result<File> + Send + Sync + 'static,
         free_bytes: impl Fn() -> u64 + Send + Sync + 'static,
     ) -> Arc<Self> {
         let ((on_disk, file), unused) = (Default::default(), (purpose.share().room as u64).saturating_sub(room));
-        Arc::new(Self { scheduler, purpose, unused, on_disk, folder, free_bytes: Box::new(free_bytes), file })
+        Arc::new(Self {
+            scheduler,
+            purpose,
+            unused,
+            on_disk,
+            new_file: Box::new(new_file),
+            free_bytes: Box::new(free_bytes),
+            file,
+        })
     }
 
     /// It may block. What the disk does not take stays in memory all the same, for which the node has [another limit](super::pressure).
@@ -119,23 +122,19 @@ impl Attic {
         Stowed { attic: self.clone(), bytes, whereabouts }
     }
 
-    fn write(&self, result: &impl Stow, bytes: u64) -> io::Result<Written> {
-        let ((shape, vectors), key, spill) = (result.vectors(), Seed::fresh(), self.spill()?);
-        let mut sealed = Vec::from_iter(vectors.iter().map(|vector| Fp::as_bytes(vector))).concat();
-        Prg::new(&key).xor(&mut sealed);
+    fn write(&self, result: &impl Stow, bytes: u64) -> Result<Written> {
+        let ((shape, vectors), spill) = (result.vectors(), self.spill()?);
         let start = spill.end.fetch_add(bytes.next_multiple_of(BLOCK), Relaxed);
-        spill.file.write_all_at(&sealed, start)?;
-        let (digest, lengths) = (Digest::default().keyed(&sealed), vectors.iter().map(|it| it.len()).collect());
-        Ok(Written { spill, start, key, digest, shape, lengths })
+        Ok(Written { spilt: Spilt::write(&spill.file, start, &vectors)?, spill, shape })
     }
 
-    fn spill(&self) -> io::Result<Arc<Spill>> {
+    fn spill(&self) -> Result<Arc<Spill>> {
         let mut known = lock(&self.file);
         if let Some(spill) = known.upgrade() {
             return Ok(spill);
         }
         tracing::info!(purpose = ?self.purpose, "sums go to disk");
-        let spill = Arc::new(Spill { file: tempfile::tempfile_in(&self.folder)?, end: AtomicU64::default() });
+        let spill = Arc::new(Spill { file: (self.new_file)()?, end: AtomicU64::default() });
         *known = Arc::downgrade(&spill);
         Ok(spill)
     }
@@ -151,45 +150,33 @@ impl<T: Stow> Stowed<T> {
             Whereabouts::Memory(result, _) => return Some(result.clone()),
             Whereabouts::Disk(written) => written,
         };
-        let mut sealed = vec![0; self.bytes as usize];
-        let is_read = written.spill.file.read_exact_at(&mut sealed, written.start).is_ok();
-        if !is_read || Digest::default().keyed(&sealed) != written.digest {
+        let Some(vectors) = written.spilt.read(&written.spill.file) else {
             tracing::warn!("the disk has lost some sums");
             return None;
-        }
-        Prg::new(&written.key).xor(&mut sealed);
-        let mut rest = &sealed[..];
-        let vector = |len: &usize| Fp::from_bytes(rest.split_off(..len * size_of::<Fp>())?).map(Shares::from);
-        Some(T::from_vectors(written.shape, written.lengths.iter().map(vector).collect::<Option<_>>()?).into())
+        };
+        Some(T::from_vectors(written.shape, vectors).into())
     }
 }
 
 impl<T> Drop for Stowed<T> {
     fn drop(&mut self) {
         if let Whereabouts::Disk(written) = &self.whereabouts {
-            written.spill.give_back(written.start, self.bytes.next_multiple_of(BLOCK));
+            written.spill.file.punch_hole(written.spilt.start, self.bytes.next_multiple_of(BLOCK));
             self.attic.on_disk.fetch_sub(self.bytes, Relaxed);
         }
     }
 }
 
-impl Spill {
-    /// Elsewhere the disk has it back only with the whole file.
-    #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-    fn give_back(&self, start: u64, len: u64) {
-        #[cfg(target_os = "linux")]
-        {
-            use rustix::fs::{FallocateFlags, fallocate};
-            _ = fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, start, len);
-        }
-    }
+#[cfg(test)]
+fn scratch_file() -> Result<File> {
+    ledgerline_disk::Dir::open(&std::env::temp_dir())?.nameless_file()
 }
 
 #[cfg(test)]
 impl Attic {
     /// With so much room in memory, and plenty on disk.
     pub fn of(room: u64) -> Arc<Self> {
-        Self::new(Scheduler::default(), Use::Results, room, std::env::temp_dir(), || u64::MAX)
+        Self::new(Scheduler::default(), Use::Results, room, scratch_file, || u64::MAX)
     }
 
     pub fn in_memory(&self) -> u64 {
@@ -199,6 +186,8 @@ impl Attic {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_sharing::{Prg, Seed};
+
     use super::*;
 
     fn shares(seed: u8, len: usize) -> Shares {
@@ -230,15 +219,15 @@ mod tests {
         let attic = Attic::of(0);
         let [one, other] = [(); 2].map(|()| attic.stow(Shares::zeros(512)));
         let mut seen = [0; 2 * BLOCK as usize];
-        file(&attic).file.read_exact_at(&mut seen, 0).unwrap();
+        assert!(file(&attic).file.read_at(0, &mut seen).unwrap());
         assert_eq!(std::collections::BTreeSet::from_iter(seen.chunks(8)).len(), 1024);
-        file(&attic).file.write_all_at(&[seen[8] ^ 1], 8).unwrap();
+        file(&attic).file.write_at(8, &[seen[8] ^ 1]).unwrap();
         assert!(one.fetch().is_none() && other.fetch().is_some());
     }
 
     #[test]
     fn half_of_the_free_disk_is_left_and_nothing_is_lost_for_that() {
-        let attic = Attic::new(Scheduler::default(), Use::Results, 0, std::env::temp_dir(), || 16_000);
+        let attic = Attic::new(Scheduler::default(), Use::Results, 0, scratch_file, || 16_000);
         let all = [1, 2, 3].map(|seed| attic.stow(shares(seed, 500)));
         assert_eq!((attic.on_disk.load(Relaxed), attic.in_memory()), (8000, 4000));
         assert!(all.iter().zip(1..).all(|(stowed, seed)| stowed.fetch().unwrap()[..] == shares(seed, 500)[..]));
