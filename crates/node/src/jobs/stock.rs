@@ -33,7 +33,7 @@ const MOST_BAYS: usize = 64;
 /// With two, one can send while the other proves.
 const BAYS_AT_ONCE: usize = 2;
 /// How long things must have been quiet, so that no bay is begun between jobs that follow each other, or during a bulk load.
-const QUIET: Duration = Duration::from_secs(3);
+const QUIET: Duration = Duration::from_secs(2);
 /// Shares come first: no masks go on a disk with less room than this.
 const ROOM: u64 = 1 << 30;
 

@@ -10,6 +10,8 @@ use crate::counters::{cpu_ticks, forget_peak, peak_memory};
 /// A member that sends less than this in a second, and computes for less than this, is taken to be idle.
 const IDLE_BYTES: f64 = 100e3;
 const IDLE_CPU_SECONDS: f64 = 0.2;
+/// A committee pauses for two before it makes masks for its chunks.
+const IDLE_SECONDS: u32 = 4;
 
 pub struct Meter<'a> {
     pub links: &'a Links,
@@ -68,20 +70,23 @@ impl Meter<'_> {
         Ok((done, cost))
     }
 
-    /// Waits for an idle second, or for `limit`. Returns what was used until then, as in making masks again.
+    /// Waits for some idle seconds in a row, or for `limit`. Returns what was used until then, as in making masks again.
     pub fn until_quiet(&self, limit: Duration) -> Cost {
         let first = self.read();
-        let mut last = self.read();
-        while first.at.elapsed() < limit {
+        let (mut last, mut idle) = (self.read(), 0);
+        let mut used = last.since(&first);
+        while first.at.elapsed() < limit && idle < IDLE_SECONDS {
             std::thread::sleep(Duration::from_secs(1));
             let next = self.read();
             let second = next.since(&last);
-            if second.sent_bytes.mean < IDLE_BYTES && second.cpu_seconds.mean < IDLE_CPU_SECONDS {
-                break;
-            }
             last = Reading { most_memory_bytes: next.most_memory_bytes.max(last.most_memory_bytes), ..next };
+            if second.sent_bytes.mean < IDLE_BYTES && second.cpu_seconds.mean < IDLE_CPU_SECONDS {
+                idle += 1;
+            } else {
+                (idle, used) = (0, last.since(&first));
+            }
         }
-        last.since(&first)
+        used
     }
 }
 
