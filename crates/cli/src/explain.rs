@@ -2,18 +2,19 @@
 
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use indicatif::{DecimalBytes, HumanCount};
 use ledgerline_client::{Client, Listed, Standing, explanation};
-use ledgerline_engine::{Estimate, Job, Pool, Terms};
+use ledgerline_engine::{Estimate, Job, Link, Pool, Terms};
 use ledgerline_ledger::{Answer, Extent, State};
 use ledgerline_query::{Plan, Question, Refusal};
 use ledgerline_sharing::Digest;
 use serde_json::json;
 
-use crate::Output;
+use crate::{Output, status};
 
 /// What a volunteer's machine is taken to have.
-const CORES_A_NODE: usize = 2;
+const CORES_A_NODE: usize = 1;
 /// How many of the latest jobs tell how fast the network really is, and how far they may move an estimate.
 const PRECEDENTS: usize = 3;
 const CORRECTION: [f64; 2] = [0.3, 10.0];
@@ -21,7 +22,9 @@ const CORRECTION: [f64; 2] = [0.3, 10.0];
 pub(crate) async fn explain(client: &Client, question: &Question, output: Output) -> Result<(), Refusal> {
     let current = client.ready().await;
     let (state, extent) = (&current.state, current.state.extent());
-    let (job, estimate) = estimate(client, state, question, extent)?;
+    let fullest = state.partitions().max_by_key(|partition| partition.extent.logbooks);
+    let stock = OptionFuture::from(fullest.map(|partition| status::stock(client, partition, state.roster()))).await;
+    let (job, estimate) = estimate(client, state, question, extent, stock.flatten().map_or(0, |stock| stock.masks))?;
     job.fits(state.widest().rows, state.widest().logbooks)?;
     let (lines, cost, pace) = (explanation(client.network(), job.plan()), job.cost(), pace(client, state).await);
     let (seconds, [products, masks, bytes]) = (
@@ -56,23 +59,37 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
     output.say(format!(
         "Expect to wait about {}, {}, once it is admitted.",
         humantime::format_duration(Duration::from_secs(seconds.ceil() as u64)),
-        if pace.is_some() { "going by the latest jobs" } else { "on idle machines and fast links" },
+        match pace {
+            Some(_) => "going by the latest jobs",
+            None if is_local(client) => "if this machine is idle",
+            None => "on home links of 50 Mbit/s",
+        },
     ));
     Ok(())
 }
 
-fn estimate(client: &Client, state: &State, question: &Question, extent: Extent) -> Result<(Job, Estimate), Refusal> {
+fn estimate(
+    client: &Client,
+    state: &State,
+    question: &Question,
+    extent: Extent,
+    stock: u64,
+) -> Result<(Job, Estimate), Refusal> {
     let (format, min_drivers) = (client.replica().format(None), client.network().parameters().min_drivers as usize);
     let terms = Terms { min_drivers, rows: extent.rows, seed: Digest::default() };
     let plan = Plan::to_run(format.schema(), question, client.network().parameters().reviewers)?;
     let job = Job::new(format, plan, terms)?;
     let committee = state.partitions().next().map_or(4, |partition| partition.committee.n());
     let partitions = state.partitions().filter(|partition| partition.first_saved.is_some()).count();
-    let is_local = client.follower().everybody().iter().all(|peer| peer.address.ip().is_loopback());
-    let own = std::thread::available_parallelism().ok().filter(|_| is_local);
+    let link = if is_local(client) { Link::LOOPBACK } else { Link::HOME };
+    let own = std::thread::available_parallelism().ok().filter(|_| is_local(client));
     let cores = own.map_or(CORES_A_NODE * committee * partitions.max(1), usize::from);
-    let estimate = job.estimate(Pool { logbooks: extent.logbooks, partitions, committee, cores });
+    let estimate = job.estimate(Pool { logbooks: extent.logbooks, partitions, committee, cores, link, stock });
     Ok((job, estimate))
+}
+
+fn is_local(client: &Client) -> bool {
+    client.follower().everybody().iter().all(|peer| peer.address.ip().is_loopback())
 }
 
 /// How many times longer than estimated the latest jobs took.
@@ -80,7 +97,7 @@ async fn pace(client: &Client, state: &State) -> Option<f64> {
     let took = |Listed { question, asked_ms, standing, .. }: Listed| match standing {
         Standing::Answered { version, answer: Answer::Published(_), at_ms } => Some((
             at_ms.saturating_sub(asked_ms) as f64 / 1000.0,
-            estimate(client, state, &question, state.jobs().version(version)?.extent).ok()?.1.seconds,
+            estimate(client, state, &question, state.jobs().version(version)?.extent, 0).ok()?.1.seconds,
         )),
         _ => None,
     };

@@ -120,7 +120,7 @@ pub async fn look(options: &Options, home: &Home, client: &Client) -> anyhow::Re
 }
 
 /// A partition's stock is in no log, so this is the word of whichever of a few holders answers first.
-async fn stock(client: &Client, partition: &Partition, roster: &Roster) -> Option<Stocked> {
+pub(crate) async fn stock(client: &Client, partition: &Partition, roster: &Roster) -> Option<Stocked> {
     let (follower, holders) = (client.follower(), holders(partition, roster));
     let peers = holders.iter().filter_map(|seat| follower.peer(&partition.committee.members[seat].id)).take(3);
     let ask = |peer| wire::call(follower.endpoint(), peer, Inventory(partition.id), GLANCE);

@@ -24,11 +24,12 @@ pub(crate) const HELD_FOR_AN_OUTPUT: usize = 9;
 const KEPT_OF_AN_OUTPUT: usize = 3;
 /// A term's two sides wait for the proof in the extension field.
 const HELD_FOR_A_TERM: usize = 4;
-/// A mask has three products for each digit. Making a digit leaves 11 elements, and opening it takes nine.
-const MASK: Load = Load { held: 20 * DIGITS, products: 3 * DIGITS, masks: 1.0 };
+/// A mask has three products for each digit. Making a digit leaves six elements, and opening it takes nine. The
+/// rest is for the slice that is being made.
+const MASK: Load = Load { held: 20 * DIGITS, spared: 0, products: 3 * DIGITS, masks: 1.0 };
 /// Enough for rows to share masks with none left over.
 const MANY_ROWS: usize = 960;
-const PRODUCT: Load = Load { held: HELD_FOR_AN_OUTPUT, products: 1, masks: 0.0 };
+const PRODUCT: Load = Load { held: HELD_FOR_AN_OUTPUT, spared: 0, products: 1, masks: 0.0 };
 
 /// What a job costs if every cell is published and its quantiles lie in the usual range.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -54,6 +55,8 @@ pub struct Cost {
 pub(crate) struct Load {
     /// Elements in memory.
     pub held: usize,
+    /// Of those, the ones that a chunk of short drivers does without.
+    pub spared: usize,
     pub products: usize,
     pub masks: f64,
 }
@@ -62,17 +65,44 @@ fn held(elements: usize) -> Load {
     Load { held: elements, ..Load::default() }
 }
 
+impl Load {
+    /// A short driver's, in a chunk that is cut for any.
+    fn with_room_for(self, any: Self) -> Self {
+        Self { held: any.held, spared: any.held.saturating_sub(self.held), ..self }
+    }
+
+    /// The same, after something that has held so many elements and freed them.
+    fn after_freeing(self, elements: usize) -> Self {
+        let [held, if_short] = [false, true].map(|is_short| self.held_by(is_short).max(elements));
+        Self { held, spared: held - if_short, ..self }
+    }
+
+    pub fn held_by(self, short_drivers: bool) -> usize {
+        self.held - if short_drivers { self.spared } else { 0 }
+    }
+}
+
 impl Add for Load {
     type Output = Self;
     fn add(self, other: Self) -> Self {
-        Self { held: self.held + other.held, products: self.products + other.products, masks: self.masks + other.masks }
+        Self {
+            held: self.held + other.held,
+            spared: self.spared + other.spared,
+            products: self.products + other.products,
+            masks: self.masks + other.masks,
+        }
     }
 }
 
 impl Mul<usize> for Load {
     type Output = Self;
     fn mul(self, times: usize) -> Self {
-        Self { held: self.held * times, products: self.products * times, masks: self.masks * times as f64 }
+        Self {
+            held: self.held * times,
+            spared: self.spared * times,
+            products: self.products * times,
+            masks: self.masks * times as f64,
+        }
     }
 }
 
@@ -106,7 +136,7 @@ impl Circuit {
         let [held_for_masks, products] = [MASK.held, MASK.products].map(|it| (it as f64 * masks).ceil() as usize);
         Load { held: KEPT_OF_AN_OUTPUT, ..PRODUCT } * self.gates.len()
             + held(passing / phases)
-            + Load { held: held_for_masks, products, masks }
+            + Load { held: held_for_masks, spared: 0, products, masks }
     }
 }
 
@@ -154,7 +184,10 @@ impl Rollup {
         let own = PRODUCT * (lanes * sums * usize::from(self.multiplies())) + held(lanes * sums);
         let (slot, cities) = (own + after.row * lanes + after.run, self.subject.format.schema().cities().len());
         if self.by_city {
-            Loads { row, run: slot + held((2 + HELD_FOR_A_TERM) * cities), ..after }
+            // Any opening brings a proof, which frees what comparing the runs' cities took.
+            let merging = (1 + HELD_FOR_A_TERM) * cities;
+            let run = if slot.masks > 0.0 { slot.after_freeing(merging) } else { slot + held(merging) };
+            Loads { row, run: run + held(cities), ..after }
         } else {
             Loads {
                 row,
@@ -166,11 +199,11 @@ impl Rollup {
 }
 
 impl Preparation {
-    /// That of a row, after any rollup. It holds as much for short drivers, since a chunk must have room for any.
+    /// That of a row, after any rollup.
     pub fn load(&self, is_short: bool) -> Load {
         let any = self.circuit.load();
         let own = self.for_short.as_ref().filter(|_| is_short).map_or(any, |(circuit, _)| circuit.load());
-        Load { held: any.held, ..own } + held(self.circuit.columns(self.columns.iter()).len() + self.columns.len())
+        own.with_room_for(any) + held(self.circuit.columns(self.columns.iter()).len() + self.columns.len())
     }
 }
 
@@ -216,13 +249,15 @@ impl Pass {
 
 impl Loads {
     pub fn limit(self, by_driver: bool, cities: usize) -> ChunkLimit {
-        let fit = |load: Load, budget| {
-            ((if load.masks > 0.0 { BUDGET_WITH_MASKS } else { budget }) / load.held.max(1)).max(1)
+        let fit = |load: Load, budget, is_short| {
+            ((if load.masks > 0.0 { BUDGET_WITH_MASKS } else { budget }) / load.held_by(is_short).max(1)).max(1)
         };
         ChunkLimit {
-            rows: fit(self.row, ROW_BUDGET),
-            runs: fit(self.run, RUN_BUDGET),
-            drivers: by_driver.then(|| fit(self.driver, RUN_BUDGET)),
+            rows: fit(self.row, ROW_BUDGET, false),
+            runs: fit(self.run, RUN_BUDGET, false),
+            drivers: by_driver.then(|| fit(self.driver, RUN_BUDGET, false)),
+            short_runs: fit(self.run, RUN_BUDGET, true),
+            short_drivers: fit(self.driver, RUN_BUDGET, true),
             cities,
             closes_in_parts: false,
         }

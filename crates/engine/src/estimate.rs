@@ -1,9 +1,10 @@
-//! What a job will take on a given network. The counts follow from the plan. The prices of time were measured on one
-//! server, with committees of 13, and are only a first guess for any other.
+//! What a job will take on a given network. The counts follow from the plan. The prices of time were measured with committees
+//! of 22, on one core each of a server. `journal/estimates.md` has how near they come.
 
 use std::collections::BTreeSet;
 
 use ledgerline_committee::WORTH_KINGS;
+use ledgerline_committee::budget::WINDOW;
 use ledgerline_committee::gadget::DIGITS;
 
 use crate::circuit::Circuit;
@@ -11,22 +12,39 @@ use crate::cost::Loads;
 use crate::tally::Tally;
 use crate::{CHUNKS_OF_A_JOB, Job, Round};
 
-/// Seconds of CPU, over a whole committee of 13: for an element that is worked on, for a product, for what a mask takes
+/// Seconds of a member's CPU, in a committee of 22: for an element that is worked on, for a product, for what a mask takes
 /// besides its products, and for the signatures of a step.
-const AN_ELEMENT: f64 = 0.1e-6;
-const A_PRODUCT: f64 = 4e-6;
-const A_MASK: f64 = 0.9e-3;
-const A_STEP: f64 = 0.01;
-/// The seconds that a step takes even with cores to spare, and that the log takes to admit a job or record a round.
-const STEP_DELAY: f64 = 0.002;
+const AN_ELEMENT: f64 = 8e-9;
+const A_PRODUCT: f64 = 0.3e-6;
+const A_MASK: f64 = 15e-6;
+const A_STEP: f64 = 2.5e-3;
+/// The seconds and the hops that the log takes to admit a job or record a round, and the hops of asking and being answered.
 const LOG_DELAY: f64 = 0.25;
-/// The steps of a roll call and its last proof, of an opening with its proof, and of making masks.
-const ATTEMPT_STEPS: usize = 16;
-const OPENING_STEPS: usize = 14;
-const MASKING_STEPS: usize = 24;
+const LOG_HOPS: f64 = 8.0;
+const CLIENT_HOPS: f64 = 12.0;
+/// The steps of a roll call and its last proof, of an opening with its proofs, and of making masks.
+const ATTEMPT_STEPS: usize = 12;
+const OPENING_STEPS: usize = 12;
+const MASKING_STEPS: f64 = 20.0;
 /// The products of a comparison at the home, with its mask's; and the steps of a round of them.
-const COMPARISON: usize = 64 + 50;
-const SEARCH_STEPS: usize = 60;
+const COMPARISON: usize = 3 * DIGITS + 40;
+const SEARCH_STEPS: usize = 30;
+
+/// What lies between the members.
+#[derive(Clone, Copy, Debug)]
+pub struct Link {
+    /// What a member can send.
+    pub bytes_a_second: f64,
+    /// The seconds that a short message takes.
+    pub hop: f64,
+}
+
+impl Link {
+    /// 50 Mbit/s, less headers and gaps, and a round trip of 60 ms, with some queueing.
+    pub const HOME: Self = Self { bytes_a_second: 0.8 * 50e6 / 8.0, hop: 0.04 };
+    /// None: all members are on one machine.
+    pub const LOOPBACK: Self = Self { bytes_a_second: f64::INFINITY, hop: 0.001 };
+}
 
 /// The size of a version, and of the network that holds it.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +57,10 @@ pub struct Pool {
     pub committee: usize,
     /// The cores that all its members have between them.
     pub cores: usize,
+    /// Each member's link.
+    pub link: Link,
+    /// The masks that each partition has in stock for its chunks.
+    pub stock: u64,
 }
 
 /// What a job takes in all, if every cell is published and nothing fails.
@@ -46,7 +68,7 @@ pub struct Pool {
 pub struct Estimate {
     /// Products that need traffic.
     pub products: f64,
-    /// Masks. Only those of the home can come from its stock.
+    /// Masks, from the stock or not.
     pub masks: f64,
     /// Bytes between nodes, with those of making the stock.
     pub bytes: f64,
@@ -55,7 +77,7 @@ pub struct Estimate {
 }
 
 /// Some committees' part in a round.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Effort {
     elements: f64,
     products: f64,
@@ -63,28 +85,53 @@ struct Effort {
     /// In all, and one after another.
     steps: f64,
     depth: f64,
+    attempts: f64,
+    committees: f64,
+    /// How many attempts each runs side by side.
+    at_once: f64,
 }
 
 impl Circuit {
     fn steps(&self) -> usize {
         let layers = BTreeSet::from_iter(self.gates.iter().map(|gate| gate.layer)).len();
         let openings = BTreeSet::from_iter(self.packs.iter().map(|pack| pack.layer)).len();
-        layers * 3 / 2 + openings * OPENING_STEPS + openings.min(1) * MASKING_STEPS
+        2 * layers + openings * OPENING_STEPS
     }
 }
 
 impl Effort {
-    /// Adds it to an estimate, given how many cores it can use.
-    fn add_to(self, estimate: &mut Estimate, committee: usize, attempts: f64, cores: f64) {
+    /// Adds it to an estimate, given how many of its masks are made before anybody waits.
+    fn add_to(self, estimate: &mut Estimate, pool: Pool, ready: f64) {
+        let waited_for =
+            Self { masks: self.masks - ready, products: self.products - 3.0 * DIGITS as f64 * ready, ..self };
+        estimate.seconds += waited_for.seconds(pool);
+        estimate.bytes += self.bytes(pool.committee);
+        estimate.products += self.products;
+        estimate.masks += self.masks;
+    }
+
+    fn bytes(&self, committee: usize) -> f64 {
         let (n, t) = (committee as f64, (committee / 3) as f64);
         let dealt = (2.0 * t + 1.0) * 2.0 * t;
-        let a_product = if self.products < WORTH_KINGS as f64 * attempts { dealt } else { 2.0 * t + dealt / (t + 1.0) };
-        let elements = self.products * a_product + self.masks * 1.6 * DIGITS as f64 * dealt / (t + 1.0);
-        estimate.bytes += 8.0 * elements + self.steps * (2.0 * t + 1.0) * (n - 1.0) * (300.0 + 20.0 * n);
-        let each_member = self.elements * AN_ELEMENT + self.products * A_PRODUCT + self.masks * A_MASK;
-        let cpu = each_member * (n / 13.0).powf(1.3) + self.steps * A_STEP * (n / 13.0).powi(2);
-        estimate.seconds += (cpu / cores).max(self.depth * STEP_DELAY * (n / 13.0).sqrt());
-        (estimate.products, estimate.masks) = (estimate.products + self.products, estimate.masks + self.masks);
+        let random = dealt / (t + 1.0);
+        let a_product = if self.products < WORTH_KINGS as f64 * self.attempts { dealt } else { 2.0 * t + random };
+        // A digit takes a random sharing, and one of its products is stated to all.
+        let elements = self.products * a_product + self.masks * 1.6 * DIGITS as f64 * random;
+        8.0 * elements + self.steps * (2.0 * t + 1.0) * (n - 1.0) * (300.0 + 20.0 * n)
+    }
+
+    /// An attempt sends, computes and waits by turns. Several side by side keep the scarcest of those busy.
+    fn seconds(&self, pool: Pool) -> f64 {
+        let (members, size) = (pool.committee as f64 * self.committees, pool.committee as f64 / 22.0);
+        let arithmetic = self.elements * AN_ELEMENT + self.products * A_PRODUCT + self.masks * A_MASK;
+        let cpu = pool.committee as f64 * (arithmetic * size.powf(0.3) + self.steps * A_STEP * size);
+        let parts = [
+            self.bytes(pool.committee) / members / pool.link.bytes_a_second,
+            cpu / (members * self.at_once).min(pool.cores as f64),
+            self.depth * pool.link.hop,
+        ];
+        let longest = parts.into_iter().fold(0.0, f64::max);
+        longest + (parts.iter().sum::<f64>() - longest) / self.at_once.sqrt()
     }
 }
 
@@ -92,27 +139,38 @@ impl Job {
     /// Estimates what it takes.
     pub fn estimate(&self, pool: Pool) -> Estimate {
         let (rows, runs, limit) = (self.terms.rows as f64, pool.logbooks as f64, self.limit());
-        let (partitions, most_runs) =
-            (pool.partitions.max(1) as f64, limit.runs.min(limit.drivers.unwrap_or(usize::MAX)));
-        let each = ((rows / limit.rows as f64).max(runs / most_runs as f64) / partitions).ceil();
-        let (chunks, members) = (each * partitions, pool.committee as f64);
-        let mut estimate = Estimate { seconds: LOG_DELAY, ..Estimate::default() };
+        let most_runs = limit.short_runs.min(limit.drivers.map_or(usize::MAX, |_| limit.short_drivers));
+        let partitions = pool.partitions.max(1) as f64;
+        let each = ((rows / limit.rows as f64).max(runs / most_runs as f64) / partitions).ceil().max(1.0);
+        let (chunks, logging) = (each * partitions, LOG_DELAY + LOG_HOPS * pool.link.hop);
+        let mut estimate = Estimate { seconds: logging + CLIENT_HOPS * pool.link.hop, ..Estimate::default() };
+        let mut stock = pool.stock as f64 * partitions;
         for round in self.plausible_rounds() {
             let (Loads { row, run, driver, .. }, sums) = (round.loads(), round.sums() as f64);
             let in_all = |row: usize, run: usize| row as f64 * rows + run as f64 * runs;
-            let (run, steps) = (run + driver, round.steps() as f64);
+            let run = run + driver;
+            let masks = row.masks * rows + run.masks * runs;
+            let ready = masks.min(stock);
+            let steps = round.steps() as f64 + if ready < masks { MASKING_STEPS } else { 0.0 };
+            let memory = 8.0 * in_all(row.held, run.held) / chunks;
+            let at_once = (WINDOW as f64 / memory).floor().clamp(1.0, each.min(CHUNKS_OF_A_JOB as f64));
+            let transfers = partitions.log(8.0).ceil().clamp(1.0, 2.0);
             let partitions_part = Effort {
                 elements: in_all(row.held * usize::from(row.masks == 0.0), run.held * usize::from(run.masks == 0.0)),
                 products: in_all(row.products, run.products) + sums * (chunks + partitions),
-                masks: row.masks * rows + run.masks * runs,
+                masks,
                 steps: steps * chunks + ATTEMPT_STEPS as f64 * partitions,
-                depth: steps * (each / CHUNKS_OF_A_JOB as f64).ceil() + ATTEMPT_STEPS as f64,
+                depth: steps * (each / at_once).ceil() + ATTEMPT_STEPS as f64 * transfers,
+                attempts: chunks,
+                committees: partitions,
+                at_once,
             };
-            // A node computes on one core for each chunk.
-            let busy = members * partitions * each.clamp(1.0, CHUNKS_OF_A_JOB as f64);
-            partitions_part.add_to(&mut estimate, pool.committee, chunks, busy.min(pool.cores as f64) * 0.7);
-            round.at_home().add_to(&mut estimate, pool.committee, 1.0, members.min(pool.cores as f64) * 0.7);
-            estimate.seconds += LOG_DELAY;
+            partitions_part.add_to(&mut estimate, pool, ready);
+            // The home makes its masks while the partitions sum.
+            let at_home = round.at_home();
+            at_home.add_to(&mut estimate, pool, at_home.masks);
+            estimate.seconds += logging;
+            stock -= ready;
         }
         estimate
     }
@@ -129,6 +187,7 @@ impl Round {
         let tested: usize = self.pass.tallies.list.iter().map(Tally::cells_tested).sum();
         let steps = (ATTEMPT_STEPS + k * tested.min(1) + OPENING_STEPS + masks.min(1) * SEARCH_STEPS) as f64;
         let products = (tested * k * k * k / 6 + masks * COMPARISON) as f64;
-        Effort { products, masks: masks as f64, steps, depth: steps, ..Effort::default() }
+        let alone = Effort { attempts: 1.0, committees: 1.0, at_once: 1.0, ..Effort::default() };
+        Effort { products, masks: masks as f64, steps, depth: steps, ..alone }
     }
 }

@@ -32,6 +32,10 @@ pub struct ChunkLimit {
     pub runs: usize,
     /// The most drivers, if the job sums by driver. Otherwise a run may be cut anywhere.
     pub drivers: Option<usize>,
+    /// The most runs in a chunk of short drivers. It is no less than `runs`.
+    pub short_runs: usize,
+    /// The same for its drivers.
+    pub short_drivers: usize,
     /// How many cities there are. One driver may have so many runs in a piece, since its subtotals would be no fewer.
     pub cities: usize,
     /// Whether drivers have slots by city that can be closed apart. No chunk then closes more slots than `runs`.
@@ -106,7 +110,7 @@ impl ChunkLimit {
         let is_short = |own: &[(usize, Range<usize>)]| own.iter().map(|(_, rows)| rows.len()).sum::<usize>() <= SHORT;
         drivers.sort_by_cached_key(|own| is_short(own));
         let mut was_short = false;
-        let (most, mut used) = ([self.rows, self.runs, self.drivers.unwrap_or(usize::MAX)], [0; 3]);
+        let (most_of_any, mut used) = ([self.rows, self.runs, self.drivers.unwrap_or(usize::MAX)], [0; 3]);
         let (mut chunks, mut long) = (Vec::<Gathered>::new(), Vec::new());
         for own in drivers {
             let size = [own.iter().map(|(_, rows)| rows.len()).sum(), own.len(), 1];
@@ -116,6 +120,7 @@ impl ChunkLimit {
                 continue;
             }
             let is_alike = std::mem::replace(&mut was_short, is_short(&own)) == was_short;
+            let most = if was_short { [self.rows, self.short_runs, self.short_drivers] } else { most_of_any };
             match chunks.last_mut().filter(|_| is_alike && (0..3).all(|i| used[i] + size[i] <= most[i])) {
                 Some((_, last)) => last.extend(own),
                 None => {
@@ -153,6 +158,8 @@ impl ChunkLimit {
             rows: self.rows.min(other.rows),
             runs: self.runs.min(other.runs),
             drivers: self.drivers.min(other.drivers),
+            short_runs: self.short_runs.min(other.short_runs),
+            short_drivers: self.short_drivers.min(other.short_drivers),
             ..self
         }
     }
@@ -161,7 +168,9 @@ impl ChunkLimit {
     /// otherwise take over three times its room.
     pub(crate) fn followed_by(self, own: Self) -> Self {
         // A run has a row at least.
-        let sizes = |limit: Self| [limit.rows, limit.runs, limit.drivers.unwrap_or(0)].map(|it| it.min(self.rows));
+        let sizes = |Self { rows, runs, drivers, short_runs, short_drivers, .. }| {
+            [rows, runs, drivers.unwrap_or(0), short_runs, short_drivers].map(|it| it.min(self.rows))
+        };
         if sizes(self).into_iter().zip(sizes(own)).any(|(planned, own)| planned > 3 * own) {
             self.min(own)
         } else {

@@ -61,7 +61,7 @@ mod within;
 pub use chunk::{Chunk, Run, Summed};
 pub use cost::Cost;
 pub use derived::DerivedCircuit;
-pub use estimate::{Estimate, Pool};
+pub use estimate::{Estimate, Link, Pool};
 pub use gather::{CHUNKS_OF_A_JOB, ChunkLimit, Gathered, Portion};
 pub use job::{Conclusion, ForeignProgress, Job, MAX_ROWS, Progress, Terms, masks_a_round};
 pub use round::Round;

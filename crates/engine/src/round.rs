@@ -155,7 +155,8 @@ impl Round {
         let (Loads { row, run, driver }, rows) = (self.loads(), runs.iter().map(|run| run.rows).sum::<usize>());
         let drivers = runs.chunk_by(|one, next| one.driver == next.driver).count();
         let sums = self.sums() * crate::cost::HELD_FOR_AN_OUTPUT;
-        (rows * row.held + runs.len() * run.held + drivers * driver.held + sums) * size_of::<u64>()
+        let [run, driver] = [run, driver].map(|load| load.held_by(crate::gather::are_short(runs)));
+        (rows * row.held + runs.len() * run + drivers * driver + sums) * size_of::<u64>()
     }
 
     /// [`Job::fits`] again, for the rounds so far as they were really cut.

@@ -295,13 +295,36 @@ mod sizes {
                 [30, 6, 6, 8, 40, 20, 12].map(|most| 1 + coins.below(most) as usize);
             let all = runs(count, length, |at| at % drivers);
             for (drivers, closes_in_parts) in [(None, false), (Some(most_drivers), false), (Some(most_drivers), true)] {
-                let limit = ChunkLimit { rows, runs: most_runs, drivers, cities, closes_in_parts };
+                let limit = ChunkLimit {
+                    rows,
+                    runs: most_runs,
+                    drivers,
+                    short_runs: most_runs + count % 4,
+                    short_drivers: most_drivers + length % 4,
+                    cities,
+                    closes_in_parts,
+                };
                 assert!(
                     limit.cut(&all).len() <= limit.most_chunks(count * length, count),
                     "{limit:?}, {count} of {length}"
                 );
             }
         }
+    }
+
+    /// A chunk takes some hundred steps, so the wait on slow links goes by how many drivers are in flight.
+    #[test]
+    fn the_median_driver_takes_thousands_of_short_drivers_in_a_chunk_and_fewer_long_ones() {
+        let sql = "SELECT city, median(net) FROM (SELECT driver_id, city, 18 * sum(1000 * (base_pay_cents + tip_cents + bonus_cents) \
+             - 42 * distance_m) // (5 * sum(duration_s + wait_s)) AS net FROM trips GROUP BY ALL) GROUP BY city";
+        let round = admit(sql, 512).unwrap().round(&Progress::default()).unwrap();
+        let [short, long] = [20, 1025].map(|rows| {
+            let all = runs(10_000, rows, |at| at);
+            let count = round.limit().cut(&all)[0].1.len();
+            assert!(round.memory(&all[..count]) < 128 << 20);
+            count
+        });
+        assert!(short > 2000 && long <= round.limit().runs, "{short} and {long}");
     }
 
     #[test]
@@ -334,7 +357,14 @@ mod sizes {
                 admit("SELECT city, median(1000 * base_pay_cents // (distance_m + 1)) FROM trips GROUP BY city", 32)
                     .unwrap();
             job.fits(FULL.0, FULL.1).unwrap();
-            let pool = crate::Pool { logbooks: 55 * FULL.1, partitions: 55, committee: 13, cores: 1600 };
+            let pool = crate::Pool {
+                logbooks: 55 * FULL.1,
+                partitions: 55,
+                committee: 13,
+                cores: 1600,
+                link: crate::Link::HOME,
+                stock: 0,
+            };
             let seconds = job.estimate(pool).bytes / (55.0 * 13.0) / 2.5e6;
             assert!(seconds <= 180.0, "its bytes alone take {seconds} s");
         }

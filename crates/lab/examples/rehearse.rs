@@ -61,15 +61,15 @@ fn main() -> anyhow::Result<()> {
 fn report(pool: &Rehearsal, question: &Question, only_explain: bool) -> Result<Value, Refusal> {
     let job = pool.job(question)?;
     let mut report = json!({"padded_rows": pool.rows(), "cost": format!("{:?}", job.cost())});
+    let estimate = pool.estimate(&job);
+    report["estimate"] = json!({"products": estimate.products, "bytes": estimate.bytes, "masks": estimate.masks, "seconds": estimate.seconds});
     if only_explain {
         report["plan"] = json!(job.plan().explain());
     } else {
         let outcome = pool.run(&job);
         report["bytes"] = json!({"partitions": outcome.partition_bytes, "home": outcome.home_bytes});
         report["steps"] = json!({"partitions": outcome.partition_steps, "home": outcome.home_steps});
-        let estimate = pool.estimate(&job);
         report["products"] = json!(outcome.products);
-        report["estimate"] = json!({"products": estimate.products, "bytes": estimate.bytes, "masks": estimate.masks});
         report["rounds"] = json!(outcome.progress.len() + 1);
         match outcome.answer {
             Ok(answer) => {

@@ -9,7 +9,8 @@ use std::sync::{Arc, Mutex};
 use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{Conduct, Moment};
 use ledgerline_engine::{
-    ChunkLimit, Conclusion, DerivedCircuit, Estimate, Gathered, Job, Pool, Portion, Progress, Round, Run, Summed, Terms,
+    ChunkLimit, Conclusion, DerivedCircuit, Estimate, Gathered, Job, Link, Pool, Portion, Progress, Round, Run, Summed,
+    Terms,
 };
 use ledgerline_query::{Answer, ColumnSet, Format, Outputs, Plan, Question, Refusal, Schema, Trip, TripError};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
@@ -153,7 +154,14 @@ impl Rehearsal {
 
     /// What `--explain` would say of a job, if all the trips were in one partition.
     pub fn estimate(&self, job: &Job) -> Estimate {
-        job.estimate(Pool { logbooks: self.runs.len() as u64, partitions: 1, committee: self.committee, cores: 1 })
+        job.estimate(Pool {
+            logbooks: self.runs.len() as u64,
+            partitions: 1,
+            committee: self.committee,
+            cores: self.committee,
+            link: Link::HOME,
+            stock: 0,
+        })
     }
 
     /// Admits a question.
@@ -287,8 +295,12 @@ impl Rehearsal {
             let runs = own.iter().map(|(run, part)| (Run { rows: part.len(), ..runs[*run] }, self.runs[*run].1));
             (rows.collect(), runs.collect(), portion)
         };
-        let limit =
-            ChunkLimit { rows: limit.rows.min(self.chunk_rows), runs: limit.runs.min(self.chunk_runs), ..limit };
+        let limit = ChunkLimit {
+            rows: limit.rows.min(self.chunk_rows),
+            runs: limit.runs.min(self.chunk_runs),
+            short_runs: limit.short_runs.min(self.chunk_runs),
+            ..limit
+        };
         limit.cut(&runs).into_iter().map(chunk).collect()
     }
 }

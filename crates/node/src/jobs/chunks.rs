@@ -294,9 +294,19 @@ mod tests {
         let owners: Vec<_> = flat.iter().enumerate().flat_map(|(run, &rows)| vec![run; rows]).collect();
         for (rows, runs) in [(1, 1), (7, 3), (16, 100), (1000, 2), (1000, 100)] {
             let mut covered = Vec::new();
-            for cut in
-                cut(&version, |_, _| false, ChunkLimit { rows, runs, drivers: None, cities: 1, closes_in_parts: false })
-            {
+            for cut in cut(
+                &version,
+                |_, _| false,
+                ChunkLimit {
+                    rows,
+                    runs,
+                    drivers: None,
+                    short_runs: runs,
+                    short_drivers: runs,
+                    cities: 1,
+                    closes_in_parts: false,
+                },
+            ) {
                 let [Range { start, end }] = *cut.batches.as_slice() else { panic!("no batch is lost") };
                 let before = lengths[..start as usize].concat();
                 assert_eq!(before.iter().sum::<usize>() + cut.rows.windows[0].start, covered.len());
