@@ -84,8 +84,27 @@ fn estimate(
     let link = if is_local(client) { Link::LOOPBACK } else { Link::HOME };
     let own = std::thread::available_parallelism().ok().filter(|_| is_local(client));
     let cores = own.map_or(CORES_A_NODE * committee * partitions.max(1), usize::from);
-    let estimate = job.estimate(Pool { logbooks: extent.logbooks, partitions, committee, cores, link, stock });
+    let estimate = job.estimate(Pool {
+        logbooks: extent.logbooks,
+        partitions,
+        committee,
+        cores,
+        link,
+        stock,
+        derived: derived(state, &job),
+    });
     Ok((job, estimate))
+}
+
+/// About what share of the saved batches have all the derived columns that a job can use.
+fn derived(state: &State, job: &Job) -> f64 {
+    let sets = job.derived_sets();
+    let having = state.partitions().filter_map(|partition| {
+        let held = status::derived_record(partition, state.roster());
+        sets.iter().map(|set| held.get(set).copied().unwrap_or(0)).min()
+    });
+    let all: u64 = state.partitions().map(|partition| partition.extent.batches).sum();
+    having.sum::<u64>() as f64 / all.max(1) as f64
 }
 
 fn is_local(client: &Client) -> bool {

@@ -158,7 +158,7 @@ fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocke
 }
 
 /// For each set of derived columns that a quorum holds any of, how many of the saved batches have it.
-fn derived_record(partition: &Partition, roster: &Roster) -> BTreeMap<ColumnSet, u64> {
+pub(crate) fn derived_record(partition: &Partition, roster: &Roster) -> BTreeMap<ColumnSet, u64> {
     let mut batches = BTreeMap::new();
     for Derived { set, group } in
         partition.derived_held(partition.committee.quorum(), roster).iter().filter_map(Derived::numbered)

@@ -1,11 +1,12 @@
-//! What a job will take on a given network. The counts follow from the plan. The prices of time were measured with committees
-//! of 22, on one core each of a server. `journal/estimates.md` has how near they come.
+//! What a job will take on a given network. The counts follow from the plan. The prices of time are rough, and are for one
+//! core of a server. `journal/estimates.md` has how near they come.
 
 use std::collections::BTreeSet;
 
 use ledgerline_committee::WORTH_KINGS;
 use ledgerline_committee::budget::WINDOW;
 use ledgerline_committee::gadget::DIGITS;
+use ledgerline_query::ColumnSet;
 
 use crate::circuit::Circuit;
 use crate::cost::Loads;
@@ -20,11 +21,11 @@ const A_MASK: f64 = 15e-6;
 const A_STEP: f64 = 2.5e-3;
 /// The seconds and the hops that the log takes to admit a job or record a round, and the hops of asking and being answered.
 const LOG_DELAY: f64 = 0.25;
-const LOG_HOPS: f64 = 8.0;
+const LOG_HOPS: f64 = 4.0;
 const CLIENT_HOPS: f64 = 12.0;
 /// The steps of a roll call and its last proof, of an opening with its proofs, and of making masks.
-const ATTEMPT_STEPS: usize = 12;
-const OPENING_STEPS: usize = 12;
+const ATTEMPT_STEPS: usize = 8;
+const OPENING_STEPS: usize = 10;
 const MASKING_STEPS: f64 = 20.0;
 /// The products of a comparison at the home, with its mask's; and the steps of a round of them.
 const COMPARISON: usize = 3 * DIGITS + 40;
@@ -41,7 +42,7 @@ pub struct Link {
 
 impl Link {
     /// 50 Mbit/s, less headers and gaps, and a round trip of 60 ms, with some queueing.
-    pub const HOME: Self = Self { bytes_a_second: 0.8 * 50e6 / 8.0, hop: 0.04 };
+    pub const HOME: Self = Self { bytes_a_second: 0.8 * 50e6 / 8.0, hop: 0.035 };
     /// None: all members are on one machine.
     pub const LOOPBACK: Self = Self { bytes_a_second: f64::INFINITY, hop: 0.001 };
 }
@@ -61,6 +62,8 @@ pub struct Pool {
     pub link: Link,
     /// The masks that each partition has in stock for its chunks.
     pub stock: u64,
+    /// The share of the rows that have the job's [derived columns](Job::derived_sets).
+    pub derived: f64,
 }
 
 /// What a job takes in all, if every cell is published and nothing fails.
@@ -136,8 +139,25 @@ impl Effort {
 }
 
 impl Job {
+    /// The derived columns that would save it work.
+    pub fn derived_sets(&self) -> BTreeSet<ColumnSet> {
+        self.plausible_rounds().flat_map(|round| round.derived_sets().clone()).collect()
+    }
+
     /// Estimates what it takes.
     pub fn estimate(&self, pool: Pool) -> Estimate {
+        let without = self.estimate_over(pool, false);
+        let with = if pool.derived > 0.0 { self.estimate_over(pool, true) } else { without };
+        let mixed = |of: fn(Estimate) -> f64| of(without) + pool.derived * (of(with) - of(without));
+        Estimate {
+            products: mixed(|it| it.products),
+            masks: mixed(|it| it.masks),
+            bytes: mixed(|it| it.bytes),
+            seconds: mixed(|it| it.seconds),
+        }
+    }
+
+    fn estimate_over(&self, pool: Pool, has_derived: bool) -> Estimate {
         let (rows, runs, limit) = (self.terms.rows as f64, pool.logbooks as f64, self.limit());
         let most_runs = limit.short_runs.min(limit.drivers.map_or(usize::MAX, |_| limit.short_drivers));
         let partitions = pool.partitions.max(1) as f64;
@@ -146,12 +166,12 @@ impl Job {
         let mut estimate = Estimate { seconds: logging + CLIENT_HOPS * pool.link.hop, ..Estimate::default() };
         let mut stock = pool.stock as f64 * partitions;
         for round in self.plausible_rounds() {
-            let (Loads { row, run, driver, .. }, sums) = (round.loads(), round.sums() as f64);
+            let (Loads { row, run, driver, .. }, sums) = (round.loads_over(has_derived), round.sums() as f64);
             let in_all = |row: usize, run: usize| row as f64 * rows + run as f64 * runs;
             let run = run + driver;
             let masks = row.masks * rows + run.masks * runs;
             let ready = masks.min(stock);
-            let steps = round.steps() as f64 + if ready < masks { MASKING_STEPS } else { 0.0 };
+            let steps = round.steps(has_derived) as f64 + if masks - ready >= 1.0 { MASKING_STEPS } else { 0.0 };
             let memory = 8.0 * in_all(row.held, run.held) / chunks;
             let at_once = (WINDOW as f64 / memory).floor().clamp(1.0, each.min(CHUNKS_OF_A_JOB as f64));
             let transfers = partitions.log(8.0).ceil().clamp(1.0, 2.0);
@@ -177,9 +197,22 @@ impl Job {
 }
 
 impl Round {
-    fn steps(&self) -> usize {
-        let circuits = self.pass.circuits().filter(|_| !self.resumes()).map(Circuit::steps).sum::<usize>();
-        ATTEMPT_STEPS + circuits.max(self.pass.tallies.circuit.steps())
+    fn loads_over(&self, has_derived: bool) -> Loads {
+        if !has_derived || self.resumes() {
+            return self.loads();
+        }
+        let pass = self.pass_over(true);
+        let (mut loads, saved) = (pass.loads(true, true), pass.derived().preparation.load(false));
+        loads.row.products -= saved.products;
+        loads.row.masks -= saved.masks;
+        loads
+    }
+
+    fn steps(&self, has_derived: bool) -> usize {
+        let pass = self.pass_over(has_derived);
+        let deriving = (!has_derived).then(|| &pass.derived().preparation.circuit);
+        let circuits = pass.circuits().chain(deriving).filter(|_| !self.resumes()).map(Circuit::steps).sum::<usize>();
+        ATTEMPT_STEPS + circuits.max(pass.tallies.circuit.steps())
     }
 
     fn at_home(&self) -> Effort {

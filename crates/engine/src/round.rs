@@ -68,7 +68,7 @@ impl Round {
         self.derived_sets.get_or_init(|| passes.flat_map(Pass::derived_sets).collect())
     }
 
-    fn pass_over(&self, has_derived: bool) -> &Pass {
+    pub(crate) fn pass_over(&self, has_derived: bool) -> &Pass {
         self.shortcut.as_ref().filter(|_| has_derived).unwrap_or(&self.pass)
     }
 
@@ -155,7 +155,7 @@ impl Round {
         let (Loads { row, run, driver }, rows) = (self.loads(), runs.iter().map(|run| run.rows).sum::<usize>());
         let drivers = runs.chunk_by(|one, next| one.driver == next.driver).count();
         let sums = self.sums() * crate::cost::HELD_FOR_AN_OUTPUT;
-        let [run, driver] = [run, driver].map(|load| load.held_by(crate::gather::are_short(runs)));
+        let [run, driver] = [run, driver].map(|load| load.held_by(are_short(runs)));
         (rows * row.held + runs.len() * run + drivers * driver + sums) * size_of::<u64>()
     }
 

@@ -364,6 +364,7 @@ mod sizes {
                 cores: 1600,
                 link: crate::Link::HOME,
                 stock: 0,
+                derived: 0.0,
             };
             let seconds = job.estimate(pool).bytes / (55.0 * 13.0) / 2.5e6;
             assert!(seconds <= 180.0, "its bytes alone take {seconds} s");

@@ -161,6 +161,7 @@ impl Rehearsal {
             cores: self.committee,
             link: Link::HOME,
             stock: 0,
+            derived: self.derived_rows as f64 / self.rows().max(1) as f64,
         })
     }
 
