@@ -210,8 +210,8 @@ impl Round {
 
     fn steps(&self, has_derived: bool) -> usize {
         let pass = self.pass_over(has_derived);
-        let deriving = (!has_derived).then(|| &pass.derived().preparation.circuit);
-        let circuits = pass.circuits().chain(deriving).filter(|_| !self.resumes()).map(Circuit::steps).sum::<usize>();
+        let is_saved = |circuit| has_derived && std::ptr::eq(circuit, &pass.derived().preparation.circuit);
+        let circuits: usize = pass.circuits().filter(|&it| !self.resumes() && !is_saved(it)).map(Circuit::steps).sum();
         ATTEMPT_STEPS + circuits.max(pass.tallies.circuit.steps())
     }
 

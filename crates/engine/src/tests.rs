@@ -398,3 +398,27 @@ fn a_rounds_layout_is_the_same_each_time_and_tells_the_order_of_its_sums() {
     assert_eq!(layout(one), layout(one));
     assert_ne!(layout(one), layout(other));
 }
+
+/// The waits are from `bench home`, with 100,000 trips in 512 cities and a committee of 7.
+#[test]
+fn waits_on_home_links_are_estimated_within_a_factor_of_two_and_fall_with_derived_columns() {
+    let schema = Schema::new((0..512).map(|at| format!("city-{at}")).collect(), vec!["uber".into()]).unwrap();
+    let seconds = |sql: &str, derived| {
+        let plan = Plan::new(&schema, &Question::Sql(sql.into())).unwrap();
+        let terms = Terms { min_drivers: 10, rows: 111_000, seed: Default::default() };
+        let (link, stock) = (crate::Link::HOME, 12_288);
+        let pool = crate::Pool { logbooks: 5200, partitions: 1, committee: 7, cores: 7, link, stock, derived };
+        Job::new(Format::new(&schema).into(), plan, terms).unwrap().estimate(pool).seconds
+    };
+    let driver = "SELECT city, median(net) FROM (SELECT driver_id, city, 18 * sum(1000 * (base_pay_cents + tip_cents + bonus_cents) \
+        - 42 * distance_m) // (5 * sum(duration_s + wait_s)) AS net FROM trips GROUP BY ALL) GROUP BY city";
+    for (sql, measured) in [
+        ("SELECT platform, count(*), sum(base_pay_cents) FROM trips GROUP BY platform", 2.2),
+        ("SELECT city, median(hourly_pay) FROM trips GROUP BY city", 10.1),
+        (driver, 18.7),
+    ] {
+        assert!((0.5..2.0).contains(&(seconds(sql, 0.0) / measured)), "{sql}: {} s", seconds(sql, 0.0));
+    }
+    let take_rate = "SELECT avg(1000 * (rider_fare_cents - base_pay_cents) // rider_fare_cents) FROM trips";
+    assert!(5.0 * seconds(take_rate, 1.0) < seconds(take_rate, 0.0));
+}

@@ -11,7 +11,7 @@ const UNCOUNTED: usize = 144 * MB;
 /// What all uses may hold together.
 pub const TOTAL: usize = 800 * MB;
 /// What the chunks that all jobs work towards may hold. It is the same at every member, so that they want the same chunks.
-pub(super) const WINDOW: usize = 384 * MB;
+pub const WINDOW: usize = 384 * MB;
 /// What the window leaves of the jobs' room, so that a member that is a chunk behind the others still answers them.
 pub(super) const SLACK: usize = 64 * MB;
 /// An attempt that holds less never waits for memory, unless it is a chunk. A usual batch of uploads is one.
