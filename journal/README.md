@@ -29,6 +29,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Convoys](convoys.md)
 - [Each attack test goes red without its defence](attacks.md)
 - [Earlier runs](earlier-runs.md)
+- [Estimating a wait on home links](estimates.md)
 - [Every column is used, or asked about](unused-columns.md)
 - [Exact sums](exact-sums.md)
 - [Excluding uploads, and ending jobs](exclusions.md)
@@ -53,6 +54,8 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Local networks](local-networks.md)
 - [Long drivers](long-drivers.md)
 - [Long runs of the simulator](simulation.md)
+- [Masks of one-hot digits, shared by rows](one-hot-masks.md)
+- [Masks on disk](masks-on-disk.md)
 - [Measuring on home links](home-links.md)
 - [One checker, and disks whose calls fail](one-checker.md)
 - [One number for the rules](upgrades.md)
