@@ -1,0 +1,67 @@
+# Derived batches, and which columns pay
+
+Figures are measured (m) or calculated (c). *The reference* is a committee of 22 with 1.25 million trips, on 50 Mbit/s. There one product a row
+is 3.3 s of every link, and so is handing over one stored column. A partition has about 22 handoffs a day. Call 3.3 s a *pass*.
+
+## The problem
+
+Two kinds of job did the same work again each time.
+
+- A regression since a date took 99 s where one on all trips took 3 (m). Seven of its eleven products a row only applied the filter to each number.
+- A take rate, net pay or a logarithm took hundreds of products and several masks for each trip: 94 minutes for a mean take rate (c).
+
+## The dated regression
+
+| Option (c) | Passes a job | Passes a day, whatever is asked | Why, or why not |
+| --- | --- | --- | --- |
+| scan | 10 | 0 | 33 s of the link, so 15 s is out of reach |
+| **49 stored products** | **3** | 1,078 in handoffs, 30 for new trips | chosen. It serves any filter, and exclusions need nothing new |
+| the 28 without the service | 6 | 616 | the same price for each pass saved, and too slow |
+| thresholds for a year's months, and for days: 34 columns | 8 | 748 | a date takes three gates by now, and this saves two. It would pay from 370 dated jobs a day |
+| cross-products by day, for four years, in each row group | 0 to 3 | 66, and 420 for new trips | making one takes about 700 products a row, since the day is secret. It serves only dates, the test for enough drivers still scans, and a withdrawn driver is in most row groups |
+| a one-time pad r for each row, with the sums of r·x·y made ahead. The job opens filter + r | 3 or 4 | 220, and 10 a job | the cheapest that is fast, and needs no disk. But a pad must never serve twice, and only the first job of a burst has one. Not built |
+
+**By the cost of a day, the scan wins.** Stored products pay only from 150 filtered regressions a day, and otherwise cost 2 Mbit/s. They are there for the
+wait. That is why nothing is derived until a job has asked for it, and why a set is dropped after a week without one. The first design had a fixed list, made for every pool: 2.7 hours of
+the link for the backfill, and a third more in every repair, for columns that most pools would never read. The price is that the first such job is slow.
+
+## One type with the saved batches, and two sets of books
+
+A derived batch has a number from 2^56 up, a seal, a place in the same store, and the same errands, scrub and erasure. Summaries and packs can take further series.
+
+- **Holders are listed apart.** The first idea was to put the new numbers into each seat's ranges of missing batches. But the log forgets detail there in one
+  *vague* range, which would then have covered every future saved batch. Also 20-odd callers ask who "holds everything", and each would have had to leave derived batches out.
+  So a custody has a small exact map, which only questions about given batches look at.
+- **Convoys are apart too.** With one loop for both, a derived batch that kept failing would have turned its leader to rescues and long pauses, and held the floor meanwhile.
+- **Seat waits for them.** At first it was not to. But a job waits for the slowest of 32 partitions. If each lacked its columns for four minutes in 65, 86% of jobs would meet one (c).
+  The sitting committee runs jobs meanwhile, and both have the saved batches. The wait is a rule of the log, or one liar could drop hours of work at each handoff.
+- **They are not made in an errand.** An errand is forgotten after three minutes, and a row group's logarithms take longer than the usual gap between two jobs. Parts are ordinary tasks, and wait in memory while a job runs.
+- **The first derivation fixes a row group.** The state has no batch's size, and could not cut an upgraded history. After a loss the group is emptied and its number is never used
+  again, so that no sharing can come to stand for other rows.
+- **A split drops them.** Dividing them would need each batch's list of drivers, as the papers are for a saved one. Splits are rare, and each half has half to make. Packs will need it.
+- **Nothing is confirmed or retired.** Columns replace no saved batch, so a thin sharing costs only time.
+- The store merges each series by itself. A segment with both kinds would span every number, and rot in it would put all later batches in doubt.
+
+## How jobs read them
+
+The plan was to fix a job's sources in the log when it starts. But then a job needs its derived batches, and must be cut again whenever one is lost.
+Instead, chunks are cut as if there were none, and each attempt may take those that a quorum holds. A version is then covered once by construction.
+
+Tables always read the column, and rows that lack it get it first from the circuit that makes stored ones. Two whole passes, one for each case, would have had to lay out their sums and kept columns
+alike, with a wrong answer as the price of a mistake. Only a regression has a second pass, since making 49 products for a row that lacks them is far dearer than the seven that they save.
+
+The price is small chunks. That is the next thing to mend: cut by the row groups that a quorum holds, and fall back to this cut after a deadline.
+
+## Measurements
+
+MEASURED
+
+## What went wrong
+
+- An incoming committee could get no derived batch at all, since its index knew only those that it had had. **25 of 37 seeds passed even so,** because the handoff went on without them and they were made again.
+  That is the design working, and a warning: the fault tests cannot tell a broken handoff from a slow one. A test now compares a job's bytes right after a repair.
+- On a pool of one chunk, stored products gain nothing, since the last rows lack them and the whole chunk is scanned.
+
+## Not tested
+
+No simulated network loses a saved batch, amends a history or goes through a decree while it has derived batches. The log's rules for a loss are in the ledger's property test.
