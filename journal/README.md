@@ -27,6 +27,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Checking the promises after kings](checking-after-kings.md)
 - [Commands that are given again](giving-commands-again.md)
 - [Convoys](convoys.md)
+- [Derived batches, and which columns pay](derived-batches.md)
 - [Each attack test goes red without its defence](attacks.md)
 - [Earlier runs](earlier-runs.md)
 - [Estimating a wait on home links](estimates.md)

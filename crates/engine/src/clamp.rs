@@ -7,7 +7,7 @@
 //!
 //! Outside the span the estimate depends on the masks. So nothing may leave here but the side, and digits that count only inside it.
 
-use ledgerline_query::{Bounds, Expr, Op, Ranges};
+use ledgerline_query::{Bounds, DerivedColumn, Expr, Op, Ranges};
 
 use crate::binary::{Binary, two_to};
 use crate::circuit::{Circuit, Number};
@@ -32,11 +32,20 @@ pub(crate) struct Clamped {
     /// Where the span starts. An estimate rounds down, and SQL towards zero, so that is 1 if the dividend can be negative.
     pub least: i128,
     /// The distance from there.
-    pub number: Binary,
+    pub number: Distance,
     pub under: Wire,
     pub inside: Wire,
     known: Wire,
 }
+
+#[derive(Clone)]
+pub(crate) enum Distance {
+    Opened(Binary),
+    /// The one-hot of each digit, lowest first, from [derived columns](crate::derived).
+    Stored(Vec<Vec<Wire>>),
+}
+
+const _: () = assert!(DerivedColumn::OF_DIGITS == 3 + 3 * DIGITS as usize, "stored digits have this span");
 
 impl Circuit {
     /// `None` unless it is a quotient by a secret that is not negative, and is wider than the span.
@@ -48,18 +57,55 @@ impl Circuit {
         let [top, bottom] = sides.each_ref().map(|side| self.bounds(side));
         (0 <= bottom.low && bottom.low < bottom.high && result.high > SPAN && result.magnitude() >> 60 == 0)
             .then_some(())?;
+        let least = i128::from(top.low < 0);
+        let clamped = self.stored_clamp(of, least).unwrap_or_else(|| self.opened_clamp(of, sides, least));
+        self.clamped.insert(of.clone(), clamped.clone());
+        Some(clamped)
+    }
+
+    fn opened_clamp(&mut self, of: &Expr, sides: &[Expr; 2], least: i128) -> Clamped {
         let result = self.tight_bounds(of);
         let estimate = if self.is_at_hand(of) { None } else { self.estimate_in_span(sides, result) };
         let Number { value, known } = estimate.unwrap_or_else(|| self.number(of));
 
-        let least = i128::from(top.low < 0);
         let [low, high] = [result.low.min(0), result.high].map(|end| end + end / SPAN);
         let number = self.binary(&(value - &Wire::constant(least)), Bounds::new(low - 5 * least, high.max(SPAN) + 3));
         self.ripple(&number, DIGITS);
         let (under, inside) = (self.negative(&number), self.spells(&number, DIGITS, number.lift / SPAN));
-        let clamped = Clamped { least, number, under, inside, known };
-        self.clamped.insert(of.clone(), clamped.clone());
-        Some(clamped)
+        Clamped { least, number: Distance::Opened(number), under, inside, known }
+    }
+
+    fn stored_clamp(&self, of: &Expr, least: i128) -> Option<Clamped> {
+        let columns = self.reads_derived.then(|| self.subject.format.derived().digits(of))??;
+        let [known, under, inside, digits @ ..] = columns.each_ref().map(Wire::from);
+        let one_hot = |others: &[Wire]| [&[others.iter().sum::<Wire>().not()], others].concat();
+        Some(Clamped { least, number: Distance::Stored(digits.chunks(3).map(one_hot).collect()), under, inside, known })
+    }
+
+    /// The columns that are stored of a clamped quotient.
+    pub fn columns_of(&mut self, Clamped { number, under, inside, known, .. }: Clamped) -> Vec<Wire> {
+        let digits = self.one_hots(&number).into_iter().flat_map(|one_hot| one_hot.into_iter().skip(1));
+        [known, under, inside].into_iter().chain(digits).collect()
+    }
+
+    /// Those of a clamped quotient's digits, lowest first.
+    pub fn one_hots(&mut self, number: &Distance) -> Vec<Vec<Wire>> {
+        match number {
+            Distance::Opened(number) => (0..DIGITS).map(|place| self.one_hot(number, place).to_vec()).collect(),
+            Distance::Stored(digits) => digits.clone(),
+        }
+    }
+
+    /// Whether they spell at least a constant that is no more than the span.
+    fn reaches(&mut self, number: &Distance, constant: i128) -> Wire {
+        match number {
+            Distance::Opened(number) => self.reach(number, 0..DIGITS, constant),
+            Distance::Stored(_) if constant == SPAN => Wire::ZERO,
+            Distance::Stored(digits) => digits.iter().enumerate().fold(Wire::present(), |below, (place, one_hot)| {
+                let tie = (constant >> (2 * place) & 3) as usize;
+                self.times(&one_hot[tie], &below) + &one_hot[tie + 1..].iter().sum()
+            }),
+        }
     }
 
     /// Whether a quotient that has been clamped, less `low`, is in a set. `None` if that changes outside the span.
@@ -69,7 +115,7 @@ impl Circuit {
         edges.clone().all(|edge| (0..=SPAN).contains(&edge)).then_some(())?;
         // Going backwards, each edge turns over what the later ones left.
         let turned = edges.rfold(Wire::ZERO, |later, edge| {
-            let is_short = self.reach(&number, 0..DIGITS, edge).not();
+            let is_short = self.reaches(&number, edge).not();
             under.not() - &self.times(&inside, &is_short) - &later
         });
         Some(self.times(&known, &if set.contains(0) { turned.not() } else { turned }))

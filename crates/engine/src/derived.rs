@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{ColumnSet, Format};
+use ledgerline_query::{ColumnSet, DerivedColumn, Format};
 use ledgerline_sharing::{Digest, Shares};
 
 use crate::circuit::Subject;
@@ -32,7 +32,14 @@ impl DerivedCircuit {
         preparation.circuit.reads_derived = false;
         let mut columns = Vec::new();
         for (column, (_, of)) in wanted.into_iter().filter_map(|column| Some((column, format.derived().get(column)?))) {
-            preparation.columns.push(preparation.circuit.number(of).value);
+            let circuit = &mut preparation.circuit;
+            preparation.columns.push(match of {
+                DerivedColumn::Value(of) => circuit.number(of).value,
+                DerivedColumn::Digits(of, at) => {
+                    let clamped = circuit.clamp(of).expect("only wide quotients have their digits stored");
+                    circuit.columns_of(clamped).swap_remove(*at)
+                }
+            });
             columns.push(column);
         }
         Self { preparation, columns }

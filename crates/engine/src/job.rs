@@ -126,7 +126,10 @@ impl Job {
         if !whole.query.as_ref().is_some_and(|query| query.table.measures.iter().any(is_a_ratio)) {
             return Ok(whole);
         }
-        let products = |job: &Self| job.query.as_ref().map(|query| query.reading.preparation.circuit.load().products);
+        let products = |job: &Self| {
+            let pass = job.round(&Progress::default()).ok()?.pass;
+            Some((pass.preparation.circuit.load() + pass.derived().preparation.load(false)).products)
+        };
         Ok(match metered(FOR_CIRCUITS / 4, || Self::checked(format, whole.plan.clone(), terms, None, true)) {
             Ok(clamped) if products(&clamped) < products(&whole) => Self { whole: Some(whole.into()), ..clamped },
             _ => whole,

@@ -6,7 +6,7 @@ use std::ops::Range;
 use ledgerline_query::{Expr, Tier};
 
 use crate::circuit::Circuit;
-use crate::clamp::{Clamped, DIGITS, SPAN};
+use crate::clamp::{Clamped, SPAN};
 use crate::select::wires;
 use crate::wire::Wire;
 
@@ -62,7 +62,7 @@ impl Circuit {
             };
         }
         if let Some(Clamped { least, number, under, inside, .. }) = self.clamped.get(of).cloned() {
-            let digits = Vec::from_iter((0..DIGITS).map(|place| self.one_hot(&number, place).to_vec()));
+            let digits = self.one_hots(&number);
             let mut ladder = Ladder { least: 0, lead: Vec::new(), tiers: Vec::new(), exact: least..least + SPAN };
             ladder.push(vec![under.clone(); least as usize], &[]);
             self.climb(&mut ladder, &digits, std::slice::from_ref(&inside));

@@ -18,6 +18,21 @@ const FACTORS: [Attribute; 7] = {
 /// An expression of more parts than this is not looked up, so that planning stays linear in a question's size.
 const MOST_PARTS: usize = 64;
 
+/// What one derived column has. It is zero on padding.
+#[derive(Clone, Debug)]
+pub enum DerivedColumn {
+    /// An expression, or zero where that is NULL.
+    Value(Expr),
+    /// One of the columns by which a quotient is ranked.
+    Digits(Expr, usize),
+}
+
+impl DerivedColumn {
+    /// Those are whether it is known, under a span of 4^7 values, and in it. The span starts at 1 if the quotient can be negative, and
+    /// else at 0. Then come the digits of its place in the span, lowest first, each as whether it is 1, 2 and 3.
+    pub const OF_DIGITS: usize = 3 + 7 * 3;
+}
+
 /// Derived columns that are made, stored and handed over together.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, serde::Serialize,
@@ -26,6 +41,10 @@ const MOST_PARTS: usize = 64;
 pub enum ColumnSet {
     /// The products of the usual numbers with each other and with the services, for regressions with a filter.
     Products,
+    /// The digits by which the take rate is ranked.
+    TakeRateDigits,
+    /// Those of net pay.
+    NetPayDigits,
     /// Whether there is a tip.
     Tipped,
     /// The thousandths of the fare that the driver does not get.
@@ -40,11 +59,22 @@ pub enum ColumnSet {
 
 impl ColumnSet {
     /// All of them, about in the order of their cost for each element stored.
-    pub const ALL: [Self; 6] =
-        [Self::Products, Self::Tipped, Self::TakeRate, Self::NetPay, Self::Logarithms, Self::PayLogarithms];
+    pub const ALL: [Self; 8] = {
+        use ColumnSet::*;
+        [Products, TakeRateDigits, NetPayDigits, Tipped, TakeRate, NetPay, Logarithms, PayLogarithms]
+    };
 
-    /// A column is zero where its expression is NULL, and on padding.
-    fn columns(self, schema: &Schema) -> Vec<Expr> {
+    fn columns(self, schema: &Schema) -> Vec<DerivedColumn> {
+        let expressions = self.expressions(schema).into_iter();
+        match (self, expressions.clone().next()) {
+            (Self::TakeRateDigits | Self::NetPayDigits, Some(quotient)) => {
+                (0..DerivedColumn::OF_DIGITS).map(|at| DerivedColumn::Digits(quotient.clone(), at)).collect()
+            }
+            _ => expressions.map(DerivedColumn::Value).collect(),
+        }
+    }
+
+    fn expressions(self, schema: &Schema) -> Vec<Expr> {
         use Attribute::{BasePay, Bonus, Distance, Duration, HourlyPay, RiderFare, Tip, Wait};
         let times = |scale, of: Expr| Expr::integer(scale).with(Op::Multiply, of);
         let pay = BasePay.expr().with(Op::Add, Tip.expr()).with(Op::Add, Bonus.expr());
@@ -63,11 +93,11 @@ impl ColumnSet {
                 pairs.chain(services).map(|[a, b]| a.with(Op::Multiply, b)).collect()
             }
             Self::Tipped => vec![Expr::indicator(Tip.expr().positive())],
-            Self::TakeRate => {
+            Self::TakeRate | Self::TakeRateDigits => {
                 let kept = RiderFare.expr().with(Op::Subtract, BasePay.expr());
                 with_known(times(1000, kept).with(Op::Divide, RiderFare.expr()))
             }
-            Self::NetPay => {
+            Self::NetPay | Self::NetPayDigits => {
                 let cost = times(schema.costs().first().map_or(0, |&cents| cents.into()), Distance.expr());
                 let seconds = Duration.expr().with(Op::Add, Wait.expr());
                 vec![times(18, times(1000, pay).with(Op::Subtract, cost)).with(Op::Divide, times(5, seconds))]
@@ -94,7 +124,7 @@ fn with_known(of: Expr) -> Vec<Expr> {
 pub struct DerivedColumns {
     /// The number of the first.
     first: usize,
-    columns: Vec<(ColumnSet, Expr)>,
+    columns: Vec<(ColumnSet, DerivedColumn)>,
 }
 
 impl DerivedColumns {
@@ -109,20 +139,34 @@ impl DerivedColumns {
         self.first + start..self.first + self.columns.partition_point(|column| column.0 <= set)
     }
 
-    /// A column's set and expression, unless it is a trip's own.
-    pub fn get(&self, column: usize) -> Option<&(ColumnSet, Expr)> {
+    /// A column's set and contents, unless it is a trip's own.
+    pub fn get(&self, column: usize) -> Option<&(ColumnSet, DerivedColumn)> {
         self.columns.get(column.checked_sub(self.first)?)
     }
 
     /// How to read a quotient or a logarithm, and whether it is known, if any spelling of it is stored.
     pub fn number(&self, of: &Expr) -> Option<[Form; 2]> {
-        matches!(of, Expr::Binary(Op::Divide, _) | Expr::Log(_) | Expr::LogRest(_)).then_some(())?;
-        is_small(of).then_some(())?;
-        let find = |wanted: &Expr| self.columns.iter().position(|column| are_alike(&column.1, wanted) == Some(true));
-        let value = find(of)?;
-        let whole = if let Expr::LogRest(inner) = of { find(&Expr::Log(inner.clone()))? } else { value };
-        let known = if self.columns[whole].1.is_nullable() { self.first + whole + 1 } else { PRESENT };
-        Some([self.first + value, known].map(Form::element))
+        let (value, stored) = self.find(of, |column| matches!(column, DerivedColumn::Value(_)))?;
+        let known = match stored {
+            Expr::LogRest(inner) => self.number(&Expr::Log(inner.clone()))?[1].clone(),
+            _ => Form::element(if stored.is_nullable() { value + 1 } else { PRESENT }),
+        };
+        Some([Form::element(value), known])
+    }
+
+    /// The same for the columns of a quotient's [digits](DerivedColumn::OF_DIGITS).
+    pub fn digits(&self, of: &Expr) -> Option<[Form; DerivedColumn::OF_DIGITS]> {
+        let (first, _) = self.find(of, |column| matches!(column, DerivedColumn::Digits(_, 0)))?;
+        Some(std::array::from_fn(|at| Form::element(first + at)))
+    }
+
+    /// The number of the first column of some kind that has an expression, and how that spells it.
+    fn find(&self, of: &Expr, is_of_kind: fn(&DerivedColumn) -> bool) -> Option<(usize, &Expr)> {
+        (matches!(of, Expr::Binary(Op::Divide, _) | Expr::Log(_) | Expr::LogRest(_)) && is_small(of)).then_some(())?;
+        (self.first..).zip(&self.columns).find_map(|(number, (_, column))| {
+            let (DerivedColumn::Value(stored) | DerivedColumn::Digits(stored, _)) = column;
+            (is_of_kind(column) && are_alike(stored, of)?).then_some((number, stored))
+        })
     }
 
     /// How to read a filter, if it is stored.

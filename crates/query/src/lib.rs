@@ -46,7 +46,7 @@ mod unit;
 pub use answer::{Answer, Fit, Float, Fraction, Outputs, Rounded, Rows, Type, Value};
 pub use audit::{Grid, RegressionAudit, TableAudit};
 pub use bounds::{Bounds, MAX_DRIVER_ROWS};
-pub use derived::{ColumnSet, DerivedColumns};
+pub use derived::{ColumnSet, DerivedColumn, DerivedColumns};
 pub use disclosure::{Class, Review, Sums};
 pub use encoding::{Encoding, Form, PRESENT, padded_rows};
 pub use expr::{Expr, LOG_FRACTION_BITS, LOG_REST_BITS, Op};

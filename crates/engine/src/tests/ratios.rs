@@ -3,7 +3,7 @@
 use ledgerline_query::MAX_DRIVER_ROWS;
 
 use super::*;
-use crate::clamp::{Clamped, SPAN};
+use crate::clamp::{Clamped, Distance, SPAN};
 use crate::gather::SHORT;
 
 fn times(of: Expr, factor: i128) -> Expr {
@@ -146,6 +146,7 @@ fn a_clamped_quotient_is_exact_in_its_span_and_any_other_stays_on_its_side() {
             let [left, right] = [0, 1].map(|side| times(Expr::Total(side, ranges[side]), factors[side]));
             let of = left.with(Op::Divide, right);
             let Clamped { least, number, under, inside, .. } = circuit.clamp(&of).unwrap();
+            let Distance::Opened(number) = number else { panic!("cells have no derived columns") };
             let value = circuit.shifted(&number, 0);
             let edges = [1, 1500, least + SPAN];
             let floors = edges.map(|edge| {

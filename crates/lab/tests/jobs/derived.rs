@@ -1,9 +1,11 @@
 //! Jobs that read derived columns. The other modules check the same kinds of answer against oracles, on rows that have none.
 
-use ledgerline_engine::Progress;
+use std::sync::Arc;
+
+use ledgerline_engine::{DerivedCircuit, Progress};
 use ledgerline_lab::rehearsal::Rehearsal;
 use ledgerline_query::ColumnSet::{self, *};
-use ledgerline_query::{Question, StandardErrors, Trip};
+use ledgerline_query::{Format, Layout, Question, Schema, StandardErrors, Trip};
 use serde_json::json;
 
 use crate::oracle::{self, Dice, Trips};
@@ -30,6 +32,11 @@ fn net_pay(cost: u32) -> String {
 
 fn trips() -> Trips {
     let mut trips = Dice::new(31).trips(6, 90);
+    // Most are ordinary, so that the medians are.
+    for (at, (_, trip)) in (0..).zip(&mut trips).filter(|(at, _)| at % 3 > 0) {
+        (trip.base_pay_cents, trip.rider_fare_cents, trip.bonus_cents) = (700 + 13 * at, Some(2100 + 7 * at), 0);
+        (trip.duration_s, trip.wait_s, trip.distance_m, trip.tip_cents) = (900 + 11 * at, 5 * at, 4000, at % 4 * 50);
+    }
     trips[0].1.rider_fare_cents = None;
     trips[1].1.rider_fare_cents = Some(0);
     (trips[2].1.rider_fare_cents, trips[2].1.base_pay_cents) = (Some(1), 131_071);
@@ -70,7 +77,7 @@ fn every_spelling_of_a_stored_expression_reads_it_and_nothing_that_only_resemble
     let pool = Rehearsal::new(&oracle::schema().with_costs(vec![42, 30]).unwrap());
     let sum = |of: &str| sql(&format!("sum({of})"));
     let classical = |formula, filter| fit(formula, filter, StandardErrors::Classical);
-    let cases: [(Question, &[ColumnSet]); 17] = [
+    let cases: [(Question, &[ColumnSet]); 19] = [
         (sum(TAKE_RATE), &[TakeRate]),
         (sum("(2000 * base_pay_cents - rider_fare_cents * 2000) // (-2 * rider_fare_cents)"), &[TakeRate]),
         (sum("100 * (rider_fare_cents - base_pay_cents) // rider_fare_cents"), &[]),
@@ -78,6 +85,8 @@ fn every_spelling_of_a_stored_expression_reads_it_and_nothing_that_only_resemble
         (sum("1000 * (rider_fare_cents - base_pay_cents) % rider_fare_cents"), &[]),
         (sum(&net_pay(42)), &[NetPay]),
         (sum(&net_pay(30)), &[]),
+        (sql(&format!("median({TAKE_RATE})")), &[TakeRateDigits]),
+        (sql(&format!("median({})", net_pay(42))), &[NetPayDigits]),
         (sum(&net_pay(42).replace("wait_s", "wait_s + rider_fare_cents - rider_fare_cents")), &[]),
         (sql("count(*) FILTER (WHERE tip_cents >= 1), count(*) FILTER (WHERE tip_cents = 0)"), &[Tipped]),
         (sql("count(*) FILTER (WHERE tip_cents > 1), count(*) FILTER (WHERE tip_cents = 1)"), &[]),
@@ -112,6 +121,20 @@ fn a_table_is_the_same_whichever_rows_have_derived_columns() {
     let answer = rows(&pools[1], &format!("SELECT {sums} FROM trips")).rows;
     assert_eq!(json!(answer), json!([[total(&take_rate), known, total(&net_pay), untipped]]));
 
+    let median = |of: &dyn Fn(&Trip) -> Option<i64>| {
+        let mut values = Vec::from_iter(trips.iter().filter_map(|(_, trip)| of(trip)));
+        values.sort_unstable();
+        values[(values.len() - 1) / 2]
+    };
+    let (middle, taken) = (median(&net_pay), median(&take_rate));
+    assert!([middle, taken].iter().all(|it| (2..1 << 14).contains(it)), "stored digits do not reach {middle}, {taken}");
+    let floors = [1, middle, middle + 1, 1 + (1 << 14)];
+    let counts = floors.map(|floor| format!("count(*) FILTER (WHERE {net} < {floor})")).join(", ");
+    let under = floors.map(|floor| total(&|trip| net_pay(trip).map(|pay| (pay < floor).into())));
+    let answer = rows(&pools[1], &format!("SELECT median({net}), median({TAKE_RATE}), {counts} FROM trips")).rows;
+    let expected = Vec::from_iter([middle, taken].into_iter().chain(under));
+    assert_eq!(json!(answer), json!([expected]));
+
     let [computed, stored] = assert_alike(&pools, &sql(&sums));
     assert!(100 * stored < computed, "{stored} products for {computed}");
     let by_driver = format!("SELECT driver_id, sum({TAKE_RATE}) AS taken FROM trips WHERE tip_cents > 0 GROUP BY 1");
@@ -139,4 +162,17 @@ fn so_is_a_regression_and_with_stored_products_a_filter_is_all_that_it_multiplie
     // Over so many rows the widest sums are taken in stripes.
     pools.iter_mut().for_each(|pool| pool.copies = 1 << 16);
     assert_alike(&pools, &fit(TEN_TERMS, Some(SINCE), StandardErrors::Classical));
+}
+
+#[test]
+fn every_set_can_be_made_under_any_layout_and_cost() {
+    for layout in [Layout::standard, Layout::first, Layout::compact] {
+        for costs in [vec![0], vec![42], vec![u32::MAX]] {
+            let schema = Schema::with_layout(vec!["oslo".into()], vec!["bolt".into()], layout(1)).unwrap();
+            let format = Arc::new(Format::new(&schema.with_costs(costs).unwrap()));
+            for set in ColumnSet::ALL {
+                assert!(DerivedCircuit::new(&format, format.derived().of_set(set)).most_rows() > 200, "{set:?}");
+            }
+        }
+    }
 }
