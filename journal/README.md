@@ -78,6 +78,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [The council](council.md)
 - [The first runs on separate machines](separate-machines.md)
 - [The general path](general-path.md)
+- [The hops of a round, and the size of a chunk](a-rounds-hops.md)
 - [The layout of a trip](layout.md)
 - [The log's files under faults that strike every node](log-files.md)
 - [The planner's passes, and standard questions](planner-passes.md)

@@ -1,7 +1,7 @@
 # Finding quantiles
 
 This is the first design, with its figures. Partitions have since begun to [keep the rows in play](keeping-rows-in-play.md),
-and the home to [stock its masks](stock.md).
+and the home to [stock its masks](stock.md). Counts are now [paired](paired-counts.md), and [high quantiles](high-quantiles.md) are cheaper.
 
 ## The problem
 
