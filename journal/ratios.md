@@ -73,3 +73,24 @@ rounded once for each word, by half a unit u_a, which adds Σ_a |B_ja| · words 
   would have been NULL. So the old pass follows the new one where an error is uncertain. How many sums there are tells which passes made them, so old answers read as they did.
 
 **What failed.** Sums of centred columns can be negative, and the home read them as positive. All but one of 47 tests passed, because the nonsense was uncertain and the third pass mended it. The tests now count rounds.
+
+## What a node keeps
+
+With 1.77 million trips in a partition the median driver was refused, for needing 513 MB of sums where 512 were allowed. So were the median take rate and net pay, at 1.3 to 2.2 GB. That bound
+was for memory, but sums already go to disk when memory is short. So it is now 8 GB, and what does stay in memory, each chunk's task, has a bound of its own. Folding chunks as they finish
+would not have done: for a ratio most of it is each row's digits, which later rounds read.
+
+Subqueries by driver and by any week or month now run on about 16 times as many logbooks, but are slow: by week, 1,000 trips took 35 million products. A driver has no more periods than trips, so the first trip of each
+could stand for it, found by comparing the driver's trips in pairs. That would be 10 to 20 times cheaper for short drivers (calculated). It does nothing for long ones by city, and weeks would still be refused at full size, for the
+2,000 gates a trip that tell them apart. We left it: the right way is an oblivious sort.
+
+## Measured
+
+The figures above are `--explain`'s. These ran in the simulator, with 22 seats and four cities, and count the making of masks. They have the masks in radix 4 and the cheaper steps too. The answers agreed with the old engine's, robust errors to ten digits.
+
+| Question | Trips | MB of the partition, before and after | Seconds of CPU, over all |
+| --- | --- | --- | --- |
+| the median driver since a date, with a floor | 20,000 | 978, 303 | 28.3, 9.2 |
+| the mean take rate, with no derived column | 3,000 | 1,374, 483 | 27.8, 8.8 |
+| clustered errors | 8,000 | 2,233, 328 | 44.4, 7.1 |
+| HC1 | 2,000 | 4,269, 189 | 79.7, 6.6 |

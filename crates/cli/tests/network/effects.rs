@@ -67,3 +67,18 @@ fn medians_that_lie_far_apart_are_found_exactly_in_rounds_that_are_cut_anew() {
     expected.sort_by_key(|it| (it.1, it.2));
     assert_eq!(answer["rows"], serde_json::json!(expected));
 }
+
+#[test]
+fn a_median_ratio_beyond_the_usual_span_is_found_by_beginning_again() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"));
+    let rows = network.synthesize(301, 1);
+    network.load(&rows).ok();
+    let ratio = |trip: &ledgerline_query::Trip| 1_000_000 * u64::from(trip.base_pay_cents) / u64::from(trip.duration_s);
+    let mut ratios = Vec::from_iter(rows.iter().map(|(_, trip)| ratio(trip)));
+    ratios.sort_unstable();
+    let median = ratios[(ratios.len() - 1) / 2];
+    assert!(median > 1 << 14);
+    let sql = "SELECT median(1000000 * base_pay_cents // duration_s), count(*) FROM trips";
+    let answer = network.run(&["query", sql, "--timeout", "600s"]).ok().pop().unwrap();
+    assert_eq!(answer["rows"], serde_json::json!([[median, rows.len()]]));
+}
