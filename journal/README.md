@@ -28,6 +28,8 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Commands that are given again](giving-commands-again.md)
 - [Convoys](convoys.md)
 - [Derived batches, and which columns pay](derived-batches.md)
+- [Filling the links in a repair](repair-speed.md)
+- [Redrawing a committee that has lost its quorum](lost-quorums.md)
 - [Each attack test goes red without its defence](attacks.md)
 - [Earlier runs](earlier-runs.md)
 - [Estimating a wait on home links](estimates.md)

@@ -24,6 +24,9 @@ const PATIENCE_MS: u64 = 10_000;
 /// A working council has a round in this time, or many more. A grace period in which the log stood still does not count.
 const SLOWEST_ROUND_MS: u64 = 2_000;
 
+/// A committee without its quorum waits for a tenth of the grace period, and at least this long.
+const LEAST_HASTE_MS: u64 = 2_000;
+
 /// Where the draw stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Draw {
@@ -106,9 +109,17 @@ pub(crate) struct Musters {
 impl Musters {
     /// Whether a muster has been open for its grace period.
     pub fn is_overdue(&self, parameters: &Parameters, clock: &Clock, now: Moment) -> bool {
+        self.has_been_open(parameters.grace_ms, clock, now)
+    }
+
+    /// Whether it has been open for as long as a committee without its quorum must wait.
+    pub fn may_be_cut_short(&self, parameters: &Parameters, clock: &Clock, now: Moment) -> bool {
+        self.has_been_open(LEAST_HASTE_MS.max(parameters.grace_ms / 10), clock, now)
+    }
+
+    fn has_been_open(&self, ms: u64, clock: &Clock, now: Moment) -> bool {
         let Draw::Mustering { since } = self.draw else { return false };
-        now.round >= since.round.saturating_add(parameters.grace_ms / SLOWEST_ROUND_MS)
-            && self.timer.has_run(clock, parameters.grace_ms)
+        now.round >= since.round.saturating_add(ms / SLOWEST_ROUND_MS) && self.timer.has_run(clock, ms)
     }
 
     /// Whether a node may raise an alarm. Each costs every node an entry, so it must wait four times as long for the next.

@@ -130,6 +130,14 @@ impl Plan {
         }
     }
 
+    /// Leaves all partitions but some as they are.
+    pub fn restrict(&mut self, partitions: &[usize]) {
+        for list in [&mut self.split, &mut self.renewed, &mut self.stuck, &mut self.repaired] {
+            list.retain(|index| partitions.contains(index));
+        }
+        self.forfeits.retain(|(index, _)| partitions.contains(index));
+    }
+
     /// Draws the committees. Members who lose their seats in a repair join `vacated`.
     pub fn carry_out(
         &self,

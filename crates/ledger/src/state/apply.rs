@@ -201,13 +201,20 @@ impl State {
     }
 
     fn raise(&mut self, network: &Network, now: Moment, alarm: &Signed<Alarm>) -> Result<Filing, Rejection> {
-        if alarm.statement.muster <= self.musters.number {
+        if alarm.statement.muster == self.musters.number && self.may_second_alarm(&alarm.signer) {
+            alarm.verify(network)?;
+            self.extension.alarmed.insert(alarm.signer);
+            return Ok(None);
+        } else if alarm.statement.muster <= self.musters.number {
             return Err(Rejection::Repeated);
         } else if alarm.statement.muster > self.musters.number + 1 || !self.may_alarm(network, &alarm.signer, now) {
             return Err(Rejection::NotDue);
         }
         alarm.verify(network)?;
         self.musters.alarm(alarm.signer, now);
+        if self.may_second_alarm(&alarm.signer) {
+            self.extension.alarmed.insert(alarm.signer);
+        }
         Ok(None)
     }
 

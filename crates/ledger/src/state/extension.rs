@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_query::ColumnSet;
+use ledgerline_committee::PublicKey;
 
 use super::records::Unconfirmed;
 use crate::{JobId, Partition, PartitionId, Position, Proposal, Ranges, Rules};
@@ -27,6 +28,10 @@ pub(crate) struct Extension {
     pub salvaging: Arc<BTreeMap<PartitionId, Ranges>>,
     /// When each set of derived columns that is kept was last [demanded](crate::Demand).
     pub demands: BTreeMap<ColumnSet, u64>,
+    /// The members who have raised the alarm for the open muster.
+    pub alarmed: BTreeSet<PublicKey>,
+    /// If the last muster was [cut short](crate::State::is_in_haste): the last that was not. Whoever answered that is still waited for.
+    pub last_full_muster: Option<u64>,
 }
 
 impl Extension {

@@ -9,7 +9,7 @@ use super::State;
 use crate::census::Census;
 use crate::redraw::{Plan, candidates, depleted};
 use crate::turnout::Quorum;
-use crate::{Chime, Draw, Moment, Network, Node, Partition, Rotation, Turnout, group_cap};
+use crate::{Chime, Draw, Moment, Network, Node, Partition, Rotation, Rules, Turnout, group_cap};
 
 impl State {
     /// The entry that the clock calls for, if any.
@@ -24,8 +24,64 @@ impl State {
         }
         // A term that may end at any block would take the named round with it, if its last leaders disliked the value.
         let is_closing = matches!(self.council.rotation(), Rotation::Closing { .. });
-        let is_over = self.is_answered(network) || musters.is_overdue(parameters, &self.clock, now);
+        let is_over = self.has_run_its_course(network, now)
+            || (musters.may_be_cut_short(parameters, &self.clock, now) && self.is_in_haste(network, now));
         (is_over && !is_closing).then_some(Chime::Close(musters.number))
+    }
+
+    /// Whether a member may add its alarm to a muster that is open already.
+    pub fn may_second_alarm(&self, member: &PublicKey) -> bool {
+        self.rules() >= Rules(2)
+            && matches!(self.musters.draw, Draw::Mustering { .. })
+            && self.partitions.iter().any(|it| it.latest().committee.seat_of(member).is_some())
+            && !self.extension.alarmed.contains(member)
+    }
+
+    /// Whether the open muster is to be cut short, because too few of some committee have answered for it to do any work.
+    ///
+    /// The draw is then for such committees alone, and the next muster gives everybody else their time. Four in five of those
+    /// must have answered, so that whoever silences nodes for a moment gains little in the draw.
+    pub fn is_in_haste(&self, network: &Network, now: Moment) -> bool {
+        if !matches!(self.musters.draw, Draw::Mustering { .. }) || self.musters.is_epoch_over(network.parameters(), now)
+        {
+            return false;
+        }
+        let inquorate = self.inquorate();
+        let is_elsewhere = |node: &&Node| {
+            inquorate.iter().all(|&index| self.partitions[index].latest().committee.seat_of(&node.id).is_none())
+        };
+        let (others, has_answered) = (|| self.awaited().filter(is_elsewhere), |node: &&Node| self.has_answered(node));
+        let (size, cap) = (network.parameters().committee_size as usize, self.committee_cap(network));
+        !inquorate.is_empty()
+            && 5 * self.seatable(network, others().filter(has_answered)) >= 4 * self.seatable(network, others())
+            && self.seatable(network, self.awaited().filter(has_answered)) >= self.turnout(network).needed as usize
+            && Census::of(self.roster.candidates().filter(has_answered)).fills(size, cap)
+    }
+
+    /// The partitions of whose latest committees fewer than 2t+1 have answered the muster, and t+1 have raised the alarm. So an
+    /// honest member has missed its fellows, and they are not merely late with their answers.
+    fn inquorate(&self) -> Vec<usize> {
+        let is_inquorate = |&index: &usize| {
+            let committee = &self.partitions[index].latest().committee;
+            let nodes = committee.members.iter().filter_map(|member| self.roster.node(&member.id));
+            nodes.clone().filter(|node| self.extension.alarmed.contains(&node.id)).count() > committee.t()
+                && nodes.filter(|node| self.has_answered(node)).count() < committee.quorum()
+        };
+        (0..self.partitions.len()).filter(is_inquorate).collect()
+    }
+
+    /// Those whom a muster waits for.
+    fn awaited(&self) -> impl Iterator<Item = &Node> {
+        let since = self.extension.last_full_muster.unwrap_or(self.roster.counted());
+        self.roster.nodes().filter(move |node| node.contact.muster >= since && !node.contact.leaving)
+    }
+
+    fn has_answered(&self, node: &Node) -> bool {
+        node.contact.muster == self.musters.number
+    }
+
+    fn has_run_its_course(&self, network: &Network, now: Moment) -> bool {
+        self.is_answered(network) || self.musters.is_overdue(network.parameters(), &self.clock, now)
     }
 
     /// Whether enough nodes are present for a draw.
@@ -75,17 +131,25 @@ impl State {
                 self.roster.candidates().count() >= network.parameters().founding_nodes as usize
                     && self.could_draw(network)
             }
-            Draw::Mustering { .. } => self.roster.willing().all(|node| node.contact.muster == self.musters.number),
+            Draw::Mustering { .. } => self.awaited().all(|node| self.has_answered(node)),
             _ => false,
         }
     }
 
     pub(super) fn close_muster(&mut self, network: &Network, now: Moment) {
+        let is_cut_short = !self.has_run_its_course(network, now);
+        let inquorate = self.inquorate();
+        self.extension.alarmed.clear();
+        let last_full = self.extension.last_full_muster.unwrap_or(self.roster.counted());
+        self.extension.last_full_muster = is_cut_short.then_some(last_full);
         Arc::make_mut(&mut self.roster).count(self.musters.number);
         let turnout = self.turnout(network);
         if turnout.is_met() {
             let renews = self.musters.is_epoch_over(network.parameters(), now);
-            let plan = Plan::new(network, &self.roster, &self.partitions, &mut self.growth, renews, now);
+            let mut plan = Plan::new(network, &self.roster, &self.partitions, &mut self.growth, renews, now);
+            if is_cut_short {
+                plan.restrict(&inquorate);
+            }
             let quorum = Quorum::met(turnout, self.dependable(network), self.musters.number, plan.renews);
             self.musters.close(network, plan, turnout, quorum, now);
         } else {

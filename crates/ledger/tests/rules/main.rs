@@ -9,6 +9,7 @@ mod handoffs;
 mod heirs;
 mod holds;
 mod jobs;
+mod lost_quorums;
 mod membership;
 mod minorities;
 mod obstruction;

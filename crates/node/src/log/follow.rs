@@ -122,10 +122,12 @@ pub async fn prompt_draws(node: &Node) -> Infallible {
         if let Some(job) = current.state.jobs().to_abort(current.tip.moment) {
             node.offer(Item::Entry(Entry::Abort(job)));
         }
-        let Some(round) = current.state.draw().awaited_round() else { continue };
-        if let Some(proof) = seat.beacon(round) {
+        let awaited = current.state.draw().awaited_round();
+        if let Some((round, proof)) = awaited.and_then(|round| Some((round, seat.beacon(round)?))) {
             node.offer(Item::Entry(Entry::Draw(Reveal { round, proof })));
-        } else if current.tip.moment.round < round {
+        } else if Some(current.tip.moment.round) < awaited
+            || current.state.is_in_haste(node.network(), current.tip.moment)
+        {
             // An idle council would take a second for each round until then. These bytes are no item, and only ask for a block.
             _ = seat.submit(wire::encode(&(u8::MAX, current.tip.height)));
         }

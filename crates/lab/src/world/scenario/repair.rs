@@ -10,19 +10,31 @@ const TRIPS_EACH: usize = 250;
 const SLOW_MBIT: u64 = 10;
 
 impl Scenario {
-    /// One committee loses some members. The phase "draw" lasts until others are drawn, and "repair" until those hold everything.
-    pub(super) fn repair(seats: usize, trips: usize, lost: usize, has_slow_member: bool) -> Self {
-        let mut lines = vec![HOME_LINE; seats + lost];
+    pub(super) fn repair(seats: usize, trips: usize, has_slow_member: bool) -> Self {
+        let mut lines = vec![HOME_LINE; seats + 1];
         if has_slow_member {
             lines[1].1 = SLOW_MBIT;
         }
         let mut scenario = Self { founding_nodes: seats, ..Self::calm(seats, lines, SECOND * 3600) };
         scenario.load(trips.div_ceil(TRIPS_EACH), TRIPS_EACH);
         scenario.at(Duration::ZERO, [Step::AwaitHonestHolders]);
-        scenario.at(Duration::ZERO, (seats..seats + lost).map(Step::Start));
+        scenario.at(Duration::ZERO, [Step::Start(seats)]);
+        scenario.lose(1)
+    }
+
+    /// There are so many nodes that the council can do without those who are lost.
+    pub(super) fn rescue(seats: usize, trips: usize) -> Self {
+        let mut scenario = Self::calm(seats, vec![HOME_LINE; 2 * seats + 1], SECOND * 3600);
+        scenario.load(trips.div_ceil(TRIPS_EACH), TRIPS_EACH);
+        scenario.at(Duration::ZERO, [Step::AwaitHonestHolders]);
+        scenario.lose(seats / 3 + 1)
+    }
+
+    /// The committee loses some members. The phase "draw" lasts until others are drawn, and "repair" until those hold everything.
+    fn lose(mut self, lost: usize) -> Self {
         let loss = [Step::Phase("draw"), Step::Decimate(lost), Step::AwaitDraw];
         let repair = [Step::Phase("repair"), Step::AwaitResharing, Step::Phase("release"), Step::AwaitHonestHolders];
-        scenario.at(SECOND * 20, loss.into_iter().chain(repair));
-        scenario
+        self.at(SECOND * 20, loss.into_iter().chain(repair));
+        self
     }
 }

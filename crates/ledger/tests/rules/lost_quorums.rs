@@ -1,0 +1,81 @@
+//! A muster is cut short for a committee that has lost its quorum, and for nobody else.
+
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::*;
+
+use crate::fixture::*;
+
+const NODES: u32 = 20;
+const HASTE_MS: u64 = 2_000;
+
+/// Opens a muster, in which so many members of each partition's committee are silent. Returns those.
+fn muster(lost: &[usize], after_ms: u64) -> (Log, Vec<PublicKey>) {
+    let mut log = Log::founded(NODES, 0);
+    log.wait(after_ms);
+    raise_alarms(&mut log);
+    let members = log.state.partitions().zip(lost).flat_map(|(it, &count)| &it.committee.members[..count]);
+    let silent = Vec::from_iter(members.map(|member| member.id));
+    answer(&mut log, &silent);
+    (log, silent)
+}
+
+/// By t+1 of the first committee.
+fn raise_alarms(log: &mut Log) {
+    for alarm in [log.alarm(2), log.alarm(3)] {
+        log.apply(&alarm).unwrap();
+        assert_eq!(log.apply(&alarm), Err(Rejection::Repeated));
+    }
+}
+
+fn answer(log: &mut Log, silent: &[PublicKey]) {
+    for index in (0..NODES).filter(|&index| !silent.contains(&key("node", index).public())) {
+        log.apply(&log.join(index, log.state.position().0)).unwrap();
+    }
+}
+
+/// Makes the draw that is due, and says which partitions then have an incoming committee.
+fn draw(log: &mut Log) -> Vec<bool> {
+    log.apply(&reveal(log.state.draw().awaited_round().unwrap())).unwrap();
+    log.state.partitions().map(|it| it.incoming().is_some()).collect()
+}
+
+#[test]
+fn a_committee_without_its_quorum_is_drawn_at_once_and_other_members_keep_their_grace() {
+    let (mut log, silent) = muster(&[2, 1], GRACE_MS);
+    log.wait(HASTE_MS - 1);
+    assert_eq!(log.chime(), None);
+    log.wait(1);
+    log.chime().unwrap();
+    assert_eq!(draw(&mut log), [true, false, false, false]);
+
+    log.wait(GRACE_MS / 4);
+    log.chime().unwrap();
+    answer(&mut log, &silent);
+    log.wait(GRACE_MS - 1);
+    assert!(log.chime().is_none() && matches!(log.state.draw(), Draw::Mustering { .. }));
+    log.wait(1);
+    log.chime().unwrap();
+    assert_eq!(draw(&mut log), [true, true, false, false]);
+}
+
+#[test]
+fn no_muster_is_cut_short_while_all_have_quorums_or_many_are_silent_or_an_epoch_is_to_begin() {
+    for (lost, after_ms) in [(&[1, 1][..], GRACE_MS), (&[2], EPOCH_MS), (&[2, 2, 2], GRACE_MS)] {
+        let (mut log, _) = muster(lost, after_ms);
+        log.wait(GRACE_MS - 1);
+        assert_eq!(log.chime(), None, "{lost:?}");
+    }
+}
+
+#[test]
+fn nor_is_one_while_the_reserve_is_silent() {
+    let mut log = Log::founded(NODES, 0);
+    log.wait(GRACE_MS);
+    raise_alarms(&mut log);
+    let ids = log.state.roster().nodes().map(|node| node.id);
+    let mut silent = Vec::from_iter(ids.filter(|&id| log.state.custodies_of(id).next().is_none()));
+    silent.extend(log.first().committee.members[..2].iter().map(|member| member.id));
+    answer(&mut log, &silent);
+    log.wait(GRACE_MS - 1);
+    assert_eq!(log.chime(), None);
+}
