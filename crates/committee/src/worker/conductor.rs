@@ -151,7 +151,7 @@ impl<P: Program> Worker<P> {
     /// Every seat, in an order that all members share. Each task starts at another.
     fn order(&self) -> impl Iterator<Item = Place> + use<P> {
         let n = self.task.committee.n();
-        let first = self.first_in_rotation().unwrap_or(usize::from(u16::from_le_bytes([self.id.0[0], self.id.0[1]])));
+        let first = self.first_in_rotation().unwrap_or(self.task.committee.first(&self.id));
         (first..first + n).map(move |seat| seat % n)
     }
 

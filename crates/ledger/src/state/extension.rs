@@ -5,8 +5,8 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_query::ColumnSet;
 use ledgerline_committee::PublicKey;
+use ledgerline_query::ColumnSet;
 
 use super::records::Unconfirmed;
 use crate::{JobId, Partition, PartitionId, Position, Proposal, Ranges, Rules};

@@ -60,26 +60,29 @@ impl Keeper {
         loop {
             self.tasks.detector.until_silent(committee).await;
             sleep(period / HASTE).await;
-            if self.alarm(&*node.caught_up().await, period).is_none() {
-                continue;
+            let Some((_, has_quorum)) = self.alarm(&*node.caught_up().await, period) else { continue };
+            // One alarm opens a muster, and it takes t+1 to cut that short.
+            if has_quorum {
+                sleep(TURN * self.tasks.turn(committee, &Digest::of("turn to raise the alarm", &committee))).await;
             }
-            sleep(TURN * self.tasks.turn(committee, &Digest::of("turn to raise the alarm", &committee))).await;
-            if let Some(alarm) = self.alarm(&*node.caught_up().await, period) {
+            if let Some((alarm, _)) = self.alarm(&*node.caught_up().await, period) {
                 tracing::warn!(tenure = ?self.seat.tenure, "fellow members are silent; calling a muster");
                 _ = node.submit(&Entry::Alarm(Signed::new(node.network(), &node.keys().signing, alarm))).await;
             }
         }
     }
 
-    fn alarm(&self, current: &Snapshot, silence: Duration) -> Option<Alarm> {
+    /// The alarm that is due, and whether the committee still has its quorum.
+    fn alarm(&self, current: &Snapshot, silence: Duration) -> Option<(Alarm, bool)> {
         let (node, state) = (&self.seat.node, &current.state);
         let (_, own) = custody_of(&self.seat, current).filter(|(partition, own)| partition.receives(own.tenure))?;
         let (committee, serving) = (&own.committee, state.roster().serving(&own.committee));
         let has_quorum = serving.without(self.tasks.detector.silent(committee)).count() >= committee.quorum();
         let silence = if has_quorum { silence } else { silence / HASTE };
         let is_missed = serving.iter().any(|seat| self.tasks.detector.silence(&committee.members[seat].id) >= silence);
-        let allowed = is_missed && state.may_alarm(node.network(), &node.id(), current.tip.moment);
-        allowed.then_some(Alarm { muster: state.muster() + 1 })
+        let opening = state.may_alarm(node.network(), &node.id(), current.tip.moment).then_some(state.muster() + 1);
+        let seconding = (!has_quorum && state.may_second_alarm(&node.id())).then_some(state.muster());
+        Some((Alarm { muster: opening.or(seconding).filter(|_| is_missed)? }, has_quorum))
     }
 
     /// Keeps the log from taking a slow handoff for one that stands still, and beginning it again.
