@@ -42,10 +42,24 @@ In the simulator, with 40,000 trips (27 parts), from the draw until all hold eve
 
 Runs this short spend a quarter of their time opening the window and draining it.
 
+On real TCP, with 22 members on a core each, 60,000 trips and an upload every 2 s. This is `bench home --measure busy-repair`, from the draw to Release, three runs of each:
+
+| | Seconds | Share of the link | Receipts: median; p99 | A member's CPU; memory |
+| --- | --- | --- | --- | --- |
+| before, scaled from 100,000 trips with no uploads | 173 | 17% | | |
+| with these changes | 63 to 67 | 43 to 45% | 4.6 to 6.2 s; 21 to 23 | 11 s; 290 MB |
+| and with early forms of the uplink's pacing by class, and of one failure detector | 52 to 54 | 53 to 56% | 2.6 to 3.4 s; 12 to 13 | 12 s; 310 MB |
+
+**That misses both aims,** which were 70% of the link and a p99 of 3 s. How much of the first is the run's shortness is not known, since no longer one was made with 22.
+About 2% of the bytes were dropped, with or without pacing. Our guess is that they meet at the downlinks, where 8 senders write to one king, and that a lost segment holds up the uploads' messages behind it.
+If so, receivers must grant what is sent to them.
+
 ## Wrong guesses
 
 - **That the window alone could do no harm.** With one slow member it made a repair slower than before, and doubled its bytes: that member missed loads, and all were dealt again for it.
 - **That fellows need only hear that a convoy goes on.** As its last loads were signed they stopped waiting, and one began two parts in vain. A request to sign now counts as leading the next entry.
+- **That short runs show the steady rate.** With 100,000 simulated trips among 22 it took 81 s, or 57% of the links, and changed leader three times. On full links some honest member looks like a laggard.
+  The roll call gave it a 64th of a timeout, it missed a part, and that ended the convoy. A receiver now gets half a timeout, and a convoy goes on past one such load in eight. That run was not repeated.
 - **That parts could be put in place as they come.** Each part of a rescue has another sharing of the batch's key, and members must keep the same one. This was caught before it ran, and has a test.
 
 ## Not chosen
