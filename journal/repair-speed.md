@@ -17,7 +17,7 @@ Notes add about 4%, and headers and acknowledgements 6%.
 | For a seat of 2.25 GB (1.25 million trips), calculated | Work | Floor |
 | --- | --- | --- |
 | a link, each way | 3.9 GB | 10.3 minutes |
-| one core | about 0.13 s for each of 1,070 parts | 2.3 minutes |
+| one core | about 0.16 s for each of 1,070 parts | 3 minutes |
 | the disk | read once, written once, read back | under a minute |
 | one part alone | two bulk steps and five round trips | 2 s, of which the mean link is busy for 0.57 |
 
@@ -51,6 +51,9 @@ On real TCP, with 22 members on a core each, 60,000 trips and an upload every 2 
 | and with early forms of the uplink's pacing by class, and of one failure detector | 52 to 54 | 53 to 56% | 2.6 to 3.4 s; 12 to 13 | 12 s; 310 MB |
 
 **That misses both aims,** which were 70% of the link and a p99 of 3 s. How much of the first is the run's shortness is not known, since no longer one was made with 22.
+Among 7, with pacing and no uploads, 30,000 trips took 23.8 s (46%) and 150,000 took 81.4 s (66%), once each on a busy machine. That is 9 s, and then 75% of the link.
+Fitted to these, `plan` gives 15 minutes for 1.25 million trips among 22, or 19 if jobs run for a quarter of the time.
+
 About 2% of the bytes were dropped, with or without pacing. Our guess is that they meet at the downlinks, where 8 senders write to one king, and that a lost segment holds up the uploads' messages behind it.
 If so, receivers must grant what is sent to them.
 

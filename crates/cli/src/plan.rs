@@ -173,7 +173,7 @@ fn needs(Forecast { cost, .. }: &Forecast) -> Section {
         ("handoffs", format!("{} a day", figure(cost.handoffs_a_day))),
         ("  an epoch's takes", minutes(cost.routine_seconds)),
         ("  a repair", minutes(cost.repair_seconds)),
-        ("  one in peril", minutes(cost.urgent_seconds)),
+        ("  one with no job", minutes(cost.urgent_seconds)),
         ("  mean CPU", format!("{} cores", figure(cost.handoff_cores))),
         ("  mean traffic, each way", format!("{} Mbit/s", figure(cost.handoff_mbit))),
         ("contributions received", format!("{} Mbit/s", figure(cost.intake_mbit))),

@@ -4,15 +4,16 @@ use serde::Serialize;
 
 use crate::Scenario;
 use crate::errands::{
-    CPU_SECONDS_A_PARCEL, ELEMENT_BYTES, PART, dealt_by_the_crew, mbit, seconds_a_part, sent_for_each,
+    CPU_SECONDS_A_PARCEL, ELEMENT_BYTES, OVERHEAD, PART, SHARE_BESIDE_A_JOB, dealt_by_the_crew, mbit, seconds_a_part,
+    seconds_alone, sent_for_each,
 };
 
 /// Stored elements, with their seals.
-const ROW: f64 = 172.0;
+const ROW: f64 = 178.0;
 const HEADER: f64 = 515.0;
-const SEAL_KEY: f64 = 343.0;
+const SEAL_KEY: f64 = 355.0;
 /// Elements as a driver deals them.
-const DEALT_ROW: f64 = 433.0;
+const DEALT_ROW: f64 = 485.0;
 const DEALT_HEADER: f64 = 513.0;
 /// Rows for each trip, on synthetic trips.
 const PADDING: f64 = 1.11;
@@ -20,8 +21,8 @@ const PADDING: f64 = 1.11;
 const ROUNDING_ROWS: f64 = 1.5;
 const TAG_BYTES: f64 = 16.0;
 const PAPERS_BYTES: f64 = 750.0;
-/// A handoff's measured bytes over those of its parcels alone, at n = 13.
-const HANDOFF_OVERHEAD: f64 = 1.02;
+/// From the draw to the first part, and from the last to Release.
+const CEREMONY_SECONDS: f64 = 8.0;
 /// A median's measured bytes a trip at n = 13, over the 22.4 elements that one product sends there.
 const MEDIAN_BYTES: f64 = 1_500.0 / 22.4;
 
@@ -36,11 +37,11 @@ pub struct Cost {
     pub disk_bytes_in_a_handoff: f64,
     /// How often a partition is handed over, repairs included.
     pub handoffs_a_day: f64,
-    /// How long a handoff takes if it gives way to nothing, as when a partition is in peril.
+    /// How long a handoff takes if no job runs meanwhile.
     pub urgent_seconds: f64,
-    /// How long a repair takes, which goes at half speed while jobs run.
+    /// How long a repair takes, which goes at a third of its speed while a job runs.
     pub repair_seconds: f64,
-    /// How long an epoch's handoff takes, which goes at a quarter.
+    /// How long an epoch's handoff takes, which is the same.
     pub routine_seconds: f64,
     /// The cores that handoffs keep busy, on average.
     pub handoff_cores: f64,
@@ -64,10 +65,11 @@ impl Cost {
         let disk_bytes = contributions * (elements * ELEMENT_BYTES + rows * TAG_BYTES + PAPERS_BYTES);
 
         let (parcels, parts) = (sent_for_each(scenario), contributions * elements / PART);
-        let handoff_bytes = parts * PART * parcels * ELEMENT_BYTES * HANDOFF_OVERHEAD;
-        let seconds = |deference| {
-            let speed = |deference| 1.0 / seconds_a_part(scenario, deference);
-            parts / (scenario.busy * speed(deference) + (1.0 - scenario.busy) * speed(0.0))
+        let handoff_bytes = parts * PART * parcels * ELEMENT_BYTES * OVERHEAD;
+        let seconds = |busy: f64| {
+            let speed = |share| 1.0 / seconds_a_part(scenario, share);
+            let moving = parts / (busy * speed(SHARE_BESIDE_A_JOB) + (1.0 - busy) * speed(1.0));
+            CEREMONY_SECONDS + seconds_alone(scenario, 1.0) * parts.min(1.0) + moving
         };
         let handoffs_a_day = scenario.handoffs_an_epoch() * 24.0 / scenario.epoch_hours();
         let each_second = partitions * handoffs_a_day / 86_400.0 / nodes;
@@ -78,8 +80,8 @@ impl Cost {
             disk_bytes_in_a_handoff: 2.0 * disk_bytes,
             handoffs_a_day,
             urgent_seconds: seconds(0.0),
-            repair_seconds: seconds(1.0),
-            routine_seconds: seconds(3.0),
+            repair_seconds: seconds(scenario.busy),
+            routine_seconds: seconds(scenario.busy),
             handoff_cores: parts * parcels * CPU_SECONDS_A_PARCEL * each_second,
             handoff_mbit: mbit(handoff_bytes) * each_second,
             intake_mbit: mbit(dealt_bytes) * scenario.intake / 3600.0 / nodes,

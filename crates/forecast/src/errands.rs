@@ -1,4 +1,4 @@
-//! How fast errands go, by the rules of the node's `keeping/pace.rs` and the figures of `ledgerline-lab bench handoff`.
+//! How fast errands go, by the rules of the node's `keeping/window.rs`. The constants are fitted to the runs in `tests/simulation/fit.rs`.
 
 use crate::Scenario;
 
@@ -6,31 +6,40 @@ pub const ELEMENT_BYTES: f64 = 8.0;
 /// The elements in one attempt.
 pub const PART: f64 = 262_144.0;
 /// All nodes' CPU for each part's worth of elements that is sent.
-pub const CPU_SECONDS_A_PARCEL: f64 = 1.0 / 45.0;
-/// The part of that CPU which is spent one step after another, where each member has a core of its own.
-const SERIAL: f64 = 0.1;
+pub const CPU_SECONDS_A_PARCEL: f64 = 0.1;
+/// The bytes on the wire, with notes and headers, over those of the parcels alone.
+pub const OVERHEAD: f64 = 1.1;
+/// How full the links are while every one has something to carry. Bytes meet at some receivers, and leave others waiting.
+const USE: f64 = 0.8;
 /// For joining, the plan and the pieces, the sums, the fingerprints, endorsing, opening and adopting.
 const ROUND_TRIPS: f64 = 5.0;
-/// A leader adds lanes, from two up to four, only while parts take less than this.
-const BRISK_SECONDS: f64 = 0.4;
-const FEWEST_LANES: f64 = 2.0;
-const LANES: f64 = 4.0;
-const LONGEST_REST_SECONDS: f64 = 3.0;
+/// A leader has as many parts under way as arrive in this time, within these bounds.
+const WINDOW_SECONDS: f64 = 8.0;
+const LEAST_WINDOW: f64 = 2.0;
+const MOST_WINDOW: f64 = 16.0;
+/// What is left of the links and processors while a job runs, by the weights of their classes.
+pub const SHARE_BESIDE_A_JOB: f64 = 1.0 / 3.0;
 
-/// The time between one part and the next, if the leader rests `deference` times as long as it works.
-pub fn seconds_a_part(scenario: &Scenario, deference: f64) -> f64 {
-    let [n, t] = [scenario.committee, scenario.t()].map(f64::from);
-    let one_part = mbit(PART * ELEMENT_BYTES) / scenario.link_mbit;
+/// The time between one part and the next, if errands have some `share` of each member's link and core.
+pub fn seconds_a_part(scenario: &Scenario, share: f64) -> f64 {
+    // Every member sends in its turn. In a repair the same nodes are senders and receivers.
+    let parcels = sent_for_each(scenario) / f64::from(scenario.committee);
+    let busy = parcels * (seconds_a_parcel(scenario) / USE).max(CPU_SECONDS_A_PARCEL) / share;
+    let window = (WINDOW_SECONDS / busy).clamp(LEAST_WINDOW, MOST_WINDOW);
+    (seconds_alone(scenario, share) + (window - 1.0) * busy) / window
+}
+
+/// How long a part takes if no other is under way.
+pub fn seconds_alone(scenario: &Scenario, share: f64) -> f64 {
+    let t = f64::from(scenario.t());
     // A sender uploads the part once, and then each of the crew deals a slice to all but itself and the t who get seeds.
-    let dealt = 2.0 * t / (t + 1.0);
-    let cpu = CPU_SECONDS_A_PARCEL * sent_for_each(scenario);
-    let alone = one_part * (1.0 + dealt) + cpu * SERIAL * 13.0 / n + ROUND_TRIPS * scenario.round_trip.as_secs_f64();
-    if deference > 0.0 {
-        return alone + LONGEST_REST_SECONDS.min(alone * deference);
-    }
-    // Every member sends in its turn, and has one core for it. In a repair the same nodes are senders and receivers.
-    let lanes = if alone > BRISK_SECONDS { FEWEST_LANES } else { LANES };
-    (alone / lanes).max(one_part * sent_for_each(scenario) / n).max(cpu / n)
+    let parcels = 1.0 + 2.0 * t / (t + 1.0);
+    parcels * (seconds_a_parcel(scenario) + CPU_SECONDS_A_PARCEL) / share
+        + ROUND_TRIPS * scenario.round_trip.as_secs_f64()
+}
+
+fn seconds_a_parcel(scenario: &Scenario) -> f64 {
+    mbit(PART * ELEMENT_BYTES * OVERHEAD) / scenario.link_mbit
 }
 
 /// The elements that a transfer sends for each one stored: t+1 senders' pieces, and the crew's dealings of their sums.

@@ -1,5 +1,6 @@
 //! The forecast against Monte Carlo runs and a measured store. Scenarios are harsh, so that rare events can be counted.
 
+mod fit;
 mod races;
 mod seats;
 

@@ -11,7 +11,7 @@ const RUNS: usize = 20_000;
 const LOADS: usize = 16;
 
 /// One partition of 13, whose handoff takes about an hour and a half.
-const SLOW: Scenario = Scenario { nodes: 14, groups: 14, churn: 0.05, trips: 8_870_525, ..CALM };
+const SLOW: Scenario = Scenario { nodes: 14, groups: 14, churn: 0.05, trips: 6_620_000, ..CALM };
 
 /// Members by number. Those who have left are in no set.
 type Members = BTreeSet<usize>;
@@ -96,7 +96,7 @@ fn steady(scenario: &Scenario, years: f64) -> (f64, f64) {
 
 #[test]
 fn repairs_fall_short_about_as_often_as_forecast_and_no_more() {
-    let scenario = Scenario { trips: 22_176_312, ..SLOW };
+    let scenario = Scenario { trips: 16_572_000, ..SLOW };
     let (forecast, (short, lost)) = (scenario.forecast().unwrap(), steady(&scenario, 200.0));
     assert_ratio("no quorum, a year", forecast.quorum.lost_to_churn, short, 0.9, 1.1);
     assert_ratio("lost, a year", -(-forecast.loss.from_churn).ln_1p(), lost, 0.9, 1.6);
