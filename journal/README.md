@@ -12,6 +12,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [A node's heap](memory.md)
 - [A prying analyst](prying-analyst.md)
 - [A read that fails says nothing about its file](failed-reads.md)
+- [A receipt's round trips](receipt-round-trips.md)
 - [A regression's speed](regression-speed.md)
 - [A review of questions, pages and exhibits](review-of-questions.md)
 - [A saturated committee](saturation.md)
@@ -62,6 +63,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Measuring on home links](home-links.md)
 - [One checker, and disks whose calls fail](one-checker.md)
 - [One number for the rules](upgrades.md)
+- [One scheduler, and one budget for memory](scheduler.md)
 - [Overlapping cells, and the audit](overlapping-cells.md)
 - [Products through kings](kings.md)
 - [Quotients, logarithms and their quantiles](ratios.md)

@@ -1,0 +1,50 @@
+# One scheduler, and one budget for memory
+
+**The problem.** On links of 50 Mbit/s with a round trip of 60 ms, a committee of 22 used 29 to 42% of them in a large job. A member worked towards three chunks, whatever their
+size. Each has about sixteen steps, of which two to four carry bytes, so the link mostly waited for hops. Crews of 15 were picked by a hash, so among three chunks some members were in
+every crew and some in one. More chunks need more memory, and eight bounds on that knew nothing of each other. They added up to 4.7 GB. One upload of 100,000 trips alone took a node to 925 MB.
+
+## Admission
+
+A program states what an attempt holds. A member answers a roll call only when that fits, and all serve their lines in one order. What we weighed:
+
+| Option | Why not, or why |
+| --- | --- |
+| A semaphore that each member's jobs await before they want a chunk | Two jobs race for it in another order at each member. One member then waits to be called for a chunk that its conductor does not yet want, and marks that as a shirker |
+| Serve jobs strictly by their position in the log | It is one order, but a median then waits for every chunk of a huge job |
+| First come, first served at the roll call | Seven jobs that begin together, with room for four, each get four sevenths of the members, and none gets a quorum |
+| Count only running attempts, as before | When one ends, every waiting call is answered at once. The old bound was really six attempts for each of 22 conductors |
+| **An equal part of a window for each job, and a line in one order behind it** | Members want the same chunks with no word between them. The window is 64 MB less than the room, so the line is only for members that lag, for work done again, and for liars |
+
+A hard bound gives liars something to fill. Before, one more attempt was let in every three timeouts, without limit. Now an answer keeps its place for one timeout only, a reserve is
+open only to conductors that hold nothing, and an idle attempt is ended while another waits. Our first version failed the test of parked attempts: the liars' waiting plans were
+ahead in the line and counted as taken, though they could never have the reserve. Now the reserve counts one plan of each conductor that holds nothing.
+
+Two tests changed with the rule. One had pinned that four liars can park 24 attempts, and the other that one can spend six saved consents. They now allow four, and one.
+Their liars need a timeout for each consent, since a member no longer gives forty at once.
+
+## The budget
+
+Fixed shares do not fit. Frames alone would need 580 MB to keep every frame possible. So each use has a small floor, and draws the rest from 800 MB in common.
+What finished attempts keep for latecomers had been counted nowhere. It is about what the node sent in the last twelve timeouts.
+
+A long upload was in memory three and a half times over: its pieces, their copy end to end, its stored rows, and those again by column. Cutting it into several uploads would have
+broken "all together or not at all". Its pieces now wait on disk, and are tested and sealed a slice at a time, so only the columns are ever whole. **The peak went from 925 to 290 MB**, on four nodes.
+
+The budget is a count, not a measure, and the count of a chunk comes from the engine's model. So the watch on real memory stays as a last resort. A flood may also go beyond it, by the little
+that every peer is assured of: 3 MB of frames and 1 MB of early words for a node.
+
+## A live partition
+
+A chunk asked the store for its batches about six times a round, and each time the store decrypted and parsed whole directories. On a store of 20,000 batches of 12 trips, against one of 60 batches
+with as many trips and half the logbooks, in milliseconds of CPU for all chunks:
+
+| | Live | Bulk |
+| --- | --- | --- |
+| listing, once | 11 | under 1 |
+| hashing the index's names instead | 0.13 | 0 |
+| reading 30 columns and the headers | 77 | 32 |
+
+The store is now asked once a job, and again only if the log names other sharings or a read fails. At 100,000 batches that takes a median's listings from 1.0 s to 0.07 (calculated).
+Caching directories in the store would have hidden their rot from the scrub, and keeping the located rows would cost 13 MB a job to save 0.1 s.
+What is left is the logbooks: twice as many add 0.7 s of reading, and about a fifth more products. No job was run on 100,000 real batches, which take hours to save.
