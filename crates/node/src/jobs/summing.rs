@@ -56,10 +56,12 @@ impl Summing {
         let needs = Vec::from_iter(rows.cuts.iter().map(|cut| leg.round.masks_of(&cut.runs)));
         let borrower = (post.work.began_ms, Digest::of("borrower", &(post.work.id, post.partition)));
         let (loan, masks) = post.work.stocks.of(&post.committee).rack.lend(borrower, &needs);
+        // A position's high bits are its era.
+        let first_rank = u64::from(post.work.asked.0 as u32) * RANKS_OF_A_JOB;
         let chunk = |(index, (cut, before)): (_, (Arc<Cut>, _))| {
             let pieces = Pieces { sums: sums.clone(), range: cut.portion.pieces(index) };
             let (seat, round, excuses) = (rows.seat.clone(), leg.round.clone(), post.excuses.clone());
-            let (memory, rank) = (round.memory(&cut.runs), post.work.asked.0 * RANKS_OF_A_JOB + index as u64);
+            let (memory, rank) = (round.memory(&cut.runs), first_rank + index as u64);
             SumChunk {
                 seat,
                 round,
