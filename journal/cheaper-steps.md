@@ -14,6 +14,9 @@ Bytes and steps below are from the simulator at 22 seats, and repeat exactly. It
 | The home hurries | no second step under 3,072 products, no stating under 8,192 values, and no shared round of folding under 2^18 terms |
 | Short runs are summed by running totals | runs of 1 to 3 rows: 1.5 to 2.6 times as fast; of 4 to 63: 1.2 to 1.9; none from 128 |
 
+With all of these, nine seconds of a median of 500,000 trips on 22 real nodes, with crew-only chunks, spent their CPU so: field arithmetic 20%, allocating, copying and wiping 18, the kernel 16, the council's pairings 10, curve arithmetic 9,
+AES and BLAKE3 7, Tokio and TLS 6, and all else 15. Curve arithmetic had been 18%, and the kernel 28. Copies are next: a parcel is copied twice on its way out and three times on its way in, and each copy is wiped. Link-time optimisation was not tried again.
+
 ## Session keys
 
 Each pouch carries its wrapped key, which is 56 bytes more than HPKE's own. A handshake would save those, but then a pouch would depend on another's arrival and on what a restarted receiver remembers.

@@ -11,6 +11,26 @@ link, and chunks are over two thirds of a median's bytes.
 A conductor's first attempt at a chunk is *crew-only*: [the protocol](../docs/protocol.md#crew-only-attempts) has the steps and the argument. In the simulator a product takes 217 bytes for 322, which a test pins, and a step
 210 messages for 315. Seven of 22 members read nothing and compute nothing.
 
+## Why it is off
+
+Real nodes on home links: 22 seats, 500,000 trips, 32 idle cores, before links were paced. These are single runs, in this order on one network, and every answer was right.
+
+| Seconds; MB that a member sends | Off | On |
+| --- | --- | --- |
+| median | 24.9; 54 | 27.0; 53 |
+| the same again | 30.1; 66 | 28.4; 56 |
+| windowed median | 43.6; 117 | **53.6; 153** |
+| dated regression | 30.2; 100 | **23.9; 64** |
+| median, with a member paused after 4 s | 27.3; 55 | 28.8; 57 |
+
+The run's time limit came before the jobs with seven stallers, so those are not timed.
+
+We expected a third off every line, and got that only for the job that keeps nothing between rounds. So kept columns are the suspects, but the run did not log its plans, and the cause is not known.
+In the whole-node simulator, which loses no packets, every later chunk of three jobs at 13 seats kept its crew and went on from its columns. On congested links honest members earn marks and miss roll calls.
+One such member is in two thirds of all crews, and each of those chunks then repeats all earlier rounds. So does every chunk after a fallback.
+
+To try next: log each chunk's mode and whether it resumed; keep a crew despite marks; have the old crew deal its kept columns afresh, at one product a row, in place of repeating the rounds; or deal kept columns to everybody, and keep only the rest to the crew.
+
 ## Options
 
 | Option | Why not |
