@@ -154,8 +154,8 @@ impl Card {
     /// The card of a node that stands for the council.
     pub fn of(folder: &Folder) -> anyhow::Result<Option<Self>> {
         let (id, config) = (folder.id()?, folder.config()?);
-        let seat = CouncilSeat { id, address: config.address };
-        Ok(config.council_address().map(|address| Self { seat, council_port: address.port() }))
+        let seat = CouncilSeat { id, address: config.address.resolve()? };
+        Ok(config.council_address()?.map(|address| Self { seat, council_port: address.port() }))
     }
 
     pub fn councillor(&self) -> Councillor {

@@ -1,6 +1,6 @@
 //! Finding out whether others can reach a node, by asking them to dial it.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,7 +16,7 @@ use crate::{Follower, wire};
 const ASKED: usize = 12;
 const AT_ONCE: usize = 3;
 
-/// Asks a node to dial the caller, and to sign if it is answered.
+/// Asks a node to dial the caller, and to sign if it is answered. Otherwise it says where the call came from.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct DialBack {
     /// Shows that the caller is a node, though it may not be on the roster yet.
@@ -33,17 +33,27 @@ impl DialBack {
 /// What came of asking.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Reachability {
-    /// Enough have reached the node.
-    Reached(Reached),
-    /// Most of those who were asked tried, and could not.
-    Unreachable,
+    /// Enough have reached the node there.
+    Reached(SocketAddr, Reached),
+    /// Most of those who were asked tried, and could not. They may agree on where its calls come from.
+    Unreachable(Option<IpAddr>),
     /// Too few replied to tell.
     #[default]
     Unknown,
 }
 
-/// Asks nodes at random to dial `address`. The follower must have the key that the vouch is for, and a fresh state.
+/// Asks nodes at random to dial `address`, and failing that its port where this node's calls come from, since a home's address may
+/// change. The follower must have the key that the vouch is for, and a fresh state.
 pub async fn check(follower: &Follower, vouch: &Signed<Vouch>, address: SocketAddr) -> Reachability {
+    match check_at(follower, vouch, address).await {
+        Reachability::Unreachable(Some(source)) if source != address.ip() => {
+            check_at(follower, vouch, SocketAddr::new(source, address.port())).await
+        }
+        found => found,
+    }
+}
+
+async fn check_at(follower: &Follower, vouch: &Signed<Vouch>, address: SocketAddr) -> Reachability {
     let (current, node) = (follower.replica().current(), vouch.statement.key);
     let dialled = Dialled { node, address, made_ms: current.tip.moment.time_ms };
     let (roster, digest) = (current.state.roster(), dialled.digest(follower.replica().network()));
@@ -59,18 +69,21 @@ pub async fn check(follower: &Follower, vouch: &Signed<Vouch>, address: SocketAd
         async move { (peer.key, wire::call(follower.endpoint(), peer, call, 2 * DialBack::PATIENCE).await) }
     };
     let mut replies = stream::iter(peers).map(ask).buffer_unordered(AT_ONCE);
-    let (mut reached, mut failed) = (Reached { made_ms: dialled.made_ms, ..Reached::default() }, 0);
+    let (mut reached, mut failed) = (Reached { made_ms: dialled.made_ms, ..Reached::default() }, Vec::new());
     while let Some((signer, reply)) = replies.next().await {
         match reply {
-            Ok(Some(signature)) if signer.signed(&digest, &signature) => {
-                _ = reached.signatures.insert(signer, signature)
-            }
-            Ok(_) => failed += usize::from(present.contains(&signer)),
-            Err(_) => {}
+            Ok(Ok(signature)) if signer.signed(&digest, &signature) => _ = reached.signatures.insert(signer, signature),
+            Ok(reply) if present.contains(&signer) => failed.push(reply.err().flatten()),
+            _ => {}
         }
         if reached.signatures.len() == Reached::SIGNERS {
-            return Reachability::Reached(reached);
+            return Reachability::Reached(address, reached);
         }
     }
-    if 2 * failed > present.len() { Reachability::Unreachable } else { Reachability::Unknown }
+    let is_agreed = |source: &&Option<IpAddr>| 2 * failed.iter().filter(|it| it == source).count() > present.len();
+    if 2 * failed.len() > present.len() {
+        Reachability::Unreachable(failed.iter().find(is_agreed).copied().flatten())
+    } else {
+        Reachability::Unknown
+    }
 }

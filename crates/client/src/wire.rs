@@ -120,7 +120,7 @@ calls! {
     Rummage => Vec<(u64, Digest)>,
     Testify => Option<Testimony>,
     Inventory => Stocked,
-    DialBack => Option<Signature>,
+    DialBack => Result<Signature, Option<std::net::IpAddr>>,
     Secured => bool,
     Summon => Option<Signature>,
     Piece => Option<Vec<u8>>,

@@ -1,17 +1,18 @@
 //! `config.toml`: what a volunteer chooses.
 
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Limits;
+use crate::{Address, Limits};
 
 /// A node's settings. It reads them when it starts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Where nodes and clients reach it. This goes on the roster.
-    pub address: SocketAddr,
+    /// Where nodes and clients reach it. If they cannot, it tries the address that its links come from.
+    pub address: Address,
     /// Where it listens, if that is not `address`, as behind a router that forwards the port.
     pub listen: Option<SocketAddr>,
     /// Two more ports, on which it takes part in consensus in turn. Without them it never stands for the council. They
@@ -35,7 +36,14 @@ impl Config {
     /// A node that listens where it is reached, and stands for the council on the next two ports.
     pub fn at(address: SocketAddr) -> Self {
         let council_ports = address.port().checked_add(2).map(|last| [last - 1, last]);
-        Self { address, listen: None, council_ports, gateway: None, status: None, limits: Limits::default() }
+        Self {
+            address: Address::Ip(address),
+            listen: None,
+            council_ports,
+            gateway: None,
+            status: None,
+            limits: Limits::default(),
+        }
     }
 
     /// The same for one that listens on every interface, since `address` may be a router's.
@@ -46,16 +54,19 @@ impl Config {
 
     /// Where it listens for nodes and clients.
     pub fn listens_on(&self) -> SocketAddr {
-        self.listen.unwrap_or(self.address)
+        self.listen.unwrap_or(match self.address {
+            Address::Ip(address) => address,
+            Address::Name(_, port) => (Ipv4Addr::UNSPECIFIED, port).into(),
+        })
     }
 
     /// Where the other members reach it in the first term that it sits on the council.
-    pub fn council_address(&self) -> Option<SocketAddr> {
-        self.council_ports.map(|[port, _]| SocketAddr::new(self.address.ip(), port))
+    pub fn council_address(&self) -> io::Result<Option<SocketAddr>> {
+        self.council_ports.map(|[port, _]| Ok(SocketAddr::new(self.address.resolve()?.ip(), port))).transpose()
     }
 
     /// The interface on which it listens for what is sent to `reached`.
     pub(crate) fn interface(&self, reached: IpAddr) -> IpAddr {
-        self.listen.map_or(reached, |listen| listen.ip())
+        if let (None, Address::Ip(_)) = (self.listen, &self.address) { reached } else { self.listens_on().ip() }
     }
 }

@@ -31,6 +31,7 @@ use ledgerline_client::wire;
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_disk::Dir;
 use ledgerline_ledger::{Councillor, Network, Rejection, Resolved, Role, Rules, Signed, Vouch};
+use ledgerline_net::Peer;
 use ledgerline_sharing::Seed;
 
 use crate::keyring::IDENTITY;
@@ -230,6 +231,12 @@ impl Folder {
     /// The node's name.
     pub fn id(&self) -> Result<PublicKey, FileError> {
         self.identity().map(|seed| SigningKey::new(&seed).public())
+    }
+
+    /// Where its settings say that the node is.
+    pub fn peer(&self) -> Result<Peer, FileError> {
+        let address = self.config()?.address.resolve().map_err(FileError::at(&self.path.join("config.toml")))?;
+        Ok(Peer { key: self.id()?, address })
     }
 
     /// The seed of the node's signing key.

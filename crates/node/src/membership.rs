@@ -39,21 +39,22 @@ pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), 
 }
 
 async fn announce(node: &Arc<Node>, current: &Snapshot, vouch: &Signed<Vouch>, leaving: bool) -> Result<(), Rejection> {
-    let (muster, address) = (current.state.muster(), node.config.address);
+    let (muster, mut reachability) = (current.state.muster(), node.reachability.subscribe());
     let listed = current.state.roster().node(&node.id()).map(|node| node.contact);
+    _ = timeout(PAUSE, reachability.wait_for(|it| *it != Reachability::Unknown)).await;
+    let (address, reached) = match (reachability.borrow().clone(), listed) {
+        (Reachability::Reached(address, reached), _) => (address, reached),
+        // Without others' word, it can still ask to leave.
+        (_, Some(listed)) => (listed.address, Reached::default()),
+        // The log will refuse this, but may have another reason, which the volunteer should hear.
+        (_, None) => (node.config.listens_on(), Reached::default()),
+    };
     let is_true = |it: Contact| {
         (it.muster, it.address, it.leaving) == (muster, address, leaving) && node.keys().behind(&it.epoch_key).is_some()
     };
     if listed.is_some_and(is_true) {
         return Ok(());
     }
-    let mut reachability = node.reachability.subscribe();
-    _ = timeout(PAUSE, reachability.wait_for(|it| *it != Reachability::Unknown)).await;
-    let reached = match reachability.borrow().clone() {
-        Reachability::Reached(reached) => reached,
-        // Without others' word, it can still ask to leave.
-        Reachability::Unreachable | Reachability::Unknown => Reached::default(),
-    };
     let owner = node.clone();
     let epoch_key = match blocking(move || owner.keys().for_muster(muster)).await {
         Ok(keys) => keys.epoch.public(),

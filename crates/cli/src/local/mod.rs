@@ -233,8 +233,8 @@ async fn lacks_quorum(home: &Home, running: &[PublicKey]) {
 /// Tells clients, and the nodes that are `starting`, which nodes are up. All that they knew of may be gone.
 fn leave_hints(home: &Home, starting: &[Folder]) -> anyhow::Result<()> {
     let all = folders(home.path())?;
-    let peer = |folder: &Folder| anyhow::Ok(Peer { key: folder.id()?, address: folder.config()?.address });
-    let peers: Vec<_> = all.iter().filter(|it| is_running(it)).chain(starting).map(peer).collect::<Result<_, _>>()?;
+    let peers: Vec<_> =
+        all.iter().filter(|it| is_running(it)).chain(starting).map(Folder::peer).collect::<Result<_, _>>()?;
     let mut paths = starting.iter().map(Folder::hints).chain([home.hints()]);
     Ok(paths.try_for_each(|path| files::write_hints(&path, &peers))?)
 }

@@ -110,7 +110,7 @@ pub async fn rejoined(folders: &[Folder]) -> anyhow::Result<bool> {
 }
 
 pub(super) async fn probe(endpoint: &Endpoint, folder: &Folder) -> anyhow::Result<Result<Health, NoReply>> {
-    let peer = Peer { key: folder.id()?, address: folder.config()?.address };
+    let peer = folder.peer()?;
     Ok(wire::call(endpoint, peer, Probe, Duration::from_secs(5)).await)
 }
 

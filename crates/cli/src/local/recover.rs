@@ -40,7 +40,7 @@ fn choose(home: &Home, from: &Snapshot) -> anyhow::Result<Vec<(Folder, Councillo
     let (size, mut chosen) = (home.network().council_size(), Vec::new());
     for folder in folders(home.path())?.into_iter().filter(is_running) {
         let (id, config) = (folder.id()?, folder.config()?);
-        if let Some(address) = config.council_address()
+        if let Some(address) = config.council_address()?
             && chosen.len() < size
             && from.state.roster().node(&id).is_some()
         {

@@ -54,15 +54,15 @@ pub async fn examine(folder: &Folder, patience: Duration, output: Output) -> Res
     let (config, network) = (chart.note("settings", settings(folder)), chart.note("charter", charter(folder)));
     if let Some(config) = &config {
         chart.say("disk", disk(folder));
-        chart.say("ports", if folder.is_locked() { answers(folder, config, patience).await } else { ports(config) });
+        chart.say("ports", if folder.is_locked() { answers(folder, patience).await } else { ports(config) });
     }
     if let Some(network) = network {
         let key = folder.identity().map_or_else(|_| anonymous(), |seed| SigningKey::new(&seed));
         let client = Client::start(Arc::new(network), &key, None, files::read_hints(&folder.hints()));
         if let Some(current) = chart.note("network", reach(&client, patience).await) {
             chart.say("clock", clock(&current));
-            if let Some(config) = config.filter(|_| folder.is_locked()) {
-                chart.say("reached", reached(folder, &client, config.address).await);
+            if config.is_some() && folder.is_locked() {
+                chart.say("reached", reached(folder, &client).await);
             }
             chart.say("roster", standing(folder, client.network(), &current));
         }
@@ -115,18 +115,19 @@ fn ports(config: &Config) -> anyhow::Result<String> {
 }
 
 /// Dials the node as others would. Some routers do not let that through from inside.
-async fn answers(folder: &Folder, config: &Config, patience: Duration) -> anyhow::Result<String> {
-    let peer = Peer { key: folder.id()?, address: config.address };
+async fn answers(folder: &Folder, patience: Duration) -> anyhow::Result<String> {
+    let peer = folder.peer()?;
     let advice = || format!("it runs, but not at {}; check the address, the firewall and the router", peer.address);
     let health = wire::call(&Endpoint::client(&anonymous()), peer, Probe, patience).await.with_context(advice)?;
     Ok(format!("it answers at {}, and has reached position {}", peer.address, health.position))
 }
 
 /// Has other nodes dial it, which is what counts.
-async fn reached(folder: &Folder, client: &Client, address: SocketAddr) -> anyhow::Result<String> {
+async fn reached(folder: &Folder, client: &Client) -> anyhow::Result<String> {
+    let address = folder.peer()?.address;
     match reach::check(client.follower(), &folder.vouch()?, address).await {
-        Reachability::Reached(_) => Ok(format!("other nodes reach it at {address}")),
-        Reachability::Unreachable => {
+        Reachability::Reached(address, _) => Ok(format!("other nodes reach it at {address}")),
+        Reachability::Unreachable(_) => {
             bail!("other nodes cannot reach it at {address}, so it gets no seats; check the firewall and the router")
         }
         Reachability::Unknown => bail!("too few other nodes replied when they were asked to dial it"),

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
 use ledgerline_client::{files, when_to_switch};
 use ledgerline_ledger::{Entry, Role, Rules, Signed, Statement, Vouch};
-use ledgerline_node::{Config, Folder};
+use ledgerline_node::{Address, Config, Folder};
 use serde_json::json;
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
@@ -31,9 +31,9 @@ pub enum Command {
     /// identity.key that is there already is kept
     Init {
         folder: PathBuf,
-        /// Where other machines reach it, as IP:PORT. It uses the next two ports as well, for the council
+        /// Where other machines reach it, as IP:PORT or HOST:PORT. It uses the next two ports as well, for the council
         #[arg(long)]
-        address: SocketAddr,
+        address: Address,
         /// Where it listens [default: that port, on every interface]
         #[arg(long)]
         listen: Option<SocketAddr>,
@@ -91,9 +91,13 @@ impl Command {
         log_to_stderr()?;
         match self {
             Self::Init { folder, address, listen, no_council, status } => {
-                let usual = Config::public(address);
+                let resolved = address.resolve().map_err(Failure::bad_input)?;
+                if resolved.ip().is_unspecified() || resolved.port() == 0 {
+                    return Err(Failure::BadInput("--address must be one that other machines can dial".into()).into());
+                }
+                let usual = Config::public(resolved);
                 let council_ports = usual.council_ports.filter(|_| !no_council);
-                let config = Config { listen: listen.or(usual.listen), council_ports, status, ..usual };
+                let config = Config { address, listen: listen.or(usual.listen), council_ports, status, ..usual };
                 init(&Folder::new(folder), &config, output)?;
             }
             Self::Join { folder, charter, vouch } => {
@@ -140,9 +144,6 @@ impl Command {
 }
 
 fn init(folder: &Folder, config: &Config, output: Output) -> anyhow::Result<()> {
-    if config.address.ip().is_unspecified() || config.address.port() == 0 {
-        return Err(Failure::BadInput("--address must be one that other machines can dial".into()).into());
-    }
     let id = folder.create().map_err(Failure::bad_input)?.to_string();
     folder.configure(config)?;
     let card = Card::of(folder)?.map(|card| card.to_string());

@@ -207,7 +207,7 @@ async fn a_liar_that_shows_the_records_to_the_groups_alone_costs_no_batch() {
     let snapshot = files::read(&liar.data().join("log/snapshot")).unwrap();
     let host = Arc::new(Confidant { snapshot, proofs, nodes });
     let endpoint = Endpoint::new(&liar.keys().unwrap().signing, Default::default(), host);
-    endpoint.listen(TcpListener::bind(liar.config().unwrap().address).await.unwrap());
+    endpoint.listen(TcpListener::bind(liar.peer().unwrap().address).await.unwrap());
     decree_hearing(&network, 2, &rows);
     let has_amended = |index| fs::read_to_string(network.log(index)).unwrap().contains("stand-ins for lost records");
     assert!(!OTHERS.into_iter().any(has_amended), "the state did not carry the last record");

@@ -228,7 +228,7 @@ async fn a_member_whose_council_files_have_rotted_stays_up_and_votes_again() {
 fn draft_and_found(network: &Cooperative, name: &str, members: [usize; 4]) -> (String, String) {
     let (folders, draft) = (folders(network.dir()).unwrap(), network.dir().join(name).display().to_string());
     let seat = |index: usize| {
-        let address = folders[index].config().unwrap().council_address().unwrap();
+        let address = folders[index].config().unwrap().council_address().unwrap().unwrap();
         format!("--member={}@{address}", folders[index].id().unwrap())
     };
     let seats = members.map(seat);

@@ -81,7 +81,7 @@ pub fn back_up_logs<const N: usize>(network: &Cooperative, indices: [usize; N]) 
 
 async fn call<C: Call>(network: &Cooperative, client: &Client, index: usize, call: C) -> Option<C::Reply> {
     let folder = &folders(network.dir()).unwrap()[index];
-    let peer = Peer { key: folder.id().unwrap(), address: folder.config().unwrap().address };
+    let peer = folder.peer().unwrap();
     wire::call(client.follower().endpoint(), peer, call, Duration::from_secs(10)).await.ok()
 }
 
@@ -280,8 +280,10 @@ async fn a_decree_whose_state_is_longer_than_a_frame_is_proclaimed() {
     let state = &client.replica().current().state;
     let position = borsh::from_slice::<Snapshot>(&from.bytes).unwrap().state.position();
     let restart = Restart { era: Era(now_ms()), ended: state.era(), position, unpledged: [PartitionId(0)].into() };
-    let seat =
-        |it: &Folder| Councillor { id: it.id().unwrap(), address: it.config().unwrap().council_address().unwrap() };
+    let seat = |it: &Folder| Councillor {
+        id: it.id().unwrap(),
+        address: it.config().unwrap().council_address().unwrap().unwrap(),
+    };
     let decree = Decree {
         from: from.checkpoint(),
         restart,
@@ -624,7 +626,7 @@ async fn a_later_pledge_does_not_free_a_node_from_an_earlier() {
     pass(&network, &client, &OTHERS, client.replica().current().tip.height).await;
     let decree = |era, position, height, acceptors: &[usize]| {
         let mut summon = summon(&network, &client, era, position, 0);
-        let locate = |&index: &usize| (folders[index].id().unwrap(), folders[index].config().unwrap().address);
+        let locate = |&index: &usize| (folders[index].id().unwrap(), folders[index].peer().unwrap().address);
         summon.decree.from.height = height;
         summon.decree.acceptors = vec![acceptors.iter().map(locate).collect()];
         let digest = summon.decree.digest(client.network());

@@ -240,7 +240,7 @@ async fn a_handoff_between_committees_of_thirteen_moves_at_most_twenty_two_eleme
     let sent = async || {
         let mut sum = 0;
         for folder in folders(network.dir()).unwrap() {
-            let peer = Peer { key: folder.id().unwrap(), address: folder.config().unwrap().address };
+            let peer = folder.peer().unwrap();
             sum += wire::call(follower.endpoint(), peer, Probe, DEADLINE).await.unwrap().sent;
         }
         sum

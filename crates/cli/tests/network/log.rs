@@ -55,7 +55,7 @@ async fn poll<C: Call + Copy, T>(
     find: impl Fn(C::Reply) -> Option<T>,
 ) -> T {
     let folder = &folders(network.dir()).unwrap()[index];
-    let peer = Peer { key: folder.id().unwrap(), address: folder.config().unwrap().address };
+    let peer = folder.peer().unwrap();
     let found = async {
         loop {
             let reply = wire::call(client.follower().endpoint(), peer, call, Duration::from_secs(10)).await;

@@ -20,7 +20,7 @@ const VICTIM: usize = 4;
 
 fn peer(network: &Cooperative, index: usize) -> Peer {
     let folder = &folders(network.dir()).unwrap()[index];
-    Peer { key: folder.id().unwrap(), address: folder.config().unwrap().address }
+    folder.peer().unwrap()
 }
 
 /// The whole log as an honest node tells it, and the position after each block.

@@ -134,7 +134,7 @@ fn a_leader_holds_no_more_of_a_senders_memory_than_its_lanes_take() {
     let before = peak_mb(&network, 0);
 
     let folders = ledgerline_cli::local::folders(network.dir()).unwrap();
-    let victim = Peer { key: folders[0].id().unwrap(), address: folders[0].config().unwrap().address };
+    let victim = folders[0].peer().unwrap();
     Runtime::new().unwrap().block_on(async {
         let endpoint = Arc::new(Endpoint::client(&folders[3].keys().unwrap().signing));
         let join = async |nonce| {

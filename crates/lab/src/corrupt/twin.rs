@@ -4,7 +4,7 @@ use std::fs;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 
-use ledgerline_node::Folder;
+use ledgerline_node::{Address, Folder};
 
 /// Runs an honest node with copies of `original`'s keys, an empty disk, and ports of its own.
 pub async fn run(original: Folder) {
@@ -18,7 +18,7 @@ fn copy_of(original: &Folder) -> anyhow::Result<Folder> {
     _ = fs::remove_dir_all(twin.path());
     copy(original.path(), twin.path())?;
     let free = |beside: SocketAddr| TcpListener::bind((beside.ip(), 0))?.local_addr();
-    (config.address, config.listen, config.council_ports) = (free(config.address)?, None, None);
+    (config.address, config.listen, config.council_ports) = (Address::Ip(free(config.address.resolve()?)?), None, None);
     config.status = None;
     twin.configure(&config)?;
     let mut founders = original.founders()?;

@@ -86,11 +86,11 @@ impl Duty {
         if !self.council().has(node.network(), &node.id()) {
             sleep(OUTSIDERS_WAIT).await;
         }
-        node.replica().until(|current| current.state.roster().node(&node.id()).map(drop)).await;
+        let listed = node.replica().until(|current| current.state.roster().node(&node.id()).copied()).await;
         let members = sitting_members(&node.folder, self.council())?;
         let in_use = members.iter().find(|member| member.id == node.id()).map(|member| member.address.port());
         let port = config.council_ports.into_iter().flatten().find(|&port| Some(port) != in_use);
-        Ok(port.map(|port| Speech::Present(SocketAddr::new(config.address.ip(), port))))
+        Ok(port.map(|port| Speech::Present(SocketAddr::new(listed.contact.address.ip(), port))))
     }
 
     async fn deal(self) -> Done {

@@ -89,7 +89,7 @@ fn condition(node: &Node, Snapshot { tip, state }: &Snapshot) -> (&'static str, 
     match () {
         () if lock(&node.used).is_resting => ("Near its limit on traffic, and resting until the month ends.", false),
         () if !is_fresh(*tip) => ("Cannot see the log's latest blocks. Run ledgerline node doctor.", false),
-        () if *node.reachability.borrow() == Reachability::Unreachable => {
+        () if matches!(*node.reachability.borrow(), Reachability::Unreachable(_)) => {
             ("Other nodes cannot reach it, so it gets no seats. Check its address, its firewall and its router.", false)
         }
         () if roster.node(&id).is_none() => ("Not on the roster yet.", false),

@@ -108,7 +108,7 @@ impl Options {
 async fn sent(network: &Network, client: &Client) -> anyhow::Result<u64> {
     let mut sum = 0;
     for folder in folders(&network.file("network"))? {
-        let peer = Peer { key: folder.id()?, address: folder.config()?.address };
+        let peer = folder.peer()?;
         sum += wire::call(client.follower().endpoint(), peer, Probe, SETTLING).await?.sent;
     }
     Ok(sum)
