@@ -57,8 +57,4 @@ One trial by hand used the first release's real program: 16 nodes, committees of
 `local upgrade` was given amid a load of 150,000 trips, just after three medians were admitted. It returned in 6.0 s, and a new upload had its receipt after 7.7 s. All 415 receipts kept their positions, five answers
 were right by the files, and nobody was named.
 
-## Not built
-
-Nodes do not yet say that they are ready, or start the new program themselves, so volunteers must restart at about one time. The resolution has a time for that, which no command sets yet.
-The plan is for the log to arm the switch once 80% of the roster, and 2t+1 of each committee, are ready, and for all to change at the end of a council's term.
-At 55 committees of 13, a council that restarts from its disks needs about 95% of nodes back, by the plan's estimate, so that wait must go too.
+How nodes come to change programs together is in [live-switch.md](live-switch.md).
