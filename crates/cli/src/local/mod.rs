@@ -19,7 +19,6 @@ use ledgerline_client::wire::Health;
 use ledgerline_client::{files, is_fresh};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Rules, State};
-use ledgerline_net::Peer;
 use ledgerline_node::{Config, Folder};
 use serde_json::json;
 
@@ -259,7 +258,7 @@ fn list(home: &Home, output: Output) -> anyhow::Result<()> {
 /// Makes and starts `count` more nodes, and waits until the roster has them.
 pub async fn add(program: &Path, home: &Home, count: usize, for_council: bool) -> anyhow::Result<()> {
     let (last_index, last) = usable_folders(home)?.pop_last().context("the network has no node's folder")?;
-    let (first, site) = (last_index + 1, Site::of(last_index, &last.config()?));
+    let (first, site) = (last_index + 1, Site::of(last_index, &last.config()?)?);
     Site::check(first.saturating_add(count))?;
     let last_group = last.vouch()?.signer;
     let turn = home.network().charter().groups.iter().position(|group| *group == last_group).map_or(0, |at| at + 1);

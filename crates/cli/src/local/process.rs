@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use ledgerline_client::is_fresh;
 use ledgerline_client::wire::{self, Health, NoReply, Probe};
-use ledgerline_net::{Endpoint, Peer};
+use ledgerline_net::Endpoint;
 use ledgerline_node::Folder;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};

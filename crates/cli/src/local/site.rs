@@ -30,9 +30,10 @@ pub struct Site {
 
 impl Site {
     /// The site of a node that has this index there.
-    pub fn of(index: usize, node: &Config) -> Self {
-        let port = node.address.port().saturating_sub((PORTS * index) as u16);
-        Self { first: SocketAddr::new(node.address.ip(), port), public: node.listen.is_some() }
+    pub fn of(index: usize, node: &Config) -> std::io::Result<Self> {
+        let address = node.address.resolve()?;
+        let port = address.port().saturating_sub((PORTS * index) as u16);
+        Ok(Self { first: SocketAddr::new(address.ip(), port), public: node.listen.is_some() })
     }
 
     /// A site that other machines reach.

@@ -11,7 +11,7 @@ use ledgerline_client::wire::{self, Probe};
 use ledgerline_client::{Client, files, now_ms};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Network, Role, Snapshot};
-use ledgerline_net::{Endpoint, Peer};
+use ledgerline_net::Endpoint;
 use ledgerline_node::{Config, Folder};
 use serde_json::json;
 use tokio::time::timeout;

@@ -15,7 +15,6 @@ use ledgerline_ledger::{
     CertifiedSnapshot, Councillor, Declaration, Decree, Decreed, Draw, Entry, Era, Item, JobRequest, PartitionId,
     Pedigree, Position, Restart, Signed, Snapshot, State, Statement,
 };
-use ledgerline_net::Peer;
 use ledgerline_node::Folder;
 use rustix::process::Signal;
 use serde_json::{Value, json};

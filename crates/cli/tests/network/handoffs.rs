@@ -8,7 +8,6 @@ use ledgerline_cli::local::folders;
 use ledgerline_client::wire::{self, Probe};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Partition, PartitionId};
-use ledgerline_net::Peer;
 use ledgerline_query::Format;
 use ledgerline_sharing::Seed;
 use rustix::process::Signal;

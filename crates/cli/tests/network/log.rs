@@ -9,7 +9,6 @@ use ledgerline_committee::SigningKey;
 use ledgerline_council::GroupKey;
 use ledgerline_council::{Forged, Header};
 use ledgerline_ledger::*;
-use ledgerline_net::Peer;
 use ledgerline_query::Question;
 use ledgerline_sharing::Seed;
 use rustix::process::Signal;

@@ -13,7 +13,7 @@ use ledgerline_lab::misleading::{Asked, Impostor, Misleader, Slighter};
 use ledgerline_ledger::{
     Attested, Event, Handover, History, Load, PartitionId, Ranges, Resharing, Seats, Snapshot, Stride,
 };
-use ledgerline_net::{Endpoint, Peer};
+use ledgerline_net::Endpoint;
 use ledgerline_node::Node;
 use ledgerline_sharing::Digest;
 use serde_json::{Value, json};

@@ -79,7 +79,10 @@ impl Recorded {
     /// Waits for the network's addresses. They are signed, so all copies on a machine have the same, and take turns by the port below.
     pub fn reserved(self) -> Self {
         let configs = Vec::from_iter(folders(self.network.dir()).unwrap().iter().map(|it| it.config().unwrap()));
-        let below = SocketAddr::new(configs[0].address.ip(), configs[0].address.port() - 1);
+        let below = SocketAddr::new(
+            configs[0].address.resolve().unwrap().ip(),
+            configs[0].address.resolve().unwrap().port() - 1,
+        );
         let reservation = loop {
             match TcpListener::bind(below) {
                 Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {
@@ -88,7 +91,7 @@ impl Recorded {
                 bound => break bound.unwrap(),
             }
         };
-        let is_free = |config: &Config| TcpListener::bind(config.address).is_ok();
+        let is_free = |config: &Config| TcpListener::bind(config.address.resolve().unwrap()).is_ok();
         eventually("the nodes of a test that was killed are gone", || configs.iter().all(is_free));
         Self { _reservation: Some(reservation), ..self }
     }

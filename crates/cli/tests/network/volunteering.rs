@@ -42,7 +42,7 @@ fn a_node_near_its_limit_hands_over_its_seat_and_its_page_says_why() {
     let index = network.members(0)[0];
     let (folder, id) = (folders(network.dir()).unwrap().swap_remove(index), network.nodes()[index]["id"].clone());
     let usual = folder.config().unwrap();
-    let status = SocketAddr::new(usual.address.ip(), usual.address.port() + 3);
+    let status = SocketAddr::new(usual.listens_on().ip(), usual.listens_on().port() + 3);
     let restart_with = |limits| {
         network.kill(&[index]);
         folder.configure(&Config { status: Some(status), gateway: None, limits, ..usual.clone() }).unwrap();
@@ -62,7 +62,7 @@ fn a_node_that_is_short_of_traffic_hands_over_and_then_uses_no_more() {
     let (network, _) = loaded("--nodes 5 --council 4 --grace 2s", 50);
     let folder = folders(network.dir()).unwrap().swap_remove(4);
     let usual = folder.config().unwrap();
-    let status = SocketAddr::new(usual.address.ip(), usual.address.port() + 3);
+    let status = SocketAddr::new(usual.listens_on().ip(), usual.listens_on().port() + 3);
     let restart_with = |monthly_gb| {
         network.kill(&[4]);
         let (limits, status) = (Limits { monthly_gb, ..Limits::default() }, Some(status));
@@ -75,7 +75,7 @@ fn a_node_that_is_short_of_traffic_hands_over_and_then_uses_no_more() {
     };
     restart_with(Some(1e-7));
     eventually("it rests", || get(status, "/").contains("resting until the month ends"));
-    eventually("its port is closed", || TcpStream::connect(usual.address).is_err());
+    eventually("its port is closed", || TcpStream::connect(usual.listens_on()).is_err());
     eventually("its page is back", || traffic().len() == 2);
     network.load(&network.synthesize(50, 2)).ok();
     let before = traffic();
@@ -191,17 +191,17 @@ fn a_node_that_nobody_can_reach_loses_its_seat_gets_no_other_and_says_why() {
     let network = Cooperative::up("--nodes 5 --committee 4 --epoch 6s --grace 3s");
     let (folder, id) = (folders(network.dir()).unwrap().swap_remove(4), network.nodes()[4]["id"].clone());
     let usual = folder.config().unwrap();
-    let status = SocketAddr::new(usual.address.ip(), usual.address.port() + 3);
+    let status = SocketAddr::new(usual.listens_on().ip(), usual.listens_on().port() + 3);
     let restart_at = |address| {
         network.kill(&[4]);
-        let listen = Some(usual.address);
+        let listen = Some(usual.listens_on());
         folder.configure(&Config { address, listen, status: Some(status), gateway: None, ..usual.clone() }).unwrap();
         drop(network.command().args(["node", "run"]).arg(folder.path()).stderr(Stdio::null()).spawn().unwrap());
     };
     let epoch = || network.status()["epoch"].as_u64().unwrap();
 
     // It reaches the others, as from behind a router that lets nothing in.
-    restart_at(SocketAddr::new(usual.address.ip(), 1));
+    restart_at(ledgerline_node::Address::Ip(SocketAddr::new(usual.listens_on().ip(), 1)));
     let began = epoch();
     eventually("two epochs have passed", || epoch() >= began + 2);
     assert_eq!(network.status()["absent"], Value::from_iter([id.clone()]), "it could be drawn");
@@ -210,7 +210,7 @@ fn a_node_that_nobody_can_reach_loses_its_seat_gets_no_other_and_says_why() {
     assert!(get(status, "/metrics").contains("\nledgerline_healthy 0\n"));
     assert!(!finding(&doctor(&network, 4), "reached").0);
 
-    restart_at(usual.address);
+    restart_at(usual.address.clone());
     eventually("it is present", || network.status()["absent"].as_array().unwrap().is_empty());
     assert!(finding(&doctor(&network, 4), "reached").0);
 }
@@ -250,7 +250,7 @@ mod open_bugs {
         let network = Cooperative::up("--nodes 4 --committee 4");
         let folder = folders(network.dir()).unwrap().swap_remove(0);
         let (usual, limits) = (folder.config().unwrap(), Limits { monthly_gb: Some(1e-7), ..Limits::default() });
-        let status = SocketAddr::new(usual.address.ip(), usual.address.port() + 3);
+        let status = SocketAddr::new(usual.listens_on().ip(), usual.listens_on().port() + 3);
         network.kill(&[0]);
         folder.configure(&Config { status: Some(status), gateway: None, limits, ..usual }).unwrap();
         network.restart();

@@ -11,7 +11,6 @@ use ledgerline_cli::{Loaded, Loader};
 use ledgerline_client::Client;
 use ledgerline_client::wire::{self, Probe};
 use ledgerline_ledger::Snapshot;
-use ledgerline_net::Peer;
 use ledgerline_node::seat::Shape;
 use ledgerline_query::{Format, Schema};
 use ledgerline_sharing::{Prg, Seed};
