@@ -11,7 +11,7 @@ use crate::trips::{UNGUARDED, totals};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_has_moved_learns_its_address_from_others_or_from_its_name() {
-    let network = Cooperative::up(&format!("{UNGUARDED} --nodes 4 --committee 4 --grace 10m"));
+    let network = Cooperative::up(&format!("{UNGUARDED} --nodes 4 --committee 4"));
     network.local("add", "1 --no-council").ok();
     let (client, folder) = (connect(&network).await, folders(network.dir()).unwrap().swap_remove(4));
     let (id, first) = (folder.id().unwrap(), folder.peer().unwrap().address);
