@@ -53,6 +53,7 @@ Tiers share their stored elements, so it costs few of those. But each has its ow
 | 16 × 25·25, and 8 × 13·13·12·12 | 25 | $2,047 | 181; 492 | 24 |
 
 Those are calculated. Wide digits for the whole range would take 70 more elements, and still 9 rounds. I kept the leading digit at 25, since two goes of two masks find that.
+Digits of radix 4 among the last tier's bits would fit the same elements, and take its worst case from 41 products a row to 25. That still misses the aim, and adds 3% to every upload, so I left the bits.
 
 ## Measured
 
