@@ -71,7 +71,8 @@ impl Claim {
         }
         if let Some(scheduler) = &self.quota.scheduler {
             let purpose = if self.standing == Standing::Node { Use::NodeFrames } else { Use::ClientFrames };
-            if owners > scheduler.spare(purpose).max(self.cap.all / ASSURED) {
+            // A few liars can hold the whole budget, so a frame does not count against itself.
+            if owners - self.amount > scheduler.spare(purpose).max(self.cap.all / ASSURED) {
                 return false;
             }
             self.grant.get_or_insert_with(|| scheduler.charge(purpose, 0)).grow(more);
@@ -125,6 +126,7 @@ fn subtract<K: Hash + Eq>(counts: &mut HashMap<K, usize>, whose: K, amount: usiz
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Config;
 
     #[test]
     fn strangers_with_any_number_of_keys_at_a_few_addresses_leave_room_for_another() {
@@ -151,5 +153,33 @@ mod tests {
         let flood =
             Vec::from_iter((0..511).flat_map(|host| (0..2048).map_while(move |at| take(host, (at / 64) as u8))));
         assert!(flood.len() <= 2 * 2048 && [0, 1, 2, 3].map(|key| take(600, key)).iter().all(Option::is_some));
+    }
+
+    /// A frame that has arrived as far as it can, in steps of 64 kB.
+    fn frame(quota: &Arc<Quota>, peer: [u8; 2], standing: Standing) -> Claim {
+        let party =
+            Party { key: PublicKey(std::array::from_fn(|at| peer[at % 2])), address: [10, 0, 0, peer[0]].into() };
+        let limits = *Config::default().limits(standing);
+        let mut claim = quota.claim(party, standing, limits.memory);
+        while claim.amount < limits.frame && claim.try_grow(1 << 16) {}
+        claim
+    }
+
+    #[test]
+    fn liars_who_hold_the_whole_budget_for_frames_leave_an_honest_node_its_longest() {
+        let quota = Quota::of_memory(&Scheduler::default());
+        let _unfinished = Vec::from_iter((0..70).map(|count| frame(&quota, [count / 10, 0], Standing::Node)));
+        assert_eq!(frame(&quota, [99, 0], Standing::Node).amount, Config::default().node.frame);
+    }
+
+    #[test]
+    fn so_do_strangers_for_a_driver_though_only_one_at_a_time() {
+        let scheduler = Scheduler::default();
+        let quotas = [(); 2].map(|()| Quota::of_memory(&scheduler));
+        let flood = |quota| (0..4096u16).map(move |count| frame(quota, count.to_be_bytes(), Standing::Stranger));
+        let _requests_and_replies = Vec::from_iter(quotas.iter().flat_map(flood));
+        let [first, second] = [(); 2].map(|()| frame(&quotas[0], [99, 0], Standing::Client));
+        assert_eq!(first.amount, Config::default().client.frame);
+        assert!(second.amount < first.amount);
     }
 }
