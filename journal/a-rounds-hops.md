@@ -33,7 +33,10 @@ For a committee of 22 with 1.25 million trips in 512 cities, at 50 Mbit/s, a pro
 | one platform, between two dates | 8; 34 | 31.9 s | 3 |
 | 99th percentile, with one city above $100 | 5; 44 | 23.4 s | 5 |
 
-Each round adds 2.5 to 4 s in which the links are nearly idle. So a median of 20 s also needs [cheaper products](crew-only.md).
+One real median, of 600,000 trips among 22 members on an idle machine, took 23.5 s and 62 MB a member. Its rounds were summed in 1.5, 5.1 and 9.0 s, and the home took 2.8, 1.5 and 1.4.
+Its products need 6.4 s of the link, so about half of the link goes unused even while chunks run. That is now the largest loss, and the home's hops the next. At that pace 1.25 million trips take about 40 s, and the aim of 20 is missed.
+
+I expected larger chunks to gain 5%. Chunks half as large again gained nothing in that run.
 
 ## Weighed, and not built
 
@@ -46,5 +49,5 @@ All these gains are calculated.
 | the determinant by Laplace's expansion, in 4 layers for 9 | 2 to 4 steps, for a few cells | four times the products |
 | two wide digits in one round, in a pool under 16,000 rows | a third of a small median | small and large pools would run different circuits, and nearly all tests are small |
 | no transfer where the home is the only partition | 8 hops a round | the log's hops would be in the open again |
-| reading each column only for the step that needs it | chunks 1.5 times as large again, or 3 to 5% of the bytes | headers would be read twice, and a read could fail in the middle of an attempt |
+| reading each column only for the step that needs it | chunks 1.5 times as large again, or 3 to 5% of the bytes | larger chunks gained nothing; headers would be read twice, and a read could fail in the middle of an attempt |
 | masking the city's wanted digits beforehand, so that a round's first gate is made while the links are idle | none | opening 23 values a logbook costs more than the gate |
