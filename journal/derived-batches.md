@@ -54,12 +54,41 @@ The price is small chunks. That is the next thing to mend: cut by the row groups
 
 ## Measurements
 
-MEASURED
+Bytes that a partition's members send each other, in kB a row: one committee of 4 in memory, 1,672 rows in 512 cities (m). Each gain is that of the stored columns alone.
+
+| Job | Computed | Stored | Rows a chunk |
+| --- | --- | --- | --- |
+| regression of ten terms since a date | 0.46 (10 products) | 0.17 (3) | 39,077 |
+| mean take rate | 15.9 | 0.025 | 4,344 |
+| median take rate | 19.0 | 2.2 | 4,409 |
+| median net pay by city | 19.3 | 1.5 | 4,286 |
+| city by service, with `FILTER (tip_cents > 0)` | 2.4 | 0.25 | 29,575 |
+| log-log, clustered errors | 43.2 | 7.9 | 1,648 |
+
+Whole nodes on simulated home links, one seed each (m): `ledgerline-lab world --scenario backfill`. Bytes are over all nodes. A repair includes about 35 s to miss the member and draw another.
+
+| | 4 seats, 131,072 trips | 13 seats, 4,096 | 22 seats, 8,192 |
+| --- | --- | --- | --- |
+| take rate and tips, computed | 153 s, 2,493 MB | 12 s, 394 | 23 s, 1,863 |
+| their backfill | 324 s, 2,481 | 32 s, 437 | 46 s, 1,655 |
+| the same job, stored | 14 s, 131 | 1.4 s, 12 | 1.6 s, 42 |
+| backfill of the products | 27 s, 330 | 4.3 s, 45 | 5.6 s, 166 |
+| repair, with nothing derived | 75 s, 803 | 40 s, 119 | 50 s, 472 |
+| with the take rate and tips | 78 s, 821 | 43 s, 119 | 55 s, 791 |
+| with the products too | 96 s, 1,053 | 43 s, 152 | 54 s, 563 |
+
+So a backfill costs what one job did, and the products add 28% to a repair's bytes. The 791 MB are unexplained: five more columns cannot account for them.
+Disk grows by 8 bytes a column and row (c): 400 for the products, 200 for each set of digits and 184 for all the rest, beside about 1,700.
+
+Nothing has been timed at the reference. By the bytes, the dated regression there should take 12 to 15 s, the median of net pay about 150, and the mean take rate 20 to 60 against
+a target of 10 (c). That last has 320 chunks, and up to 32,768 rows after the last row group.
 
 ## What went wrong
 
 - An incoming committee could get no derived batch at all, since its index knew only those that it had had. **25 of 37 seeds passed even so,** because the handoff went on without them and they were made again.
   That is the design working, and a warning: the fault tests cannot tell a broken handoff from a slow one. A test now compares a job's bytes right after a repair.
+- Storing only a quotient's value made its median dearer where nothing was stored, by a third (m): rows then got the whole quotient, where an estimate would do. So ranking has its own sets, which hold just the digits of that estimate.
+- A reviewer found that each arrival gave a handoff another minute, so that liars could have added hours to a tenure. All the waits now have one deadline.
 - On a pool of one chunk, stored products gain nothing, since the last rows lack them and the whole chunk is scanned.
 
 ## Not tested

@@ -18,6 +18,8 @@ use crate::{
 
 /// How long a step of a handoff waits for the next derived batch to arrive.
 const PATIENCE_MS: u64 = 60_000;
+/// All of them together may take this much longer than the saved batches did. Liars could else let one through each minute, for hours.
+const MOST_EXTRA_MS: u64 = 300_000;
 
 /// What a derived batch holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -138,6 +140,8 @@ pub struct DerivedHoldings {
     holders: BTreeMap<u64, Seats>,
     /// The position at which it last got a sharing of any, or 0.
     pub reshared: Position,
+    /// Once it has been handed any, when its handoff stops waiting for the rest.
+    deadline_ms: Option<u64>,
 }
 
 impl DerivedHoldings {
@@ -148,6 +152,10 @@ impl DerivedHoldings {
     /// Those whose holders pass a test.
     pub fn held_by(&self, test: impl Fn(Seats) -> bool) -> Ranges {
         self.holders.iter().filter(|(_, holders)| test(**holders)).map(|(&number, _)| number).collect()
+    }
+
+    fn are_awaited(&self, now: Moment) -> bool {
+        self.deadline_ms.is_none_or(|deadline_ms| now.time_ms < deadline_ms)
     }
 
     fn retain(&mut self, stays: impl Fn(Derived) -> bool) {
@@ -218,6 +226,7 @@ impl Partition {
         };
         let to_come = sender.map(|it| it.derived_held(it.committee.t() + 1, roster)).unwrap_or_default();
         now.time_ms < self.succession.advanced_ms.saturating_add(PATIENCE_MS)
+            && receiver.derived.are_awaited(now)
             && to_come.iter().any(|batch| !receiver.derived.holders.contains_key(&batch))
     }
 
@@ -260,6 +269,7 @@ impl Partition {
         // Or else liars could keep a handoff of the saved batches from counting as stuck.
         let has_the_rest = self.latest().unshared().below(self.succession.bulk).is_empty();
         let advances = tenure == self.latest().tenure && has_the_rest && !self.has_batches(tenure, batches);
+        let taken_ms = now.time_ms.saturating_sub(self.succession.drawn_ms);
         let custody = self.custody_mut(tenure)?;
         let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
         if signers.without(custody.holders_of_all(batches)).is_empty() {
@@ -267,6 +277,12 @@ impl Partition {
         }
         custody.hold_derived(at, now, resharing, signers)?;
         if advances {
+            custody
+                .derived
+                .deadline_ms
+                .get_or_insert(now.time_ms.saturating_add(taken_ms).saturating_add(MOST_EXTRA_MS));
+        }
+        if advances && custody.derived.are_awaited(now) {
             self.succession.advance(now);
         }
         Ok(signers)

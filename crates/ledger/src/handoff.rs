@@ -82,7 +82,7 @@ pub(crate) struct Succession {
     /// How many of its seats each member group has vacated in this epoch.
     pub forfeits: BTreeMap<PublicKey, usize>,
     /// When the last committee was drawn.
-    drawn_ms: u64,
+    pub drawn_ms: u64,
     /// When that last came nearer to having everything, or took its seat.
     pub advanced_ms: u64,
     /// Its members who have told of [`Headway`] since.

@@ -122,6 +122,26 @@ fn each_step_of_a_handoff_waits_for_derived_batches_only_while_they_keep_arrivin
 }
 
 #[test]
+fn derived_batches_that_trickle_in_hold_a_handoff_up_for_five_minutes_more_than_the_saved_ones_took() {
+    let mut log = Log::founded(4, 0);
+    log.demand(Products).unwrap();
+    for group in 0..12 {
+        log.save(group..group + 1, ALL);
+        log.derive(Products, group, group.into()..u64::from(group) + 1).unwrap();
+    }
+    log.epoch(0..4);
+    log.wait(100_000);
+    (0..12).for_each(|batch| log.carry_in(FIRST, 1, batch, ALL));
+    for group in 0..8 {
+        log.apply(&log.resharing_of(FIRST, [0, 1], products(group..group + 1), ALL)).unwrap();
+        assert_eq!(log.stride(Stride::Seat), Err(Rejection::NotReady));
+        log.wait(50_000);
+    }
+    log.stride(Stride::Seat).unwrap();
+    log.stride(Stride::Release(0)).unwrap();
+}
+
+#[test]
 fn no_step_waits_for_a_derived_batch_that_has_too_few_holders_to_be_rescued() {
     let mut log = in_a_handoff();
     (0..3).for_each(|seat| _ = log.apply(&log.disclaimer(FIRST, 0, seat, products(0..2))).unwrap());
