@@ -1,4 +1,5 @@
 """Quantiles, sums and floors of quotients, of trips and of drivers. Random queries seldom ask for those."""
+
 from collections.abc import Generator
 from typing import Any
 
