@@ -45,10 +45,10 @@ fn for_jobs(epoch: Duration, age: Duration, oldest_job: Duration) -> Duration {
     FOR_JOBS.min(if age + epoch / 8 < epoch { epoch / 8 } else { age.max(oldest_job / 2) })
 }
 
-/// Whether a partition's handoff can wait, because its sitting committee is whole.
+/// Whether a partition's handoff can wait, because its sitting committee lacks at most a third of the members that it could lose.
 fn is_routine(partition: &Partition, current: &Snapshot) -> bool {
     let (committee, roster) = (&partition.committee, current.state.roster());
-    roster.serving(committee).count() == committee.n()
+    roster.serving(committee).count() + committee.t() / 3 >= committee.n()
         && partition.demands(Stride::Seat, roster).is_some_and(|(_, bulk)| !bulk.is_empty())
 }
 
