@@ -19,3 +19,6 @@
 
 **Left alone.** Recalling before the state is known would save one more, but a stale state can make it wait on members who have left. The parcels' round trips are TCP's slow start.
 Skipping the roll call would need tickets that outlive their task.
+
+**Measured,** with 22 members on home links and a core each. One receipt on an idle network took **1.02 s**. That includes cheaper signatures and paced links, and the three changes here were not timed apart.
+Seven more, each while masks were made again after a job, took 1.25 to 1.61 s. Beside three medians, 36 took 2.3 s at the median and 3.6 at worst, which misses the aim of 3.

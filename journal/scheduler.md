@@ -23,6 +23,40 @@ ahead in the line and counted as taken, though they could never have the reserve
 Two tests changed with the rule. One had pinned that four liars can park 24 attempts, and the other that one can spend six saved consents. They now allow four, and one.
 Their liars need a timeout for each consent, since a member no longer gives forty at once.
 
+## What each change gains
+
+A median by city, with 22 members on home links, a core each, and 600,000 trips, which make seven chunks a round. These are single runs on one network. Each sent 59 to 63 MB a member.
+
+| | Wait, s | Summing its three rounds, s |
+| --- | --- | --- |
+| three chunks at once, crews by hash | 33.3 | 2.6, 10.1, 12.7 |
+| crews in rotation | 28.5 | 2.4, 7.3, 10.8 |
+| **that, and up to nine at once** | **23.5** | 1.5, 5.1, 9.0 |
+| that, begun 200 ms apart | 23.2 | 1.9, 5.2, 8.3 |
+| six at once, 200 ms apart | 23.9 | 2.0, 5.5, 8.6 |
+| all at once, 100 ms apart | 22.9 | 1.6, 4.8, 8.8 |
+| chunks half as large again, 200 ms apart | 23.9 | 1.8, 5.6, 8.7 |
+
+**The aim of 70% of the link is missed: it is 42%.** The home takes 5.7 s in hops, and the log about 2. The rest is summing, at about half of the link, though every chunk is under way.
+We had guessed that chunks which begin together would all compute, and then all send. Starting them apart gains nothing that one run can show, so it was left out.
+Bare steps of all to all, with no arithmetic, use 51 to 64% of these links, and the simulator, which loses no packets, fills 67% over a whole job among seven. So we would look next at how frames meet at a downlink.
+No node passed 547 MB, with three medians at once.
+
+## A job beside a repair
+
+In the simulator's `job-amid-loss`, with seven seats and 60,000 trips, a job takes 24.5 s in calm, and 26.0 if a member vanishes. During the repair:
+
+| | Seconds |
+| --- | --- |
+| frames leave as they come | 60.7 |
+| by their classes' weights | 54.4 |
+| **and the new committee waits for the job before it sits** | **41.1** |
+| that, with two or four times the weight for jobs | 42.7, 42.0 |
+| the latter, with a window that does not narrow | 42.0 |
+
+Only an epoch's handoff had waited for jobs. A repair's Seat had them sum their rounds again, and with 32 partitions about a quarter of all jobs would meet one. It now waits too, for a minute at most, while no more than t/3 members are missing.
+The incoming committee holds the old batches by then. With seven seats that is nobody, so the run above forced it. **That leaves 1.7 times the calm wait, where the aim is 1.5.** We expected the weight to close the gap. But the home's short steps take three times as long, whatever it is.
+
 ## The budget
 
 Fixed shares do not fit. Frames alone would need 580 MB to keep every frame possible. So each use has a small floor, and draws the rest from 800 MB in common.
