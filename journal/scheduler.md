@@ -20,6 +20,8 @@ A hard bound gives liars something to fill. Before, one more attempt was let in 
 open only to conductors that hold nothing, and an idle attempt is ended while another waits. Our first version failed the test of parked attempts: the liars' waiting plans were
 ahead in the line and counted as taken, though they could never have the reserve. Now the reserve counts one plan of each conductor that holds nothing.
 
+A chunk's rank was first its job's position times a million. Positions leap at a decree, so that overflowed, and every later job was refused until it was mended.
+
 Two tests changed with the rule. One had pinned that four liars can park 24 attempts, and the other that one can spend six saved consents. They now allow four, and one.
 Their liars need a timeout for each consent, since a member no longer gives forty at once.
 
@@ -65,8 +67,17 @@ What finished attempts keep for latecomers had been counted nowhere. It is about
 A long upload was in memory three and a half times over: its pieces, their copy end to end, its stored rows, and those again by column. Cutting it into several uploads would have
 broken "all together or not at all". Its pieces now wait on disk, and are tested and sealed a slice at a time, so only the columns are ever whole. **The peak went from 925 to 290 MB**, on four nodes.
 
+Four real nodes with 60,000 trips, on an overloaded machine, were asked 60 mixed jobs and a sum of two quotients at once. The large job took 108 s, and the 60 ended beside it, from the 9th second to the 95th.
+Twelve receipts took 0.3 to 5.6 s, and no node passed 620 MB. That run did not check the answers; the simulator's `burst` does.
+
 The budget is a count, not a measure, and the count of a chunk comes from the engine's model. So the watch on real memory stays as a last resort. A flood may also go beyond it, by the little
 that every peer is assured of: 3 MB of frames and 1 MB of early words for a node.
+
+## Three known issues, again
+
+- [K20](bugs/K20-K24-jobs-and-handoffs.md) stays. With the scheduler alone, four of eight seeds still stuck.
+- [K74](bugs/K74-stallers-slow-a-first-job.md) stays: withholders slow the first job 6.3 times. Its test runs one task at a time, so it cannot show whether chunks that stall side by side cost less.
+- [Q1](bugs/Q1-queues-outlast-the-bound.md) stays, since no order shortens a queue's total. `make check-queue` was not run again.
 
 ## A live partition
 
