@@ -60,3 +60,9 @@ waits for the nodes to fall idle, and reports those bytes apart. A fixed pause c
 ## Not done
 
 The reference itself has not been run. Loading 60,000 trips into 22 members took 14 to 16 s on 32 idle cores, which makes about five minutes for the reference. There is one committee, so no storm.
+
+## Keeping a loaded committee
+
+Loading 600,000 trips into 22 seats took 194 s, so three runs each of two programs at the reference would spend 40 minutes loading. With `--keep` each loads once.
+A run uses the folders in place. A fresh copy for each run would make the runs alike, but a member stores 1.7 kB a trip, which is 47 GB for the reference's committee.
+With 4 seats and 10,000 trips, the median took 7.9 s after loading and 7.4 s from the kept folders, with the same bytes. A node's memory was 212 MB and 95 MB, so compare that only between runs of one kind.

@@ -53,7 +53,7 @@ pub(super) struct Network {
     folder: PathBuf,
     pids: Mutex<Vec<u64>>,
     /// Stops the nodes and deletes the folder when its input closes, which it does however this process ends.
-    janitor: Child,
+    janitor: Option<Child>,
 }
 
 impl Network {
@@ -72,7 +72,13 @@ impl Network {
         let mut janitor = Command::new("sh");
         janitor.args(["-c", r#"trap '' INT TERM; cat; "$0" local down "$1/network"; rm -rf "$1""#]);
         janitor.args([&program, &folder]).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        Ok(Self { program, folder, pids: Mutex::default(), janitor: janitor.spawn()? })
+        Ok(Self { program, folder, pids: Mutex::default(), janitor: Some(janitor.spawn()?) })
+    }
+
+    /// A network in a folder that stays. The caller sees to it that the nodes end.
+    pub fn kept(program: Option<PathBuf>, folder: &Path) -> anyhow::Result<Self> {
+        let program = program.map_or_else(beside_this_program, Ok)?;
+        Ok(Self { program, folder: std::path::absolute(folder)?, pids: Mutex::default(), janitor: None })
     }
 
     /// Founds it with `local up` or `trial write`, and any options that follow those words.
@@ -199,7 +205,7 @@ impl Network {
 
 impl Drop for Network {
     fn drop(&mut self) {
-        _ = self.janitor.wait();
+        _ = self.janitor.as_mut().map(Child::wait);
     }
 }
 

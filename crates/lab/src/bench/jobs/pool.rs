@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::Context;
+use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_query::Trip;
 use ledgerline_trips::{Driver, Writer};
 
@@ -11,7 +12,7 @@ use super::network::{Network, Usage};
 /// One driver's distinct trips, for each driver.
 pub(super) type Version<'a> = Vec<&'a [Trip]>;
 
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Pool(Vec<(u64, Vec<Trip>)>);
 
 impl Pool {
@@ -43,6 +44,10 @@ impl Pool {
     /// Takes in other drivers.
     pub fn absorb(&mut self, others: Self) {
         self.0.extend(others.0);
+    }
+
+    pub fn drivers(&self) -> u64 {
+        self.0.len() as u64
     }
 
     /// What a version must hold.

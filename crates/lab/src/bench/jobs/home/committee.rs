@@ -1,7 +1,6 @@
 //! One committee with a host for each seat. It is driven only through commands, so the program may be of any release.
 
 use std::ffi::OsString;
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -31,15 +30,21 @@ pub struct Move {
 }
 
 impl<'a> Committee<'a> {
-    pub fn up(hosts: &'a Hosts, program: Option<PathBuf>, schema: &Schema, epoch: Duration) -> anyhow::Result<Self> {
-        let (network, members) = (Network::empty(program)?, hosts.members());
+    pub fn up(hosts: &'a Hosts, network: Network, schema: &Schema, epoch: Duration) -> anyhow::Result<Self> {
+        let members = hosts.members();
         let addresses = Vec::from_iter((0..members).map(|host| format!("{}:7400", address(host)))).join(",");
         let write = format!("trial write --hosts {addresses} --edition 1s --epoch {}s", epoch.as_secs());
         network.found(&write, members, members, schema)?;
-        let committee = Self { network, hosts };
-        committee.on_each(|host| committee.local(host, "start", &[]))?;
+        let committee = Self::start(hosts, network)?;
         committee.network.run([OsString::from("trial"), "open".into(), committee.network.file("network").into()])?;
         committee.until_whole()?;
+        Ok(committee)
+    }
+
+    /// Starts the nodes of a network that has been founded.
+    pub fn start(hosts: &'a Hosts, network: Network) -> anyhow::Result<Self> {
+        let committee = Self { network, hosts };
+        committee.on_each(|host| committee.local(host, "start", &[]))?;
         Ok(committee)
     }
 

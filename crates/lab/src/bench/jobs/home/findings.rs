@@ -27,7 +27,8 @@ pub struct Findings {
     pub(super) core_a_node: bool,
     /// How long after their time packets were delivered, on average. Over a millisecond, the machine was too busy.
     pub(super) lateness_ms: f64,
-    pub(super) loading: Cost,
+    /// None if an earlier run did it.
+    pub(super) loading: Option<Cost>,
     pub(super) lines: Vec<Line>,
     pub(super) samples: Vec<Sample>,
     /// Of the clients in a burst or a busy repair.
@@ -94,7 +95,10 @@ impl fmt::Display for Findings {
             "{committee} members {cores}; {rows} trips in {cities} cities; seed {}.",
             seed.unwrap_or_default()
         )?;
-        writeln!(f, "Loading took {:.0} s, before the links were capped.", self.loading.seconds)?;
+        match self.loading {
+            Some(loading) => writeln!(f, "Loading took {:.0} s, before the links were capped.", loading.seconds)?,
+            None => writeln!(f, "The members started from the folders of an earlier run.")?,
+        }
         writeln!(f, "Links of {mbit} Mbit/s{slow}, a round trip of {round_trip} ms and a queue of {queue} ms.")?;
         writeln!(f, "Packets came {:.1} ms late on average. Every answer was checked.", self.lateness_ms)?;
         writeln!(f, "Bytes and CPU are the mean member's in the median run. Memory is the most that any node held.\n")?;

@@ -9,6 +9,7 @@ mod drivers;
 pub mod endpoints;
 mod findings;
 mod hosts;
+mod kept;
 mod links;
 mod meter;
 mod traffic;
@@ -30,10 +31,12 @@ use self::drivers::drivers;
 pub use self::findings::Findings;
 use self::findings::{Line, Sample};
 use self::hosts::Hosts;
+use self::kept::Kept;
 use self::links::Link;
 use self::meter::Cost;
 use self::traffic::{Traffic, Waits};
 use super::answer;
+use super::network::Network;
 use super::pool::Pool;
 use super::questions::Kind;
 
@@ -41,6 +44,8 @@ use super::questions::Kind;
 const MAIN_JOBS: &str = "median,trimmed-median,windowed-median,percentile99,totals,regression,dated-regression";
 /// The most trips in the upload whose receipt is timed. Half of the drivers have no more.
 const UPLOAD: u64 = 12;
+/// How long the nodes may take to fall idle before anything is measured, even if `--pause` is shorter.
+const FIRST_PAUSE: Duration = Duration::from_secs(180);
 
 /// How to run the benchmark.
 #[derive(clap::Args, Clone, Serialize)]
@@ -103,6 +108,11 @@ pub struct Options {
     /// The program to measure, of this release or another [default: ledgerline, beside this one]
     #[arg(long)]
     program: Option<PathBuf>,
+    /// Keep the loaded committee in this folder, or start from the one that is there. Only for status, receipt and jobs
+    // Off by default, since it leaves the members' folders on the disk, and a run inherits what the earlier ones derived.
+    // Use it to run two programs by turns: it saves loading, which is minutes at the reference. See journal/home-links.md.
+    #[arg(long, value_name = "DIR", requires_all = ["seed", "measure"], conflicts_with = "epoch")]
+    keep: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize)]
@@ -130,24 +140,40 @@ impl Options {
         let schema = Schema::new(cities(self.cities), default_platforms())?;
         hosts::isolate()?;
         let seed = self.seed.unwrap_or_else(|| u32::from_le_bytes(Prg::new(&Seed::fresh()).bytes()));
+        let kept = self.keep.as_deref().map(|folder| Kept::new(folder, self)).transpose()?;
+        let loaded = kept.as_ref().map(Kept::read).transpose()?.flatten();
         eprintln!("Starting {} nodes, with seed {seed}...", self.committee);
         let hosts = Hosts::new(self.committee.into())?;
         let epoch = self.epoch.map_or(Duration::from_hours(7 * 24), Duration::from_secs);
+        let network = match &self.keep {
+            Some(folder) => Network::kept(self.program.clone(), folder)?,
+            None => Network::empty(self.program.clone())?,
+        };
+        let is_new = loaded.is_none();
+        let committee =
+            if is_new { Committee::up(&hosts, network, &schema, epoch)? } else { Committee::start(&hosts, network)? };
         let mut run = Run {
             options: self,
             hosts: &hosts,
-            committee: Committee::up(&hosts, self.program.clone(), &schema, epoch)?,
+            committee,
             schema,
             seed: u64::from(seed) << 32,
             pause: Duration::from_secs(self.pause),
-            pool: Pool::default(),
+            pool: loaded.unwrap_or_default(),
+            kept,
             round_trip_ms: 0,
             samples: Vec::new(),
             waits: BTreeMap::new(),
         };
         let tenure = run.committee.partition()?["tenure"].take();
         let first_epoch = run.committee.status()?["epoch"].take();
-        let loading = run.load()?;
+        let loading = is_new.then(|| run.load()).transpose()?;
+        run.committee.until_whole()?;
+        let settling = run.committee.meter()?.until_quiet(run.pause.max(FIRST_PAUSE));
+        eprintln!("The nodes were busy for {:.0} s more", settling.seconds);
+        if let Some(derived) = run.committee.partition()?.get("derived") {
+            eprintln!("Batches with derived columns: {derived}");
+        }
         hosts.carrier.take_lateness();
         (0..self.runs.get()).try_for_each(|turn| run.at_each_delay(|run| run.clients(turn)))?;
         if self.measure.contains(&Part::Burst) {
@@ -184,6 +210,7 @@ struct Run<'a> {
     seed: u64,
     pause: Duration,
     pool: Pool,
+    kept: Option<Kept>,
     round_trip_ms: u32,
     samples: Vec<Sample>,
     waits: BTreeMap<&'static str, Waits>,
@@ -196,9 +223,12 @@ impl Run<'_> {
         let drivers = drivers(&self.schema, self.options.rows, self.seed);
         let (_, cost) = meter.watch(|| self.pool.contribute(&self.committee.network, drivers))?;
         eprintln!("Loaded in {:.0} s", cost.seconds);
-        self.committee.until_whole()?;
-        meter.until_quiet(self.pause);
+        self.keep_pool()?;
         Ok(cost)
+    }
+
+    fn keep_pool(&self) -> anyhow::Result<()> {
+        self.kept.iter().try_for_each(|kept| kept.write(&self.pool))
     }
 
     fn at_each_delay(&mut self, work: impl Fn(&mut Self) -> anyhow::Result<()>) -> anyhow::Result<()> {
@@ -231,8 +261,9 @@ impl Run<'_> {
             self.record("status", cost, None);
         }
         if measure.contains(&Part::Receipt) {
-            let driver = synthesize(&self.schema, UPLOAD, self.seed + 1 + self.samples.len() as u64).take(1).collect();
+            let driver = synthesize(&self.schema, UPLOAD, self.seed + 1 + self.pool.drivers()).take(1).collect();
             let (_, cost) = meter.watch(|| self.pool.contribute(&self.committee.network, driver))?;
+            self.keep_pool()?;
             self.record("receipt", cost, Some(meter.until_quiet(self.pause)));
         }
         for kind in only.iter().filter(|_| measure.contains(&Part::Jobs)) {
@@ -301,7 +332,8 @@ impl Run<'_> {
 
     fn record(&mut self, name: &str, during: Cost, after: Option<Cost>) {
         let (round_trip_ms, megabytes) = (self.round_trip_ms, during.sent_bytes.mean / 1e6);
-        eprintln!("{name} at {round_trip_ms} ms: {:.2} s, {megabytes:.2} MB", during.seconds);
+        let (wait, cpu, memory) = (during.seconds, during.cpu_seconds.mean, during.most_memory_bytes / 1_000_000);
+        eprintln!("{name} at {round_trip_ms} ms: {wait:.2} s, {megabytes:.2} MB, {cpu:.2} s of CPU, {memory} MB held");
         self.samples.push(Sample { name: name.into(), round_trip_ms, during, after });
     }
 }
