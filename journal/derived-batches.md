@@ -94,3 +94,4 @@ a target of 10 (c). That last has 320 chunks, and up to 32,768 rows after the la
 ## Not tested
 
 No simulated network loses a saved batch, amends a history or goes through a decree while it has derived batches. The log's rules for a loss are in the ledger's property test.
+By hand, on four real nodes, seven of nine batches were given up and sent again: their row groups were made anew, and the answers were as before. No job has yet been seen to read derived batches after a decree.
