@@ -4,6 +4,7 @@ One file for each decision: the problem, the options that were tried, their numb
 [docs/](../docs) of today's. [Bugs](bugs/README.md) have an index of their own.
 
 - [A budget for planning](planning-budget.md)
+- [A home's address changes](moving-addresses.md)
 - [A hostile review of jobs](review-of-jobs.md)
 - [A hostile review of kings, batons, splitting and convoys](review-of-kings.md)
 - [A hostile review of stripes, pieces, volumes, cities and pouches](review-of-stripes.md)
@@ -25,12 +26,11 @@ One file for each decision: the problem, the options that were tried, their numb
 - [CI side by side](ci-time.md)
 - [Carrying a job through handoffs](batons.md)
 - [Changes before the first release](changes-before-the-first-release.md)
+- [Changing programs with nobody at the keyboard](live-switch.md)
 - [Checking the promises after kings](checking-after-kings.md)
 - [Commands that are given again](giving-commands-again.md)
 - [Convoys](convoys.md)
 - [Derived batches, and which columns pay](derived-batches.md)
-- [Filling the links in a repair](repair-speed.md)
-- [Redrawing a committee that has lost its quorum](lost-quorums.md)
 - [Each attack test goes red without its defence](attacks.md)
 - [Earlier runs](earlier-runs.md)
 - [Estimating a wait on home links](estimates.md)
@@ -39,6 +39,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Excluding uploads, and ending jobs](exclusions.md)
 - [Fewer steps, and cheaper ones](cheaper-steps.md)
 - [Files of trips, and synthetic ones](trip-files.md)
+- [Filling the links in a repair](repair-speed.md)
 - [Finding quantiles](quantile-descent.md)
 - [Finding the honest survivors](rescue.md)
 - [Fixed effects whose levels stay secret](fixed-effects.md)
@@ -66,11 +67,12 @@ One file for each decision: the problem, the options that were tried, their numb
 - [One scheduler, and one budget for memory](scheduler.md)
 - [Overlapping cells, and the audit](overlapping-cells.md)
 - [Products through kings](kings.md)
-- [Quotients, logarithms and their quantiles](ratios.md)
 - [Quantiles above $100 an hour](high-quantiles.md)
+- [Quotients, logarithms and their quantiles](ratios.md)
 - [Randomness made ahead of time](stock.md)
 - [Reading apps' exports](exports.md)
 - [Real exports](real-exports.md)
+- [Redrawing a committee that has lost its quorum](lost-quorums.md)
 - [Robust standard errors](robust-errors.md)
 - [Rotating the council](council-rotation.md)
 - [Running a job without agreeing on its progress](running-jobs.md)
