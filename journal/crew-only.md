@@ -50,6 +50,8 @@ To try next: log each chunk's mode and whether it resumed; keep a crew despite m
 - **A follower's result has the crew's name, without the kept columns.** It must not offer it to the next round, and must abstain if a lying conductor names it.
 - **Who learns of a failure.** The first rule had whoever saw the attempt fail fall back. But if a dealer slights only followers, the conductors never see that. So the rule is that a member falls back when it joins a second attempt.
 - **A lost member** should not cost the job its mode. But a liar could break a link and then spoil the check, in every chunk, and be excused each time. So a loss excuses only an attempt that ended before its check.
+- **A lying conductor never falls back.** An independent review found this. It could spoil its own check, or slight the followers, in every chunk that it led. No verdict came of that, and no mark, since only a stalled attempt earned one.
+  Now it is marked if the member had fallen back before joining. Marking every failure would hit the honest conductors whose chunks a liar spoilt, and refusing such plans would earn strikes from one that has not heard of the fallback.
 - **Seeds.** Kings take in 14 pieces, and maskers none. With seeds for the next seven seats kings would receive 21 slices, and maskers 7. So seeds go to kings, and each of the crew gets about 14.
 
 ## The floor

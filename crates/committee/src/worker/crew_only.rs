@@ -1,7 +1,17 @@
 //! When an attempt is crew-only, and when the work falls back to ordinary ones.
 
 use super::{Run, Worker};
-use crate::{Input, Place, Plan, Program};
+use crate::{Fallback, Input, Place, Plan, Program};
+
+/// The timeouts that a conductor is taken to waste by a crew-only attempt that fails after the work has fallen back.
+const RELAPSE: f32 = 2.0;
+
+/// A crew-only plan that a member has joined.
+pub(super) struct Joined {
+    plan: Plan,
+    /// Whether it had fallen back by then.
+    is_relapse: bool,
+}
 
 impl<P: Program> Worker<P> {
     /// The inputs of a crew-only attempt, if this member's next is to be one. The offers are those of `sources`.
@@ -20,19 +30,25 @@ impl<P: Program> Worker<P> {
     /// Falls back if a plan that this member joins shows a crew-only attempt to have failed somebody who was in it.
     ///
     /// A link that broke before the check is no reason to, since any attempt would have failed there.
+    ///
+    /// A liar need not fall back, and its attempts can fail without stalling or naming anybody. So that costs it its turns.
     pub(super) fn weigh_fallback(&mut self, plan: &Plan) {
-        let earlier = self.crew_only.take_if(|earlier| earlier.everybody().any(|place| place == plan.conductor));
-        if let Some((earlier, fallback)) = earlier.zip(self.program.fallback()) {
+        let earlier = self.crew_only.take_if(|earlier| earlier.plan.everybody().any(|place| place == plan.conductor));
+        if let Some((Joined { plan: earlier, is_relapse }, fallback)) = earlier.zip(self.program.fallback()) {
             let is_cut_short = |run: &Run<_>| {
                 earlier.crew(&self.task).iter().any(|member| run.lost.contains(member))
                     && !run.attempt.has_reached_check()
             };
             if !self.following[&earlier.conductor].run.as_ref().is_some_and(is_cut_short) {
                 fallback.take();
+                if is_relapse {
+                    self.host.bench.mark_conductor(self.node(earlier.conductor), RELAPSE);
+                }
             }
         }
         if plan.is_crew_only() {
-            self.crew_only = Some(plan.clone());
+            let is_relapse = self.program.fallback().is_some_and(Fallback::is_taken);
+            self.crew_only = Some(Joined { plan: plan.clone(), is_relapse });
         }
     }
 }

@@ -27,6 +27,7 @@ pub use self::backlog::WaitingRoom;
 use self::backlog::{Backlog, Early};
 pub use self::bench::Bench;
 use self::conductor::Conducting;
+use self::crew_only::Joined;
 use self::left_out::Notices;
 use self::ration::Ration;
 use self::standing::Vigil;
@@ -131,7 +132,7 @@ pub struct Worker<P: Program> {
     following: BTreeMap<Place, Following<P::Output>>,
     conducting: Conducting,
     /// The last crew-only plan that it has joined, until another shows how that went.
-    crew_only: Option<Plan>,
+    crew_only: Option<Joined>,
     resting: bool,
     /// Those with a plan that had a step which no link carries.
     hopeless: BTreeSet<Place>,

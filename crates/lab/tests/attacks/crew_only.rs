@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_committee::message::{Message, Word};
 use ledgerline_committee::note::{Header, Note, Purpose};
-use ledgerline_committee::{Context, Evidence, Fallback, Halt, Offence, Place, Plan, Verdict};
+use ledgerline_committee::{Bench, Context, Evidence, Fallback, Halt, Offence, Place, Plan, Verdict};
 use ledgerline_lab::liar::{redeal, spoil_parcel};
 use ledgerline_lab::sim::{Cast, Script, Step, TIMEOUT};
 use ledgerline_sharing::{Digest, Fp, Prg, Product, Shares, dealing};
@@ -123,6 +123,32 @@ fn a_wrong_share_in_the_check_has_everybody_fall_back_at_once_and_is_then_named(
     assert!(modes(&stage) == [true, false] && fallbacks.iter().all(Fallback::is_taken));
     assert_eq!(stage.named(), [(roll[3], Offence::WrongOpening)]);
     assert!(stage.sim.now() < TIMEOUT * 2, "{:?}", stage.sim.now());
+}
+
+/// Each stage is a chunk of one job, and the same liar is first in turn. It could else hold every one of them up.
+#[test]
+fn a_conductor_that_never_falls_back_and_spoils_its_own_attempts_loses_its_turns() {
+    for slights_followers in [false, true] {
+        let benches = [(); N].map(|()| Bench::default());
+        let chunk = |has_fallen_back: bool| {
+            let (mut stage, fallbacks, roll) = staged(N, &input(), CUBES);
+            let (liar, honest, followers) = (roll[0], &roll[1..], roll[CREW..].to_vec());
+            honest.iter().for_each(|&place| stage.sim.set_bench(place, benches[place].clone()));
+            honest.iter().filter(|_| has_fallen_back).for_each(|&place| fallbacks[place].take());
+            match slights_followers {
+                true => stage.rewrite(liar, move |to, word| (!followers.contains(&to)).then_some(word)),
+                false => {
+                    stage.two_faced(liar, Purpose::ProofCheck, |_, note, _| (vec![0; note.body.len()].into(), None))
+                }
+            }
+            stage.begin();
+            stage.sim.crash_at(stage.sim.now(), liar);
+            assert!(stage.finishes_despite(&[liar]) && stage.named().is_empty());
+            let committee = &stage.sim.cast.task.committee;
+            honest.iter().filter(|&&place| benches[place].wastes_turns(committee, &committee.members[liar].id)).count()
+        };
+        assert_eq!([false, false, true, true].map(chunk), [0, 0, 0, N - 1]);
+    }
 }
 
 #[test]

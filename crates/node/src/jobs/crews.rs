@@ -20,7 +20,7 @@ pub(super) struct Crews {
 impl Crews {
     pub fn new() -> Self {
         // Off by default. It takes a third off the bytes of a job of one round, but on real home links a median gained little and
-        // a windowed one lost. Make it the default once it wins those, also with stallers, and somebody else has attacked it.
+        // a windowed one lost. Make it the default once it wins those, also with stallers.
         // To measure it, turn it on at all nodes. See journal/crew-only.md.
         let is_on = std::env::var_os("LEDGERLINE_CREW_ONLY").is_some_and(|value| value == "1");
         Self { fallback: is_on.then(Fallback::default), followed: Mutex::default() }
