@@ -49,9 +49,12 @@ struct Lagging {
 }
 
 impl Lagging {
-    /// A class must expect to wait as long as any that is more urgent.
+    /// A class must expect to wait as long as a more urgent one does just now. Those that nobody waits for lose nothing by
+    /// going by the worst of late.
     fn of(&self, class: Class, now: Instant) -> Duration {
-        self.peaks.range(..=class).map(|(_, peak)| peak.at(now)).max().unwrap_or_default()
+        let counts = |other: Class, peak: &Peak| other == class || class > Class::Job || now - peak.1 < HALF_LIFE;
+        let peaks = self.peaks.range(..=class).filter(|(other, peak)| counts(**other, peak));
+        peaks.map(|(_, peak)| peak.at(now)).max().unwrap_or_default()
     }
 }
 
@@ -73,9 +76,12 @@ impl Lags {
         if !peers.contains_key(&peer) {
             peers.retain(|_, lagging| lagging.of(Class::Background, now) >= LEAST);
         }
-        let lagging = peers.entry(peer).or_default();
+        let (lagging, lag) = (peers.entry(peer).or_default(), lag.min(LONGEST_LAG));
         let known = lagging.peaks.get(&class).map(|peak| peak.at(now)).unwrap_or_default();
-        lagging.peaks.insert(class, Peak(lag.min(LONGEST_LAG).max(known), now));
+        // A trifle does not make an old peak new.
+        if 2 * lag >= known {
+            lagging.peaks.insert(class, Peak(lag.max(known), now));
+        }
         lagging.moved = lagging.moved.max(moved);
         self.1.notify_waiters();
     }
@@ -168,6 +174,15 @@ mod tests {
         assert!((25..=40).contains(&lag((0..=40).map(|came| (0, came)))));
         assert_eq!(lag((0..10_000).map(|second| (second, second))), 0);
         assert_eq!(lag((0..100).map(|queued| (queued, if queued < 10 { queued } else { 100 }))), 0);
+    }
+
+    #[test]
+    fn a_rescues_lag_holds_for_jobs_only_while_it_lasts_and_never_for_uploads() {
+        let start = Instant::now();
+        let lagging = Lagging { peaks: [(Class::Rescue, Peak(100 * SECOND, start))].into(), moved: None };
+        let lags = |now| Class::ALL.map(|class| !lagging.of(class, now).is_zero());
+        assert_eq!(lags(start), [false, false, true, true, true, true]);
+        assert_eq!(lags(start + HALF_LIFE), [false, false, true, false, true, true]);
     }
 
     #[test]

@@ -78,7 +78,7 @@ impl Detector {
         let (began, ids) = (Instant::now(), committee.members.iter().map(|member| member.id));
         let probes = ids.map(|id| (id, self.probe(id))).filter(|(id, _)| self.missed(id).is_none());
         let ended = join_all(probes.map(|(_, mut probe)| async move { probe.changed().await }));
-        let timing = self.lags.timing(Scope::Committees(vec![committee.clone()]), Class::Job, TICK * PATIENCE);
+        let timing = self.lags.timing(Scope::Committees(vec![committee.clone()]), Class::Repair, TICK * PATIENCE);
         timing.timeout(TICK * PATIENCE, ended).await;
         let was_heard = |id| lock(&self.peers).get(id).is_some_and(|record| record.heard >= Some(began));
         let answers = |id| was_heard(id) && self.missed(id).is_none();
@@ -243,9 +243,14 @@ impl Detector {
         if silence < TICK * PATIENCE_IN_A_JOB {
             return false;
         }
-        // A false suspicion costs a job some of its timeouts, so the longer those are, the surer it must be.
-        let (lags, peers) = (self.lags.all(Class::Job), lock(&self.peers));
-        let time = |id: &PublicKey| peers.get(id).map(|record| record.round_trip).max(lags.get(id).copied());
+        // A false suspicion costs a job or a rescue some of its timeouts, so the longer those are, the surer it must be.
+        let (lags, peers) = ([Class::Rescue, Class::Job].map(|class| self.lags.all(class)), lock(&self.peers));
+        let time = |id: &PublicKey| {
+            peers
+                .get(id)
+                .map(|record| record.round_trip)
+                .max(lags.iter().filter_map(|lags| lags.get(id).copied()).max())
+        };
         let mut times = Vec::from_iter(self.fellows(&current.state).iter().map(time));
         times.sort();
         let usual = times.iter().nth_back(times.len() / 3).copied().flatten();
