@@ -5,6 +5,16 @@ use std::time::Duration;
 use super::{HOME_LINE, Query, SECOND, Scenario, Step, WIDE_LINE};
 
 impl Scenario {
+    pub(super) fn uneven_jobs(seats: usize, trips: usize, kbit_s: u64) -> Self {
+        let mut lines = vec![HOME_LINE; seats];
+        lines[1].1 = kbit_s.div_ceil(1000);
+        let mut scenario = Self::calm(seats, lines, SECOND * 3600);
+        scenario.load(trips.div_ceil(250), 250);
+        scenario.at(SECOND, [Step::AwaitHonestHolders, Step::Phase("jobs")]);
+        (0..4).for_each(|_| scenario.at(SECOND, [Step::Ask(Query::Medians), Step::Settle]));
+        scenario
+    }
+
     /// Its lines are narrowed only once the trips are saved.
     fn at_home(committee: usize, trips: usize) -> Self {
         let mut scenario = Self::calm(committee, vec![(HOME_LINE.0, WIDE_LINE.1); committee], SECOND * 3600);
