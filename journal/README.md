@@ -63,8 +63,10 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Masks on disk](masks-on-disk.md)
 - [Measuring on home links](home-links.md)
 - [One checker, and disks whose calls fail](one-checker.md)
+- [One failure detector, and waits in true time](one-detector.md)
 - [One number for the rules](upgrades.md)
 - [One scheduler, and one budget for memory](scheduler.md)
+- [One sender for all links](one-sender.md)
 - [Overlapping cells, and the audit](overlapping-cells.md)
 - [Products through kings](kings.md)
 - [Quantiles above $100 an hour](high-quantiles.md)
