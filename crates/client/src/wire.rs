@@ -46,19 +46,12 @@ pub enum Message {
     Decreed(Era),
     /// The sender's convoy for this partition and tenure has come to nothing, so nobody need wait for it.
     GaveUp(PartitionId, u64),
-    /// The sender's links to more than t of a committee lag, so it may be late.
-    Lagging(Lagging),
+    /// The sender's links to more than t of a committee lag by so many milliseconds in each class, so it may be late.
+    Lagging([u32; Class::ALL.len()]),
     /// From a partition to a job's home.
     Ready(Ready),
-}
-
-/// A node's word on its own links.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Lagging {
-    /// By how many milliseconds each class lags.
-    pub ms: [u32; Class::ALL.len()],
-    /// As in [`Health`].
-    pub rate: Option<u64>,
+    /// The bytes a second that the sender can send have changed.
+    Rate(u64),
 }
 
 /// A member's signature on a batch, for whichever member puts that in the log.
@@ -279,7 +272,7 @@ pub struct Health {
     pub lag_ms: u32,
     /// How many parts of errands have reached its present seats.
     pub parts: u64,
-    /// The bytes a second that it can send.
+    /// The bytes a second that it has last said it can send.
     pub rate: Option<u64>,
 }
 

@@ -11,8 +11,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::wire::{self, Probe};
-use ledgerline_committee::{Bench, Class, Committee, PublicKey};
+use ledgerline_client::wire::{self, Message, Probe};
+use ledgerline_committee::{Bench, Class, Committee, PublicKey, USUAL_RATE};
 use ledgerline_ledger::{Seats, State};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -133,9 +133,19 @@ impl Detector {
             let after_me = fellows.range(self.node.id()..).chain(fellows.range(..self.node.id()));
             for &id in after_me {
                 sleep(period / fellows.len() as u32).await;
-                self.bench.note_rate(self.node.id(), self.node.follower().endpoint().capacity());
+                self.announce_rate(&fellows);
                 self.probe(id);
             }
+        }
+    }
+
+    /// Members who differ on whether one is slow wait for each other to conduct. So all hear of a change at once, and only of a large one.
+    fn announce_rate(&self, fellows: &BTreeSet<PublicKey>) {
+        let said = self.bench.rate(&self.node.id());
+        let rate = self.node.follower().endpoint().capacity().map_or(said, |rate| rate.min(USUAL_RATE));
+        if rate.abs_diff(said) > rate.max(said) / 4 {
+            self.bench.note_rate(self.node.id(), Some(rate));
+            fellows.iter().for_each(|fellow| self.node.send(fellow, &Message::Rate(rate)));
         }
     }
 

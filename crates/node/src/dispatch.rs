@@ -42,7 +42,12 @@ impl Parts {
     }
 
     fn health(&self) -> Health {
-        Health { lag_ms: self.tasks.lags.own().as_millis() as u32, parts: self.keeping.parts(), ..self.node.health() }
+        Health {
+            lag_ms: self.tasks.lags.own().as_millis() as u32,
+            parts: self.keeping.parts(),
+            rate: Some(self.tasks.bench().rate(&self.node.id())),
+            ..self.node.health()
+        }
     }
 
     /// Decodes a message, and takes it out of its pouch if it has one.
@@ -62,7 +67,10 @@ impl Parts {
                 log::hear_decree(self.node.clone(), from, era).await;
             }
             Message::Lagging(word) if self.standing(&from) == Standing::Node => self.tasks.lags.hear(from, word),
-            Message::Hello | Message::Pouch(_) | Message::Decreed(_) | Message::Lagging(_) => {}
+            Message::Rate(rate) if self.standing(&from) == Standing::Node => {
+                self.tasks.bench().note_rate(from, Some(rate))
+            }
+            Message::Hello | Message::Pouch(_) | Message::Decreed(_) | Message::Lagging(_) | Message::Rate(_) => {}
             Message::Task(envelope) => self.tasks.deliver(from, envelope, frame),
             Message::Ready(ready) => self.jobs.take_ready(&from, ready),
             Message::Vote(vote) => self.jobs.take_vote(&from, &vote),

@@ -199,7 +199,7 @@ impl Node {
             received: traffic.received,
             lag_ms: 0,
             parts: 0,
-            rate: self.follower.endpoint().capacity(),
+            rate: None,
         }
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use ledgerline_client::wire::{Lagging, Message};
+use ledgerline_client::wire::Message;
 use ledgerline_committee::{Bench, Class, Committee, PublicKey, Task};
 use ledgerline_ledger::{PartitionId, Seats};
 use ledgerline_net::LONGEST_LAG;
@@ -25,6 +25,8 @@ pub(crate) const TELLING: Duration = Duration::from_secs(1);
 /// For how many times that its word holds.
 const TOLD: u32 = 10;
 
+/// In milliseconds, by class.
+type Lagging = [u32; Class::ALL.len()];
 type ByNode = BTreeMap<PublicKey, Duration>;
 
 /// How late each node may be. A member whose own links are idle must still wait for those whose links to each other are not.
@@ -41,7 +43,6 @@ impl Lags {
     }
 
     pub fn hear(&self, node: PublicKey, word: Lagging) {
-        self.bench.note_rate(node, word.rate);
         lock(&self.told).insert(node, (word, Instant::now()));
     }
 
@@ -49,7 +50,7 @@ impl Lags {
     /// would echo for ever.
     pub fn tell(&self, tasks: Vec<Arc<Task>>) {
         let (endpoint, mut words) = (self.node.follower().endpoint(), BTreeMap::new());
-        let (measured, rate) = (Class::ALL.map(|class| endpoint.lags(class)), endpoint.capacity());
+        let measured = Class::ALL.map(|class| endpoint.lags(class));
         let current = self.node.replica().current();
         let partitions = current.state.custodies_of(self.node.id());
         let circles = partitions.map(|(partition, ..)| Vec::from_iter(partition.custodies().map(|it| &it.committee)));
@@ -57,8 +58,8 @@ impl Lags {
             let lag = |lags| circle.iter().map(|committee| vouched_lag(committee, lags)).max().unwrap_or_default();
             let ms = measured.each_ref().map(|lags| lag(lags).as_millis() as u32);
             for member in circle.iter().flat_map(|committee| &committee.members).filter(|_| ms != [0; _]) {
-                let word = words.entry(member.id).or_insert(Lagging { ms, rate });
-                word.ms = std::array::from_fn(|class| word.ms[class].max(ms[class]));
+                let word = words.entry(member.id).or_insert(ms);
+                *word = std::array::from_fn(|class| word[class].max(ms[class]));
             }
         }
         for (member, word) in words {
@@ -77,8 +78,8 @@ impl Lags {
     pub fn all(&self, class: Class) -> ByNode {
         let (mut lags, mut told) = (self.node.follower().endpoint().lags(class), lock(&self.told));
         told.retain(|_, (_, at)| at.elapsed() < TOLD * TELLING);
-        for (&node, (word, _)) in told.iter().filter(|(_, (word, _))| word.ms[class as usize] > 0) {
-            let lag = Duration::from_millis(word.ms[class as usize].into()).min(LONGEST_LAG);
+        for (&node, (word, _)) in told.iter().filter(|(_, (word, _))| word[class as usize] > 0) {
+            let lag = Duration::from_millis(word[class as usize].into()).min(LONGEST_LAG);
             lags.entry(node).and_modify(|measured| *measured = lag.max(*measured)).or_insert(lag);
         }
         lags

@@ -57,14 +57,17 @@ impl Bench {
         self.opinion().rates.extend(rate.map(|rate| (node, rate)));
     }
 
+    /// What a node has last said, up to the usual rate.
+    pub fn rate(&self, node: &PublicKey) -> u64 {
+        self.opinion().rates.get(node).map_or(USUAL_RATE, |&rate| rate.min(USUAL_RATE))
+    }
+
     /// Whether a member's line is far narrower than the usual one, and than those of 2t+1 of its committee, as at most t can be.
     /// A liar's word can make only itself so, or a member that t+1 honest ones outdo.
     pub fn is_slow(&self, committee: &Committee, node: &PublicKey) -> bool {
-        let rates = &self.opinion().rates;
-        let rate = |node| rates.get(node).map_or(USUAL_RATE, |&rate| rate.min(USUAL_RATE));
-        let bar = SLOWER * rate(node);
+        let bar = SLOWER * self.rate(node);
         bar < USUAL_RATE
-            && committee.members.iter().filter(|member| rate(&member.id) > bar).count() >= committee.quorum()
+            && committee.members.iter().filter(|member| self.rate(&member.id) > bar).count() >= committee.quorum()
     }
 
     /// Whether a member's turns have come to nothing far more often than those of most of its committee.
