@@ -20,6 +20,9 @@ The conductor remembered it, and began again minutes later, when it next waited 
 **What is left.** At 150 kbit/s five of nine still had not ended after ten minutes. No lag is known until the first bytes have come, and most of a timeout has gone by then. So members complain of parcels that are on their way,
 which are sent again, and a conductor takes a slow dealer for a laggard. At 60 the same befalls every seed, and the analyst's probes too, so that it gives up and says wrongly that the holders are gone.
 
+**With [one sender](../one-sender.md) and [one detector](../one-detector.md),** six seeds of six ended at 250, in 173 to 223 s and with 23 to 28 MB. At 150 seven of eight ended, five of them with under twice the bytes. At 60 none of three did.
+The scenario narrows the lines at once, so each node's first parcels leave at the old rate, and nothing can overtake them for half a minute. A bound on unacknowledged bytes after a rest might cure that, at a round trip for each burst. It was not tried.
+
 **Tried and left out,** each on six or nine seeds at 150:
 
 - Fetching the papers only after the last part. With no traffic to warn them the clocks were slower still to learn of the lag.
