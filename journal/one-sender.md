@@ -30,7 +30,7 @@ An urgent frame waits about 3 ms in the node. The rest is in the two modems, and
 - With a queue of 1 s and 13 hosts, pacing left the share at 81%, and took the urgent wait from 373 ms to 22.
 - It costs CPU: 7% of a core on a full link, where TCP alone took 5.5%.
 - Pacing starts at 45 Mbit/s. A line of 200 was 66% full over its first 8 s, where TCP alone had 76. One of 10 overflows once. The rate is kept from then on.
-- Links within one machine are neither paced nor acknowledged.
+- Links within one machine are neither paced nor acknowledged. Three noisy runs of `link_speed` showed no difference: a short call took 19 to 34 µs against 18 to 31, and frames of 1 MB went at 0.7 to 1.8 GB/s against 0.6 to 1.8.
 
 ## Why a rate, and not a window
 
