@@ -40,6 +40,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Fewer steps, and cheaper ones](cheaper-steps.md)
 - [Files of trips, and synthetic ones](trip-files.md)
 - [Filling the links in a repair](repair-speed.md)
+- [Two leaders in one handoff](two-leaders-in-one-handoff.md)
 - [Finding quantiles](quantile-descent.md)
 - [Finding the honest survivors](rescue.md)
 - [Fixed effects whose levels stay secret](fixed-effects.md)

@@ -44,8 +44,8 @@ pub enum Message {
     Pouch(Pouch),
     /// The sender is in this era, and the receiver may still follow the council that was replaced. No frame need hold the state.
     Decreed(Era),
-    /// The sender's convoy for this partition and tenure has come to nothing, so nobody need wait for it.
-    GaveUp(PartitionId, u64),
+    /// The sender's convoy for this partition and tenure has ended. Nobody who has seen this re-sharing need wait for it.
+    GaveUp(PartitionId, u64, Position),
     /// The sender's links to more than t of a committee lag by so many milliseconds in each class, so it may be late.
     Lagging([u32; Class::ALL.len()]),
     /// From a partition to a job's home.

@@ -76,7 +76,7 @@ impl Parts {
             Message::Vote(vote) => self.jobs.take_vote(&from, &vote),
             Message::Order(order) => self.jobs.take_order(&from, &order),
             Message::Signed(signed) => self.intake.take_signature(from, signed),
-            Message::GaveUp(partition, number) => self.keeping.dismiss(&from, Tenure { partition, number }),
+            Message::GaveUp(partition, number, last) => self.keeping.dismiss(&from, Tenure { partition, number }, last),
         }
     }
 

@@ -102,12 +102,11 @@ impl Keeper {
         let wait = async {
             sleep(pause - TURN).await;
             let defers = || {
-                let links_lag = !self.tasks.lags.own().is_zero();
                 self.rivals_for(&wanted).defer(
                     previous,
                     pause,
                     |since, base| self.timing.is_running(since, base),
-                    links_lag,
+                    |leader| self.absence(leader),
                 )
             };
             for _ in (0..ABANDONED.div_duration_f32(pause) as u32).take_while(|_| defers()) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_client::errands::Errand;
 use ledgerline_client::wire::Message;
-use ledgerline_committee::Place;
+use ledgerline_committee::{Place, PublicKey};
 use ledgerline_ledger::{Custody, Position, Ranges, Seats, Snapshot};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
@@ -253,7 +253,7 @@ impl Keeper {
                 own.reshared,
                 pause,
                 |since, base| self.timing.is_running(since, base),
-                !self.tasks.lags.own().is_zero(),
+                |leader| self.absence(leader),
             )
         {
             is_overtaken = self.unless(|it| self.is_past(it, own.reshared), self.timing.sleep(pause)).await.is_none();
@@ -262,6 +262,11 @@ impl Keeper {
         let gained = self.seat.stored_len(&lacked(&before).without(&lacked(&replica.current())));
         lock(&self.rivals).settle(gained);
         is_overtaken
+    }
+
+    /// For how long a leader has been missed. While links lag, one that misses a probe is most likely behind its own errand's bytes.
+    pub(super) fn absence(&self, leader: &PublicKey) -> Duration {
+        if self.tasks.lags.own().is_zero() { self.tasks.detector.silence(leader) } else { Duration::ZERO }
     }
 
     /// Whether the log has taken a re-sharing after the one at `previous`, or will take none.
@@ -298,7 +303,10 @@ impl Keeper {
             })
         };
         let outcome = self.unless(is_needless, run).await.unwrap_or(Err(Setback::Overtaken));
-        self.seat.node.tell_fellows(&self.seat.committee, &Message::GaveUp(partition, to));
+        let current = self.seat.node.replica().current();
+        if let Some((_, own)) = custody_of(&self.seat, &current) {
+            self.seat.node.tell_fellows(&self.seat.committee, &Message::GaveUp(partition, to, own.reshared));
+        }
         // Senders may only have been slow, so a rescue and a salvage take turns while they fail for want of them.
         let is_salvage = !route.errands[0].sharings.is_empty();
         lock(&self.leading).salvages = match outcome {

@@ -18,6 +18,9 @@ use super::serve::ABANDONED;
 
 /// How long a part may take to arrive, from the call to join it.
 pub const COURTESY: Duration = super::ATTEMPTS.saturating_add(super::READYING);
+/// For how long a leader may be missed and keep the floor. A busy one misses a probe now and then, and a convoy that begins
+/// beside its own carries a whole window again.
+const ABSENCE: Duration = Duration::from_secs(5);
 
 /// The fellows whose errands one member has joined.
 pub struct Rivals {
@@ -45,8 +48,9 @@ struct Rival {
     idled: Duration,
     /// Whether that has been counted against it.
     is_marked: bool,
-    /// Whether it has given up since it was last heard. Its account stays, or a liar would give up now and then.
-    has_given_up: bool,
+    /// The last re-sharing that it knew of, if it has ended its convoy since it was last heard. Its account stays, or a liar would
+    /// give up now and then.
+    ended: Option<Position>,
     /// Whether it has said that more loads are to follow those that it last had signed.
     goes_on: bool,
 }
@@ -74,11 +78,11 @@ impl Rivals {
             waited: Duration::ZERO,
             idled: Duration::ZERO,
             is_marked: false,
-            has_given_up: false,
+            ended: None,
             goes_on: known.as_ref().is_some_and(|rival| rival.goes_on),
         };
         let known = known.filter(|rival| rival.previous >= previous);
-        self.leaders.insert(leader, Rival { heard: now, has_given_up: false, ..known.unwrap_or(fresh) });
+        self.leaders.insert(leader, Rival { heard: now, ended: None, ..known.unwrap_or(fresh) });
     }
 
     /// Notes that the part has arrived.
@@ -99,9 +103,9 @@ impl Rivals {
         rival.goes_on = goes_on;
     }
 
-    /// Notes that a fellow's convoy has ended.
-    pub fn dismiss(&mut self, leader: &PublicKey) {
-        self.leaders.entry(*leader).and_modify(|rival| (rival.has_given_up, rival.goes_on) = (true, false));
+    /// Notes that a fellow's convoy has ended. That word may overtake the block with the `last` re-sharing, and counts only from then.
+    pub fn dismiss(&mut self, leader: &PublicKey, last: Position) {
+        self.leaders.entry(*leader).and_modify(|rival| (rival.ended, rival.goes_on) = (Some(last), false));
     }
 
     /// Notes that a wait has ended, and has brought this member so many elements that it lacked.
@@ -138,14 +142,12 @@ impl Rivals {
     }
 
     /// Whether to leave the successor of `previous` to others for a further `pause`, which is charged to them.
-    ///
-    /// While `links_lag`, a leader that misses a probe is most likely behind its own errand's bytes.
     pub fn defer(
         &mut self,
         previous: Position,
         pause: Duration,
         is_running: impl Fn(Instant, Duration) -> bool,
-        links_lag: bool,
+        absence: impl Fn(&PublicKey) -> Duration,
     ) -> bool {
         let (Self { committee, bench, leaders, debts, defaulters, .. }, mut deferred) = (self, false);
         for (leader, rival) in leaders.iter_mut().filter(|(_, rival)| rival.goes_on || rival.previous >= previous) {
@@ -153,8 +155,8 @@ impl Rivals {
                 bench.mark_conductor(*leader, COURTESY.as_secs_f32());
                 rival.is_marked = true;
             }
-            let is_there = links_lag || bench.is_expected(leader);
-            let is_live = is_there && !rival.has_given_up && is_running(rival.heard, COURTESY + pause);
+            let has_left = absence(leader) >= ABSENCE || rival.ended.is_some_and(|last| last <= previous);
+            let is_live = !has_left && is_running(rival.heard, COURTESY + pause);
             if is_live && !bench.wastes_turns(committee, leader) && !defaulters.contains(leader) {
                 *debts.entry(*leader).or_default() += pause;
                 (rival.waited, rival.idled, deferred) = (rival.waited + pause, rival.idled + pause, true);
@@ -190,7 +192,7 @@ mod tests {
                 rivals.hear(leader, Position(previous), now);
                 parts_arrive.then(|| rivals.credit(&leader, now));
             }
-            rivals.defer(Position(previous), SECOND, at(now), false)
+            rivals.defer(Position(previous), SECOND, at(now), |_| Duration::ZERO)
         };
         SECOND * (0..3600).take_while(|&second| defers(second)).count() as u32
     }
@@ -211,7 +213,7 @@ mod tests {
             let (mut rivals, now) = (rivals(), Instant::now());
             let is_awaited = |&convoy: &u64| {
                 rivals.hear(PublicKey([1; 32]), Position(convoy), now);
-                let deferred = rivals.defer(Position(convoy), 10 * SECOND, at(now), false);
+                let deferred = rivals.defer(Position(convoy), 10 * SECOND, at(now), |_| Duration::ZERO);
                 rivals.settle(gained);
                 deferred
             };
@@ -225,7 +227,7 @@ mod tests {
         let gives_way = |_: &u32| {
             rivals.settle(0);
             rivals.hear(liar, Position(0), began + SECOND);
-            rivals.dismiss(&liar);
+            rivals.dismiss(&liar, Position(0));
             rivals.give_way(began, 10 * SECOND, |_| true)
         };
         assert_eq!((0..100).take_while(gives_way).count(), 4);
@@ -240,6 +242,28 @@ mod tests {
             rivals.credit(&leader, now);
             rivals.hear(leader, Position(1), now);
             assert!(rivals.are_advancing(at(now + SECOND)) && !rivals.are_advancing(at(now + COURTESY)));
+        }
+    }
+
+    #[test]
+    fn a_leader_keeps_the_floor_through_a_missed_probe_but_not_through_a_lasting_absence() {
+        let (mut rivals, now) = (rivals(), Instant::now());
+        let leader = PublicKey([1; 32]);
+        rivals.hear(leader, Position(0), now);
+        rivals.bench.miss(leader);
+        assert_eq!(
+            [SECOND, ABSENCE].map(|absence| rivals.defer(Position(0), SECOND, at(now), |_| absence)),
+            [true, false]
+        );
+    }
+
+    #[test]
+    fn a_convoy_has_ended_only_for_a_member_that_has_seen_its_last_entry() {
+        let (mut rivals, now, leader) = (rivals(), Instant::now(), PublicKey([1; 32]));
+        rivals.hear(leader, Position(7), now);
+        for (last, later, is_awaited) in [(7, SECOND, false), (9, SECOND, true), (u64::MAX, 2 * COURTESY, false)] {
+            rivals.dismiss(&leader, Position(last));
+            assert_eq!(rivals.defer(Position(7), SECOND, at(now + later), |_| Duration::ZERO), is_awaited);
         }
     }
 

@@ -1,0 +1,27 @@
+# Two leaders in one handoff
+
+On an overloaded machine, a handoff between committees of 13 twice moved 40 elements for each one stored, where 22 are allowed.
+The logs showed two leaders making new sharings.
+
+## Finding it
+
+One core for all 26 nodes was not enough to show it (21.1 and 21.2), nor were slow processors in the simulator. A 4.5 s pause of
+the leader as it began its first part was, at a load of 300 to 480: 50.5 and 49.4. A log of each decision showed three ways to a second leader.
+
+1. **A missed probe.** It cost the leader the floor at once, at every member that happened to look. Ranks settle only calls that
+   cross: a leader looks at them before its first part, and again only when a load has arrived. By then the window has started
+   every errand of a small handoff, so both carry everything.
+2. **The word that a convoy has ended overtook its last block.** A member then still lacked everything, and nobody had the floor.
+   It was seen once, and the block came before any part had begun.
+3. **Members that were too slow for the first call never heard of the leader.** Both gave way by rank.
+
+The first guesses, the new ranks and waits in true time, were wrong: the first failure is older than both.
+
+## What was chosen
+
+A leader now keeps the floor until the detector has missed it for 5 s, so a dead one is replaced that much later. The word of a
+convoy's end names the last re-sharing, and counts only for a member that has seen it. A liar gains nothing by either, since it could
+always answer probes and keep that word back.
+
+Looking at the ranks before every part was not built. It would stop a second convoy sooner, but would let a liar void a whole window
+with one call. So a leader that stalls for longer and comes back still doubles up to four errands, and so can the third way.
