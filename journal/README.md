@@ -40,7 +40,6 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Fewer steps, and cheaper ones](cheaper-steps.md)
 - [Files of trips, and synthetic ones](trip-files.md)
 - [Filling the links in a repair](repair-speed.md)
-- [Two leaders in one handoff](two-leaders-in-one-handoff.md)
 - [Finding quantiles](quantile-descent.md)
 - [Finding the honest survivors](rescue.md)
 - [Fixed effects whose levels stay secret](fixed-effects.md)
@@ -91,12 +90,14 @@ One file for each decision: the problem, the options that were tried, their numb
 - [The layout of a trip](layout.md)
 - [The log's files under faults that strike every node](log-files.md)
 - [The planner's passes, and standard questions](planner-passes.md)
+- [The reference, measured](reference-runs.md)
 - [The shape of a dealer's proof](proofs.md)
 - [The speed of the core's arithmetic](arithmetic-speed.md)
 - [The store](store.md)
 - [The third run at full size](full-size.md)
 - [Topping up](topping-up.md)
 - [Two counts in an element](paired-counts.md)
+- [Two leaders in one handoff](two-leaders-in-one-handoff.md)
 - [Uploads that come to nothing](wasted-uploads.md)
 - [Values that only the crew holds](crew-only.md)
 - [Verdicts carry their own evidence](verdicts.md)

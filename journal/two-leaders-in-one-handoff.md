@@ -21,7 +21,7 @@ The first guesses, the new ranks and waits in true time, were wrong: the first f
 
 A leader now keeps the floor until the detector has missed it for 5 s, so a dead one is replaced that much later. The word of a
 convoy's end names the last re-sharing, and counts only for a member that has seen it. A liar gains nothing by either, since it could
-always answer probes and keep that word back.
+always answer probes and keep that word back. With the same pause, two runs then moved 21.1 and 21.3, though at a load of 70 to 125.
 
 Looking at the ranks before every part was not built. It would stop a second convoy sooner, but would let a liar void a whole window
 with one call. So a leader that stalls for longer and comes back still doubles up to four errands, and so can the third way.

@@ -1,0 +1,84 @@
+# The reference, measured
+
+Speed is judged at the reference: 22 seats, 1.25 million trips in 512 cities, a core for each node, and links of 50 Mbit/s with a round trip of 60 ms.
+`bench home` had only been run at smaller sizes. This is `bc11aa1` against `880adcd0`, three times each, by turns, on an AMD EPYC of 32 virtual cores.
+
+| Wait, s | `bc11aa1` | `880adcd0` | |
+| --- | --- | --- | --- |
+| status | 0.26 to 0.38 | 0.26 to 0.38 | the same |
+| receipt | 1.40 to 1.57 | 0.95, 1.03 and **6.39** | the worst was beside a backfill |
+| median by city | 85.0 to 89.5 | 39.7 to 45.9 | 2.1 times as fast |
+| regression | 9.4 to 10.4 | 4.4 to 5.8 | 1.7 times |
+| dated regression, with no products stored | 118 to 123 | 53.6, once | 2.2 times |
+| the same, with most or all stored | | 29.1, once | 4.1 times |
+| a node's most memory, MB | 416 to 447 | **721 to 818** | over the target of 500 |
+
+## Method
+
+Both are release builds, driven by the lab of `880adcd0`:
+
+    ledgerline-lab bench home --reference --seed 1 --extra-delay 0 --runs 1 --pause 5 --program PROGRAM --keep DIR \
+        --measure status,receipt,jobs --only median,regression,dated-regression
+
+Each program's committee was first loaded once, by the same command with `--measure status`. The two loads ran side by side on shared cores, so their 509 and 560 s are no measure of loading.
+Every run then starts the nodes from the kept folders, waits with no caps for four idle seconds, in which time the newer program makes its stock of masks, and caps the links.
+All runs have the same trips and filters, but for the one driver that each adds.
+
+## Every run
+
+Bytes and CPU are the mean member's, and include whatever ran in the background. Memory is the most that any node held.
+
+| | Program | Run | Wait, s | MB sent | % of link | CPU, s | Memory, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| status | `bc11aa1` | 1 | 0.26 | 0.00 | 0 | 0.00 | 113 |
+| | | 2 | 0.38 | 0.00 | 0 | 0.00 | 100 |
+| | | 3 | 0.38 | 0.00 | 0 | 0.00 | 100 |
+| | `880adcd0` | 1 | 0.38 | 0.02 | 1 | 0.03 | 277 |
+| | | 2 | 0.27 | 0.03 | 2 | 0.21 | 529 |
+| | | 3 | 0.26 | 0.00 | 0 | 0.00 | 590 |
+| receipt | `bc11aa1` | 1 | 1.40 | 0.27 | 3 | 0.10 | 113 |
+| | | 2 | 1.50 | 0.31 | 3 | 0.16 | 101 |
+| | | 3 | 1.57 | 0.30 | 3 | 0.14 | 101 |
+| | `880adcd0` | 1 | 0.95 | 0.23 | 4 | 0.11 | 278 |
+| | | 2 | 6.39 | 16.66 | 42 | 0.91 | 529 |
+| | | 3 | 1.03 | 1.03 | 16 | 0.21 | 590 |
+| median | `bc11aa1` | 1 | 85.03 | 154.49 | 29 | 14.57 | 382 |
+| | | 2 | 87.57 | 157.37 | 29 | 15.23 | 385 |
+| | | 3 | 89.46 | 161.74 | 29 | 16.50 | 378 |
+| | `880adcd0` | 1 | 39.67 | 117.82 | 48 | 12.09 | 561 |
+| | | 2 | 41.37 | 126.01 | 49 | 13.14 | 704 |
+| | | 3 | 45.91 | 135.19 | 47 | 14.85 | 661 |
+| regression | `bc11aa1` | 1 | 10.41 | 15.23 | 23 | 2.02 | 416 |
+| | | 2 | 9.41 | 14.87 | 25 | 2.16 | 441 |
+| | | 3 | 9.66 | 14.53 | 24 | 2.14 | 447 |
+| | `880adcd0` | 1 | 4.37 | 9.64 | 35 | 2.13 | 721 |
+| | | 2 | 5.84 | 14.54 | 40 | 2.42 | 806 |
+| | | 3 | 5.64 | 13.79 | 39 | 2.48 | 818 |
+| dated regression | `bc11aa1` | 1 | 118.16 | 254.08 | 34 | 14.56 | 416 |
+| | | 2 | 123.17 | 254.21 | 33 | 15.30 | 441 |
+| | | 3 | 119.03 | 260.98 | 35 | 16.01 | 447 |
+| | `880adcd0` | 1 | 53.57 | 232.59 | 69 | 11.17 | 709 |
+| | | 2 | 48.24 | 211.46 | 70 | 11.96 | 700 |
+| | | 3 | 29.11 | 109.68 | 60 | 9.21 | 693 |
+| windowed median | `880adcd0` | 3 | 81.59 | 292.48 | 57 | 24.54 | 738 |
+| trimmed median | `880adcd0` | 3 | 48.25 | 168.70 | 56 | 15.49 | 739 |
+| 99th percentile | `880adcd0` | 3 | 72.86 | 227.91 | 50 | 22.12 | 740 |
+
+No answer failed its check. The last run also asked for the median driver, and was stopped at its limit of 479 s, about a minute after the 99th percentile's answer. So that has no figure,
+and the run printed no closing report. A wrong answer would have ended it sooner.
+
+## What differs between the runs
+
+- **The backfill.** Run 1 of `880adcd0` is the only one with no [derived columns](../docs/derived.md) in demand. Run 2 began with products for 59 batches, and the backfill went on between its lines.
+  Run 3 began with 307. The number of all batches was not printed; the disk lost 11 GB from run 1 to the end, which is about what all the products take.
+- **The pause.** Five seconds between lines is too short for the masks that a median spent to be made again, so the regression after it ran beside that work, in both programs.
+- **The disk.** The two committees did not fit on it together. `bc11aa1`'s folders were in memory (tmpfs), and `880adcd0`'s on the disk, which if anything favours the older.
+- **Other tenants.** The virtual cores waited for the host's 1, 5 and 19 s in all in the runs of `bc11aa1`, and 1, 38 and 175 s in those of `880adcd0`. Packets came 0.2 to 0.3 ms late in the five runs that reported it.
+- **Memory** leaves out what nodes keep from loading, since they had restarted.
+
+## What was guessed wrong
+
+Four idle seconds were expected to mean that the backfill was over, so that runs 2 and 3 would both find every product stored. In run 2 the nodes were that long idle with at most a fifth of it done.
+The mistake showed that a receipt can wait 6.4 s beside a backfill. That is one sample, taken just as the links were capped under work in flight, so the cause is not settled.
+
+The median's bytes grew from 118 to 135 MB over the three runs, and those of `bc11aa1` from 154 to 162. Background work may explain the first; it was not looked into.
