@@ -9,7 +9,7 @@ use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use ledgerline_client::wire::{self, Inventory, Stocked};
 use ledgerline_client::{Backlog, Client, Holdup, Upgrade, age, is_fresh};
-use ledgerline_ledger::{Custody, Derived, Partition, Roster, Rules, Seats, Snapshot};
+use ledgerline_ledger::{Custody, Derived, Kind, Partition, Roster, Rules, Seats, Snapshot};
 use ledgerline_query::ColumnSet;
 use serde_json::{Value, json};
 
@@ -160,10 +160,12 @@ fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocke
 /// For each set of derived columns that a quorum holds any of, how many of the saved batches have it.
 pub(crate) fn derived_record(partition: &Partition, roster: &Roster) -> BTreeMap<ColumnSet, u64> {
     let mut batches = BTreeMap::new();
-    for Derived { set, group } in
+    for Derived { kind, index } in
         partition.derived_held(partition.committee.quorum(), roster).iter().filter_map(Derived::numbered)
     {
-        *batches.entry(set).or_default() += partition.row_groups()[group as usize].count();
+        if let Kind::Columns(set) = kind {
+            *batches.entry(set).or_default() += partition.row_groups()[index as usize].count();
+        }
     }
     batches
 }

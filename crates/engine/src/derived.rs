@@ -45,6 +45,11 @@ impl DerivedCircuit {
         Self { preparation, columns }
     }
 
+    /// How many columns it gives.
+    pub fn width(&self) -> usize {
+        self.columns.len()
+    }
+
     /// How many rows one attempt may take.
     pub fn most_rows(&self) -> usize {
         Loads { row: self.preparation.load(false), ..Loads::default() }.limit(false, 1).rows

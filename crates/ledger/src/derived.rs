@@ -22,27 +22,54 @@ const PATIENCE_MS: u64 = 60_000;
 const MOST_EXTRA_MS: u64 = 300_000;
 
 /// What a derived batch holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Kind {
+    /// More columns for the trips of a row group.
+    Columns(ColumnSet),
+    /// The trips of a row group themselves, in a few elements each.
+    Pack,
+}
+
+impl Kind {
+    /// The multiple of [`Derived::SERIES`] that its batches are numbered from.
+    fn series(self) -> u64 {
+        match self {
+            Self::Columns(set) => 1 + set as u64,
+            Self::Pack => 32,
+        }
+    }
+
+    fn of_series(series: u64) -> Option<Self> {
+        ColumnSet::ALL.map(Self::Columns).into_iter().chain([Self::Pack]).find(|kind| kind.series() == series)
+    }
+}
+
+/// Names a derived batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Derived {
-    /// Its columns.
-    pub set: ColumnSet,
-    /// Its row group.
-    pub group: u32,
+    /// What it holds.
+    pub kind: Kind,
+    /// Which of that kind it is. For columns and packs, that is its row group.
+    pub index: u32,
 }
 
 impl Derived {
-    /// Each set's batches are numbered from its own multiple of this, and saved batches from zero.
+    /// Each kind's batches are numbered from its own multiple of this, and saved batches from zero.
     pub const SERIES: u64 = 1 << 56;
+
+    /// One set of columns for one row group.
+    pub fn columns(set: ColumnSet, group: u32) -> Self {
+        Self { kind: Kind::Columns(set), index: group }
+    }
 
     /// Its number among the partition's batches.
     pub fn number(self) -> u64 {
-        (1 + self.set as u64) * Self::SERIES + u64::from(self.group)
+        self.kind.series() * Self::SERIES + u64::from(self.index)
     }
 
     /// What the batch of some number holds, unless it is a saved one.
     pub fn numbered(number: u64) -> Option<Self> {
-        let set = *ColumnSet::ALL.get((number / Self::SERIES).checked_sub(1)? as usize)?;
-        Some(Self { set, group: (number % Self::SERIES).try_into().ok()? })
+        Some(Self { kind: Kind::of_series(number / Self::SERIES)?, index: (number % Self::SERIES).try_into().ok()? })
     }
 
     /// Whether some batches are derived ones. No entry and no errand mixes them with saved ones.
@@ -171,7 +198,13 @@ impl Custody {
     }
 
     /// A holder that does not sign is passed over without more ado, and is topped up again.
-    fn hold_derived(&mut self, at: Position, now: Moment, resharing: &Resharing, by: Seats) -> Result<(), Rejection> {
+    pub(crate) fn hold_derived(
+        &mut self,
+        at: Position,
+        now: Moment,
+        resharing: &Resharing,
+        by: Seats,
+    ) -> Result<(), Rejection> {
         self.check_fresh(now.time_ms, resharing)?;
         self.remember(now.time_ms, resharing);
         self.derived.reshared = at;
@@ -240,7 +273,7 @@ impl Partition {
     ) -> Result<Seats, Rejection> {
         let Derivation { batch, sources, .. } = &attested.statement;
         let signers = attested.verify(network, &self.committee, self.committee.quorum())?;
-        let known = self.row_groups.get(batch.group as usize);
+        let known = self.row_groups.get(batch.index as usize);
         let next = || sources.as_slice().last().map(|last| self.ungrouped().below(last.end));
         if known.cloned().or_else(next).as_ref() != Some(sources) {
             return Err(Rejection::Outdated);
@@ -300,7 +333,7 @@ impl Partition {
     pub(crate) fn dissolve_row_groups(&mut self) {
         self.row_groups.iter_mut().filter(|group| group.meets(&self.lost)).for_each(|group| *group = Ranges::default());
         let groups = self.row_groups.clone();
-        self.retain_derived(|batch| !groups[batch.group as usize].is_empty());
+        self.retain_derived(|batch| !groups[batch.index as usize].is_empty());
     }
 
     /// The others are handed on no more, and so go when the stores that have them are erased.

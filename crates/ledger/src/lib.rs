@@ -65,7 +65,7 @@ pub use council::{
 };
 pub use custody::{Custody, Resignation};
 pub use deed::{Bequest, Deed, Descent, Origin};
-pub use derived::{Demand, Derivation, Derived, DerivedHoldings, Disclaimer};
+pub use derived::{Demand, Derivation, Derived, DerivedHoldings, Disclaimer, Kind};
 pub use draw::{Beacon, Reveal, draw, partition_count, refill};
 pub use entry::{Entry, Item, Moment, Position, Rejection};
 pub use exclusion::{Excluded, Exclusion, Exclusions, Ground, Target, Withdrawal};

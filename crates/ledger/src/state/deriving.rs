@@ -5,8 +5,8 @@ use ledgerline_query::ColumnSet;
 use super::State;
 use super::apply::Filing;
 use crate::{
-    Attested, Demand, Derivation, Derived, Disclaimer, Event, History, Moment, Network, Partition, Ranges, Rejection,
-    Signed,
+    Attested, Demand, Derivation, Derived, Disclaimer, Event, History, Kind, Moment, Network, Partition, Ranges,
+    Rejection, Signed,
 };
 
 impl State {
@@ -21,7 +21,8 @@ impl State {
         let sets = self.extension.demands.keys().filter(|_| partition.custodies().count() == 1);
         let is_dissolved = |group: u32| partition.row_groups().get(group as usize).is_some_and(Ranges::is_empty);
         let groups = (0..=partition.row_groups().len() as u32).filter(|&group| !is_dissolved(group));
-        let mut due = Vec::from_iter(sets.flat_map(|&set| groups.clone().map(move |group| Derived { set, group })));
+        let mut due =
+            Vec::from_iter(sets.flat_map(|&set| groups.clone().map(move |group| Derived::columns(set, group))));
         if !due.is_empty() {
             let held = partition.derived_held(partition.committee.quorum(), &self.roster);
             due.retain(|batch| !held.contains(batch.number()));
@@ -49,7 +50,7 @@ impl State {
         let has_expired = |_: &ColumnSet, made_ms: &mut u64| now.time_ms >= made_ms.saturating_add(Demand::LIFE_MS);
         for (set, _) in self.extension.demands.extract_if(.., has_expired) {
             for partition in self.partitions.iter_mut().map(std::sync::Arc::make_mut) {
-                partition.retain_derived(|batch| batch.set != set);
+                partition.retain_derived(|batch| batch.kind != Kind::Columns(set));
             }
         }
     }

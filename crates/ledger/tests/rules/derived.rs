@@ -26,7 +26,7 @@ impl Log {
     }
 
     fn derive(&mut self, set: ColumnSet, group: u32, sources: Range<u64>) -> Result<Position, Rejection> {
-        self.apply(&self.derivation(FIRST, Derived { set, group }, sources.into(), ALL))
+        self.apply(&self.derivation(FIRST, Derived::columns(set, group), sources.into(), ALL))
     }
 
     fn resharing_of(&self, partition: PartitionId, [from, tenure]: [u64; 2], batches: Ranges, seats: &[u8]) -> Entry {
@@ -43,8 +43,8 @@ impl Log {
         Entry::Disclaimer(Signed::new(&self.network, &member, disclaimer))
     }
 
-    fn due(&self) -> Vec<(ColumnSet, u32)> {
-        self.state.derived_due(self.first()).iter().map(|it| (it.set, it.group)).collect()
+    fn due(&self) -> Vec<Derived> {
+        self.state.derived_due(self.first())
     }
 
     fn stride(&mut self, stride: Stride) -> Result<Position, Rejection> {
@@ -53,7 +53,7 @@ impl Log {
 }
 
 fn products(groups: Range<u32>) -> Ranges {
-    groups.map(|group| Derived { set: Products, group }.number()).collect()
+    groups.map(|group| Derived::columns(Products, group).number()).collect()
 }
 
 /// Five batches, of which the first four are in two row groups that have their products.
@@ -77,7 +77,7 @@ fn in_a_handoff() -> Log {
 #[test]
 fn only_a_set_in_demand_is_made_and_only_once_for_each_row_group_in_turn() {
     let mut log = with_products();
-    assert_eq!(log.due(), [(Products, 2)]);
+    assert_eq!(log.due(), [Derived::columns(Products, 2)]);
     for (set, group, sources) in [(Logarithms, 0, 0..2), (Products, 1, 2..4), (Products, 3, 4..5), (Products, 2, 3..5)]
     {
         assert_eq!(log.derive(set, group, sources), Err(Rejection::Outdated));
@@ -86,7 +86,7 @@ fn only_a_set_in_demand_is_made_and_only_once_for_each_row_group_in_turn() {
     log.demand(Logarithms).unwrap();
     assert_eq!(log.derive(Logarithms, 0, 0..3), Err(Rejection::Outdated));
     log.derive(Logarithms, 0, 0..2).unwrap();
-    assert_eq!(log.due(), [(Products, 2), (Logarithms, 1), (Logarithms, 2)]);
+    assert_eq!(log.due(), [(Products, 2), (Logarithms, 1), (Logarithms, 2)].map(|it| Derived::columns(it.0, it.1)));
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn each_step_of_a_handoff_waits_for_derived_batches_only_while_they_keep_arrivin
     assert_eq!(log.stride(Stride::Release(0)), Err(Rejection::NotReady));
     log.wait(PATIENCE_MS);
     log.stride(Stride::Release(0)).unwrap();
-    assert_eq!(log.due(), [(Products, 1), (Products, 2)]);
+    assert_eq!(log.due(), [1, 2].map(|group| Derived::columns(Products, group)));
 }
 
 #[test]
@@ -174,7 +174,7 @@ fn a_re_sharing_brings_only_derived_batches_that_its_senders_have_had_and_no_sav
 fn a_loss_dissolves_its_row_group_and_voids_what_was_begun_from_it() {
     let mut log = with_products();
     log.demand(Logarithms).unwrap();
-    let begun = log.derivation(FIRST, Derived { set: Logarithms, group: 0 }, (0..2).into(), ALL);
+    let begun = log.derivation(FIRST, Derived::columns(Logarithms, 0), (0..2).into(), ALL);
     lose(&mut log, ALL, (0..1).into());
     let target = lost(&log, 2, 0..1);
     exclude(&mut log, target, 3).unwrap();

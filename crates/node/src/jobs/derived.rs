@@ -48,14 +48,15 @@ impl DerivedBatches {
     pub fn held(seat: &Seat, batches: &Ranges, sets: &BTreeSet<ColumnSet>) -> Self {
         let (current, index) = (seat.node.replica().current(), seat.index());
         let partition = current.state.partition(seat.tenure.partition).ok().filter(|_| !sets.is_empty());
-        let sharing = |batch: Derived| {
+        let sharing = |set, group| {
+            let batch = Derived::columns(set, group);
             partition?.custody(seat.tenure.number)?.holders_of(batch.number()).contains(seat.place).then_some(())?;
             let id = index.borrow().get(batch.number())?.id();
-            seat.store.batches(id.sequence..=id.sequence).ok()?.iter().any(|it| it.id == id).then_some((batch.set, id))
+            seat.store.batches(id.sequence..=id.sequence).ok()?.iter().any(|it| it.id == id).then_some((set, id))
         };
         let groups = (0..).zip(partition.map_or(&[][..], |it| it.row_groups())).filter(|it| it.1.meets(batches));
         let of_group = |(group, sources): (u32, &Ranges)| {
-            Some((sources.clone(), sets.iter().map(|&set| sharing(Derived { set, group })).collect::<Option<_>>()?))
+            Some((sources.clone(), sets.iter().map(|&set| sharing(set, group)).collect::<Option<_>>()?))
         };
         Self { groups: groups.filter_map(of_group).collect() }
     }

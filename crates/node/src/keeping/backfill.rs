@@ -60,7 +60,7 @@ impl Keeper {
         let mut due = Some(current.state.derived_due(partition)).filter(|due| !due.is_empty())?;
         let within_reach = partition.derived_within_reach(current.state.roster());
         due.sort_by_key(|batch| within_reach.contains(batch.number()));
-        due.into_iter().find_map(|batch| Some((batch, self.seat.row_group(partition, batch.group)?)))
+        due.into_iter().find_map(|batch| Some((batch, self.seat.row_group(partition, batch.index)?)))
     }
 
     /// It never ends. A job ends the attempts that are under way, and the parts that are done wait in memory.

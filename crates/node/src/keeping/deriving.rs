@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::{Class, Context, Halt, Input, Place, Program, SealKey, one_of_each};
 use ledgerline_engine::DerivedCircuit;
-use ledgerline_ledger::{Derivation, Derived, Ranges};
+use ledgerline_ledger::{Derivation, Derived, Kind, Ranges};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::{BatchId, Error};
 
@@ -34,7 +34,8 @@ struct Part {
 impl Deriving {
     /// The seat must have read the records of the `sources`.
     pub fn new(seat: Arc<Seat>, batch: Derived, sources: Ranges) -> Self {
-        let circuit = DerivedCircuit::new(&seat.format, seat.format.derived().of_set(batch.set));
+        let Kind::Columns(set) = batch.kind else { unreachable!("only columns are ever due") };
+        let circuit = DerivedCircuit::new(&seat.format, seat.format.derived().of_set(set));
         let rows = seat.index().borrow().derived_from(batch, &sources).rows();
         let count = rows.div_ceil(circuit.most_rows());
         let part = |at| Part { rows: rows * at / count..rows * (at + 1) / count, results: Mutex::default() };
@@ -106,7 +107,7 @@ impl Deriving {
     }
 
     fn width(&self) -> usize {
-        self.seat.format.derived().of_set(self.batch.set).len()
+        self.circuit.width()
     }
 }
 

@@ -30,7 +30,7 @@ impl DerivedIndex {
 impl Index {
     /// A derived batch without a sharing. All those of one row group share their runs.
     pub(crate) fn derived_from(&self, batch: Derived, sources: &Ranges) -> Saved {
-        let sibling = ColumnSet::ALL.into_iter().find_map(|set| self.get(Derived { set, ..batch }.number()));
+        let sibling = ColumnSet::ALL.into_iter().find_map(|set| self.get(Derived::columns(set, batch.index).number()));
         let runs = || sources.iter().flat_map(|number| &*self.batches[number as usize].runs).copied().collect();
         let (runs, (sharing, signers)) = (sibling.map_or_else(runs, |it| it.runs.clone()), Default::default());
         Saved { number: batch.number(), position: Position(0), sharing, signers, runs }
@@ -38,14 +38,14 @@ impl Index {
 
     /// Takes note of a derived batch's new sharing, and returns the one that it replaces.
     pub(super) fn reshare_derived(&mut self, batch: Derived, sharing: Digest, signers: Seats) -> Option<BatchId> {
-        let new = Saved { sharing, signers, ..self.derived_from(batch, &self.derived.groups[batch.group as usize]) };
+        let new = Saved { sharing, signers, ..self.derived_from(batch, &self.derived.groups[batch.index as usize]) };
         self.derived.batches.insert(new.number, new).map(|old| old.id())
     }
 
     /// The saved batches that some batches have the rows of.
     pub(super) fn sources(&self, batches: &[Saved]) -> Vec<Saved> {
         let of = |batch: &Saved| match Derived::numbered(batch.number) {
-            Some(it) => self.derived.groups[it.group as usize].iter().filter_map(|it| self.get(it)).cloned().collect(),
+            Some(it) => self.derived.groups[it.index as usize].iter().filter_map(|it| self.get(it)).cloned().collect(),
             None => vec![batch.clone()],
         };
         batches.iter().flat_map(of).collect()
@@ -59,7 +59,7 @@ impl Seat {
         index.get(number).cloned().or_else(|| {
             let batch = Derived::numbered(number)?;
             let sources =
-                current.state.partition(self.tenure.partition).ok()?.row_groups().get(batch.group as usize)?;
+                current.state.partition(self.tenure.partition).ok()?.row_groups().get(batch.index as usize)?;
             sources.is_tidy_below(index.batches.len() as u64).then(|| index.derived_from(batch, sources))
         })
     }

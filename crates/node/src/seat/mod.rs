@@ -28,7 +28,7 @@ use ledgerline_client::wire;
 use ledgerline_committee::{Committee, Keys, Place};
 use ledgerline_disk::{Dir, FileError};
 use ledgerline_ledger::{
-    Custody, Derived, Event, Forebear, History, Origin, Partition, PartitionId, Position, Ranges, Record, Seats,
+    Custody, Derived, Event, Forebear, History, Kind, Origin, Partition, PartitionId, Position, Ranges, Record, Seats,
     Snapshot, Span,
 };
 use ledgerline_query::Format;
@@ -248,9 +248,11 @@ impl Seat {
 
     /// The size of a batch. A derived one has no headers.
     pub fn shape(&self, saved: &Saved) -> Shape {
-        match Derived::numbered(saved.number).map(|it| self.format.derived().of_set(it.set).len()) {
-            Some(width) => Shape { width, cities: 0, rows: saved.rows(), logbooks: 0 },
-            None => Shape::new(&self.format, saved.runs.iter().map(|run| run.1)),
+        match Derived::numbered(saved.number).map(|it| it.kind) {
+            Some(Kind::Columns(set)) => {
+                Shape { width: self.format.derived().of_set(set).len(), cities: 0, rows: saved.rows(), logbooks: 0 }
+            }
+            Some(Kind::Pack) | None => Shape::new(&self.format, saved.runs.iter().map(|run| run.1)),
         }
     }
 

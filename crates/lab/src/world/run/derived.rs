@@ -36,8 +36,11 @@ impl Run {
     fn check_disks(&self, partition: &Partition, sets: &[ColumnSet]) -> Result<(), Violation> {
         let stuck = |why: &str| Violation::Stuck(format!("partition {} {why}", partition.id));
         let groups = (0..).zip(partition.row_groups());
-        let all = Vec::from_iter(groups.flat_map(|(group, _)| sets.iter().map(move |&set| Derived { set, group })));
-        let holders = partition.holders_of_all(&all.iter().map(|it| it.number()).collect()).among(partition.holders());
+        let all = Vec::from_iter(
+            groups.flat_map(|(group, _)| sets.iter().map(move |&set| (set, Derived::columns(set, group)))),
+        );
+        let holders =
+            partition.holders_of_all(&all.iter().map(|it| it.1.number()).collect()).among(partition.holders());
         let honest = self.nodes.all.iter().filter(|node| node.lies.is_none());
         let honest = Vec::from_iter(honest.filter_map(|node| Some((partition.committee.seat_of(&node.id)?, node))));
         if partition.custodies().count() > 1 || !honest.iter().all(|&(seat, _)| holders.contains(seat)) {
@@ -59,10 +62,10 @@ impl Run {
             return Err(stuck("never derives from its last rows"));
         }
         let format = Format::new(&self.nodes.network.charter().schema);
-        all.into_iter().try_for_each(|batch| {
-            let trips = rows_of(&partition.row_groups()[batch.group as usize])?;
+        all.into_iter().try_for_each(|(set, batch)| {
+            let trips = rows_of(&partition.row_groups()[batch.index as usize])?;
             let derived = rows_of(&Ranges::from_iter([batch.number()]))?;
-            let follows = |(trip, columns): (&Vec<Fp>, &Vec<Fp>)| follows(&format, batch.set, trip, columns);
+            let follows = |(trip, columns): (&Vec<Fp>, &Vec<Fp>)| follows(&format, set, trip, columns);
             let is_right = trips.len() == derived.len() && trips.iter().zip(&derived).all(follows);
             is_right.then_some(()).ok_or(Violation::WrongDerivedBatch(batch))
         })

@@ -43,7 +43,7 @@ impl Model {
                 let group = self.pick(0..=it.row_groups().len())?;
                 let next = it.ungrouped().iter().take(1 + self.coins.below(3) as usize).collect();
                 let sources = it.row_groups().get(group).cloned().unwrap_or(next);
-                let entry = self.log.derivation(id, Derived { set, group: group as u32 }, sources.clone(), seats);
+                let entry = self.log.derivation(id, Derived::columns(set, group as u32), sources.clone(), seats);
                 self.signed.push((entry, Some((it.range, sources))));
             }
             30..42 => {
@@ -117,7 +117,7 @@ impl Model {
 
             for custody in it.custodies() {
                 for number in custody.derived.held_by(|_| true).iter() {
-                    let group = it.row_groups()[Derived::numbered(number).unwrap().group as usize].clone();
+                    let group = it.row_groups()[Derived::numbered(number).unwrap().index as usize].clone();
                     assert_eq!(self.sharings.get(&(it.id, custody.tenure, number)), Some(&(it.range, group)));
                 }
                 let later = Moment { time_ms: now.time_ms + PATIENCE_MS, ..*now };
