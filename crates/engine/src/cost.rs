@@ -26,10 +26,10 @@ const KEPT_OF_AN_OUTPUT: usize = 3;
 const HELD_FOR_A_TERM: usize = 4;
 /// A mask has three products for each digit. Making a digit leaves six elements, and opening it takes nine. The
 /// rest is for the slice that is being made.
-const MASK: Load = Load { held: 20 * DIGITS, spared: 0, products: 3 * DIGITS, masks: 1.0 };
+pub(crate) const MASK: Load = Load { held: 20 * DIGITS, spared: 0, products: 3 * DIGITS, masks: 1.0 };
 /// Enough for rows to share masks with none left over.
 const MANY_ROWS: usize = 960;
-const PRODUCT: Load = Load { held: HELD_FOR_AN_OUTPUT, spared: 0, products: 1, masks: 0.0 };
+pub(crate) const PRODUCT: Load = Load { held: HELD_FOR_AN_OUTPUT, spared: 0, products: 1, masks: 0.0 };
 
 /// What a job costs if every cell is published and its quantiles lie in the usual range.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -43,6 +43,11 @@ impl Form {
         self.terms().map(|(at, weight)| weight * row[at]).sum()
     }
 
+    /// The same with a form in the place of each element.
+    pub(crate) fn substitute<'a>(&self, form: impl Fn(usize) -> &'a Self) -> Self {
+        self.0.iter().fold(Self::default(), |sum, (&at, &weight)| sum.plus(weight, form(at)))
+    }
+
     pub(crate) fn map_weights(&self, change: impl Fn(i64) -> i64) -> Self {
         Self::default().plus(1, &Self(self.0.iter().map(|(&at, &weight)| (at, change(weight))).collect()))
     }

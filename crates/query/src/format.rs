@@ -10,7 +10,10 @@ mod advice;
 mod builder;
 #[cfg(test)]
 mod hostile;
+mod pack;
 mod spelling;
+
+use std::sync::OnceLock;
 
 use chrono::{Datelike, Timelike};
 use ledgerline_sharing::{Field, Fp};
@@ -18,6 +21,7 @@ use serde::Serialize;
 
 use self::advice::Advice;
 use self::builder::Builder;
+pub use self::pack::{Gates, PackFormat};
 use self::spelling::Spelling;
 use crate::{Attribute, DerivedColumns, Encoding, Form, PRESENT, Schema, Tier, Trip, TripError, padded_rows};
 
@@ -69,6 +73,7 @@ pub struct Format {
     columns: Vec<(Column, Spelling)>,
     advice: Vec<(Advice, Spelling)>,
     derived: DerivedColumns,
+    pack: OnceLock<PackFormat>,
 }
 
 impl Format {
@@ -80,12 +85,25 @@ impl Format {
         let columns = entries.map(|(attribute, storage)| builder.column(*attribute, storage, platforms)).collect();
         let (trips, advice) = builder.finish();
         let derived = DerivedColumns::new(schema, trips.stored_width());
-        Self { schema: schema.clone(), trips, headers: headers(schema.places()), columns, advice, derived }
+        Self {
+            schema: schema.clone(),
+            trips,
+            headers: headers(schema.places()),
+            columns,
+            advice,
+            derived,
+            pack: OnceLock::new(),
+        }
     }
 
     /// The columns that a committee may store after a trip's own.
     pub fn derived(&self) -> &DerivedColumns {
         &self.derived
+    }
+
+    /// How old rows are packed.
+    pub fn pack(&self) -> &PackFormat {
+        self.pack.get_or_init(|| PackFormat::new(self))
     }
 
     /// The schema that it came from.

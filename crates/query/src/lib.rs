@@ -51,7 +51,7 @@ pub use disclosure::{Class, Review, Sums};
 pub use encoding::{Encoding, Form, PRESENT, padded_rows};
 pub use expr::{Expr, LOG_FRACTION_BITS, LOG_REST_BITS, Op};
 pub use filter::{Filter, Ranges, Scale};
-pub use format::{Column, Digit, Format, Index, LIMB_BITS, Limb};
+pub use format::{Column, Digit, Format, Gates, Index, LIMB_BITS, Limb, PackFormat};
 pub use key::{Grouping, Key, Level};
 pub use layout::{Attribute, Layout, Storage, Tier};
 pub use plan::{Analysis, Plan};

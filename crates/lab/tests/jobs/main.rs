@@ -13,6 +13,7 @@ mod general;
 mod nulls;
 mod oracle;
 mod overlaps;
+mod packs;
 mod queries;
 mod ratios;
 mod regressions;
