@@ -36,7 +36,7 @@ struct Output {
 /// A circuit whose rows are the published cells. Their measures are its stored columns, and then the wide ones' places.
 pub(crate) struct Measures {
     pub circuit: Circuit,
-    summands: Vec<Summand>,
+    pub summands: Vec<Summand>,
     outputs: Vec<Output>,
     width: usize,
 }

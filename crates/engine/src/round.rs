@@ -1,7 +1,7 @@
 //! One of a job's rounds: a partition's part in it, and the home's.
 
 use std::collections::BTreeSet;
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use ledgerline_committee::gadget::{DIGITS, Masks, Stock};
 use ledgerline_committee::{Context, Halt};
@@ -20,7 +20,7 @@ use crate::robust::RobustRound;
 use crate::screening::Screening;
 use crate::table::TableRound;
 use crate::tally::Tallies;
-use crate::{Chunk, ChunkLimit, Run, Summed};
+use crate::{Chunk, ChunkLimit, Lookup, Run, Summed};
 
 /// Beyond this, a chunk without masks would have only a few dozen rows.
 const MAX_GATES: usize = 4096;
@@ -29,7 +29,7 @@ const MAX_IN_ONE_PIECE: usize = 1 << 22;
 
 /// One pass over the rows, and what the home makes of it.
 pub struct Round {
-    job: Job,
+    pub(crate) job: Job,
     pub(crate) pass: Pass,
     pub(crate) home: Home,
     pub(crate) progress: Progress,
@@ -39,6 +39,7 @@ pub struct Round {
     /// A pass with the same sums, for a chunk that has stored products on every row. Planning need not work it out.
     shortcut: LazyLock<Option<Pass>, Box<dyn FnOnce() -> Option<Pass> + Send>>,
     derived_sets: OnceLock<BTreeSet<ColumnSet>>,
+    lookup: OnceLock<Option<Arc<Lookup>>>,
 }
 
 pub(crate) enum Home {
@@ -51,8 +52,18 @@ pub(crate) enum Home {
 
 impl Round {
     pub(crate) fn new(job: Job, pass: Pass, home: Home, progress: Progress) -> Self {
-        let (recap, loads, derived_sets) = Default::default();
-        Self { job, pass, home, progress, recap, loads, shortcut: LazyLock::new(Box::new(|| None)), derived_sets }
+        let (recap, loads, derived_sets, lookup) = Default::default();
+        Self {
+            job,
+            pass,
+            home,
+            progress,
+            recap,
+            loads,
+            shortcut: LazyLock::new(Box::new(|| None)),
+            derived_sets,
+            lookup,
+        }
     }
 
     /// Gives it a shortcut, if that takes fewer products.
@@ -66,6 +77,11 @@ impl Round {
     pub fn derived_sets(&self) -> &BTreeSet<ColumnSet> {
         let passes = [&self.pass].into_iter().chain(&*self.shortcut);
         self.derived_sets.get_or_init(|| passes.flat_map(Pass::derived_sets).collect())
+    }
+
+    /// How it reads a summary, if it can.
+    pub fn lookup(&self) -> Option<&Arc<Lookup>> {
+        self.lookup.get_or_init(|| Lookup::new(self).map(Arc::new)).as_ref()
     }
 
     pub(crate) fn pass_over(&self, has_derived: bool) -> &Pass {
@@ -176,7 +192,8 @@ impl Round {
         check_kept(kept, 1 + self.progress.round as usize, last, [rows, runs])
     }
 
-    pub(crate) fn own_limit(&self) -> ChunkLimit {
+    /// How large its chunks could be, if no other round had to go on from them.
+    pub fn own_limit(&self) -> ChunkLimit {
         let limit = self.loads().limit(self.job.plan().sums_by_driver(), self.job.format.schema().cities().len());
         ChunkLimit { closes_in_parts: self.pass.closes_in_parts(), ..limit }
     }

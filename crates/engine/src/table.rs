@@ -33,11 +33,11 @@ pub(crate) struct Query {
 
 /// Where the home finds a query's sums in one round.
 pub(crate) struct TableRound {
-    query: Arc<Query>,
+    pub query: Arc<Query>,
     progress: Progress,
     /// Only the first round has these.
     pub first: Option<(Tests, Measures)>,
-    searches: Vec<Search>,
+    pub searches: Vec<Search>,
     /// The table's cells, and its measures.
     shape: (usize, usize),
 }
@@ -75,7 +75,7 @@ impl Query {
         })
     }
 
-    fn counting(&self) -> Counting {
+    pub fn counting(&self) -> Counting {
         let fractions = self.table.measures.iter().filter_map(|measure| match measure {
             Measure::Quantile(quantile) => Some(fraction(quantile)),
             _ => None,

@@ -131,6 +131,9 @@ impl Block {
 pub(crate) struct Tallies {
     pub circuit: Circuit,
     pub list: Vec<Tally>,
+    /// Where the sums of each of those lie.
+    #[borsh(skip)]
+    pub places: Vec<std::ops::Range<usize>>,
     /// The columns that are left for the next round.
     pub keeps: Vec<Wire>,
     /// How many power sums the enough-drivers test takes.
@@ -141,7 +144,7 @@ pub(crate) struct Tallies {
 
 impl Tallies {
     pub fn new(circuit: Circuit, powers: usize) -> Self {
-        Self { circuit, list: Vec::new(), keeps: Vec::new(), powers, len: 0 }
+        Self { circuit, list: Vec::new(), places: Vec::new(), keeps: Vec::new(), powers, len: 0 }
     }
 
     pub fn reserve(&mut self, entries: usize, width: usize) -> Block {
@@ -154,6 +157,7 @@ impl Tallies {
     pub fn push(&mut self, tally: Tally, entries: usize, width: usize) -> Block {
         if entries * width > 0 {
             self.list.push(tally);
+            self.places.push(self.len..self.len + entries * width);
         }
         self.reserve(entries, width)
     }

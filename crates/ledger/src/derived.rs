@@ -13,7 +13,7 @@ use ledgerline_sharing::Digest;
 
 use crate::{
     Attested, Custody, Load, Moment, Network, Parameters, Partition, PartitionId, Position, Ranges, Rejection,
-    Resharing, Roster, Seats, Statement, Stride,
+    Resharing, Roster, Seats, Statement, Stride, Update,
 };
 
 /// How long a step of a handoff waits for the next derived batch to arrive.
@@ -28,6 +28,8 @@ pub enum Kind {
     Columns(ColumnSet),
     /// The trips of a row group themselves, in a few elements each.
     Pack,
+    /// One page of a [`Summary`](crate::Summary).
+    Summary,
 }
 
 impl Kind {
@@ -36,11 +38,16 @@ impl Kind {
         match self {
             Self::Columns(set) => 1 + set as u64,
             Self::Pack => 32,
+            Self::Summary => 31,
         }
     }
 
     fn of_series(series: u64) -> Option<Self> {
-        ColumnSet::ALL.map(Self::Columns).into_iter().chain([Self::Pack]).find(|kind| kind.series() == series)
+        ColumnSet::ALL
+            .map(Self::Columns)
+            .into_iter()
+            .chain([Self::Pack, Self::Summary])
+            .find(|kind| kind.series() == series)
     }
 }
 
@@ -88,8 +95,8 @@ impl Parameters {
 /// A member's word that a job has read a set of columns. Only sets that are in demand are made and kept, since each adds to every handoff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Demand {
-    /// The set.
-    pub set: ColumnSet,
+    /// The set, or the summary.
+    pub kind: Kind,
     /// When, by the council's clock.
     pub made_ms: u64,
 }
@@ -118,6 +125,8 @@ pub struct Derivation {
     pub batch: Derived,
     /// The saved batches of its row group. The state has no batch's size, so the first derivation of a group says where that ends.
     pub sources: Ranges,
+    /// Only a page of a summary has one. Its sources are the batches that it counts.
+    pub update: Option<Update>,
     /// The name of the attempt's result that sealed it.
     pub transcript: Digest,
 }
@@ -258,9 +267,10 @@ impl Partition {
             _ => return false,
         };
         let to_come = sender.map(|it| it.derived_held(it.committee.t() + 1, roster)).unwrap_or_default();
+        let is_being_updated = stride == Stride::Seat && sender.is_some() && self.has_confined_summary();
         now.time_ms < self.succession.advanced_ms.saturating_add(PATIENCE_MS)
             && receiver.derived.are_awaited(now)
-            && to_come.iter().any(|batch| !receiver.derived.holders.contains_key(&batch))
+            && (is_being_updated || to_come.iter().any(|batch| !receiver.derived.holders.contains_key(&batch)))
     }
 
     /// Takes a derived batch that is due. Returns the signers.
@@ -333,7 +343,9 @@ impl Partition {
     pub(crate) fn dissolve_row_groups(&mut self) {
         self.row_groups.iter_mut().filter(|group| group.meets(&self.lost)).for_each(|group| *group = Ranges::default());
         let groups = self.row_groups.clone();
-        self.retain_derived(|batch| !groups[batch.index as usize].is_empty());
+        let lost = self.lost.clone();
+        self.drop_summaries(|summary| summary.batches.meets(&lost));
+        self.retain_derived(|batch| batch.kind == Kind::Summary || !groups[batch.index as usize].is_empty());
     }
 
     /// The others are handed on no more, and so go when the stores that have them are erased.

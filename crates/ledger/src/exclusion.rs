@@ -11,7 +11,7 @@ use ledgerline_committee::PublicKey;
 
 use crate::{
     Abort, Batch, Enrolment, Event, Job, Moment, Network, Outage, PartitionId, Position, Proved, Ranges, Rejection,
-    Resolved, Signed, State, Statement,
+    Resolved, Signed, Span, State, Statement,
 };
 
 /// How long an exclusion waits for others to take effect with.
@@ -208,6 +208,20 @@ impl Exclusions {
     pub(crate) fn erasures(&self) -> impl Iterator<Item = (PublicKey, &RangeInclusive<Position>, u64)> {
         let all = self.drivers.iter().flat_map(|(&driver, removals)| removals.iter().map(move |it| (driver, it)));
         all.filter_map(|(driver, removal)| Some((driver, &removal.saved, removal.erased?)))
+    }
+
+    /// The drivers in a range who have an exclusion that took effect after some position, each with when it did.
+    pub fn since(&self, after: Position, range: Span) -> impl Iterator<Item = (PublicKey, Position)> {
+        let all = self.drivers.iter().flat_map(|(&driver, removals)| removals.iter().map(move |it| (driver, it)));
+        let in_effect = all.filter_map(|(driver, removal)| Some((driver, removal.effective?)));
+        in_effect.filter(move |(driver, effective)| *effective > after && range.covers(driver))
+    }
+
+    /// The first version that holds none of the erased uploads of the drivers in a range.
+    pub(crate) fn last_erased(&self, range: Span) -> Position {
+        let removals =
+            self.drivers.iter().filter(|(driver, _)| range.covers(driver)).flat_map(|(_, removals)| removals);
+        removals.filter(|it| it.erased.is_some()).filter_map(|it| it.effective).max().unwrap_or_default()
     }
 
     /// Whether a driver may save no more.

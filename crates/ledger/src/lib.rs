@@ -46,6 +46,7 @@ mod snapshot;
 mod span;
 mod split;
 mod state;
+mod summary;
 mod sums;
 mod turnout;
 mod verdict;
@@ -91,6 +92,7 @@ pub use snapshot::{CertifiedSnapshot, Checkpoint, Endorsed, Snapshot, SnapshotEr
 pub use span::Span;
 pub use split::Forebear;
 pub use state::{Accepted, State};
+pub use summary::{Summary, SummaryDue, Update};
 pub use turnout::Turnout;
 pub use verdict::{Accusation, Finding, Named};
 pub use version::Version;

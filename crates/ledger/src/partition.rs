@@ -102,6 +102,8 @@ pub struct Partition {
     pub(crate) succession: Succession,
     #[borsh(skip)]
     pub(crate) row_groups: Vec<Ranges>,
+    #[borsh(skip)]
+    pub(crate) summaries: crate::summary::Summaries,
 }
 
 impl Deref for Partition {
@@ -131,6 +133,7 @@ impl Partition {
             lost: Ranges::default(),
             forgotten: Accumulator::default(),
             row_groups: Vec::new(),
+            summaries: Default::default(),
         }
     }
 

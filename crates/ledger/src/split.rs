@@ -96,6 +96,7 @@ impl Partition {
         let (batches, resharings) = (self.extent.batches, self.resharings.count());
         self.sitting.forebear = Some(Forebear { partition: self.id, tenure: self.tenure, batches, resharings });
         self.sitting.tenure = self.succession.next_tenure();
+        self.drop_summaries(|_| true);
         self.retain_derived(|_| false);
         let ((low, high), lower) = (self.range.halves(), Extent { batches, ..std::mem::take(&mut self.lower) });
         let upper = Extent { batches, ..self.extent.each(lower, u64::saturating_sub) };

@@ -1,7 +1,5 @@
 //! Which derived batches are due, and the entries that speak of them.
 
-use ledgerline_query::ColumnSet;
-
 use super::State;
 use super::apply::Filing;
 use crate::{
@@ -11,14 +9,19 @@ use crate::{
 
 impl State {
     /// Whether the log would take a demand.
-    pub fn is_news(&self, Demand { set, made_ms }: Demand) -> bool {
-        self.extension.demands.get(&set).is_none_or(|last| made_ms >= last.saturating_add(Demand::RENEWAL_MS))
+    pub fn is_news(&self, Demand { kind, made_ms }: Demand) -> bool {
+        self.extension.demands.get(&kind).is_none_or(|last| made_ms >= last.saturating_add(Demand::RENEWAL_MS))
+    }
+
+    pub(crate) fn is_in_demand(&self, kind: Kind) -> bool {
+        self.extension.demands.contains_key(&kind)
     }
 
     /// The derived batches that a partition's committee may make now, in order: those in demand that no quorum holds. The last
     /// of each set would begin a row group, if there are the rows for one. None is due in a handoff.
     pub fn derived_due(&self, partition: &Partition) -> Vec<Derived> {
-        let sets = self.extension.demands.keys().filter(|_| partition.custodies().count() == 1);
+        let kinds = self.extension.demands.keys().filter(|_| partition.custodies().count() == 1);
+        let sets = kinds.filter_map(|kind| if let Kind::Columns(set) = kind { Some(set) } else { None });
         let is_dissolved = |group: u32| partition.row_groups().get(group as usize).is_some_and(Ranges::is_empty);
         let groups = (0..=partition.row_groups().len() as u32).filter(|&group| !is_dissolved(group));
         let mut due =
@@ -31,26 +34,29 @@ impl State {
     }
 
     pub(super) fn demand(&mut self, network: &Network, now: Moment, signed: &Signed<Demand>) -> Result<(), Rejection> {
-        let demand @ Demand { set, made_ms } = signed.statement;
+        let demand @ Demand { kind, made_ms } = signed.statement;
         self.seats_of(signed.signer).next().ok_or(Rejection::NotAMember)?;
         signed.verify(network)?;
-        if made_ms > now.time_ms {
+        if kind == Kind::Pack {
+            return Err(Rejection::Malformed);
+        } else if made_ms > now.time_ms {
             return Err(Rejection::Premature);
         } else if now.time_ms - made_ms > Demand::RENEWAL_MS {
             return Err(Rejection::Outdated);
         } else if !self.is_news(demand) {
             return Err(Rejection::Repeated);
         }
-        self.extension.demands.insert(set, made_ms);
+        self.extension.demands.insert(kind, made_ms);
         Ok(())
     }
 
     /// Follows a draw, so that no committee is handed what jobs have stopped reading.
     pub(super) fn expire_demands(&mut self, now: Moment) {
-        let has_expired = |_: &ColumnSet, made_ms: &mut u64| now.time_ms >= made_ms.saturating_add(Demand::LIFE_MS);
-        for (set, _) in self.extension.demands.extract_if(.., has_expired) {
+        let has_expired = |_: &Kind, made_ms: &mut u64| now.time_ms >= made_ms.saturating_add(Demand::LIFE_MS);
+        for (kind, _) in self.extension.demands.extract_if(.., has_expired) {
             for partition in self.partitions.iter_mut().map(std::sync::Arc::make_mut) {
-                partition.retain_derived(|batch| batch.kind != Kind::Columns(set));
+                partition.drop_summaries(|_| kind == Kind::Summary);
+                partition.retain_derived(|batch| batch.kind != kind);
             }
         }
     }
@@ -63,10 +69,14 @@ impl State {
     ) -> Result<Filing, Rejection> {
         let (&Derivation { partition: id, tenure, batch, .. }, at) = (&attested.statement, self.next());
         let partition = self.partition(id)?;
-        if tenure != partition.tenure || !self.derived_due(partition).contains(&batch) {
+        let signers = if let Some(update) = attested.statement.update {
+            let summary = self.with_page(network, &attested.statement, update)?;
+            self.partition_mut(id)?.summarise(network, (at, now), attested, summary)?
+        } else if tenure == partition.tenure && self.derived_due(partition).contains(&batch) {
+            self.partition_mut(id)?.derive(network, at, now, attested)?
+        } else {
             return Err(Rejection::Outdated);
-        }
-        let signers = self.partition_mut(id)?.derive(network, at, now, attested)?;
+        };
         let (resharing, taken) = (attested.statement.resharing(), Ranges::from_iter([batch.number()]));
         Ok(Some((History::Custody(id, tenure), Event::Reshared { resharing, signers, taken })))
     }

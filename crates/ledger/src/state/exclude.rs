@@ -82,6 +82,7 @@ impl State {
         exclusions.settle(at, now, network.parameters().version_gap as usize);
         exclusions.erase(self.jobs.open(), |job| self.extension.postponed.contains_key(&job.id), drawn);
         self.exclusions = exclusions.into();
+        crate::summary::confine(&mut self.partitions, &self.exclusions);
         self.recount_contributors(network);
         self.stop_barred_jobs();
         Arc::make_mut(&mut self.jobs).hasten(now, |version| self.exclusions.bars(version.position, true).is_some());

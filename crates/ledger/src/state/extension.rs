@@ -6,10 +6,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
-use ledgerline_query::ColumnSet;
 
 use super::records::Unconfirmed;
-use crate::{JobId, Partition, PartitionId, Position, Proposal, Ranges, Rules};
+use crate::{JobId, Kind, Partition, PartitionId, Position, Proposal, Ranges, Rules};
 
 /// Under rules 1 every field but the first must keep its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,8 +25,8 @@ pub(crate) struct Extension {
     pub unconfirmed: Arc<Unconfirmed>,
     /// The batches that [await a salvage](crate::State::salvaging), for each partition that has any.
     pub salvaging: Arc<BTreeMap<PartitionId, Ranges>>,
-    /// When each set of derived columns that is kept was last [demanded](crate::Demand).
-    pub demands: BTreeMap<ColumnSet, u64>,
+    /// When each kind of derived batch that is kept was last [demanded](crate::Demand).
+    pub demands: BTreeMap<Kind, u64>,
     /// The members who have raised the alarm for the open muster.
     pub alarmed: BTreeSet<PublicKey>,
     /// If the last muster was [cut short](crate::State::is_in_haste): the last that was not. Whoever answered that is still waited for.
@@ -44,11 +43,13 @@ impl Extension {
 impl Partition {
     pub(super) fn write_extension(&self, writer: &mut impl Write) -> io::Result<()> {
         self.row_groups.serialize(writer)?;
+        self.summaries.serialize(writer)?;
         self.custodies().try_for_each(|custody| custody.derived.serialize(writer))
     }
 
     pub(super) fn read_extension(&mut self, reader: &mut impl Read) -> io::Result<()> {
         self.row_groups = BorshDeserialize::deserialize_reader(reader)?;
+        self.summaries = BorshDeserialize::deserialize_reader(reader)?;
         for custody in self.custodies_mut() {
             custody.derived = BorshDeserialize::deserialize_reader(reader)?;
         }

@@ -64,7 +64,8 @@ async fn each_round(post: Arc<Post>, tenure: u64, committee: Committee) {
             if tenure < post.tenure {
                 return inherit(&post, &leg, receive(&post, &leg, tenure, &other)).await;
             }
-            let _giving = give(&post, &leg, post.sums(&*post.rows(&leg).await, &leg), tenure, &other);
+            // A round that reads a summary is soon summed again, so only a scan is passed on.
+            let _giving = give(&post, &leg, post.sums(&*post.rows(&leg, None).await, &leg), tenure, &other);
             std::future::pending().await
         });
     }

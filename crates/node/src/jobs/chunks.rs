@@ -8,7 +8,7 @@ use ledgerline_committee::{
 };
 use ledgerline_engine::{Chunk, ChunkLimit, Gathered, Portion, Round, Run, Summed};
 use ledgerline_ledger::{Position, Ranges, Snapshot};
-use ledgerline_sharing::Digest;
+use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::{BatchId, Error};
 
 use super::attic::{Attic, Stowed};
@@ -19,25 +19,55 @@ use super::pieces::Pieces;
 use super::rack::Allotment;
 use super::scattered::Scattered;
 use super::slot::Slot;
+use super::summary::Term;
 use crate::lock;
 use crate::seat::{LOGBOOKS, Seat, Selection, TRIPS, Tenure};
 
 /// Where a chunk lies. It may begin and end anywhere, even inside a run, or be some drivers' runs from all over.
-pub(super) struct Cut {
-    batches: Ranges,
+pub(crate) struct Cut {
+    pub batches: Ranges,
     /// Its rows, and its runs' headers, counted from the start of its first batch.
     rows: Scattered,
     headers: Scattered,
     pub runs: Vec<Run>,
     pub portion: Portion,
+    pub term: Term,
     /// How many rows the earlier chunks have.
     first: usize,
     /// The name of the sharings that the store was last found to have of its batches.
     found: Mutex<Option<Digest>>,
 }
 
+/// Gives one stored column of a chunk's trips, or of its headers.
+type Reader<'a> = &'a mut dyn FnMut(usize) -> Result<Shares, Error>;
+
+impl Cut {
+    pub fn without_rows(batches: Ranges) -> Self {
+        let (runs, portion, term, first, found) = Default::default();
+        Self { batches, rows: Scattered::new([]), headers: Scattered::new([]), runs, portion, term, first, found }
+    }
+
+    pub fn being(self, term: Term) -> Self {
+        Self { term, ..self }
+    }
+
+    /// Has `load` read its trips and its headers, from these sharings of its batches. This blocks.
+    pub fn read<T>(
+        &self,
+        seat: &Seat,
+        ids: &[BatchId],
+        load: impl FnOnce(Reader, Reader) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let (Self { rows, headers, .. }, snapshot) = (self, seat.store.snapshot(ids)?);
+        let (trips, logbooks) =
+            (snapshot.select_all(TRIPS, &rows.windows)?, snapshot.select_all(LOGBOOKS, &headers.windows)?);
+        let (mut trips, mut logbooks) = (trips.columns(), logbooks.columns());
+        load(&mut |at| Ok(rows.pick(trips.read(at)?.into())), &mut |at| Ok(headers.pick(logbooks.read(at)?.into())))
+    }
+}
+
 /// Cuts the runs that a version counts into chunks within `limit`.
-pub(super) fn cut(
+pub(crate) fn cut(
     Selection { batches: version, excluded, .. }: &Selection,
     is_old: impl Fn(Position, &PublicKey) -> bool,
     limit: ChunkLimit,
@@ -67,6 +97,7 @@ pub(super) fn cut(
             headers: Scattered::new(own.iter().map(|(run, _)| stretch(places[*run].2 - header, 1))),
             runs: own.iter().map(|(run, part)| Run { rows: part.len(), ..runs[*run] }).collect(),
             portion,
+            term: Term::Added,
             first: earlier - length,
             found: Mutex::default(),
         }
@@ -74,10 +105,10 @@ pub(super) fn cut(
     limit.cut(&runs).into_iter().map(cut).collect()
 }
 
-/// Commits to the runs of each chunk.
-pub(super) fn name(cuts: &[Cut]) -> Digest {
+/// Commits to the batches, the runs and the term of each chunk.
+pub(crate) fn name(cuts: &[Cut]) -> Digest {
     let runs = |cut: &Cut| Vec::from_iter(cut.runs.iter().map(|run| (run.driver, run.rows)));
-    Digest::of("cut", &Vec::from_iter(cuts.iter().map(runs)))
+    Digest::of("cut", &Vec::from_iter(cuts.iter().map(|cut| (&cut.batches, runs(cut), cut.term.name()))))
 }
 
 /// For each chunk, the first of its long driver's pieces, or else itself.
@@ -156,8 +187,8 @@ impl SumChunk {
         };
         let (index, found) = (self.seat.index(), *lock(&self.cut.found));
         let current = {
-            let batches = &index.borrow().batches;
-            self.cut.batches.iter().map(|number| Some(batches.get(number as usize)?.id())).collect::<Option<_>>()
+            let index = index.borrow();
+            self.cut.batches.iter().map(|number| Some(index.get(number)?.id())).collect::<Option<_>>()
         };
         if let Some(current) = current.map(named).filter(|(input, _)| Some(input.name) == found) {
             return Some(current);
@@ -175,15 +206,25 @@ impl SumChunk {
     }
 
     fn load(&self, ids: &[BatchId], derived: &DerivedBatches, before: Option<&Summed>) -> Result<Chunk, Error> {
-        let (Cut { rows, headers, runs, first, .. }, snapshot) = (&*self.cut, self.seat.store.snapshot(ids)?);
-        let (trips, logbooks) =
-            (snapshot.select_all(TRIPS, &rows.windows)?, snapshot.select_all(LOGBOOKS, &headers.windows)?);
-        let (mut trips, mut logbooks) = (trips.columns(), logbooks.columns());
+        let Cut { rows, runs, first, .. } = &*self.cut;
         let derived = derived.locate(&self.seat, &self.cut.batches, rows);
-        let trip = |at| derived.read(at).unwrap_or_else(|| Ok(rows.pick(trips.read(at)?.into())));
-        self.round.chunk((*first, runs.clone()), before, derived.lacking(), trip, |at| {
-            Ok(headers.pick(logbooks.read(at)?.into()))
+        self.cut.read(&self.seat, ids, |stored, city| {
+            let trip = |at| derived.read(at).unwrap_or_else(|| stored(at));
+            self.round.chunk((*first, runs.clone()), before, derived.lacking(), trip, city)
         })
+    }
+
+    /// A member that cannot read its store abstains, and has it scrubbed.
+    fn abstain(&self, error: &Error) -> Halt {
+        tracing::warn!(%error, "cannot read a chunk");
+        lock(&self.cut.found).take();
+        self.seat.doubt();
+        Halt::Abstained
+    }
+
+    fn stow(&self, mut summed: Summed) -> Stowed<Summed> {
+        summed.sums = self.cut.term.of(summed.sums);
+        self.attic.stow(summed)
     }
 }
 
@@ -204,9 +245,10 @@ impl Program for SumChunk {
         Some(if DerivedBatches::are_among(&inputs) { inputs } else { self.masks.choose(inputs, offers) })
     }
 
-    /// A piece's subtotals are for everybody, and masks are never made among the crew alone.
+    /// A piece's subtotals are for everybody, and masks are never made among the crew alone. A lookup has no product to spare.
     fn fallback(&self) -> Option<&Fallback> {
-        self.crews.fallback.as_ref().filter(|_| self.cut.portion == Portion::Whole && !self.round.chunks_need_masks())
+        let is_plain = self.cut.portion == Portion::Whole && !self.cut.runs.is_empty();
+        self.crews.fallback.as_ref().filter(|_| is_plain && !self.round.chunks_need_masks())
     }
 
     /// The crew of the round before goes on from what it has kept, if the conductor was one of it.
@@ -237,7 +279,7 @@ impl Program for SumChunk {
 
     async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
         if cx.is_idle() {
-            return Ok(self.attic.stow(self.crews.follow(cx, self.round.sums()).await?));
+            return Ok(self.stow(self.crews.follow(cx, self.round.sums()).await?));
         }
         let (batches, ids) = self.held().ok_or(Halt::Abstained)?;
         let mut inputs = cx.inputs().to_vec();
@@ -245,6 +287,10 @@ impl Program for SumChunk {
         let derived = self.derived().chosen(&mut inputs).ok_or(Halt::Abstained)?;
         if inputs.first() != Some(&batches) {
             return Err(Halt::Abstained);
+        }
+        if let Term::LookedUp(lookup) = &self.cut.term {
+            let sums = lookup.sums(ids.iter().map(|&id| self.seat.page(id))).map_err(|error| self.abstain(&error))?;
+            return Ok(self.stow(Summed::from_vectors(0, vec![sums])));
         }
         let (pieces, len) = (inputs.get(1..self.needed()), self.round.subtotals(self.cut.runs.len()));
         let subtotals = pieces.and_then(|inputs| self.pieces.chosen(inputs, len)).ok_or(Halt::Abstained)?;
@@ -257,15 +303,11 @@ impl Program for SumChunk {
         };
         let (members, resumes) = (cx.members().len(), before.is_some());
         tracing::debug!(batches = ?self.cut.batches, members, resumes, "summing a chunk");
-        let chunk = self.load(&ids, &derived, before.as_deref()).inspect_err(|error| {
-            tracing::warn!(%error, "cannot read a chunk");
-            lock(&self.cut.found).take();
-            self.seat.doubt();
-        });
-        let chunk = chunk.map_err(|_| Halt::Abstained)?.being(self.cut.portion, subtotals);
+        let chunk = self.load(&ids, &derived, before.as_deref()).map_err(|error| self.abstain(&error))?;
+        let chunk = chunk.being(self.cut.portion, subtotals);
         let mut summed = self.round.sum_chunk(cx, &chunk).await?;
         summed.sums = cx.share_result(summed.sums).await?;
-        Ok(self.attic.stow(summed))
+        Ok(self.stow(summed))
     }
 }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_committee::Input;
-use ledgerline_ledger::{Demand, Derived, Entry, Ranges, Signed};
+use ledgerline_ledger::{Demand, Derived, Entry, Kind, Ranges, Signed};
 use ledgerline_query::ColumnSet;
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
 use ledgerline_store::{BatchId, Error};
@@ -143,7 +143,7 @@ impl DerivedRows<'_> {
     }
 }
 
-/// Tells the log of the sets that a round could read, unless it knows, or the partition is too small to store any.
+/// Tells the log of the sets that a round could read, and of the summary, unless it knows, or the partition is too small to store any.
 pub(super) async fn demand(post: Arc<Post>, leg: Arc<Leg>) {
     let node = &post.work.node;
     let rows = node.replica().current().state.partition(post.partition).map_or(0, |it| it.extent.rows);
@@ -152,7 +152,9 @@ pub(super) async fn demand(post: Arc<Post>, leg: Arc<Leg>) {
     }
     sleep(post.turn(&post.work.id.0)).await;
     let current = node.replica().current();
-    let demands = leg.round.derived_sets().iter().map(|&set| Demand { set, made_ms: current.tip.moment.time_ms });
+    let summary = (node.network().summarises(rows) && leg.round.lookup().is_some()).then_some(Kind::Summary);
+    let kinds = leg.round.derived_sets().iter().copied().map(Kind::Columns).chain(summary);
+    let demands = kinds.map(|kind| Demand { kind, made_ms: current.tip.moment.time_ms });
     let news = demands.filter(|&demand| current.state.is_news(demand));
     let submit =
         async |demand| node.submit(&Entry::Demand(Signed::new(node.network(), &node.keys().signing, demand))).await;

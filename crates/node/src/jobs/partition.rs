@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_client::rounds::Order;
 use ledgerline_engine::Progress;
-use ledgerline_ledger::Snapshot;
+use ledgerline_ledger::{Snapshot, Summary};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
@@ -15,6 +15,7 @@ use super::summing::Summing;
 use super::tree::Tree;
 use super::work::{Work, supervise};
 use super::{baton, derived};
+use crate::blocking;
 use crate::seat::Seating;
 use crate::tasks::Pace;
 
@@ -24,18 +25,27 @@ impl Post {
             return;
         }
         let (post, seating, orders) = (&self, &seating, &tokio::sync::Mutex::new(orders));
-        let sit = |tree: Option<Tree>| async move {
-            if let Some(tree) = tree {
+        let sit = |view: Option<(Tree, Option<Summary>)>| async move {
+            if let Some(view) = view {
                 post.find_rows(seating).await;
-                post.sit(tree, &mut *orders.lock().await, pace).await;
+                post.sit(view, &mut *orders.lock().await, pace).await;
             }
         };
-        let tree = |current: &Snapshot| self.sits(current).then(|| self.work.tree(current));
-        tokio::join!(self.work.whenever(tree, sit), baton::relay(&self));
+        let first = self.work.leg(0, Progress::default()).await;
+        let looks_up = blocking(move || first.round.lookup().is_some()).await;
+        let view = |current: &Snapshot| {
+            self.sits(current).then(|| (self.work.tree(current), self.summary(current).filter(|_| looks_up)))
+        };
+        tokio::join!(self.work.whenever(view, sit), baton::relay(&self));
     }
 
     /// Sums the log's last round, and any other that it is ordered to.
-    async fn sit(self: &Arc<Self>, tree: Tree, orders: &mut mpsc::Receiver<Order>, pace: Pace) {
+    async fn sit(
+        self: &Arc<Self>,
+        (tree, summary): (Tree, Option<Summary>),
+        orders: &mut mpsc::Receiver<Order>,
+        pace: Pace,
+    ) {
         let (mut rounds, mut tasks) = (BTreeMap::<u32, Arc<Notify>>::new(), JoinSet::new());
         let first = self.work.last_logged();
         let mut unseen = first;
@@ -63,7 +73,7 @@ impl Post {
                     continue;
                 }
                 tasks.spawn(derived::demand(self.clone(), leg.clone()));
-                let summing = Summing::new(self.clone(), &*self.rows(&leg).await, leg, pace);
+                let summing = Summing::new(self.clone(), &*self.rows(&leg, summary.clone()).await, leg, pace);
                 let again = rounds.entry(order.round).or_default().clone();
                 tasks.spawn(summing.run(tree.clone(), Order { again: false, ..order }, again));
             }

@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ledgerline_committee::{Committee, Place, PublicKey};
-use ledgerline_engine::{ChunkLimit, Portion, Summed};
-use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, Version};
+use ledgerline_engine::{ChunkLimit, Lookup, Portion, Summed};
+use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, Summary, Version};
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
 
@@ -17,6 +17,7 @@ use super::cover::{Baton, Sums};
 use super::crews::Crews;
 use super::excuses::Excuses;
 use super::slot::Slot;
+use super::summary::cut_around;
 use super::work::{Leg, Work};
 use crate::seat::{Seat, Seating};
 use crate::{blocking, lock};
@@ -35,8 +36,8 @@ pub(super) struct Post {
     pub crews: Arc<Crews>,
     /// Whether the job was running before the committee sat, so that another may have summed some of it.
     pub is_heir: bool,
-    uncut: watch::Sender<Option<Arc<Uncut>>>,
-    /// Each cut that a round has needed.
+    uncut: watch::Sender<Option<(Arc<Seat>, Arc<Uncut>)>>,
+    /// Each cut of the whole version that a round has needed.
     rows: tokio::sync::Mutex<Vec<(ChunkLimit, Arc<Rows>)>>,
     /// By round.
     batons: Mutex<BTreeMap<u32, Arc<Slot<Baton>>>>,
@@ -47,7 +48,7 @@ pub(super) struct Post {
 type Results = Arc<[Arc<Slot<Stowed<Summed>>>]>;
 
 /// The partition's rows in the job's version, once the committee sits.
-type Uncut = dyn Fn(ChunkLimit) -> Rows + Send + Sync;
+type Uncut = dyn Fn(ChunkLimit, Option<(Summary, Arc<Lookup>)>) -> Rows + Send + Sync;
 
 /// Those rows, cut into chunks.
 pub(super) struct Rows {
@@ -92,16 +93,21 @@ impl Post {
         Work::committee(&current, self.work.tree(&current).parent(self.partition)).seat_of(node).is_some()
     }
 
-    /// Waits until the committee has sat, and cuts its rows for a round.
-    pub async fn rows(&self, leg: &Leg) -> Arc<Rows> {
+    /// Waits until the committee has sat, and cuts its rows for a round: around a summary, if the round can read one.
+    pub async fn rows(&self, leg: &Leg, summary: Option<Summary>) -> Arc<Rows> {
         let uncut = self.uncut.subscribe().wait_for(Option::is_some).await.ok().and_then(|uncut| uncut.clone());
-        let (uncut, round) = (uncut.expect("the post holds the sender"), leg.round.clone());
-        let limit = blocking(move || round.limit()).await;
+        let ((seat, uncut), round) = (uncut.expect("the post holds the sender"), leg.round.clone());
+        let (limit, around) =
+            blocking(move || (round.limit(), summary.and_then(|it| Some((it, round.lookup()?.clone()))))).await;
+        if around.is_some() {
+            seat.reach(&self.work.node.replica().current()).await;
+            return Arc::new(blocking(move || uncut(limit, around)).await);
+        }
         let mut known = self.rows.lock().await;
         if let Some((_, rows)) = known.iter().find(|known| known.0 == limit) {
             return rows.clone();
         }
-        let rows = Arc::new(blocking(move || uncut(limit)).await);
+        let rows = Arc::new(blocking(move || uncut(limit, None)).await);
         known.push((limit, rows.clone()));
         rows
     }
@@ -133,15 +139,23 @@ impl Post {
             };
             let version = seat.version(self.work.version.position).await;
             let (Version { position, since, .. }, current) = (self.work.version, self.work.node.replica().current());
-            self.uncut.send_replace(Some(Arc::new(move |limit| {
-                let may_repeat = |it: &PublicKey| {
-                    version.bereft.contains(it) || current.state.exclusions().has_withdrawn(position, it)
-                };
-                let is_old =
-                    |saved, driver: &PublicKey| since.is_some_and(|since| saved <= since || may_repeat(driver));
-                let cuts = chunks::cut(&version, is_old, limit);
-                Rows { seat: seat.clone(), name: chunks::name(&cuts), cuts: cuts.into_iter().map(Arc::new).collect() }
-            })));
+            self.uncut.send_replace(Some((
+                seat.clone(),
+                Arc::new(move |limit, around| {
+                    let may_repeat = |it: &PublicKey| {
+                        version.bereft.contains(it) || current.state.exclusions().has_withdrawn(position, it)
+                    };
+                    let is_old =
+                        |saved, driver: &PublicKey| since.is_some_and(|since| saved <= since || may_repeat(driver));
+                    let around = around.and_then(|it| cut_around(&seat, &it, (&version, position), is_old, limit));
+                    let cuts = around.unwrap_or_else(|| chunks::cut(&version, is_old, limit));
+                    Rows {
+                        seat: seat.clone(),
+                        name: chunks::name(&cuts),
+                        cuts: cuts.into_iter().map(Arc::new).collect(),
+                    }
+                }),
+            )));
         }
     }
 }

@@ -60,7 +60,7 @@ impl Summing {
         let first_rank = u64::from(post.work.asked.0 as u32) * RANKS_OF_A_JOB;
         let chunk = |(index, (cut, before)): (_, (Arc<Cut>, _))| {
             let pieces = Pieces { sums: sums.clone(), range: cut.portion.pieces(index) };
-            let (seat, round, excuses) = (rows.seat.clone(), leg.round.clone(), post.excuses.clone());
+            let (seat, round, excuses) = (rows.seat.clone(), cut.term.round(&leg.round).clone(), post.excuses.clone());
             let (memory, rank) = (round.memory(&cut.runs), first_rank + index as u64);
             SumChunk {
                 seat,
@@ -118,8 +118,8 @@ impl Summing {
         let (complain, lacking) = mpsc::channel(1);
         let Post { work, committee, place, partition, tenure, .. } = &*self.post;
         for (index, (chunk, slot)) in self.chunks.iter().zip(self.sums.chunks.iter().cloned()).enumerate() {
-            let task =
-                work.task(&self.leg, Duty::Chunk { partition: *partition, tenure: *tenure, index }, committee, None);
+            let duty = Duty::Chunk { partition: *partition, tenure: *tenure, cut: self.sums.cut, index };
+            let task = work.task(&self.leg, duty, committee, None);
             let (running, front) = (work.tasks.stand_by(task, *place, chunk.clone()), self.front.clone());
             let (complain, work) = (complain.clone(), work.clone());
             tasks.spawn(async move {

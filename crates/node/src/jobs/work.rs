@@ -66,7 +66,7 @@ pub(super) struct Leg {
 /// The tasks of one round. A digest is that of the [`Tree`], so that sums over different ranges of drivers never meet.
 #[derive(Clone, Copy, borsh::BorshSerialize)]
 pub(super) enum Duty {
-    Chunk { partition: PartitionId, tenure: u64, index: usize },
+    Chunk { partition: PartitionId, tenure: u64, cut: Digest, index: usize },
     Baton { partition: PartitionId, from: u64, to: u64 },
     Transfer(PartitionId, Digest),
     Masks,

@@ -10,12 +10,13 @@ use std::time::Duration;
 use futures::future::select_all;
 use ledgerline_client::errands::Certify;
 use ledgerline_committee::{Place, PublicKey, Signature, Task};
-use ledgerline_ledger::{Derivation, Derived, Entry, History, Ranges, Resharing, Snapshot, Statement};
+use ledgerline_ledger::{Derivation, Entry, History, Resharing, Snapshot, Statement};
 use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::deriving::{Deriving, Step};
+use super::recipe::Due;
 use super::serve::ABANDONED;
 use super::{Keeper, custody_of};
 use crate::blocking;
@@ -48,34 +49,42 @@ impl Keeper {
             tokio::select! {
                 biased;
                 () = replica.until(|current| (self.next_due(current).as_ref() != Some(&due)).then_some(())) => {}
-                () = self.make(due.0, due.1.clone()) => {}
+                () = self.make(due.clone()) => {}
             }
             self.sealings.send_replace(BTreeMap::new());
         }
     }
 
-    /// The first batch that is due and has a whole row group, with that. Those that may yet be rescued come last.
-    fn next_due(&self, current: &Snapshot) -> Option<(Derived, Ranges)> {
+    /// The first batch that is due and has a whole row group. Those that may yet be rescued come last. A summary takes far longer
+    /// than any of them, so it comes after those.
+    fn next_due(&self, current: &Snapshot) -> Option<Due> {
         let (partition, _) = custody_of(&self.seat, current).filter(|(it, own)| it.tenure == own.tenure)?;
-        let mut due = Some(current.state.derived_due(partition)).filter(|due| !due.is_empty())?;
-        let within_reach = partition.derived_within_reach(current.state.roster());
-        due.sort_by_key(|batch| within_reach.contains(batch.number()));
-        due.into_iter().find_map(|batch| Some((batch, self.seat.row_group(partition, batch.index)?)))
+        let of_a_row_group = || {
+            let mut due = Some(current.state.derived_due(partition)).filter(|due| !due.is_empty())?;
+            let within_reach = partition.derived_within_reach(current.state.roster());
+            due.sort_by_key(|batch| within_reach.contains(batch.number()));
+            due.into_iter().find_map(|batch| Some(Due::OfRowGroup(batch, self.seat.row_group(partition, batch.index)?)))
+        };
+        of_a_row_group().or_else(|| self.seat.next_page(&current.state, partition).map(Due::Page))
     }
 
     /// It never ends. A job ends the attempts that are under way, and the parts that are done wait in memory.
-    async fn make(&self, batch: Derived, sources: Ranges) {
+    async fn make(&self, due: Due) {
         let (seat, replica) = (self.seat.clone(), self.seat.node.replica());
         let current = seat.node.caught_up().await;
         seat.reach(&current).await;
-        let within_reach = custody_of(&seat, &current).map(|it| it.0.derived_within_reach(current.state.roster()));
-        if within_reach.is_some_and(|batches| batches.contains(batch.number())) {
+        let roster = current.state.roster();
+        let may_be_rescued = custody_of(&seat, &current).is_some_and(|(partition, _)| match &due {
+            Due::OfRowGroup(batch, _) => partition.derived_within_reach(roster).contains(batch.number()),
+            Due::Page(page) => page.to.pages == 0 && partition.may_rescue_summary(roster),
+        });
+        if may_be_rescued {
             sleep(FOR_A_RESCUE).await;
         }
         while !self.has_room_to_spare().await {
             sleep(FIRST_PATIENCE).await;
         }
-        let deriving = Arc::new(blocking(move || Deriving::new(seat, batch, sources)).await);
+        let deriving = Arc::new(blocking(move || Deriving::new(seat, due)).await);
         let is_idle = |current: &Snapshot| current.state.jobs().under_way().next().is_none();
         loop {
             replica.until(|current| is_idle(current).then_some(())).await;

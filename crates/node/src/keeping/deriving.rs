@@ -1,46 +1,43 @@
-//! The attempts that make one derived batch. Each *part* works the columns out for some of its rows, and a last one seals them all.
+//! The attempts that make one derived batch. Each works out one part of its [`Recipe`], and a last one puts those together and seals them.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::{Class, Context, Halt, Input, Place, Program, SealKey, one_of_each};
-use ledgerline_engine::DerivedCircuit;
-use ledgerline_ledger::{Derivation, Derived, Kind, Ranges};
+use ledgerline_ledger::{Derivation, Derived};
 use ledgerline_sharing::{Digest, Shares};
-use ledgerline_store::{BatchId, Error};
+use ledgerline_store::BatchId;
 
 use super::custody_of;
+use super::recipe::{Due, Recipe};
 use crate::lock;
-use crate::seat::{Saved, Seat, TRIPS, Tenure};
+use crate::seat::{Saved, Seat, Shape, Tenure};
 
 /// A derived batch in the making.
 pub(super) struct Deriving {
     seat: Arc<Seat>,
-    batch: Derived,
-    sources: Ranges,
-    circuit: DerivedCircuit,
+    due: Due,
+    recipe: Recipe,
     /// Commits to all of the above.
     name: Digest,
+    /// The batch without a sharing.
+    unshared: Saved,
     parts: Vec<Part>,
 }
 
+#[derive(Default)]
 struct Part {
-    rows: Range<usize>,
-    /// Each conductor's last result, with its name: one column after another.
+    /// Each conductor's last result, with its name.
     results: Mutex<BTreeMap<Place, (Digest, Arc<Shares>)>>,
 }
 
 impl Deriving {
-    /// The seat must have read the records of the `sources`.
-    pub fn new(seat: Arc<Seat>, batch: Derived, sources: Ranges) -> Self {
-        let Kind::Columns(set) = batch.kind else { unreachable!("only columns are ever due") };
-        let circuit = DerivedCircuit::new(&seat.format, seat.format.derived().of_set(set));
-        let rows = seat.index().borrow().derived_from(batch, &sources).rows();
-        let count = rows.div_ceil(circuit.most_rows());
-        let part = |at| Part { rows: rows * at / count..rows * (at + 1) / count, results: Mutex::default() };
-        let name = Digest::of("derived batch", &(seat.tenure.partition, seat.tenure.number, batch, &sources, &circuit));
-        Self { seat, batch, sources, circuit, name, parts: (0..count).map(part).collect() }
+    /// The seat must have read the records of the sources.
+    pub fn new(seat: Arc<Seat>, due: Due) -> Self {
+        let recipe = Recipe::new(&seat, &due);
+        let unshared = seat.index().borrow().derived_from(due.batch(), due.sources());
+        let name = Digest::of("derived batch", &(seat.tenure.partition, seat.tenure.number, &due, recipe.name()));
+        Self { parts: (0..recipe.parts()).map(|_| Part::default()).collect(), seat, due, recipe, name, unshared }
     }
 
     /// Each part, and then the sealing.
@@ -59,30 +56,29 @@ impl Deriving {
 
     /// What the log and the store are told of the sealing that has some name. It is not yet dated.
     pub fn result(&self, transcript: Digest) -> (Derivation, Saved) {
-        let (Tenure { partition, number: tenure }, sources) = (self.seat.tenure, self.sources.clone());
-        let derivation = Derivation { partition, tenure, made_ms: 0, batch: self.batch, sources, transcript };
-        let unshared = self.seat.index().borrow().derived_from(self.batch, &self.sources);
-        let saved = Saved { sharing: derivation.sharing(), ..unshared };
+        let Tenure { partition, number: tenure } = self.seat.tenure;
+        let (batch, sources, update) = (self.due.batch(), self.due.sources().clone(), self.due.update());
+        let derivation = Derivation { partition, tenure, made_ms: 0, batch, sources, update, transcript };
+        let saved = Saved { sharing: derivation.sharing(), ..self.unshared.clone() };
         (derivation, saved)
     }
 
-    /// The current sharings of the sources, if the log takes this member to hold them. No seal is checked, so no other will do.
-    fn held(&self) -> Option<(Input, Vec<BatchId>)> {
+    /// The current sharings of what a part reads, if the log takes this member to hold them. No seal is checked, so no other will do.
+    fn held(&self, part: usize) -> Option<(Input, Vec<BatchId>)> {
         let (seat, current, index) = (&self.seat, self.seat.node.replica().current(), self.seat.index());
-        custody_of(seat, &current)?.1.holders_of_all(&self.sources).contains(seat.place).then_some(())?;
-        let ids: Vec<_> = self.sources.iter().map(|it| index.borrow().get(it).map(Saved::id)).collect::<Option<_>>()?;
-        Some((Input { slot: 0, name: Digest::of("sharings of a row group", &ids) }, ids))
+        let batches = self.recipe.reads(part);
+        let ids: Vec<_> = batches.iter().map(|it| index.borrow().get(it).map(Saved::id)).collect::<Option<_>>()?;
+        // The log lists no holders of a summary that may not be handed on.
+        let is_held = match Derived::are(batches) {
+            true => seat.sharings(batches).is_ok_and(|held| held == ids),
+            false => custody_of(seat, &current)?.1.holders_of_all(batches).contains(seat.place),
+        };
+        is_held.then(|| (Input { slot: 0, name: Digest::of("sharings of a row group", &ids) }, ids))
     }
 
-    async fn compute(&self, cx: &mut Context, rows: Range<usize>) -> Result<Shares, Halt> {
-        let (_, ids) = self.held().filter(|held| cx.inputs() == [held.0]).ok_or(Halt::Abstained)?;
-        let read = || -> Result<_, Error> {
-            let trips = self.seat.store.snapshot(&ids)?.select(TRIPS, rows.clone())?;
-            let mut columns = trips.columns();
-            self.circuit.chunk(rows.len(), |column| Ok(columns.read(column)?.into()))
-        };
-        let chunk = read().inspect_err(|_| self.seat.doubt()).map_err(|_| Halt::Abstained)?;
-        Ok(Shares::concat(self.circuit.run(cx, &chunk).await?.iter().map(|column| &column[..])))
+    async fn compute(&self, cx: &mut Context, part: usize) -> Result<Shares, Halt> {
+        let (_, ids) = self.held(part).filter(|held| cx.inputs() == [held.0]).ok_or(Halt::Abstained)?;
+        self.recipe.compute(cx, &self.seat, part, &ids).await
     }
 
     /// Gives the elements as the store has them: the columns, the seals and the key.
@@ -92,9 +88,7 @@ impl Deriving {
             lock(&part.results).values().find(|result| result.0 == input.name).map(|result| result.1.clone())
         };
         let parts: Vec<_> = self.parts.iter().enumerate().map(chosen).collect::<Option<_>>().ok_or(Halt::Abstained)?;
-        let (width, rows) = (self.width(), self.rows());
-        let column = |at: usize| parts.iter().map(move |part| &part[at * part.len() / width..][..part.len() / width]);
-        let columns = Shares::concat((0..width).flat_map(column));
+        let (Shape { width, rows, .. }, columns) = (self.shape(), self.recipe.assemble(&parts));
         let by_row = Shares::from_iter((0..rows * width).map(|at| columns[at % width * rows + at / width]));
         let key = SealKey::generate(cx, width).await?;
         // After a split, a half may have none of a group's rows.
@@ -102,12 +96,8 @@ impl Deriving {
         Ok(Shares::concat([&columns[..], &seals[..], key.stored()]))
     }
 
-    fn rows(&self) -> usize {
-        self.parts.last().map_or(0, |last| last.rows.end)
-    }
-
-    fn width(&self) -> usize {
-        self.circuit.width()
+    fn shape(&self) -> Shape {
+        self.seat.shape(&self.unshared)
     }
 }
 
@@ -133,7 +123,7 @@ impl Program for Step {
 
     fn holdings(&self) -> Vec<Input> {
         if self.part().is_some() {
-            return self.of.held().into_iter().map(|held| held.0).collect();
+            return self.of.held(self.index).into_iter().map(|held| held.0).collect();
         }
         let offers = |(slot, part): (usize, &Part)| {
             Vec::from_iter(lock(&part.results).values().map(|&(name, _)| Input { slot, name }))
@@ -157,13 +147,13 @@ impl Program for Step {
 
     /// The sealing has the batch three times over: by column, by row, and as it is stored.
     fn memory(&self) -> usize {
-        let sealing = 3 * self.of.rows() * (self.of.width() + 1) * size_of::<u64>();
-        self.part().map_or(sealing, |part| self.of.circuit.memory(part.rows.len()))
+        let sealing = 3 * self.of.shape().stored_len() * size_of::<u64>();
+        self.part().map_or(sealing, |_| self.of.recipe.memory(self.index))
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {
         match self.part() {
-            Some(part) => self.of.compute(cx, part.rows.clone()).await,
+            Some(_) => self.of.compute(cx, self.index).await,
             None => self.of.seal(cx).await,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_ledger::{Derived, Load, Partition, Position, Ranges, Seats};
+use ledgerline_ledger::{Derived, Kind, Load, Partition, Position, Ranges, Seats, Summary};
 use ledgerline_query::ColumnSet;
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
@@ -27,9 +27,18 @@ impl DerivedIndex {
     }
 }
 
+/// A page of a summary without a sharing. It has no runs.
+fn page(batch: Derived) -> Saved {
+    let (sharing, signers) = Default::default();
+    Saved { number: batch.number(), position: Position(0), sharing, signers, runs: [].into() }
+}
+
 impl Index {
     /// A derived batch without a sharing. All those of one row group share their runs.
     pub(crate) fn derived_from(&self, batch: Derived, sources: &Ranges) -> Saved {
+        if batch.kind == Kind::Summary {
+            return page(batch);
+        }
         let sibling = ColumnSet::ALL.into_iter().find_map(|set| self.get(Derived::columns(set, batch.index).number()));
         let runs = || sources.iter().flat_map(|number| &*self.batches[number as usize].runs).copied().collect();
         let (runs, (sharing, signers)) = (sibling.map_or_else(runs, |it| it.runs.clone()), Default::default());
@@ -38,13 +47,25 @@ impl Index {
 
     /// Takes note of a derived batch's new sharing, and returns the one that it replaces.
     pub(super) fn reshare_derived(&mut self, batch: Derived, sharing: Digest, signers: Seats) -> Option<BatchId> {
-        let new = Saved { sharing, signers, ..self.derived_from(batch, &self.derived.groups[batch.index as usize]) };
+        let unshared = match batch.kind {
+            Kind::Summary => page(batch),
+            _ => self.derived_from(batch, &self.derived.groups[batch.index as usize]),
+        };
+        let new = Saved { sharing, signers, ..unshared };
         self.derived.batches.insert(new.number, new).map(|old| old.id())
+    }
+
+    /// Lets go of the pages of the generations that a partition no longer had at some position.
+    pub(super) fn spend_pages(&mut self, at: Position, partition: &Partition) {
+        let is_spent = |(generation, _)| partition.summary_generations().all(|kept| kept != generation);
+        let spent = self.derived.batches.extract_if(.., |&number, _| Summary::numbered(number).is_some_and(is_spent));
+        self.spent.extend(spent.map(|(_, page)| (at, page.id())));
     }
 
     /// The saved batches that some batches have the rows of.
     pub(super) fn sources(&self, batches: &[Saved]) -> Vec<Saved> {
         let of = |batch: &Saved| match Derived::numbered(batch.number) {
+            Some(Derived { kind: Kind::Summary, .. }) => Vec::new(),
             Some(it) => self.derived.groups[it.index as usize].iter().filter_map(|it| self.get(it)).cloned().collect(),
             None => vec![batch.clone()],
         };
@@ -58,6 +79,9 @@ impl Seat {
         let (current, index) = (self.node.replica().current(), self.index.borrow());
         index.get(number).cloned().or_else(|| {
             let batch = Derived::numbered(number)?;
+            if batch.kind == Kind::Summary {
+                return Some(page(batch));
+            }
             let sources =
                 current.state.partition(self.tenure.partition).ok()?.row_groups().get(batch.index as usize)?;
             sources.is_tidy_below(index.batches.len() as u64).then(|| index.derived_from(batch, sources))

@@ -30,6 +30,7 @@ pub struct Saved {
 }
 
 /// A partition's part of a version.
+#[derive(Default)]
 pub struct Selection {
     /// Its batches, in order. Those that are lost are missing.
     pub batches: Vec<Saved>,

@@ -17,6 +17,7 @@ mod inheritance;
 mod papers;
 mod seating;
 mod securing;
+mod summary;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -47,6 +48,7 @@ pub(crate) use self::fitness::{Ailments, Duty};
 pub use self::index::{Index, Saved, Selection};
 pub(crate) use self::papers::read as read_papers;
 pub use self::seating::Seating;
+pub use self::summary::{Difference, NextPage};
 use crate::{Node, blocking, lock};
 
 /// The folder in `data` that has one for each seat, and the folder in each of those that has its store.
@@ -252,6 +254,7 @@ impl Seat {
             Some(Kind::Columns(set)) => {
                 Shape { width: self.format.derived().of_set(set).len(), cities: 0, rows: saved.rows(), logbooks: 0 }
             }
+            Some(Kind::Summary) => self.shape_of_page(saved.number),
             Some(Kind::Pack) | None => Shape::new(&self.format, saved.runs.iter().map(|run| run.1)),
         }
     }
@@ -436,6 +439,9 @@ impl Seat {
             index.derived.groups =
                 current.state.partition(self.tenure.partition).map_or(Vec::new(), |it| it.row_groups().into());
             records.iter().for_each(|record| index.apply(self.range, is_own, record));
+            if let Ok(partition) = current.state.partition(self.tenure.partition) {
+                index.spend_pages(current.state.position(), partition);
+            }
         });
         let settled = self.settle(lock(&self.settling));
         self.note(Duty::Commit, !matches!(settled, Err(Error::Full | Error::Io(_) | Error::Unavailable(_))));

@@ -1,0 +1,117 @@
+//! Working out what some rows add to one page of a summary.
+//!
+//! A count is a sum over rows of four factors: the city and three digits. A product has two sides, so it takes three steps. The
+//! leading digit times the middle one has an output for each row, that times the last digit one for each run, and that times the
+//! city one for each count.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use ledgerline_committee::{Context, Halt};
+use ledgerline_query::{Attribute, Digit, Form, Format, SummaryPage};
+use ledgerline_sharing::{Fp, Product, Runs, Shares, vector};
+
+use crate::cost::HELD_FOR_AN_OUTPUT;
+use crate::{ChunkLimit, Run};
+
+/// What one attempt may hold for its rows, and for its runs, in elements. With the page itself that is under 96 MB.
+const ROW_BUDGET: usize = 5 << 20;
+const RUN_BUDGET: usize = 4 << 20;
+
+/// How one page is worked out.
+pub struct SummaryCircuit {
+    page: SummaryPage,
+    /// Those that it multiplies. The page has a column for each combination of their values.
+    digits: Vec<Digit>,
+}
+
+/// One member's shares of what that reads of some runs.
+pub struct SummaryRows {
+    lengths: Vec<usize>,
+    /// A column for each value of each digit.
+    digits: Vec<Vec<Shares>>,
+    /// For each place, whether each run is in it.
+    cities: Vec<Shares>,
+}
+
+impl SummaryCircuit {
+    /// The page must be one of the format's.
+    pub fn new(format: &Format, page: SummaryPage) -> Self {
+        let index = format.column(Attribute::HourlyPay).index.as_ref().expect("only indexed pay has a summary");
+        let digits = match page.bucket {
+            None => vec![index.lead.clone()],
+            Some(bucket) => [&[vec![index.lead[bucket].clone()]], &index.tiers[0].1[..]].concat(),
+        };
+        Self { page, digits }
+    }
+
+    /// The elements that an attempt holds for each row, and for each run.
+    fn held(&self) -> [usize; 2] {
+        let gates = self.digits.get(1).map_or(0, Vec::len);
+        let for_a_row = self.digits.iter().map(Vec::len).sum::<usize>() + gates * HELD_FOR_AN_OUTPUT;
+        [for_a_row, self.page.rows + self.page.width * HELD_FOR_AN_OUTPUT]
+    }
+
+    /// How much one attempt may take.
+    pub fn limit(&self) -> ChunkLimit {
+        let [for_a_row, for_a_run] = self.held();
+        let (rows, runs) = (ROW_BUDGET / for_a_row, (RUN_BUDGET / for_a_run).max(1));
+        let cities = self.page.rows;
+        ChunkLimit { rows, runs, drivers: None, short_runs: runs, short_drivers: runs, cities, closes_in_parts: false }
+    }
+
+    /// Roughly how many bytes an attempt on some runs holds.
+    pub fn memory(&self, runs: &[Run]) -> usize {
+        let [for_a_row, for_a_run] = self.held();
+        let for_runs: usize = runs.iter().map(|run| run.rows * for_a_row + for_a_run).sum();
+        (for_runs + self.page.elements() * HELD_FOR_AN_OUTPUT) * size_of::<Fp>()
+    }
+
+    /// Loads what it reads: `column` gives a stored column of the runs' trips, and `city` one of their headers.
+    pub fn load<E>(
+        &self,
+        runs: &[Run],
+        mut column: impl FnMut(usize) -> Result<Shares, E>,
+        city: impl FnMut(usize) -> Result<Shares, E>,
+    ) -> Result<SummaryRows, E> {
+        let lengths = Vec::from_iter(runs.iter().map(|run| run.rows));
+        if lengths.iter().all(|&rows| rows == 0) {
+            return Ok(SummaryRows { lengths, digits: Vec::new(), cities: Vec::new() });
+        }
+        let mut digits = Vec::new();
+        for digit in &self.digits {
+            let mut stored = BTreeMap::new();
+            for (at, _) in digit.iter().flat_map(Form::terms) {
+                if let Entry::Vacant(place) = stored.entry(at) {
+                    place.insert(column(at)?);
+                }
+            }
+            let value = |form: &Form| {
+                let (columns, weights): (Vec<_>, Vec<_>) =
+                    form.terms().map(|(at, weight)| (&stored[&at], weight)).unzip();
+                Shares::combine(&weights, &columns)
+            };
+            digits.push(digit.iter().map(value).collect());
+        }
+        Ok(SummaryRows { lengths, digits, cities: (0..self.page.rows).map(city).collect::<Result<_, E>>()? })
+    }
+
+    /// The page of those rows alone, one column after another.
+    pub async fn run(&self, cx: &mut Context, rows: &SummaryRows) -> Result<Shares, Halt> {
+        let SummaryRows { lengths, digits, cities } = rows;
+        let by_run = match &digits[..] {
+            [leading] => Shares::concat(leading.iter().map(|value| vector::sum_runs(value, lengths))),
+            [bucket, middle, last] => {
+                let both = cx.product(Product::new(columns(bucket), columns(middle), Runs::Each)).await?;
+                let both = both.chunks(bucket[0].len()).collect();
+                cx.product(Product::new(both, columns(last), Runs::Ragged(lengths))).await?
+            }
+            _ => return Ok(Shares::zeros(self.page.elements())),
+        };
+        cx.product(Product::new(by_run.chunks(lengths.len()).collect(), columns(cities), Runs::Whole)).await
+    }
+}
+
+fn columns(all: &[Shares]) -> Vec<&[Fp]> {
+    all.iter().map(AsRef::as_ref).collect()
+}

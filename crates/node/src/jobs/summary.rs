@@ -1,0 +1,93 @@
+//! A job's use of its partition's summary.
+//!
+//! The log says which summary a quorum holds, so all members cut the round alike: one chunk looks the summary up, and the others have
+//! the rows in which the version differs from it. The total is a sharing of the same sums as a scan's. Whenever the log says
+//! otherwise the round is cut anew, and a cut's name keeps its chunks from meeting any other's.
+
+use std::sync::Arc;
+
+use ledgerline_committee::PublicKey;
+use ledgerline_engine::{ChunkLimit, Lookup, Round};
+use ledgerline_ledger::{Position, Ranges, Snapshot, Summary};
+use ledgerline_sharing::{Field, Fp, Shares};
+
+use super::chunks::{Cut, cut};
+use super::post::Post;
+use crate::seat::{Difference, Seat, Selection};
+
+/// A job that has run for so long scans. Liars may be among a summary's holders, and a rescue of it may never come.
+const PATIENCE_MS: u64 = 180_000;
+
+/// How a chunk counts towards its round's total.
+#[derive(Clone, Default)]
+pub(crate) enum Term {
+    #[default]
+    Added,
+    /// The summary counts its rows, and the version does not.
+    Subtracted,
+    /// The summary counts its rows, which are new. So only the tests for enough drivers read them.
+    Tested(Arc<Lookup>),
+    /// It has no rows, and its batches are pages.
+    LookedUp(Arc<Lookup>),
+}
+
+impl Term {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Added => "added",
+            Self::Subtracted => "subtracted",
+            Self::Tested(_) => "tested",
+            Self::LookedUp(_) => "looked up",
+        }
+    }
+
+    /// The pass that such a chunk of a round takes.
+    pub fn round<'a>(&'a self, whole: &'a Arc<Round>) -> &'a Arc<Round> {
+        match self {
+            Self::Tested(lookup) => lookup.tests().unwrap_or(whole),
+            _ => whole,
+        }
+    }
+
+    /// Turns that pass's sums into a term of the total.
+    pub fn of(&self, sums: Shares) -> Shares {
+        match self {
+            Self::Added | Self::LookedUp(_) => sums,
+            Self::Subtracted => sums * -Fp::ONE,
+            Self::Tested(lookup) => lookup.place_tests(&sums),
+        }
+    }
+}
+
+impl Post {
+    /// The summary that the job's rounds read in some state, if they can.
+    pub fn summary(&self, current: &Snapshot) -> Option<Summary> {
+        (current.tip.moment.time_ms < self.work.began_ms.saturating_add(PATIENCE_MS)).then_some(())?;
+        current.state.partition(self.partition).ok()?.summary(current.state.roster()).cloned()
+    }
+}
+
+/// Cuts a round around a summary, unless that would leave as many rows as the version has. The seat must have read its batches' records.
+pub(super) fn cut_around(
+    seat: &Seat,
+    (summary, lookup): &(Summary, Arc<Lookup>),
+    (version, position): (&Selection, Position),
+    is_old: impl Fn(Position, &PublicKey) -> bool,
+    limit: ChunkLimit,
+) -> Option<Vec<Cut>> {
+    let batches = Ranges::from_iter(version.batches.iter().map(|saved| saved.number));
+    let (current, counted) =
+        (seat.node.replica().current(), [(&summary.batches, summary.exclusions), (&batches, position)]);
+    let is_tested = |saved, driver: &PublicKey| lookup.tests().is_some() && !is_old(saved, driver);
+    let Difference { added, subtracted, common } =
+        seat.index().borrow().difference(current.state.exclusions(), counted, is_tested);
+    (added.rows() + subtracted.rows() < version.rows()).then_some(())?;
+
+    let pages = lookup.pages().map(|page| summary.page(page).number()).collect();
+    let mut cuts = vec![Cut::without_rows(pages).being(Term::LookedUp(lookup.clone()))];
+    cuts.extend(cut(&added, &is_old, limit));
+    cuts.extend(cut(&subtracted, |_, _| true, limit).into_iter().map(|cut| cut.being(Term::Subtracted)));
+    let tested = lookup.tests().into_iter().flat_map(|tests| cut(&common, |_, _| false, tests.own_limit()));
+    cuts.extend(tested.map(|cut| cut.being(Term::Tested(lookup.clone()))));
+    Some(cuts)
+}
