@@ -153,6 +153,7 @@ fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocke
         "uploads": partition.extent.uploads,
         "padded_rows": partition.extent.rows,
         "derived": derived_record(partition, roster),
+        "summarised": partition.summary(roster).map_or(0, |summary| summary.batches.count()),
         "stock": stock.map(|stock| json!({"masks": stock.masks})),
     })
 }

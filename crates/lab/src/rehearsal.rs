@@ -1,6 +1,8 @@
 //! Whole jobs in the simulator: the real encoding, engine and protocol, with no log, disks or transfers. One committee
 //! plays every partition and the home.
 
+mod summary;
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -12,7 +12,7 @@ use ledgerline_council::{
     Block, Blocks, CertifiedBlock, Endorsement, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Notary,
     Rejected, Stage, leader,
 };
-use ledgerline_ledger::{Entry, Item, Network, Snapshot};
+use ledgerline_ledger::{Entry, Filed, Item, Network, Snapshot};
 use ledgerline_net::BoxFuture;
 use ledgerline_node::Engine;
 use ledgerline_sharing::Digest;
@@ -54,6 +54,8 @@ struct Log {
     /// When each recent entry was put in a block.
     ordered: BTreeMap<Bytes, Duration>,
     endorsers: BTreeMap<Digest, BTreeSet<usize>>,
+    /// The records that its entries have made.
+    filed: Vec<Filed>,
 }
 
 struct Seat {
@@ -71,6 +73,10 @@ impl Council {
 
     pub fn current(&self) -> Arc<Snapshot> {
         self.replica.current()
+    }
+
+    pub fn filed(&self) -> Vec<Filed> {
+        lock(&self.log).filed.clone()
     }
 
     pub fn misbehave(&self, mischief: Option<Mischief>) {
@@ -103,7 +109,9 @@ impl Council {
             };
             if !entries.is_empty() || since_last >= HEARTBEAT {
                 let block = self.block(parent, entries, &leaders);
-                self.replica.publish(self.replica.step(&block));
+                let step = self.replica.step(&block);
+                log.filed.extend(step.applied.iter().filter_map(|it| it.outcome.as_ref().ok()?.filed.clone()));
+                self.replica.publish(step);
                 log.blocks.push((now() + round_trip * 3 / 2, self.notary.certify(block)));
             }
         }

@@ -45,6 +45,8 @@ pub enum Query {
     FilteredMedian,
     /// Its home has far more to do than a partition of few trips has to hand over.
     Quartiles,
+    /// It reads a summary, and any trip that is missing or extra shows in it.
+    CountedQuartiles,
     /// A regression with a filter. This and those below read derived columns.
     Slope,
     TakeRate,
@@ -74,6 +76,10 @@ impl Query {
             Self::FilteredMedian => {
                 "SELECT median(hourly_pay) FROM trips WHERE platform = 'bolt' AND duration_s >= 300"
             }
+            Self::CountedQuartiles => {
+                "SELECT city, count(*), quantile_disc(hourly_pay, 0.25), quantile_disc(hourly_pay, 0.5), \
+                 quantile_disc(hourly_pay, 0.75) FROM trips GROUP BY 1"
+            }
             Self::Quartiles => {
                 "SELECT hour(started_at), quantile_disc(hourly_pay, 0.25), quantile_disc(hourly_pay, 0.5), \
                  quantile_disc(hourly_pay, 0.75) FROM trips GROUP BY 1"
@@ -85,7 +91,7 @@ impl Query {
     fn key(self, trip: &Trip) -> Option<Value> {
         match self {
             Self::Totals | Self::FilteredMedian | Self::Slope | Self::TakeRate | Self::TipsByDriver => None,
-            Self::Medians => Some(Value::Text(trip.city.clone())),
+            Self::Medians | Self::CountedQuartiles => Some(Value::Text(trip.city.clone())),
             Self::Quartiles => trip.started_at.local().format("%H").to_string().parse().ok().map(Value::Integer),
         }
     }
@@ -133,6 +139,7 @@ impl Query {
             match self {
                 Self::Totals => vec![sum(|_| 1), sum(|trip| trip.distance_m), sum(|trip| trip.base_pay_cents)],
                 Self::Quartiles => key.into_iter().chain([1, 2, 3].map(quartile)).collect(),
+                Self::CountedQuartiles => key.into_iter().chain([sum(|_| 1)]).chain([1, 2, 3].map(quartile)).collect(),
                 _ => key.into_iter().chain([quartile(2)]).collect(),
             }
         };

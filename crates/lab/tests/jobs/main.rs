@@ -21,6 +21,7 @@ mod robust;
 mod rounding;
 mod secrecy;
 mod statistics;
+mod summaries;
 mod tiers;
 
 use ledgerline_lab::rehearsal::Rehearsal;

@@ -33,14 +33,14 @@ impl Run {
         })
     }
 
-    fn check_disks(&self, partition: &Partition, sets: &[ColumnSet]) -> Result<(), Violation> {
+    /// Copies of the honest members' stores, each with its seat, once they hold the saved batches and some derived ones.
+    pub(super) fn honest_stores(
+        &self,
+        partition: &Partition,
+        derived: &Ranges,
+    ) -> Result<(tempfile::TempDir, Vec<(usize, Store)>), Violation> {
         let stuck = |why: &str| Violation::Stuck(format!("partition {} {why}", partition.id));
-        let groups = (0..).zip(partition.row_groups());
-        let all = Vec::from_iter(
-            groups.flat_map(|(group, _)| sets.iter().map(move |&set| (set, Derived::columns(set, group)))),
-        );
-        let holders =
-            partition.holders_of_all(&all.iter().map(|it| it.1.number()).collect()).among(partition.holders());
+        let holders = partition.holders_of_all(derived).among(partition.holders());
         let honest = self.nodes.all.iter().filter(|node| node.lies.is_none());
         let honest = Vec::from_iter(honest.filter_map(|node| Some((partition.committee.seat_of(&node.id)?, node))));
         if partition.custodies().count() > 1 || !honest.iter().all(|&(seat, _)| holders.contains(seat)) {
@@ -54,6 +54,16 @@ impl Run {
             Image::of(&node.path.join(&folder)).write(&scratch.path().join(seat.to_string()));
             stores.extend(Store::open(scratch.path().join(seat.to_string())).ok().map(|store| (seat, store)));
         }
+        Ok((scratch, stores))
+    }
+
+    fn check_disks(&self, partition: &Partition, sets: &[ColumnSet]) -> Result<(), Violation> {
+        let stuck = |why: &str| Violation::Stuck(format!("partition {} {why}", partition.id));
+        let groups = (0..).zip(partition.row_groups());
+        let all = Vec::from_iter(
+            groups.flat_map(|(group, _)| sets.iter().map(move |&set| (set, Derived::columns(set, group)))),
+        );
+        let (_scratch, stores) = self.honest_stores(partition, &all.iter().map(|it| it.1.number()).collect())?;
         let rows_of = |batches: &Ranges| {
             let each: Option<Vec<_>> = batches.iter().map(|number| sealed_rows(&stores, number)).collect();
             each.map(|each| each.concat()).ok_or_else(|| stuck(&format!("has no sealed sharing of {batches:?}")))
@@ -73,7 +83,7 @@ impl Run {
 }
 
 /// A batch's rows in the clear, if all the stores have one sharing of it, and that has true seals.
-fn sealed_rows(stores: &[(usize, Store)], number: u64) -> Option<Vec<Vec<Fp>>> {
+pub(super) fn sealed_rows(stores: &[(usize, Store)], number: u64) -> Option<Vec<Vec<Fp>>> {
     stores.first()?.1.batches(number..=number).ok()?.into_iter().find_map(|held| {
         let read = |(seat, store): &(usize, Store)| Some((*seat, store.snapshot(&[held.id]).ok()?.elements().ok()?));
         let elements = interpolate(&stores.iter().map(read).collect::<Option<Vec<_>>>()?, Point::SECRET);

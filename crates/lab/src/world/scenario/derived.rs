@@ -46,16 +46,7 @@ impl Scenario {
         // Twenty seeds in a row have each fault at each stage.
         let stage = [Stage::Due, Stage::Made, Stage::Drawn, Stage::Seated][seed as usize % 4];
         scenario.at(Duration::ZERO, [Step::Settle, Step::AwaitStage(stage)]);
-        let (struck, many) = (dice.up_to(SECOND * 2), 1 + dice.below(founding_nodes));
-        let (harm, harmed): (fn(usize) -> Step, _) = match seed / 4 % 5 {
-            0 => (Step::Kill, dice.some(many, founding_nodes)),
-            1 => (Step::Restore, victims),
-            2 => (Step::Renew, victims),
-            3 => (Step::CutPower, dice.some(many, founding_nodes)),
-            _ => (Step::LoseDerived, dice.some(many.max(seats), founding_nodes)),
-        };
-        scenario.at(struck, harmed.iter().copied().map(harm));
-        scenario.at(struck + dice.up_to(SECOND * 5), harmed.into_iter().map(Step::Start));
+        scenario.strike(seed / 4 % 5, victims, dice);
         for _ in 0..3 {
             scenario.at(dice.up_to(SECOND * 20), [Step::Contribute { driver: dice.below(8), trips: 7, repeats: 0 }]);
             scenario.at(dice.up_to(SECOND * 20), [Step::Ask(dice.pick(&QUERIES))]);
@@ -68,6 +59,21 @@ impl Scenario {
         scenario.at(later, [Step::AwaitStage(Stage::Drawn), Step::CheckDerived(SETS)]);
         scenario.at(later, QUERIES.map(Step::Ask));
         scenario
+    }
+
+    /// One of five faults comes within seconds. Only the victims may lose saved batches.
+    pub(super) fn strike(&mut self, fault: u64, victims: Vec<usize>, dice: &mut Dice) {
+        let (seats, founding_nodes) = (self.committee, self.founding_nodes);
+        let (struck, many) = (dice.up_to(SECOND * 2), 1 + dice.below(founding_nodes));
+        let (harm, harmed): (fn(usize) -> Step, _) = match fault {
+            0 => (Step::Kill, dice.some(many, founding_nodes)),
+            1 => (Step::Restore, victims),
+            2 => (Step::Renew, victims),
+            3 => (Step::CutPower, dice.some(many, founding_nodes)),
+            _ => (Step::LoseDerived, dice.some(many.max(seats), founding_nodes)),
+        };
+        self.at(struck, harmed.iter().copied().map(harm));
+        self.at(struck + dice.up_to(SECOND * 5), harmed.into_iter().map(Step::Start));
     }
 
     /// On a calm network, each query is asked before and after its backfill, and a seat is refilled after each.

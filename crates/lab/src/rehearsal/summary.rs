@@ -1,0 +1,58 @@
+//! A rehearsal's summary, and each round's total from that beside a scan's.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use ledgerline_engine::{Job, Progress, Round, SummaryCircuit};
+use ledgerline_sharing::polynomial::{Point, interpolate};
+use ledgerline_sharing::{Fp, Shares};
+
+use super::{Rehearsal, Traffic};
+
+impl Rehearsal {
+    /// Works each page out on shares, and opens it.
+    pub fn summarise(&self) -> Vec<Shares> {
+        let mut stage = self.stage();
+        let pages = self.format.schema().summary_pages().into_iter().map(|page| {
+            let circuit = Arc::new(SummaryCircuit::new(&self.format, page));
+            self.cut(circuit.limit()).into_iter().fold(Shares::zeros(page.elements()), |counts, (rows, runs, _)| {
+                // Every member's share of a constant is that constant.
+                let column = |at| Ok::<_, Infallible>(rows.iter().map(|&row| self.element(at, row)).collect());
+                let city = |at| Ok(runs.iter().map(|run| Fp::from(run.1 == at)).collect());
+                let Ok(rows) = circuit.load(&Vec::from_iter(runs.iter().map(|run| run.0)), column, city);
+                let opened = stage.perform(
+                    vec![(circuit.clone(), Arc::new(rows)); self.committee],
+                    |(circuit, rows), cx| {
+                        Box::pin(async move {
+                            let made = circuit.run(cx, rows).await?;
+                            cx.open(&made).await
+                        })
+                    },
+                    &mut Traffic::default(),
+                );
+                counts + &opened[0]
+            })
+        });
+        pages.collect()
+    }
+
+    /// For each of a job's rounds that can read those pages, its total from them and its total from a scan, in the clear.
+    pub fn totals(&self, job: &Job, pages: &[Shares]) -> Vec<Option<[Vec<Fp>; 2]>> {
+        let both = |progress: Progress| {
+            let round = Arc::new(job.round(&progress).expect("the home made it"));
+            let lookup = round.lookup()?;
+            let Ok(counts) = lookup.sums(lookup.pages().map(|page| Ok::<_, Infallible>(pages[page].clone())));
+            let tested = lookup.tests().map(|tests| self.scan(tests)).unwrap_or_default();
+            Some([counts + &lookup.place_tests(&tested), self.scan(&round)].map(Shares::into_vec))
+        };
+        [Progress::default()].into_iter().chain(self.run(job).progress).map(both).collect()
+    }
+
+    fn scan(&self, round: &Arc<Round>) -> Shares {
+        let mut stage = self.stage();
+        self.cut(round.own_limit()).iter().fold(Shares::zeros(round.sums()), |total, cut| {
+            let summed = self.sum_chunk(&mut stage, round, (0, cut), (None, &[]), &mut Traffic::default());
+            total + &interpolate(&Vec::from_iter(summed.into_iter().map(|it| it.sums).enumerate()), Point::SECRET)
+        })
+    }
+}

@@ -1,0 +1,122 @@
+//! Putting summaries together from the nodes' disks, and counting the trips there again.
+
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::{Derived, Event, Filed, Kind, Partition, Position, Ranges, State, Summary};
+use ledgerline_query::{Attribute, Format, PRESENT, SummaryPage};
+use ledgerline_sharing::polynomial::{Point, interpolate};
+use ledgerline_sharing::{Field, Fp};
+use ledgerline_store::Store;
+
+use super::Run;
+use super::derived::sealed_rows;
+use crate::world::promises::Violation;
+
+/// A trip on the disks.
+struct Stored {
+    city: usize,
+    row: Vec<Fp>,
+    /// Whether the summary is said to count it.
+    is_counted: bool,
+}
+
+impl Run {
+    /// Waits until each partition's summary has all its row groups, if it keeps one, and checks every page on the honest disks.
+    pub(super) fn check_summary(&self) -> Result<(), Violation> {
+        (0..self.nodes.council.current().state.partitions().len()).try_for_each(|index| {
+            let check = |run: &Self| {
+                let current = run.nodes.council.current();
+                current.state.partitions().nth(index).map_or(Ok(()), |it| run.check_pages(&current.state, it))
+            };
+            // Waiting mends no wrong page.
+            self.demand(|run| {
+                check(run).or_else(|it| if matches!(it, Violation::Stuck(_)) { Err(it) } else { Ok(()) })
+            })?;
+            check(self)
+        })
+    }
+
+    /// For each of a partition's batches, each run's driver, position and length. Batches from before a split have the other half's too.
+    fn runs_of(&self, partition: &Partition) -> Vec<Vec<(PublicKey, Position, usize)>> {
+        let mut runs = vec![Vec::new(); partition.extent.batches as usize];
+        for Filed { record, .. } in self.nodes.council.filed() {
+            let Event::Saved { batch, .. } = &record.event else { continue };
+            for upload in batch.uploads.iter().filter(|upload| partition.range.covers(&upload.driver)) {
+                let own = upload.runs.iter().map(|&rows| (upload.driver, record.position, rows as usize));
+                runs[batch.number as usize].extend(own);
+            }
+        }
+        runs
+    }
+
+    fn check_pages(&self, state: &State, partition: &Partition) -> Result<(), Violation> {
+        let stuck = |why: &str| Violation::Stuck(format!("partition {} {why}", partition.id));
+        let (network, summary) = (&self.nodes.network, partition.summary(state.roster()));
+        let runs = self.runs_of(partition);
+        let is_left = |batch: u64| summary.is_none_or(|it| !it.batches.contains(batch));
+        let left: usize = (0..).zip(&runs).filter(|it| is_left(it.0)).flat_map(|it| it.1).map(|run| run.2).sum();
+        if network.summarises(partition.extent.rows) && left as u64 >= network.parameters().row_group_rows() {
+            return Err(stuck("never summarises its last rows"));
+        }
+        let (_scratch, stores) = self.honest_stores(partition, &summary.map(Summary::numbers).unwrap_or_default())?;
+
+        let mut trips = Vec::new();
+        for batch in Ranges::from(0..partition.extent.batches).without(&partition.lost).iter() {
+            let found = sealed_rows(&stores, batch).zip(cities(&stores, batch));
+            let (rows, cities) = found.ok_or_else(|| stuck(&format!("has no sealed sharing of batch {batch}")))?;
+            let mut rows = rows.into_iter();
+            for (&(driver, saved, len), city) in runs[batch as usize].iter().zip(cities) {
+                let is_counted = !is_left(batch)
+                    && summary.is_some_and(|it| !state.exclusions().excludes(it.exclusions, &driver, saved));
+                let present = rows.by_ref().take(len).filter(|row| row[PRESENT] == Fp::ONE);
+                trips.extend(present.map(|row| Stored { city, row, is_counted }));
+            }
+        }
+
+        let format = Format::new(&network.charter().schema);
+        let first = Derived { kind: Kind::Summary, index: 0 }.number();
+        let held =
+            stores.iter().flat_map(|(_, store)| store.batches(first..first + Derived::SERIES).unwrap_or_default());
+        for number in Ranges::from_iter(held.map(|it| it.id.sequence)).iter() {
+            let ((generation, page), batch) =
+                Summary::numbered(number).zip(Derived::numbered(number)).expect("it is a page");
+            let (page, is_current) =
+                (format.schema().summary_pages()[page], summary.is_some_and(|it| it.generation == generation));
+            let wanted = count(&format, page, trips.iter().filter(|trip| trip.is_counted || !is_current));
+            let is_right = match sealed_rows(&stores, number).map(|rows| rows.concat()) {
+                None if is_current => return Err(stuck(&format!("has no sealed sharing of {batch:?}"))),
+                None => true,
+                Some(found) if is_current => found.iter().map(|it| it.value()).eq(wanted),
+                // No other generation may count a trip that this committee was not given.
+                Some(found) => found.iter().zip(wanted).all(|(found, most)| found.value() <= most),
+            };
+            is_right.then_some(()).ok_or(Violation::WrongDerivedBatch(batch))?;
+        }
+        Ok(())
+    }
+}
+
+/// The city of each of a batch's runs. An erased one has none, and no trips either.
+fn cities(stores: &[(usize, Store)], number: u64) -> Option<Vec<usize>> {
+    stores.first()?.1.batches(number..=number).ok()?.into_iter().find_map(|held| {
+        let read = |(seat, store): &(usize, Store)| Some((*seat, store.snapshot(&[held.id]).ok()?.elements().ok()?));
+        let elements = interpolate(&stores.iter().map(read).collect::<Option<Vec<_>>>()?, Point::SECRET);
+        let (trips, headers) = (held.shapes[0], held.shapes[1]);
+        let is_in = |run, city| elements[trips.columns * trips.rows + city * headers.rows + run] == Fp::ONE;
+        Some((0..headers.rows).map(|run| (0..headers.columns).find(|&city| is_in(run, city)).unwrap_or(0)).collect())
+    })
+}
+
+/// The page of some trips, city after city.
+fn count<'a>(format: &Format, page: SummaryPage, trips: impl Iterator<Item = &'a Stored>) -> Vec<u64> {
+    let (pay, mut counts) = (format.column(Attribute::HourlyPay), vec![0; page.elements()]);
+    for Stored { city, row, .. } in trips {
+        let column = match page.bucket {
+            None => pay.index.iter().flat_map(|it| &it.lead).position(|value| value.apply(row) == Fp::ONE),
+            Some(bucket) => (pay.value.apply(row).value() as usize).checked_sub(bucket * page.width),
+        };
+        if let Some(column) = column.filter(|&column| column < page.width) {
+            counts[city * page.width + column] += 1;
+        }
+    }
+    counts
+}

@@ -1,0 +1,61 @@
+//! Scenarios in which a summary is made, read, updated and handed over, with row groups of a few dozen rows.
+
+use std::time::Duration;
+
+use super::{Dice, HOME_LINE, SECOND, Scenario, Stage, Step, WIDE_LINE};
+use crate::corrupt::Kind;
+use crate::world::promises::Query;
+
+/// Makes a row group of 48 rows, and a summary from 768 on.
+const PARTITION_ROWS: u64 = 3072;
+const ASK: Step = Step::Ask(Query::CountedQuartiles);
+
+impl Scenario {
+    /// Faults strike while the summary is made or handed over. Then drivers withdraw, one sends again, and the partition may split.
+    pub(super) fn summary(liar: Option<Kind>, seats: usize, seed: u64, dice: &mut Dice) -> Self {
+        // Liars must have seats.
+        let (founding_nodes, splits) = (if liar.is_some() { seats } else { seats + 2 }, seed % 4 == 3);
+        let nodes = if splits { 2 * seats + 2 } else { founding_nodes };
+        let calm = Self::calm(seats, vec![dice.pick(&[WIDE_LINE, HOME_LINE]); nodes], SECOND * 90);
+        let mut scenario = Self { founding_nodes, partition_rows: PARTITION_ROWS, ..calm };
+        let mut victims = dice.some(seats / 3, founding_nodes);
+        if let Some(kind) = liar {
+            scenario.liars.extend(victims.drain(..).map(|node| (node, kind)));
+        }
+        scenario.load(if splits { 14 } else { 8 }, 120);
+        scenario.at(Duration::ZERO, victims.iter().map(|&node| Step::BackUp(node)));
+
+        // Fifteen seeds in a row have each fault at each stage.
+        let stage = [Stage::Made, Stage::Drawn, Stage::Seated][seed as usize % 3];
+        scenario.at(Duration::ZERO, [ASK, Step::Settle, Step::AwaitStage(stage)]);
+        scenario.strike(seed % 5, victims, dice);
+        for _ in 0..3 {
+            scenario.at(dice.up_to(SECOND * 20), [Step::Contribute { driver: dice.below(5), trips: 30, repeats: 0 }]);
+            scenario.at(dice.up_to(SECOND * 20), [ASK]);
+        }
+
+        let later = SECOND * 20;
+        scenario.at(later, [Step::Settle, Step::CheckSummary, Step::AskOfFirstVersion(Query::CountedQuartiles)]);
+        scenario.at(later, [Step::Settle, Step::Withdraw(7), Step::Settle, ASK, Step::Settle]);
+        scenario.at(later, [Step::AwaitStage(Stage::Drawn), Step::Withdraw(6), Step::Settle, ASK]);
+        scenario.at(later, [Step::Contribute { driver: 7, trips: 5, repeats: 50 }, Step::Settle, Step::CheckSummary]);
+        scenario.at(later, (founding_nodes..nodes).map(Step::Start).chain(splits.then_some(Step::AwaitSplit(2))));
+        scenario.at(later, [ASK, Step::AwaitStage(Stage::Drawn), ASK, Step::CheckSummary, ASK]);
+        scenario
+    }
+
+    /// On a calm network a query is asked before its summary is made, after that, and after a repair that erases a driver.
+    pub(super) fn summarising(seats: usize, trips: usize) -> Self {
+        let calm = Self::calm(seats, vec![HOME_LINE; seats + 1], SECOND * 360_000);
+        let mut scenario = Self { partition_rows: 3 * trips as u64, ..calm };
+        scenario.load(trips / 64, 64);
+        let ask = |phase| [Step::Phase(phase), ASK, Step::Settle];
+        scenario.at(Duration::ZERO, ask("scanned"));
+        scenario.at(Duration::ZERO, [Step::Phase("summarising"), Step::CheckSummary]);
+        scenario.at(Duration::ZERO, ask("looked up"));
+        scenario.at(Duration::ZERO, [Step::Phase("repair"), Step::Withdraw(0), Step::Settle]);
+        scenario.at(Duration::ZERO, [Step::Decimate(1), Step::AwaitHandoffs(1), Step::CheckSummary]);
+        scenario.at(Duration::ZERO, ask("handed over"));
+        scenario
+    }
+}
