@@ -12,11 +12,11 @@ use std::sync::Arc;
 use ledgerline_query::{Attribute, Expr, Filter, Measure, Scale, SummaryPage, Table};
 use ledgerline_sharing::{Field, Fp, Shares};
 
-use crate::Round;
 use crate::probing::{Counting, Search, block_of};
 use crate::round::Home;
 use crate::table::TableRound;
 use crate::wire::{Source, Wire};
+use crate::{Job, Round};
 
 /// How one round reads a summary.
 pub struct Lookup {
@@ -45,7 +45,7 @@ impl Lookup {
     pub(crate) fn new(round: &Round) -> Option<Self> {
         let pages = round.job.format.schema().summary_pages();
         let Home::Table(table) = &round.home else { return None };
-        let reads = reads(table, &pages)?;
+        let reads = reads(table, &pages).filter(|_| !round.job.plan().sums_by_driver())?;
         let tallies = round.pass.tallies.list.iter().zip(&round.pass.tallies.places);
         let tested = Vec::from_iter(tallies.filter(|it| it.0.cells_tested() > 0).flat_map(|it| it.1.clone()));
 
@@ -88,6 +88,13 @@ impl Lookup {
         let mut sums = Shares::zeros(self.len);
         self.tests.iter().flat_map(|tests| &tests.1).zip(tested).for_each(|(&place, &sum)| sums[place] = sum);
         sums
+    }
+}
+
+impl Job {
+    /// Whether it is likely to have a round that reads a summary. The second may, even if the first also has sums to scan for.
+    pub fn reads_summary(&self) -> bool {
+        self.query.is_some() && self.plausible_rounds().take(2).any(|round| round.lookup().is_some())
     }
 }
 

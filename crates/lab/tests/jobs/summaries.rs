@@ -58,12 +58,12 @@ fn a_round_scans_if_it_counts_what_the_summary_does_not_tell_apart() {
     let mut pool = pool(Layout::standard);
     let high = "SELECT city, quantile_disc(hourly_pay, 0.9) FROM trips GROUP BY city";
     assert_eq!(looked_up(&pool, high), [true, false, false, false, false]);
+    assert_eq!(looked_up(&pool, "SELECT median(hourly_pay), sum(distance_m) FROM trips"), [false, true, true]);
     for sql in [
         "SELECT median(hourly_pay) FROM trips WHERE duration_s >= 300",
         "SELECT median(hourly_pay) FILTER (WHERE duration_s >= 300) FROM trips",
         "SELECT service, median(hourly_pay) FROM trips GROUP BY 1",
         "SELECT city, service, median(hourly_pay) FROM trips GROUP BY 1, 2",
-        "SELECT median(hourly_pay), sum(distance_m) FROM trips",
         "SELECT median(hourly_pay), count(DISTINCT driver_id) FROM trips",
         "SELECT median(duration_s) FROM trips",
         "SELECT median(pay) FROM (SELECT driver_id, sum(hourly_pay) AS pay FROM trips GROUP BY 1)",

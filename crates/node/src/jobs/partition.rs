@@ -21,9 +21,7 @@ use crate::tasks::Pace;
 
 impl Post {
     pub async fn play(self: Arc<Self>, seating: Arc<Seating>, orders: mpsc::Receiver<Order>, pace: Pace) {
-        if self.work.plan().await.is_err() {
-            return;
-        }
+        let Ok(job) = self.work.plan().await.cloned() else { return };
         let (post, seating, orders) = (&self, &seating, &tokio::sync::Mutex::new(orders));
         let sit = |view: Option<(Tree, Option<Summary>)>| async move {
             if let Some(view) = view {
@@ -31,8 +29,8 @@ impl Post {
                 post.sit(view, &mut *orders.lock().await, pace).await;
             }
         };
-        let first = self.work.leg(0, Progress::default()).await;
-        let looks_up = blocking(move || first.round.lookup().is_some()).await;
+        let is_large = self.work.node.network().summarises(self.work.version.extent.rows);
+        let looks_up = is_large && blocking(move || job.reads_summary()).await;
         let view = |current: &Snapshot| {
             self.sits(current).then(|| (self.work.tree(current), self.summary(current).filter(|_| looks_up)))
         };

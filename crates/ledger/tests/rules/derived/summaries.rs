@@ -1,0 +1,133 @@
+//! The log's rules for summaries.
+
+use super::*;
+use crate::exclusions::withdraw;
+
+const PAGES: usize = 20;
+
+impl Log {
+    /// The page that is due, if it were of a generation with these batches and exclusions.
+    fn page(&self, batches: Ranges, exclusions: Position) -> Entry {
+        let SummaryDue { from, draft, next } = self.state.summary_due(&self.network, self.first()).unwrap();
+        let (generation, pages) = draft.map_or((next, 0), |draft| (draft.generation, draft.pages));
+        let batch = Summary { generation, batches: batches.clone(), exclusions, pages }.page(pages);
+        let Entry::Derivation(plain) = self.derivation(FIRST, batch, batches, ALL) else { unreachable!() };
+        let update = Some(Update { from: from.map(|from| from.generation), exclusions });
+        Entry::Derivation(self.attest(FIRST, ALL, Derivation { update, ..plain.statement }))
+    }
+
+    fn summarise(&mut self, pages: usize, batches: Range<u64>, exclusions: Position) {
+        (0..pages).for_each(|_| _ = self.apply(&self.page(batches.clone().into(), exclusions)).unwrap());
+    }
+
+    fn summary(&self) -> Option<Summary> {
+        self.first().summary(self.state.roster()).cloned()
+    }
+
+    fn pages_held(&self) -> u64 {
+        self.state.partitions().map(|it| it.derived_within_reach(self.state.roster()).count()).sum()
+    }
+}
+
+/// Three batches of fifty drivers, with a summary of two. Also gives the position of the first.
+fn summarised() -> (Log, Position) {
+    let mut charter = charter(4, 0);
+    charter.parameters.partition_rows = 4096;
+    let mut log = Log::founded_on(charter);
+    let [saved, ..] = [0, 50, 100].map(|first| log.save(first..first + 50, ALL));
+    assert!(log.state.summary_due(&log.network, log.first()).is_none());
+    let demand = Demand { kind: Kind::Summary, made_ms: log.now.time_ms };
+    log.apply(&Entry::Demand(Signed::new(&log.network, &log.member(FIRST, 0), demand))).unwrap();
+    log.summarise(PAGES, 0..2, Position(0));
+    (log, saved)
+}
+
+#[test]
+fn a_generation_is_fixed_by_its_first_page_and_replaces_the_one_before_with_its_last() {
+    let (mut log, _) = summarised();
+    let (first, ahead) = (log.summary().unwrap(), Position(log.state.position().0 + 1));
+    for (batches, exclusions) in [(1..3, Position(0)), (0..4, Position(0)), (0..3, ahead)] {
+        assert_eq!(log.apply(&log.page(batches.into(), exclusions)), Err(Rejection::Outdated));
+    }
+    let rival = log.page((0..2).into(), Position(0));
+    log.summarise(PAGES - 1, 0..3, Position(0));
+    for wrong in [rival, log.page((0..2).into(), Position(0)), log.page((0..3).into(), Position(1))] {
+        assert_eq!(log.apply(&wrong), Err(Rejection::Outdated));
+    }
+    assert_eq!(log.summary(), Some(first));
+    log.summarise(1, 0..3, Position(0));
+    assert_eq!((log.summary().unwrap().batches, log.pages_held()), ((0..3).into(), PAGES as u64));
+    assert!(borsh::from_slice::<State>(&borsh::to_vec(&log.state).unwrap()).unwrap() == log.state);
+}
+
+#[test]
+fn a_committee_that_gets_zeros_for_an_upload_gets_only_a_summary_that_leaves_it_out() {
+    let (mut log, saved) = summarised();
+    let stale = log.summary().unwrap();
+    log.summarise(3, 0..3, Position(0));
+    let (begun, withdrawn) = (log.page((0..3).into(), Position(0)), withdraw(&mut log, 0, saved));
+    assert_eq!(log.summary().as_ref(), Some(&stale));
+    log.epoch(0..4);
+    assert_eq!((log.summary(), log.pages_held()), (None, 0));
+    for refused in [begun, log.page((0..3).into(), saved), log.resharing_of(FIRST, [0, 1], stale.numbers(), ALL)] {
+        assert_eq!(log.apply(&refused), Err(Rejection::Outdated));
+    }
+
+    (0..3).for_each(|batch| log.carry_in(FIRST, 1, batch, ALL));
+    assert_eq!(log.stride(Stride::Seat), Err(Rejection::NotReady));
+    assert_eq!(log.state.summary_due(&log.network, log.first()).unwrap().from, Some(&stale));
+    log.summarise(PAGES, 0..2, withdrawn);
+    let fresh = log.summary().unwrap();
+    log.apply(&log.resharing_of(FIRST, [0, 1], fresh.numbers(), ALL)).unwrap();
+    log.stride(Stride::Seat).unwrap();
+    assert_eq!(log.summary(), Some(fresh));
+}
+
+#[test]
+fn an_erasure_does_not_wait_for_an_update_and_the_next_committee_then_starts_from_empty() {
+    let (mut log, saved) = summarised();
+    let withdrawn = withdraw(&mut log, 0, saved);
+    log.epoch(0..4);
+    (0..3).for_each(|batch| log.carry_in(FIRST, 1, batch, ALL));
+    log.summarise(3, 0..2, withdrawn);
+    for stride in [Stride::Seat, Stride::Release(0)] {
+        log.wait(PATIENCE_MS);
+        log.stride(stride).unwrap();
+    }
+    let due = log.state.summary_due(&log.network, log.first()).unwrap();
+    assert_eq!((due.from, due.draft, due.next), (None, None, 2));
+}
+
+#[test]
+fn a_loss_drops_the_generations_that_count_the_batch_and_voids_what_was_begun() {
+    for (batch, pages_left) in [(2, PAGES as u64), (1, 0)] {
+        let (mut log, _) = summarised();
+        log.summarise(3, 0..3, Position(0));
+        lose(&mut log, ALL, (batch..batch + 1).into());
+        let target = lost(&log, 2, batch..batch + 1);
+        exclude(&mut log, target, 3).unwrap();
+        assert_eq!(log.pages_held(), pages_left);
+        assert_eq!(log.apply(&log.page((0..3).into(), Position(0))), Err(Rejection::Outdated));
+    }
+}
+
+#[test]
+fn neither_half_of_a_split_goes_on_from_the_summary_of_the_whole() {
+    let (mut log, _) = summarised();
+    let pages = log.summary().unwrap().numbers();
+    while log.epoch(0..9) == 1 {
+        let tenures = [log.first().tenure, log.first().latest().tenure];
+        log.apply(&log.resharing_of(FIRST, tenures, pages.clone(), ALL)).unwrap();
+        log.hand_all_over_with(ALL);
+        assert!(log.summary().is_some());
+    }
+    assert_eq!((log.pages_held(), log.state.partitions().flat_map(Partition::summary_generations).count()), (0, 0));
+}
+
+#[test]
+fn one_that_no_job_has_read_for_a_week_is_dropped_at_a_draw() {
+    let (mut log, _) = summarised();
+    log.wait(Demand::LIFE_MS);
+    log.epoch(0..4);
+    assert_eq!((log.pages_held(), log.first().summary_generations().count()), (0, 0));
+}
