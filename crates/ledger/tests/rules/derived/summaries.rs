@@ -116,7 +116,7 @@ fn neither_half_of_a_split_goes_on_from_the_summary_of_the_whole() {
     let (mut log, _) = summarised();
     let pages = log.summary().unwrap().numbers();
     while log.epoch(0..9) == 1 {
-        let tenures = [log.first().tenure, log.first().latest().tenure];
+        let tenures = [log.first().tenure, log.first().incoming().unwrap().tenure];
         log.apply(&log.resharing_of(FIRST, tenures, pages.clone(), ALL)).unwrap();
         log.hand_all_over_with(ALL);
         assert!(log.summary().is_some());
