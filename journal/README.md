@@ -21,6 +21,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [A trip counts once](counting-once.md)
 - [A trip that resembles a saved one](resembling-trips.md)
 - [Adding cities](adding-cities.md)
+- [Answers at once](answers-at-once.md)
 - [Answers in spreadsheets](answers-in-spreadsheets.md)
 - [Bugs that the checker found](bugs-found-by-faults.md)
 - [CI side by side](ci-time.md)

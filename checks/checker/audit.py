@@ -149,7 +149,7 @@ class Audit:
 
     def check_answers(self):
         reference, counts = Reference(self.entries["charter"][0], self.entries["city"], self.positions), self.report.counts
-        for job in self.entries["job"]:
+        for job in self.entries["job"] + self.entries["interim"]:
             events = {line.get("event"): line for _, line in job["lines"]}
             outcome = events.get("done") or events.get("refused")
             if outcome is None or job["at"] > self.known_until:

@@ -52,12 +52,16 @@ class Clients:
         """Returns whether the job ran to its end. Given `job`, it waits for that one's result and asks nothing."""
         pinned = [] if version is None else [f"--version={version}"]
         run = self._run(["result", job] if job else question.arguments() + pinned, **how)
+        interim = [(seen, line | {"event": "done"}) for seen, line in run["lines"] if line.get("event") == "interim"]
+        run["lines"] = [(seen, line) for seen, line in run["lines"] if line.get("event") != "interim"]
         events = {line.get("event"): line for _, line in run["lines"]}
         has_own_edition = self.network.settings.has_editions and events.get("admitted", {}).get("job") in self._approved
         asked = {"question": questions.encode(question), "version": version, "collects": job, "approved": has_own_edition}
         refusal = events.get("refused", {}).get("reason")
         tenures = self.network.tenures(timeout=2) if "erased" in (refusal or "") else None
         self.record.add("job", expected=expected, tenures=tenures, **asked, **run)
+        if interim:  # It is another job's answer, on an earlier version.
+            self.record.add("interim", **asked | {"version": interim[0][1]["version"]}, **run | {"lines": interim})
         ended = "done" in events or is_for_too_few(refusal or "")
         with self._lock:
             if "done" in events:

@@ -21,6 +21,12 @@ PATIENCE, ANSWER_PATIENCE = 60.0, 3600.0
 #: Told the share of a job that is done, and the seconds left if they can be guessed.
 Progress = Callable[[float, float | None], None]
 
+#: Given the last edition's answer, while the fresh one waits for the next.
+Interim = Callable[[Any], object]
+
+#: That of an earlier result, "last" for the latest that can be named, or None for all that has been contributed.
+Version = int | Literal["last"] | None
+
 
 class Held(UserWarning):
     """A job waits for an edition, or for member groups to approve it. Make it an error with `warnings` so as not to wait."""
@@ -45,17 +51,18 @@ class Connection:
         self,
         sql: str,
         *,
-        version: int | None = None,
+        version: Version = None,
         without_lost: bool = False,
         timeout: float = ANSWER_PATIENCE,
         progress: Progress | None = None,
+        interim: Interim | None = None,
     ) -> Table:
         """Answers SQL on all that has been contributed, or on the `version` of an earlier result.
 
         Once the member groups have given up some trips as lost, only questions `without_lost` are answered.
         """
         job = self._ask({"sql": sql}, version, without_lost)
-        return cast(Table, job.result(timeout=timeout, progress=progress))
+        return cast(Table, job.result(timeout=timeout, progress=progress, interim=interim))
 
     # Robust errors (`se`) are off by default. They allow for unequal variances, and clustered ones for a driver's trips
     # being alike; that gain was not measured. They take a second pass and publish more sums. Ask for them when the
@@ -66,16 +73,17 @@ class Connection:
         *,
         where: str | None = None,
         se: Literal["classical", "hc1", "cluster"] = "classical",
-        version: int | None = None,
+        version: Version = None,
         without_lost: bool = False,
         timeout: float = ANSWER_PATIENCE,
         progress: Progress | None = None,
+        interim: Interim | None = None,
     ) -> Fit:
         """Fits a formula, written as in R, by least squares."""
         job = self._ask({"regression": {"formula": formula, "filter": where, "errors": se}}, version, without_lost)
-        return cast(Fit, job.result(timeout=timeout, progress=progress))
+        return cast(Fit, job.result(timeout=timeout, progress=progress, interim=interim))
 
-    def submit(self, sql: str, *, version: int | None = None, without_lost: bool = False) -> Job:
+    def submit(self, sql: str, *, version: Version = None, without_lost: bool = False) -> Job:
         """Starts a query, and waits only until no decree can drop it."""
         job = self._ask({"sql": sql}, version, without_lost)
         try:
@@ -84,17 +92,22 @@ class Connection:
             raise TimeoutError(f"{late}: job {job.id} is in the log, but a decree could still drop it") from None
         return job
 
-    def cities(self, *, version: int | None = None) -> list[str]:
+    def cities(self, *, version: Version = None) -> list[str]:
         """The cooperative's cities: now, or as they were in the `version` of an earlier result."""
-        return self._session.cities(version, PATIENCE)
+        return self._session.cities(self._position(version), PATIENCE)
 
     def jobs(self, limit: int = 20) -> list[Job]:
         """Your latest jobs, newest first. A job goes on if you stop waiting, and can be rejoined from here."""
         listed = self._session.jobs(limit, PATIENCE)
         return [Job(name, json.loads(question), is_open, self._session) for name, question, is_open in listed]
 
-    def _ask(self, question: dict[str, Any], version: int | None, without_lost: bool) -> Job:
-        return Job(self._session.ask(json.dumps(question), version, without_lost, PATIENCE), question, True, self._session)
+    def _ask(self, question: dict[str, Any], version: Version, without_lost: bool) -> Job:
+        return Job(self._session.ask(json.dumps(question), self._position(version), without_lost, PATIENCE), question, True, self._session)
+
+    def _position(self, version: Version) -> int | None:
+        if isinstance(version, str) and version != "last":
+            raise ValueError(f'a version is a number or "last", not {version!r}')
+        return self._session.last_version(PATIENCE) if isinstance(version, str) else version
 
 
 @dataclass(frozen=True)
@@ -107,21 +120,33 @@ class Job:
     is_open: bool
     _session: Session = field(repr=False, compare=False)
 
-    def result(self, *, timeout: float = ANSWER_PATIENCE, progress: Progress | None = None) -> Table | Fit:
+    def interim(self, *, timeout: float = ANSWER_PATIENCE) -> Table | Fit | None:
+        """The answer on the last edition, if this is a standard question that waits for the next."""
+        found = self._session.interim(self.id, timeout)
+        return None if found is None else self._read(found)
+
+    def result(self, *, timeout: float = ANSWER_PATIENCE, progress: Progress | None = None, interim: Interim | None = None) -> Table | Fit:
         """Waits for the answer. Raises `Refused` if there is none, and `TimeoutError` if it is late.
 
         While the job is held it warns with `Held`, which says why, and goes on waiting.
+        Any interim answer is passed to `interim`, or else printed if somebody is watching.
         If its trips are out of reach for long, the connection that asked cancels it and refuses. Any other just waits.
         """
 
         def held(reason: str) -> None:
             warnings.warn(f"job {self.id} is held: {reason}", Held, stacklevel=3)
 
+        def meanwhile(text: str) -> None:
+            (interim or _print_interim)(self._read(text))
+
         with _bar() as bar:
-            version, text, excluded = self._session.answer(self.id, progress or bar, held, timeout)
+            return self._read(self._session.answer(self.id, progress or bar, held, meanwhile if interim or _is_watched() else None, timeout))
+
+    def _read(self, text: str) -> Table | Fit:
+        found = json.loads(text)
         kind = Table if "sql" in self.question else Fit
-        result = kind(self.id, version, self.question, json.loads(text), lambda: self._session.exhibit(self.id, PATIENCE))
-        result.excluded = json.loads(excluded)
+        result = kind(found["job"], found["version"], self.question, json.loads(found["answer"]), lambda: self._session.exhibit(found["job"], PATIENCE))
+        result._note(found)
         return result
 
     def cancel(self) -> None:
@@ -129,10 +154,18 @@ class Job:
         self._session.cancel(self.id, PATIENCE)
 
 
+def _is_watched() -> bool:
+    return sys.stderr.isatty() or "ipykernel" in sys.modules
+
+
+def _print_interim(result: Table | Fit) -> None:
+    print(f"Until the next edition, with the trips saved by {result.saved_by:%Y-%m-%d %H:%M} UTC:\n{result!r}", file=sys.stderr)
+
+
 @contextmanager
 def _bar() -> Iterator[Progress]:
     """A progress bar, where somebody is watching and tqdm is installed."""
-    if not find_spec("tqdm") or not (sys.stderr.isatty() or "ipykernel" in sys.modules):
+    if not find_spec("tqdm") or not _is_watched():
         yield lambda done, left: None
         return
     from tqdm.auto import tqdm

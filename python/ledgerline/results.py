@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from datetime import UTC, datetime
 from decimal import Decimal
 from fractions import Fraction
 from math import erfc, isnan, nan, sqrt
@@ -30,7 +31,16 @@ class Result:
         #: The uploads that the version leaves out: withdrawn, revoked or lost.
         self.excluded: list[dict[str, Any]] = []
         self.question = question
+        #: If the version is an edition, the one before. Only drivers who have saved a trip since are new, and count towards ten.
+        self.since: int | None = None
+        #: For an interim answer, the time by which its trips were saved.
+        self.saved_by: datetime | None = None
         self._exhibit = exhibit
+
+    def _note(self, found: dict[str, Any]) -> None:
+        self.excluded, self.since = found["excluded"], found["since"]
+        if "saved_by_ms" in found:
+            self.saved_by = datetime.fromtimestamp(found["saved_by_ms"] / 1000, UTC)
 
     def export(self, path: str | PathLike[str]) -> None:
         """Writes one file that anybody can check offline, with `ledgerline verify`."""
@@ -53,6 +63,16 @@ class Table(Result):
         self.withheld_values: list[tuple[int, int]] = [(row, column) for row, column in answer["withheld_values"]]
         #: Whether a figure may also have been withheld because too few drivers set it apart from the others, as after review.
         self.audited: bool = answer.get("audited", False)
+        #: For withheld cities, the last row that a recent answer to this question had, after its version.
+        self.last_published: list[tuple[int, tuple[Value, ...]]] = []
+        #: If every cell is withheld, the last version on which a standard query had figures.
+        self.last_version_with_figures: int | None = None
+
+    def _note(self, found: dict[str, Any]) -> None:
+        super()._note(found)
+        if earlier := found.get("earlier"):
+            self.last_published = [(it["version"], tuple(map(_exact, it["row"], self.types))) for it in earlier["last_published"]]
+            self.last_version_with_figures = earlier["last_version_with_figures"]
 
     # `exact` is off by default. It keeps every digit: beside a NULL, pandas makes 9007199254740993 a float that ends in
     # 2. It is off since every column then has the type `object`; that cost was not measured. Turn it on when figures
@@ -79,8 +99,10 @@ class Table(Result):
         return f"{_aligned([self.columns, *rows])}\n{self._caption()}"
 
     def _caption(self) -> str:
-        withheld = f"; {len(self.withheld)} withheld for too few drivers" if self.withheld else ""
-        return f"Version {self.version}{withheld}"
+        drivers = f"new drivers since version {self.since}" if self.since else "drivers"
+        withheld = f"; {len(self.withheld)} withheld for too few {drivers}" if self.withheld else ""
+        last = f"; version {self.last_version_with_figures} was the last with figures" if self.last_version_with_figures else ""
+        return f"Version {self.version}{withheld}{last}"
 
 
 class Fit(Result):

@@ -6,11 +6,12 @@ use std::pin::pin;
 use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
-use ledgerline_cli::Home;
-use ledgerline_client::{Client, Headway, Standing, lock};
+use ledgerline_client::files::FileError;
+use ledgerline_client::home::Home;
+use ledgerline_client::{Client, Headway, Interim, Standing, lock};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position};
-use ledgerline_query::Question;
+use ledgerline_query::{Answer, Question};
 use ledgerline_sharing::Digest;
 use pyo3::exceptions::{PyException, PyRuntimeError, PyTimeoutError, PyValueError};
 use pyo3::prelude::*;
@@ -61,8 +62,8 @@ impl Drop for Threads {
 impl Session {
     #[new]
     fn new(py: Python<'_>, folder: PathBuf, seconds: f64) -> PyResult<Self> {
-        let home = Home::open(&folder).map_err(|error| PyValueError::new_err(format!("{error:#}")))?;
-        let (key, runtime) = (home.key("analyst").map_err(bad_input)?, Runtime::new()?);
+        let home = Home::open(&folder).map_err(bad_file)?;
+        let (key, runtime) = (SigningKey::new(&home.secret("analyst").map_err(bad_file)?), Runtime::new()?);
         let client = runtime.block_on(async { home.client(&key) });
         let threads = Threads { runtime: Some(runtime), process: std::process::id() };
         let session = Self { home, key, client, threads, asked: Mutex::default() };
@@ -92,21 +93,32 @@ impl Session {
         Ok(job.to_string())
     }
 
+    /// The latest version that can be named.
+    fn last_version(&self, py: Python<'_>, seconds: f64) -> PyResult<u64> {
+        Ok(self.wait(py, seconds, self.client.last_version(), || Ok(()))?.map_err(refused)?.0)
+    }
+
+    /// The last edition's answer to a job that waits for the next, if there is one.
+    fn interim(&self, py: Python<'_>, job: &str, seconds: f64) -> PyResult<Option<String>> {
+        self.wait(py, seconds, self.interim_of(parse(job)?), || Ok(()))
+    }
+
     /// Waits until no decree can drop a job.
     fn secure(&self, py: Python<'_>, job: &str, seconds: f64) -> PyResult<()> {
         self.wait(py, seconds, self.client.await_lasting(parse(job)?), || Ok(()))?.map_err(refused)
     }
 
-    /// Waits for a job's version, answer and exclusions. `report` is told the share that is done, and the seconds left if known.
-    /// `held` is told why the job is held, whenever that changes.
+    /// Waits for a job's answer. `report` is told the share that is done, and the seconds left if known.
+    /// `held` is told why the job is held, whenever that changes, and `interim` is given any interim answer.
     fn answer(
         &self,
         py: Python<'_>,
         job: &str,
         report: Bound<'_, PyAny>,
         held: Bound<'_, PyAny>,
+        interim: Option<Bound<'_, PyAny>>,
         seconds: f64,
-    ) -> PyResult<(u64, String, String)> {
+    ) -> PyResult<String> {
         let (job, client, (tell, headway)) = (parse(job)?, &self.client, watch::channel((0.0, None)));
         let (tell_hold, holds) = mpsc::channel();
         let (tell_postponed, mut postponed) = (tell_hold.clone(), Some(ledgerline_client::Holdup::Postponed));
@@ -121,17 +133,23 @@ impl Session {
                 }
             };
             let answer = client.answer_on(job, version, &question, note).await.map_err(refused)?;
-            let (answer, excluded) = (
-                serde_json::to_string(&answer),
-                ledgerline_client::excluded(&client.replica().current().state, version),
-            );
-            Ok((version.0, answer.map_err(bad_input)?, json!(excluded).to_string()))
+            let mut found = self.found(job, version, &answer);
+            found["earlier"] = json!(client.earlier(&question, version, &answer).await);
+            Ok(found.to_string())
+        };
+        let ((tell_interim, interims), wants_interim) = (mpsc::channel(), interim.is_some());
+        let meanwhile = async move {
+            if wants_interim && let Some(found) = self.interim_of(job).await {
+                _ = tell_interim.send(found);
+            }
+            std::future::pending().await
         };
         let is_own = lock(&self.asked).contains(&job);
         let ended = async {
             let mut answering = pin!(answering);
             tokio::select! {
                 ended = &mut answering => ended,
+                never = meanwhile => never,
                 never = client.report_holds(job, move |reason| _ = tell_hold.send(reason)) => match never {},
                 // A job has one fate, so it is refused only once the log has cancelled it.
                 stranded = client.outage(), if is_own => match client.give_up(&self.key, job).await {
@@ -142,6 +160,7 @@ impl Session {
         };
         self.wait(py, seconds, ended, || {
             holds.try_iter().try_for_each(|reason| held.call1((reason,)).map(drop))?;
+            interim.iter().zip(interims.try_iter()).try_for_each(|(tell, found)| tell.call1((found,)).map(drop))?;
             report.call1(*headway.borrow()).map(drop)
         })?
     }
@@ -167,6 +186,26 @@ impl Session {
 }
 
 impl Session {
+    async fn interim_of(&self, job: JobId) -> Option<String> {
+        let analyst = lock(&self.asked).contains(&job).then_some(&self.key);
+        let Interim { job, version, saved_by_ms, answer } = self.client.interim(analyst, job).await?;
+        let mut found = self.found(job, version.position, &answer);
+        found["saved_by_ms"] = saved_by_ms.into();
+        Some(found.to_string())
+    }
+
+    /// An answer, and what it is of. It stays text, in which its terms keep their order and its integers every digit.
+    fn found(&self, job: JobId, version: Position, answer: &Answer) -> serde_json::Value {
+        let state = &self.client.replica().current().state;
+        json!({
+            "job": job.to_string(),
+            "version": version.0,
+            "since": state.jobs().since(&job).map(|since| since.0),
+            "excluded": ledgerline_client::excluded(state, version),
+            "answer": serde_json::to_string(answer).expect("an answer's keys are text"),
+        })
+    }
+
     /// Runs `work` while other Python threads go on, and calls `between` a few times a second.
     fn wait<T: Send>(
         &self,
@@ -194,6 +233,10 @@ fn parse(job: &str) -> PyResult<JobId> {
 
 fn bad_input(why: impl ToString) -> PyErr {
     PyValueError::new_err(why.to_string())
+}
+
+fn bad_file(error: FileError) -> PyErr {
+    bad_input(format!("{:#}", anyhow::Error::from(error)))
 }
 
 fn refused(why: impl ToString) -> PyErr {

@@ -145,6 +145,39 @@ def test_a_held_job_says_why_and_is_answered_once_it_is_approved(folder, trips):
         run("local", "down", reviewed)
 
 
+def test_a_question_that_waits_for_an_edition_has_an_interim_answer_and_may_name_the_last(folder, trips):
+    slow, sql = folder / "slow", "SELECT city, median(hourly_pay) FROM trips GROUP BY city"
+    try:
+        run("local", "up", slow, "--nodes", 4, "--committee", 4, "--edition", "100h")
+        pool = ledgerline.connect(slow, **PATIENT)
+        with pytest.raises(ledgerline.Refused, match="no job has made a version"):
+            pool.query(sql, version="last")
+        with pytest.raises(ValueError, match="latest"):
+            pool.query(sql, version="latest")
+        run("--network", slow, "load", folder / "trips.csv")
+        first = pool.query(sql, **PATIENT)
+        trips.head(1).assign(driver_id="newcomer").to_csv(folder / "more.csv", index=False, float_format="%d")
+        run("--network", slow, "load", folder / "more.csv")
+        job = pool.submit(sql)
+        interim = job.interim(**PATIENT)
+        assert first.rows and (interim.version, interim.rows) == (first.version, first.rows) and interim.saved_by
+
+        def stop(result):
+            raise LookupError(result.version)
+
+        with pytest.raises(LookupError, match=str(first.version)):
+            job.result(interim=stop, **PATIENT)
+        assert pool.query(sql, version="last", **PATIENT).rows == first.rows
+    finally:
+        run("local", "down", slow)
+
+
+def test_pay_without_tips_is_a_ratio_like_any_other(pool, trips):
+    rates = sorted(3600 * (trips.base_pay_cents + trips.bonus_cents) // trips.duration_s)
+    table = pool.query("SELECT median(3600 * (base_pay_cents + bonus_cents) // duration_s) FROM trips", **PATIENT)
+    assert table.rows == [(rates[(len(rates) - 1) // 2],)]
+
+
 def test_a_job_that_is_refused_for_want_of_holders_is_not_answered_when_they_are_back(folder, trips):
     apart, sql = folder / "apart", "SELECT count(*) FROM trips"
     try:

@@ -6,12 +6,13 @@ use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
 use clap::{Args, ValueEnum};
-use ledgerline_client::{Client, Holdup, Refused, Scope, excluded};
+use ledgerline_client::{Client, Earlier, Holdup, Interim, LastPublished, Refused, Scope, excluded};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position, Rejection, Stage};
 use ledgerline_query::{Answer, Class, Fit, Plan, Question, Refusal, Rounded, Rows, StandardErrors, Value};
 use ledgerline_sharing::Digest;
 use serde_json::json;
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::explain::explain;
@@ -133,16 +134,20 @@ impl Named {
         if let Self::At(position) = self {
             return Ok(position);
         }
-        let current = client.ready().await;
-        let none = || Failure::Refused("no job has made a version that can be named; leave --version out".into());
-        let last = current.state.jobs().last_version().ok_or_else(none)?.position;
+        let last =
+            client.last_version().await.map_err(|why| Failure::Refused(format!("{why}; leave --version out")))?;
+        let current = client.replica().current();
         if let Some(made_ms) = current.state.jobs().last_edition_ms() {
-            let made_ms = made_ms.saturating_sub(current.tip.moment.ahead_ms);
-            let made = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(made_ms));
+            let made = date(made_ms.saturating_sub(current.tip.moment.ahead_ms));
             output.say(format!("The last common edition is version {last}, with the trips saved by {made}."));
         }
         Ok(last)
     }
+}
+
+/// A Unix time, as people read it.
+pub(crate) fn date(unix_ms: u64) -> String {
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms)).to_string()
 }
 
 impl Query {
@@ -171,7 +176,7 @@ impl Rejoin {
             client.ready().await;
             let unknown = || Failure::BadInput(format!("the log has no job {}", self.job));
             let question = client.question(self.job).await.ok_or_else(unknown)?;
-            follow(&client, self.job, Some(&question), output).await.map_err(|why| refuse(why, output))
+            follow(&client, None, self.job, Some(&question), output).await.map_err(|why| refuse(why, output))
         };
         finish(options, &home, &client, Sent::Request(self.job), options.within(PATIENCE, "", work).await).await
     }
@@ -245,7 +250,7 @@ impl Asking {
         loop {
             let scope = Scope { version, without_lost: self.without_lost };
             let job = client.ask_telling(key, question.clone(), scope, |job| sent.set(Sent::Request(job))).await?;
-            let Err(why) = follow(client, job, (!self.detach).then_some(&question), output).await else {
+            let Err(why) = follow(client, Some(key), job, (!self.detach).then_some(&question), output).await else {
                 return Ok(());
             };
             question = self.thin.and_then(|remedy| remedy.reworded(&why)).ok_or(why)?;
@@ -304,14 +309,52 @@ async fn give_up(
     Some(Failure::Refused(reason))
 }
 
-/// Reports why a job is held, its admission and then, given its question, its answer.
-async fn follow(client: &Client, job: JobId, question: Option<&Question>, output: Output) -> Result<(), Refused> {
+/// Reports a job's course. Given its question, that ends with its answer, and has an interim one if it must wait for an edition.
+async fn follow(
+    client: &Client,
+    analyst: Option<&SigningKey>,
+    job: JobId,
+    question: Option<&Question>,
+    output: Output,
+) -> Result<(), Refused> {
+    let told = Notify::new();
+    let interim = async {
+        if let Some(question) = question
+            && let Some(Interim { job, version, saved_by_ms, answer }) = client.interim(analyst, job).await
+        {
+            // Scripts take their job's name from the first line.
+            told.notified().await;
+            let (position, since, saved_by) = (version.position, version.since.map(|it| it.0), date(saved_by_ms));
+            let record = json!({"event": "interim", "job": job.to_string(), "version": position.0, "since": since, "saved_by": saved_by});
+            output.say(format!(
+                "\nMeanwhile, here is the answer on version {position}, with the trips saved by {saved_by}."
+            ));
+            show(record, question, &answer, &excluded(&client.replica().current().state, position), output);
+            output.say("\nThe fresh answer follows. Its job goes on if you stop waiting.");
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        ended = follow_fresh(client, job, question, &told, output) => ended,
+        never = interim => never,
+    }
+}
+
+/// Reports why a job is held, its admission and then, given its question, its answer. `told` hears of each but the last.
+async fn follow_fresh(
+    client: &Client,
+    job: JobId,
+    question: Option<&Question>,
+    told: &Notify,
+    output: Output,
+) -> Result<(), Refused> {
     let held = |reason: String| {
         output.record(&json!({"event": "held", "job": job.to_string(), "reason": reason}));
         output.say(format!("Job {job} is held: {}.", plain(&reason)));
         if client.replica().current().state.jobs().get(&job).is_some_and(|job| job.stage == Stage::Held) {
             output.say(format!("`ledgerline review {job}` shows it to a reviewer."));
         }
+        told.notify_one();
     };
     let version = tokio::select! {
         admitted = client.admission(job) => admitted?,
@@ -327,11 +370,39 @@ async fn follow(client: &Client, job: JobId, question: Option<&Question>, output
             "A figure counts all its trips, and is shown if enough of its drivers have saved one since version {since}."
         ));
     }
+    told.notify_one();
     let Some(question) = question else { return Ok(()) };
     let mut waiting = Waiting::new(output, job);
     let answer = client.answer_on(job, version, question, move |headway| waiting.show(headway)).await?;
+    let earlier = client.earlier(question, version, &answer).await;
+    if earlier.last_version_with_figures.is_some() || !earlier.last_published.is_empty() {
+        let mut record = json!(earlier);
+        record["event"] = "earlier".into();
+        output.record(&record);
+    }
     show(event("done"), question, &answer, &excluded, output);
+    if let Answer::Rows(rows) = &answer {
+        show_earlier(rows, since, &earlier, output);
+    }
     Ok(())
+}
+
+fn show_earlier(rows: &Rows, since: Option<u64>, earlier: &Earlier, output: Output) {
+    if let Some(since @ 1..) = since.filter(|_| rows.rows.is_empty() && !rows.withheld.is_empty()) {
+        output.say(format!(
+            "\nNo figure is shown. Only drivers who have saved a trip since version {since} are new: earlier answers have \
+             used the others up, and a difference from those could give a newcomer's trips away."
+        ));
+    }
+    if let Some(last) = earlier.last_version_with_figures {
+        output.say(format!("Version {last} was the last with figures. A standard question can pass --version {last}."));
+    }
+    if !earlier.last_published.is_empty() {
+        let line = |it: &LastPublished| it.row.iter().map(Value::printed).chain([it.version.to_string()]).collect();
+        output.say("\nAs last published, on earlier trips:\n");
+        let columns = Vec::from_iter(rows.columns.iter().map(String::as_str).chain(["version"]));
+        output.table(&columns, &Vec::from_iter(earlier.last_published.iter().map(line)));
+    }
 }
 
 /// Prints an answer, and what it leaves out. As JSON, their fields join those of `record`.
@@ -406,9 +477,12 @@ fn refuse(why: Refused, output: Output) -> Failure {
             | ForeignOutputs,
         ) => Failure::Refused(why.to_string()),
         Refused::Planned(_) | Refused::Rejected(Rejection::UnknownVersion(_)) => Failure::BadInput(why.to_string()),
-        Refused::Rejected(_) | Refused::AtHome(_) | Refused::Cancelled | Refused::Dropped | Refused::Aborted(_) => {
-            Failure::Refused(why.to_string())
-        }
+        Refused::Rejected(_)
+        | Refused::AtHome(_)
+        | Refused::Cancelled
+        | Refused::Dropped
+        | Refused::NoVersion
+        | Refused::Aborted(_) => Failure::Refused(why.to_string()),
     }
 }
 

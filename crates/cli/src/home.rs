@@ -1,25 +1,16 @@
-//! The folder that `--network` names.
-//!
-//! ```text
-//! charter        all that a client trusts
-//! checkpoint     the last state that it verified
-//! hints          nodes through which to find the network, should those in the charter and the checkpoint be gone
-//! keys/          analyst.key, driver.key; on a local network also drivers.key, from which `load` derives each driver's,
-//!                enrolment.key and the member groups' keys
-//! nodes/0, ...   on a local network, the nodes' folders
-//! ```
+//! The folder that `--network` names, with the command's exit codes for what is wrong in it.
 
 use std::fs::DirBuilder;
+use std::ops::Deref;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
-use ledgerline_client::{Client, files};
+pub(crate) use ledgerline_client::home::{charter_path, key_path};
+use ledgerline_client::{Client, files, home};
 use ledgerline_committee::SigningKey;
-use ledgerline_council::GroupKey;
-use ledgerline_ledger::{Network, Rules, Snapshot};
+use ledgerline_ledger::Network;
 use ledgerline_query::Schema;
 use ledgerline_sharing::Seed;
 
@@ -29,17 +20,21 @@ use crate::Failure;
 const PATIENCE: Duration = Duration::from_secs(20);
 
 /// A user's folder for one network.
-pub struct Home {
-    path: PathBuf,
-    network: Arc<Network>,
+pub struct Home(home::Home);
+
+impl Deref for Home {
+    type Target = home::Home;
+
+    fn deref(&self) -> &home::Home {
+        &self.0
+    }
 }
 
 impl Home {
     /// Reads the charter.
     pub fn open(path: &Path) -> anyhow::Result<Self> {
-        let network = files::read_charter(&charter_path(path)).map_err(Failure::bad_input);
         let advice = || format!("{} holds no network; start one with `ledgerline local up`", path.display());
-        Ok(Self { network: Arc::new(network.with_context(advice)?), path: std::path::absolute(path)? })
+        home::Home::open(path).map(Self).map_err(Failure::bad_input).with_context(advice)
     }
 
     /// Makes a folder for `network`, with new keys for an analyst and a driver.
@@ -52,16 +47,6 @@ impl Home {
         Self::open(path)
     }
 
-    /// Where it is.
-    pub fn path(&self) -> &Path {
-        &self.path
-    }
-
-    /// The network.
-    pub fn network(&self) -> &Arc<Network> {
-        &self.network
-    }
-
     /// One of the keys, such as `analyst` or `enrolment`.
     pub fn key(&self, name: &str) -> Result<SigningKey, Failure> {
         self.secret(name).map(|seed| SigningKey::new(&seed))
@@ -69,39 +54,7 @@ impl Home {
 
     /// One of the keys, as the secret that it is made from.
     pub fn secret(&self, name: &str) -> Result<Seed, Failure> {
-        files::read_key(&key_path(&self.path, name)).map_err(Failure::bad_input)
-    }
-
-    /// A client that starts from the last state verified here. Await [`Client::ready`] before believing it.
-    pub fn client(&self, key: &SigningKey) -> Client {
-        Client::start(self.network.clone(), key, Some(&self.path.join("checkpoint")), files::read_hints(&self.hints()))
-    }
-
-    /// The council's key, as of the last state verified here.
-    pub fn council_key(&self) -> GroupKey {
-        GroupKey(self.last_seen().state.council().key(&self.network))
-    }
-
-    /// The network's rules, likewise.
-    pub fn rules(&self) -> Rules {
-        self.last_seen().state.rules()
-    }
-
-    fn last_seen(&self) -> Snapshot {
-        ledgerline_client::recall(&self.network, &self.path.join("checkpoint"))
-            .unwrap_or_else(|| Snapshot::founding(&self.network))
-    }
-
-    /// Lists nodes through which to find the network, as lines of `ID@ADDRESS`.
-    pub fn hints(&self) -> PathBuf {
-        self.path.join("hints")
-    }
-
-    /// Keeps a client's state for the next command, which starts faster for it, and never sees an older one.
-    pub fn remember(&self, client: &Client) {
-        if let Err(error) = client.remember(&self.path.join("checkpoint")) {
-            eprintln!("warning: {:#}", anyhow::Error::from(error));
-        }
+        self.0.secret(name).map_err(Failure::bad_input)
     }
 }
 
@@ -122,17 +75,9 @@ pub(crate) async fn trial_schema(client: &Client, timeout: Option<Duration>) -> 
     })
 }
 
-pub(crate) fn charter_path(home: &Path) -> PathBuf {
-    home.join("charter")
-}
-
 pub(crate) fn create_keys_folder(home: &Path) -> std::io::Result<()> {
     std::fs::create_dir_all(home)?;
     DirBuilder::new().recursive(true).mode(0o700).create(home.join("keys"))
-}
-
-pub(crate) fn key_path(home: &Path, name: &str) -> PathBuf {
-    home.join("keys").join(format!("{name}.key"))
 }
 
 /// A key for one use, where it does not matter who is asking.

@@ -2,16 +2,16 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use clap::Args;
 use ledgerline_client::{Listed, Listing, Refused, Standing};
-use ledgerline_ledger::{JobId, Position, Rejection, Stage};
+use ledgerline_ledger::{JobId, Position, Rejection, Routine, Stage};
 use ledgerline_query::{Question, Refusal};
 use serde_json::json;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::analysis::{kind_of, parse_job};
+use crate::analysis::{date, kind_of, parse_job};
 use crate::home::anonymous;
 use crate::output::plain;
 use crate::{Failure, Options, Output};
@@ -123,12 +123,13 @@ impl Cancel {
 /// The job stood so at position `as_of` of the log.
 fn show(job: &Listed, refusal: Option<Refused>, as_of: Position, is_secured: bool, output: Output) {
     let (state, version, reason) = describe(&job.standing, refusal);
-    let asked = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(job.asked_ms));
+    let asked = date(job.asked_ms);
+    let by = if job.analyst == Routine::analyst() { "routine".into() } else { format!("by {:?}", job.analyst) };
     output.record(&json!({
         "job": job.id.to_string(),
         "analyst": job.analyst.to_string(),
         "question": job.question,
-        "asked": asked.to_string(),
+        "asked": asked,
         "state": state,
         "as_of": as_of.0,
         "secured": is_secured,
@@ -138,9 +139,8 @@ fn show(job: &Listed, refusal: Option<Refused>, as_of: Position, is_secured: boo
     let version = version.map(|version| format!(" at version {version}")).unwrap_or_default();
     let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
     output.say(format!(
-        "{}\n  {asked}, by {:?}: {state}{version}{}\n  {}\n",
+        "{}\n  {asked}, {by}: {state}{version}{}\n  {}\n",
         job.id,
-        job.analyst,
         plain(&reason),
         words(&job.question)
     ));

@@ -11,6 +11,7 @@ mod clock;
 pub mod errands;
 pub mod files;
 mod follower;
+pub mod home;
 pub mod reach;
 mod replica;
 pub mod rounds;
@@ -22,8 +23,8 @@ mod upgrade;
 pub mod wire;
 
 pub use analyst::{
-    Backlog, BadExhibit, Brief, Exhibit, Headway, Holdup, Listed, Listing, Precedents, Refused, Scope, Shown, Similar,
-    Standing, Weighed, excluded, explanation, held_because, offered_version, weigh,
+    Backlog, BadExhibit, Brief, Earlier, Exhibit, Headway, Holdup, Interim, LastPublished, Listed, Listing, Precedents,
+    Refused, Scope, Shown, Similar, Standing, Weighed, excluded, explanation, held_because, offered_version, weigh,
 };
 pub use backoff::Backoff;
 pub use client::{Client, recall};

@@ -304,6 +304,11 @@ impl Jobs {
         self.finished.iter().rev().find(|job| job.id == *id)
     }
 
+    /// All of those, in the order in which they finished.
+    pub fn recent(&self) -> &[Finished] {
+        &self.finished
+    }
+
     /// The version at a position, if one was made there, or on both sides of it with no batch between. An approved job's edition is
     /// never among them, nor for long an older version of which nothing was opened.
     pub fn version(&self, position: Position) -> Option<Version> {
@@ -380,7 +385,9 @@ impl Jobs {
         let named = request.version.map(|named| self.version(named).ok_or(Rejection::UnknownVersion(named)));
         let rows = named.transpose()?.unwrap_or(present.version).extent.rows;
         let charge_ms = Accounts::charge_ms(request.weight, rows, present.partitions);
-        self.accounts.charge(analyst, charge_ms, present.time_ms)?;
+        if analyst != crate::Routine::analyst() {
+            self.accounts.charge(analyst, charge_ms, present.time_ms)?;
+        }
         self.open.push(Job {
             id,
             analyst,

@@ -40,6 +40,7 @@ mod resolution;
 mod review;
 mod room;
 mod roster;
+mod routine;
 mod schedule;
 mod signed;
 mod snapshot;
@@ -86,6 +87,7 @@ pub use request::{Abort, Answer, Cancellation, Hindrance, Inability, JobId, JobR
 pub use resolution::{Groups, Resolution, Resolved};
 pub use review::{Approval, Declaration};
 pub use roster::{Contact, Enrolment, Node, Role, Roster, Vouch};
+pub use routine::Routine;
 pub use schedule::{Accounts, Lane};
 pub use signed::{Attested, Dated, DatedSignature, Signed, Statement};
 pub use snapshot::{CertifiedSnapshot, Checkpoint, Endorsed, Snapshot, SnapshotError, Tip};

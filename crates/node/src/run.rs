@@ -26,7 +26,7 @@ use crate::relay::Relay;
 use crate::seat::{Ailments, Seating};
 use crate::tap::{Tap, Untapped};
 use crate::tasks::Tasks;
-use crate::{Folder, Lock, Node, limits, lookout, membership, mount, reach, status, switch};
+use crate::{Folder, Lock, Node, limits, lookout, membership, mount, reach, routine, status, switch};
 
 /// A process that was just killed holds its folder for a moment longer.
 const LOCK_TRIES: u32 = 500;
@@ -156,6 +156,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
     tasks.spawn(once_upgraded(node.clone(), lookout::run(node.clone(), parts.tasks.detector.clone())));
     tasks.spawn(once_upgraded(node.clone(), parts.tasks.detector.clone().run()));
     tasks.spawn(parts.tasks.clone().heed_detector());
+    tasks.spawn(once_upgraded(node.clone(), routine::run(node.clone())));
     tasks.spawn(switch::complete(node.clone()));
     tasks.spawn(once_upgraded(node.clone(), switch::await_next(node.clone())));
     tasks.spawn(serve_browsers(node.clone()));

@@ -141,6 +141,21 @@ impl Plan {
         &self.analysis
     }
 
+    /// Whether it is a regression's.
+    pub fn is_regression(&self) -> bool {
+        matches!(self.analysis, Analysis::Regression(_))
+    }
+
+    /// Whether both are standard, and would open the same outputs on any version. Each can then finish the other's, though they
+    /// name, order or limit what they show differently.
+    pub fn opens_the_same(&self, other: &Self) -> bool {
+        let is_same = match (&self.analysis, &other.analysis) {
+            (Analysis::Table(ours), Analysis::Table(theirs)) => ours.bare() == theirs.bare(),
+            (ours, theirs) => ours == theirs,
+        };
+        is_same && self.class == other.class && !matches!(self.class, Class::Review(_))
+    }
+
     /// Whether any part of it takes all of a driver's rows together.
     pub fn sums_by_driver(&self) -> bool {
         match &self.analysis {

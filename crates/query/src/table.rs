@@ -131,6 +131,19 @@ impl Table {
         self.needs[measure].iter().all(|&test| cell[test] == 1)
     }
 
+    /// The same without all that only says how to show its outputs.
+    pub(crate) fn bare(&self) -> Self {
+        Self {
+            opened: self.opened.iter().map(|words| words.as_ref().map(|_| String::new())).collect(),
+            columns: Vec::new(),
+            having: Reading { of: Filter::All(Default::default()), measures: Vec::new() },
+            order: Vec::new(),
+            offset: 0,
+            limit: 0,
+            ..self.clone()
+        }
+    }
+
     /// How many of the measures are not tests.
     fn width(&self) -> usize {
         self.measures.iter().filter(|measure| !measure.is_a_test()).count()

@@ -46,7 +46,7 @@ export function review(stage: Stage) {
     await see(asking, "Waiting until 9 more drivers have added trips");
     await press(asking, `Ask about version ${version} instead`);
     await see(asking, `Answered on every trip saved up to position ${version}`);
-    const states = async () => (await network.run("jobs")).map(({ state }) => state);
+    const states = async () => (await network.run("jobs", "--mine")).map(({ state }) => state);
     assert.deepEqual(await states(), ["done", "cancelled", "done"]);
 
     // A gateway that drops a cancellation is not believed.

@@ -32,12 +32,14 @@ impl Asking {
         Self(child, lines)
     }
 
-    /// The next event, which must be of this kind. Progress, and further reasons for a hold, are passed over.
+    /// The next event, which must be of this kind. Progress, earlier figures and further reasons for a hold, are passed over.
     #[track_caller]
     fn next(&mut self, event: &str) -> Value {
         let mut lines = self.1.by_ref().map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
-        let line = lines
-            .find(|line| line["event"] == event || !["progress", "held"].contains(&line["event"].as_str().unwrap()));
+        let line = lines.find(|line| {
+            line["event"] == event
+                || !["progress", "held", "interim", "earlier"].contains(&line["event"].as_str().unwrap())
+        });
         assert_eq!(line.as_ref().map(|line| &line["event"]), Some(&json!(event)), "{line:?}");
         line.unwrap()
     }
@@ -138,6 +140,54 @@ fn a_job_that_waits_says_for_what_and_how_long_and_is_offered_the_last_common_ed
     let again = Asking::new(&network, &["query", ALL, "--version", "last"]).done();
     assert_eq!((&again["version"], &again["rows"]), (&first["version"], &json!([[480, 48_000]])));
     network.run(&["query", &trimmed(100), "--version", "last"]).fails(3, "For a standard question");
+}
+
+#[test]
+fn a_question_that_waits_is_first_answered_on_the_last_edition_and_a_routine_one_from_the_log() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --reviewers 2 --edition 100h");
+    let trips = network.waited(0..40, 12, "uber");
+    network.load(&trips).ok();
+    let first = Asking::new(&network, &["query", "SELECT count(*) FROM trips"]).done();
+    let jobs = || network.run(&["jobs"]).ok();
+    eventually("the routine jobs are done", || jobs().iter().filter(|job| job["state"] == "done").count() == 3);
+    let (routine, trip) = (jobs(), &trips[0].1);
+    network.load(&network.waited(40..43, 1, "uber")).ok();
+
+    let reworded = "select median(hourly_pay) as pay, city from trips group by 2 order by pay desc limit 3";
+    let mut waiting = Asking::new(&network, &["query", reworded]);
+    let (own, interim) = (waiting.held(), waiting.next("interim"));
+    let pay = 6 * (trip.base_pay_cents + trip.tip_cents + trip.bonus_cents);
+    assert_eq!((&interim["columns"], &interim["rows"]), (&json!(["pay", "city"]), &json!([[pay, trip.city]])));
+    assert_eq!((&interim["job"], &interim["version"]), (&routine[1]["job"], &first["version"]));
+    assert_eq!(Asking::new(&network, &["result", &own]).next("interim")["rows"], interim["rows"]);
+    let formula = "base_pay_cents~distance_m+duration_s+surge_pct+factor(platform)";
+    let fit = Asking::new(&network, &["regress", formula]).next("interim");
+    assert_eq!((&fit["job"], &fit["n"]), (&routine[0]["job"], &json!(480)));
+    assert_eq!(jobs().len(), 5);
+
+    let other = Asking::new(&network, &["query", ALL]).next("interim");
+    assert_eq!((&other["version"], &other["rows"]), (&first["version"], &json!([[480, 48_000]])));
+    assert_eq!(jobs().len(), 7);
+}
+
+#[test]
+fn an_answer_with_every_city_withheld_has_the_last_figures_beside_its_rows() {
+    let network = Cooperative::reviewed();
+    let first = Asking::new(&network, &["query", MAIN_JOB]).done();
+    let (mut scattered, home) = (network.waited(40..50, 1, "uber"), network.home());
+    scattered
+        .iter_mut()
+        .zip(home.network().charter().schema.cities())
+        .for_each(|(row, city)| row.1.city = city.clone());
+    network.load(&scattered).ok();
+    let earlier = |sql| {
+        let mut asking = Asking::new(&network, &["query", sql]);
+        let [_, earlier, done] = ["admitted", "earlier", "done"].map(|event| asking.next(event));
+        assert_eq!((&done["rows"], &earlier["last_version_with_figures"]), (&json!([]), &first["version"]));
+        earlier["last_published"].clone()
+    };
+    assert_eq!(earlier(MAIN_JOB), json!([{"version": first["version"], "row": first["rows"][0]}]));
+    assert_eq!(earlier("SELECT city, quantile_disc(hourly_pay, 0.25) FROM trips GROUP BY city"), json!([]));
 }
 
 #[test]

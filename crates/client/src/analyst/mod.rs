@@ -1,6 +1,7 @@
 //! Asking a question, following its job, and reading what others have asked.
 
 mod backwards;
+mod earlier;
 mod excluded;
 mod exhibit;
 mod headway;
@@ -20,6 +21,7 @@ use ledgerline_ledger::{
 use ledgerline_query::{Answer, Format, Plan, Question, Refusal};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
+pub use self::earlier::{Earlier, Interim, LastPublished};
 pub use self::excluded::excluded;
 pub use self::exhibit::{BadExhibit, Exhibit, Shown};
 pub use self::headway::{Backlog, Headway};
@@ -52,6 +54,9 @@ pub enum Refused {
     /// A decree dropped the block that admitted it.
     #[error("the member groups have restarted the log from before its admission; ask again")]
     Dropped,
+    /// It was to run on the last version, and there is none.
+    #[error("no job has made a version that can be named")]
+    NoVersion,
     /// The log ended it.
     #[error(transparent)]
     Aborted(Abort),
@@ -88,6 +93,12 @@ pub fn weigh(network: &Network, format: Arc<Format>, question: &Question) -> Res
 }
 
 impl Client {
+    /// The latest version that can be named.
+    pub async fn last_version(&self) -> Result<Position, Refused> {
+        self.ready().await;
+        self.catch_up().await.state.jobs().last_version().map(|last| last.position).ok_or(Refused::NoVersion)
+    }
+
     /// Puts a question in the log.
     pub async fn ask(&self, analyst: &SigningKey, question: Question, scope: Scope) -> Result<JobId, Refused> {
         self.ask_telling(analyst, question, scope, drop).await

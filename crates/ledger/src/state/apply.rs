@@ -11,7 +11,7 @@ use crate::{
     Abort, Accusation, Alarm, Answer, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry,
     Event, Filed, Handover, Headway, History, Holding, Inability, JobId, JobRequest, LastBlock, Milestone, Moment,
     Motion, Named, Network, Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection,
-    Resharing, Resignation, Resolution, Resolved, Reveal, Role, Rules, Signed, Trail, Version, Volumes, Vouch,
+    Resharing, Resignation, Resolution, Resolved, Reveal, Role, Routine, Rules, Signed, Trail, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -157,7 +157,8 @@ impl State {
             Resolution::Upgrade { rules, not_before_ms } => return self.upgrade(*rules, *not_before_ms, now),
             _ => Arc::make_mut(&mut self.roster).resolve(resolved),
         }
-        Arc::make_mut(&mut self.jobs).stop(|job| (!self.roster.is_analyst(&job.analyst)).then_some(Abort::Revoked));
+        let may_ask = |analyst| self.roster.is_analyst(&analyst) || analyst == Routine::analyst();
+        Arc::make_mut(&mut self.jobs).stop(|job| (!may_ask(job.analyst)).then_some(Abort::Revoked));
         Ok(None)
     }
 
@@ -292,7 +293,11 @@ impl State {
     }
 
     fn ask(&mut self, network: &Network, now: Moment, request: &Signed<JobRequest>) -> Result<Filing, Rejection> {
-        let vouchers = self.roster.vouchers(&request.signer).ok_or(Rejection::UnknownAnalyst)?;
+        let is_routine = self.rules() >= Rules(2) && request.signer == Routine::analyst();
+        let routine = is_routine.then(|| self.routine().after(network, self, &request.statement)).transpose()?;
+        // Such jobs take no group's room, or turns.
+        let itself = is_routine.then(|| [request.signer].into());
+        let vouchers = itself.as_ref().or(self.roster.vouchers(&request.signer)).ok_or(Rejection::UnknownAnalyst)?;
         if self.partitions.is_empty() {
             return Err(Rejection::NoCommittees);
         }
@@ -305,7 +310,13 @@ impl State {
         }
         let (reviewers, present) = (self.reviewers(network), self.present(network, now));
         Arc::make_mut(&mut self.jobs).ask(request.id(network), request, vouchers, &reviewers, present)?;
+        routine.into_iter().for_each(|routine| self.extension.routine = routine);
         Ok(self.publish(Event::Asked(request.clone())))
+    }
+
+    /// Which routine questions have been asked.
+    pub fn routine(&self) -> &Routine {
+        &self.extension.routine
     }
 
     fn answer(&mut self, network: &Network, now: Moment, attested: &Attested<Outcome>) -> Result<Filing, Rejection> {
@@ -336,7 +347,9 @@ impl State {
     fn cancel(&mut self, network: &Network, now: Moment, signed: &Signed<Cancellation>) -> Result<Filing, Rejection> {
         let Cancellation(job) = signed.statement;
         signed.verify(network)?;
-        if self.jobs.get(&job).is_some_and(|job| job.analyst == signed.signer && job.is_being_opened()) {
+        if self.rules() >= Rules(2) && signed.signer == Routine::analyst() {
+            return Err(Rejection::NotTheAnalyst);
+        } else if self.jobs.get(&job).is_some_and(|job| job.analyst == signed.signer && job.is_being_opened()) {
             return Err(Rejection::BeingOpened);
         }
         let version = Arc::make_mut(&mut self.jobs).withdraw(&job, signed.signer)?;

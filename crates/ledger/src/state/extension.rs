@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
 use super::records::Unconfirmed;
-use crate::{JobId, Kind, Partition, PartitionId, Position, Proposal, Ranges, Rules};
+use crate::{JobId, Kind, Partition, PartitionId, Position, Proposal, Ranges, Routine, Rules};
 
 /// Under rules 1 every field but the first must keep its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,6 +18,7 @@ pub(crate) struct Extension {
     /// The earlier rules, each with the position of the upgrade that ended it.
     pub ended: Vec<(Rules, Position)>,
     pub proposal: Option<Arc<Proposal>>,
+    pub routine: Routine,
     /// The open jobs that have been postponed, each with the time when it first was.
     pub postponed: BTreeMap<JobId, u64>,
     /// Those that a member has given up for a reason that need not hold for others.

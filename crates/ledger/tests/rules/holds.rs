@@ -92,6 +92,42 @@ impl Log {
 }
 
 #[test]
+fn anybody_may_ask_the_routine_questions_once_of_each_common_edition_and_nothing_else() {
+    let mut log = founded();
+    let next = |log: &Log| Routine::next(&log.network, &log.state, log.now.unix_ms());
+    let seed = ledgerline_sharing::Seed(ledgerline_sharing::Digest::of("routine analyst", &()).0);
+    let known = ledgerline_committee::SigningKey::new(&seed);
+    assert!(next(&log).is_none(), "they make no edition");
+    for drivers in [8..12, 12..16] {
+        let job = log.ask(0, Rates);
+        let due = next(&log).unwrap().statement;
+        let others = [
+            JobRequest { version: None, ..due.clone() },
+            JobRequest { weight: 1, ..due.clone() },
+            JobRequest { declaration: Sums, ..due.clone() },
+            JobRequest { question: ledgerline_query::Question::Sql("SELECT 1".into()), ..due.clone() },
+        ];
+        for other in others {
+            assert_eq!(log.apply(&Entry::Job(Signed::new(&log.network, &known, other))), Err(Rejection::NotDue));
+        }
+        for _ in Routine::questions() {
+            let request = next(&log).unwrap();
+            let id = request.id(&log.network);
+            log.apply(&Entry::Job(request)).unwrap();
+            assert_eq!(log.admitted(id), log.admitted(job));
+            let cancellation = Entry::Cancel(Signed::new(&log.network, &known, Cancellation(id)));
+            assert_eq!(log.apply(&cancellation), Err(Rejection::NotTheAnalyst));
+        }
+        let again = JobRequest { made_ms: due.made_ms + 1, ..due };
+        assert_eq!(log.apply(&Entry::Job(Signed::new(&log.network, &known, again))), Err(Rejection::NotDue));
+        log.ask(1, Rates);
+        assert!(next(&log).is_none(), "a reprint is no new edition");
+        log.contribute(drivers);
+        log.let_pass(61);
+    }
+}
+
+#[test]
 fn an_edition_that_is_made_before_any_entry_after_a_decree_can_be_named() {
     let mut log = founded();
     log.ask(0, Rates);
