@@ -20,6 +20,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [A timeout does not cancel](timeouts-and-cancellations.md)
 - [A trip counts once](counting-once.md)
 - [A trip that resembles a saved one](resembling-trips.md)
+- [AM or PM, and statuses that no list has](twelve-hours-and-statuses.md)
 - [Adding cities](adding-cities.md)
 - [Answers at once](answers-at-once.md)
 - [Answers in spreadsheets](answers-in-spreadsheets.md)
@@ -36,6 +37,8 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Earlier runs](earlier-runs.md)
 - [Estimating a wait on home links](estimates.md)
 - [Every column is used, or asked about](unused-columns.md)
+- [Excel workbooks](workbooks.md)
+- [Finishing a job on the pages](finishing-on-the-pages.md)
 - [Exact sums](exact-sums.md)
 - [Excluding uploads, and ending jobs](exclusions.md)
 - [Fewer steps, and cheaper ones](cheaper-steps.md)

@@ -30,6 +30,8 @@ await build({
   ],
   outdir: "dist",
   bundle: true,
+  // The reader of workbooks is fetched only by those who need it.
+  splitting: true,
   minify: true,
   define: { LANGUAGES: JSON.stringify(languages) },
   format: "esm",

@@ -7,6 +7,7 @@ import { type Picked, openExport } from "../src/trips/export.ts";
 import { importTrips } from "../src/trips/import.ts";
 import type { Recipe } from "../src/trips/recipe.ts";
 import { Unusable, attempt } from "../src/trips/table.ts";
+import { sheetsOf } from "../src/trips/workbook.ts";
 import { cases } from "./support/cases.ts";
 import { schema, told } from "./support/reading.ts";
 
@@ -16,6 +17,7 @@ const zip = (files: Picked[]) => [
 
 for (const { about, picked, zipped, name, fields = {}, ignored, renames, lacks, asks, refused, ...outcome } of cases) {
   test(about, () => {
+    if (outcome.unread) return assert.equal(outcome.unread, refused);
     const opened = attempt(() => openExport(zipped ? zip(picked) : picked));
     if (opened instanceof Unusable) return assert.equal(opened.message, refused);
     const recipe = { ...told(opened, fields, ignored), renames } as Recipe;
@@ -40,4 +42,9 @@ test("a zip that is cut short, or unpacks to too much, is refused", () => {
   const [{ name, bytes }] = zip([{ name: "trips.csv", bytes: new Uint8Array(101 << 20).fill(32) }]);
   assert.throws(() => openExport([{ name, bytes }]), /over 100 MB/);
   assert.throws(() => openExport([{ name, bytes: bytes.subarray(0, 1000) }]), /damaged/);
+});
+
+test("so is a workbook that unpacks to too much", async () => {
+  const [{ bytes }] = zip([{ name: "xl/workbook.xml", bytes: new Uint8Array(33 << 20).fill(32) }]);
+  await assert.rejects(sheetsOf(bytes), /over 32 MB/);
 });

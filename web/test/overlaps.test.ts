@@ -194,13 +194,13 @@ test("the driver's page lists the trips that it leaves out", async (context) => 
   context.after(() => browser.close());
   const page = await device(browser, PHONE);
   await join(page, network);
-  const contribute = async (sent: Sent, trips: number) => {
+  const contribute = async (sent: Sent, trips: string) => {
     await page.getByLabel("Your export").setInputFiles(write(sent));
-    await press(page, `Contribute ${trips} trips`);
+    await press(page, `Contribute ${trips}`);
   };
-  await contribute(uber("0 0 5 20, 30 30 35 50"), 2);
+  await contribute(uber("0 0 5 20, 30 30 35 50"), "2 trips");
   await see(page, "2 trips saved");
-  await contribute(uber(APART, { tipped: "30" }), 3);
+  await contribute(uber(APART, { tipped: "30" }), "1 new trip");
   await see(page, "1 trip left out");
   await see(page, "1 trip saved");
   await page.getByText("When they began").click();

@@ -108,3 +108,20 @@ test("a phone has room for a fit's standard errors", async () => {
   assert.equal(await table.evaluate((it) => it.scrollWidth - it.clientWidth), 0);
   await inspect(page, "phone-fit");
 });
+
+test("a syntax error is pointed at, an empty answer says so, and terms keep the formula's order", async () => {
+  const page = await researcher(stage, PHONE);
+  const field = page.getByLabel("Your question");
+  await field.fill("\n SELECT city, count(*)\nFROM trips\nWHERE city = = 'miami'");
+  await press(page, "Run it");
+  await see(page, "Line: 3, Column: 14");
+  await page.waitForFunction(
+    `(({ value, selectionStart }) => value?.slice(selectionStart))(document.activeElement) === "= 'miami'"`,
+  );
+  await inspect(page, "phone-mistake");
+  await field.fill("SELECT city, count(*) FROM trips WHERE city = 'miami' GROUP BY city HAVING count(*) > 99");
+  await press(page, "Run it");
+  await see(page, "The answer has no rows.");
+  const terms = cells(await answer(page, "base_pay_cents ~ factor(city) + distance_m")).map(([term]) => term);
+  assert.equal(terms.at(-1), "distance_m");
+});

@@ -14,7 +14,7 @@ use crate::{Failure, Options, Output, home};
 
 #[derive(Args)]
 pub struct Contribute {
-    /// Uber's zip (or its trips and payments files), Argyle's activities, Ledgerline's columns as CSV or Parquet, or any table
+    /// Uber's zip (or its trips and payments files), Argyle's activities, Ledgerline's columns as CSV or Parquet, or any table, as CSV or .xlsx
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     /// Your key file, as the driver's page gives it, if it is not the one in the network's folder

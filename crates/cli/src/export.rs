@@ -8,13 +8,18 @@ use std::time::UNIX_EPOCH;
 use clap::Args;
 use ledgerline_query::{Schema, Trip};
 use ledgerline_trips::import::{
-    Export, File, ImportError, Imported, Payments, Question, Skipped, Source, dollars, import, oddity,
+    Export, File, ImportError, Imported, Payments, Question, Skipped, Source, dollars, import, is_workbook, oddity,
 };
 use ledgerline_trips::{ReadError, Reader};
 use serde_json::json;
 
 use crate::output::plain;
 use crate::{Failure, Output};
+
+const CLOCK: &str = "Its times have no AM or PM. Give --set clock=pm, clock=am or clock=24-hour. If they run past noon or \
+                     midnight, give the first of twelve hours that hold them all, as in --set clock=from-10am.";
+/// So many words of a column of statuses are spelt out.
+const MOST_STATUSES: usize = 20;
 
 /// What the driver knows of the file that the file does not say.
 #[derive(Args, Default, PartialEq)]
@@ -41,6 +46,9 @@ pub struct Mapping {
     /// The time zone that you drove in, such as America/Chicago
     #[arg(long, value_name = "ZONE")]
     timezone: Option<String>,
+    /// The sheet that has the trips, if a workbook has several
+    #[arg(long, value_name = "NAME")]
+    sheet: Option<String>,
 }
 
 fn pair(text: &str) -> Result<(String, String), &'static str> {
@@ -58,16 +66,17 @@ impl Mapping {
         let read = |file: &PathBuf| Ok((file.display().to_string(), std::fs::read(file)?));
         let given: Vec<File> =
             files.iter().map(read).collect::<std::io::Result<_>>().map_err(|why| unusable(&why, &[]))?;
-        let is_plain = *self == Self::default() && files.len() == 1;
+        let is_plain = *self == Self::default() && files.len() == 1 && !is_workbook(&given[0].0, &given[0].1);
         if given[0].1.starts_with(b"PAR1") {
             let why = "a Parquet file is read by itself and as it is, with no options that change it";
             let only_ignores = *self == Self { ignored: self.ignored.clone(), ..Self::default() };
             return if only_ignores && files.len() == 1 { Ok(None) } else { Err(unusable(&why, &[])) };
         }
         let names_own_columns = given[0].1.windows(10).any(|it| it.eq_ignore_ascii_case(b"started_at"));
-        let mut export = match Export::open(given) {
+        let mut export = match Export::open_sheet(given, self.sheet.as_deref()) {
             Ok(export) if is_plain && export.table.is_canonical() && !needs_answers(&export) => return Ok(None),
             Err(ImportError::NoTable | ImportError::TooLarge) if is_plain && names_own_columns => return Ok(None),
+            Err(why @ ImportError::Sheets(_)) => return Err(unusable(&why, &["Give one by --sheet NAME.".into()])),
             opened => opened.map_err(|why| unusable(&why, &[]))?,
         };
         self.amend(&mut export).map_err(|why| unusable(&why, &columns(&export)))?;
@@ -76,7 +85,10 @@ impl Mapping {
         report(&export, &imported, output);
         if imported.trips.is_empty() {
             let first = imported.skipped.first().map(|it| format!("Row {}, for one: {}", it.place.row, it.reason));
-            return Err(unusable(&"it has no trip that can be used", first.as_slice()));
+            return Err(unusable(
+                &"it has no trip that can be used",
+                &Vec::from_iter(first.into_iter().chain(open_statuses(&export))),
+            ));
         }
         Ok(Some(imported))
     }
@@ -168,6 +180,14 @@ fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String> {
     let ask = |question: &Question| {
         let Question { column, field, sample } = question;
         output.record(&json!({"event": "question", "column": column, "field": field, "sample": sample}));
+        if *field == "status" {
+            return format!(
+                "{column} (such as {sample:.40}) is not used. If it tells the trips that you completed from others, give \
+                 --map {}, and otherwise --ignore {}",
+                quoted(&format!("status={column}")),
+                quoted(column)
+            );
+        }
         let option = if field.ends_with("_cents") || field.ends_with("_s") { "add" } else { "map" };
         let answer = quoted(&format!("{field}={column}"));
         format!(
@@ -180,7 +200,8 @@ fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String> {
         ImportError::Unused(questions) => questions.iter().map(ask).collect(),
         ImportError::Unmapped(_) | ImportError::MissingColumn(_) | ImportError::UnknownField(_) => {
             let options = "Give each by --map FIELD=COLUMN[:UNIT], --set FIELD=VALUE or --timezone ZONE.".to_owned();
-            [vec![options], columns(export), export.questions().iter().map(ask).collect()].concat()
+            let clock = Vec::from_iter(export.lacks_clock().then(|| CLOCK.to_owned()));
+            [vec![options], clock, columns(export), export.questions().iter().map(ask).collect()].concat()
         }
         ImportError::Total { column, .. } => {
             vec![format!(
@@ -193,6 +214,19 @@ fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String> {
     }
 }
 
+/// How to say what each status means, of those that are not known.
+fn open_statuses(export: &Export) -> impl Iterator<Item = String> {
+    let unknown = export.statuses().into_iter().filter(|(_, meaning)| meaning.is_none());
+    unknown.take(MOST_STATUSES).map(|(word, _)| match word {
+        "" => "If an empty status means a trip that you completed, give --set status=completed".into(),
+        _ => format!(
+            "If {} means a trip that you completed, give --rename {}",
+            quoted(word),
+            quoted(&format!("{word}=completed"))
+        ),
+    })
+}
+
 fn report(export: &Export, Imported { trips, skipped, payments, .. }: &Imported, output: Output) {
     let unused = Vec::from_iter(export.unused().into_iter().map(|it| plain(it)));
     if export.recipe.guessed && !unused.is_empty() {
@@ -202,6 +236,12 @@ fn report(export: &Export, Imported { trips, skipped, payments, .. }: &Imported,
         output.record(&json!({"event": "skipped", "file": place.file, "row": place.row, "reason": reason}));
         output.say(plain(&format!("Left out row {} of {}: {reason}", place.row, place.file)));
     }
+    let completed = export.statuses().into_iter().filter(|(_, meaning)| *meaning == Some(true));
+    let completed = Vec::from_iter(completed.take(MOST_STATUSES).map(|(word, _)| quoted(word)));
+    if !completed.is_empty() {
+        output.say(format!("Taken to mean a completed trip: {}.", completed.join(", ")));
+    }
+    open_statuses(export).filter(|_| !trips.is_empty()).for_each(|line| output.say(line));
     if let Some(Payments { all, imported }) = payments {
         output.record(&json!({"event": "payments", "all": all, "imported": imported}));
         output.say(format!(

@@ -56,6 +56,22 @@ pub enum Matter {
         #[serde(with = "hex")]
         job: [u8; 32],
     },
+    /// The latest of the jobs that are open or finished recently, each with how far it has come.
+    Jobs(Selection),
+}
+
+/// Which jobs are to be listed. A page compares the account with what it asked, so what it left out stays out.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Selection {
+    /// Only this analyst's, in hex.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub analyst: Option<String>,
+    /// Only those at this stage.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stage: Option<String>,
+    /// Only those that were asked before this record of the public history.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub before: Option<u64>,
 }
 
 impl Matter {

@@ -206,6 +206,11 @@ pub struct Finished {
 }
 
 impl Finished {
+    /// Who asked.
+    pub fn analyst(&self) -> PublicKey {
+        self.tenant.analyst
+    }
+
     /// Whether its request could still be taken for a new one, at some date.
     fn is_live(&self, unix_ms: u64) -> bool {
         self.made_ms + REQUEST_LIFE_MS >= unix_ms
@@ -297,6 +302,11 @@ impl Jobs {
     /// One open job.
     pub fn get(&self, id: &JobId) -> Option<&Job> {
         self.open.iter().find(|job| job.id == *id)
+    }
+
+    /// All the jobs that finished recently.
+    pub fn all_finished(&self) -> impl Iterator<Item = &Finished> {
+        self.finished.iter()
     }
 
     /// A job that finished recently.

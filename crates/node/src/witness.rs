@@ -1,10 +1,11 @@
 //! Giving [testimony](ledgerline_client::testimony). All that it says is public, so anybody may ask.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::saving::{Filing, Recall};
-use ledgerline_client::testimony::{Account, Matter, Testify, Testimony};
+use ledgerline_client::testimony::{Account, Matter, Selection, Testify, Testimony};
 use ledgerline_client::{
     Brief, Precedents, Weighed, excluded, explanation, held_because, offered_version, weigh, wire,
 };
@@ -48,7 +49,7 @@ pub async fn testify(
 ) -> Option<Testimony> {
     if asked.matter.is_too_long() {
         return None;
-    } else if let Matter::Held | Matter::Brief { .. } = asked.matter {
+    } else if let Matter::Held | Matter::Brief { .. } | Matter::Jobs(Selection { stage: Some(_), .. }) = asked.matter {
         // "None is held" is a final word too. A page that is told of no such job asks again.
         node.follower().catch_up().await;
     }
@@ -58,6 +59,7 @@ pub async fn testify(
         Matter::Cost { question } => cost(node.clone(), question).await,
         Matter::Questions => questions(node, |_| true).await?,
         Matter::Search { text } => questions(node, |question| mentions(question, &text)).await?,
+        Matter::Jobs(selection) => jobs(node, &selection).await?,
         Matter::Held => held(node),
         Matter::Brief { job } => brief(node, JobId(Digest(job))).await?,
         Matter::Job { job } => {
@@ -135,6 +137,43 @@ async fn questions(node: &Arc<Node>, wanted: impl Fn(&Question) -> bool) -> Opti
     Some(found.into())
 }
 
+/// Some of the selected jobs, the latest first, and how many earlier ones there are.
+async fn jobs(node: &Arc<Node>, selection: &Selection) -> Option<Value> {
+    let current = node.replica().current();
+    let jobs = current.state.jobs();
+    let name = |stage| match stage {
+        Stage::Held => "held",
+        Stage::Waiting => "waiting",
+        Stage::Queued(_) | Stage::Running { .. } => "admitted",
+    };
+    let open = jobs.open().iter().filter(|job| !job.is_test);
+    let mut all = Vec::from_iter(open.map(|job| (job.request_record, job.id, job.analyst, name(job.stage))));
+    all.extend(jobs.all_finished().map(|job| (job.request_record, job.id, job.analyst(), "finished")));
+    all.retain(|(record, _, analyst, stage)| {
+        selection.before.is_none_or(|before| *record < before)
+            && selection.stage.as_ref().is_none_or(|it| it == stage)
+            && selection.analyst.as_ref().is_none_or(|it| *it == analyst.to_string())
+    });
+    all.sort_by_key(|job| Reverse(job.0));
+    let earlier = all.len().saturating_sub(LISTED);
+    let mut found = Vec::new();
+    for (record, job, analyst, stage) in all.into_iter().take(LISTED) {
+        // A job may be held for a month, and listing it must not wait for the keepers of an old volume.
+        let request = match jobs.get(&job) {
+            Some(open) => open.request.clone(),
+            None => match anywhere(node, record).await?.event {
+                Event::Asked(request) if request.id(node.network()) == job => request.statement,
+                _ => continue,
+            },
+        };
+        found.push(json!({
+            "job": job.to_string(), "analyst": analyst.to_string(), "time_ms": request.made_ms,
+            "question": request.question, "stage": stage, "record": record,
+        }));
+    }
+    Some(json!({"jobs": found, "earlier": earlier}))
+}
+
 /// The oldest jobs that wait for review.
 fn held(node: &Node) -> Value {
     let current = node.replica().current();
@@ -208,9 +247,14 @@ fn finish(schema: &Schema, question: &Question, answer: Answer) -> Result<Value,
                 "it takes too long to work out for a page; `ledgerline result` shows it".to_owned()
             }
             refusal => refusal.to_string(),
-        });
-    serde_json::to_value(answer?)
-        .map_err(|_| "it has a number too long for a page; `ledgerline result` shows it".to_owned())
+        })?;
+    let mut shown = serde_json::to_value(&answer)
+        .map_err(|_| "it has a number too long for a page; `ledgerline result` shows it".to_owned())?;
+    if let ledgerline_query::Answer::Fit(fit) = &answer {
+        // The keys of an object lose their order.
+        shown["terms"] = fit.coef.iter().map(|(term, _)| term.as_str()).collect();
+    }
+    Ok(shown)
 }
 
 /// A record of the public history, unless its volume is old, or becomes so before the disk has it.

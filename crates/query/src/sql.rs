@@ -6,7 +6,7 @@ mod keywords;
 
 use sqlparser::ast::{Expr, Query};
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Span, Token, Tokenizer, Whitespace, Word};
+use sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer, Whitespace, Word};
 
 use self::dialect::Ours;
 pub(crate) use self::keywords::check_name;
@@ -17,7 +17,7 @@ use crate::budget::spend;
 const MAX_TOKEN_BYTES: usize = 256;
 
 pub(crate) fn query(text: &str) -> Result<Box<Query>, Refusal> {
-    let mut parser = Parser::new(&Ours).with_tokens(tokens(text)?);
+    let mut parser = Parser::new(&Ours).with_tokens_with_locations(tokens(text)?);
     let query = parser.parse_query().map_err(syntax)?;
     if let Token::Word(word) = parser.peek_token().token
         && keywords::needs_as(&word.to_ident(Span::empty()))
@@ -33,19 +33,20 @@ pub(crate) fn query(text: &str) -> Result<Box<Query>, Refusal> {
 }
 
 /// Without spaces and comments, which the parser would step over again and again.
-fn tokens(text: &str) -> Result<Vec<Token>, Refusal> {
-    let mut tokens = Tokenizer::new(&Ours, text).tokenize().map_err(|error| syntax(error.into()))?;
+fn tokens(text: &str) -> Result<Vec<TokenWithSpan>, Refusal> {
+    let mut placed = Tokenizer::new(&Ours, text).tokenize_with_location().map_err(|error| syntax(error.into()))?;
     // To DuckDB a carriage return ends a comment, and what follows counts.
     let hides_a_line = |token: &Token| matches!(token, Token::Whitespace(Whitespace::SingleLineComment { comment, .. }) if comment.trim_end().contains('\r'));
-    if tokens.iter().any(hides_a_line) {
+    if placed.iter().any(|it| hides_a_line(&it.token)) {
         return Err(Refusal::Syntax("a comment ends with a carriage return alone; end it with a new line".to_owned()));
     }
-    tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
+    placed.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    let tokens = Vec::from_iter(placed.iter().map(|it| it.token.clone()));
     if let Some(slip) = (0..tokens.len()).find_map(|at| slip(&tokens[at..])) {
         return Err(Refusal::Syntax(slip));
     }
     let longest = tokens.iter().map(|token| token.to_string().len()).max().unwrap_or(0);
-    Refusal::at_most(MAX_TOKEN_BYTES, longest, "bytes in one name or constant").map(|()| tokens)
+    Refusal::at_most(MAX_TOKEN_BYTES, longest, "bytes in one name or constant").map(|()| placed)
 }
 
 /// What the parser would pass over at the start of some tokens, and DuckDB would not.
@@ -73,7 +74,9 @@ pub(crate) fn variable(text: &str) -> Result<Expr, Refusal> {
 }
 
 fn parse(text: &str, rewrite: fn(Vec<Token>) -> Vec<Token>) -> Result<Expr, Refusal> {
-    let mut parser = Parser::new(&Ours).with_tokens(rewrite(tokens(text)?));
+    // It is only a part of what the analyst wrote, so a position within it would mislead.
+    let tokens = tokens(text)?.into_iter().map(|it| it.token).collect();
+    let mut parser = Parser::new(&Ours).with_tokens(rewrite(tokens));
     let expr = parser.parse_expr().map_err(syntax)?;
     parser.expect_token(&Token::EOF).map_err(syntax)?;
     depth::check(&expr).map_err(syntax)?;
@@ -111,5 +114,14 @@ fn syntax(error: ParserError) -> Refusal {
     match error {
         ParserError::RecursionLimitExceeded => Refusal::TooDeep,
         other => Refusal::Syntax(other.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_syntax_error_says_where_it_is() {
+        let refusal = super::query("SELECT city\nFROM trips\nWHERE city = = 'miami'").unwrap_err().to_string();
+        assert!(refusal.contains("Line: 3, Column: 14"), "{refusal}");
     }
 }

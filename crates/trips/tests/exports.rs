@@ -33,7 +33,7 @@ fn tables() -> Vec<Value> {
         Value::from_iter([usual, own].into_iter().flat_map(decode::<BTreeMap<String, Value>>))
     };
     let spelt_out = |mut case: Value| {
-        let file = case["files"][0].as_str().unwrap_or("table.csv").to_owned();
+        let file = case["files"][0].as_str().and_then(|it| it.rsplit('/').next()).unwrap_or("table.csv").to_owned();
         let skipped = decode::<Vec<(usize, String)>>(&case["skipped"]).into_iter();
         case["skipped"] = skipped.map(|(row, reason)| json!({"file": file, "row": row, "reason": reason})).collect();
         case["fields"] = over(&tables["fields"], &case["fields"]);
@@ -59,7 +59,8 @@ fn read(case: &Value, schema: &Schema) -> Result<Imported, ImportError> {
     files.extend(
         decode::<Option<Vec<String>>>(&case["lines"]).map(|lines| ("table.csv".into(), lines.join("\n").into())),
     );
-    let mut export = Export::open(if case["zipped"] == true { zipped(files) } else { files })?;
+    let files = if case["zipped"] == true { zipped(files) } else { files };
+    let mut export = Export::open_sheet(files, case["sheet"].as_str())?;
     assert!(case["name"].is_null() || case["name"] == export.recipe.name);
     export.recipe.renames = decode(&case["renames"]);
     decode::<Vec<String>>(&case["ignored"]).iter().try_for_each(|column| export.ignore(column))?;
@@ -99,6 +100,12 @@ fn a_zip_that_is_cut_short_or_unpacks_to_too_much_is_refused() {
     assert!(matches!(Export::open(files.clone()), Err(ImportError::TooLarge)));
     files[0].1.truncate(1000);
     assert!(matches!(Export::open(files), Err(ImportError::Zip)));
+}
+
+#[test]
+fn a_workbook_that_unpacks_to_too_much_is_refused_whatever_it_is_called() {
+    let files = zipped(vec![("xl/workbook.xml".into(), vec![b' '; 33 << 20])]);
+    assert!(matches!(Export::open(files), Err(ImportError::LargeWorkbook)));
 }
 
 #[test]

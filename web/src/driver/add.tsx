@@ -1,38 +1,43 @@
-// From a file to a receipt.
+// Choosing a file, and a sheet of it.
 
-import { useEffect, useMemo, useRef, useState } from "preact/hooks";
+import { useEffect, useMemo, useState } from "preact/hooks";
 import { Refusal } from "../pool/trouble.ts";
-import { type Export, openExport } from "../trips/export.ts";
-import { type Imported, importTrips } from "../trips/import.ts";
-import { oddity } from "../trips/plausible.ts";
-import { type Field, type Recipe, answerTo } from "../trips/recipe.ts";
-import { type Skipped, Unusable, attempt } from "../trips/table.ts";
-import { ignoring } from "../trips/telling.ts";
-import { type Trip, distinct } from "../trips/trip.ts";
-import { locale, t, translated } from "../ui/language.ts";
-import { Download } from "../ui/parts.tsx";
-import { Doing, useTerms, useWork } from "../ui/work.tsx";
-import { AskForCity } from "./city.tsx";
-import { Columns } from "./columns.tsx";
-import { Compare } from "./compare.tsx";
-import { Contribute } from "./contribute.tsx";
-import { Mapping, Renames, zoned } from "./mapping.tsx";
-import { Pay } from "./pay.tsx";
-import type { Own } from "./wallet.ts";
+import { Courier } from "../saving/courier.ts";
+import { type Picked, isWorkbook, openExport } from "../trips/export.ts";
+import { Unusable, attempt } from "../trips/table.ts";
+import { t } from "../ui/language.ts";
+import { Choice } from "../ui/parts.tsx";
+import { Doing, useLoaded, useWork } from "../ui/work.tsx";
+import { Opened } from "./opened.tsx";
+import { type Own, driverOf } from "./wallet.ts";
 
-const MOST_LISTED = 20;
+interface Chosen {
+  names: string[];
+  at: number;
+  /** What to open for each sheet of a workbook. Any other files are one sheet, with no name. */
+  sheets: Map<string, Picked[]>;
+  sheet?: string;
+}
 
-async function read(files: File[]): Promise<Export> {
+const refusal = (name: string, why: Unusable) => t("{0} cannot be used: {1}.", name, why.message);
+
+async function read(files: File[]): Promise<Chosen["sheets"]> {
   const load = async (file: File) => ({ name: file.name, bytes: new Uint8Array(await file.arrayBuffer()) });
   const picked = await Promise.all(files.map(load));
-  const opened = attempt(() => openExport(picked));
-  if (opened instanceof Unusable) throw new Refusal(t("{0} cannot be used: {1}.", files[0].name, opened.message));
-  return opened;
+  if (!picked.some(isWorkbook)) return new Map([["", picked]]);
+  if (picked.length > 1) throw new Unusable(t("it has several tables, and is not Uber's. Choose one at a time"));
+  const { sheetsOf } = await import("../trips/workbook.ts").catch(() => {
+    throw new Refusal(t("The reader of workbooks did not load. Check your connection, and reload the page."));
+  });
+  const sheets = [...(await sheetsOf(picked[0].bytes))];
+  return new Map(sheets.map(([sheet, bytes]) => [sheet, [{ name: picked[0].name, bytes }]]));
 }
 
 export function Add(own: Own) {
-  const [[picked, setPicked], reading] = [useState<{ opened: Export; at: number; names: string }>(), useWork()];
+  const [[chosen, setChosen], reading] = [useState<Chosen>(), useWork()];
   const [sending, setSending] = useState(false);
+  const [hasChosen, setHasChosen] = useState(false);
+  const recalled = useRecalled(own, hasChosen);
   // The council's signature takes a slow phone a moment to check, which is best spent while its owner finds the file.
   useEffect(() => void own.pool.bulletin().catch(() => {}), []);
   const pick = (input: HTMLInputElement) => {
@@ -40,13 +45,19 @@ export function Add(own: Own) {
     // Or choosing a file again, once it is corrected, would count as no change.
     input.value = "";
     if (files.length === 0) return;
-    setPicked(undefined);
-    const names = files.map(({ name }) => name).join(", ");
+    setChosen(undefined);
+    setHasChosen(true);
+    const names = files.map(({ name }) => name);
     reading.start(async ({ signal }) => {
-      const opened = await read(files);
-      if (!signal.aborted) setPicked({ opened, names, at: Date.now() });
+      const sheets = await read(files).catch((why) => {
+        throw why instanceof Unusable ? new Refusal(refusal(names[0], why)) : why;
+      });
+      const sheet = sheets.size === 1 ? [...sheets.keys()][0] : undefined;
+      if (!signal.aborted) setChosen({ names, at: Date.now(), sheets, sheet });
     });
   };
+  const files = chosen?.sheet === undefined ? undefined : chosen.sheets.get(chosen.sheet);
+  const opened = useMemo(() => files && attempt(() => openExport(files)), [files]);
   return (
     <>
       <section class="card">
@@ -60,122 +71,45 @@ export function Add(own: Own) {
             onChange={(event) => pick(event.currentTarget)}
           />
         </label>
-        <Doing work={reading}>{t("Reading it…")}</Doing>
-        {picked && <p class="faint picked">{picked.names}</p>}
-        {!picked && (
+        <Doing work={opened instanceof Unusable ? { ...reading, failure: refusal(chosen!.names[0], opened) } : reading}>
+          {t("Reading it…")}
+        </Doing>
+        {chosen && <p class="faint picked">{chosen.names.join(", ")}</p>}
+        {chosen && chosen.sheets.size > 1 && !sending && (
+          <Choice
+            label={t("Which sheet has your trips? Send one at a time.")}
+            value={chosen.sheet}
+            options={[["", t("Choose…")], ...[...chosen.sheets.keys()].map((name) => [name])]}
+            onChoose={(sheet) => setChosen({ ...chosen, sheet })}
+          />
+        )}
+        {!chosen && (
           <p class="faint">
             {t(
-              "The zip that Uber sent you, Argyle's activities, or any CSV with a row for each trip. It is read on this device, and nothing is sent until you say so.",
+              "The zip that Uber sent you, Argyle's activities, or any Excel or CSV file with a row for each trip. It is read on this device, and none of it is sent until you say so.",
             )}
           </p>
         )}
       </section>
-      {picked && <Opened key={picked.at} {...own} opened={picked.opened} sending={sending} onSending={setSending} />}
-    </>
-  );
-}
-
-function Opened({
-  opened,
-  sending,
-  onSending,
-  ...own
-}: Own & { opened: Export; sending: boolean; onSending(is: boolean): void }) {
-  const { table, recipe: known } = opened;
-  const [schema, listing] = useTerms(own.pool);
-  const [recipe, setRecipe] = useState(() => zoned(known));
-  const imported = useMemo(() => importTrips(opened, recipe, schema), [recipe, schema.cities.length, locale]);
-  const trips = useMemo(() => distinct(imported.trips), [imported]);
-  const isRowOpen = imported.mayBeShifts && answerTo(recipe, "rows_are_trips") === undefined;
-  const lacks: Field[] = isRowOpen ? ["rows_are_trips"] : imported.lacks;
-  // The device's zone is only offered, so the driver must see it.
-  const offered: Field[] = known.fields.started_at?.zone === "" ? ["started_at"] : [];
-  const fields = useAllSoFar([...offered, ...lacks], (field) => field);
-  const columns = useAllSoFar(imported.questions, ({ column }) => column);
-  const stranger = [...imported.strangers].find(([name, field]) => field === "city" && !recipe.renames?.[name]);
-  const unlisted = stranger?.[0] ?? (lacks.includes("city") ? "" : undefined);
-  const editing = { schema, recipe, onChange: (next: Recipe) => setRecipe(zoned(next)) };
-  return (
-    <>
-      <p class="faint" role="status">
-        {t("Read as {0}.", translated(known.name))} {known.note && translated(known.note)}
-      </p>
-      <div class="stack" hidden={sending}>
-        {(known.guessed || fields.length > 0) && <Mapping {...editing} {...{ table, known, lacks }} asked={fields} />}
-        {columns.length > 0 && <Columns {...editing} table={table} asked={columns} />}
-        {imported.strangers.size > 0 && (
-          <>
-            <Doing work={listing}>{t("Asking whether any cities have been added…")}</Doing>
-            <Renames {...editing} strangers={imported.strangers} />
-          </>
-        )}
-        {unlisted !== undefined && <AskForCity key={unlisted} pool={own.pool} name={unlisted} />}
-      </div>
-      <div role="alert">
-        {imported.refusal && <p class="notice bad">{t("This cannot be sent: {0}.", imported.refusal)}</p>}
-      </div>
-      {imported.disputed && (
-        <button onClick={() => setRecipe(ignoring(recipe, imported.disputed!))}>
-          {t("“{0}” is something else, so ignore it", imported.disputed)}
-        </button>
-      )}
-      {imported.skipped.length > 0 && <LeftOut {...imported} />}
-      <Oddities trips={trips} />
-      {trips.length > 0 && <Pay trips={trips} payments={imported.payments} />}
-      {trips.length > 0 && <Compare pool={own.pool} trips={trips} />}
-      {trips.length > 0 && (
-        <Contribute
-          key={JSON.stringify([recipe, trips.length, own.wallet.resets])}
+      {opened && !(opened instanceof Unusable) && (
+        <Opened
+          key={`${chosen!.at} ${chosen!.sheet}`}
           {...own}
-          trips={trips}
-          onSending={onSending}
+          {...{ opened, recalled, sending }}
+          onSending={setSending}
         />
       )}
     </>
   );
 }
 
-/** A question stays in view once it is answered, so that the answer can be changed. */
-function useAllSoFar<T>(questions: T[], nameOf: (question: T) => string): T[] {
-  const all = useRef(new Map<string, T>()).current;
-  for (const question of questions) if (!all.has(nameOf(question))) all.set(nameOf(question), question);
-  return [...all.values()];
-}
-
-function Oddities({ trips }: { trips: Trip[] }) {
-  const odd = useMemo(() => trips.filter(oddity), [trips]);
-  if (odd.length === 0) return null;
-  return (
-    <div class="notice warn">
-      {t("Check {0} {0|trip|trips} in your file before you send it:", odd.length)}
-      <ul>
-        {odd.slice(0, MOST_LISTED).map((trip) => (
-          <li>{`${trip.started_at.slice(0, 16).replace("T", " ")}: ${oddity(trip)}`}</li>
-        ))}
-      </ul>
-    </div>
-  );
-}
-
-function LeftOut({ skipped }: Imported) {
-  const hasSeveralFiles = skipped.some(({ file }) => file !== skipped[0].file);
-  const line = ({ file, row, reason }: Skipped) =>
-    t("Row {0}: {1}", hasSeveralFiles ? `${row} (${file})` : String(row), reason);
-  return (
-    <details open>
-      <summary>{t("{0} {0|row|rows} cannot be used", skipped.length)}</summary>
-      <ul class="faint">
-        {skipped.slice(0, MOST_LISTED).map((it) => (
-          <li>{line(it)}</li>
-        ))}
-      </ul>
-      {skipped.length > MOST_LISTED && (
-        <p>
-          <Download name="unusable-rows.txt" text={() => skipped.map((it) => `${line(it)}\n`).join("")}>
-            {t("Download the whole list")}
-          </Download>
-        </p>
-      )}
-    </details>
-  );
+/** The driver with what they have saved, only to say beforehand how many trips are new. Sending asks again. */
+function useRecalled({ pool, wallet }: Own, isWanted: boolean) {
+  const [driver] = useLoaded(async (watch) => {
+    if (!isWanted) return undefined;
+    const driver = driverOf(wallet);
+    await new Courier(pool, driver, watch, false).recall();
+    return driver;
+  }, `${isWanted} ${wallet.resets} ${wallet.receipts?.length}`);
+  return driver;
 }

@@ -14,21 +14,21 @@ const MOST_CITIES = 3;
 
 interface Published {
   rows: Rows["rows"];
-  time_ms?: number;
+  listed?: Listed;
 }
 
 /** The latest answer about pay by city. It is given no trip, so what it asks cannot depend on one. */
-async function published(pool: Pool): Promise<Published> {
-  const listed = await pool.askAny<Listed[]>({ about: "search", text: "median(hourly_pay)" });
-  for (const { job, time_ms } of listed.filter(({ question }) => asksPayByCity(question))) {
-    const found = await pool.askAny<Job>({ about: "job", job });
-    if (found.stage === "done" && "rows" in found.answer) return { rows: found.answer.rows, time_ms };
+export async function payByCity(pool: Pool): Promise<Published> {
+  const all = await pool.askAny<Listed[]>({ about: "search", text: "median(hourly_pay)" });
+  for (const listed of all.filter(({ question }) => asksPayByCity(question))) {
+    const found = await pool.askAny<Job>({ about: "job", job: listed.job });
+    if (found.stage === "done" && "rows" in found.answer) return { rows: found.answer.rows, listed };
   }
   return { rows: [] };
 }
 
 export function Compare({ pool, trips }: { pool: Pool; trips: Trip[] }) {
-  const [answer, work] = useLoaded((watch) => pool.persist(watch, () => published(pool)));
+  const [answer, work] = useLoaded((watch) => pool.persist(watch, () => payByCity(pool)));
   const byCity = [...new Set(trips.map(({ city }) => city))].map((city) => trips.filter((it) => it.city === city));
   const chief = byCity.sort((a, b) => b.length - a.length).slice(0, MOST_CITIES);
   return (
@@ -37,11 +37,11 @@ export function Compare({ pool, trips }: { pool: Pool; trips: Trip[] }) {
       {/* Whatever holds the network up is said once, beside the button that sends. */}
       <Doing work={{ ...work, trouble: undefined }}>{t("Fetching what has been published…")}</Doing>
       {answer && chief.map((trips) => <City trips={trips} rows={answer.rows} />)}
-      {answer?.time_ms && (
+      {answer?.listed && (
         <p class="faint">
           {t(
             "Pay an hour on the typical trip, with tips, for all apps and years, as asked on {0}. This page fetched every city's figure, so it told nobody yours.",
-            moment(answer.time_ms),
+            moment(answer.listed.time_ms),
           )}
         </p>
       )}

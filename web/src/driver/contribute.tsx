@@ -1,8 +1,10 @@
 // Sending trips, and showing how that is going.
 
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useMemo, useState } from "preact/hooks";
 import { Courier, InDoubt, PART, type Progress, type Receipt } from "../saving/courier.ts";
+import type { Driver } from "../saving/driver.ts";
 import { paddedRows } from "../saving/row.ts";
+import { sift } from "../saving/sifting.ts";
 import { tolerated } from "../sharing/dealing.ts";
 import type { Trip } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
@@ -10,6 +12,7 @@ import { Arrival } from "../ui/parts.tsx";
 import { Doing, useWork } from "../ui/work.tsx";
 import { Overlaps } from "./overlaps.tsx";
 import { KeepReceipt } from "./receipts.tsx";
+import type { Wallet } from "./store.ts";
 import { note, settled } from "./unconfirmed.tsx";
 import { type Own, driverOf } from "./wallet.ts";
 
@@ -26,13 +29,23 @@ function done({ step, saved, moving, sent }: Progress): number {
   return saved + moving * part;
 }
 
-export function Contribute({
-  pool,
-  wallet,
-  amend,
-  trips,
-  onSending,
-}: Own & { trips: Trip[]; onSending(is: boolean): void }) {
+interface Sending {
+  trips: Trip[];
+  /** The driver, once it is known what they have saved. */
+  recalled?: Driver;
+  onSending(is: boolean): void;
+  /** What is kept along with the receipt. */
+  withAnswers(wallet: Wallet): Wallet;
+}
+
+/** Those that the driver has yet to be asked about count as new. */
+function countNew({ charter }: Own["pool"], driver: Driver, trips: Trip[]): number {
+  const { fresh, doubtful } = sift(driver.saved, new Map(trips.map((it) => [driver.tag(charter, it), it])), new Set());
+  return fresh.length + doubtful.length;
+}
+
+export function Contribute({ pool, wallet, amend, trips, recalled, onSending, withAnswers }: Own & Sending) {
+  const fresh = useMemo(() => (recalled ? countNew(pool, recalled, trips) : trips.length), [recalled, trips]);
   const [[progress, setProgress], [receipt, setReceipt], work] = [useState<Progress>(), useState<Receipt>(), useWork()];
   const [isKept, setKept] = useState(true);
   // Saving in parts is off by default. It gets receipts over a link that cannot carry the whole file within one tenure;
@@ -56,7 +69,7 @@ export function Contribute({
       courier.onDraft = (drafted) => note(amend, drafted, ended).catch(() => {});
       try {
         const got = await courier.contribute(trips, setProgress, inParts);
-        await amend((kept) => settled(kept, [...courier.drafted], got)).catch(() => setKept(false));
+        await amend((kept) => settled(withAnswers(kept), [...courier.drafted], got)).catch(() => setKept(false));
         setLeftOut(courier.leftOut);
         setReceipt(got);
       } catch (error) {
@@ -77,7 +90,13 @@ export function Contribute({
   }
 
   const { row, committee_size: seats } = pool.charter;
-  const megabytes = (paddedRows(trips.length) * row.width * 8 * (seats - tolerated(seats))) / 1e6;
+  const megabytes = (paddedRows(Math.max(1, fresh)) * row.width * 8 * (seats - tolerated(seats))) / 1e6;
+  const offer =
+    fresh === trips.length
+      ? t("Contribute {0} {0|trip|trips}", fresh)
+      : fresh > 0
+        ? t("Contribute {0} new {0|trip|trips}", fresh)
+        : t("Check that they are saved");
   return (
     <section class="card">
       <h2>{t("Add them to the pool")}</h2>
@@ -87,6 +106,13 @@ export function Contribute({
           seats,
         )}
       </p>
+      {fresh < trips.length && (
+        <p class="notice">
+          {fresh > 0
+            ? t("You have sent {0} of these {1} before.", trips.length - fresh, trips.length)
+            : t("Nothing in this file is new.")}
+        </p>
+      )}
       {trips.length > PART && (
         <label class="tick">
           <input type="checkbox" checked={inParts} disabled={work.busy} onChange={() => setInParts(!inParts)} />
@@ -103,7 +129,7 @@ export function Contribute({
         disabled={wallet.withdrawing !== undefined}
         onClick={work.busy ? work.stop : () => send()}
       >
-        {work.busy ? t("Stop for now") : t("Contribute {0} {0|trip|trips}", trips.length)}
+        {work.busy ? t("Stop for now") : offer}
       </button>
       <p class="faint">
         {t(

@@ -1,12 +1,11 @@
 // The driver's page.
 
-import { useState } from "preact/hooks";
 import type { Pool } from "../pool/pool.ts";
 import { t } from "../ui/language.ts";
-import { Tabs } from "../ui/parts.tsx";
-import { Questions } from "../ui/questions.tsx";
+import { Tabs, useTab } from "../ui/parts.tsx";
 import { start } from "../ui/shell.tsx";
 import { Add } from "./add.tsx";
+import { Findings } from "./findings.tsx";
 import { Join } from "./join.tsx";
 import { Key } from "./key.tsx";
 import { Receipts } from "./receipts.tsx";
@@ -42,7 +41,7 @@ start("./", ({ pool }: { pool: Pool }) => {
 
 function Sections(own: Own) {
   const { pool, wallet } = own;
-  const [tab, setTab] = useState<(typeof TABS)[number]>(TABS[0]);
+  const [tab, setTab] = useTab(TABS);
   const withdrawal = useWithdrawal(own);
   const names = { add: t("Add trips"), receipts: t("Receipts"), findings: t("Findings"), key: t("My key") };
   return (
@@ -56,14 +55,7 @@ function Sections(own: Own) {
         <Add {...own} />
       </div>
       {tab === "receipts" && <Receipts {...own} withdrawal={withdrawal} />}
-      {tab === "findings" && (
-        <>
-          <p class="lead">
-            {t("Every question is public. No answer is given about fewer than {0} drivers.", pool.charter.min_drivers)}
-          </p>
-          <Questions pool={pool} />
-        </>
-      )}
+      {tab === "findings" && <Findings pool={pool} />}
       {tab === "key" && <Key {...own} />}
     </>
   );

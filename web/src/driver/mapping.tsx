@@ -15,6 +15,7 @@ import { named } from "../ui/words.ts";
 
 const names = (): Record<Field, string> => ({
   started_at: t("Start time"),
+  clock: t("Whether the times are AM or PM"),
   started_on: t("Date, if it is apart"),
   ended_at: t("End time"),
   duration_s: t("Length of the trip"),
@@ -36,6 +37,7 @@ const names = (): Record<Field, string> => ({
   surge_pct: t("Surge"),
   rows_are_trips: t("What a row is"),
 });
+const HOURS = Array.from({ length: 11 }, (_, at) => at + 1);
 const OWN_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 const ZONES = [...new Set([OWN_ZONE, ...Intl.supportedValuesOf("timeZone")])];
 
@@ -106,6 +108,14 @@ function answers(field: Field, schema: Charter): string[][] {
       ["no", t("A shift or a day")],
       ["yes", t("One trip")],
     ];
+  if (field === "clock")
+    return [
+      ["am", t("All are AM")],
+      ["pm", t("All are PM")],
+      ["24-hour", t("They are on a 24-hour clock")],
+      ...HOURS.map((hour) => [`from-${hour}am`, t("From {0} AM until {0} PM", hour)]),
+      ...HOURS.map((hour) => [`from-${hour}pm`, t("From {0} PM until {0} AM", hour)]),
+    ];
   if (field === "distance_m") return [["0", t("Not in this file")]];
   return [...(choicesOf(field, schema) ?? [])].sort().map((value) => [value, t("Always {0}", named(value))]);
 }
@@ -121,10 +131,10 @@ function Origin({
   const source = recipe.fields[field] ?? {};
   const set = (next?: Source) => onChange(withSource(recipe, field, next));
   const choices = answers(field, schema);
-  const isYesOrNo = choices[0]?.[0] === "no";
+  const isOfWholeTable = field === "clock" || choices[0]?.[0] === "no";
   const sample = (column: string) => filled(table, column)[0]?.slice(0, 24) ?? "";
-  const columns = (recipe.guessed || recipe.marks) && !isYesOrNo ? table.header : [];
-  const isNeeded = isYesOrNo || (NEEDED.includes(field) && !OTHER.fields[field]);
+  const columns = (recipe.guessed || recipe.marks) && !isOfWholeTable ? table.header : [];
+  const isNeeded = isOfWholeTable || (NEEDED.includes(field) && !OTHER.fields[field]);
   const isInDoubt = !isNeeded && source.column === undefined && isOpen;
   const options = [
     ...(isInDoubt ? [["?", t("Choose…")]] : []),
@@ -196,9 +206,9 @@ export function Renames({ schema, recipe, onChange, strangers }: Editing & Pick<
   const ask = ([name, field]: [string, Field]) => {
     const options = [
       ["", t("Leave these trips out")],
-      ...(choicesOf(field, schema)
-        ?.map((it) => [it, named(it)])
-        .sort() ?? [["completed", t("It means completed")]]),
+      ...choicesOf(field, schema)!
+        .map((it) => [it, named(it)])
+        .sort(),
     ];
     const rename = (ours: string) => onChange({ ...recipe, renames: { ...recipe.renames, [name]: ours } });
     return (

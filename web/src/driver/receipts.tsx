@@ -1,13 +1,13 @@
 // Checking, at any later time, that what was acknowledged is still in the pool.
 
 import { useState } from "preact/hooks";
-import { Courier, type Receipt, bearsOut, hasLapsed } from "../saving/courier.ts";
+import { Courier, type Receipt, bearsOut, hasLapsed, unreceipted } from "../saving/courier.ts";
 import type { Driver } from "../saving/driver.ts";
 import { tolerated } from "../sharing/dealing.ts";
 import { t } from "../ui/language.ts";
 import { Download, Figures } from "../ui/parts.tsx";
 import { moment, whole } from "../ui/words.ts";
-import { Doing, useLoaded } from "../ui/work.tsx";
+import { Doing, useLoaded, useWork } from "../ui/work.tsx";
 import { type Own, driverOf } from "./wallet.ts";
 import { Withdraw, type Withdrawal } from "./withdraw.tsx";
 
@@ -21,6 +21,13 @@ export function Receipts(own: Own & { withdrawal: Withdrawal }) {
   }, `${checks} ${wallet.resets} ${wallet.receipts?.length}`);
   const seats = pool.charter.committee_size;
   const holders = held?.partition.holds.filter(Boolean).length ?? 0;
+  const { receipts = [] } = wallet;
+  const cards = receipts.map((it) => ({ position: it.position, card: <Kept receipt={it} driver={held?.driver} /> }));
+  for (const [sequence, trips] of held ? unreceipted(held.driver, receipts) : []) {
+    const { position } = held!.driver.uploads[sequence];
+    const next = cards.findLastIndex((it) => it.position > position) + 1;
+    cards.splice(next, 0, { position, card: <Elsewhere key={position} {...own} {...{ position, sequence, trips }} /> });
+  }
   return (
     <>
       <section class="card">
@@ -44,11 +51,40 @@ export function Receipts(own: Own & { withdrawal: Withdrawal }) {
         </p>
       </section>
       {!!held?.driver.saved.size && <Withdraw {...own} driver={held.driver} />}
-      {!wallet.receipts && <p class="faint">{t("This device has no receipts yet.")}</p>}
-      {wallet.receipts?.map((receipt) => (
-        <Kept receipt={receipt} driver={held?.driver} />
-      ))}
+      {held && cards.length === 0 && <p class="faint">{t("You have no receipts yet.")}</p>}
+      {cards.map(({ card }) => card)}
     </>
+  );
+}
+
+/** An upload for which this device has no receipt. The volunteers sign a new one. */
+function Elsewhere({
+  pool,
+  wallet,
+  position,
+  sequence,
+  trips,
+}: Own & { position: number; sequence: number; trips: number }) {
+  const [[receipt, setReceipt], work] = [useState<Receipt>(), useWork()];
+  const get = () =>
+    work.start((watch) => new Courier(pool, driverOf(wallet), watch).receiptOf(sequence).then(setReceipt));
+  return (
+    <article class="card">
+      <div>
+        <h2>{t("{0} {0|trip|trips}", trips)}</h2>
+        <p class="faint">{t("Saved at position {0} of the shared log", position)}</p>
+      </div>
+      <Doing work={work}>{t("Asking the volunteers who hold your shares…")}</Doing>
+      <p>
+        {receipt ? (
+          <KeepReceipt receipt={receipt} />
+        ) : (
+          <button disabled={work.busy} onClick={get}>
+            {t("Get its receipt")}
+          </button>
+        )}
+      </p>
+    </article>
   );
 }
 
@@ -58,12 +94,10 @@ function Kept({ receipt, driver }: { receipt: Receipt; driver?: Driver }) {
   return (
     <article class="card">
       <div>
-        <h2>{t("{0} {0|trip|trips}", receipt.trips)}</h2>
+        <h2>{receipt.new_trips > 0 ? t("{0} {0|trip|trips}", receipt.new_trips) : t("No new trips")}</h2>
         <p class="faint">{t("{0}, at position {1} of the shared log", moment(receipt.time_ms), receipt.position)}</p>
         {receipt.new_trips < receipt.trips && (
-          <p class="faint">
-            {t("{0} of them had been sent before, and {0|counts|count} once.", receipt.trips - receipt.new_trips)}
-          </p>
+          <p class="faint">{t("The file also had {0} that you had sent before.", receipt.trips - receipt.new_trips)}</p>
         )}
       </div>
       <div role="status">

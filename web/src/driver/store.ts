@@ -3,13 +3,14 @@
 
 import { openDB } from "idb";
 import type { Drafted, Receipt } from "../saving/courier.ts";
+import type { Answers } from "../trips/remembering.ts";
 import { stash, stashed } from "../ui/stash.ts";
 
 const DATABASE = "ledgerline";
 /** By the name of the network. */
 const WALLETS = "wallets";
 
-/** What this device keeps for a driver: the key and the receipts, and never a trip. */
+/** What this device keeps for a driver: the key, the receipts and how to read their files, and never a trip. */
 export interface Wallet {
   /** Kept before the invitation is spent, so that a lost answer loses nothing. */
   secret?: string;
@@ -23,6 +24,7 @@ export interface Wallet {
   withdrawing?: number;
   /** Goes up as a withdrawal begins and ends here, which stops any sending and clears its receipt from the screen. */
   resets?: number;
+  answers?: Answers;
 }
 
 export function withReceipt(wallet: Wallet, receipt: Receipt): Wallet {

@@ -6,6 +6,7 @@ import { digest } from "../sharing/digest.ts";
 import { publicKey, sign } from "../sharing/keys.ts";
 import { json } from "./gateways.ts";
 import type { Pool } from "./pool.ts";
+import type { Selection } from "./testimony.ts";
 import { Refusal, Trouble, type Watch, backoff, sleep } from "./trouble.ts";
 
 const ERRORS = ["classical", "hc1", "cluster"] as const;
@@ -34,6 +35,8 @@ export interface Fit {
   r2: number | null;
   /** A fraction if it is exact, and otherwise a float. */
   coef: Record<string, string | number>;
+  /** The keys of `coef`, in the formula's order. */
+  terms?: string[];
   se: Record<string, number | null>;
   aliased: string[];
   rounded: ("logarithms" | "means" | "residuals")[];
@@ -66,6 +69,9 @@ export interface Listed {
   analyst: string;
   time_ms: number;
   question: Question;
+  /** A search gives neither of these. */
+  stage?: Selection["stage"];
+  record?: number;
 }
 
 export interface Cost {
@@ -167,7 +173,17 @@ export async function follow(pool: Pool, watch: Watch, job: string, report: (job
   }
 }
 
-export const latestQuestions = (pool: Pool) => pool.askAny<Listed[]>({ about: "questions" });
+/** So many pages of the latest jobs, and how many earlier ones there are. */
+export async function latestJobs(
+  pool: Pool,
+  selection: Selection,
+  pages: number,
+): Promise<{ jobs: Listed[]; earlier: number }> {
+  const first = await pool.askAny<{ jobs: Listed[]; earlier: number }>({ about: "jobs", ...selection });
+  if (pages === 1 || first.earlier === 0) return first;
+  const { jobs, earlier } = await latestJobs(pool, { ...selection, before: first.jobs.at(-1)!.record }, pages - 1);
+  return { jobs: [...first.jobs, ...jobs], earlier };
+}
 
 /** What a reviewer should know of a held job: crates/client/src/analyst/review.rs. */
 export interface Brief {
@@ -183,8 +199,6 @@ export interface Brief {
   similar: { job: string; question: Question; difference: string }[];
   more_similar: number;
 }
-
-export const heldQuestions = (pool: Pool) => pool.askAny<Pick<Listed, "job" | "question">[]>({ about: "held" });
 
 /** Nothing, if the job is held no longer. */
 export const brief = (pool: Pool, job: string) => pool.askAny<Brief | null>({ about: "brief", job });

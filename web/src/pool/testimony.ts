@@ -7,10 +7,17 @@ import { signed } from "../sharing/keys.ts";
 import type { Member } from "./bulletin.ts";
 import { Trouble } from "./trouble.ts";
 
+export interface Selection {
+  analyst?: string;
+  stage?: "held" | "waiting" | "admitted" | "finished";
+  /** A job's `record`. */
+  before?: number;
+}
+
 export type Matter =
   | { about: "uploads"; driver: string; from: number }
   | { about: "cost"; question: object }
-  | { about: "questions" | "held" }
+  | ({ about: "jobs" } & Selection)
   | { about: "search"; text: string }
   | { about: "job" | "brief"; job: string };
 

@@ -1,11 +1,12 @@
 // Writing a question.
 
-import { useState } from "preact/hooks";
+import { useEffect, useRef } from "preact/hooks";
 import type { Charter } from "../pool/charter.ts";
 import type { Errors, Question } from "../pool/jobs.ts";
 import { FIELDS } from "../trips/recipe.ts";
 import { SERVICES } from "../trips/trip.ts";
 import { Choice } from "../ui/parts.tsx";
+import { useStashed } from "../ui/stash.ts";
 
 const EXAMPLES = {
   "Pay by city": "SELECT city, median(hourly_pay)\nFROM trips\nGROUP BY city\nORDER BY 2 DESC",
@@ -25,21 +26,43 @@ function questionOf(text: string, errors: Errors): Question {
   return formula ? { regression: { formula, filter, errors } } : { sql: text.trim() };
 }
 
+/** Selects the word at which a syntax error was found. Its position is within the trimmed text. */
+function selectMistake(field: HTMLTextAreaElement, failure = "") {
+  const [, line, column] = /Line: (\d+), Column: (\d+)/.exec(failure) ?? [];
+  if (!line) return;
+  const rest = field.value
+    .trimStart()
+    .split("\n")
+    .slice(+line - 1)
+    .join("\n")
+    .slice(+column - 1);
+  const start = field.value.length - rest.length;
+  field.focus();
+  field.setSelectionRange(start, start + (/^\w+/.exec(rest)?.[0].length ?? 1));
+}
+
 interface Props {
   charter: Charter;
   mayRun: boolean;
   busy: boolean;
   /** The question whose cost or answer is shown below. */
   shown?: Question;
-  onSubmit(question: Question, run: boolean): void;
+  /** Why the last one was turned down, which may say where its mistake is. */
+  failure?: string;
+  onSubmit(question: Question, run: boolean, version: number | null): void;
 }
 
-export function Editor({ charter, mayRun, busy, shown, onSubmit }: Props) {
-  const [text, setText] = useState(EXAMPLES["Pay by city"]);
-  const [errors, setErrors] = useState<Errors>("classical");
+export function Editor({ charter, mayRun, busy, shown, failure, onSubmit }: Props) {
+  const [text, setText] = useStashed("ledgerline question", EXAMPLES["Pay by city"]);
+  const [errors, setErrors] = useStashed<Errors>("ledgerline errors", "classical");
+  const [version, setVersion] = useStashed("ledgerline version", "");
+  const digits = version.replace(/[,\s]/g, "");
+  const isVersion = /^\d{0,15}$/.test(digits);
+  const field = useRef<HTMLTextAreaElement>(null);
+  useEffect(() => selectMistake(field.current!, failure), [failure]);
   const question = questionOf(text, errors);
   // A second press while the first is on its way would put the question in the log twice.
-  const submit = (run: boolean) => busy || onSubmit(question, run);
+  const submit = (run: boolean) => busy || !isVersion || onSubmit(question, run, digits ? Number(digits) : null);
   const onKeyDown = ({ key, ctrlKey, metaKey }: KeyboardEvent) =>
     key === "Enter" && (ctrlKey || metaKey) && submit(mayRun);
   return (
@@ -47,6 +70,7 @@ export function Editor({ charter, mayRun, busy, shown, onSubmit }: Props) {
       <label>
         Your question, as SQL or as a regression formula
         <textarea
+          ref={field}
           rows={5}
           spellcheck={false}
           autocapitalize="none"
@@ -64,6 +88,21 @@ export function Editor({ charter, mayRun, busy, shown, onSubmit }: Props) {
       </div>
       {"regression" in question && (
         <Choice label="Standard errors" value={errors} options={ERRORS} onChoose={(it) => setErrors(it as Errors)} />
+      )}
+      <label>
+        Version, to ask about the same trips as an earlier answer
+        <input
+          inputMode="numeric"
+          placeholder="The latest"
+          value={version}
+          aria-invalid={!isVersion}
+          onInput={(event) => setVersion(event.currentTarget.value)}
+        />
+      </label>
+      {!isVersion && (
+        <p class="notice bad" role="alert">
+          A version is a number: the position that an answer names.
+        </p>
       )}
       <div class="row">
         <button class="main" disabled={!mayRun || busy} onClick={() => submit(true)}>

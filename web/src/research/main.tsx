@@ -4,11 +4,15 @@ import { useState } from "preact/hooks";
 import { type Cost, type Question, ask, cancel, explain } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
 import type { Watch } from "../pool/trouble.ts";
-import { Arrival, Figures, Tabs } from "../ui/parts.tsx";
-import { Outcome, Questions, wording } from "../ui/questions.tsx";
+import type { Bytes } from "../sharing/borsh.ts";
+import { Outcome } from "../ui/outcome.tsx";
+import { Arrival, Figures, Tabs, useTab } from "../ui/parts.tsx";
+import { wording } from "../ui/questions.tsx";
 import { start } from "../ui/shell.tsx";
+import { useStashed } from "../ui/stash.ts";
 import { whole } from "../ui/words.ts";
 import { Doing, useTerms, useWork } from "../ui/work.tsx";
+import { Earlier } from "./earlier.tsx";
 import { Editor } from "./editor.tsx";
 import { KeyHolder, KeyPicker, useKey } from "./key.tsx";
 import { Review } from "./review.tsx";
@@ -16,36 +20,47 @@ import { Review } from "./review.tsx";
 const TABS = ["Ask", "Earlier questions", "For reviewers"] as const;
 
 start("research.html", ({ pool }: { pool: Pool }) => {
-  const [tab, setTab] = useState<(typeof TABS)[number]>(TABS[0]);
+  const [tab, setTab] = useTab(TABS);
+  const [key, setKey] = useKey();
   return (
     <>
       <h1>Ask the pool</h1>
       <p class="lead">Exact answers, from trips that nobody can read. Every question is public.</p>
       <Tabs label="Sections" tabs={TABS} open={tab} onOpen={setTab} />
       <div class="stack" hidden={tab !== "Ask"}>
-        <Asking pool={pool} />
+        {key ? <KeyHolder secret={key} onForget={() => setKey(undefined)} /> : <KeyPicker onKey={setKey} />}
+        <Asking pool={pool} secret={key} />
       </div>
-      {tab === "Earlier questions" && <Questions pool={pool} />}
+      {tab === "Earlier questions" && <Earlier pool={pool} secret={key} />}
       {tab === "For reviewers" && <Review pool={pool} />}
     </>
   );
 });
 
-function Asking({ pool }: { pool: Pool }) {
-  const [[key, setKey], work, [terms]] = [useKey(), useWork(), useTerms(pool)];
-  const [plan, setPlan] = useState<{ question: Question; cost: Cost; job?: string }>();
+interface Plan {
+  question: Question;
+  /** The one that was asked for, if any was. */
+  version: number | null;
+  cost: Cost;
+  job?: string;
+}
+
+function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
+  const [work, [terms]] = [useWork(), useTerms(pool)];
+  const [plan, setPlan] = useStashed<Plan | undefined>(`ledgerline plan ${pool.charter.network}`, undefined);
   // Off by default. It gets an answer once the groups have given trips up as lost, where the job is otherwise refused;
   // that gain was not measured. It is off so that nobody takes such an answer for one of all acknowledged trips. Turn
   // it on after that refusal, if the rest will do. See journal/exclusions.md.
   const [withoutLost, setWithoutLost] = useState(false);
-  const pose = async (watch: Watch, question: Question, run: boolean, version: number | null = null) => {
+  const pose = async (watch: Watch, question: Question, run: boolean, version: number | null) => {
     setPlan(undefined);
     const cost = await explain(pool, watch, question);
-    setPlan({ question, cost });
+    setPlan({ question, version, cost });
     const request = { question, version, weight: cost.weight, declaration: cost.declaration, withoutLost };
-    if (run && key) setPlan({ question, cost, job: await ask(pool, watch, key, request) });
+    if (run && key) setPlan({ question, version, cost, job: await ask(pool, watch, key, request) });
   };
-  const submit = (question: Question, run: boolean) => work.start((watch) => pose(watch, question, run));
+  const submit = (question: Question, run: boolean, version: number | null) =>
+    work.start((watch) => pose(watch, question, run, version));
   // A job that was answered before it could be cancelled is not asked again, or both answers would be published.
   const giveUp = (version?: number) =>
     work.start(async (watch) => {
@@ -54,8 +69,14 @@ function Asking({ pool }: { pool: Pool }) {
     });
   return (
     <>
-      {key ? <KeyHolder secret={key} onForget={() => setKey(undefined)} /> : <KeyPicker onKey={setKey} />}
-      <Editor charter={terms} mayRun={!!key} busy={work.busy} shown={plan?.question} onSubmit={submit} />
+      <Editor
+        charter={terms}
+        mayRun={!!key}
+        busy={work.busy}
+        shown={plan?.question}
+        failure={work.failure}
+        onSubmit={submit}
+      />
       <p class="faint">
         <button class="quiet" aria-pressed={withoutLost} onClick={() => setWithoutLost(!withoutLost)}>
           If some trips are lost: {withoutLost ? "go on without them" : "refuse"}
@@ -68,6 +89,7 @@ function Asking({ pool }: { pool: Pool }) {
         <section class="card" key={plan.job}>
           <Arrival>The answer</Arrival>
           <code>{wording(plan.question)}</code>
+          {plan.version !== null && <p class="faint">Asked of version {plan.version}.</p>}
           <Outcome
             pool={pool}
             job={plan.job}

@@ -1,24 +1,19 @@
 // The questions that wait for review. A group signs with the command, so that its key never enters a browser.
 
 import { useState } from "preact/hooks";
-import { type Brief, type Listed, brief, heldQuestions } from "../pool/jobs.ts";
+import { type Brief, type Listed, brief } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
-import { wording } from "../ui/questions.tsx";
+import { Jobs, wording } from "../ui/questions.tsx";
 import { short } from "../ui/words.ts";
 import { Doing, usePolled } from "../ui/work.tsx";
 
 const REFRESH_MS = 15_000;
 
 export function Review({ pool }: { pool: Pool }) {
-  const [held, work] = usePolled(pool, REFRESH_MS, () => heldQuestions(pool));
   return (
-    <>
-      <Doing work={work}>{!held && "Fetching the questions that are held…"}</Doing>
-      {held?.length === 0 && <p class="card">No question waits for review.</p>}
-      {held?.map((listed, index) => (
-        <Held key={listed.job} pool={pool} listed={listed} first={index === 0} />
-      ))}
-    </>
+    <Jobs pool={pool} selection={{ stage: "held" }} none="No question waits for review.">
+      {(listed, isLatest) => <Held key={listed.job} pool={pool} listed={listed} first={isLatest} />}
+    </Jobs>
   );
 }
 
@@ -59,7 +54,8 @@ function Briefing({ pool, job }: { pool: Pool; job: string }) {
         Approvals: {found.approvers.length} of {found.needed}
       </h3>
       <p>
-        To add your group's: <code>ledgerline group --key FILE approve {job}</code>
+        To add your group's, with the folder that has the charter for DIR, and your group's key for FILE:{" "}
+        <code>ledgerline --network DIR group --key FILE approve {job}</code>
       </p>
     </>
   );
@@ -81,7 +77,7 @@ function Similar({ job, similar, more_similar }: Brief) {
         {more_similar > 0 && <li>And {more_similar} more.</li>}
       </ul>
       <p class="faint">
-        This page searches only recent questions. <code>ledgerline review {job}</code> goes further back.
+        This page searches only recent questions. <code>ledgerline --network DIR review {job}</code> goes further back.
       </p>
     </>
   );

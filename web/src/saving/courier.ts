@@ -122,6 +122,15 @@ export class Courier {
     return this.pool.persist(this.watch, () => this.receipt({ saved: theirs, rivals: new Map() }));
   }
 
+  /** A receipt for one upload that is saved, whichever device sent it. */
+  async receiptOf(sequence: number): Promise<Receipt> {
+    await this.recall();
+    const saved = new Map([...this.driver.saved].filter(([, it]) => it === sequence));
+    if (saved.size === 0) throw new Refusal(t("Some of your trips were taken back or lost meanwhile. Try again."));
+    const receipt = await this.pool.persist(this.watch, () => this.receipt({ saved, rivals: new Map() }));
+    return { ...receipt, new_trips: saved.size };
+  }
+
   /** Learns all of the driver's uploads from the committee that holds them now, and returns that. */
   recall(): Promise<Partition> {
     return this.pool.persist(this.watch, async () => {
@@ -228,3 +237,19 @@ export const bearsOut = ({ uploads }: Driver, receipt: Receipt) =>
 /** Whether the log says that some of a receipt's uploads have been withdrawn or lost. */
 export const hasLapsed = ({ uploads }: Driver, receipt: Receipt) =>
   receipt.uploads.some(({ sequence }) => sequence < uploads.length && isGone(uploads[sequence]));
+
+/** The saved uploads whose trips none of some receipts counts as new, each with how many it has. */
+export function unreceipted(driver: Driver, receipts: Receipt[]): Map<number, number> {
+  const sizes = new Map<number, number>();
+  for (const sequence of driver.saved.values()) sizes.set(sequence, (sizes.get(sequence) ?? 0) + 1);
+  const rest = new Map(sizes);
+  for (const receipt of receipts.filter((it) => bearsOut(driver, it))) {
+    // It also names the earlier uploads whose trips its file repeated. Its own come last.
+    let left = receipt.new_trips;
+    for (const { sequence } of [...receipt.uploads].reverse()) {
+      if (left > 0) rest.delete(sequence);
+      left -= sizes.get(sequence) ?? 0;
+    }
+  }
+  return rest;
+}

@@ -31,19 +31,42 @@ const seats = ({ members, holds }: Partition, health: Health) =>
 
 const ready = (partition: Partition, health: Health) => seats(partition, health).filter((it) => it === "ready").length;
 
+const missing = ({ nodes }: Health) => Object.keys(nodes ?? {}).filter((id) => !nodes![id]);
+
 /** The whole network, in a sentence. */
 export function Verdict({ bulletin: { partitions }, health }: Seen) {
   const weak = partitions.filter((it) => ready(it, health) <= 2 * tolerated(it.members.length)).length;
   const isMoving = Object.values(health.nodes ?? {}).some((node) => node && node.behind_ms < STALLED_MS);
+  const silent = missing(health).length;
+  const spare = Math.min(...partitions.map((it) => ready(it, health) - 2 * tolerated(it.members.length) - 1));
   const worry = [
     !isMoving && "The shared log has stopped, so nothing can be saved or asked just now.",
     partitions.length === 0 && "No committee has been drawn yet.",
     weak > 0 && `Too few members are ready in ${counted(weak, "committee")}. Answers wait until that is repaired.`,
+    silent > 0 &&
+      `${counted(silent, "node")} ${silent === 1 ? "does" : "do"} not answer. Trips are still saved and questions answered, and ` +
+        (spare > 0
+          ? `the weakest committee can lose ${counted(spare, "more member")}.`
+          : "one more loss could hold that up."),
   ].find(Boolean);
   return (
     <p role="status" class={worry ? "notice warn" : "notice good"}>
       {worry ?? "Every committee can save trips and answer questions."}
     </p>
+  );
+}
+
+/** Each node that does not answer, whether or not it still has a seat. */
+export function Missing({ bulletin: { partitions }, health }: Seen) {
+  const seatsOf = (node: string) =>
+    partitions.filter((it) => it.members.some(({ id }) => id === node)).map((it) => it.id);
+  const rows = missing(health).map((node) => [<code>{short(node)}</code>, seatsOf(node).join(", ") || "none"]);
+  if (rows.length === 0) return null;
+  return (
+    <section class="card">
+      <h2>Nodes that do not answer</h2>
+      <Table label="Missing nodes" columns={["Node", "Its committees"]} words={2} rows={rows} />
+    </section>
   );
 }
 

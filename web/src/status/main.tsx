@@ -7,7 +7,7 @@ import { Figures, Table } from "../ui/parts.tsx";
 import { start } from "../ui/shell.tsx";
 import { moment, short, whole } from "../ui/words.ts";
 import { Doing, usePolled } from "../ui/work.tsx";
-import { Committees, type Health, Verdict } from "./committees.tsx";
+import { Committees, type Health, Missing, Verdict } from "./committees.tsx";
 import { Upgrade } from "./upgrade.tsx";
 
 const REFRESH_MS = 5000;
@@ -25,6 +25,7 @@ start("status.html", ({ pool }: { pool: Pool }) => {
       {seen && (
         <>
           <Totals {...seen} />
+          <Missing {...seen} />
           {seen.health.upgrade && <Upgrade {...seen.health.upgrade} />}
           <Committees {...seen} />
           <Named {...seen} />

@@ -1,6 +1,5 @@
 // The files that a driver picked, as one table: crates/trips/src/import/export.rs.
 
-import { unzipSync } from "fflate";
 import FILES from "../../../crates/trips/recipes/uber-files.json";
 import { t } from "../ui/language.ts";
 import { recipeOf } from "./known.ts";
@@ -8,6 +7,7 @@ import type { Recipe } from "./recipe.ts";
 import { type Place, type Skipped, type Table, Unusable, parseTable, skippedOf } from "./table.ts";
 import { isUbers, joinUbers } from "./uber/join.ts";
 import type { Sums } from "./uber/payments.ts";
+import { entries, isZip, namesIn, startsWith } from "./zip.ts";
 
 const MOST_MEGABYTES = 100;
 
@@ -36,6 +36,7 @@ export interface Span {
   places: Place[];
 }
 
+/** A workbook comes as one of its `sheetsOf`. */
 export function openExport(picked: Picked[]): Export {
   const texts = new Map<string, string>();
   const noTable = new Unusable(t("it holds no table of trips. Save a spreadsheet as CSV first, in UTF-8"));
@@ -54,35 +55,23 @@ export function openExport(picked: Picked[]): Export {
 
 /** Most of a zip is places and devices, which are never unpacked. */
 function unzipped(file: Picked): Picked[] {
+  if (startsWith(file.bytes, "\xd0\xcf\x11\xe0"))
+    throw new Unusable(t("it is in Excel's old format, or has a password. Save it as .xlsx, with no password"));
   let left = MOST_MEGABYTES << 20;
   const spend = (bytes: number) => {
     if ((left -= bytes) < 0) throw new Unusable(t("its tables are over {0} MB", MOST_MEGABYTES));
     return true;
   };
-  if (String.fromCharCode(...file.bytes.subarray(0, 4)) !== "PK\x03\x04") return (spend(file.bytes.length), [file]);
+  if (!isZip(file.bytes)) return (spend(file.bytes.length), [file]);
   const isWanted = (name: string) => RegExp(FILES.wanted, "i").test(name) && !RegExp(FILES.unwanted, "i").test(name);
   try {
-    const entries = unzipSync(file.bytes, { filter: (it) => isWanted(it.name) && spend(it.originalSize) });
-    const listed = listedChecksums(file.bytes);
-    if (Object.values(entries).some((bytes) => !listed.has(crc32(bytes)))) throw new Error("a wrong checksum");
-    return Object.entries(entries).map(([name, bytes]) => ({ name, bytes }));
+    return entries(file.bytes, (it) => isWanted(it.name) && spend(it.originalSize));
   } catch (error) {
     throw error instanceof Unusable ? error : new Unusable(t("the zip is damaged"));
   }
 }
 
-/** What the entries of a zip's directory give as their files' checksums. The unzipper does not look at them. */
-function listedChecksums(zip: Uint8Array): Set<number> {
-  const [view, found] = [new DataView(zip.buffer, zip.byteOffset, zip.length), new Set<number>()];
-  for (let at = zip.indexOf(0x50); at >= 0 && at + 20 <= zip.length; at = zip.indexOf(0x50, at + 1)) {
-    if (view.getUint32(at) === 0x504b0102) found.add(view.getInt32(at + 16, true));
-  }
-  return found;
+/** Whether a file is one, or is named as one and is at least the start of a zip. */
+export function isWorkbook({ name, bytes }: Picked): boolean {
+  return isZip(bytes) && (/\.xlsx$/i.test(name) || namesIn(bytes).includes("xl/workbook.xml"));
 }
-
-const CRC_OF_BYTE = Int32Array.from({ length: 256 }, (_, crc) => {
-  for (let bit = 0; bit < 8; bit++) crc = (crc >>> 1) ^ (crc & 1 ? 0xedb88320 : 0);
-  return crc;
-});
-
-const crc32 = (bytes: Uint8Array) => ~bytes.reduce((crc, byte) => (crc >>> 8) ^ CRC_OF_BYTE[(crc ^ byte) & 0xff], -1);

@@ -9,6 +9,8 @@ import { most, says } from "./words.ts";
 
 export const MOST_AT_ONCE = 4;
 const SHIFT_S = 90 * 60;
+const SHORT_SHIFT_S = 45 * 60;
+const FEWEST_DAYS = 3;
 
 /** The refusal of a table that itself counts several trips in its usual row. */
 export function countsShifts(table: Table, recipe: Recipe): string | undefined {
@@ -28,7 +30,9 @@ export function mayBeShifts(table: Table, recipe: Recipe, trips: Trip[]): boolea
   const isCalledSo = [started_at, ended_at, duration_s].some((it) => says(it?.column, "shift"));
   const kept = counts(table, recipe).filter((it) => it <= MOST_AT_ONCE);
   const areSeveral = most(kept, (it) => it > 1);
-  const looksSo = !!recipe.guessed && (isCalledSo || areSeveral || most(trips, (trip) => trip.duration_s >= SHIFT_S));
+  const days = new Set(trips.map((trip) => trip.started_at.slice(0, 10))).size;
+  const shift = days === trips.length && days >= FEWEST_DAYS ? SHORT_SHIFT_S : SHIFT_S;
+  const looksSo = !!recipe.guessed && (isCalledSo || areSeveral || most(trips, (trip) => trip.duration_s >= shift));
   return !(answerTo(recipe, "rows_are_trips") ?? !looksSo);
 }
 

@@ -6,11 +6,12 @@ import { ORDERS, isDateless } from "./clock.ts";
 import { type Source, cellOf, columnsOf, partsOf } from "./source.ts";
 import { type Row, type Table, filled, find } from "./table.ts";
 import { allAddUp } from "./totals.ts";
+import { isClockOpen } from "./twelve-hours.ts";
 import { looks, most, says } from "./words.ts";
 
 const OPTIONAL = ["started_on", "ended_at", "added_s", "status", "total_cents"] as const;
 
-type Answer = "pay_has_tips" | "pay_has_bonus" | "rows_are_trips";
+type Answer = "pay_has_tips" | "pay_has_bonus" | "rows_are_trips" | "clock";
 
 export type Field = keyof typeof canonical.fields | (typeof OPTIONAL)[number] | Answer;
 
@@ -96,5 +97,6 @@ export function lacking(recipe: Recipe, table: Table): Field[] {
     if (has(recipe, field)) return partsOf(fields[field]).some((part) => isOpen(field, part));
     return fields[field] !== undefined || NEEDED.includes(field) || (field === "started_on" && lacksDates);
   };
-  return [...[...NEEDED, ...OPTIONAL].filter(isLacking), ...openAnswers(recipe, table)];
+  const clock: Field[] = isClockOpen(table, recipe) ? ["clock"] : [];
+  return [...[...NEEDED, ...OPTIONAL].filter(isLacking), ...openAnswers(recipe, table), ...clock];
 }

@@ -11,6 +11,7 @@ import { type Source, cellOf, columnIn, partsOf, term } from "./source.ts";
 import { type Row, type Table, Unusable, attempt, checkWidth, find, orNaN } from "./table.ts";
 import { addsUp } from "./totals.ts";
 import { SERVICES, type Trip } from "./trip.ts";
+import { firstHour, fromHour } from "./twelve-hours.ts";
 import { isCompleted, looks, namesOtherMoney, says, slug, usualName } from "./words.ts";
 
 /** What follows the date, where a spreadsheet has given it a time. */
@@ -83,7 +84,6 @@ export class Reader {
     }
     const status = (text: string, { column }: Source) => {
       const isDone = isCompleted(column, this.renamed(text));
-      if (isCompleted(column, text) === undefined) this.strangers.set(text, "status");
       if (isDone === undefined) throw new Unusable(t('it is not known whether "{0}" means completed', text));
       return isDone;
     };
@@ -141,7 +141,7 @@ export class Reader {
 
   private start(): string {
     return this.field("started_at", (text, source) => {
-      if (source.has_half_days && looks(text, "no_half_day"))
+      if (source.has_half_days && firstHour(this.recipe) === undefined && looks(text, "no_half_day"))
         throw new Unusable(t('"{0}" has no AM or PM, though other times have', text));
       const time = this.moment(text, source);
       this.within(Number(time.slice(0, 4)), "year", text);
@@ -150,7 +150,9 @@ export class Reader {
   }
 
   /** A time, on the row's date unless it has its own. */
-  private moment(text: string, source: Source): string {
+  private moment(written: string, source: Source): string {
+    const first = firstHour(this.recipe);
+    const text = first === undefined ? written : fromHour(written, first);
     const utc = this.cell(source.utc_column) || undefined;
     if (!has(this.recipe, "started_on") || !isDateless(text)) return this.time(text, source, utc);
     const whole = this.field("started_on", (date, dates) => {
@@ -191,7 +193,8 @@ export class Reader {
   }
 
   /** An end without a date is the next time that the clock shows it. */
-  private until(start: string, end: string, source: Source): number {
+  private until(start: string, written: string, source: Source): number {
+    const end = firstHour(this.recipe) === undefined ? written : fromHour(written, Number(start.slice(11, 13)));
     const seconds = (time: string) => Math.floor(Date.parse(time) / 1000);
     const since = (text: string) => seconds(this.time(text, source)) - seconds(start);
     const [isDated, began] = [!isDateless(end), wallSeconds(start)];

@@ -10,6 +10,7 @@ import { type Look, type Saying, isCompleted, isRate, looks, most, namesOtherMon
 
 const DAY_S = 86_400;
 const SLACK_S = 90;
+const MOST_STATUSES = 8;
 
 /** A column that the driver must use or ignore, the field that it most likely belongs to, and one of its cells. */
 export interface Question {
@@ -30,7 +31,7 @@ export function questions(table: Table, recipe: Recipe): Question[] {
     .flatMap((heading) => {
       const cells = filled(table, heading);
       const column = new Column(table, recipe, heading, cells);
-      const field = column.choice() ?? column.figure();
+      const field = column.choice() ?? column.figure() ?? (column.sortsRows() ? "status" : undefined);
       const telling = cells.find((it) => looks(it, "undone") || (looks(it, "digit") && !looks(it, "zero")));
       return field && cells.length > 0 ? [{ column: heading, field, sample: telling ?? cells[0] }] : [];
     });
@@ -89,6 +90,14 @@ class Column {
     const isKnown = isWhole || this.says("harmless") || this.hasUnitsOf("distance_m");
     const hasNumbers = !most(cells, (it) => !looks(it, "number"));
     return hasNumbers && !isKnown && !this.countsRows() ? money : undefined;
+  }
+
+  /** Whether it sorts a driver's own rows by a few words, which may be their way to mark an offer that they did not take. */
+  sortsRows(): boolean {
+    const isExplained = (["describes", "label", "numbering", "harmless", "money"] as const).some(this.says);
+    if (!this.recipe.guessed || this.columnOf("status") || isExplained) return false;
+    const { size } = new Set(this.table.rows.map((row) => cellAt(this.table, row, this.heading).toLowerCase()));
+    return !most(this.cells, (it) => looks(it, "digit")) && size >= 2 && size <= MOST_STATUSES;
   }
 
   private says = (what: Saying) => says(this.heading, what);

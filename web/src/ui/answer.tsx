@@ -11,7 +11,7 @@ import { money, named, whole } from "./words.ts";
 
 const MOST_BARS = 40;
 const MOST_ROWS = 1000;
-const MOST_WITHHELD = 12;
+const MOST_WITHHELD = 40;
 
 /** `meanings` gives, for drivers, what each column's name stands for in the question. `errors` is for a fit. */
 export const Answer = ({
@@ -106,6 +106,7 @@ function Cells(answer: Shown) {
       {rows.length > MOST_ROWS && (
         <p class="faint">{t("The table ends after {0} rows. The file has them all.", MOST_ROWS)}</p>
       )}
+      {rows.length + withheld.length === 0 && <p class="notice">{t("The answer has no rows.")}</p>}
       {withheld.length > 0 && <Withheld cells={withheld} meanings={answer.meanings} />}
       {answer.audited && withheld.length + answer.withheld_values.length > 0 && (
         <p class="faint">
@@ -157,13 +158,16 @@ function Bars({ keys, ...answer }: Shown & { keys: number }) {
 }
 
 function Withheld({ cells, meanings }: { cells: Value[][]; meanings?: Meanings }) {
-  const names = cells
-    .slice(0, MOST_WITHHELD)
-    .map((keys) => keys.map((key) => label(String(key ?? "NULL"), meanings)).join("/"))
-    .join(", ");
-  const some = cells.length > MOST_WITHHELD ? t("{0} and {1} more", names, cells.length - MOST_WITHHELD) : names;
+  const names = cells.map((keys) => keys.map((key) => label(String(key ?? "NULL"), meanings)).join("/")).join(", ");
+  const all = (
+    <p class="faint">{t("Withheld, because too few drivers have such trips: {0}.", names || t("the whole answer"))}</p>
+  );
+  if (cells.length <= MOST_WITHHELD) return all;
   return (
-    <p class="faint">{t("Withheld, because too few drivers have such trips: {0}.", some || t("the whole answer"))}</p>
+    <details>
+      <summary>{t("{0} rows are withheld, because they have too few drivers", cells.length)}</summary>
+      {all}
+    </details>
   );
 }
 
@@ -174,7 +178,7 @@ const wrappable = (term: string) => (
 
 function Terms(fit: Fit & { se_type: Errors }) {
   const { n, r2, coef, se, se_type, aliased, rounded, coef_bound, se_bound, cells } = fit;
-  const terms = Object.entries(coef);
+  const terms = (fit.terms ?? Object.keys(coef)).map((term) => [term, coef[term]] as const);
   const missing = (term: string) => (term in se_bound ? `< ${(1.01 * se_bound[term]).toPrecision(3)}` : t("none"));
   const rows = terms.map(([term, value]) => [
     wrappable(term),
@@ -212,7 +216,7 @@ function Terms(fit: Fit & { se_type: Errors }) {
       )}
       {!isExact && <p class="faint">{t("These coefficients rest on rounding. The file bounds the error of each.")}</p>}
       {rounded.includes("residuals") && <p class="faint">{t("The standard errors rest on rounding.")}</p>}
-      {downloads("coefficients", file, fit)}
+      {downloads("coefficients", file, { ...fit, terms: undefined })}
     </>
   );
 }

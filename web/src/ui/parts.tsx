@@ -1,7 +1,7 @@
 // Small parts that all the pages use.
 
 import type { ComponentChildren } from "preact";
-import { useEffect, useRef } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 
 /** A heading that takes the focus, for what has just taken the place of the button that was pressed. */
 export function Arrival({ children }: { children: ComponentChildren }) {
@@ -69,6 +69,22 @@ export function Table(props: { label: string; columns: string[]; words: number; 
       </table>
     </div>
   );
+}
+
+/** The open tab is in the browser's history, so Back goes to the one before and a reload stays where it is. */
+export function useTab<T extends string>(tabs: readonly T[]): [T, (tab: T) => void] {
+  const current = () => tabs.find((it) => it === history.state?.tab) ?? tabs[0];
+  const [tab, setTab] = useState(current);
+  useEffect(() => {
+    const follow = () => setTab(current());
+    addEventListener("popstate", follow);
+    return () => removeEventListener("popstate", follow);
+  }, []);
+  const open = (next: T) => {
+    if (next !== tab) history.pushState({ tab: next }, "");
+    setTab(next);
+  };
+  return [tab, open];
 }
 
 export function Tabs<T extends string>(props: {

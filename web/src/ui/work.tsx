@@ -69,12 +69,17 @@ export function useLoaded<T>(load: (watch: Watch) => Promise<T>, key?: unknown):
   return [loaded?.key === key ? loaded?.found : undefined, work];
 }
 
-/** Keeps something up to date for as long as its component is there. */
-export function usePolled<T>(pool: Pool, everyMs: number, look: () => Promise<T>): [T | undefined, Work] {
+/** Keeps something up to date for as long as its component is there. It looks again at once if `key` changes. */
+export function usePolled<T>(
+  pool: Pool,
+  everyMs: number,
+  look: () => Promise<T>,
+  key?: unknown,
+): [T | undefined, Work] {
   const [seen, setSeen] = useState<T>();
   const [, work] = useLoaded(async (watch) => {
     for (; ; await sleep(everyMs, watch.signal)) setSeen(await pool.persist(watch, look));
-  });
+  }, key);
   return [seen, work];
 }
 

@@ -31,7 +31,7 @@ export function files(stage: Stage) {
       answer: (name: string | RegExp, label: string) =>
         page.getByRole("combobox", { name }).first().selectOption({ label }),
       canSend: async () => (await page.getByRole("button", { name: "Contribute" }).count()) > 0,
-      async send(trips: number, outcome: string | RegExp = /\d trips? saved$/) {
+      async send(trips: number | string, outcome: string | RegExp = /\d trips? saved$/) {
         await press(page, `Contribute ${trips} trip`);
         await see(page, outcome);
       },
@@ -62,7 +62,8 @@ export function files(stage: Stage) {
     await choose([OWN, row(10, 0), row(11, 100)]);
     await send(2);
     await choose([OWN, row(10, 0), row(11, 400)]);
-    await send(2, "1 trip left out");
+    await press(page, "Check that they are saved");
+    await see(page, "1 trip left out");
     await page.getByText("When they began").click();
     await see(page, "2012-06-15 11:00");
     await hasSaved(2, 60, 21);
@@ -73,7 +74,7 @@ export function files(stage: Stage) {
     await notes("Minutes,Miles,Pay", "06-15 09:00,30,5,11", "09-15 10:00,20,4,9");
     await send(2);
     await notes("Minutes,Miles,Pay", "06-15 09:00,30,5,11", "06-15 10:00,20,4,9");
-    await send(2, "Have you sent these before?");
+    await send("1 new", "Have you sent these before?");
     await press(page, "Go on, and leave these out");
     await see(page, "1 trip left out");
     await hasSaved(2, 50, 20);
@@ -97,7 +98,7 @@ export function files(stage: Stage) {
     await notes("Minutes,Miles,Base,Tip", "06-15 09:00,30,5,4,7");
     await send(1);
     await notes("Minutes,Miles,Base,Tip", "06-15 09:00,30,5,4,3", "06-15 12:00,20,3,5,0");
-    await send(2, "1 trip left out");
+    await send("1 new", "1 trip left out");
     await inspect(page, "phone-same-minute");
     await press(page, "Some of these are other trips");
     await page.getByRole("checkbox", { name: "2018-06-15 09:00" }).check();
@@ -143,6 +144,45 @@ export function files(stage: Stage) {
     await inspect(page, "phone-columns");
     await send(1);
     await hasSaved(1, 30, 15);
+  });
+
+  it("chooses a sheet of a workbook, and is told why a broken one cannot be used", async () => {
+    const { page, answer } = await driverOf(2020);
+    await pick(page, "../crates/trips/tests/exports/workbooks/cut-short.xlsx");
+    await see(page, "cut-short.xlsx cannot be used: the workbook is damaged");
+    await pick(page, "../crates/trips/tests/exports/workbooks/months.xlsx");
+    await answer("Which sheet", "June");
+    await answer("Currency", "US dollars");
+    await answer(/^City/, "Always Honolulu");
+    await answer(/^App/, "Always Lyft");
+    await answer("Kind of work", "Always Ride");
+    await page.getByText("See the 1 trip").click();
+    await see(page, /Jun 15, 5:00\sPM, 20 min/);
+    await inspect(page, "phone-workbook");
+  });
+
+  it("is asked about AM or PM and their own word for a trip, and next week only about the first", async () => {
+    const { page, notes, answer, canSend, send, hasSaved } = await driverOf(2021);
+    const week = [
+      "Minutes,Miles,Pay,Tolls,How it went",
+      "06-15 5:30,30,5,11,2,drove",
+      "06-15 6:30,30,9,4,0,nah",
+    ] as const;
+    await notes(...week);
+    await answer(/^Column “Tolls”/, "Ignore it");
+    await answer(/^Column “How it went”/, "It says which trips I completed");
+    await answer("How it went: “drove”", "It means completed");
+    assert.ok(!(await canSend()));
+    await answer("AM or PM", "All are PM");
+    await send(1);
+    await page.reload();
+    await notes(...week, "06-22 7:00,20,4,9,3,drove");
+    await see(page, "Your answers from last time are filled in");
+    await answer("AM or PM", "All are PM");
+    await see(page, "You have sent 1 of these 2 before");
+    await inspect(page, "phone-remembered");
+    await send("1 new");
+    await hasSaved(2, 50, 20);
   });
 
   it("cannot send shifts or a total that is off, and is warned of a trip that is hard to believe", async () => {

@@ -72,8 +72,8 @@ export function flows(stage: Stage, language: string, [city, otherCity]: string[
 
     await press(page, t("Findings"));
     const name = t("{0}, by {1}", t("Typical {0} on a trip", t("pay an hour")), t("City").toLowerCase());
-    const finding = page.locator("article", { has: page.getByRole("heading", { name, exact: true }) }).first();
-    await finding.getByText(t("What it found")).click();
+    const finding = page.locator("article").first();
+    await finding.getByRole("heading", { name, exact: true }).waitFor();
     await finding.locator(".bars").getByText(money(theirs)).first().waitFor();
     assert.ok(await finding.getByText(sql).isHidden());
     await finding.getByText(t("The exact question")).click();
@@ -138,7 +138,7 @@ export function flows(stage: Stage, language: string, [city, otherCity]: string[
     await contribute(page, 3);
     assert.deepEqual(await pooled(), [[5, right.cents + 2000]]);
     await press(page, t("Findings"));
-    await page.getByText(t("What is excluded")).click();
+    await page.locator("article", { hasText: sql }).first().getByText(t("What is excluded")).click();
     await see(page, `: ${t("withdrawn")}.`);
   });
 

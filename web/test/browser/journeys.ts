@@ -59,8 +59,15 @@ export function journeys(stage: Stage) {
       .fill(words.map((word, at) => `${at + 1}. ${word.toUpperCase()}`).join("\n"));
     await press(fresh, "Restore my key");
     await pick(fresh, network.write("later.zip", uberExport("Miami", 5).zip));
-    await press(fresh, "Contribute 5 trips");
+    await press(fresh, "Contribute 2 new trips");
     await see(fresh, "The other 3 had been sent before");
+    await press(fresh, "Receipts");
+    await press(fresh, "Get its receipt");
+    await fresh.getByRole("button", { name: "Download the receipt" }).nth(1).waitFor();
+    assert.deepEqual(await fresh.locator("article h2").allTextContents(), ["2 trips", "3 trips"]);
+    await inspect(fresh, "desktop-restored");
+    await fresh.goBack();
+    await fresh.getByRole("heading", { name: "Add trips" }).waitFor();
 
     await network.run("contribute", network.write("latest.zip", uberExport("Miami", 9).zip), "--key", key);
     await press(old, "Receipts");

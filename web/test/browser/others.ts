@@ -60,6 +60,8 @@ export function others(stage: Stage) {
     await see(page, "Every committee can save trips");
     process.kill((await network.run("local", "nodes", network.dir))[4].pid, "SIGKILL");
     await see(page, "4 of 5");
+    await see(page, "Nodes that do not answer");
+    assert.equal(await page.locator(".notice.good").count(), 0);
     const petition = `${network.dir}/upgrade.petition`;
     for (const group of [0, 1, 2]) {
       await network.run("group", "--key", `${network.dir}/keys/group-${group}.key`, "upgrade", petition);

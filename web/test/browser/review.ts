@@ -1,5 +1,9 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { it } from "node:test";
+import { ask, explain, latestJobs } from "../../src/pool/jobs.ts";
+import { Pool } from "../../src/pool/pool.ts";
+import { unhex } from "../../src/sharing/borsh.ts";
 import { inspect, press, see } from "../support/browser.ts";
 import { startNetwork } from "../support/network.ts";
 import { type Stage, researcher } from "./stage.ts";
@@ -24,10 +28,42 @@ export function review(stage: Stage) {
     await see(reviewing, "Approvals: 0 of 2");
     await inspect(reviewing, "desktop-review");
 
+    await asking.reload();
+    await see(asking, "it needs the approval of 2 member groups");
+    assert.match(await asking.getByLabel("Your question").inputValue(), /duration_s > 100/);
+
     const [{ job }] = await network.run("review");
     for (const group of [0, 1])
       await network.run("group", "--key", `${network.dir}/keys/group-${group}.key`, "approve", job);
     await see(asking, "Answered on every trip");
+
+    // Of more than a page of held questions, the oldest is reached, and its researcher can give it up.
+    const [pool, watch] = [new Pool(network.charter, () => {}), { signal: test.signal, heldUp() {} }];
+    const key = unhex(readFileSync(`${network.dir}/keys/analyst.key`, "utf8").trim());
+    const hold = async (seconds: number) => {
+      const question = { sql: `SELECT sum(tip_cents) FROM trips WHERE duration_s > ${seconds}` };
+      return ask(pool, watch, key, {
+        ...(await explain(pool, watch, question)),
+        question,
+        version: null,
+        withoutLost: false,
+      });
+    };
+    const oldest = await hold(200);
+    await Promise.all(Array.from({ length: 20 }, (_, at) => hold(300 + at)));
+    await reviewing.reload();
+    await press(reviewing, "Show earlier questions (1 more)");
+    await see(reviewing, "duration_s > 200");
+    await press(asking, "Earlier questions");
+    await asking.getByLabel("Only my own").check();
+    await press(asking, "Show earlier questions (3 more)");
+    const card = asking.locator("article", { hasText: oldest });
+    await card.getByText("Held for review").waitFor();
+    await card.getByRole("button", { name: "Cancel this question" }).click();
+    await card.getByText("its analyst cancelled it").waitFor();
+    await inspect(asking, "desktop-earlier");
+    const strangers = await pool.persist(watch, () => latestJobs(pool, { analyst: "00".repeat(32) }, 1));
+    assert.deepEqual(strangers, { jobs: [], earlier: 0 });
   });
 
   it("is told what a question waits for, and runs it at once on the last edition", async (test) => {
@@ -57,5 +93,9 @@ export function review(stage: Stage) {
     await press(asking, "Cancel this question");
     await see(asking, "its analyst cancelled it");
     assert.deepEqual(await states(), ["cancelled", "done", "cancelled", "done"]);
+
+    await asking.getByLabel("Version").fill(String(version));
+    await press(asking, "Run it");
+    await see(asking, `Answered on every trip saved up to position ${version}`);
   });
 }

@@ -1,5 +1,6 @@
 //! The files that a driver gives, as one table.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Cursor, Read};
 
 use zip::ZipArchive;
@@ -7,7 +8,9 @@ use zip::result::ZipResult;
 
 use super::amount::units_of;
 use super::uber::{self, Sums};
-use super::{ImportError, Place, Question, Recipe, Skipped, Source, Table, unused};
+use super::words::is_completed;
+use super::workbook::{is_workbook, sheet_as_csv};
+use super::{ImportError, Place, Question, Recipe, Skipped, Source, Table, twelve_hours, unused};
 
 pub const MOST_MEGABYTES: u64 = 100;
 
@@ -42,8 +45,14 @@ pub(super) struct Span {
 impl Export {
     /// Takes one table, or Uber's zip, or the files from inside it.
     pub fn open(given: Vec<File>) -> Result<Self, ImportError> {
+        Self::open_sheet(given, None)
+    }
+
+    /// The same, where a workbook may have several sheets.
+    pub fn open_sheet(given: Vec<File>, sheet: Option<&str>) -> Result<Self, ImportError> {
+        let unpacked = given.into_iter().map(|file| unpacked(file, sheet)).collect::<Result<Vec<_>, _>>()?;
         let mut files: Vec<(String, String)> = Vec::new();
-        for (name, bytes) in given.into_iter().map(unzipped).collect::<Result<Vec<_>, _>>()?.into_iter().flatten() {
+        for (name, bytes) in unpacked.into_iter().flatten() {
             let (name, text) = (name.rsplit('/').next().unwrap_or(&name), String::from_utf8_lossy(&bytes));
             let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
             if text.contains('\0') && name.to_lowercase().ends_with(".csv") {
@@ -126,10 +135,32 @@ impl Export {
     pub fn questions(&self) -> Vec<Question> {
         unused::questions(&self.table, &self.recipe)
     }
+
+    /// Whether the driver has yet to say if its times are AM or PM.
+    pub fn lacks_clock(&self) -> bool {
+        twelve_hours::is_open(&self.table, &self.recipe)
+    }
+
+    /// Each word of its column of statuses, the empty one too, and whether it is known to mean a completed trip or not to.
+    pub fn statuses(&self) -> BTreeMap<&str, Option<bool>> {
+        let Some(Source { column: Some(column), value, .. }) = self.recipe.fields.get("status") else {
+            return BTreeMap::new();
+        };
+        let meaning = |word: &str| {
+            let word = value.as_deref().filter(|_| word.is_empty()).unwrap_or(word);
+            is_completed(column, self.recipe.renames.get(word).map_or(word, String::as_str))
+        };
+        let words = BTreeSet::from_iter(self.table.rows.iter().map(|row| self.table.cell(row, column)));
+        words.into_iter().map(|word| (word, meaning(word))).collect()
+    }
 }
 
-fn unzipped((name, bytes): File) -> Result<Vec<File>, ImportError> {
-    let files = if bytes.starts_with(b"PK\x03\x04") {
+fn unpacked((name, bytes): File, sheet: Option<&str>) -> Result<Vec<File>, ImportError> {
+    let files = if bytes.starts_with(b"\xd0\xcf\x11\xe0") {
+        return Err(ImportError::OldWorkbook);
+    } else if is_workbook(&name, &bytes) {
+        vec![(name, sheet_as_csv(&bytes, sheet)?.into())]
+    } else if bytes.starts_with(b"PK\x03\x04") {
         entries(&bytes).map_err(|_| ImportError::Zip)?
     } else {
         vec![(name, bytes)]

@@ -14,9 +14,11 @@ mod row;
 mod source;
 mod table;
 mod totals;
+mod twelve_hours;
 mod uber;
 mod unused;
 mod words;
+mod workbook;
 
 use std::collections::HashSet;
 
@@ -36,6 +38,7 @@ pub use self::uber::Sums;
 pub use self::unused::Question;
 pub use self::words::slug;
 pub(crate) use self::words::{is_completed, is_rate, looks, says, words};
+pub use self::workbook::is_workbook;
 use crate::StrayQuote;
 
 /// Why nothing can be read from an export.
@@ -54,6 +57,19 @@ pub enum ImportError {
     Zip,
     #[error("its tables are over {} MB", export::MOST_MEGABYTES)]
     TooLarge,
+    #[error("the workbook is damaged. Open it in your spreadsheet, and save it again")]
+    Workbook,
+    #[error("the workbook is empty")]
+    EmptyWorkbook,
+    #[error(
+        "the workbook unpacks to over {} MB, or has cells beyond column CZ or row 99,999. Save the sheet of trips as CSV",
+        workbook::MOST_MEGABYTES
+    )]
+    LargeWorkbook,
+    #[error("it is in Excel's old format, or has a password. Save it as .xlsx, with no password")]
+    OldWorkbook,
+    #[error("it is not known which sheet has the trips: {}", .0.join(", "))]
+    Sheets(Vec<String>),
     #[error("it has over {} columns", table::MOST_COLUMNS)]
     TooWide,
     #[error("row {0} has other headings. Put each table in a file of its own")]

@@ -1,6 +1,8 @@
 //! Whether a file's usual trip could have happened. A wrong unit or currency moves every trip by a large factor, so
 //! the median shows it, and one odd trip does not.
 
+use std::collections::HashSet;
+
 use ledgerline_query::Trip;
 
 use super::amount::amount;
@@ -11,6 +13,9 @@ use super::{ImportError, Recipe, Table};
 pub const MOST_AT_ONCE: u128 = 4;
 /// Few drivers' usual trip is as long, and few shifts are shorter.
 const SHIFT_S: u32 = 90 * 60;
+/// Shorter ones show by there being one a day, on at least so many days.
+const SHORT_SHIFT_S: u32 = 45 * 60;
+const FEWEST_DAYS: usize = 3;
 
 /// Refuses a table that itself counts several trips in its usual row.
 pub fn check_counts(table: &Table, recipe: &Recipe) -> Result<(), ImportError> {
@@ -31,7 +36,9 @@ pub fn may_be_shifts(table: &Table, recipe: &Recipe, trips: &[Trip]) -> bool {
         ["started_at", "ended_at", "duration_s"].iter().filter_map(|it| recipe.column(it)).any(|it| says(it, "shift"));
     let kept = Vec::from_iter(counts(table, recipe).into_iter().filter(|&it| it <= MOST_AT_ONCE));
     let are_several = most(&kept, |&it| it > 1);
-    let looks_so = recipe.guessed && (is_called_so || are_several || most(trips, |trip| trip.duration_s >= SHIFT_S));
+    let days = HashSet::<_>::from_iter(trips.iter().map(|trip| trip.started_at.local().date())).len();
+    let shift_s = if days == trips.len() && days >= FEWEST_DAYS { SHORT_SHIFT_S } else { SHIFT_S };
+    let looks_so = recipe.guessed && (is_called_so || are_several || most(trips, |trip| trip.duration_s >= shift_s));
     recipe.answer("rows_are_trips").map_or(looks_so, |are_trips| !are_trips)
 }
 

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use super::clock::{Order, is_dateless};
 use super::guess::{currency_checks, date_order, guess};
 use super::words::{looks, most, says};
-use super::{ImportError, Source, Table, embedded, totals};
+use super::{ImportError, Source, Table, embedded, totals, twelve_hours};
 use crate::columns::{COLUMNS, STARTED_AT};
 
 /// The first whose marks a table has is taken.
@@ -17,8 +17,8 @@ const MARKED: [&str; 2] = [include_str!("../../recipes/canonical.json"), include
 /// the end, in place of `duration_s`; time that the duration leaves out, such as the drive to the pickup; whether the trip
 /// was completed; and all that it earned, as a check.
 const OPTIONAL: [&str; 5] = ["started_on", "ended_at", "added_s", "status", "total_cents"];
-/// What a driver may have to answer with yes or no.
-const ANSWERS: [&str; 3] = ["pay_has_tips", "pay_has_bonus", "rows_are_trips"];
+/// What a driver may have to answer of the whole table.
+const ANSWERS: [&str; 4] = ["pay_has_tips", "pay_has_bonus", "rows_are_trips", "clock"];
 
 pub(super) const NOT_DOLLARS: &str = "the pay is not in US dollars";
 
@@ -209,6 +209,7 @@ impl Recipe {
         let wanted = needed.into_iter().chain(in_doubt);
         let mut unsaid: Vec<_> = wanted.filter(|&field| !is_mapped(field)).map(String::from).collect();
         unsaid.extend(self.open_answers(table).into_iter().map(|it| format!("{it} (yes or no)")));
+        unsaid.extend(twelve_hours::is_open(table, self).then(|| "clock (AM or PM)".into()));
         let read = self.fields.iter().filter(|(field, _)| !self.is_outranked(table, field));
         for (field, source) in read.flat_map(|(field, source)| source.parts().map(move |part| (field, part))) {
             let Some(column) = &source.column else { continue };

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use chrono::{DateTime, Datelike, Days};
+use chrono::{DateTime, Datelike, Days, Timelike};
 use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip};
 use regex_lite::Regex;
 
@@ -12,6 +12,7 @@ use super::guess::date_order;
 use super::plausible::MOST_AT_ONCE;
 use super::recipe::NOT_DOLLARS;
 use super::table::Row;
+use super::twelve_hours::{first_hour, from_hour};
 use super::words::{is_completed, looks, names_other_money, says, slug, usual_name};
 use super::{Recipe, Source, Table, pattern, totals};
 use crate::columns::with_numbers;
@@ -143,7 +144,7 @@ impl RowReader<'_> {
 
     fn start(&self) -> Result<Timestamp, String> {
         self.field("started_at", |text, source| {
-            if source.has_half_days && looks(text, "no_half_day") {
+            if source.has_half_days && first_hour(self.recipe).is_none() && looks(text, "no_half_day") {
                 return Err(format!("\"{text}\" has no AM or PM, though other times have"));
             }
             let time = self.moment(text, source)?;
@@ -153,6 +154,7 @@ impl RowReader<'_> {
 
     /// A time, on the row's date unless it has its own.
     fn moment(&self, text: &str, source: &Source) -> Result<Timestamp, String> {
+        let text = &first_hour(self.recipe).map_or(text.into(), |first| from_hour(text, first));
         let utc = self.filled(source.utc_column.as_ref());
         if !self.recipe.has("started_on") || !is_dateless(text) {
             return self.time(text, source, utc);
@@ -203,6 +205,7 @@ impl RowReader<'_> {
 
     /// An end without a date is the next time that the clock shows it.
     fn until(&self, start: Timestamp, end: &str, source: &Source) -> Result<u128, String> {
+        let end = &first_hour(self.recipe).map_or(end.into(), |_| from_hour(end, start.local().hour()));
         let seconds = |time: Timestamp| DateTime::parse_from_rfc3339(&time.to_string()).map_or(0, |it| it.timestamp());
         let since =
             |text: &str| self.time(text, source, None).map(|time| u128::try_from(seconds(time) - seconds(start)).ok());

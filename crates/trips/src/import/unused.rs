@@ -1,6 +1,7 @@
 //! The columns that a recipe does not read. Any that could change a trip is put to the driver.
 //!
-//! No list of headings is ever complete, so a column of numbers or times is asked about unless it is known not to matter.
+//! No list of headings is ever complete, so a column of numbers, of times or of a few words is asked about unless it is known
+//! not to matter.
 
 use std::collections::HashSet;
 
@@ -15,6 +16,8 @@ use super::{Recipe, Source, Table, pattern};
 const DAY_S: i128 = 86_400;
 /// Times and lengths are often rounded to the minute.
 const SLACK_S: i128 = 90;
+/// A column with more different words than these is no status.
+const MOST_STATUSES: usize = 8;
 
 /// A column that the driver must use or ignore.
 #[derive(Clone, Debug, Serialize)]
@@ -41,7 +44,7 @@ pub fn questions(table: &Table, recipe: &Recipe) -> Vec<Question> {
     let asked = pattern(&recipe.asked);
     let question = |heading: &String| {
         let column = Column { table, recipe, heading, cells: table.filled(heading) };
-        let field = column.choice().or_else(|| column.figure())?;
+        let field = column.choice().or_else(|| column.figure()).or_else(|| column.sorts_rows().then_some("status"))?;
         let telling = column.cells.iter().find(|it| looks(it, "undone") || looks(it, "digit") && !looks(it, "zero"));
         Some(Question { column: heading.clone(), field, sample: telling.or(column.cells.first())?.to_string() })
     };
@@ -118,6 +121,17 @@ impl Column<'_> {
             let has_numbers = !most(&self.cells, |it| !looks(it, "number"));
             (has_numbers && !is_known && !self.counts_rows()).then_some(money)
         }
+    }
+
+    /// Whether it sorts a driver's own rows by a few words, which may be their way to mark an offer that they did not take.
+    fn sorts_rows(&self) -> bool {
+        let cells = self.table.rows.iter().map(|row| self.table.cell(row, self.heading).to_lowercase());
+        let is_explained = ["describes", "label", "numbering", "harmless", "money"].iter().any(|it| self.says(it));
+        self.recipe.guessed
+            && self.recipe.column("status").is_none()
+            && !is_explained
+            && !most(&self.cells, |it| looks(it, "digit"))
+            && (2..=MOST_STATUSES).contains(&HashSet::<String>::from_iter(cells).len())
     }
 
     fn is_guessed_for(&self, field: &str) -> bool {

@@ -27,6 +27,16 @@ pub struct Cells {
     pub rewrites: Vec<(String, String)>,
     /// The names of each.
     pub months: Vec<Vec<String>>,
+    pub formats: Formats,
+}
+
+/// Patterns for a spreadsheet's number formats.
+#[derive(Deserialize)]
+pub struct Formats {
+    /// What is no code: text, padding, colours and locales.
+    pub literals: String,
+    /// These in turn leave what is shown round a number, with a # in its place.
+    pub rewrites: Vec<(String, String)>,
 }
 
 pub static HEADINGS: LazyLock<Headings> = LazyLock::new(|| embedded(include_str!("../../recipes/headings.json")));

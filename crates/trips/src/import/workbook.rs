@@ -1,0 +1,158 @@
+//! One sheet of an Excel workbook as CSV, which is then read as any other table is.
+//!
+//! A number keeps all its digits, and the signs and units that its format shows. A date is written with its year first.
+
+use std::collections::BTreeMap;
+use std::io::{self, Cursor, Read};
+use std::sync::LazyLock;
+
+use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx};
+use chrono::{Days, NaiveDate};
+use regex_lite::Regex;
+use zip::ZipArchive;
+
+use super::words::CELLS;
+use super::{ImportError, pattern};
+
+/// Of its sheets and their text, unpacked. A phone must be able to hold them.
+pub const MOST_MEGABYTES: u64 = 32;
+const MOST_ROWS: u32 = 99_999;
+/// Up to column CZ.
+const MOST_COLUMNS: u32 = 104;
+const DAY_S: u64 = 86_400;
+/// A time that is so few days from Excel's first has no date.
+const DATELESS_DAYS: u64 = 60;
+
+static LITERALS: LazyLock<Regex> = LazyLock::new(|| pattern(&CELLS.formats.literals));
+static REWRITES: LazyLock<Vec<(Regex, &str)>> =
+    LazyLock::new(|| CELLS.formats.rewrites.iter().map(|(from, to)| (pattern(from), to.as_str())).collect());
+
+type Workbook<'a> = Xlsx<Cursor<&'a [u8]>>;
+/// Those that have anything in them, by row and column.
+type Cells = BTreeMap<(u32, u32), String>;
+
+/// Whether a file is one, or is named as one and is at least the start of a zip.
+pub fn is_workbook(name: &str, bytes: &[u8]) -> bool {
+    let has_part = || ZipArchive::new(Cursor::new(bytes)).is_ok_and(|mut it| it.by_name("xl/workbook.xml").is_ok());
+    bytes.starts_with(b"PK\x03\x04") && (name.to_lowercase().ends_with(".xlsx") || has_part())
+}
+
+/// The sheet that is `wanted`, or else the only one that shows anything.
+pub fn sheet_as_csv(bytes: &[u8], wanted: Option<&str>) -> Result<String, ImportError> {
+    if unpacked_size(bytes).map_err(damaged)? > MOST_MEGABYTES << 20 {
+        return Err(ImportError::LargeWorkbook);
+    }
+    let mut workbook = Workbook::new(Cursor::new(bytes)).map_err(damaged)?;
+    let (mut sheets, mut room) = (Vec::new(), (MOST_MEGABYTES << 20) as usize);
+    for sheet in workbook.sheets_metadata().to_vec() {
+        if sheet.typ == SheetType::WorkSheet {
+            let cells = cells(&mut workbook, &sheet.name, &mut room)?;
+            sheets.extend((sheet.visible == SheetVisible::Visible && !cells.is_empty()).then_some((sheet.name, cells)));
+        }
+    }
+    let is_it = |name: &str| wanted.map_or(sheets.len() == 1, |it| it.to_lowercase() == name.to_lowercase());
+    match sheets.iter().find(|(name, _)| is_it(name)) {
+        Some((_, cells)) => Ok(csv(cells)),
+        None if sheets.is_empty() => Err(ImportError::EmptyWorkbook),
+        None => Err(ImportError::Sheets(sheets.into_iter().map(|(name, _)| name).collect())),
+    }
+}
+
+fn damaged<E>(_: E) -> ImportError {
+    ImportError::Workbook
+}
+
+/// It goes by what the parts hold and not by what they claim, checks their checksums, and stops a byte past the limit.
+fn unpacked_size(bytes: &[u8]) -> io::Result<u64> {
+    let mut archive = ZipArchive::new(Cursor::new(bytes))?;
+    let parts = archive.file_names().flatten().filter(|name| !name.starts_with("xl/media/"));
+    Vec::from_iter(parts.map(String::from)).iter().try_fold(0, |size, name| {
+        let mut part = archive.by_name(name)?.take((MOST_MEGABYTES << 20) + 1 - size);
+        Ok(size + io::copy(&mut part, &mut io::sink())?)
+    })
+}
+
+/// Their text comes out of `room`, since many cells can share one long string.
+fn cells(workbook: &mut Workbook, sheet: &str, room: &mut usize) -> Result<Cells, ImportError> {
+    let (year, month, day) = if workbook.has_1904_epoch() { (1904, 1, 1) } else { (1899, 12, 30) };
+    let epoch = NaiveDate::from_ymd_opt(year, month, day).unwrap_or_default();
+    let mut cells = Cells::new();
+    let mut put = |(row, column): (u32, u32), text: String| {
+        if !text.trim().is_empty() {
+            let is_within = row < MOST_ROWS && column < MOST_COLUMNS;
+            *room = room.checked_sub(text.len()).filter(|_| is_within).ok_or(ImportError::LargeWorkbook)?;
+            cells.insert((row, column), text);
+        }
+        Ok::<_, ImportError>(())
+    };
+    let mut reader = workbook.worksheet_cells_reader(sheet).map_err(damaged)?;
+    while let Some((cell, style)) = reader.next_cell_with_style_id().map_err(damaged)? {
+        let format = reader.styles().get(style).and_then(|it| it.number_format.as_ref());
+        put(cell.get_position(), text(cell.get_value(), format.map_or("General", |it| &it.format_code), epoch))?;
+    }
+    drop(reader);
+    // A formula that no spreadsheet has worked out must not pass for an empty cell.
+    let mut reader = workbook.worksheet_cells_reader(sheet).map_err(damaged)?;
+    while let Some(cell) = reader.next_cell_with_formula_metadata().map_err(damaged)? {
+        if cell.formula.is_some() && cell.value == DataRef::Empty {
+            put(cell.pos, "#FORMULA!".into())?;
+        }
+    }
+    Ok(cells)
+}
+
+fn text(value: &DataRef, format: &str, epoch: NaiveDate) -> String {
+    match value {
+        DataRef::Empty => String::new(),
+        DataRef::Int(value) => number(*value as f64, format),
+        DataRef::Float(value) => number(*value, format),
+        DataRef::DateTime(value) => moment(value.as_f64(), format, epoch).unwrap_or_else(|| "#NUM!".into()),
+        DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text.clone(),
+        DataRef::SharedString(text) => (*text).into(),
+        DataRef::Bool(value) => value.to_string(),
+        DataRef::Error(error) => error.to_string(),
+    }
+}
+
+/// A format in lower case, without the text that it shows as it is.
+fn codes(format: &str) -> String {
+    LITERALS.replace_all(&format.to_lowercase(), "").into_owned()
+}
+
+/// To the 15 digits that Excel keeps, so that a sum is not a hair under its half cent.
+fn number(value: f64, format: &str) -> String {
+    let scaled = if format.contains('%') && codes(format).contains('%') { 100.0 * value } else { value };
+    let size = if scaled.abs() < 1e-6 { 0.0 } else { format!("{:.14e}", scaled.abs()).parse().unwrap_or(f64::NAN) };
+    let shape = REWRITES.iter().fold(format.to_owned(), |shape, (from, to)| from.replace_all(&shape, *to).into_owned());
+    let (before, after) = shape.trim().split_once('#').unwrap_or_default();
+    format!("{}{before}{size}{after}", if value < 0.0 && size > 0.0 { "-" } else { "" })
+}
+
+/// It has AM or PM only if the driver sees that, and no padding: 5:30 is stored as the morning, whatever they meant.
+fn moment(serial: f64, format: &str, epoch: NaiveDate) -> Option<String> {
+    let whole = (0.0..2e6).contains(&serial).then(|| (serial * DAY_S as f64).round() as u64)?;
+    let codes = codes(format);
+    let (days, seconds) = if codes.contains('[') { (0, whole) } else { (whole / DAY_S, whole % DAY_S) };
+    let (hour, minute, second) = (seconds / 3600, seconds / 60 % 60, seconds % 60);
+    let rest =
+        if codes.contains('s') || second > 0 { format!("{minute:02}:{second:02}") } else { format!("{minute:02}") };
+    let time = match codes.contains("/p") {
+        true => format!("{}:{rest} {}", (hour + 11) % 12 + 1, if hour < 12 { "AM" } else { "PM" }),
+        false => format!("{hour}:{rest}"),
+    };
+    if days < DATELESS_DAYS {
+        return Some(time);
+    }
+    let date = (epoch + Days::new(days)).to_string().replace('-', "/");
+    Some(if seconds > 0 || codes.contains('h') { format!("{date} {time}") } else { date })
+}
+
+fn csv(cells: &Cells) -> String {
+    let (height, width) = cells.keys().fold((0, 0), |(rows, columns), at| (rows.max(at.0 + 1), columns.max(at.1 + 1)));
+    let quoted = |text: &String| format!("\"{}\"", text.replace('"', "\"\"").replace(|it| it < ' ', " "));
+    let line = |row| match cells.range((row, 0)..(row + 1, 0)).next() {
+        Some(_) => Vec::from_iter((0..width).map(|at| cells.get(&(row, at)).map(quoted).unwrap_or_default())).join(","),
+        None => String::new(),
+    };
+    Vec::from_iter((0..height).map(line)).join("\n")
+}

@@ -1,0 +1,45 @@
+// What a driver has said of one file, as it holds for their next file of the same layout.
+
+import { hex, text } from "../sharing/borsh.ts";
+import { digest } from "../sharing/digest.ts";
+import type { Export } from "./export.ts";
+import { sourceOf } from "./guess.ts";
+import { type Recipe, sourcesOf, withSource } from "./recipe.ts";
+
+/** Each is a layout and the recipe that it was last sent by. The latest comes first. */
+export type Answers = [string, Recipe][];
+
+const MOST_LAYOUTS = 8;
+/** How these are written is found anew in each file. */
+const DATES = ["started_at", "started_on"] as const;
+
+/** The same for files that have the same headings, and whose cells lead to the same guesses. */
+function layoutOf({ table, recipe }: Export): string {
+  const guesses = sourcesOf(recipe).map(([field, source]) =>
+    DATES.some((it) => it === field) ? [field, { ...source, unit: "", has_half_days: false }] : [field, source],
+  );
+  return hex(digest("layout", text(JSON.stringify([table.header, guesses]))));
+}
+
+/** What was said of one file's hours, its day or its long rows may be wrong for the next, and is not kept. */
+export function remembering(answers: Answers = [], opened: Export, recipe: Recipe): Answers {
+  const { clock, rows_are_trips, started_on, ...rest } = recipe.fields;
+  const fields = started_on?.column ? { ...rest, started_on: { ...started_on, value: undefined } } : rest;
+  const layout = layoutOf(opened);
+  const latest: Answers = [[layout, { ...recipe, fields }]];
+  return latest.concat(answers.filter(([other]) => other !== layout)).slice(0, MOST_LAYOUTS);
+}
+
+export function remembered(answers: Answers = [], opened: Export): Recipe | undefined {
+  const earlier = new Map(answers).get(layoutOf(opened));
+  if (!earlier) return undefined;
+  const { fields, ignored, renames, count_column } = earlier;
+  let recipe: Recipe = { ...opened.recipe, fields, ignored, renames, count_column };
+  for (const field of DATES) {
+    const said = fields[field];
+    if (!said?.column) continue;
+    const { unit, has_half_days } = sourceOf(opened.table, field, said.column);
+    recipe = withSource(recipe, field, { ...said, has_half_days, unit: unit === "" ? (said.unit ?? "") : unit });
+  }
+  return recipe;
+}

@@ -1,0 +1,141 @@
+// How far one job has come, and its answer.
+
+import { useState } from "preact/hooks";
+import { type Excluded, type Job, type Question, follow } from "../pool/jobs.ts";
+import type { Pool } from "../pool/pool.ts";
+import { Answer } from "./answer.tsx";
+import { t } from "./language.ts";
+import type { Meanings } from "./titles.ts";
+import { moment } from "./words.ts";
+import { Doing, useLoaded } from "./work.tsx";
+
+/** A volunteer's reason may name an option of the command. */
+const OPTIONS = {
+  "--thin drop": "end the formula with “, thin = drop”",
+  "--thin pool": "write pool(key, 'a', 'b') for the factor",
+  "--without-lost": "press “If some trips are lost”",
+  "--explain": "press “See its cost first”",
+  "--version": "fill in “Version”",
+};
+
+const Options = ({ reason }: { reason: string }) =>
+  Object.entries(OPTIONS)
+    .filter(([option]) => reason.includes(option))
+    .map(([option, here]) => <p class="faint">{`For ${option}, under Ask, ${here}.`}</p>);
+
+function Exclusions({ excluded }: { excluded: Excluded[] }) {
+  const reasons = {
+    withdrawn: t("withdrawn"),
+    revoked: t("revoked"),
+    replacement: t("replacement"),
+    lost: t("lost"),
+    decree: t("lost"),
+  };
+  const describe = (it: Excluded) =>
+    it.reason === "lost"
+      ? t("Batches {0} of partition {1}", it.batches.map((range) => range.join("–")).join(", "), it.partition)
+      : it.reason === "decree"
+        ? t("Any uploads of partition {0} that a lost council took after position {1}", it.partition, it.after)
+        : t("Uploads of {0} at positions {1} to {2}", it.pseudonym.slice(0, 8), it.from, it.through);
+  return (
+    <details>
+      <summary>{t("What is excluded")}</summary>
+      <ul class="faint">
+        {excluded.map((it) => (
+          <li>
+            {describe(it)}: {reasons[it.reason]}.
+          </li>
+        ))}
+      </ul>
+    </details>
+  );
+}
+
+/** Follows a job to its answer. `onCancel` lets its analyst give it up, perhaps to ask about an earlier version instead. */
+export function Outcome({
+  pool,
+  job,
+  question,
+  meanings,
+  forDrivers,
+  onCancel,
+}: {
+  pool: Pool;
+  job: string;
+  question: Question;
+  meanings?: Meanings;
+  /** They are spared the reasons, which are advice to the analyst, and in English. */
+  forDrivers?: boolean;
+  onCancel?(version?: number): void;
+}) {
+  const [state, setState] = useState<Job>();
+  const [, work] = useLoaded((watch) => follow(pool, watch, job, setState), job);
+  const last = state?.stage === "waiting" ? state.last_version : null;
+  return (
+    <>
+      <Doing work={work}>
+        {forDrivers && state?.stage === "held" ? t("Held until the drivers' groups have reviewed it.") : doing(state)}
+      </Doing>
+      {onCancel && state && work.busy && (
+        <div class="row">
+          {last !== null && <button onClick={() => onCancel(last)}>Ask about version {last} instead</button>}
+          <button onClick={() => onCancel()}>Cancel this question</button>
+        </div>
+      )}
+      {state?.stage === "refused" && (
+        <p class="notice warn">
+          {forDrivers
+            ? t("It was refused or cancelled, so there is no answer.")
+            : `There is no answer: ${state.reason}.`}
+        </p>
+      )}
+      {state && "reason" in state && !forDrivers && <Options reason={state.reason} />}
+      {state?.stage === "done" && (
+        <>
+          <Answer
+            answer={state.answer}
+            meanings={meanings}
+            errors={"regression" in question ? question.regression.errors : undefined}
+          />
+          <p class="faint" role="status">
+            {state.excluded.length > 0
+              ? t(
+                  "Answered on every trip saved up to position {0} of the log, but for those listed below.",
+                  state.version,
+                )
+              : t("Answered on every trip saved up to position {0} of the log.", state.version)}{" "}
+            {t("This page has checked the volunteers' signatures on it.")}
+          </p>
+          {!!state.since && (
+            <p class="faint">
+              {t("A figure is shown only if enough of its drivers have added trips since position {0}.", state.since)}
+            </p>
+          )}
+          {state.excluded.length > 0 && <Exclusions excluded={state.excluded} />}
+        </>
+      )}
+    </>
+  );
+}
+
+function doing(job?: Job): string {
+  switch (job?.stage) {
+    case "held":
+      return `Held, to protect drivers: ${job.reason}.`;
+    case "waiting":
+      return [
+        job.due_ms > Date.now() &&
+          t("Waiting for the next edition of the trips, which is due {0}.", moment(job.due_ms)),
+        job.lacking > 0 &&
+          t("Waiting until {0} more {0|driver has|drivers have} added trips, so that nobody's stand out.", job.lacking),
+      ]
+        .filter(Boolean)
+        .join(" ");
+    case "queued":
+      return t("Waiting for its turn behind other questions…");
+    case "running":
+      return t("The volunteers are working it out: pass {0}…", job.rounds_done + 1);
+    default:
+      return t("Looking it up…");
+  }
+}
