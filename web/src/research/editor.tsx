@@ -37,7 +37,7 @@ function selectMistake(field: HTMLTextAreaElement, failure = "") {
     .join("\n")
     .slice(+column - 1);
   const start = field.value.length - rest.length;
-  field.focus();
+  field.focus({ preventScroll: true });
   field.setSelectionRange(start, start + (/^\w+/.exec(rest)?.[0].length ?? 1));
 }
 

@@ -106,7 +106,7 @@ function Cells(answer: Shown) {
       {rows.length > MOST_ROWS && (
         <p class="faint">{t("The table ends after {0} rows. The file has them all.", MOST_ROWS)}</p>
       )}
-      {rows.length + withheld.length === 0 && <p class="notice">{t("The answer has no rows.")}</p>}
+      {rows.length === 0 && <p class="notice">{t("The answer has no rows.")}</p>}
       {withheld.length > 0 && <Withheld cells={withheld} meanings={answer.meanings} />}
       {answer.audited && withheld.length + answer.withheld_values.length > 0 && (
         <p class="faint">
