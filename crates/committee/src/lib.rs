@@ -48,7 +48,7 @@ pub use keys::{EpochKey, EpochSecret, EpochSignature, Keys, PublicKey, Signature
 pub use parties::{Committee, Member};
 pub use protocol::{
     Fallback, SealKey, SealedTable, WORTH_KINGS, rescue, rescue_through_kings, transfer, transfer_by_dealing,
-    transfer_through_kings,
+    transfer_memory, transfer_through_kings,
 };
 pub use rules::Rules;
 pub use scheduler::{Grant, Scheduler, budget};

@@ -138,18 +138,7 @@ fn a_leader_holds_no_more_of_a_senders_memory_than_its_lanes_take() {
     Runtime::new().unwrap().block_on(async {
         let endpoint = Arc::new(Endpoint::client(&folders[3].keys().unwrap().signing));
         let join = async |nonce| {
-            let errand = Errand {
-                partition: PartitionId(0),
-                from: 0,
-                to: 0,
-                previous: Default::default(),
-                batches: Ranges::from(0..1),
-                sharings: Vec::new(),
-                rescue: false,
-                is_hopeful: true,
-                lane: 0,
-                nonce,
-            };
+            let errand = Errand { nonce, ..transfer_of_the_first_batch() };
             wire::call(&endpoint, victim, Join { errand, part: 0, sending: true }, DEADLINE).await.unwrap_or(false)
         };
         let served = async || {
@@ -163,6 +152,44 @@ fn a_leader_holds_no_more_of_a_senders_memory_than_its_lanes_take() {
     });
     let after = peak_mb(&network, 0);
     assert!(after < before + 400, "{REQUESTS} requests took an honest member from {before} MB to {after} MB");
+}
+
+/// Each lane used to hold the whole batch, which came to 480 MB here.
+#[test]
+fn leaders_who_begin_a_large_batch_in_every_lane_pin_only_the_parts_that_they_call_for() {
+    let network = committee_of(4, "1h");
+    upload(&network, "a", 28_000, &["boston"]);
+    network.kill(&[0]);
+    network.restart();
+    let (before, folders) = (peak_mb(&network, 0), ledgerline_cli::local::folders(network.dir()).unwrap());
+    let pin = async |(leader, lane): (usize, u8)| {
+        let endpoint = Endpoint::client(&folders[leader].keys().unwrap().signing);
+        let join = Join { errand: Errand { lane, ..transfer_of_the_first_batch() }, part: 0, sending: true };
+        while !wire::call(&endpoint, folders[0].peer().unwrap(), join.clone(), DEADLINE).await.unwrap_or(false) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let runtime = Runtime::new().unwrap();
+    for lane in (1..4).flat_map(|leader| (0..Errand::LANES as u8).map(move |lane| (leader, lane))) {
+        runtime.block_on(in_time("the member serves the lane", pin(lane)));
+    }
+    let after = peak_mb(&network, 0);
+    assert!(after < before + 200, "they took an honest member from {before} MB to {after} MB");
+}
+
+fn transfer_of_the_first_batch() -> Errand {
+    Errand {
+        partition: PartitionId(0),
+        from: 0,
+        to: 0,
+        previous: Default::default(),
+        batches: Ranges::from(0..1),
+        sharings: Vec::new(),
+        rescue: false,
+        is_hopeful: true,
+        lane: 0,
+        nonce: 0,
+    }
 }
 
 fn seats_of(network: &Cooperative, indices: &[usize]) -> Seats {

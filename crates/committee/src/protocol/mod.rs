@@ -16,7 +16,7 @@ pub(crate) use self::crew_only::{Sharing, combine_result};
 pub use self::kings::WORTH_KINGS;
 pub(crate) use self::proof::longest_kit;
 pub use self::seal::{SealKey, SealedTable, rescue, rescue_through_kings};
-pub use self::transfer::{transfer, transfer_by_dealing, transfer_through_kings};
+pub use self::transfer::{transfer, transfer_by_dealing, transfer_memory, transfer_through_kings};
 use crate::note::Purpose;
 use crate::{Place, Plan, Task};
 

@@ -19,6 +19,11 @@ use crate::{Context, Halt, Place, Plan, Task};
 /// From this many elements, kings save a sender's link more time than their two further steps take.
 const WORTH_KINGS: usize = 1 << 12;
 
+/// The bytes that a king holds in a transfer of `len` elements: the pieces, its shares of the crew's sums, and the result.
+pub fn transfer_memory(len: usize) -> usize {
+    4 * len * size_of::<Fp>()
+}
+
 /// Gives the committee fresh shares of the `len` elements that the senders hold. A sender passes its own shares.
 pub async fn transfer(cx: &mut Context, len: usize, held: Option<&[Fp]>) -> Result<Shares, Halt> {
     if (WORTH_KINGS..=MOST_WEIGHTS).contains(&len) {

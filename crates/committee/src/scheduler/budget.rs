@@ -34,6 +34,8 @@ pub enum Use {
     Uploads,
     /// Results that wait for a job's next task. The rest wait on disk.
     Results,
+    /// Parts of errands that wait to be sent, or for the rest of their load. The rest wait on disk.
+    Parts,
 }
 
 /// What one use may hold, in bytes.
@@ -49,7 +51,7 @@ pub struct Share {
 
 impl Use {
     /// Every one.
-    pub const ALL: [Self; 12] = {
+    pub const ALL: [Self; 13] = {
         use {Class::*, Use::*};
         [
             Work(Control),
@@ -64,6 +66,7 @@ impl Use {
             Finished,
             Uploads,
             Results,
+            Parts,
         ]
     };
 
@@ -81,6 +84,7 @@ impl Use {
             Self::Finished => [0, 96, 96],
             Self::Uploads => [8, 64, 64],
             Self::Results => [0, 96, 96],
+            Self::Parts => [8, 96, 96],
         };
         Share { floor: floor * MB, room: room * MB, ceiling: ceiling * MB }
     }

@@ -522,9 +522,10 @@ impl<P: Program> Worker<P> {
             // Liars can drag an attempt out for many timeouts, and then complain of a dealer that has let it go. They can
             // do so only for a bounded number, so each further attempt is kept twice as long. Then it goes, even if it is
             // still running: a conductor that has given it up does not say so.
-            // A fast job's first attempts would fill the memory meanwhile.
-            let is_dear =
-                following.joined == 1 && self.program.is_chunk() && self.host.scheduler.spare(Use::Finished) == 0;
+            // A fast job's first attempts would fill the memory meanwhile, and so would the errands that liars lead.
+            let is_one_of_many =
+                (following.joined == 1 && self.program.is_chunk()) || self.program.sole_conductor().is_some();
+            let is_dear = is_one_of_many && self.host.scheduler.spare(Use::Finished) == 0;
             let end = if is_dear { now } else { due + run.timeout * STALL * (1 << following.joined.min(16)) };
             if let Some(run) = following.run.take_if(|_| now >= end) {
                 self.backlog.forget(&run.attempt.setting.id);

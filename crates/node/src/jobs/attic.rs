@@ -15,7 +15,7 @@ use ledgerline_sharing::Shares;
 use super::spill::Spilt;
 use crate::{Node, lock};
 
-/// One for all of a node's jobs, or for all its uploads.
+/// One for all of a node's jobs, for all its uploads, or for all its errands.
 pub(crate) struct Attic {
     scheduler: Scheduler,
     purpose: Use,
@@ -107,11 +107,22 @@ impl Attic {
 
     /// It may block. What the disk does not take stays in memory all the same, for which the node has [another limit](super::pressure).
     pub fn stow<T: Stow>(self: &Arc<Self>, result: T) -> Stowed<T> {
+        self.place(result).0
+    }
+
+    /// The same, unless neither the memory nor the disk has room.
+    pub fn try_stow<T: Stow>(self: &Arc<Self>, result: T) -> Option<Stowed<T>> {
+        let (stowed, has_room) = self.place(result);
+        has_room.then_some(stowed)
+    }
+
+    fn place<T: Stow>(self: &Arc<Self>, result: T) -> (Stowed<T>, bool) {
         let bytes = result.vectors().1.iter().map(|vector| size_of_val(&vector[..]) as u64).sum();
         let is_full = self.unused + bytes > self.scheduler.spare(self.purpose) as u64;
         // Half of what is free is left for trips.
         let written = (is_full && 2 * (self.on_disk.load(Relaxed) + bytes) <= (self.free_bytes)())
             .then(|| self.write(&result, bytes).inspect_err(|error| tracing::warn!(%error, "cannot put sums on disk")));
+        let has_room = !is_full || matches!(written, Some(Ok(_)));
         let whereabouts = match written {
             Some(Ok(written)) => {
                 self.on_disk.fetch_add(bytes, Relaxed);
@@ -119,7 +130,7 @@ impl Attic {
             }
             _ => Whereabouts::Memory(result.into(), self.scheduler.charge(self.purpose, bytes as usize)),
         };
-        Stowed { attic: self.clone(), bytes, whereabouts }
+        (Stowed { attic: self.clone(), bytes, whereabouts }, has_room)
     }
 
     fn write(&self, result: &impl Stow, bytes: u64) -> Result<Written> {

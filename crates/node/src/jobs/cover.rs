@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ledgerline_committee::{Context, Halt, Input, Program, one_of_each, transfer};
+use ledgerline_committee::{Context, Halt, Input, Program, one_of_each, transfer, transfer_memory};
 use ledgerline_engine::Summed;
 use ledgerline_sharing::{Digest, Shares};
 
@@ -239,6 +239,10 @@ impl SendSums {
 impl Program for SendSums {
     type Output = ();
 
+    fn memory(&self) -> usize {
+        transfer_memory(self.len + self.sums.room)
+    }
+
     fn holdings(&self) -> Vec<Input> {
         let Sums { cut, chunks, room, .. } = &self.sums;
         let shape = [Term::Cut(chunks.len()), Term::Room(*room)];
@@ -265,6 +269,10 @@ pub(super) struct ReceiveTotal {
 impl Program for ReceiveTotal {
     type Output = Stowed<Shares>;
 
+    fn memory(&self) -> usize {
+        transfer_memory(self.len)
+    }
+
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
         Cover::choose(offers, quorum, Wanted::Total(self.children))
     }
@@ -284,6 +292,10 @@ pub(super) struct ReceiveBaton {
 
 impl Program for ReceiveBaton {
     type Output = Baton;
+
+    fn memory(&self) -> usize {
+        transfer_memory(self.len + self.most_room)
+    }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
         Cover::choose(offers, quorum, Wanted::Baton)

@@ -1,10 +1,10 @@
 //! What a receiver keeps for one lane of one leader: a worker for each part that is under way, and the parts that have come.
 
-use std::mem::take;
 use std::sync::Arc;
 
 use ledgerline_client::errands::Errand;
 use ledgerline_client::saving::Papers;
+use ledgerline_committee::Grant;
 use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::{Mutex, OnceCell};
 use tokio::task::JoinSet;
@@ -12,12 +12,13 @@ use tokio::time::Instant;
 
 use super::cargo::Cargo;
 use super::jigsaw::Jigsaw;
+use crate::jobs::attic::Stowed;
 use crate::seat::Saved;
 use crate::tasks::{Report, Running};
 
 pub type Fetched = OnceCell<Vec<Vec<Papers>>>;
 
-/// A request holds the lock of what it waits for, so however many a leader makes, it has no more than this in memory.
+/// A request holds the lock of what it waits for, so however many a leader makes, it has no more kept than this.
 #[derive(Default)]
 pub struct Berth {
     pub arrival: Mutex<Option<Arrival>>,
@@ -28,9 +29,9 @@ pub struct Berth {
 pub struct Receiving {
     pub errand: Errand,
     pub part: usize,
-    pub running: Running<Shares>,
+    pub running: Running<Stowed<Shares>>,
     /// The last one.
-    pub result: Option<(Digest, Shares)>,
+    pub result: Option<(Digest, Stowed<Shares>)>,
 }
 
 /// What has come of an errand so far.
@@ -39,10 +40,11 @@ pub struct Arrival {
     /// When a part was last joined.
     pub joined: Instant,
     pub batches: Vec<Saved>,
-    pub cargo: Cargo,
     /// They come beside the parts. A member that joined only once it had them would on narrow links be left out.
     pub papers: JoinSet<Option<Arc<Fetched>>>,
-    pub parts: Parts,
+    pub _memory_of_papers: Grant,
+    /// Until they have all come.
+    pub parts: Option<Parts>,
     /// If the senders have only a part of the range.
     pub jigsaw: Option<Jigsaw>,
 }
@@ -60,9 +62,15 @@ impl Berth {
     }
 }
 
+impl Arrival {
+    pub fn awaits(&self, errand: &Errand, part: usize) -> bool {
+        self.errand == *errand && self.parts.as_ref().is_some_and(|parts| parts.lacks(part))
+    }
+}
+
 impl Receiving {
     /// Waits for the result of some name.
-    pub async fn result(&mut self, wanted: Digest) -> Shares {
+    pub async fn result(&mut self, wanted: Digest) -> Stowed<Shares> {
         loop {
             if let Some((_, shares)) = self.result.take().filter(|result| result.0 == wanted) {
                 return shares;
@@ -73,41 +81,49 @@ impl Receiving {
     }
 }
 
-/// The results that a receiver has adopted, by part, each with its name.
-pub struct Parts(Vec<Option<(Digest, Shares)>>);
+/// The results that a receiver has adopted.
+pub struct Parts {
+    cargo: Cargo,
+    /// By part, each with its name.
+    results: Vec<Option<(Digest, Stowed<Shares>)>>,
+}
 
 impl Parts {
-    pub fn new(cargo: &Cargo) -> Self {
-        Self(vec![None; cargo.parts()])
+    pub fn new(cargo: Cargo) -> Self {
+        Self { results: (0..cargo.parts()).map(|_| None).collect(), cargo }
+    }
+
+    pub fn elements(&self) -> usize {
+        self.cargo.elements()
     }
 
     pub fn lacks(&self, part: usize) -> bool {
-        self.0.get(part).is_some_and(Option::is_none)
+        self.results.get(part).is_some_and(Option::is_none)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.iter().all(Option::is_none)
+        self.results.iter().all(Option::is_none)
     }
 
     pub fn is_whole(&self) -> bool {
-        self.0.iter().all(Option::is_some)
+        self.results.iter().all(Option::is_some)
     }
 
-    pub fn add(&mut self, part: usize, name: Digest, shares: Shares) {
-        self.0[part] = Some((name, shares));
+    pub fn add(&mut self, part: usize, name: Digest, shares: Stowed<Shares>) {
+        self.results[part] = Some((name, shares));
     }
 
-    /// Gives up the parts, as the stored elements and the parts' names.
+    /// Gives up the parts, as the stored elements and the parts' names. This blocks.
     ///
     /// They are put in place by their numbers, and not as they came. The parts of a rescue each have another sharing of a batch's
     /// key, and all members must be left with the same one.
-    pub fn assemble(&mut self, cargo: &Cargo) -> Option<(Shares, Vec<Digest>)> {
-        let mut elements = Shares::zeros(cargo.elements());
+    pub fn assemble(self) -> Option<(Shares, Vec<Digest>)> {
+        let mut elements = Shares::zeros(self.elements());
         let mut names = Vec::new();
-        for (part, result) in self.0.iter_mut().enumerate() {
-            let (name, shares) = result.as_mut()?;
-            cargo.paste(part, &take(shares), &mut elements)?;
-            names.push(*name);
+        for (part, result) in self.results.into_iter().enumerate() {
+            let (name, shares) = result?;
+            self.cargo.paste(part, &shares.fetch()?, &mut elements)?;
+            names.push(name);
         }
         Some((elements, names))
     }
@@ -119,18 +135,22 @@ mod tests {
     use ledgerline_sharing::{Fp, Prg, Seed};
 
     use super::*;
+    use crate::jobs::attic::Attic;
     use crate::seat::Shape;
 
     #[test]
     fn members_who_adopt_a_rescues_parts_in_different_orders_keep_the_same_sharing_of_its_key() {
         let format = Format::new(&Schema::new(vec!["city".into()], vec!["app".into()]).unwrap());
-        let cargo = Cargo::new(vec![Shape::new(&format, [4000])], true).unwrap();
+        let new_cargo = || Cargo::new(vec![Shape::new(&format, [4000])], true).unwrap();
+        let (cargo, attic) = (new_cargo(), Attic::of(3 << 20));
         let stored = Shares::zeros(cargo.elements());
         let result = |part: usize| Prg::new(&Seed([part as u8; 32])).elements(cargo.cut(part, &stored).len());
         let assemble = |order: Vec<usize>| -> (Vec<Fp>, Vec<Digest>) {
-            let mut parts = Parts::new(&cargo);
-            order.into_iter().for_each(|part| parts.add(part, Digest([part as u8; 32]), result(part).into()));
-            parts.assemble(&cargo).map(|(elements, names)| (elements.into_vec(), names)).unwrap()
+            let mut parts = Parts::new(new_cargo());
+            order
+                .into_iter()
+                .for_each(|part| parts.add(part, Digest([part as u8; 32]), attic.stow(result(part).into())));
+            parts.assemble().map(|(elements, names)| (elements.into_vec(), names)).unwrap()
         };
         assert!(cargo.parts() > 1);
         assert!(assemble((0..cargo.parts()).collect()) == assemble((0..cargo.parts()).rev().collect()));

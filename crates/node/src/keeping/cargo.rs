@@ -1,12 +1,15 @@
 //! What an errand carries, cut into parts that each fit one attempt.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use ledgerline_committee::budget::SMALL;
 use ledgerline_committee::{Class, Committee, one_of_each, rescue, rescue_through_kings, transfer};
 use ledgerline_committee::{Context, Halt, Input, Place, Program, SealKey, SealedTable};
-use ledgerline_sharing::{Digest, Field, Fp, Shares};
+use ledgerline_sharing::{Digest, Fp, Shares};
 
-use crate::seat::Shape;
+use crate::jobs::attic::{Attic, Stowed};
+use crate::seat::{Shape, Stretch};
 
 /// About the most elements in one attempt. A dealer has 2t+1 times as many in memory.
 pub const PART: usize = 1 << 18;
@@ -25,13 +28,6 @@ pub struct Cargo {
 
 /// Some sealed rows of the batch at some index. They travel with its key, so they can be rescued alone.
 type Slice = (usize, Range<usize>);
-
-/// A stretch of a part.
-enum Span {
-    Stored(Range<usize>),
-    /// The zeros that fill a header's last strip. Zero is its own share, so they are not kept.
-    Filling(usize),
-}
 
 impl Cargo {
     /// `None` unless batches of these shapes may travel together.
@@ -62,25 +58,22 @@ impl Cargo {
     }
 
     /// Takes one part out of the stored elements.
+    #[cfg(test)]
     pub fn cut(&self, part: usize, stored: &[Fp]) -> Shares {
-        let mut elements = Vec::with_capacity(PART);
-        for span in self.spans(part) {
-            match span {
-                Span::Stored(range) => elements.extend_from_slice(&stored[range]),
-                Span::Filling(len) => elements.resize(elements.len() + len, Fp::ZERO),
-            }
-        }
-        elements.into()
+        Shares::concat(self.stretches(part).into_iter().map(|stretch| match stretch {
+            Stretch::Stored(range) => stored[range].into(),
+            Stretch::Zeros(len) => Shares::zeros(len),
+        }))
     }
 
     /// Puts one part in its place. Each slice of a batch has another sharing of its key, and every member keeps the last.
     /// `None`, and nothing is changed, unless the elements are as many as that part has.
     pub fn paste(&self, part: usize, mut elements: &[Fp], stored: &mut [Fp]) -> Option<()> {
         (part < self.parts() && elements.len() == self.method(part).elements()).then_some(())?;
-        for span in self.spans(part) {
-            match span {
-                Span::Stored(range) => stored[range.clone()].copy_from_slice(elements.split_off(..range.len())?),
-                Span::Filling(len) => _ = elements.split_off(..len)?,
+        for stretch in self.stretches(part) {
+            match stretch {
+                Stretch::Stored(range) => stored[range.clone()].copy_from_slice(elements.split_off(..range.len())?),
+                Stretch::Zeros(len) => _ = elements.split_off(..len)?,
             }
         }
         Some(())
@@ -91,24 +84,25 @@ impl Cargo {
         elements * part / parts..elements * (part + 1) / parts
     }
 
-    fn spans(&self, part: usize) -> Box<dyn Iterator<Item = Span> + '_> {
+    /// What one part is made of.
+    pub fn stretches(&self, part: usize) -> Vec<Stretch> {
         match &self.rescued {
-            Some(parts) => Box::new(parts[part].iter().flat_map(|slice| self.sealed_table(slice))),
-            None => Box::new([Span::Stored(self.slice(part))].into_iter()),
+            Some(parts) => parts[part].iter().flat_map(|slice| self.sealed_table(slice)).collect(),
+            None => vec![Stretch::Stored(self.slice(part))],
         }
     }
 
-    /// A batch's sealed rows are its trips, then the first strip of every header, and so on.
-    fn sealed_table(&self, (batch, wanted): &Slice) -> Vec<Span> {
+    /// A batch's sealed rows are its trips, then the first strip of every header, and so on. Zeros fill the last.
+    fn sealed_table(&self, (batch, wanted): &Slice) -> Vec<Stretch> {
         let (shape @ Shape { width, cities, rows, logbooks }, (first_row, first_run)) =
             (self.shapes[*batch], self.starts[*batch]);
         let ((all_rows, all_runs), key_len) = (self.starts[self.shapes.len()], SealKey::stored_len(width));
         let headers = (width + 1) * all_rows;
         let key = headers + (cities + shape.strips()) * all_runs + batch * key_len;
-        let mut spans = vec![Span::Stored(key..key + key_len)];
+        let mut spans = vec![Stretch::Stored(key..key + key_len)];
         let mut push = |stored: Option<usize>, first: usize, len: usize| {
             let [from, to] = [wanted.start, wanted.end].map(|row| row.clamp(first, first + len) - first);
-            spans.push(stored.map_or(Span::Filling(to - from), |start| Span::Stored(start + from..start + to)));
+            spans.push(stored.map_or(Stretch::Zeros(to - from), |start| Stretch::Stored(start + from..start + to)));
         };
         for column in 0..=width {
             push(Some(column * all_rows + first_row), 0, rows);
@@ -161,18 +155,20 @@ impl Method {
 }
 
 /// Moves one part.
-pub struct Carry {
+pub(super) struct Carry {
     pub method: Method,
     /// The only conductor. What a leader learns of who takes part is worth nothing if another chose the plan.
     pub leader: Place,
     /// Whether the leader has had no cause to doubt anybody.
     pub is_hopeful: bool,
     /// A sender's shares, with the hash of their sharings' names.
-    pub held: Option<(Digest, Shares)>,
+    pub held: Option<(Digest, Stowed<Shares>)>,
+    /// Where a receiver puts its own. A leader can have it keep many results.
+    pub attic: Arc<Attic>,
 }
 
 impl Program for Carry {
-    type Output = Shares;
+    type Output = Stowed<Shares>;
 
     fn class(&self) -> Class {
         if matches!(self.method, Method::Rescue(_)) { Class::Rescue } else { Class::Repair }
@@ -195,14 +191,16 @@ impl Program for Carry {
         self.is_hopeful && matches!(self.method, Method::Rescue(_))
     }
 
-    /// Kings hold a few times the part, and a sender packs one copy. In a rescue by dealing, a member has every sender's copy.
+    /// Kings hold a few times the part, and a sender has it packed and whole. In a rescue by dealing, a member has every sender's copy.
     fn memory(&self) -> usize {
         let copies = match self.method {
             Method::Rescue(_) if !self.is_hopeful => 16,
-            _ if self.held.is_some() => 1,
+            _ if self.held.is_some() => 2,
             _ => 4,
         };
-        copies * self.method.elements() * size_of::<u64>()
+        let bytes = copies * self.method.elements() * size_of::<u64>();
+        // Liars can have hundreds of parts under way, so only the very smallest go uncounted.
+        if bytes < SMALL / 64 { bytes } else { bytes.max(SMALL) }
     }
 
     fn sole_conductor(&self) -> Option<Place> {
@@ -214,14 +212,16 @@ impl Program for Carry {
         1 + (5 * self.method.elements() / PART) as u32
     }
 
-    async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {
-        let held = self.held.as_ref().filter(|_| cx.inputs() == self.holdings()).map(|(_, shares)| &shares[..]);
-        let tables = match &self.method {
-            Method::Transfer(len) => return transfer(cx, *len, held).await,
-            Method::Rescue(tables) if self.is_hopeful => rescue_through_kings(cx, tables, held).await?,
-            Method::Rescue(tables) => rescue(cx, tables, held).await?,
+    async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
+        let held = self.held.as_ref().filter(|_| cx.inputs() == self.holdings()).and_then(|(_, shares)| shares.fetch());
+        let held = held.as_ref().map(|shares| &shares[..]);
+        let flatten = |tables: Vec<SealedTable>| Shares::concat(tables.iter().map(SealedTable::flatten));
+        let shares = match &self.method {
+            Method::Transfer(len) => transfer(cx, *len, held).await?,
+            Method::Rescue(tables) if self.is_hopeful => flatten(rescue_through_kings(cx, tables, held).await?),
+            Method::Rescue(tables) => flatten(rescue(cx, tables, held).await?),
         };
-        Ok(Shares::concat(tables.iter().map(SealedTable::flatten)))
+        self.attic.try_stow(shares).ok_or(Halt::Abstained)
     }
 }
 
@@ -234,7 +234,7 @@ pub fn fewest_senders(source: &Committee, rescue: bool) -> usize {
 mod tests {
     use ledgerline_query::{Format, Schema};
     use ledgerline_sharing::vector::dot;
-    use ledgerline_sharing::{Prg, Seed};
+    use ledgerline_sharing::{Field, Prg, Seed};
 
     use super::*;
     use crate::seat::{Contents, Unsealed};

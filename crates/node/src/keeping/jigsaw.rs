@@ -3,24 +3,24 @@
 //! The leader takes them in the order of their ranges, by one salvage after another in the same lane. Every row has its own seal,
 //! and every part comes with a sharing of the same key. So the rows of all, with the key of one that has any, are a sharing of the whole.
 
-use std::mem::take;
-
 use ledgerline_client::errands::Errand;
 use ledgerline_ledger::{Ranges, Span};
-use ledgerline_sharing::{Digest, Fp, Shares};
+use ledgerline_sharing::{Digest, Shares};
 
+use super::berth::Parts;
 use super::cargo::Cargo;
 use crate::seat::{Saved, Seat};
 
 /// What a receiver has so far.
 pub struct Jigsaw {
     numbers: Ranges,
-    batches: Vec<Saved>,
-    elements: Shares,
-    /// Of the parts adopted.
-    names: Vec<Digest>,
+    pub batches: Vec<Saved>,
+    /// How many are stored for those.
+    pub elements: usize,
+    /// What has come of each range.
+    pieces: Vec<(Span, Parts)>,
     /// The tenure that each range is from.
-    heirs: Vec<u64>,
+    pub heirs: Vec<u64>,
     /// The range that is on its way, or has just come.
     range: Span,
     /// Where the next must begin, once that has come.
@@ -31,9 +31,9 @@ impl Jigsaw {
     /// `None` unless the range is the first, and the whole batches could have travelled together.
     pub fn new(seat: &Seat, errand: &Errand, range: Span) -> Option<Self> {
         let batches = seat.index().borrow().load(&errand.batches).filter(|_| range.first == seat.range.first)?;
-        let elements = Shares::zeros(Cargo::new(batches.iter().map(|it| seat.shape(it)).collect(), false)?.elements());
+        let elements = Cargo::new(batches.iter().map(|it| seat.shape(it)).collect(), false)?.elements();
         let (numbers, heirs) = (errand.batches.clone(), vec![errand.from]);
-        Some(Self { numbers, batches, elements, names: Vec::new(), heirs, range, next: None })
+        Some(Self { numbers, batches, elements, pieces: Vec::new(), heirs, range, next: None })
     }
 
     /// `None` unless an errand brings the next range of the same batches.
@@ -42,19 +42,25 @@ impl Jigsaw {
         (self.next == Some(range.first) && self.numbers == errand.batches).then_some(Self { range, next: None, ..self })
     }
 
-    pub fn heirs(&self) -> Vec<u64> {
-        self.heirs.clone()
-    }
-
     pub fn is_empty(&self) -> bool {
-        self.names.is_empty()
+        self.pieces.is_empty()
     }
 
-    /// Takes the range that has come. After the last, it returns the whole batches, their elements and all the parts' names.
-    pub fn add(&mut self, seat: &Seat, elements: &[Fp], names: &[Digest]) -> Option<(Vec<Saved>, Shares, Vec<Digest>)> {
-        seat.scatter(&self.batches, self.range, elements, &mut self.elements);
-        self.names.extend(names);
+    /// Takes the range that has come, and says whether it was the last.
+    pub fn add(&mut self, seat: &Seat, parts: Parts) -> bool {
+        self.pieces.push((self.range, parts));
         self.next = seat.range.after(self.range);
-        self.next.is_none().then(|| (take(&mut self.batches), take(&mut self.elements), take(&mut self.names)))
+        self.next.is_none()
+    }
+
+    /// The elements of the whole batches, and all the parts' names. This blocks.
+    pub fn assemble(self, seat: &Seat) -> Option<(Shares, Vec<Digest>)> {
+        let (mut whole, mut all_names) = (Shares::zeros(self.elements), Vec::new());
+        for (range, parts) in self.pieces {
+            let (elements, names) = parts.assemble()?;
+            seat.scatter(&self.batches, range, &elements, &mut whole);
+            all_names.extend(names);
+        }
+        Some((whole, all_names))
     }
 }

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use ledgerline_client::errands::{Adopt, Countersign, Errand, Join};
 use ledgerline_client::saving::Papers;
-use ledgerline_committee::{Committee, Place, PublicKey, Signature, Task};
+use ledgerline_committee::budget::Use;
+use ledgerline_committee::{Class, Committee, Place, PublicKey, Signature, Task};
 use ledgerline_ledger::{Derived, History, Load, Ranges, Snapshot, Span, Statement};
-use ledgerline_sharing::{Digest, Shares};
+use ledgerline_sharing::{Digest, Fp, Shares};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -21,6 +22,7 @@ use super::jigsaw::Jigsaw;
 use super::lead::Plea;
 use super::rate_limit::RateLimit;
 use super::{Keeper, READYING, custody_of};
+use crate::jobs::attic::Stowed;
 use crate::seat::{Bid, Saved};
 use crate::tasks::Running;
 use crate::{blocking, lock};
@@ -29,6 +31,8 @@ use crate::{blocking, lock};
 pub const ABANDONED: Duration = Duration::from_secs(180);
 /// How often the seat looks for staged loads that are as old as that.
 const EXPIRY_PERIOD_MS: u64 = 30_000;
+/// The bytes of papers for each row: its tag, and its part of the rest of a small upload's.
+const PAPERS_A_ROW: usize = 32;
 
 /// The errands that a member is in: at most one in each lane of each leader, as a sender and as a receiver.
 pub struct Serving {
@@ -42,16 +46,12 @@ pub struct Serving {
     papers: Mutex<Vec<(Ranges, Weak<Fetched>)>>,
 }
 
-/// It stays locked while its batches are read, so a leader has one copy of them in memory however often it asks.
+/// It stays locked while a part is read, so a leader has one such read under way however often it asks.
 type Lane = tokio::sync::Mutex<Option<Sending>>;
 
 struct Sending {
     errand: Errand,
-    /// Its shares of the batches, with the hash of their sharings' names, until every part has been cut.
-    held: Option<(Digest, Shares)>,
-    /// How many have.
-    cut: usize,
-    workers: [Option<Running<Shares>>; Errand::PARTS],
+    workers: [Option<Running<Stowed<Shares>>>; Errand::PARTS],
     joined: Instant,
 }
 
@@ -143,7 +143,13 @@ impl Keeper {
         if !sending && seat != self.seat.place {
             self.rivals_for(&errand.batches).hear(leader, errand.previous, Instant::now());
         }
-        let carry = Carry { method: cargo.method(part), leader: seat, is_hopeful: errand.is_hopeful, held: None };
+        let carry = Carry {
+            method: cargo.method(part),
+            leader: seat,
+            is_hopeful: errand.is_hopeful,
+            held: None,
+            attic: self.attic.clone(),
+        };
         let task = Arc::new(Task {
             network: self.seat.node.network().id_with_rules(),
             work: Digest::of("errand", &(leader, &errand, part as u64)),
@@ -196,8 +202,7 @@ impl Keeper {
         if let Some(earlier) = lane.take_if(|earlier| earlier.errand != errand) {
             earlier.workers.into_iter().flatten().for_each(Running::end);
         }
-        let joined = Instant::now();
-        let fresh = Sending { errand: errand.clone(), held: None, cut: 0, workers: Default::default(), joined };
+        let attic = self.attic.clone();
         batches.iter_mut().zip(&errand.sharings).for_each(|(saved, name)| saved.sharing = *name);
         let (numbers, is_salvage) = (errand.batches.clone(), !errand.sharings.is_empty());
         // The read goes on if the request is given up, and so must the lock.
@@ -206,14 +211,9 @@ impl Keeper {
             let are_offered = |all: Vec<_>| batches.iter().all(|saved| all.contains(&saved.id()));
             let read = || {
                 (!is_salvage || seat.all_sharings(&numbers).is_ok_and(are_offered)).then_some(())?;
-                Some((names, seat.elements_for(key.0, &batches).ok()?))
+                Some((names, seat.elements_for(key.0, &batches, &cargo.stretches(part)).ok()?))
             };
-            let sending = lane.get_or_insert(fresh);
-            let held = sending.held.take().or_else(read);
-            let piece = held.as_ref().map(|(names, shares)| (*names, cargo.cut(part, shares)));
-            sending.cut += 1;
-            sending.held = held.filter(|_| sending.cut < cargo.parts());
-            (lane, piece)
+            (lane, read().map(|(names, shares)| Some((names, attic.try_stow(shares)?))))
         })
         .await;
         let current = self.seat.node.replica().current();
@@ -221,8 +221,9 @@ impl Keeper {
         if piece.is_none() && !is_salvage && holders.contains(self.seat.place) {
             self.seat.doubt();
         }
+        let piece = piece.flatten();
         let (place, holds): (Place, _) = (task.committee.n() + self.seat.place, piece.is_some());
-        let sending = lane.as_mut()?;
+        let sending = lane.get_or_insert(Sending { errand, workers: Default::default(), joined: Instant::now() });
         let worker = &mut sending.workers[part % Errand::PARTS];
         worker.take().into_iter().for_each(Running::end);
         *worker = Some(self.tasks.stand_by(task, place, Carry { held: piece, ..carry }));
@@ -251,10 +252,18 @@ impl Keeper {
                 jigsaw = Some(Jigsaw::new(&self.seat, &errand, range)?);
             }
             let papers = self.send_for_papers(batches.clone()).await?;
-            let (parts, joined) = (Parts::new(&cargo), Instant::now());
-            *arrival = Some(Arrival { errand: errand.clone(), joined, batches, cargo, papers, parts, jigsaw });
+            let rows: usize = batches.iter().map(Saved::rows).sum();
+            *arrival = Some(Arrival {
+                errand: errand.clone(),
+                joined: Instant::now(),
+                batches,
+                papers,
+                _memory_of_papers: self.tasks.scheduler.charge(Use::Parts, rows * PAPERS_A_ROW),
+                parts: Some(Parts::new(cargo)),
+                jigsaw,
+            });
         }
-        arrival.as_mut().filter(|it| it.parts.lacks(part))?.joined = Instant::now();
+        arrival.as_mut().filter(|it| it.awaits(&errand, part))?.joined = Instant::now();
         worker.take().into_iter().for_each(|earlier| earlier.running.end());
         let running = self.tasks.stand_by(task, self.seat.place, carry);
         *worker = Some(Receiving { errand, part, running, result: None });
@@ -280,30 +289,39 @@ impl Keeper {
         let leader = self.seat.committee.seat_of(&caller)?;
         let (berth, part) = (self.serving.berth(leader, &errand)?, part as usize);
         let mut worker = berth.worker(part).lock().await;
-        let is_open = |arrival: &Arrival| arrival.errand == errand && arrival.parts.lacks(part);
-        berth.arrival.lock().await.as_ref().filter(|it| is_open(it))?;
+        berth.arrival.lock().await.as_ref().filter(|it| it.awaits(&errand, part))?;
         let shares = worker.as_mut().filter(|it| it.errand == errand && it.part == part)?.result(name).await;
         let mut arrival = berth.arrival.lock().await;
-        let Arrival { batches, cargo, papers, parts, jigsaw, .. } = arrival.as_mut().filter(|it| is_open(it))?;
+        let Arrival { batches, papers, parts, jigsaw, .. } = arrival.as_mut().filter(|it| it.awaits(&errand, part))?;
         self.rivals_for(&errand.batches).credit(&caller, Instant::now());
-        if parts.is_empty() && jigsaw.as_ref().is_none_or(Jigsaw::is_empty) {
+        if parts.as_ref()?.is_empty() && jigsaw.as_ref().is_none_or(Jigsaw::is_empty) {
             let now_ms = self.seat.node.replica().current().tip.moment.time_ms;
             lock(&self.serving.limits).entry((errand.to, leader, false)).or_default().serve(&errand.batches, now_ms);
         }
-        parts.add(part, name, shares);
-        if !parts.is_whole() {
-            return Some(());
-        }
-        let (mut elements, mut names) = parts.assemble(cargo)?;
-        if let Some(jigsaw) = jigsaw {
-            let Some(whole) = jigsaw.add(&self.seat, &elements, &names) else { return Some(()) };
-            (*batches, elements, names) = whole;
-        }
+        parts.as_mut()?.add(part, name, shares);
         // The workers stay, for the sake of members that lag.
+        let Some(parts) = parts.take_if(|parts| parts.is_whole()) else { return Some(()) };
+        let (len, seat) = (parts.elements(), self.seat.clone());
+        let (batches, from, len, assemble): (_, _, _, Box<dyn FnOnce() -> _ + Send>) = match jigsaw {
+            None => (take(batches), vec![errand.from], len, Box::new(|| parts.assemble())),
+            Some(_) => {
+                let Some(whole) = jigsaw.take_if(|it| it.add(&seat, parts)) else { return Some(()) };
+                (
+                    whole.batches.clone(),
+                    whole.heirs.clone(),
+                    2 * whole.elements,
+                    Box::new(move || whole.assemble(&seat)),
+                )
+            }
+        };
         let papers = papers.join_next().await?.ok()??;
-        let (keeper, batches) = (self.clone(), take(batches));
-        let load = load(&errand, jigsaw.as_ref().map_or_else(|| vec![errand.from], Jigsaw::heirs), &names);
-        blocking(move || keeper.stage(leader, load, batches, papers.get()?, &elements)).await
+        // Only now is a whole load in memory, and for no longer than the disk takes. So it may go ahead of jobs.
+        let (memory, keeper) = (self.tasks.scheduler.admit(Class::Rescue, len * size_of::<Fp>()).await, self.clone());
+        blocking(move || {
+            let (_memory, (elements, names)) = (memory, assemble()?);
+            keeper.stage(leader, load(&errand, from, &names), batches, papers.get()?, &elements)
+        })
+        .await
     }
 
     /// Writes a load to disk, in place of those that it pushes out of its leader's dock. This blocks.

@@ -14,17 +14,24 @@ use std::sync::Arc;
 use ledgerline_client::Backoff;
 use ledgerline_client::saving::Papers;
 use ledgerline_ledger::{Forebear, Ranges, State};
-use ledgerline_sharing::Shares;
-use ledgerline_store::{BatchId, Error, Listing, Store};
+use ledgerline_store::{BatchId, Error, Listing, Snapshot, Store};
 use tokio::time::{Instant, sleep};
 
-use super::{Duty, Read, Saved, Seat, Seating, Shape, Tenure, commit_taken, papers};
+use super::stretches::{self, Stretch, View};
+use super::{Duty, LOGBOOKS, Read, Saved, Seat, Seating, TRIPS, Tenure, commit_taken, papers};
 use crate::{blocking, lock};
 
 const RETRY: Backoff = Backoff::from_millis(1000, 16_000);
 /// The most batches, and about the most elements, that are read and written in one go.
 const WINDOW: u64 = 256;
 const ELEMENTS: usize = 1 << 20;
+
+/// What one half has of some sharings of the whole.
+pub(super) struct Half {
+    pub whole: Snapshot,
+    pub views: Vec<View>,
+    pub papers: Vec<Vec<Papers>>,
+}
 
 impl From<Forebear> for Tenure {
     fn from(forebear: Forebear) -> Self {
@@ -220,23 +227,36 @@ impl Seat {
         Ok((next, is_complete && ids.iter().all(|id| sound.contains(id) || !is_wanted(id))))
     }
 
-    /// Reads this half's papers and elements of some sharings of the whole. This blocks.
-    pub(super) fn half(&self, estate: &Store, ids: &[BatchId]) -> Result<(Vec<Vec<Papers>>, Shares), Error> {
+    /// Finds this half in some sharings of the whole. This blocks.
+    pub(super) fn half(&self, estate: &Store, ids: &[BatchId]) -> Result<Half, Error> {
         let whole = estate.snapshot(ids)?;
         let papers = ids.iter().enumerate().map(|(at, &id)| papers::read(&whole, at, id));
         let mut papers = papers.collect::<Result<Vec<_>, _>>()?;
         let is_ours = |papers: &Papers| self.range.covers(&papers.manifest.driver);
         let runs = |it: &Papers| Vec::from_iter(it.manifest.runs.iter().map(|&rows| (rows as usize, is_ours(it))));
         let runs = Vec::from_iter(papers.iter().flatten().flat_map(runs));
-        let (elements, shape) = (whole.elements()?, Shape::new(&self.format, []));
-        let kept = elements.iter().zip(shape.mark(&runs)).filter_map(|(&element, stays)| stays.then_some(element));
-        let elements: Shares = kept.collect();
+        let ours = |height: fn(usize) -> usize| {
+            let placed = runs.iter().scan(0, |end, &(rows, is_ours)| {
+                *end += height(rows);
+                Some(is_ours.then_some(*end - height(rows)..*end))
+            });
+            placed.flatten().collect()
+        };
+        let mut views = View::all(&whole);
+        for view in &mut views {
+            match view.table {
+                TRIPS => view.rows = ours(|rows| rows),
+                LOGBOOKS => view.rows = ours(|_| 1),
+                _ => {}
+            }
+        }
         papers.iter_mut().for_each(|batch| batch.retain(is_ours));
-        Ok((papers, elements))
+        Ok(Half { whole, views, papers })
     }
 
     fn copy(&self, estate: &Store, ids: &[BatchId]) -> Result<(), Error> {
-        let (papers, elements) = self.half(estate, ids)?;
+        let Half { whole, views, papers } = self.half(estate, ids)?;
+        let elements = stretches::read(&whole, &views, &[Stretch::Stored(0..views.iter().map(View::elements).sum())])?;
         // Until it is committed, the file could be taken for a load of the same name.
         let _settling = lock(&self.settling);
         let saved =

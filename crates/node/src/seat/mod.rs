@@ -18,6 +18,7 @@ mod papers;
 mod seating;
 mod securing;
 mod summary;
+mod stretches;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -33,7 +34,7 @@ use ledgerline_ledger::{
     Snapshot, Span,
 };
 use ledgerline_query::Format;
-use ledgerline_sharing::{Digest, Field, Fp, Shares};
+use ledgerline_sharing::{Digest, Fp, Shares};
 use ledgerline_store::{BatchId, Error, Held, Store};
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
@@ -49,6 +50,8 @@ pub use self::index::{Index, Saved, Selection};
 pub(crate) use self::papers::read as read_papers;
 pub use self::seating::Seating;
 pub use self::summary::{Difference, NextPage};
+pub use self::stretches::Stretch;
+use self::stretches::View;
 use crate::{Node, blocking, lock};
 
 /// The folder in `data` that has one for each seat, and the folder in each of those that has its store.
@@ -271,7 +274,7 @@ impl Seat {
         self.bid(bid, name, true, || self.store.stage(&name, &wire::encode(&papers), &contents.tables()))
     }
 
-    /// The same for new sharings of saved or derived batches, with their papers and their [elements](Self::elements).
+    /// The same for new sharings of saved or derived batches, with their papers and all their [elements](Stretch::Stored).
     pub fn stage_together(
         &self,
         bid: Bid,
@@ -334,23 +337,26 @@ impl Seat {
         self.settle(lock(&self.settling))
     }
 
-    /// Reads this member's shares of some batches: each table in turn, and each column through all of them. This blocks.
-    pub fn elements(&self, batches: &[Saved]) -> Result<Shares, Error> {
+    /// Reads stretches of this member's shares of some batches. This blocks.
+    pub fn elements(&self, batches: &[Saved], wanted: &[Stretch]) -> Result<Shares, Error> {
         let ids = Vec::from_iter(batches.iter().map(Saved::id));
         let snapshot = match (self.store.snapshot(&ids), self.estate()) {
-            (Err(Error::Missing(_)), Some(estate)) => return Ok(self.half(&estate, &ids)?.1),
+            (Err(Error::Missing(_)), Some(estate)) => {
+                let half = self.half(&estate, &ids)?;
+                return stretches::read(&half.whole, &half.views, wanted);
+            }
             (snapshot, _) => snapshot?,
         };
         match snapshot.batches().zip(batches).find(|(held, saved)| held.shapes != self.shape(saved).tables()) {
             Some((held, _)) => Err(Error::Damaged(held.id)),
-            None => snapshot.elements(),
+            None => stretches::read(&snapshot, &View::all(&snapshot), wanted),
         }
     }
 
     /// The same as the committee of some tenure is to get them, with zeros for the uploads that are erased.
     ///
     /// Zero is its own share, and a row of zeros is padding whose seal is zero. So no batch changes its shape.
-    pub fn elements_for(&self, tenure: u64, batches: &[Saved]) -> Result<Shares, Error> {
+    pub fn elements_for(&self, tenure: u64, batches: &[Saved], wanted: &[Stretch]) -> Result<Shares, Error> {
         let current = self.node.replica().current();
         let stays = |saved: &Saved, driver| !current.state.exclusions().is_erased(tenure, &driver, saved.position);
         let sources = self.index.borrow().sources(batches);
@@ -362,14 +368,13 @@ impl Seat {
         {
             return Err(Error::Missing(saved.id()));
         }
-        let (runs, mut elements) = (Vec::from_iter(runs), self.elements(batches)?);
+        let (runs, mut elements) = (Vec::from_iter(runs), self.elements(batches, wanted)?);
         // A row group that has just been dissolved no longer says whose its rows are.
         if runs.len() < batches.iter().map(|saved| saved.runs.len()).sum() {
             return Err(Error::Missing(batches[0].id()));
         }
         if runs.iter().any(|&(_, stays)| !stays) {
-            let marked = elements.iter_mut().zip(self.shape(&batches[0]).mark(&runs));
-            marked.filter(|(_, stays)| !stays).for_each(|(element, _)| *element = Fp::ZERO);
+            stretches::blank(&mut elements, wanted, self.shape(&batches[0]).mark(&runs));
         }
         Ok(elements)
     }

@@ -38,7 +38,7 @@ impl Seat {
         let ids = self.sharings(&numbers(batches))?;
         if ids.len() < batches.len() {
             let (estate, ids) = (self.estate(), Vec::from_iter(batches.iter().map(Saved::id)));
-            return Ok(self.half(&estate.ok_or(Error::Missing(ids[0]))?, &ids)?.0);
+            return Ok(self.half(&estate.ok_or(Error::Missing(ids[0]))?, &ids)?.papers);
         }
         let snapshot = self.store.snapshot(&ids)?;
         ids.iter().enumerate().map(|(at, &id)| read(&snapshot, at, id)).collect()
