@@ -36,6 +36,19 @@ impl Errand {
     pub const PARTS: usize = 4;
 }
 
+/// Asks a fellow whether the caller may lead errands. It answers whether it consents.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    /// Whose batches.
+    pub partition: PartitionId,
+    /// The tenure of the committee that both are on.
+    pub tenure: u64,
+    /// Whether the batches are derived ones.
+    pub is_derived: bool,
+    /// The last re-sharing of such batches that the caller knows of.
+    pub previous: Position,
+}
+
 /// Asks a member for all the sharings that it has of some batches, each with its batch's number.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Rummage {
@@ -74,8 +87,6 @@ pub struct Adopt {
 pub struct Countersign {
     /// What is to be signed.
     pub resharing: Resharing,
-    /// Whether the caller has more loads on their way, so that nobody need take over from it.
-    pub goes_on: bool,
 }
 
 /// Asks a member to write a derived batch to disk, whose sealing the caller has conducted, and to sign for it.

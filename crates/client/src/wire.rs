@@ -18,7 +18,7 @@ use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
 use crate::amending::{Amend, Gaps, StandIns};
-use crate::errands::{Adopt, Approve, Certify, Countersign, Join, Rummage};
+use crate::errands::{Adopt, Approve, Certify, Claim, Countersign, Join, Rummage};
 use crate::reach::DialBack;
 use crate::rounds::{News, Order, Ready, Vote, Watch};
 use crate::saving::{AwaitSaved, Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
@@ -44,8 +44,6 @@ pub enum Message {
     Pouch(Pouch),
     /// The sender is in this era, and the receiver may still follow the council that was replaced. No frame need hold the state.
     Decreed(Era),
-    /// The sender's convoy for this partition and tenure has ended. Nobody who has seen this re-sharing need wait for it.
-    GaveUp(PartitionId, u64, Position),
     /// The sender's links to more than t of a committee lag by so many milliseconds in each class, so it may be late.
     Lagging([u32; Class::ALL.len()]),
     /// From a partition to a job's home.
@@ -123,6 +121,7 @@ calls! {
     Amend => Option<Signature>,
     AwaitSaved => Option<Secured>,
     Certify => Option<Signature>,
+    Claim => bool,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.

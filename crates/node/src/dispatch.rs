@@ -13,7 +13,7 @@ use crate::intake::Intake;
 use crate::jobs::Jobs;
 use crate::keeping::Keeping;
 use crate::relay::Relay;
-use crate::seat::{Seating, Tenure};
+use crate::seat::Seating;
 use crate::tasks::Tasks;
 use crate::{Node, council, log, reach, witness};
 
@@ -76,7 +76,6 @@ impl Parts {
             Message::Vote(vote) => self.jobs.take_vote(&from, &vote),
             Message::Order(order) => self.jobs.take_order(&from, &order),
             Message::Signed(signed) => self.intake.take_signature(from, signed),
-            Message::GaveUp(partition, number, last) => self.keeping.dismiss(&from, Tenure { partition, number }, last),
         }
     }
 
@@ -109,6 +108,7 @@ impl Parts {
             Request::FetchPapers(call) => answer(call, |call| self.seating.serve_papers(from, call)).await,
             Request::Join(call) => answer(call, |call| self.keeping.join(from, call)).await,
             Request::Rummage(call) => answer(call, |call| self.keeping.rummage(from, call)).await,
+            Request::Claim(call) => answer(call, |call| async move { self.keeping.consents(&from, call) }).await,
             Request::Adopt(call) => answer(call, |call| self.keeping.adopt(from, call)).await,
             Request::Approve(call) => answer(call, |call| self.keeping.approve(from, call)).await,
             Request::Certify(call) => answer(call, |call| self.keeping.certify(from, call)).await,

@@ -1,5 +1,6 @@
 //! A node that leaves its errands to a [`Misleader`].
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -24,15 +25,17 @@ pub struct Impostor {
     node: OnceLock<Arc<Node>>,
     heard: mpsc::Sender<Envelope>,
     asked: mpsc::UnboundedSender<Asked>,
+    hogs: Arc<AtomicBool>,
 }
 
 impl Impostor {
     /// Runs a stopped node of the first partition as one, until the runtime is dropped.
     pub fn start(folder: Folder, runtime: &Runtime) -> (Misleader, mpsc::UnboundedReceiver<Asked>) {
         let ((ear, heard), (asker, asked)) = (mpsc::channel(UNHEARD), mpsc::unbounded_channel());
-        let impostor = Arc::new(Self { node: OnceLock::new(), heard: ear, asked: asker });
+        let impostor = Arc::new(Self { node: OnceLock::new(), heard: ear, asked: asker, hogs: Arc::default() });
         run_here(folder, impostor.clone(), &impostor.node, runtime);
-        (Misleader::new(impostor.node.wait().clone(), PartitionId(0), heard), asked)
+        let misleader = Misleader::new(impostor.node.wait().clone(), PartitionId(0), heard);
+        (Misleader { hogs: impostor.hogs.clone(), ..misleader }, asked)
     }
 }
 
@@ -59,6 +62,7 @@ impl Tap for Impostor {
         Box::pin(async move {
             match borsh::from_slice(&request) {
                 Ok(Request::Join(join)) => wire::encode(&!join.sending),
+                Ok(Request::Claim(_)) if self.hogs.load(Relaxed) => wire::encode(&false),
                 Ok(Request::Adopt(_)) => wire::encode(&true),
                 Ok(Request::Approve(_)) => wire::encode(&None::<Signature>),
                 Ok(Request::Countersign(Countersign { resharing, .. })) => {

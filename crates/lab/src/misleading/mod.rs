@@ -12,6 +12,7 @@ mod ploys;
 mod slighter;
 mod squatter;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -56,6 +57,8 @@ pub struct Misleader {
     coins: Prg,
     /// Whom its re-sharings name.
     sponsor: Option<u8>,
+    /// Whether it objects when a fellow claims the floor.
+    hogs: Arc<AtomicBool>,
 }
 
 /// A part for which fellows have taken their places.
@@ -69,7 +72,7 @@ struct Part {
 
 impl Misleader {
     pub(crate) fn new(node: Arc<Node>, partition: PartitionId, heard: mpsc::Receiver<Envelope>) -> Self {
-        Self { node, partition, heard, coins: Prg::new(&Seed::fresh()), sponsor: None }
+        Self { node, partition, heard, coins: Prg::new(&Seed::fresh()), sponsor: None, hogs: Arc::default() }
     }
 
     /// An errand from the sitting committee to that of a tenure, in the lane that its node is least likely to want.
@@ -123,7 +126,7 @@ impl Misleader {
         let made_ms = self.node.replica().current().tip.moment.time_ms;
         let statement = Resharing { partition, tenure, made_ms, loads, passed_over, sponsor: self.sponsor };
         let asked = Seats::from_iter(0..committee.n()).without(unasked);
-        let replies = self.ask(&committee, asked, Countersign { resharing: statement.clone(), goes_on: false }).await;
+        let replies = self.ask(&committee, asked, Countersign { resharing: statement.clone() }).await;
         let signatures = replies.into_iter().filter_map(|(seat, signature)| Some((seat as u8, signature?))).collect();
         self.cosign(Attested { statement, signatures })
     }

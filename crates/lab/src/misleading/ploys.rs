@@ -1,5 +1,6 @@
 //! What a lying leader can do with its calls.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_client::errands::{Errand, Join};
@@ -73,6 +74,7 @@ impl Misleader {
 
     /// Keeps the floor for a long while, and then takes one batch to the log. It calls for more in the same moment.
     pub async fn hog(&mut self, to: u64, batch: u64) -> Option<()> {
+        self.hogs.store(true, Relaxed);
         let (errand, began) = (self.errand(to, (batch..batch + 1).into(), true).await?, Instant::now());
         while began.elapsed() < HOLD {
             tokio::join!(self.call_fellows(errand.clone()), sleep(BEAT));

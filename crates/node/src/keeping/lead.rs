@@ -5,18 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::errands::Errand;
-use ledgerline_client::wire::Message;
-use ledgerline_committee::{Place, PublicKey};
+use ledgerline_committee::Place;
 use ledgerline_ledger::{Custody, Position, Ranges, Seats, Snapshot};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 use tokio::time::{Instant, sleep};
 
 use super::convoy::{Convoy, Setback};
+use super::floor::COURTESY;
 use super::rate_limit::FORGIVENESS;
-use super::rivals::COURTESY;
 use super::route::Route;
-use super::serve::ABANDONED;
 use super::{ATTEMPTS, Keeper, TURN, custody_of};
 use crate::lock;
 use crate::seat::Index;
@@ -93,7 +91,7 @@ impl Keeper {
         let (mut failed_transfers, mut rescues_until, me) = (0, Instant::now(), self.seat.place);
         loop {
             if self.wants(&self.seat.node.replica().current(), u64::MAX).is_none() {
-                lock(&self.rivals).forgive();
+                self.floor_of(false).forgive();
             }
             self.serving.await_dock(self.seat.place).await;
             let current = self.seat.node.replica().until(|it| self.wants(it, u64::MAX).map(|_| it.clone())).await;
@@ -102,15 +100,10 @@ impl Keeper {
                 sleep(SETTLING).await;
                 continue;
             }
-            // Only a wait for a rival starts this again, since that is charged. A liar can have a re-sharing in every block.
-            let turn = self.turn(&current);
-            self.unless(|it| self.wants(it, settled).is_none(), sleep(turn)).await;
+            let Some(floor) = self.await_floor(|it| self.wants(it, settled)).await else { continue };
             let current = self.seat.node.caught_up().await;
             let Some(wanted) = self.wants(&current, settled) else { continue };
             let route = self.route(&current, &wanted, &failed, Instant::now() < rescues_until).await;
-            if route.is_some() && self.await_rivals(turn).await {
-                continue;
-            }
             if let Some(route) = route {
                 let first = &route.errands[0];
                 if first.batches.meets(&failed) {
@@ -139,6 +132,7 @@ impl Keeper {
             } else {
                 failures += 1;
             }
+            drop(floor);
             if failures > 0 {
                 settled = custody_of(&self.seat, &current).map_or(0, |(partition, _)| partition.extent.batches);
                 sleep(LONGEST_PAUSE.min(TURN * failures)).await;
@@ -200,7 +194,7 @@ impl Keeper {
             }
             let current = node.caught_up().await;
             if self.scarcity(&current).is_some()
-                && !lock(&self.rivals).have_advanced_since(since)
+                && self.floor_of(false).arrival <= Some(since)
                 && let Some(route) = self.route(&current, &lacked, &Ranges::default(), false).await
             {
                 let needy = Vec::from_iter(route.receivers.without(holders).iter().map(|seat| seat as u8));
@@ -229,44 +223,9 @@ impl Keeper {
         Some(own.lacked(self.seat.place)?.without(&unsettled)).filter(|wanted| !wanted.is_empty())
     }
 
-    /// One convoy serves all the members that lack its batches, so they take turns.
-    fn turn(&self, current: &Snapshot) -> Duration {
-        let Some((_, own)) = custody_of(&self.seat, current) else { return TURN };
-        let lacking = (0..own.committee.n()).filter(|&seat| !own.holders().contains(seat)).collect();
-        TURN * self.turn_among(lacking, &Digest::of("turn to lead", &(own.tenure, own.reshared)))
-    }
-
     /// How many of some fellows come before this member on an occasion.
     pub(super) fn turn_among(&self, seats: Seats, occasion: &Digest) -> u32 {
         self.tasks.turn_among(&self.seat.committee, seats, occasion)
-    }
-
-    /// Leaves the floor to fellows who have it. Says whether this member has waited, and seen a re-sharing come of that.
-    async fn await_rivals(&self, turn: Duration) -> bool {
-        let (replica, began, pause) = (self.seat.node.replica(), Instant::now(), TURN + turn);
-        let before = replica.current();
-        let Some((_, own)) = custody_of(&self.seat, &before) else { return true };
-        let mut is_overtaken = false;
-        while !is_overtaken
-            && self.timing.is_running(began, ABANDONED)
-            && lock(&self.rivals).defer(
-                own.reshared,
-                pause,
-                |since, base| self.timing.is_running(since, base),
-                |leader| self.absence(leader),
-            )
-        {
-            is_overtaken = self.unless(|it| self.is_past(it, own.reshared), self.timing.sleep(pause)).await.is_none();
-        }
-        let lacked = |state: &Snapshot| self.wants(state, u64::MAX).unwrap_or_default();
-        let gained = self.seat.stored_len(&lacked(&before).without(&lacked(&replica.current())));
-        lock(&self.rivals).settle(gained);
-        is_overtaken
-    }
-
-    /// For how long a leader has been missed. While links lag, one that misses a probe is most likely behind its own errand's bytes.
-    pub(super) fn absence(&self, leader: &PublicKey) -> Duration {
-        if self.tasks.lags.own().is_zero() { self.tasks.detector.silence(leader) } else { Duration::ZERO }
     }
 
     /// Whether the log has taken a re-sharing after the one at `previous`, or will take none.
@@ -280,7 +239,11 @@ impl Keeper {
     }
 
     /// Gives up on `work` when the log makes it needless.
-    async fn unless<T>(&self, is_needless: impl Fn(&Snapshot) -> bool, work: impl Future<Output = T>) -> Option<T> {
+    pub(super) async fn unless<T>(
+        &self,
+        is_needless: impl Fn(&Snapshot) -> bool,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
         tokio::select! {
             biased;
             () = self.seat.node.replica().until(|current: &Arc<Snapshot>| is_needless(current).then_some(())) => None,
@@ -296,6 +259,7 @@ impl Keeper {
             self.receiving(current).is_none_or(|own| needy.without(own.holders_of_all(&batches)).is_empty())
         };
         let _helm = self.unless(is_needless, self.helm.lock()).await.ok_or(Setback::Overtaken)?;
+        let _floor = self.seize_floor(&batches);
         let run = async {
             self.serving.await_dock(self.seat.place).await;
             Convoy::new(self, route, sponsor, ATTEMPTS * (1 + failures.min(7))).run().await.inspect_err(|setback| {
@@ -303,10 +267,6 @@ impl Keeper {
             })
         };
         let outcome = self.unless(is_needless, run).await.unwrap_or(Err(Setback::Overtaken));
-        let current = self.seat.node.replica().current();
-        if let Some((_, own)) = custody_of(&self.seat, &current) {
-            self.seat.node.tell_fellows(&self.seat.committee, &Message::GaveUp(partition, to, own.reshared));
-        }
         // Senders may only have been slow, so a rescue and a salvage take turns while they fail for want of them.
         let is_salvage = !route.errands[0].sharings.is_empty();
         lock(&self.leading).salvages = match outcome {

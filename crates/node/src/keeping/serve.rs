@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::berth::{Arrival, Berth, Fetched, Parts, Receiving};
-use super::cargo::{Cargo, Carry};
+use super::cargo::{Cargo, Carry, PART};
 use super::dock::Dock;
 use super::jigsaw::Jigsaw;
 use super::lead::Plea;
@@ -141,7 +141,7 @@ impl Keeper {
             lock(&self.serving.limits).entry(key).or_default().admit(&errand, part as u32, now_ms).then_some(())?;
         }
         if !sending && seat != self.seat.place {
-            self.rivals_for(&errand.batches).hear(leader, errand.previous, Instant::now());
+            self.floor(&errand.batches).hear(seat);
         }
         let carry = Carry {
             method: cargo.method(part),
@@ -293,7 +293,7 @@ impl Keeper {
         let shares = worker.as_mut().filter(|it| it.errand == errand && it.part == part)?.result(name).await;
         let mut arrival = berth.arrival.lock().await;
         let Arrival { batches, papers, parts, jigsaw, .. } = arrival.as_mut().filter(|it| it.awaits(&errand, part))?;
-        self.rivals_for(&errand.batches).credit(&caller, Instant::now());
+        self.floor(&errand.batches).credit(leader, parts.as_ref()?.elements().min(PART));
         if parts.as_ref()?.is_empty() && jigsaw.as_ref().is_none_or(Jigsaw::is_empty) {
             let now_ms = self.seat.node.replica().current().tip.moment.time_ms;
             lock(&self.serving.limits).entry((errand.to, leader, false)).or_default().serve(&errand.batches, now_ms);
@@ -358,14 +358,12 @@ impl Keeper {
 
     /// Signs for sharings that are on this member's disk, unless that would drop a holder that it has no reason to.
     pub(super) async fn countersign(&self, caller: PublicKey, call: Countersign) -> Option<Signature> {
-        let Countersign { resharing, goes_on } = call;
+        let Countersign { resharing } = call;
         let (node, leader, batches) = (&self.seat.node, self.seat.committee.seat_of(&caller)?, resharing.batches()?);
         // So the signature is not dated ahead, nor after the log took any of its loads, which it then soon forgets.
         let reached = |now: &Arc<Snapshot>| (now.tip.moment.time_ms >= resharing.made_ms).then(|| now.clone());
         let current = node.replica().until(reached).await;
         self.seat.reach(&current).await;
-        let previous = custody_of(&self.seat, &current)?.1.reshared_like(&batches);
-        self.rivals_for(&batches).hear_of_entry(&caller, previous, goes_on);
         let names =
             Vec::from_iter(resharing.loads.iter().flat_map(|load| resharing.sharings(load).take(1)).map(|it| it.1));
         let (desk, store) = (&self.serving.desks[leader], self.seat.store.clone());

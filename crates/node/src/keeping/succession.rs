@@ -13,8 +13,8 @@ use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::audit::{Depth, lacking};
+use super::floor::COURTESY;
 use super::{Keeper, TURN, custody_of};
-use crate::lock;
 
 /// Jobs wait for what is left to move after Seat. So Seat waits, for a while, until that is no more batches than this.
 const TAIL: usize = 4;
@@ -93,9 +93,9 @@ impl Keeper {
             (headway.tenure == self.seat.tenure.number).then_some(headway)
         };
         loop {
-            let (headway, parts) = (node.replica().until(due).await, lock(&self.rivals).parts);
+            let (headway, parts) = (node.replica().until(due).await, self.floor_of(false).parts);
             sleep(TURN).await;
-            let has_had_a_part = lock(&self.rivals).parts > parts;
+            let has_had_a_part = self.floor_of(false).parts > parts;
             if has_had_a_part || self.serving.is_receiving() && !self.tasks.lags.own().is_zero() {
                 _ = node.submit(&Entry::Headway(Signed::new(node.network(), &node.keys().signing, headway))).await;
             }
@@ -235,7 +235,7 @@ impl Keeper {
     fn awaits_top_up(&self, current: &Snapshot, own: &Custody, batches: &Ranges) -> bool {
         let holders = own.holders_of_all(batches);
         current.state.roster().serving(&own.committee).iter().any(|seat| !holders.contains(seat))
-            && lock(&self.rivals).are_advancing(|since, base| self.timing.is_running(since, base))
+            && self.floor_of(false).arrival.is_some_and(|arrival| self.timing.is_running(arrival, COURTESY))
             && self.awaited_top_ups.get_or_init(Instant::now).elapsed() < FOR_TOP_UPS
     }
 

@@ -1,0 +1,79 @@
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// How long a member waits, up to an hour, while some `leaders` always object. Each second they bring so many elements, and it gains so many.
+fn wait(floor: &mut Floor, leaders: &[Place], brought: usize, gained: usize) -> Duration {
+    let mut waits = || {
+        for &leader in leaders {
+            floor.note_answer(leader, Instant::now(), false);
+            floor.credit(leader, brought);
+        }
+        let rivals = floor.claimants(|_| true);
+        floor.charge(rivals, SECOND, gained);
+        !rivals.is_empty()
+    };
+    SECOND * (0..3600).take_while(|_| waits()).count() as u32
+}
+
+#[test]
+fn liars_who_hold_the_floor_are_waited_for_once() {
+    for (brought, first) in [(0, COURTESY), (PART, ABANDONED)] {
+        let mut floor = Floor::new(7);
+        assert_eq!(wait(&mut floor, &[1, 2], brought, 0), first);
+        assert_eq!(wait(&mut floor, &[1, 2], brought, PART), Duration::ZERO);
+    }
+}
+
+#[test]
+fn a_leader_is_waited_for_through_many_convoys_only_if_they_bring_enough() {
+    assert!(wait(&mut Floor::new(7), &[1], PART / 1000, PART / 1000) < 40 * SECOND);
+    assert_eq!(wait(&mut Floor::new(7), &[1], PART / 10, PART / 10), 3600 * SECOND);
+}
+
+#[test]
+fn leaders_are_still_waited_for_when_more_than_t_are_slow() {
+    assert_eq!(wait(&mut Floor::new(7), &[1, 2, 3], 0, 0), 3600 * SECOND);
+}
+
+#[test]
+fn a_liar_who_consents_and_claims_whenever_a_member_asks_is_soon_heeded_no_more() {
+    let mut floor = Floor::new(7);
+    let gives_way = |_: &u32| {
+        let asked = Instant::now() - SECOND;
+        assert!(floor.consents(1, true, Position(0)));
+        floor.note_answer(1, asked, true);
+        let rivals = floor.claimants(|_| true);
+        floor.charge(rivals, 10 * SECOND, 0);
+        rivals.contains(1)
+    };
+    assert_eq!((0..100).take_while(gives_way).count(), 4);
+}
+
+#[test]
+fn a_convoy_has_ended_only_for_a_member_that_has_seen_its_last_entry() {
+    let mut floor = Floor { ended: Position(9), ..Floor::new(7) };
+    assert_eq!([7, 9].map(|seen| floor.consents(1, true, Position(seen))), [false, true]);
+}
+
+/// Each of two members begins to ask, has its claim answered, and takes the answer.
+#[test]
+fn of_two_who_claim_the_floor_exactly_one_gets_it_however_their_steps_interleave() {
+    for order in (0u32..64).filter(|order| order.count_ones() == 3) {
+        let mut floors = [(); 2].map(|()| Floor::new(4));
+        let (mut steps, mut claims, mut answers) = ([0, 0], [None, None], [false; 2]);
+        for me in (0..6).map(|bit| (order >> bit & 1) as usize) {
+            std::thread::sleep(Duration::from_micros(1));
+            steps[me] += 1;
+            match steps[me] {
+                1 => claims[me] = Some((Instant::now(), floors[me].asking.clone())),
+                2 => answers[me] = floors[1 - me].consents(me, me == 0, Position(0)),
+                _ => {
+                    floors[me].note_answer(1 - me, claims[me].take().unwrap().0, answers[me]);
+                    floors[me].convoys = floors[me].claimants(|_| true).is_empty().into();
+                }
+            }
+        }
+        assert_eq!(floors[0].convoys + floors[1].convoys, 1, "{order:06b}");
+    }
+}
