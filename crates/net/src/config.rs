@@ -4,6 +4,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use ledgerline_committee::Scheduler;
+use ledgerline_committee::budget::Use;
 
 const KB: usize = 1 << 10;
 const MB: usize = 1 << 20;
@@ -118,7 +119,7 @@ impl Default for Config {
                 rate: Some(4000),
             },
             handshakes: 256,
-            queue: 192 * MB,
+            queue: Use::SendQueues.share().room,
             connect: Duration::from_secs(10),
             idle: Duration::from_secs(30),
             stall: STALL,

@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_committee::budget::Use;
 use ledgerline_committee::{Class, PublicKey, SigningKey};
 use tokio::net::TcpListener;
 use tokio::time::{Instant, timeout_at};
@@ -112,9 +113,11 @@ impl Endpoint {
             self.shared.dropped.fetch_add(1, Relaxed);
             return;
         }
-        let is_full = self.shared.queued.load(Relaxed) >= config.queue;
+        // Attempts that have used up the budget can end only by sending.
+        let bound = if config.scheduler.spare(Use::SendQueues) == 0 { config.queue / 4 } else { config.queue };
+        let is_full = self.shared.queued.load(Relaxed) >= bound;
         let frame = Outgoing::new(Kind::Message, stamp, message).of_class(class).about(topic);
-        let frame = frame.counted_in(&self.shared.queued);
+        let frame = frame.counted_in(&self.shared.queued, &config.scheduler);
         let excess = if is_full { frame.weight() } else { 0 };
         self.with_link(peer, |link| link.outbox.push(frame));
         self.shed(excess);

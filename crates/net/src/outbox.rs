@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use ledgerline_committee::Class;
+use ledgerline_committee::budget::Use;
+use ledgerline_committee::{Class, Grant, Scheduler};
 use tokio::sync::Notify;
 
 use crate::frame::{ChunkHeader, Header, Kind, Lane};
@@ -22,12 +23,12 @@ pub(crate) struct Outgoing {
     rest: Bytes,
     memory: Option<Claim>,
     topic: Option<Topic>,
-    total: Option<Arc<AtomicUsize>>,
+    total: Option<(Arc<AtomicUsize>, Grant)>,
 }
 
 impl Drop for Outgoing {
     fn drop(&mut self) {
-        if let Some(total) = &self.total {
+        if let Some((total, _)) = &self.total {
             total.fetch_sub(self.weight(), Relaxed);
         }
     }
@@ -52,10 +53,10 @@ impl Outgoing {
         self
     }
 
-    /// Has its weight count towards a total until then.
-    pub fn counted_in(mut self, total: &Arc<AtomicUsize>) -> Self {
+    /// Has its weight count towards a total, and the budget of memory, until then.
+    pub fn counted_in(mut self, total: &Arc<AtomicUsize>, scheduler: &Scheduler) -> Self {
         total.fetch_add(self.weight(), Relaxed);
-        self.total = Some(total.clone());
+        self.total = Some((total.clone(), scheduler.charge(Use::SendQueues, self.weight())));
         self
     }
 

@@ -36,6 +36,8 @@ pub enum Use {
     Results,
     /// Parts of errands that wait to be sent, or for the rest of their load. The rest wait on disk.
     Parts,
+    /// Messages that wait for the uplink.
+    SendQueues,
 }
 
 /// What one use may hold, in bytes.
@@ -51,7 +53,7 @@ pub struct Share {
 
 impl Use {
     /// Every one.
-    pub const ALL: [Self; 13] = {
+    pub const ALL: [Self; 14] = {
         use {Class::*, Use::*};
         [
             Work(Control),
@@ -67,6 +69,7 @@ impl Use {
             Uploads,
             Results,
             Parts,
+            SendQueues,
         ]
     };
 
@@ -85,6 +88,7 @@ impl Use {
             Self::Uploads => [8, 64, 64],
             Self::Results => [0, 96, 96],
             Self::Parts => [8, 96, 96],
+            Self::SendQueues => [0, 192, 192],
         };
         Share { floor: floor * MB, room: room * MB, ceiling: ceiling * MB }
     }
