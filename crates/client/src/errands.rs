@@ -25,13 +25,13 @@ pub struct Errand {
     pub is_hopeful: bool,
     /// Which of the leader's lanes it takes. It ends the errand that had this lane before.
     pub lane: u8,
-    /// Tells it from the leader's earlier tries.
+    /// Tells it from the leader's earlier tries. Its parts' crews follow each other round the committee, from this number on.
     pub nonce: u64,
 }
 
 impl Errand {
     /// The most that one leader has under way. That bounds its fellows' memory.
-    pub const LANES: usize = 4;
+    pub const LANES: usize = 6;
     /// The most parts of one that are under way. With all lanes in use, that is enough to fill the links of 22 members.
     pub const PARTS: usize = 4;
 }

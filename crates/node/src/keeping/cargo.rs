@@ -159,6 +159,8 @@ pub(super) struct Carry {
     pub method: Method,
     /// The only conductor. What a leader learns of who takes part is worth nothing if another chose the plan.
     pub leader: Place,
+    /// Its number among the convoy's parts.
+    pub rotation: usize,
     /// Whether the leader has had no cause to doubt anybody.
     pub is_hopeful: bool,
     /// A sender's shares, with the hash of their sharings' names.
@@ -201,6 +203,11 @@ impl Program for Carry {
         let bytes = copies * self.method.elements() * size_of::<u64>();
         // Liars can have hundreds of parts under way, so only the very smallest go uncounted.
         if bytes < SMALL / 64 { bytes } else { bytes.max(SMALL) }
+    }
+
+    /// Kings take in half as much again as the rest of a crew, and followers next to nothing. Crews that fell by chance would crowd some links.
+    fn rotation(&self) -> Option<usize> {
+        Some(self.rotation)
     }
 
     fn sole_conductor(&self) -> Option<Place> {

@@ -5,12 +5,15 @@ use std::ops::Range;
 
 use futures::future::join_all;
 use ledgerline_client::errands::Errand;
-use ledgerline_ledger::{Custody, Derived, Load, Ranges, Resharing, Seats, Snapshot};
+use ledgerline_ledger::{Custody, Derived, Load, Ranges, Seats, Snapshot};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
-use super::cargo::{LOAD, fewest_senders};
+use super::cargo::{LOAD, PART, fewest_senders};
 use super::{Keeper, custody_of};
 use crate::lock;
+
+/// A convoy has at most so many, which is a full partition. The links run dry between one convoy and the next.
+const MOST_LOADS: usize = 1024;
 
 /// The errands of one convoy, and who seems able to take part.
 pub struct Route {
@@ -91,7 +94,13 @@ impl Keeper {
         };
         stretches.retain(|stretch| is_alike(stretch.start));
 
-        let errand = |batches| self.errand(source, own, batches, rescue);
+        let mut next = None;
+        let errand = |batches| {
+            let errand = self.errand(source, own, batches, rescue);
+            let (nonce, parts) = (next.unwrap_or(errand.nonce), self.seat.stored_len(&errand.batches).div_ceil(PART));
+            next = Some(nonce.wrapping_add(parts as u64));
+            Errand { nonce, ..errand }
+        };
         let errands = self.pack(stretches, (source, senders), rescue).into_iter().map(errand).collect();
         Some(Route { errands, senders, receivers, onward: Vec::new() })
     }
@@ -132,7 +141,7 @@ impl Keeper {
                         && load.iter().take(1).all(|first| is_inherited(first) == is_inherited(batch))
                 };
                 if !(loads.last().is_some_and(has_room) && suffice(common) && elements + size <= LOAD) {
-                    if loads.len() == Resharing::MAX_LOADS {
+                    if loads.len() == MOST_LOADS {
                         return loads;
                     }
                     loads.push(Ranges::default());

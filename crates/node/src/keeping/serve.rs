@@ -146,6 +146,7 @@ impl Keeper {
         let carry = Carry {
             method: cargo.method(part),
             leader: seat,
+            rotation: (errand.nonce as usize).wrapping_add(part),
             is_hopeful: errand.is_hopeful,
             held: None,
             attic: self.attic.clone(),
