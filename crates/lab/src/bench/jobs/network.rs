@@ -12,6 +12,7 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use ledgerline_cli::{Home, Loader};
 use ledgerline_committee::PublicKey;
+use ledgerline_node::Folder;
 use ledgerline_query::{Layout, Schema};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
@@ -136,7 +137,7 @@ impl Network {
 
     /// Loses some nodes at once and for good, with their shares. Returns who they were.
     pub fn destroy(&self, indices: &[usize], loss: Loss) -> anyhow::Result<BTreeSet<PublicKey>> {
-        let all = ledgerline_cli::local::folders(&self.file("network"))?;
+        let all = self.folders()?;
         let doomed = Vec::from_iter(indices.iter().map(|&index| &all[index]));
         for folder in &doomed {
             let pid = folder.last_pid().context("a node has never run")?;
@@ -146,6 +147,21 @@ impl Network {
         // A node in the reserve has none.
         doomed.iter().for_each(|folder| _ = fs::remove_dir_all(folder.data().join("seats")));
         Ok(doomed.iter().map(|folder| folder.id()).collect::<Result<_, _>>()?)
+    }
+
+    /// Watches the nodes that have been started on hosts of their own.
+    pub fn find_hosted_nodes(&self) -> anyhow::Result<()> {
+        *self.pids() = self.folders()?.iter().filter_map(Folder::last_pid).map(u64::from).collect();
+        Ok(())
+    }
+
+    pub fn folders(&self) -> anyhow::Result<Vec<Folder>> {
+        let hosts = (0..).map(|host| self.file(format!("network/hosts/{host}"))).take_while(|host| host.exists());
+        let (hosts, mut all) = (Vec::from_iter(hosts), Vec::new());
+        for host in if hosts.is_empty() { vec![self.file("network")] } else { hosts } {
+            all.extend(ledgerline_cli::local::folders(&host)?);
+        }
+        Ok(all)
     }
 
     /// Runs `ledgerline local VERB DIR REST...`, which may start nodes.

@@ -30,11 +30,18 @@ pub struct Move {
 }
 
 impl<'a> Committee<'a> {
-    pub fn up(hosts: &'a Hosts, network: Network, schema: &Schema, epoch: Duration) -> anyhow::Result<Self> {
+    /// Founds a network with a node on each host, in committees of so many `seats`.
+    pub fn up(
+        hosts: &'a Hosts,
+        seats: usize,
+        network: Network,
+        schema: &Schema,
+        epoch: Duration,
+    ) -> anyhow::Result<Self> {
         let members = hosts.members();
         let addresses = Vec::from_iter((0..members).map(|host| format!("{}:7400", address(host)))).join(",");
         let write = format!("trial write --hosts {addresses} --edition 1s --epoch {}s", epoch.as_secs());
-        network.found(&write, members, members, schema)?;
+        network.found(&write, members, seats, schema)?;
         let committee = Self::start(hosts, network)?;
         committee.network.run([OsString::from("trial"), "open".into(), committee.network.file("network").into()])?;
         committee.until_whole()?;

@@ -16,6 +16,12 @@ pub struct Link {
     pub queue: Duration,
 }
 
+impl Link {
+    /// A volunteer's: 50 Mbit/s.
+    pub const HOME: Self =
+        Self { bytes_a_second: Some(6.25e6), round_trip: Duration::from_millis(60), queue: Duration::from_millis(100) };
+}
+
 /// What one direction of a link has carried and dropped.
 #[derive(Clone, Copy, Default)]
 pub struct Direction {

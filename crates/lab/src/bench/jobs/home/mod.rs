@@ -4,13 +4,13 @@
 //! between the two waits counts its round trips. See journal/home-links.md.
 
 mod carrier;
-mod committee;
+pub(super) mod committee;
 mod drivers;
 pub mod endpoints;
 mod findings;
-mod hosts;
+pub(super) mod hosts;
 mod kept;
-mod links;
+pub(super) mod links;
 mod meter;
 mod traffic;
 
@@ -150,8 +150,11 @@ impl Options {
             None => Network::empty(self.program.clone())?,
         };
         let is_new = loaded.is_none();
-        let committee =
-            if is_new { Committee::up(&hosts, network, &schema, epoch)? } else { Committee::start(&hosts, network)? };
+        let committee = if is_new {
+            Committee::up(&hosts, hosts.members(), network, &schema, epoch)?
+        } else {
+            Committee::start(&hosts, network)?
+        };
         let mut run = Run {
             options: self,
             hosts: &hosts,

@@ -6,11 +6,13 @@ use std::time::Instant;
 use ledgerline_ledger::Partition;
 use serde::Serialize;
 
-use super::{Acknowledged, Answered, KINDS, Options, Storm, Used};
+use super::{Acknowledged, Answered, KINDS, Options, Recovery, Storm, Used};
 use crate::bench::jobs::report::Spread;
 
 /// How many times as long as in the calm a wait may be.
 const TARGET: f64 = 3.0;
+/// A partition should be whole in twice the time that its bytes need on the link, and so many seconds more.
+const NOTICE: f64 = 30.0;
 
 /// The figures of one storm. There are none unless every answer was right, and every partition recovered.
 #[derive(Serialize)]
@@ -24,6 +26,7 @@ pub struct Findings {
     lost: Vec<usize>,
     seconds_to_quorums: f64,
     seconds_to_whole: f64,
+    recoveries: Vec<Recovery>,
     waits: Vec<Waits>,
     /// For a receipt from a partition that lost its quorum.
     without_quorum: Option<Spread>,
@@ -83,6 +86,7 @@ impl Findings {
             lost: state.partitions().map(lost).collect(),
             seconds_to_quorums: if all_kept { 0.0 } else { (quorate - struck).as_secs_f64() },
             seconds_to_whole: (whole - struck).as_secs_f64(),
+            recoveries: storm.recoveries.clone(),
             waits,
             without_quorum: receipts(&|it| in_storm(it.due, it.took) && !kept(it)),
             used,
@@ -96,7 +100,16 @@ impl fmt::Display for Findings {
         writeln!(f, "{} nodes held {padded_rows} rows in {batches} batches. Committees lost {lost:?}.", options.nodes)?;
         let (quorums, whole) = (self.seconds_to_quorums, self.seconds_to_whole);
         writeln!(f, "All had a quorum after {quorums:.0} s, and {} holders after {whole:.0} s.\n", options.committee)?;
-        writeln!(f, "{:36}{:>9}{:>9}{:>9}{:>9}{:>9}", "seconds of waiting", "samples", "median", "p95", "p99", "most")?;
+        writeln!(f, "{:>9}{:>9}{:>9}{:>9}{:>9}", "lost", "drawn", "quorum", "whole", "target")?;
+        for (lost, Recovery { drawn, quorate, whole, link }) in lost.iter().zip(&self.recoveries).filter(|it| *it.0 > 0)
+        {
+            writeln!(f, "{lost:>9}{drawn:>9.1}{quorate:>9.1}{whole:>9.1}{:>9.1}", 2.0 * link + NOTICE)?;
+        }
+        writeln!(
+            f,
+            "\n{:36}{:>9}{:>9}{:>9}{:>9}{:>9}",
+            "seconds of waiting", "samples", "median", "p95", "p99", "most"
+        )?;
         let row = |name: String, spread: &Option<Spread>| match spread {
             Some(Spread { samples, median, p95, p99, most, .. }) => {
                 format!("{name:36}{samples:>9}{median:>9.2}{p95:>9.2}{p99:>9.2}{most:>9.2}")

@@ -11,11 +11,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use futures::future::join_all;
 use ledgerline_cli::{Loaded, Loader};
 use ledgerline_client::Client;
-use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Partition, Snapshot};
-use ledgerline_query::Schema;
+use ledgerline_committee::{PublicKey, USUAL_RATE};
+use ledgerline_ledger::{Partition, PartitionId, Snapshot};
+use ledgerline_query::{Format, Schema};
 use ledgerline_sharing::{Prg, Seed};
 use ledgerline_trips::{cities, default_platforms, synthesize};
 use serde_json::Value;
@@ -23,6 +24,9 @@ use tokio::runtime::Runtime;
 
 pub use self::findings::Findings;
 use super::crowd::Crowd;
+use super::home::committee::Committee;
+use super::home::hosts::{self, Hosts};
+use super::home::links::Link;
 use super::network::{Loss, Network, Usage};
 use super::pool::Pool;
 use super::questions::{Asked, Kind};
@@ -57,6 +61,14 @@ pub struct Options {
     /// One node in this many vanishes
     #[arg(long, default_value_t = 8)]
     one_in: usize,
+    /// Have t+1 of those be members of the first committee, so that it loses its quorum
+    // Off by default, so that chance decides. Use it to time the redraw and the rescue. See journal/storms.md.
+    #[arg(long)]
+    lose_quorum: bool,
+    /// Put each node behind a link of 50 Mbit/s with a round trip of 60 ms, once the trips are loaded
+    // Off by default, since it needs root. Use it for any figure that is compared with a target. See journal/storms.md.
+    #[arg(long)]
+    home_links: bool,
     /// How they vanish
     #[arg(long, value_enum, default_value = "killed")]
     lose: Loss,
@@ -94,16 +106,33 @@ struct Storm {
     /// When the last partition had 2t+1 live holders, and n.
     quorate: Instant,
     whole: Instant,
+    /// By partition.
+    recoveries: Vec<Recovery>,
+}
+
+/// The seconds from the storm until a partition had a successor if it needed one, 2t+1 live holders, and n.
+#[derive(Clone, Copy, serde::Serialize)]
+struct Recovery {
+    drawn: f64,
+    quorate: f64,
+    whole: f64,
+    /// How long the bytes of one transfer would keep its members' home links full.
+    link: f64,
 }
 
 impl Options {
     /// Starts a network, loads it, lets the storm strike, checks every answer, and deletes the network.
     pub fn measure(&self) -> anyhow::Result<Findings> {
+        if self.home_links {
+            hosts::isolate()?;
+        }
         let seed = self.seed.unwrap_or_else(|| u32::from_le_bytes(Prg::new(&Seed::fresh()).bytes()));
         let (schema, runtime) = (Schema::new(cities(self.cities), default_platforms())?, Runtime::new()?);
         eprintln!("Starting {} nodes, and loading {} trips...", self.nodes, self.rows);
-        let (network, mut pool) = (Network::up(None, self.nodes, self.committee, &schema)?, Pool::default());
+        let hosts = self.home_links.then(|| Hosts::new(self.nodes)).transpose()?;
+        let (network, mut pool) = (self.network(hosts.as_ref(), &schema)?, Pool::default());
         pool.contribute(&network, synthesize(&schema, self.rows, u64::from(seed) << 32).collect())?;
+        hosts.iter().for_each(|hosts| hosts.set_links(Link::HOME, Link::HOME));
         let loader = network.loader(&runtime)?;
 
         let drivers = || synthesize(&schema, u64::MAX, (u64::from(seed) << 32) + 1);
@@ -133,6 +162,14 @@ impl Options {
         );
         ensure!(loader.client().replica().current().state.verdicts().is_empty(), "an honest node was named");
         Findings::of(options, &storm, used, &receipts, &jobs)
+    }
+
+    fn network(&self, hosts: Option<&Hosts>, schema: &Schema) -> anyhow::Result<Network> {
+        let Some(hosts) = hosts else { return Network::up(None, self.nodes, self.committee, schema) };
+        let network =
+            Committee::up(hosts, self.committee, Network::empty(None)?, schema, Duration::from_hours(4))?.network;
+        network.find_hosted_nodes()?;
+        Ok(network)
     }
 
     async fn contribute(
@@ -177,27 +214,54 @@ impl Options {
         let calm = network.watch(|| std::thread::sleep(Duration::from_secs(self.calm)))?.1;
         let (mut indices, mut coins) = (Vec::from_iter(0..self.nodes), Prg::new(&Seed([0; 32]).derive(&seed)));
         indices.sort_by_cached_key(|_| coins.bytes::<8>());
-        let (before, memory, struck) = (client.replica().current(), network.most_memory()?, Instant::now());
+        let (before, memory) = (client.replica().current(), network.most_memory()?);
+        if self.lose_quorum {
+            let (first, folders) = (&before.state.partition(PartitionId(0))?.committee, network.folders()?);
+            let is_member = |&index: &usize| folders[index].id().is_ok_and(|id| first.seat_of(&id).is_some());
+            let (members, others): (Vec<_>, Vec<_>) = indices.into_iter().partition(is_member);
+            indices = [&members[..=first.t()], &others].concat();
+        }
+        let struck = Instant::now();
         let gone = network.destroy(&indices[..self.nodes / self.one_in], self.lose)?;
         eprintln!("{} nodes have vanished.", gone.len());
 
         let live =
             |it: &Partition| it.holders().iter().filter(|&at| !gone.contains(&it.committee.members[at].id)).count();
-        let all_have = async |holders: usize| {
-            // A member that has just missed a new batch does not undo what a partition has reached.
-            let mut short = BTreeSet::from_iter(before.state.partitions().map(|partition| partition.id));
-            let reached = |current: &Arc<Snapshot>| {
-                current.state.partitions().filter(|it| live(it) >= holders).for_each(|it| _ = short.remove(&it.id));
-                short.is_empty().then(Instant::now)
+        let format = Format::new(&client.network().charter().schema);
+        // A member that has just missed a new batch does not undo what a partition has reached.
+        let recover = async |then: &Partition| {
+            let until = async |has: &dyn Fn(&Partition) -> bool| {
+                let reached = |current: &Arc<Snapshot>| current.state.partition(then.id).is_ok_and(has).then_some(());
+                client.replica().until(reached).await;
+                struck.elapsed().as_secs_f64()
             };
-            tokio::time::timeout(Duration::from_secs(self.patience), client.replica().until(reached)).await
+            let is_drawn =
+                |it: &Partition| it.custodies().any(|it| it.committee.members.iter().all(|it| !gone.contains(&it.id)));
+            let is_quorate = |it: &Partition| live(it) >= it.committee.quorum();
+            let is_whole = |it: &Partition| live(it) == it.committee.n();
+            let (drawn, quorate, whole) = tokio::join!(until(&is_drawn), until(&is_quorate), until(&is_whole));
+            Recovery { drawn, quorate, whole, link: seconds_on_the_link(then, &format) }
         };
-        let recovery = async { tokio::try_join!(all_have(2 * (self.committee / 3) + 1), all_have(self.committee)) };
+        let recovery = async {
+            tokio::time::timeout(Duration::from_secs(self.patience), join_all(before.state.partitions().map(&recover)))
+                .await
+        };
         let (recovered, storm) = network.watch(|| runtime.block_on(recovery))?;
-        let (quorate, whole) = recovered.context("some partition is still short of holders")?;
+        let recoveries = recovered.context("some partition is still short of holders")?;
+        let last =
+            |of: fn(&Recovery) -> f64| struck + Duration::from_secs_f64(recoveries.iter().map(of).fold(0.0, f64::max));
+        let (quorate, whole) = (last(|it| it.quorate), last(|it| it.whole));
         let used = Used { calm, storm, memory: [memory, network.most_memory()?] };
-        Ok((Storm { before: before.clone(), gone: gone.clone(), struck, quorate, whole }, used))
+        Ok((Storm { before: before.clone(), gone: gone.clone(), struck, quorate, whole, recoveries }, used))
     }
+}
+
+/// It counts the parcels of the rows and of one header an upload, and nothing else.
+fn seconds_on_the_link(partition: &Partition, format: &Format) -> f64 {
+    let [row, header] = [format.trips().stored_width(), format.headers().stored_width()].map(|width| width as u64 + 1);
+    let stored = 8 * (partition.extent.rows * row + partition.extent.uploads * header);
+    let (t, n) = (partition.committee.t() as f64, partition.committee.n() as f64);
+    stored as f64 * (t + 1.0 + (2.0 * t + 1.0) * 2.0 * t / (t + 1.0)) / n / USUAL_RATE as f64
 }
 
 /// What the nodes used.
