@@ -17,8 +17,8 @@ mod inheritance;
 mod papers;
 mod seating;
 mod securing;
-mod summary;
 mod stretches;
+mod summary;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -49,9 +49,9 @@ pub(crate) use self::fitness::{Ailments, Duty};
 pub use self::index::{Index, Saved, Selection};
 pub(crate) use self::papers::read as read_papers;
 pub use self::seating::Seating;
-pub use self::summary::{Difference, NextPage};
 pub use self::stretches::Stretch;
 use self::stretches::View;
+pub use self::summary::{Difference, NextPage};
 use crate::{Node, blocking, lock};
 
 /// The folder in `data` that has one for each seat, and the folder in each of those that has its store.
