@@ -19,6 +19,8 @@ const PLACE_LIMIT: u128 = 1 << 60;
 /// Half of what a split takes. Each partition may give a stripe one row more than its share, and the other half is room
 /// for 2^19 such rows.
 const STRIPE_LIMIT: u128 = 1 << 61;
+/// A [summary](crate::summary)'s places may be negative, though the sum is not. So each borrows this much of the next before a carry.
+const LENT: u64 = 1 << 58;
 /// Their masks take 50 MB.
 const SPLIT_AT_ONCE: usize = 1 << 12;
 
@@ -186,8 +188,20 @@ impl CrossProducts {
         Shares::concat(sums)
     }
 
-    /// Adds up the stripes and resolves the carries, after which the total may be opened.
-    pub async fn carry(
+    /// Where the places lie that are striped.
+    pub fn striped_places(&self) -> impl Iterator<Item = usize> {
+        self.striped().map(|(at, ..)| at)
+    }
+
+    /// What each of those would have of some products of limbs, if it were not.
+    pub fn sums_to_stripe(&self, products: &[Fp]) -> Vec<Fp> {
+        let limbs = self.numbers.last().map_or(0, |last| last.end);
+        let sum = |place: &Place| place.pairs.iter().map(|&pair| products[in_triangle(limbs, pair)]).sum();
+        self.striped().map(|(_, place, _)| sum(place)).collect()
+    }
+
+    /// Splits each stripe between its place and the next.
+    pub async fn add_stripes(
         &self,
         cx: &mut Context,
         total: &[Fp],
@@ -196,13 +210,29 @@ impl CrossProducts {
     ) -> Result<Shares, Halt> {
         let mut total = Shares::from(total);
         let mut places = self.striped().flat_map(|(at, _, stripes)| std::iter::repeat_n(at, stripes));
-        masks.top_up(cx, self.masks().min(SPLIT_AT_ONCE)).await?;
         for stripes in stripes.chunks(SPLIT_AT_ONCE) {
             let [low, high] = split(cx, stripes, LIMB_BITS, masks).await?;
             for (stripe, at) in places.by_ref().take(stripes.len()).enumerate() {
                 total[at] += low[stripe];
                 total[at + 1] += high[stripe];
             }
+        }
+        Ok(total)
+    }
+
+    /// Adds up the stripes and resolves the carries, after which the total may be opened.
+    pub async fn carry(
+        &self,
+        cx: &mut Context,
+        total: &[Fp],
+        stripes: &[Fp],
+        masks: &mut Masks,
+    ) -> Result<Shares, Halt> {
+        masks.top_up(cx, self.masks().min(SPLIT_AT_ONCE)).await?;
+        let mut total = self.add_stripes(cx, total, stripes, masks).await?;
+        for place in self.spans().flat_map(|span| span.skip(1)) {
+            total[place - 1] += Fp::new(LENT);
+            total[place] -= Fp::new(LENT >> LIMB_BITS);
         }
         masks.top_up(cx, self.masks() - self.splits()).await?;
         let wide: Vec<_> = self.spans().filter(|span| span.len() > 1).map(|span| span.start).collect();
@@ -270,7 +300,7 @@ mod tests {
                     sums[at] += stripes << LIMB_BITS;
                     sums[at + 1] += whole >> LIMB_BITS;
                 }
-                assert!(sums.iter().all(|&sum| sum < 1 << 61), "{rows} rows: {sums:?}");
+                assert!(sums.iter().all(|&sum| sum + 2 * u128::from(LENT) < 1 << 61), "{rows} rows: {sums:?}");
             }
         }
     }

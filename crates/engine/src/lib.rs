@@ -51,7 +51,6 @@ mod squares;
 mod steps;
 mod stored_products;
 mod summary;
-mod summary_lookup;
 mod table;
 mod tally;
 #[cfg(test)]
@@ -69,5 +68,4 @@ pub use gather::{CHUNKS_OF_A_JOB, ChunkLimit, Gathered, Portion};
 pub use job::{Conclusion, ForeignProgress, Job, MAX_ROWS, Progress, Terms, masks_a_round};
 pub use pack::{Columns, PackLimit, pack, unpack};
 pub use round::Round;
-pub use summary::{SummaryCircuit, SummaryRows};
-pub use summary_lookup::Lookup;
+pub use summary::{Lookup, SummaryCircuit, SummaryRows};

@@ -11,7 +11,7 @@ use crate::linear::Linear;
 use crate::{Attribute, Expr, Filter, Form, Format, Op, PRESENT, Ranges, Scale, Schema, Service};
 
 /// The numbers whose products are stored. Each is one limb, and never NULL.
-const FACTORS: [Attribute; 7] = {
+pub(crate) const FACTORS: [Attribute; 7] = {
     use Attribute::*;
     [Duration, Wait, Distance, BasePay, Tip, Bonus, Surge]
 };

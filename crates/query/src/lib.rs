@@ -60,7 +60,7 @@ pub use question::{Question, StandardErrors};
 pub use refusal::{Refusal, Unsupported};
 pub use regression::{Between, Narrow, Regression, Scores, SecondPass, Squares, Thin, in_triangle};
 pub use schema::{MAX_CITIES, MAX_PLATFORMS, Schema, SchemaError};
-pub use summary::SummaryPage;
+pub use summary::{PageKind, SummaryPage};
 pub use table::{Measure, Quantile, Subquery, Table};
 pub use time::Timestamp;
 pub use trip::{Origin, Service, Traits, Trip, TripError};

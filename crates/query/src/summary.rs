@@ -1,16 +1,28 @@
-//! What a summary holds: how many trips each city has at each hourly pay.
+//! What a summary holds: how many trips each city has at each hourly pay, and the cross-products of each platform and service.
 //!
 //! It is cut into *pages*, each a small table that is made and stored by itself. Their order and their shapes give stored shares
-//! their meaning: append a page, and change none.
+//! their meaning, so an upgrade that changes either must drop every summary.
 
-use crate::{Attribute, Schema, Storage};
+use crate::derived::FACTORS;
+use crate::{Attribute, Schema, Storage, Tier};
 
-/// One page of a summary. It has a row for each of the charter's places, spare ones too.
+/// What one page holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize)]
+pub enum PageKind {
+    /// Counts of trips. There is a row for each of the charter's places, and a column for each value of hourly pay's leading digit.
+    Leading,
+    /// The same for the trips with one leading digit, which is of the first tier, and with a column for each cent.
+    Cents(usize),
+    /// A row for each platform and service. Its columns sum the product of each two of 1 and the [numbers](SummaryPage::NUMBERS):
+    /// first all their low places, of [`LIMB_BITS`](crate::LIMB_BITS) and not carried, and then their high ones.
+    Moments,
+}
+
+/// One page of a summary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize)]
 pub struct SummaryPage {
-    /// The first page has none, and a column for each value of the leading digit. Each later one has the trips with this leading
-    /// digit, which is of the first tier, and a column for each cent.
-    pub bucket: Option<usize>,
+    /// What it holds.
+    pub kind: PageKind,
     /// How many columns it has.
     pub width: usize,
     /// How many rows.
@@ -18,7 +30,14 @@ pub struct SummaryPage {
 }
 
 impl SummaryPage {
-    /// How many counts it has.
+    /// Those whose moments are kept.
+    pub const NUMBERS: [Attribute; 7] = FACTORS;
+    /// How many moments those have, with the count.
+    pub const MOMENTS: usize = (FACTORS.len() + 1) * (FACTORS.len() + 2) / 2;
+    /// Their leading digits tell the rows of that page apart. The last changes fastest.
+    pub const KEYS: [Attribute; 2] = [Attribute::Platform, Attribute::Service];
+
+    /// How many elements it has.
     pub fn elements(self) -> usize {
         self.width * self.rows
     }
@@ -27,13 +46,23 @@ impl SummaryPage {
 impl Schema {
     /// There are none unless usual pay has just three digits. With more, a summary would take twice the products or worse.
     pub fn summary_pages(&self) -> Vec<SummaryPage> {
-        let Storage::Indexed(tiers) = &self.layout().0[Attribute::HourlyPay as usize].1 else { return Vec::new() };
-        if tiers[0].radices.len() != 2 {
+        let tiers = |attribute: Attribute| match &self.layout().0[attribute as usize].1 {
+            Storage::Indexed(tiers) => &tiers[..],
+            Storage::Plain => &[],
+        };
+        let buckets = |attribute| tiers(attribute).iter().map(|tier| tier.buckets as usize).sum::<usize>();
+        let Some(usual) = tiers(Attribute::HourlyPay).first().filter(|tier: &&Tier| tier.radices.len() == 2) else {
             return Vec::new();
-        }
-        let rows = self.places();
-        let leading = SummaryPage { bucket: None, width: tiers.iter().map(|tier| tier.buckets as usize).sum(), rows };
-        let by_cent = |bucket| SummaryPage { bucket: Some(bucket), width: tiers[0].bucket_width() as usize, rows };
-        [leading].into_iter().chain((0..tiers[0].buckets as usize).map(by_cent)).collect()
+        };
+        let by_city = |kind, width| SummaryPage { kind, width, rows: self.places() };
+        let mut pages = vec![by_city(PageKind::Leading, buckets(Attribute::HourlyPay))];
+        pages.extend((0..usual.buckets as usize).map(|it| by_city(PageKind::Cents(it), usual.bucket_width() as usize)));
+        let rows = SummaryPage::KEYS.map(buckets).iter().product();
+        pages.extend((rows > 0).then_some(SummaryPage {
+            kind: PageKind::Moments,
+            width: 2 * SummaryPage::MOMENTS,
+            rows,
+        }));
+        pages
     }
 }

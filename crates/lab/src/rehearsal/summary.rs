@@ -3,7 +3,8 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use ledgerline_engine::{Job, Progress, Round, SummaryCircuit};
+use ledgerline_engine::{Conclusion, Job, Progress, Round, SummaryCircuit};
+use ledgerline_query::Outputs;
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::{Fp, Shares};
 
@@ -46,6 +47,31 @@ impl Rehearsal {
             Some([counts + &lookup.place_tests(&tested), self.scan(&round)].map(Shares::into_vec))
         };
         [Progress::default()].into_iter().chain(self.run(job).progress).map(both).collect()
+    }
+
+    /// What a job of one round opens, from some pages that also count all the trips of `gone`.
+    pub fn outputs_without(&self, job: &Job, pages: &[Shares], gone: &Self) -> Option<Outputs> {
+        let (round, mut stage) = (Arc::new(job.round(&Progress::default()).ok()?), self.stage());
+        let lookup = round.lookup()?;
+        let Ok(counted) = lookup.sums(lookup.pages().map(|page| Ok::<_, Infallible>(pages[page].clone())));
+        let subtracted = stage.perform(
+            vec![(round.clone(), gone.scan(&round)); self.committee],
+            |(round, sums), cx| {
+                Box::pin(async move {
+                    let sums = round.without_stripes(cx, sums.clone()).await?;
+                    cx.open(&sums).await
+                })
+            },
+            &mut Traffic::default(),
+        );
+        let tested = lookup.place_tests(&self.scan(lookup.tests()?));
+        let total = (counted - &subtracted[0] + &tested) * Fp::new(self.copies);
+        let mut conclusions = stage.perform(
+            vec![(round.clone(), total, Shares::default()); self.committee],
+            |(round, total, kept), cx| Box::pin(round.conclude(cx, total, kept, None)),
+            &mut Traffic::default(),
+        );
+        if let Conclusion::Done(outputs) = conclusions.remove(0) { Some(outputs) } else { None }
     }
 
     fn scan(&self, round: &Arc<Round>) -> Shares {

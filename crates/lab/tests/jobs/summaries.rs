@@ -1,13 +1,16 @@
 //! Rounds that read a summary. Their totals must be a scan's, element for element, which the other modules hold against oracles.
 
+use ledgerline_engine::{Job, MAX_ROWS, Terms};
 use ledgerline_lab::rehearsal::Rehearsal;
-use ledgerline_query::{Layout, Question};
-use ledgerline_sharing::Shares;
+use ledgerline_query::{Format, Layout, Plan, Question, StandardErrors};
+use ledgerline_sharing::{Digest, Shares};
 
-use crate::oracle::{CITIES, paying};
+use crate::oracle::{self, CITIES, Dice, paying};
 use crate::tiers::schema;
 
 const BY_CITY: &str = "SELECT city, median(hourly_pay) FROM trips GROUP BY city";
+const TEN_TERMS: &str =
+    "base_pay_cents ~ distance_m + duration_s + wait_s + surge_pct + tip_cents + bonus_cents + factor(service)";
 
 /// Old and new trips at every edge of a digit and of the first tier. Only the last city's ninth decile is in a higher one.
 fn pool(layout: fn(usize) -> Layout) -> (Rehearsal, Vec<Shares>) {
@@ -29,13 +32,21 @@ fn pool(layout: fn(usize) -> Layout) -> (Rehearsal, Vec<Shares>) {
     (pool, pages)
 }
 
-/// Which of a question's rounds read the summary.
-fn looked_up((pool, pages): &(Rehearsal, Vec<Shares>), sql: &str) -> Vec<bool> {
-    let totals = pool.totals(&pool.job(&Question::Sql(sql.into())).unwrap(), pages);
+fn fit(formula: &str, filter: Option<&str>) -> Question {
+    Question::Regression { formula: formula.into(), filter: filter.map(Into::into), errors: StandardErrors::Classical }
+}
+
+/// Which of a job's rounds read the summary.
+fn rounds((pool, pages): &(Rehearsal, Vec<Shares>), job: &Job) -> Vec<bool> {
+    let totals = pool.totals(job, pages);
     for [summarised, scanned] in totals.iter().flatten() {
-        assert_eq!(summarised, scanned, "{sql}");
+        assert_eq!(summarised, scanned);
     }
     totals.iter().map(Option::is_some).collect()
+}
+
+fn looked_up(pool: &(Rehearsal, Vec<Shares>), sql: &str) -> Vec<bool> {
+    rounds(pool, &pool.0.job(&Question::Sql(sql.into())).unwrap())
 }
 
 #[test]
@@ -77,4 +88,62 @@ fn a_round_scans_if_it_counts_what_the_summary_does_not_tell_apart() {
 #[test]
 fn the_compact_layout_has_no_summary() {
     assert!(!looked_up(&pool(Layout::compact), BY_CITY).contains(&true));
+}
+
+#[test]
+fn a_city_that_was_added_after_the_version_is_looked_up_as_a_scan_would_subtract_it() {
+    let before = oracle::schema().with_spare(1).unwrap();
+    let mut pool = Rehearsal::new(&before.clone().with_cities(&["later".into()]).unwrap());
+    pool.contribute("driver", &[paying(2000, CITIES[1]), paying(2001, "later")]).unwrap();
+    let (pages, terms) = (pool.summarise(), Terms { min_drivers: 1, rows: 100, seed: Digest::default() });
+    let question = Question::Sql(format!("SELECT median(hourly_pay) FROM trips WHERE NOT city = '{}'", CITIES[0]));
+    let job = Job::new(Format::new(&before).into(), Plan::to_run(&before, &question, 0).unwrap(), terms).unwrap();
+    assert_eq!(rounds(&(pool, pages), &job), [true; 3]);
+}
+
+#[test]
+fn sums_and_regressions_by_platform_and_service_have_the_totals_of_a_scan() {
+    let pool = crate::pool(&oracle::schema(), &Dice::new(5).trips(12, 200), 1);
+    let pages = pool.summarise();
+    let mut pool = (pool, pages);
+    let sql = |sql: &str| Question::Sql(sql.into());
+    for (question, is_looked_up) in [
+        (sql("SELECT platform, count(*), sum(base_pay_cents), avg(surge_pct) FROM trips GROUP BY 1"), true),
+        (sql("SELECT platform, service, var_pop(wait_s), corr(tip_cents, distance_m) FROM trips GROUP BY 1, 2"), true),
+        (sql("SELECT sum(3 * duration_s - bonus_cents + 7) FROM trips WHERE platform <> 'uber'"), true),
+        (fit(TEN_TERMS, None), true),
+        (fit("base_pay_cents ~ I(duration_s + wait_s) + factor(service)", Some("platform = 'lyft'")), true),
+        (sql("SELECT sum(rider_fare_cents) FROM trips"), false),
+        (sql("SELECT city, sum(base_pay_cents) FROM trips GROUP BY 1"), false),
+        (sql("SELECT count(*) FROM trips WHERE tip_cents > 0"), false),
+        (fit(TEN_TERMS, Some("duration_s >= 300")), false),
+        (fit("base_pay_cents ~ distance_m | driver_id", None), false),
+    ] {
+        assert_eq!(rounds(&pool, &pool.0.job(&question).unwrap()), [is_looked_up], "{question:?}");
+    }
+
+    pool.0.reviewers = 2;
+    assert_eq!(rounds(&pool, &pool.0.job(&fit(TEN_TERMS, None)).unwrap()), [true; 2]);
+    let plan = pool.0.job(&fit("base_pay_cents ~ distance_m", None)).unwrap().plan().clone();
+    let terms = Terms { min_drivers: 1, rows: 1000, seed: Digest::default() };
+    assert_eq!(rounds(&pool, &Job::sums_test(Format::new(&oracle::schema()).into(), plan, terms, 1).unwrap()), [true]);
+}
+
+/// The summary is made in one part and the rest is subtracted in many stripes, so its low places go negative.
+#[test]
+fn a_regression_is_exact_with_trips_subtracted_even_where_a_scan_takes_stripes() {
+    let (trips, schema) = (Dice::new(6).trips(12, 200), oracle::schema());
+    let [mut all, mut kept, gone] =
+        [&trips[..], &trips[60..], &trips[..60]].map(|it| crate::pool(&schema, &it.into(), 1));
+    all.chunk_rows = usize::MAX;
+    let (pages, question) = (all.summarise(), fit(TEN_TERMS, None));
+    let coefficients = |answer| serde_json::json!(answer)["coef"].take();
+    let wanted = coefficients(kept.run(&kept.job(&question).unwrap()).answer.unwrap());
+    assert!(!wanted.is_null());
+    for rows in [kept.rows() as u64, 1 << 26, MAX_ROWS] {
+        kept.copies = rows / kept.rows() as u64;
+        let job = kept.job(&question).unwrap();
+        let outputs = kept.outputs_without(&job, &pages, &gone).unwrap();
+        assert_eq!(coefficients(job.plan().finish(&outputs).unwrap()), wanted, "{rows} rows");
+    }
 }

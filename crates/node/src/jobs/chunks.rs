@@ -247,7 +247,7 @@ impl Program for SumChunk {
 
     /// A piece's subtotals are for everybody, and masks are never made among the crew alone. A lookup has no product to spare.
     fn fallback(&self) -> Option<&Fallback> {
-        let is_plain = self.cut.portion == Portion::Whole && !self.cut.runs.is_empty();
+        let is_plain = self.cut.portion == Portion::Whole && matches!(self.cut.term, Term::Added | Term::Tested(_));
         self.crews.fallback.as_ref().filter(|_| is_plain && !self.round.chunks_need_masks())
     }
 
@@ -306,6 +306,9 @@ impl Program for SumChunk {
         let chunk = self.load(&ids, &derived, before.as_deref()).map_err(|error| self.abstain(&error))?;
         let chunk = chunk.being(self.cut.portion, subtotals);
         let mut summed = self.round.sum_chunk(cx, &chunk).await?;
+        if let Term::Subtracted = self.cut.term {
+            summed.sums = self.round.without_stripes(cx, summed.sums).await?;
+        }
         summed.sums = cx.share_result(summed.sums).await?;
         Ok(self.stow(summed))
     }

@@ -152,7 +152,8 @@ pub(super) async fn demand(post: Arc<Post>, leg: Arc<Leg>) {
     }
     sleep(post.turn(&post.work.id.0)).await;
     let current = node.replica().current();
-    let summary = (node.network().summarises(rows) && leg.round.lookup().is_some()).then_some(Kind::Summary);
+    let wants_summary = node.network().summarises(rows) && leg.round.lookup().is_some_and(|it| it.is_worth_a_summary());
+    let summary = wants_summary.then_some(Kind::Summary);
     let kinds = leg.round.derived_sets().iter().copied().map(Kind::Columns).chain(summary);
     let demands = kinds.map(|kind| Demand { kind, made_ms: current.tip.moment.time_ms });
     let news = demands.filter(|&demand| current.state.is_news(demand));

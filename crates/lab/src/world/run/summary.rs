@@ -2,7 +2,7 @@
 
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Derived, Event, Filed, Kind, Partition, Position, Ranges, State, Summary};
-use ledgerline_query::{Attribute, Format, PRESENT, SummaryPage};
+use ledgerline_query::{Attribute, Format, LIMB_BITS, PRESENT, PageKind, Service, SummaryPage};
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::{Field, Fp};
 use ledgerline_store::Store;
@@ -82,7 +82,7 @@ impl Run {
             let (page, is_current) =
                 (format.schema().summary_pages()[page], summary.is_some_and(|it| it.generation == generation));
             let wanted = count(&format, page, trips.iter().filter(|trip| trip.is_counted || !is_current));
-            let is_right = match sealed_rows(&stores, number).map(|rows| rows.concat()) {
+            let is_right = match sealed_rows(&stores, number).map(|rows| spelt(page, &rows)) {
                 None if is_current => return Err(stuck(&format!("has no sealed sharing of {batch:?}"))),
                 None => true,
                 Some(found) if is_current => found.iter().map(|it| it.value()).eq(wanted),
@@ -106,17 +106,36 @@ fn cities(stores: &[(usize, Store)], number: u64) -> Option<Vec<usize>> {
     })
 }
 
-/// The page of some trips, city after city.
+/// A page's numbers, row after row.
+fn spelt(page: SummaryPage, rows: &[Vec<Fp>]) -> Vec<Fp> {
+    let moment = |row: &[Fp], at| row[at] + row[SummaryPage::MOMENTS + at] * Fp::new(1 << LIMB_BITS);
+    match page.kind {
+        PageKind::Moments => rows.iter().flat_map(|row| (0..SummaryPage::MOMENTS).map(|at| moment(row, at))).collect(),
+        _ => rows.concat(),
+    }
+}
+
+/// Those of some trips.
 fn count<'a>(format: &Format, page: SummaryPage, trips: impl Iterator<Item = &'a Stored>) -> Vec<u64> {
-    let (pay, mut counts) = (format.column(Attribute::HourlyPay), vec![0; page.elements()]);
+    let width = if page.kind == PageKind::Moments { SummaryPage::MOMENTS } else { page.width };
+    let mut rows = vec![vec![0; width]; page.rows];
     for Stored { city, row, .. } in trips {
-        let column = match page.bucket {
-            None => pay.index.iter().flat_map(|it| &it.lead).position(|value| value.apply(row) == Fp::ONE),
-            Some(bucket) => (pay.value.apply(row).value() as usize).checked_sub(bucket * page.width),
-        };
-        if let Some(column) = column.filter(|&column| column < page.width) {
-            counts[city * page.width + column] += 1;
+        let value = |attribute| format.column(attribute).value.apply(row).value();
+        let pay = value(Attribute::HourlyPay) as usize;
+        match page.kind {
+            PageKind::Leading => {
+                let leading = format.column(Attribute::HourlyPay).index.iter().flat_map(|it| &it.lead);
+                rows[*city].iter_mut().zip(leading).for_each(|(count, digit)| *count += digit.apply(row).value());
+            }
+            PageKind::Cents(bucket) => rows[*city][pay % width] += u64::from(pay / width == bucket),
+            PageKind::Moments => {
+                let factors = [&[1], &SummaryPage::NUMBERS.map(value)[..]].concat();
+                let products = (0..).zip(&factors).flat_map(|(at, a)| factors[at..].iter().map(move |b| a * b));
+                let cell =
+                    value(Attribute::Platform) as usize * Service::ALL.len() + value(Attribute::Service) as usize;
+                rows[cell].iter_mut().zip(products).for_each(|(sum, product)| *sum += product);
+            }
         }
     }
-    counts
+    rows.concat()
 }

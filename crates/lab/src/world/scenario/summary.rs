@@ -36,7 +36,8 @@ impl Scenario {
 
         let later = SECOND * 20;
         scenario.at(later, [Step::Settle, Step::CheckSummary, Step::AskOfFirstVersion(Query::CountedQuartiles)]);
-        scenario.at(later, [Step::Settle, Step::Withdraw(7), Step::Settle, ASK, Step::Settle]);
+        scenario
+            .at(later, [Step::Settle, Step::Withdraw(7), Step::Settle, ASK, Step::Ask(Query::Totals), Step::Settle]);
         scenario.at(later, [Step::AwaitStage(Stage::Drawn), Step::Withdraw(6), Step::Settle, ASK]);
         scenario.at(later, [Step::Contribute { driver: 7, trips: 5, repeats: 50 }, Step::Settle, Step::CheckSummary]);
         scenario.at(later, (founding_nodes..nodes).map(Step::Start).chain(splits.then_some(Step::AwaitSplit(2))));

@@ -3,7 +3,7 @@
 use super::*;
 use crate::exclusions::withdraw;
 
-const PAGES: usize = 20;
+const PAGES: usize = 21;
 
 impl Log {
     /// The page that is due, if it were of a generation with these batches and exclusions.

@@ -3,12 +3,15 @@
 //! A count is a sum over rows of four factors: the city and three digits. A product has two sides, so it takes three steps. The
 //! leading digit times the middle one has an output for each row, that times the last digit one for each run, and that times the
 //! city one for each count.
+//!
+//! A moment has four too: the platform, the service and two numbers. Each pair is multiplied on every row, and the two are summed.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use ledgerline_committee::gadget::{Masks, split};
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Attribute, Digit, Form, Format, SummaryPage};
+use ledgerline_query::{Attribute, Digit, Form, Format, LIMB_BITS, PRESENT, PageKind, SummaryPage};
 use ledgerline_sharing::{Fp, Product, Runs, Shares, vector};
 
 use crate::cost::HELD_FOR_AN_OUTPUT;
@@ -21,7 +24,7 @@ const RUN_BUDGET: usize = 4 << 20;
 /// How one page is worked out.
 pub struct SummaryCircuit {
     page: SummaryPage,
-    /// Those that it multiplies. The page has a column for each combination of their values.
+    /// Those that it multiplies. For moments, 1 and the numbers come as one more.
     digits: Vec<Digit>,
 }
 
@@ -37,19 +40,34 @@ pub struct SummaryRows {
 impl SummaryCircuit {
     /// The page must be one of the format's.
     pub fn new(format: &Format, page: SummaryPage) -> Self {
-        let index = format.column(Attribute::HourlyPay).index.as_ref().expect("only indexed pay has a summary");
-        let digits = match page.bucket {
-            None => vec![index.lead.clone()],
-            Some(bucket) => [&[vec![index.lead[bucket].clone()]], &index.tiers[0].1[..]].concat(),
+        let index = |attribute| format.column(attribute).index.as_ref().expect("it has pages only by what is indexed");
+        let pay = index(Attribute::HourlyPay);
+        let digits = match page.kind {
+            PageKind::Leading => vec![pay.lead.clone()],
+            PageKind::Cents(bucket) => [&[vec![pay.lead[bucket].clone()]], &pay.tiers[0].1[..]].concat(),
+            PageKind::Moments => {
+                let numbers = SummaryPage::NUMBERS.map(|number| format.column(number).value.clone());
+                let [platforms, services] = SummaryPage::KEYS.map(|key| index(key).lead.clone());
+                vec![platforms, services, [&[Form::element(PRESENT)], &numbers[..]].concat()]
+            }
         };
         Self { page, digits }
     }
 
+    /// How many of the headers' columns it reads.
+    fn cities(&self) -> usize {
+        if self.page.kind == PageKind::Moments { 0 } else { self.page.rows }
+    }
+
     /// The elements that an attempt holds for each row, and for each run.
     fn held(&self) -> [usize; 2] {
-        let gates = self.digits.get(1).map_or(0, Vec::len);
+        let [gates, by_run] = match self.page.kind {
+            PageKind::Leading => [0, self.page.width],
+            PageKind::Cents(_) => [self.digits[1].len(), self.page.width],
+            PageKind::Moments => [self.page.rows + SummaryPage::MOMENTS, 1],
+        };
         let for_a_row = self.digits.iter().map(Vec::len).sum::<usize>() + gates * HELD_FOR_AN_OUTPUT;
-        [for_a_row, self.page.rows + self.page.width * HELD_FOR_AN_OUTPUT]
+        [for_a_row, self.cities() + by_run * HELD_FOR_AN_OUTPUT]
     }
 
     /// How much one attempt may take.
@@ -93,13 +111,16 @@ impl SummaryCircuit {
             };
             digits.push(digit.iter().map(value).collect());
         }
-        Ok(SummaryRows { lengths, digits, cities: (0..self.page.rows).map(city).collect::<Result<_, E>>()? })
+        Ok(SummaryRows { lengths, digits, cities: (0..self.cities()).map(city).collect::<Result<_, E>>()? })
     }
 
     /// The page of those rows alone, one column after another.
     pub async fn run(&self, cx: &mut Context, rows: &SummaryRows) -> Result<Shares, Halt> {
         let SummaryRows { lengths, digits, cities } = rows;
         let by_run = match &digits[..] {
+            [platforms, services, factors] if self.page.kind == PageKind::Moments => {
+                return moments(cx, [platforms, services], factors).await;
+            }
             [leading] => Shares::concat(leading.iter().map(|value| vector::sum_runs(value, lengths))),
             [bucket, middle, last] => {
                 let both = cx.product(Product::new(columns(bucket), columns(middle), Runs::Each)).await?;
@@ -110,6 +131,18 @@ impl SummaryCircuit {
         };
         cx.product(Product::new(by_run.chunks(lengths.len()).collect(), columns(cities), Runs::Whole)).await
     }
+}
+
+/// A chunk's sums are far below 2^62, and a partition's are not. So they are split before they are added up.
+async fn moments(cx: &mut Context, [platforms, services]: [&[Shares]; 2], factors: &[Shares]) -> Result<Shares, Halt> {
+    let (rows, cells) = (factors[0].len(), Product::new(columns(platforms), columns(services), Runs::Each));
+    let made = cx.multiply(&[cells, Product::cross(columns(&factors[1..]), Runs::Each)]).await?;
+    let monomials = columns(factors).into_iter().chain(made[1].chunks(rows)).collect();
+    let sums = cx.product(Product::new(monomials, made[0].chunks(rows).collect(), Runs::Whole)).await?;
+    drop(made);
+    cx.prove().await?;
+    let masks = &mut Masks::from_stock(cx, None);
+    Ok(Shares::concat(split(cx, &sums, LIMB_BITS, masks).await?))
 }
 
 fn columns(all: &[Shares]) -> Vec<&[Fp]> {

@@ -1,0 +1,87 @@
+//! A quantile's counts, from the pages that count trips by city and hourly pay.
+//!
+//! Each is the very element that a scan of those rows would add up to, paired or not. So whatever is added or subtracted on the way,
+//! the home gets the total of a scan, and its bounds hold as they are.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_query::{Attribute, Expr, Filter, Measure, Scale, Schema, SummaryPage, Table};
+use ledgerline_sharing::{Field, Fp};
+
+use super::{Read, Reads};
+use crate::probing::{Counting, Search, block_of};
+use crate::table::TableRound;
+use crate::wire::{Source, Wire};
+
+/// Those of a round's quantiles and of its counts of trips, by page. `None` if it has another quantile, or one in a higher tier.
+pub(super) fn reads(round: &TableRound, schema: &Schema, pages: &[SummaryPage]) -> Option<Reads> {
+    let (table, [leading, by_cent, ..]) = (&round.query.table, pages) else { return None };
+    let cells = cities_of_cells(table, schema)?;
+    let (mut reads, mut by_radix) = (Reads::new(), BTreeMap::new());
+    for Search { cell, measure, counts, floors, block, .. } in &round.searches {
+        let Measure::Quantile(quantile) = &table.measures[*measure] else { return None };
+        matches!(quantile.of, Expr::Column(Attribute::HourlyPay, _)).then_some(())?;
+        let (page, first, unit) = match round.first {
+            Some(_) => (0, 0, 1),
+            None => {
+                let floor = usize::try_from(floors[0]).ok()?;
+                (1 + floor / by_cent.width, floor % by_cent.width, (floors[1] - floors[0]) as usize)
+            }
+        };
+        let weights = by_radix.entry(floors.len()).or_insert_with(|| weights(round.query.counting(), floors.len()));
+        // A round that finds two narrow digits lays its counts out otherwise.
+        (page < pages.len() && *block == block_of(floors.len())).then_some(())?;
+        let (cities, columns) = (among(&cells[*cell], &quantile.among, schema)?, first..first + unit * floors.len());
+        let read = Read { rows: cities, columns, unit, weights: weights.clone(), places: counts.clone() };
+        reads.entry(page).or_default().push(read);
+    }
+
+    let all = Arc::new(vec![vec![(0, Fp::ONE)]]);
+    for summand in round.first.iter().flat_map(|(_, measures)| &measures.summands) {
+        let ([places], Measure::Sum(of)) = (&summand.places[..], &table.measures[summand.measure]) else { return None };
+        (*of == Expr::ONE).then_some(())?;
+        for (cities, &place) in cells.iter().cloned().zip(places) {
+            let unit = leading.width;
+            reads.entry(0).or_default().push(Read {
+                rows: cities,
+                columns: 0..unit,
+                unit,
+                weights: all.clone(),
+                places: vec![place],
+            });
+        }
+    }
+    Some(reads)
+}
+
+/// What a search counts of a digit with so many values, and last the count of all rows.
+fn weights(counting: Counting, radix: usize) -> Arc<Vec<Vec<(usize, Fp)>>> {
+    let values = Vec::from_iter((0..radix).map(Wire::kept));
+    let term = |(source, weight)| if let Source::Kept(value) = source { Some((value, weight)) } else { None };
+    let counted = counting.of_digit(&values).into_iter().chain([values.iter().sum()]);
+    Arc::new(counted.map(|wire| wire.terms().filter_map(term).collect()).collect())
+}
+
+/// Each cell's cities, if a table tells trips apart by nothing else.
+fn cities_of_cells(table: &Table, schema: &Schema) -> Option<Vec<Vec<usize>>> {
+    let cells = match (&table.subquery, table.grouping.keys()) {
+        (None, []) => vec![Vec::from_iter(0..schema.places())],
+        (None, [key]) => key.cities()?,
+        _ => return None,
+    };
+    cells.iter().map(|cities| among(cities, &table.filter, schema)).collect()
+}
+
+/// Those of some cities that a filter chooses, if it reads nothing else.
+///
+/// A summary may count a city that was added after the job's version. No scan's filter chooses that, so nothing would subtract it.
+fn among(cities: &[usize], filter: &Filter, schema: &Schema) -> Option<Vec<usize>> {
+    match filter {
+        Filter::All(conditions) if conditions.is_empty() => Some(cities.into()),
+        Filter::Within(Scale::City, set) => {
+            Some(cities.iter().copied().filter(|&it| it < schema.cities().len() && set.contains(it as u64)).collect())
+        }
+        _ => None,
+    }
+}
