@@ -92,6 +92,7 @@ fn estimate(
         link,
         stock,
         derived: derived(state, &job),
+        summarised: summarised(state),
     });
     Ok((job, estimate))
 }
@@ -105,6 +106,12 @@ fn derived(state: &State, job: &Job) -> f64 {
     });
     let all: u64 = state.partitions().map(|partition| partition.extent.batches).sum();
     having.sum::<u64>() as f64 / all.max(1) as f64
+}
+
+/// About what share of them a summary counts.
+fn summarised(state: &State) -> f64 {
+    let counted: u64 = state.partitions().filter_map(|it| Some(it.summary(state.roster())?.batches.count())).sum();
+    counted as f64 / state.partitions().map(|it| it.extent.batches).sum::<u64>().max(1) as f64
 }
 
 fn is_local(client: &Client) -> bool {

@@ -64,6 +64,8 @@ pub struct Pool {
     pub stock: u64,
     /// The share of the rows that have the job's [derived columns](Job::derived_sets).
     pub derived: f64,
+    /// The share that a summary counts.
+    pub summarised: f64,
 }
 
 /// What a job takes in all, if every cell is published and nothing fails.
@@ -158,14 +160,17 @@ impl Job {
     }
 
     fn estimate_over(&self, pool: Pool, has_derived: bool) -> Estimate {
-        let (rows, runs, limit) = (self.terms.rows as f64, pool.logbooks as f64, self.limit());
+        let limit = self.limit();
         let most_runs = limit.short_runs.min(limit.drivers.map_or(usize::MAX, |_| limit.short_drivers));
         let partitions = pool.partitions.max(1) as f64;
-        let each = ((rows / limit.rows as f64).max(runs / most_runs as f64) / partitions).ceil().max(1.0);
-        let (chunks, logging) = (each * partitions, LOG_DELAY + LOG_HOPS * pool.link.hop);
+        let logging = LOG_DELAY + LOG_HOPS * pool.link.hop;
         let mut estimate = Estimate { seconds: logging + CLIENT_HOPS * pool.link.hop, ..Estimate::default() };
         let mut stock = pool.stock as f64 * partitions;
         for round in self.plausible_rounds() {
+            let scanned = if pool.summarised > 0.0 && round.lookup().is_some() { 1.0 - pool.summarised } else { 1.0 };
+            let (rows, runs) = (scanned * self.terms.rows as f64, scanned * pool.logbooks as f64);
+            let each = ((rows / limit.rows as f64).max(runs / most_runs as f64) / partitions).ceil().max(1.0);
+            let chunks = each * partitions;
             let (Loads { row, run, driver, .. }, sums) = (round.loads_over(has_derived), round.sums() as f64);
             let in_all = |row: usize, run: usize| row as f64 * rows + run as f64 * runs;
             let run = run + driver;

@@ -365,6 +365,7 @@ mod sizes {
                 link: crate::Link::HOME,
                 stock: 0,
                 derived: 0.0,
+                summarised: 0.0,
             };
             let seconds = job.estimate(pool).bytes / (55.0 * 13.0) / 2.5e6;
             assert!(seconds <= 180.0, "its bytes alone take {seconds} s");
@@ -407,7 +408,16 @@ fn waits_on_home_links_are_estimated_within_a_factor_of_two_and_fall_with_derive
         let plan = Plan::new(&schema, &Question::Sql(sql.into())).unwrap();
         let terms = Terms { min_drivers: 10, rows: 111_000, seed: Default::default() };
         let (link, stock) = (crate::Link::HOME, 12_288);
-        let pool = crate::Pool { logbooks: 5200, partitions: 1, committee: 7, cores: 7, link, stock, derived };
+        let pool = crate::Pool {
+            logbooks: 5200,
+            partitions: 1,
+            committee: 7,
+            cores: 7,
+            link,
+            stock,
+            derived,
+            summarised: 0.0,
+        };
         Job::new(Format::new(&schema).into(), plan, terms).unwrap().estimate(pool).seconds
     };
     let driver = "SELECT city, median(net) FROM (SELECT driver_id, city, 18 * sum(1000 * (base_pay_cents + tip_cents + bonus_cents) \

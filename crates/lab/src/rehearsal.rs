@@ -164,6 +164,7 @@ impl Rehearsal {
             link: Link::HOME,
             stock: 0,
             derived: self.derived_rows as f64 / self.rows().max(1) as f64,
+            summarised: 0.0,
         })
     }
 

@@ -93,7 +93,7 @@ fn the_compact_layout_has_no_summary() {
 #[test]
 fn a_city_that_was_added_after_the_version_is_looked_up_as_a_scan_would_subtract_it() {
     let before = oracle::schema().with_spare(1).unwrap();
-    let mut pool = Rehearsal::new(&before.clone().with_cities(&["later".into()]).unwrap());
+    let mut pool = Rehearsal::new(&before.clone().with_cities(["later".into()]).unwrap());
     pool.contribute("driver", &[paying(2000, CITIES[1]), paying(2001, "later")]).unwrap();
     let (pages, terms) = (pool.summarise(), Terms { min_drivers: 1, rows: 100, seed: Digest::default() });
     let question = Question::Sql(format!("SELECT median(hourly_pay) FROM trips WHERE NOT city = '{}'", CITIES[0]));

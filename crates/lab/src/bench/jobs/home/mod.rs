@@ -177,6 +177,9 @@ impl Options {
         if let Some(derived) = run.committee.partition()?.get("derived") {
             eprintln!("Batches with derived columns: {derived}");
         }
+        if let Some(summarised) = run.committee.partition()?.get("summarised") {
+            eprintln!("Batches in the summary: {summarised}");
+        }
         hosts.carrier.take_lateness();
         (0..self.runs.get()).try_for_each(|turn| run.at_each_delay(|run| run.clients(turn)))?;
         if self.measure.contains(&Part::Burst) {
