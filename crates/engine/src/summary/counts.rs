@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_query::{Attribute, Expr, Filter, Measure, Scale, Schema, SummaryPage, Table};
+use ledgerline_query::{Attribute, Expr, Filter, Measure, PageKind, Scale, Schema, SummaryPage, Table};
 use ledgerline_sharing::{Field, Fp};
 
 use super::{Read, Reads};
@@ -26,12 +26,13 @@ pub(super) fn reads(round: &TableRound, schema: &Schema, pages: &[SummaryPage]) 
             Some(_) => (0, 0, 1),
             None => {
                 let floor = usize::try_from(floors[0]).ok()?;
-                (1 + floor / by_cent.width, floor % by_cent.width, (floors[1] - floors[0]) as usize)
+                let page = pages.iter().position(|page| page.kind == PageKind::Cents(floor / by_cent.width))?;
+                (page, floor % by_cent.width, (floors[1] - floors[0]) as usize)
             }
         };
         let weights = by_radix.entry(floors.len()).or_insert_with(|| weights(round.query.counting(), floors.len()));
         // A round that finds two narrow digits lays its counts out otherwise.
-        (page < pages.len() && *block == block_of(floors.len())).then_some(())?;
+        (*block == block_of(floors.len())).then_some(())?;
         let (cities, columns) = (among(&cells[*cell], &quantile.among, schema)?, first..first + unit * floors.len());
         let read = Read { rows: cities, columns, unit, weights: weights.clone(), places: counts.clone() };
         reads.entry(page).or_default().push(read);

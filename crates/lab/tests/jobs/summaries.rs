@@ -123,7 +123,7 @@ fn sums_and_regressions_by_platform_and_service_have_the_totals_of_a_scan() {
     }
 
     pool.0.reviewers = 2;
-    assert_eq!(rounds(&pool, &pool.0.job(&fit(TEN_TERMS, None)).unwrap()), [true; 2]);
+    assert_eq!(rounds(&pool, &pool.0.job(&fit(TEN_TERMS, None)).unwrap()), [false, true]);
     let plan = pool.0.job(&fit("base_pay_cents ~ distance_m", None)).unwrap().plan().clone();
     let terms = Terms { min_drivers: 1, rows: 1000, seed: Digest::default() };
     assert_eq!(rounds(&pool, &Job::sums_test(Format::new(&oracle::schema()).into(), plan, terms, 1).unwrap()), [true]);

@@ -32,6 +32,8 @@ type Slice = (usize, Range<usize>);
 impl Cargo {
     /// `None` unless batches of these shapes may travel together.
     pub fn new(shapes: Vec<Shape>, rescue: bool) -> Option<Self> {
+        // Each column runs through all of them.
+        shapes.iter().all(|shape| shape.width == shapes[0].width).then_some(())?;
         let ends = shapes.iter().scan((0, 0), |end, shape| {
             *end = (end.0 + shape.rows, end.1 + shape.logbooks);
             Some(*end)
@@ -287,6 +289,12 @@ mod tests {
             }
             assert!(again == stored && cargo.parts() == 3 && (rescue || carried == stored.len()));
         }
+    }
+
+    #[test]
+    fn batches_of_different_widths_do_not_travel_together() {
+        let shapes = [25, 529].map(|width| Shape { width, cities: 0, rows: 3, logbooks: 0 });
+        assert!([false, true].into_iter().all(|rescue| Cargo::new(shapes.into(), rescue).is_none()));
     }
 
     #[test]

@@ -135,10 +135,12 @@ impl Keeper {
                 let size = self.seat.batch(batch).map_or(LOAD, |saved| self.seat.shape(&saved).stored_len());
                 // A sender may have the batches from before a split only in the store of the whole, and the rest in its own.
                 let is_inherited = |batch| source.forebear.is_some_and(|forebear| batch < forebear.batches);
+                let width = |batch| self.seat.batch(batch).map(|saved| self.seat.shape(&saved).width);
+                let is_alike = |first| is_inherited(first) == is_inherited(batch) && width(first) == width(batch);
                 let has_room = |load: &Ranges| {
                     load.count() < Load::MAX_BATCHES
                         && load.as_slice().len() < Load::MAX_RANGES
-                        && load.iter().take(1).all(|first| is_inherited(first) == is_inherited(batch))
+                        && load.iter().take(1).all(is_alike)
                 };
                 if !(loads.last().is_some_and(has_room) && suffice(common) && elements + size <= LOAD) {
                     if loads.len() == MOST_LOADS {

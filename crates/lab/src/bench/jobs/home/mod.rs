@@ -113,6 +113,10 @@ pub struct Options {
     // Use it to run two programs by turns: it saves loading, which is minutes at the reference. See journal/home-links.md.
     #[arg(long, value_name = "DIR", requires_all = ["seed", "measure"], conflicts_with = "epoch")]
     keep: Option<PathBuf>,
+    /// First ask for a median, and wait with no caps until the summary is made. The pool must be large enough to keep one
+    // Off by default, since it takes longer than loading. Use it to time a pool that has been asked before. See journal/summaries.md.
+    #[arg(long)]
+    summary: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize)]
@@ -172,6 +176,9 @@ impl Options {
         let first_epoch = run.committee.status()?["epoch"].take();
         let loading = is_new.then(|| run.load()).transpose()?;
         run.committee.until_whole()?;
+        if self.summary {
+            run.summarise()?;
+        }
         let settling = run.committee.meter()?.until_quiet(run.pause.max(FIRST_PAUSE));
         eprintln!("The nodes were busy for {:.0} s more", settling.seconds);
         if let Some(derived) = run.committee.partition()?.get("derived") {
@@ -231,6 +238,17 @@ impl Run<'_> {
         eprintln!("Loaded in {:.0} s", cost.seconds);
         self.keep_pool()?;
         Ok(cost)
+    }
+
+    fn summarise(&self) -> anyhow::Result<()> {
+        let mut asked = Kind::Median.ask(&self.schema, &mut Prg::new(&Seed([0; 32])));
+        asked.arguments.push("--timeout=24h".into());
+        answer(&self.committee.network, &asked.arguments)?;
+        let Cost { seconds, sent_bytes, cpu_seconds, .. } = self.committee.meter()?.until_quiet(Duration::MAX);
+        let (megabytes, cpu) = (sent_bytes.mean / 1e6, cpu_seconds.mean);
+        eprintln!("Summarised in {seconds:.0} s, with {megabytes:.0} MB and {cpu:.0} s of CPU a member");
+        ensure!(self.committee.partition()?["summarised"].as_u64() > Some(0), "the committee has made no summary");
+        Ok(())
     }
 
     fn keep_pool(&self) -> anyhow::Result<()> {
