@@ -8,5 +8,6 @@
 from ._native import Refused
 from .connection import Connection, Held, Job, connect
 from .results import Fit, Result, Table
+from .study import Study
 
-__all__ = ["Connection", "Fit", "Held", "Job", "Refused", "Result", "Table", "connect"]
+__all__ = ["Connection", "Fit", "Held", "Job", "Refused", "Result", "Study", "Table", "connect"]

@@ -10,10 +10,12 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from importlib.util import find_spec
 from os import PathLike
+from pathlib import Path
 from typing import Any, Literal, cast
 
-from ._native import Session
+from ._native import Session, read_study
 from .results import Fit, Table
+from .study import Study
 
 #: Seconds to wait for the log, and for an answer.
 PATIENCE, ANSWER_PATIENCE = 60.0, 3600.0
@@ -83,6 +85,19 @@ class Connection:
         job = self._ask({"regression": {"formula": formula, "filter": where, "errors": se}}, version, without_lost)
         return cast(Fit, job.result(timeout=timeout, progress=progress, interim=interim))
 
+    def study(
+        self,
+        file: str | PathLike[str],
+        *,
+        version: Version = None,
+        without_lost: bool = False,
+        timeout: float = ANSWER_PATIENCE,
+        progress: Progress | None = None,
+    ) -> Study:
+        """Answers all the questions of a TOML file, with one review and on one version."""
+        job = self._ask(json.loads(read_study(Path(file).read_text(encoding="utf-8"))), version, without_lost)
+        return cast(Study, job.result(timeout=timeout, progress=progress))
+
     def submit(self, sql: str, *, version: Version = None, without_lost: bool = False) -> Job:
         """Starts a query, and waits only until no decree can drop it."""
         job = self._ask({"sql": sql}, version, without_lost)
@@ -123,9 +138,9 @@ class Job:
     def interim(self, *, timeout: float = ANSWER_PATIENCE) -> Table | Fit | None:
         """The answer on the last edition, if this is a standard question that waits for the next."""
         found = self._session.interim(self.id, timeout)
-        return None if found is None else self._read(found)
+        return None if found is None else cast(Table | Fit, self._read(found))
 
-    def result(self, *, timeout: float = ANSWER_PATIENCE, progress: Progress | None = None, interim: Interim | None = None) -> Table | Fit:
+    def result(self, *, timeout: float = ANSWER_PATIENCE, progress: Progress | None = None, interim: Interim | None = None) -> Table | Fit | Study:
         """Waits for the answer. Raises `Refused` if there is none, and `TimeoutError` if it is late.
 
         While the job is held it warns with `Held`, which says why, and goes on waiting.
@@ -142,9 +157,9 @@ class Job:
         with _bar() as bar:
             return self._read(self._session.answer(self.id, progress or bar, held, meanwhile if interim or _is_watched() else None, timeout))
 
-    def _read(self, text: str) -> Table | Fit:
+    def _read(self, text: str) -> Table | Fit | Study:
         found = json.loads(text)
-        kind = Table if "sql" in self.question else Fit
+        kind = Study if "study" in self.question else Table if "sql" in self.question else Fit
         result = kind(found["job"], found["version"], self.question, json.loads(found["answer"]), lambda: self._session.exhibit(found["job"], PATIENCE))
         result._note(found)
         return result
@@ -158,7 +173,7 @@ def _is_watched() -> bool:
     return sys.stderr.isatty() or "ipykernel" in sys.modules
 
 
-def _print_interim(result: Table | Fit) -> None:
+def _print_interim(result: Table | Fit | Study) -> None:
     print(f"Until the next edition, with the trips saved by {result.saved_by:%Y-%m-%d %H:%M} UTC:\n{result!r}", file=sys.stderr)
 
 

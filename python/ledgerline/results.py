@@ -63,6 +63,8 @@ class Table(Result):
         self.withheld_values: list[tuple[int, int]] = [(row, column) for row, column in answer["withheld_values"]]
         #: Whether a figure may also have been withheld because too few drivers set it apart from the others, as after review.
         self.audited: bool = answer.get("audited", False)
+        #: In a study, how many trips each value of `rows` rests on. It is None for a key, or if it is withheld.
+        self.n: list[tuple[int | None, ...]] = list(map(tuple, answer.get("n", [])))
         #: For withheld cities, the last row that a recent answer to this question had, after its version.
         self.last_published: list[tuple[int, tuple[Value, ...]]] = []
         #: If every cell is withheld, the last version on which a standard query had figures.

@@ -243,8 +243,15 @@ fn refused(why: impl ToString) -> PyErr {
     Refused::new_err(why.to_string())
 }
 
+/// The question that a study's file asks.
+#[pyfunction]
+fn read_study(text: &str) -> PyResult<String> {
+    Ok(json!(Question::study_from_toml(text).map_err(bad_input)?).to_string())
+}
+
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("Refused", module.py().get_type::<Refused>())?;
+    module.add_function(wrap_pyfunction!(read_study, module)?)?;
     module.add_class::<Session>()
 }

@@ -19,7 +19,7 @@ use crate::explain::explain;
 use crate::home::anonymous;
 use crate::output::plain;
 use crate::progress::Waiting;
-use crate::{Failure, Home, Options, Output};
+use crate::{Failure, Home, Options, Output, study};
 
 const PATIENCE: Duration = Duration::from_secs(3600);
 /// Once the time is up, how long holders get to be found missing.
@@ -176,7 +176,7 @@ impl Rejoin {
             client.ready().await;
             let unknown = || Failure::BadInput(format!("the log has no job {}", self.job));
             let question = client.question(self.job).await.ok_or_else(unknown)?;
-            follow(&client, None, self.job, Some(&question), output).await.map_err(|why| refuse(why, output))
+            follow(&client, None, self.job, Some(&question), output).await.map_err(|why| refuse(why, &question, output))
         };
         finish(options, &home, &client, Sent::Request(self.job), options.within(PATIENCE, "", work).await).await
     }
@@ -195,21 +195,23 @@ impl Asking {
             let (latest, format) = (client.format(None).await, client.format(version).await);
             let planned =
                 Plan::proofread(latest.schema(), &question).and_then(|()| Plan::new(format.schema(), &question));
-            let plan = planned.map_err(|why| refuse(why.into(), output))?;
+            let plan = planned.map_err(|why| refuse(why.into(), &question, output))?;
             // Asking again would take another review, and another edition.
             let is_reviewed = client.network().parameters().reviewers > 0 && matches!(plan.class(), Class::Review(_));
             let drops_thin = is_reviewed && matches!(self.thin, Some(Remedy::Drop));
-            let question = if drops_thin { question.dropping_thin() } else { question };
+            let question = if drops_thin { question.clone().dropping_thin() } else { question.clone() };
             if self.explain {
-                return explain(&client, &question, output).await.map_err(|refusal| refuse(refusal.into(), output));
+                return explain(&client, &question, output)
+                    .await
+                    .map_err(|refusal| refuse(refusal.into(), &question, output));
             }
-            self.submit(&client, &key, (question, version), &sent, output).await.map_err(|why| {
+            self.submit(&client, &key, (question.clone(), version), &sent, output).await.map_err(|why| {
                 match (why, plan.class()) {
                     (Refused::Rejected(why @ Rejection::NotStandard), class @ Class::Review(_)) => {
-                        output.record(&json!({"event": "refused", "reason": format!("{why}. {class}")}));
+                        record_refusal(&format!("{why}. {class}"), &question, output);
                         Failure::Refused(format!("{why}. {class}"))
                     }
-                    (why, _) => refuse(why, output),
+                    (why, _) => refuse(why, &question, output),
                 }
             })
         };
@@ -229,8 +231,11 @@ impl Asking {
                 ended = &mut work => return ended,
                 stranded = outage, if !self.explain => stranded,
             };
-            match give_up(&client, &key, &sent, &stranded, output).await {
-                Some(refusal) => Err(refusal),
+            match give_up(&client, &key, &sent, &stranded).await {
+                Some(reason) => {
+                    record_refusal(&reason, &question, output);
+                    Err(Failure::Refused(reason))
+                }
                 None => work.await,
             }
         };
@@ -291,22 +296,15 @@ impl Sent {
     }
 }
 
-/// Refuses a question whose trips are out of reach. A job has one fate, so one that has been sent must first be cancelled.
-async fn give_up(
-    client: &Client,
-    key: &SigningKey,
-    sent: &Cell<Sent>,
-    why: &Holdup,
-    output: Output,
-) -> Option<Failure> {
+/// The reason to refuse a question whose trips are out of reach. A job has one fate, so one that has been sent must first be cancelled.
+async fn give_up(client: &Client, key: &SigningKey, sent: &Cell<Sent>, why: &Holdup) -> Option<String> {
     let mut reason = why.to_string();
     if let Some(job) = sent.get().job() {
         sent.set(Sent::Cancellation(job));
         client.give_up(key, job).await.then_some(())?;
         reason += &format!(". Job {job} is cancelled, and only a decree could undo that");
     }
-    output.record(&json!({"event": "refused", "reason": reason}));
-    Some(Failure::Refused(reason))
+    Some(reason)
 }
 
 /// Reports a job's course. Given its question, that ends with its answer, and has an interim one if it must wait for an edition.
@@ -367,7 +365,7 @@ async fn follow_fresh(
     output.say(format!("Job {job} is admitted at version {version}."));
     if let Some(since @ 1..) = since {
         output.say(format!(
-            "A figure counts all its trips, and is shown if enough of its drivers have saved one since version {since}."
+            "A figure counts old trips too, but is shown only if enough of its drivers are new since version {since}."
         ));
     }
     told.notify_one();
@@ -384,7 +382,7 @@ async fn follow_fresh(
     if let Answer::Rows(rows) = &answer {
         show_earlier(rows, since, &earlier, output);
     }
-    Ok(())
+    study::check_whole(&answer)
 }
 
 fn show_earlier(rows: &Rows, since: Option<u64>, earlier: &Earlier, output: Output) {
@@ -413,6 +411,9 @@ pub(crate) fn show(
     excluded: &[serde_json::Value],
     output: Output,
 ) {
+    if let Answer::Study(answer) = answer {
+        return study::show(&record, question, answer, excluded, output);
+    }
     record["excluded"] = excluded.into();
     if let (Some(record), serde_json::Value::Object(fields)) = (record.as_object_mut(), json!(answer)) {
         record.extend(fields);
@@ -426,6 +427,7 @@ pub(crate) fn show(
             show_rows(rows, if record["since"].as_u64() > Some(0) { "new drivers" } else { "drivers" }, output)
         }
         Answer::Fit(fit) => show_fit(fit, question, output),
+        Answer::Study(_) => {}
     }
     let drivers = HashSet::<_>::from_iter(excluded.iter().filter_map(|it| it["pseudonym"].as_str())).len();
     if drivers > 0 {
@@ -461,40 +463,48 @@ async fn finish(
     Err(Failure::Late(format!("{late}{reason}{}", sent.advice())).into())
 }
 
-fn refuse(why: Refused, output: Output) -> Failure {
-    use Refusal::{Extreme, ForeignOutputs, SinglesOut, TooFewDrivers, TooIntricate, TooLarge, TooWide, Uncertain};
-    output.record(&json!({"event": "refused", "reason": why.to_string()}));
-    match why {
-        Refused::Planned(
-            SinglesOut(_)
-            | Extreme(_)
-            | TooFewDrivers(_)
-            | TooIntricate
-            | TooLarge { .. }
-            | Refusal::Grid { .. }
-            | TooWide
-            | Uncertain(_)
-            | ForeignOutputs,
-        ) => Failure::Refused(why.to_string()),
-        Refused::Planned(_) | Refused::Rejected(Rejection::UnknownVersion(_)) => Failure::BadInput(why.to_string()),
-        Refused::Rejected(_)
-        | Refused::AtHome(_)
-        | Refused::Cancelled
-        | Refused::Dropped
-        | Refused::NoVersion
-        | Refused::Aborted(_) => Failure::Refused(why.to_string()),
+/// Each question of a study gets a line of its own.
+fn record_refusal(reason: &str, question: &Question, output: Output) {
+    match question.named_questions() {
+        [] => output.record(&json!({"event": "refused", "reason": reason})),
+        all => all.iter().for_each(|it| output.record(&json!({"event": "refused", "name": it.name, "reason": reason}))),
     }
 }
 
-fn show_rows(Rows { columns, rows, withheld, withheld_values, audited, .. }: &Rows, drivers: &str, output: Output) {
+fn refuse(why: Refused, question: &Question, output: Output) -> Failure {
+    if !matches!(why, Refused::InPart(_)) {
+        record_refusal(&why.to_string(), question, output);
+    }
+    let is_bad_input = match &why {
+        Refused::Planned(refusal) => is_a_mistake(refusal),
+        other => matches!(other, Refused::Rejected(Rejection::UnknownVersion(_))),
+    };
+    if is_bad_input { Failure::BadInput(why.to_string()) } else { Failure::Refused(why.to_string()) }
+}
+
+/// Whether the question is wrongly put, and not merely more than may be asked.
+fn is_a_mistake(refusal: &Refusal) -> bool {
+    use Refusal::{Extreme, ForeignOutputs, SinglesOut, TooFewDrivers, TooIntricate, TooLarge, TooWide, Uncertain};
+    match refusal {
+        Refusal::OfQuestion { why, .. } => is_a_mistake(why),
+        SinglesOut(_) | Extreme(_) | TooFewDrivers(_) | Uncertain(_) | ForeignOutputs => false,
+        TooIntricate | TooLarge { .. } | Refusal::Grid { .. } | TooWide => false,
+        _ => true,
+    }
+}
+
+fn show_rows(table: &Rows, drivers: &str, output: Output) {
+    let Rows { columns, rows, withheld, withheld_values, audited, .. } = table;
     const MOST_LISTED: usize = 12;
     let cells = |row: &Vec<Value>| Vec::from_iter(row.iter().map(Value::printed));
     let mut shown = Vec::from_iter(rows.iter().map(cells));
     withheld_values
         .iter()
         .for_each(|&[row, column]| shown[row][column] = shown[row][column].replace("NULL", "withheld"));
+    let sizes = study::sizes(table);
+    shown.iter_mut().enumerate().for_each(|(at, row)| row.extend(sizes.iter().map(|(_, counts)| counts[at].clone())));
     output.say("");
-    output.table(&Vec::from_iter(columns.iter().map(String::as_str)), &shown);
+    output.table(&Vec::from_iter(columns.iter().chain(sizes.iter().map(|it| &it.0)).map(String::as_str)), &shown);
     let names: Vec<_> = withheld.iter().take(MOST_LISTED).map(|keys| plain(&cells(keys).join("/"))).collect();
     match withheld.len() {
         0 => {}

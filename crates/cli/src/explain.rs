@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use indicatif::{DecimalBytes, HumanCount};
-use ledgerline_client::{Client, Listed, Standing, explanation};
+use ledgerline_client::{Client, Listed, Standing, UsesUp, explanation};
 use ledgerline_engine::{Estimate, Job, Link, Pool, Terms};
 use ledgerline_ledger::{Answer, Extent, State};
 use ledgerline_query::{Plan, Question, Refusal};
 use ledgerline_sharing::Digest;
 use serde_json::json;
 
-use crate::{Output, status};
+use crate::output::plain;
+use crate::{Output, status, study};
 
 /// What a volunteer's machine is taken to have.
 const CORES_A_NODE: usize = 1;
@@ -31,6 +32,7 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
         estimate.seconds * pace.unwrap_or(1.0),
         [estimate.products, estimate.masks, estimate.bytes].map(|it| it as u64),
     );
+    let (outlook, uses_up) = (study::outlook(client, job.plan()), UsesUp::of(client.network(), state, job.plan()));
     output.record(&json!({
         "event": "explained",
         "plan": lines,
@@ -45,8 +47,11 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
         "bytes": bytes,
         "stock": {"masks": masks},
         "wait_seconds": seconds,
+        "uses_up": uses_up,
+        "questions": outlook,
     }));
-    lines.iter().for_each(|line| output.say(line));
+    lines.iter().for_each(|line| output.say(plain(line)));
+    uses_up.iter().for_each(|it| output.say(it));
     output.say(format!(
         "It makes {} over {} rows, with about {} products and {} of traffic. It uses {} masks; \
          what the stock lacks is made on the way.",
@@ -65,6 +70,7 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
             None => "on home links of 50 Mbit/s",
         },
     ));
+    study::show_outlook(&outlook, output);
     Ok(())
 }
 

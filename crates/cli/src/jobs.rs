@@ -7,7 +7,7 @@ use std::time::Duration;
 use clap::Args;
 use ledgerline_client::{Listed, Listing, Refused, Standing};
 use ledgerline_ledger::{JobId, Position, Rejection, Routine, Stage};
-use ledgerline_query::{Question, Refusal};
+use ledgerline_query::{NamedQuestion, Question, Refusal};
 use serde_json::json;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -146,13 +146,17 @@ fn show(job: &Listed, refusal: Option<Refused>, as_of: Position, is_secured: boo
     ));
 }
 
-/// A question on one line.
+/// A question on one line, or a study on one for each of its questions.
 pub(crate) fn words(question: &Question) -> String {
     match question {
         Question::Sql(text) => plain(text),
         Question::Regression { formula, filter, errors } => {
             let filter = filter.as_ref().map(|filter| format!(", where {filter}")).unwrap_or_default();
             format!("{}, with {}", plain(&format!("{formula}{filter}")), kind_of(*errors))
+        }
+        Question::Study(questions) => {
+            let line = |it: &NamedQuestion| format!("\n    {}: {}", plain(&it.name), words(&it.question));
+            format!("A study:{}", String::from_iter(questions.iter().map(line)))
         }
     }
 }

@@ -25,6 +25,7 @@ mod recheck;
 mod recover;
 mod review;
 mod status;
+mod study;
 mod synth;
 mod web;
 mod withdraw;
@@ -94,6 +95,8 @@ enum Command {
     Query(analysis::Query),
     /// Fit a linear model to the trips
     Regress(analysis::Regress),
+    /// Ask a file's questions together: one review, one version and one exhibit
+    Study(study::Study),
     /// Wait for the answer to a job that was asked earlier
     Result(analysis::Rejoin),
     /// List what has been asked of the trips, by whom, and what became of it
@@ -157,6 +160,7 @@ impl Command {
             Self::Node(command) => command.run(options).await,
             Self::Query(command) => command.run(options).await,
             Self::Regress(command) => command.run(options).await,
+            Self::Study(command) => command.run(options).await,
             Self::Result(command) => command.run(options).await,
             Self::Jobs(command) => command.run(options).await,
             Self::Review(command) => command.run(options).await,

@@ -23,8 +23,9 @@ mod upgrade;
 pub mod wire;
 
 pub use analyst::{
-    Backlog, BadExhibit, Brief, Earlier, Exhibit, Headway, Holdup, Interim, LastPublished, Listed, Listing, Precedents,
-    Refused, Scope, Shown, Similar, Standing, Weighed, excluded, explanation, held_because, offered_version, weigh,
+    Backlog, BadExhibit, Brief, Earlier, Exhibit, Headway, Holdup, Interim, LastPublished, Listed, Listing, Outlook,
+    Precedents, Refused, Scope, Shown, Similar, Standing, UsesUp, Weighed, excluded, explanation, held_because,
+    offered_version, weigh,
 };
 pub use backoff::Backoff;
 pub use client::{Client, recall};

@@ -17,6 +17,11 @@ impl Atoms {
     /// cell of the first.
     pub fn new(tallies: &mut Tallies, atoms: &[impl AsRef<[usize]>], groups: &Groups, weights: &[Wire]) -> Self {
         let sums = Vec::from_iter(weights.iter().flat_map(|weight| groups.drivers(tallies, weight)));
+        Self::of(atoms, &sums)
+    }
+
+    /// Given where each combination's power sums lie.
+    pub fn of(atoms: &[impl AsRef<[usize]>], sums: &ByCell) -> Self {
         Self(
             atoms
                 .iter()

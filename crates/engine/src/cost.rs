@@ -260,6 +260,7 @@ impl Loads {
             short_drivers: fit(self.driver, RUN_BUDGET, true),
             cities,
             closes_in_parts: false,
+            stretch: 1,
         }
     }
 }

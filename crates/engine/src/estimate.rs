@@ -148,9 +148,13 @@ impl Job {
 
     /// Estimates what it takes.
     pub fn estimate(&self, pool: Pool) -> Estimate {
-        let without = self.estimate_over(pool, false);
-        let with = if pool.derived > 0.0 { self.estimate_over(pool, true) } else { without };
-        let mixed = |of: fn(Estimate) -> f64| of(without) + pool.derived * (of(with) - of(without));
+        let parts = Vec::from_iter(self.parts().map(|part| {
+            let without = part.estimate_over(pool, false);
+            (without, if pool.derived > 0.0 { part.estimate_over(pool, true) } else { without })
+        }));
+        let mixed = |of: fn(Estimate) -> f64| {
+            parts.iter().map(|&(without, with)| of(without) + pool.derived * (of(with) - of(without))).sum()
+        };
         Estimate {
             products: mixed(|it| it.products),
             masks: mixed(|it| it.masks),

@@ -32,6 +32,9 @@ pub(crate) async fn sum_rows(
         masks.top_up(cx, tallies.circuit.masks(all) + left.len() * right.len() * stretches.len()).await?;
     }
     let values = Values::new(cx, &tallies.circuit, rows, masks).await?;
+    if let [Tally::BothSides(tally)] = &tallies.list[..] {
+        return Ok((tally.sum(cx, &values, &powers).await?, Vec::new()));
+    }
     let stripes = tallies.list.iter().find_map(|tally| match tally {
         Tally::Stripes { shape, .. } | Tally::StoredCross { shape, is_striped: true, .. } => Some(shape),
         _ => None,
@@ -119,6 +122,7 @@ impl Values<'_> {
     fn over_rows<'a>(&'a self, tally: &Tally, [powers, buckets]: [&'a [Vec<Fp>]; 2], stripes: &'a [usize]) -> Work<'a> {
         match tally {
             Tally::Matrix { left, right } => Work::Matrix(self.wires(left), self.wires(right), Runs::Whole),
+            Tally::BothSides(_) => unreachable!("it takes steps of its own"),
             Tally::Halves { left, right, .. } => {
                 Work::Matrix(self.wires(left), self.wires(right), Runs::Ragged(stripes))
             }

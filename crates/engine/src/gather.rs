@@ -30,7 +30,7 @@ pub struct ChunkLimit {
     pub rows: usize,
     /// The most runs.
     pub runs: usize,
-    /// The most drivers, if the job sums by driver. Otherwise a run may be cut anywhere.
+    /// The most drivers, if the job sums by driver.
     pub drivers: Option<usize>,
     /// The most runs in a chunk of short drivers. It is no less than `runs`.
     pub short_runs: usize,
@@ -40,6 +40,8 @@ pub struct ChunkLimit {
     pub cities: usize,
     /// Whether drivers have slots by city that can be closed apart. No chunk then closes more slots than `runs`.
     pub closes_in_parts: bool,
+    /// Unless the job sums by driver, a run is cut only after a multiple of so many of its rows.
+    pub stretch: usize,
 }
 
 /// How much of its drivers a chunk has.
@@ -95,7 +97,7 @@ impl ChunkLimit {
     fn slice(&self, runs: &[Run]) -> Vec<Gathered> {
         let rows = runs.iter().map(|run| run.rows).sum::<usize>();
         let most_rows = rows.div_ceil(rows.div_ceil(self.rows).max(runs.len().div_ceil(self.runs)).max(1));
-        let parts = fill(runs.iter().map(|run| 0..run.rows).enumerate(), most_rows, self.runs);
+        let parts = fill(runs.iter().map(|run| 0..run.rows).enumerate(), most_rows, self.runs, self.stretch);
         parts.into_iter().map(|part| (Portion::Whole, part)).collect()
     }
 
@@ -146,7 +148,7 @@ impl ChunkLimit {
     pub(crate) fn most_chunks(&self, rows: usize, runs: usize) -> usize {
         let (by_rows, by_runs) = (rows.div_ceil(self.rows), runs.div_ceil(self.runs));
         match self.drivers {
-            None => by_rows.max(by_runs) + by_runs,
+            None => self.stretch.min(2) * by_rows.max(by_runs) + by_runs,
             // A driver just beyond a limit takes three chunks, and two chunks of whole drivers are beyond one between them.
             Some(drivers) => 3 * (by_rows + by_runs) + runs.div_ceil(drivers),
         }
@@ -185,7 +187,7 @@ impl ChunkLimit {
             (Portion::Piece { first, of: own.len() }, part)
         };
         let mut pieces =
-            Vec::from_iter(fill(own.iter().cloned(), self.rows, self.runs_of_one()).into_iter().map(piece));
+            Vec::from_iter(fill(own.iter().cloned(), self.rows, self.runs_of_one(), 1).into_iter().map(piece));
         let headers = own.iter().take(self.cities + 1).map(|(run, _)| (*run, 0..0));
         let (count, slots) = (pieces.len(), if self.closes_in_parts { self.runs } else { self.cities });
         let closing = |part| (Portion::Closing { pieces: count, part, slots }, headers.clone().collect());
@@ -194,19 +196,20 @@ impl ChunkLimit {
     }
 }
 
-/// Fills one part after another with some rows of numbered runs, cutting a run where it falls. A run of no rows is listed
+/// Fills one part after another with some rows of numbered runs, cutting a run between two stretches. A run of no rows is listed
 /// too, since it has a header.
 fn fill(
     runs: impl Iterator<Item = (usize, Range<usize>)>,
     most_rows: usize,
     most_runs: usize,
+    stretch: usize,
 ) -> Vec<Vec<(usize, Range<usize>)>> {
     let (mut parts, mut room) = (Vec::<Vec<_>>::new(), 0);
     for (run, mut rows) in runs {
         loop {
-            if parts.last().is_none_or(|last| room == 0 || last.len() == most_runs) {
+            if parts.last().is_none_or(|last| room < rows.len().clamp(1, stretch) || last.len() == most_runs) {
                 parts.push(Vec::new());
-                room = most_rows;
+                room = most_rows.max(stretch);
             }
             let taken = rows.len().min(room);
             parts.last_mut().expect("there is one by now").push((run, rows.start..rows.start + taken));

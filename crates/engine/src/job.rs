@@ -19,6 +19,7 @@ use crate::regression::{RegressionRound, sums_so_far};
 use crate::robust::RobustRound;
 use crate::round::{Home, Round};
 use crate::screening::Screening;
+use crate::study::{AuditRound, StudyJob, StudyProgress};
 use crate::table::{Cells, Leading, Query, TableRound};
 use crate::{ChunkLimit, Cost};
 
@@ -75,12 +76,19 @@ pub struct Progress {
     pub(crate) fat: Vec<bool>,
     /// If the job has begun again, the same two from its [clamped](crate::clamp) round. That is not counted in `round`.
     pub(crate) abandoned: Option<(Cells, Vec<bool>)>,
+    /// Of a study, this and the number of the round are all that there is.
+    pub(crate) study: Option<Box<StudyProgress>>,
 }
 
 impl Progress {
     /// How many rounds are done.
     pub fn rounds_done(&self) -> u32 {
         self.round.saturating_add(self.abandoned.is_some().into())
+    }
+
+    /// The first round that the next may depend on. Once the log has this progress, no earlier one is of any use.
+    pub fn first_needed(&self) -> u32 {
+        self.study.as_ref().map_or(0, |study| study.began)
     }
 }
 
@@ -113,6 +121,8 @@ pub struct Job {
     gain: Option<usize>,
     /// If its quotients are [clamped](crate::clamp), the job that takes over where a quantile is out of their reach.
     whole: Option<Arc<Job>>,
+    /// If it is a study, the jobs that all its rounds are those of.
+    pub(crate) study: Option<Arc<StudyJob>>,
     limit: Arc<OnceLock<ChunkLimit>>,
     pub(crate) terms: Terms,
 }
@@ -120,6 +130,9 @@ pub struct Job {
 impl Job {
     /// The plan must have been made for the format's schema.
     pub fn new(format: Arc<Format>, plan: Plan, terms: Terms) -> Result<Self, Refusal> {
+        if let Analysis::Study(study) = plan.analysis() {
+            return Self::of_study(format, &plan, study, terms);
+        }
         let whole = metered(FOR_CIRCUITS, || Self::checked(format.clone(), plan.into(), terms, None, false))?;
         let is_a_ratio =
             |it: &Measure| matches!(it, Measure::Quantile(it) if matches!(it.of, Expr::Binary(Op::Divide, _)));
@@ -142,7 +155,12 @@ impl Job {
         metered(FOR_CIRCUITS, || Self::checked(format, plan.into(), terms, Some(drivers), false))
     }
 
-    fn checked(
+    /// A study on the same terms.
+    pub(crate) fn standing_for(self, plan: Plan, study: StudyJob) -> Self {
+        Self { plan: plan.into(), query: None, whole: None, study: Some(study.into()), limit: Arc::default(), ..self }
+    }
+
+    pub(crate) fn checked(
         format: Arc<Format>,
         plan: Arc<Plan>,
         terms: Terms,
@@ -159,7 +177,7 @@ impl Job {
                     Arc::new(Query { table, reading, terms })
                 },
             );
-        let job = Self { format, plan, query, gain, whole: None, limit: Arc::default(), terms };
+        let job = Self { format, plan, query, gain, whole: None, study: None, limit: Arc::default(), terms };
         let first = job.round(&Progress::default()).expect("every job has a first round");
         first.check()?;
         if let Home::Screening(screening) = &first.home {
@@ -175,6 +193,9 @@ impl Job {
 
     /// Refuses it if a member could not keep what it makes of a partition with so many rows and logbooks.
     pub fn fits(&self, rows: u64, logbooks: u64) -> Result<(), Refusal> {
+        if let Some(study) = &self.study {
+            return study.parts().try_for_each(|part| part.fits(rows, logbooks));
+        }
         self.whole.iter().try_for_each(|whole| whole.fits(rows, logbooks))?;
         let (size, limit) = ([rows as usize, logbooks as usize], self.limit());
         let kept =
@@ -190,7 +211,9 @@ impl Job {
 
     /// Works out the round that follows some progress.
     pub fn round(&self, progress: &Progress) -> Result<Round, ForeignProgress> {
-        if progress.abandoned.is_some() {
+        if let Some(study) = &self.study {
+            return study.round(progress);
+        } else if progress.abandoned.is_some() {
             let mut round =
                 self.whole.as_ref().ok_or(ForeignProgress)?.round(&Progress { abandoned: None, ..progress.clone() })?;
             round.progress.clone_from(progress);
@@ -229,6 +252,10 @@ impl Job {
                 let second = regression.next_pass(&sums_so_far(progress)).ok_or(ForeignProgress)?;
                 return Ok(self.second(&regression, &second, progress.clone()));
             }
+            (_, Analysis::Study(study)) if let Some(audit) = &study.audit => {
+                let (pass, home) = AuditRound::new(self.trips(), audit, self.terms);
+                (pass, Home::Audit(home))
+            }
             _ => return Err(ForeignProgress),
         };
         Ok(Round::new(self.clone(), pass, home, progress.clone()))
@@ -262,6 +289,7 @@ impl Job {
     pub fn earlier(&self, later: Progress, rounds: u32) -> Option<Progress> {
         match rounds {
             0 => Some(Progress::default()),
+            _ if let Some(study) = &self.study => study.earlier(later, rounds),
             _ if let abandoned @ Some(_) = later.abandoned.clone() => Some(Progress {
                 abandoned,
                 ..self.whole.as_ref()?.earlier(Progress { abandoned: None, ..later }, rounds - 1)?
@@ -297,6 +325,15 @@ impl Job {
     }
 
     pub(crate) fn rounds(&self, leading: Leading) -> impl Iterator<Item = Round> {
+        self.parts().flat_map(move |part| part.own_rounds(leading))
+    }
+
+    /// The jobs of a study, or else itself.
+    pub(crate) fn parts(&self) -> impl Iterator<Item = &Self> {
+        self.study.iter().flat_map(|study| study.parts()).chain(self.study.is_none().then_some(self))
+    }
+
+    fn own_rounds(&self, leading: Leading) -> impl Iterator<Item = Round> {
         std::iter::successors(self.round(&Progress::default()).ok(), move |round| {
             match (&round.home, self.plan.analysis()) {
                 (Home::Table(table), _) => self.round(&table.plausible_progress(leading)).ok(),

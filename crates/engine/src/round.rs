@@ -13,11 +13,13 @@ use crate::circuit::MOST_GATES;
 use crate::cost::Loads;
 use crate::gain::GainRound;
 use crate::gather::are_short;
+use crate::holdout::STRETCH;
 use crate::job::{Conclusion, Job, MAX_SUMS, Progress, check_kept, too_large};
 use crate::pass::Pass;
 use crate::regression::{RegressionRound, after};
 use crate::robust::RobustRound;
 use crate::screening::Screening;
+use crate::study::{AuditRound, StudyJob};
 use crate::table::TableRound;
 use crate::tally::Tallies;
 use crate::{Chunk, ChunkLimit, Lookup, Run, Summed};
@@ -33,6 +35,8 @@ pub struct Round {
     pub(crate) pass: Pass,
     pub(crate) home: Home,
     pub(crate) progress: Progress,
+    /// The study that its job is part of, if any, and how far that had come.
+    pub(crate) of_study: Option<(Arc<StudyJob>, Progress)>,
     /// The circuits of the earlier rounds, for a chunk that has lost what they kept.
     recap: OnceLock<Vec<Tallies>>,
     loads: OnceLock<Loads>,
@@ -48,16 +52,18 @@ pub(crate) enum Home {
     Robust(Box<RobustRound>),
     Screening(Box<Screening>),
     Gain(Box<GainRound>),
+    Audit(AuditRound),
 }
 
 impl Round {
     pub(crate) fn new(job: Job, pass: Pass, home: Home, progress: Progress) -> Self {
-        let (recap, loads, derived_sets, lookup) = Default::default();
+        let (of_study, recap, loads, derived_sets, lookup) = Default::default();
         Self {
             job,
             pass,
             home,
             progress,
+            of_study,
             recap,
             loads,
             shortcut: LazyLock::new(Box::new(|| None)),
@@ -119,7 +125,7 @@ impl Round {
             Home::Table(round) => round.masks(),
             Home::Regression(round) => round.masks(),
             Home::Robust(round) => round.masks(),
-            Home::Screening(_) => 0,
+            Home::Screening(_) | Home::Audit(_) => 0,
             Home::Gain(round) => round.masks(),
         }
     }
@@ -195,7 +201,8 @@ impl Round {
     /// How large its chunks could be, if no other round had to go on from them.
     pub fn own_limit(&self) -> ChunkLimit {
         let limit = self.loads().limit(self.job.plan().sums_by_driver(), self.job.format.schema().cities().len());
-        ChunkLimit { closes_in_parts: self.pass.closes_in_parts(), ..limit }
+        let stretch = if let Home::Audit(_) = self.home { STRETCH } else { 1 };
+        ChunkLimit { closes_in_parts: self.pass.closes_in_parts(), stretch, ..limit }
     }
 
     /// Whether it goes on from what the round before left.
@@ -254,7 +261,8 @@ impl Round {
 
     /// A partition's part. The round's total is the sum of this over every chunk of every partition.
     pub async fn sum_chunk(&self, cx: &mut Context, chunk: &Chunk) -> Result<Summed, Halt> {
-        if chunk.runs.is_empty() {
+        let reads_old = !matches!(self.home, Home::Audit(_));
+        if !chunk.runs.iter().any(|run| reads_old || !run.is_old) {
             return Ok(Summed { sums: Shares::zeros(self.sums()), left: Left::default() });
         }
         if let Home::Gain(round) = &self.home
@@ -291,12 +299,18 @@ impl Round {
             }
             (Home::Screening(round), _) => round.conclude(cx, total).await,
             (Home::Gain(round), _) => round.conclude(cx, total, masks).await.map(Conclusion::Done),
+            (Home::Audit(round), Analysis::Study(study)) if let Some(audit) = &study.audit => {
+                round.conclude(cx, audit, total).await.map(Conclusion::Done)
+            }
             _ => Err(Halt::Abstained),
         }?;
         if let (Conclusion::Next { progress, .. }, Some(_)) = (&mut conclusion, &self.progress.abandoned) {
             progress.abandoned.clone_from(&self.progress.abandoned);
         }
-        Ok(conclusion)
+        Ok(match &self.of_study {
+            Some((study, progress)) => study.after(progress, conclusion),
+            None => conclusion,
+        })
     }
 
     /// The rounds between the first and this. Each of a query's matches only the digits that were open by then, so today's progress
@@ -304,7 +318,7 @@ impl Round {
     fn earlier(&self) -> impl Iterator<Item = Round> {
         let cells = if self.resumes() { &self.progress.cells[..] } else { &[] };
         let progress =
-            |round| Progress { round, cells: cells.to_vec(), fat: self.progress.fat.clone(), abandoned: None };
+            |round| Progress { round, cells: cells.to_vec(), fat: self.progress.fat.clone(), ..Progress::default() };
         let rounds = if self.job.query.is_some() { self.progress.round } else { 0 };
         (1..rounds).map(move |round| self.job.round(&progress(round)).expect("this round came after it"))
     }

@@ -44,7 +44,7 @@ impl Screening {
             round: 1,
             cells: Vec::new(),
             fat: (0..self.audit.grid.atoms().len() as u64).map(is_fat).collect(),
-            abandoned: None,
+            ..Progress::default()
         }
     }
 

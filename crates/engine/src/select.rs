@@ -150,6 +150,7 @@ impl Circuit {
                     (0..grouping.cells()).map(|cell| set.contains(grouping.coordinates(cell)[key] as u64)).collect(),
                 )
             }
+            Scale::HeldOut => self.by_holdout(set),
             Scale::City => {
                 let logbooks = self.logbooks_in(set);
                 self.times(&Wire::present(), &logbooks)
@@ -183,7 +184,7 @@ impl Circuit {
 
     /// Whether `start` plus what some digits spell is in a set, given that it is below `end`. This is a decision
     /// diagram: it costs a gate for each digit, but the last, that an edge of the set cuts through.
-    fn spelt_within(&mut self, digits: &[Place], set: &Ranges, start: u64, end: u64) -> Wire {
+    pub fn spelt_within(&mut self, digits: &[Place], set: &Ranges, start: u64, end: u64) -> Wire {
         let set = set.window(start, end);
         let (None, Some((&(digit, width), lower))) = (set.constant(), digits.split_first()) else {
             return if set.contains(0) { Wire::present() } else { Wire::ZERO };

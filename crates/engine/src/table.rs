@@ -91,7 +91,7 @@ impl Query {
                 cells[cell].as_mut()?[measure] = descent.floor_after(floor, round)?;
             }
         }
-        Some(Progress { round, cells, fat: later.fat.clone(), abandoned: None })
+        Some(Progress { round, cells, fat: later.fat.clone(), ..Progress::default() })
     }
 
     /// Whether any quantile lies where its ladder does not tell values apart.
@@ -278,7 +278,7 @@ impl TableRound {
             let progress = Progress { abandoned: Some((cells, fat)), ..Progress::default() };
             return Ok(Conclusion::Next { progress, kept: Shares::default() });
         }
-        let progress = Progress { round: self.progress.round + 1, cells, fat, abandoned: None };
+        let progress = Progress { round: self.progress.round + 1, cells, fat, ..Progress::default() };
         Ok(match self.query.goes_on(&progress) {
             Some(true) => Conclusion::Next { progress, kept },
             _ if self.query.table.audit.is_some() => {

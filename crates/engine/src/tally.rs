@@ -7,6 +7,7 @@ use ledgerline_query::budget::spend;
 
 use crate::circuit::Circuit;
 use crate::exact::CrossProducts;
+use crate::holdout::BothSides;
 use crate::wire::{Basis, Wire};
 
 /// A one-hot vector that sorts rows into entries.
@@ -65,6 +66,8 @@ pub(crate) enum Tally {
     Stripes { limbs: Vec<Wire>, shape: Arc<CrossProducts> },
     /// Either of those two, as `weight` times each of some [stored products](crate::stored_products).
     StoredCross { weight: Wire, products: Vec<Wire>, shape: Arc<CrossProducts>, is_striped: bool },
+    /// The power sums by which a study is audited. It must be the only tally.
+    BothSides(BothSides),
 }
 
 impl Tally {
@@ -80,12 +83,14 @@ impl Tally {
             Self::Drivers { axis: Axis::Cities(_), weight } => vec![weight],
             Self::DriversOfBoth { both, .. } => both.iter().collect(),
             Self::Stripes { limbs, .. } => limbs.iter().collect(),
+            Self::BothSides(tally) => tally.wires(),
         }
     }
 
     pub fn cities(&self) -> &[Vec<usize>] {
         match self {
             Self::ByCity { cities, .. }
+            | Self::BothSides(BothSides { cities, .. })
             | Self::DriversOfBoth { cities, .. }
             | Self::Drivers { axis: Axis::Cities(cities), .. } => cities,
             _ => &[],
@@ -97,6 +102,7 @@ impl Tally {
         match self {
             Self::Drivers { axis, .. } => axis.len(),
             Self::DriversOfBoth { cities, .. } => cities.len(),
+            Self::BothSides(tally) => tally.cells(),
             _ => 0,
         }
     }
@@ -108,6 +114,7 @@ impl Tally {
                 values.iter().filter(|value| !value.is_present()).count()
             }
             Self::DriversOfBoth { .. } => 1,
+            Self::BothSides(tally) => tally.products_per_run(),
             _ => 0,
         }
     }

@@ -303,6 +303,7 @@ mod sizes {
                     short_drivers: most_drivers + length % 4,
                     cities,
                     closes_in_parts,
+                    stretch: 1,
                 };
                 assert!(
                     limit.cut(&all).len() <= limit.most_chunks(count * length, count),

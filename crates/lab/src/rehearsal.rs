@@ -227,9 +227,12 @@ impl Rehearsal {
             for conclusion in conclusions {
                 match conclusion {
                     Conclusion::Done(outputs) => {
-                        for (progress, rounds) in history.iter().zip(1..) {
-                            let recalled = history.last().and_then(|last| job.earlier(Progress::clone(last), rounds));
-                            assert_eq!(recalled.as_ref(), Some(progress), "the log keeps only the last");
+                        // Each question of a study has a last of its own.
+                        for own in history.chunk_by(|a, b| a.first_needed() == b.first_needed()) {
+                            for (progress, rounds) in own.iter().zip(own[0].first_needed().max(1)..) {
+                                let recalled = own.last().and_then(|last| job.earlier(Progress::clone(last), rounds));
+                                assert_eq!(recalled.as_ref(), Some(progress), "the log keeps only the last");
+                            }
                         }
                         let answer = job.plan().finish(&outputs);
                         let Stage { opened, products, .. } = stage;

@@ -5,14 +5,16 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
+use ledgerline_query::Question;
 
 use crate::review::Reviewers;
 use crate::room::Tenant;
+use crate::study::UsedUp;
 use crate::sums::{SumsTests, Testing};
 use crate::version::{Contributor, Issue, Queue, Versions};
 use crate::{
     Abort, Accounts, Approval, Declaration, Extent, Inability, JobId, JobRequest, Lane, Milestone, Moment, Opening,
-    Parameters, PartitionId, Position, Rejection, Seats, Signed, Version,
+    Parameters, PartitionId, Position, Rejection, Rules, Seats, Signed, Version,
 };
 
 /// How far a request's time may be from the log's. A job is remembered for as long, and so cannot be replayed.
@@ -132,6 +134,11 @@ impl Job {
 
     fn is_standard(&self) -> bool {
         self.request.declaration != Declaration::Review
+    }
+
+    /// One that is falsely declared standard has had no review, and so must use nothing up.
+    fn is_a_study(&self) -> bool {
+        !self.is_standard() && matches!(self.request.question, Question::Study(_))
     }
 
     fn waits(&self) -> bool {
@@ -258,6 +265,15 @@ pub struct Jobs {
     versions: Versions,
     sums: SumsTests,
     accounts: Accounts,
+    /// Its bytes come after the state's, and only under later rules.
+    #[borsh(skip)]
+    pub(crate) extension: JobsExtension,
+}
+
+/// What rules 1 did not keep about jobs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct JobsExtension {
+    used_up: UsedUp,
 }
 
 /// What admission needs to know of the rest of the state.
@@ -273,6 +289,7 @@ pub(crate) struct Present {
     /// The most that any of them holds.
     pub widest: Extent,
     pub parameters: Parameters,
+    pub rules: Rules,
     pub time_ms: u64,
     pub unix_ms: u64,
 }
@@ -335,6 +352,11 @@ impl Jobs {
         self.versions.common_ms
     }
 
+    /// The version of the last study or lone approved job. A study counts only the drivers of later uploads.
+    pub fn used_up(&self) -> Version {
+        self.extension.used_up.last
+    }
+
     /// Whether any job has been admitted.
     pub fn has_versions(&self) -> bool {
         !self.versions.is_empty()
@@ -349,10 +371,11 @@ impl Jobs {
     pub fn wait(&self, job: &Job, parameters: &Parameters, now_ms: u64) -> Option<Wait> {
         let older = self.open.iter().take_while(|other| other.id != job.id);
         let ahead = (!job.is_standard()).then(|| older.filter(|other| other.waits() && !other.is_standard()).count());
+        let after_study = if job.is_standard() { 0 } else { self.extension.used_up.lacking(parameters) };
         job.waits().then(|| Wait {
-            lacking: self.versions.lacking(parameters),
+            lacking: self.versions.lacking(parameters).max(after_study),
             contributed_ms: self.versions.contributed_ms,
-            due_ms: self.versions.due_ms(self.queue(), ahead, parameters, now_ms),
+            due_ms: self.versions.due_ms(self.queue(parameters), ahead, parameters, now_ms),
         })
     }
 
@@ -419,7 +442,7 @@ impl Jobs {
             charge_ms,
             tenant,
         });
-        self.release(self.open.len() - 1, reviewers);
+        self.release(self.open.len() - 1, reviewers, present);
         self.admit_waiting(present);
         Ok(())
     }
@@ -442,17 +465,20 @@ impl Jobs {
         self.named(&id)?;
         let held = self.open.iter().position(|job| job.id == id && job.stage == Stage::Held);
         let index = held.filter(|&index| self.open[index].approvals.insert(group)).ok_or(Rejection::Repeated)?;
-        self.release(index, reviewers);
+        self.release(index, reviewers, present);
         self.admit_waiting(present);
         Ok(())
     }
 
     /// Ends a job's hold, if it has its approvals or needs none.
-    fn release(&mut self, index: usize, reviewers: &Reviewers) {
+    fn release(&mut self, index: usize, reviewers: &Reviewers, present: Present) {
         let job = &mut self.open[index];
         if job.aborted.is_none() && (job.is_standard() || job.approvers(&reviewers.groups).len() >= reviewers.needed) {
             match job.request.version.and_then(|named| self.versions.get(named)) {
                 Some(named) => job.admit(named),
+                None if present.parameters.has_editions() && job.is_a_study() => {
+                    job.admit(self.extension.used_up.by_study(present.version))
+                }
                 None => job.stage = Stage::Waiting,
             }
         }
@@ -460,24 +486,27 @@ impl Jobs {
 
     pub(crate) fn note_contributors(&mut self, drivers: &[Contributor], present: Present) {
         self.versions.note_contributors(drivers, &present.parameters, present.time_ms);
+        self.extension.used_up.note_contributors(drivers, &present.parameters);
         self.admit_waiting(present);
     }
 
     pub(crate) fn recount_contributors(&mut self, counts: impl Fn(&PublicKey) -> bool) {
+        self.extension.used_up.recount(&counts);
         self.versions.recount(counts);
     }
 
-    fn queue(&self) -> Queue {
+    fn queue(&self, parameters: &Parameters) -> Queue {
+        let has_new_drivers = self.extension.used_up.lacking(parameters) == 0;
         let waiting = || self.open.iter().filter(|job| job.waits());
         Queue {
             has_standard: waiting().any(Job::is_standard),
-            approved: waiting().filter(|job| !job.is_standard()).count(),
+            approved: waiting().filter(|job| !job.is_standard() && has_new_drivers).count(),
         }
     }
 
     /// What the waiting jobs can be given now, if anything.
     fn issue(&self, present: Present) -> Option<Issue> {
-        self.versions.issue(self.queue(), present.excluded, &present.parameters, present.time_ms)
+        self.versions.issue(self.queue(&present.parameters), present.excluded, &present.parameters, present.time_ms)
     }
 
     /// Whether time alone has made a version due, or freed a place.
@@ -488,7 +517,10 @@ impl Jobs {
     /// Makes a version, if one may be made, and admits its jobs in the same breath. So it has all that came before them.
     pub(crate) fn admit_waiting(&mut self, present: Present) {
         if let Some(issue) = self.issue(present) {
-            let version = self.versions.make(issue, present.version, present.time_ms);
+            let mut version = self.versions.make(issue, present.version, present.time_ms);
+            if issue == Issue::Own && present.rules >= Rules(2) {
+                version = self.extension.used_up.by_lone_job(version);
+            }
             let mut waiting = self.open.iter_mut().filter(|job| job.waits());
             match issue {
                 Issue::Version => waiting.for_each(|job| job.admit(version)),
@@ -527,6 +559,11 @@ impl Jobs {
             (job.stage, job.widest) = (Stage::Running { version, home }, present.widest.each(version.extent, u64::min));
             job.begin(present.time_ms);
         }
+    }
+
+    /// Works out what rules 1 did not keep.
+    pub(crate) fn extend(&mut self) {
+        self.extension.used_up = UsedUp::until(self.versions.last_uncommon());
     }
 
     /// Has the jobs under way begin afresh on their versions, since their progress is another engine's. Returns what they had opened.

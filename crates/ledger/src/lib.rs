@@ -47,6 +47,7 @@ mod snapshot;
 mod span;
 mod split;
 mod state;
+mod study;
 mod summary;
 mod sums;
 mod turnout;

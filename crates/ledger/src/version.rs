@@ -15,7 +15,7 @@ use crate::{Extent, Parameters, Position};
 const MOST_APPROVED: usize = 12;
 
 /// So many times the gap of contributors are remembered, since some may yet withdraw.
-const SPARE: usize = 2;
+pub(crate) const SPARE: usize = 2;
 
 /// A version that has given an answer stays in the state for good. Where there are no editions to pace them, a day's worth may be made at
 /// once, and then one in this time. The jobs that wait for one all get the same.
@@ -97,6 +97,16 @@ impl Versions {
     /// The last that can be named.
     pub fn last(&self) -> Option<Version> {
         self.runs.values().next_back().copied()
+    }
+
+    /// The last edition that may have been an approved job's, as far as the common ones that are remembered tell. Its extent may be too small.
+    pub fn last_uncommon(&self) -> Version {
+        let mut position = self.last_edition.map_or(Position(0), |last| last.version.position);
+        while let Some(since) = self.get(position).and_then(|common| common.since).filter(|&it| it < position) {
+            position = since;
+        }
+        let before = self.runs.range(..position).next_back().map(|(_, version)| version.extent);
+        Version { position, extent: before.unwrap_or_default(), since: None }
     }
 
     fn run_of(&self, position: Position) -> Option<Position> {

@@ -8,7 +8,7 @@ use dashu_base::UnsignedAbs;
 use dashu_ratio::RBig;
 use serde::{Serialize, Serializer};
 
-use crate::{Op, Unit};
+use crate::{Op, StudyAnswer, StudyOutputs, Unit};
 
 /// All that a job opens. The home signs it and posts it to the log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -38,6 +38,8 @@ pub enum Outputs {
         /// Its sums over the atoms that pass, or nothing if it was refused.
         sums: Option<Vec<u128>>,
     },
+    /// Those of all a study's questions.
+    Study(StudyOutputs),
 }
 
 /// A finished job. As JSON it is the fields of the `done` event.
@@ -48,6 +50,8 @@ pub enum Answer {
     Rows(Rows),
     /// Of a regression.
     Fit(Fit),
+    /// Of a study.
+    Study(StudyAnswer),
 }
 
 /// The answer to a query.
@@ -70,6 +74,9 @@ pub struct Rows {
     /// Whether a figure may also have been withheld because too few drivers set it apart from the others.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub audited: bool,
+    /// In a study, for each value, how many trips it rests on, or rows of the subquery. A key has none, and a count may be withheld.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub n: Option<Vec<Vec<Option<u64>>>>,
 }
 
 /// The answer to a regression.

@@ -15,9 +15,12 @@ mod grid;
 mod keys;
 mod regression;
 mod span;
+mod study;
 mod table;
 mod words;
 
 pub use self::grid::Grid;
 pub use self::regression::RegressionAudit;
+pub use self::study::{Auditor, NewLogbooks, StudyAudit};
+pub(crate) use self::study::{Decision, Glossary};
 pub use self::table::TableAudit;

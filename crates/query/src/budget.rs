@@ -21,6 +21,8 @@ pub const FOR_A_PLAN: u64 = 1 << 24;
 pub const FOR_A_GRID: u64 = 1 << 26;
 /// Those that its circuits may take. Little of what these allocate is kept.
 pub const FOR_CIRCUITS: u64 = 1 << 26;
+/// Those of a whole study: for its plans and grid, for its audit, and for its circuits.
+pub const FOR_A_STUDY: u64 = 1 << 28;
 
 thread_local! {
     static TAKEN: Cell<u64> = const { Cell::new(0) };

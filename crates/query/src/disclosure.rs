@@ -10,7 +10,9 @@ mod topic;
 
 use std::fmt;
 
+pub(crate) use self::rates::is_standard_fraction;
 pub use self::sums::Sums;
+pub(crate) use self::topic::{LONGEST_TRIM_S, conjuncts};
 use crate::{Analysis, Measure, Schema};
 
 /// How a question may come to run.
@@ -41,6 +43,7 @@ impl Review {
 
 pub(crate) fn classify(schema: &Schema, analysis: &Analysis) -> Class {
     let class = match analysis {
+        Analysis::Study(_) => Err(Review::new("it is a study", "ask that question by itself")),
         Analysis::Regression(regression) => sums::of_regression(regression).map(Class::Sums),
         Analysis::Table(table) => rates::check(schema, table).map(|()| Class::Rates).or_else(|why| {
             let has_quantile = table.measures.iter().any(|measure| matches!(measure, Measure::Quantile(_)));

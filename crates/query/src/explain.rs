@@ -59,6 +59,7 @@ pub(crate) fn outputs(analysis: &Analysis) -> Vec<String> {
     match analysis {
         Analysis::Table(table) => of_table(table),
         Analysis::Regression(regression) => of_regression(regression),
+        Analysis::Study(_) => Vec::new(),
     }
 }
 

@@ -35,7 +35,7 @@ impl Ranges {
     }
 
     /// Blocks of one width from zero on, given whether it holds each.
-    pub(crate) fn of_blocks(width: u64, held: impl Iterator<Item = bool>) -> Self {
+    pub fn of_blocks(width: u64, held: impl Iterator<Item = bool>) -> Self {
         let mut inside = false;
         let blocks = held.chain([false]).inspect(|_| spend(1)).zip(0..);
         Self(blocks.filter(|&(now, _)| std::mem::replace(&mut inside, now) != now).map(|(_, at)| at * width).collect())
@@ -101,6 +101,8 @@ pub enum Scale {
     Attribute(Attribute),
     /// On the cells of a grouping, the level of the key with this number.
     Level(usize),
+    /// 1 if the trip is [held out](crate::HELD_OUT) of studies, and otherwise 0.
+    HeldOut,
 }
 
 impl Scale {

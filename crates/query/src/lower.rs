@@ -162,7 +162,15 @@ struct Presentation {
     window: Option<(usize, usize)>,
 }
 
-pub(crate) fn table(schema: &Schema, tree: &Tree) -> Result<Table, Refusal> {
+/// Which counts a table opens.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Counts {
+    Asked,
+    /// Also that of the rows on which each column rests.
+    Added,
+}
+
+pub(crate) fn table(schema: &Schema, tree: &Tree, counts: Counts) -> Result<Table, Refusal> {
     let (mut rows, city) = (Rows::trips(schema), column(schema, "city"));
     let (mut groups, mut shown) = (Vec::<Grouped>::new(), Presentation::default());
     for (operator, texts) in tree.printed(Style::Sql) {
@@ -204,7 +212,7 @@ pub(crate) fn table(schema: &Schema, tree: &Tree) -> Result<Table, Refusal> {
         }
     }
     let outermost = groups.pop().expect("every query groups");
-    publish(groups.pop().map(Grouped::into_subquery), outermost, rows.filter, shown)
+    publish(groups.pop().map(Grouped::into_subquery), outermost, rows.filter, shown, counts)
 }
 
 /// An alias could mislead, so what it stands for goes with it.
@@ -219,9 +227,12 @@ fn publish(
     grouped: Grouped,
     having: Filter,
     shown: Presentation,
+    counts: Counts,
 ) -> Result<Table, Refusal> {
-    let Grouped { filter, grouping, year, cells, .. } = grouped;
+    let Grouped { filter, grouping, year, mut cells, .. } = grouped;
+    let sizes = (counts == Counts::Added).then(|| cells.sizes(shown.columns.iter().map(|it| &it.1.measures[..])));
     let mut opening = Opening::new(cells, &shown.columns);
+    sizes.iter().flat_map(|sizes| &sizes.of_columns).flatten().for_each(|&count| opening.also(count, "a figure's N"));
     let columns = shown.columns.into_iter().map(|(text, column)| column.try_map(|it| opening.column(it, &text)));
     let columns = shown.names.into_iter().zip(columns.collect::<Result<Vec<_>, _>>()?).collect();
     let having = Reading { of: opening.condition(having, &shown.having.0)?, measures: shown.having.1 };
@@ -254,6 +265,7 @@ fn publish(
         order,
         offset,
         limit,
+        sizes,
     })
 }
 

@@ -1,9 +1,13 @@
 //! From a question to a plan, and from a plan's outputs to the answer.
 
+mod study;
+
 use std::sync::Arc;
 
+pub use self::study::{Course, Study};
 use crate::budget::{FOR_A_GRID, FOR_A_PLAN, metered};
 use crate::formula::Formula;
+use crate::lower::Counts;
 use crate::regression::Wording;
 use crate::{
     Answer, Class, Fit, Measure, Outputs, Question, Refusal, Regression, RegressionAudit, Rows, Schema, StandardErrors,
@@ -35,13 +39,15 @@ pub struct Plan {
     schema: Option<Schema>,
 }
 
-/// The two kinds of plan.
+/// The kinds of plan.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Analysis {
     /// Aggregates by cell.
     Table(Arc<Table>),
     /// Least squares.
     Regression(Arc<Regression>),
+    /// Some of those, one after another.
+    Study(Arc<Study>),
 }
 
 impl Plan {
@@ -52,7 +58,10 @@ impl Plan {
 
     /// Plans it as a network with so many reviewers runs it. What they review is audited, as is a regression that drops thin cells.
     pub fn to_run(schema: &Schema, question: &Question, reviewers: u32) -> Result<Self, Refusal> {
-        let mut plan = Self::bounded(question, || Self::unmetered(schema, question))?;
+        if let Question::Study(questions) = question {
+            return Self::of_study(schema, questions, reviewers);
+        }
+        let mut plan = Self::bounded(question, || Self::unmetered(schema, question, Counts::Asked))?;
         if reviewers > 0 || matches!(&plan.analysis, Analysis::Regression(it) if it.drops_thin) {
             plan.analysis = plan.audited()?;
         }
@@ -68,6 +77,7 @@ impl Plan {
                 let audit = Some(RegressionAudit::new(schema, regression)?.into());
                 Ok(Analysis::Regression(Regression { audit, ..Regression::clone(regression) }.into()))
             }
+            Analysis::Study(_) => Ok(self.analysis.clone()),
         };
         stacker::grow(STACK, || metered(FOR_A_GRID, audited))
     }
@@ -80,6 +90,9 @@ impl Plan {
             Question::Regression { formula, filter, errors } => {
                 Formula::new(latest, Some(latest), formula, filter.as_deref(), *errors).map(drop)
             }
+            Question::Study(questions) => questions
+                .iter()
+                .try_for_each(|it| Self::proofread(latest, &it.question).map_err(|why| why.of(&it.name))),
         })
     }
 
@@ -88,18 +101,19 @@ impl Plan {
         let bytes = match question {
             Question::Sql(text) => text.len(),
             Question::Regression { formula, filter, .. } => formula.len() + filter.as_ref().map_or(0, String::len),
+            Question::Study(questions) => return study::bounded(questions, work),
         };
         Refusal::at_most(MAX_TEXT_BYTES, bytes, "bytes")?;
         stacker::grow(STACK + STACK_A_BYTE * bytes, || metered(FOR_A_PLAN, work))
     }
 
-    fn unmetered(schema: &Schema, question: &Question) -> Result<Self, Refusal> {
+    fn unmetered(schema: &Schema, question: &Question, counts: Counts) -> Result<Self, Refusal> {
         let mut units = Vec::new();
         let (analysis, template, asks, wording) = match question {
             Question::Sql(text) => {
                 let tree = bind::query(schema, &*sql::query(text)?)?;
                 check::tree(None, &tree)?;
-                let table = lower::table(schema, &tree)?;
+                let table = lower::table(schema, &tree, counts)?;
                 units = unit::of_columns(&tree);
                 (Analysis::Table(table.into()), tree.template(), explain::query(&tree), Wording::default())
             }
@@ -108,6 +122,7 @@ impl Plan {
                 let (regression, wording) = lower::regression(schema, &formula)?;
                 (Analysis::Regression(regression.into()), formula.template(), explain::formula(&formula), wording)
             }
+            Question::Study(_) => unreachable!("a study has a plan of its own, and none within it"),
         };
         let class = disclosure::classify(schema, &analysis);
         let schema = matches!(class, Class::Review(_)).then(|| schema.clone());
@@ -165,6 +180,7 @@ impl Plan {
             Analysis::Regression(regression) => {
                 regression.errors == StandardErrors::Cluster || regression.absorbs_drivers
             }
+            Analysis::Study(_) => false,
         }
     }
 
@@ -185,6 +201,7 @@ impl Plan {
             (Analysis::Regression(_), Outputs::AuditedSums { fat, sums }) => {
                 self.finish_audited(fat, sums.as_deref()).map(Answer::Fit)
             }
+            (Analysis::Study(study), Outputs::Study(outputs)) => study.finish(outputs).map(Answer::Study),
             _ => Err(Refusal::ForeignOutputs),
         }
     }

@@ -1,5 +1,7 @@
 //! What an analyst asks, as it stands in the log.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +22,36 @@ pub enum Question {
         /// How to estimate the standard errors.
         errors: StandardErrors,
     },
+    /// Some of the other kinds, which are reviewed together and run in order on one version.
+    Study(Vec<NamedQuestion>),
+}
+
+/// One question of a study.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct NamedQuestion {
+    /// What its analyst calls it.
+    pub name: String,
+    /// It is no study.
+    #[serde(flatten)]
+    #[borsh(deserialize_with = "unless_a_study")]
+    pub question: Question,
+}
+
+/// Anybody may send a request, and studies within studies would overflow the stack of whoever decodes it.
+fn unless_a_study(reader: &mut impl Read) -> io::Result<Question> {
+    const STUDY: u8 = 2;
+    match u8::deserialize_reader(reader)? {
+        STUDY => Err(io::Error::new(io::ErrorKind::InvalidData, "a study within a study")),
+        kind => Question::deserialize_reader(&mut (&mut [kind].chain(reader) as &mut dyn Read)),
+    }
 }
 
 impl Question {
+    /// A study's. Any other question has none.
+    pub fn named_questions(&self) -> &[NamedQuestion] {
+        if let Self::Study(questions) = self { questions } else { &[] }
+    }
+
     /// The same regression, without the trips that its audit finds too few drivers for.
     #[must_use]
     pub fn dropping_thin(mut self) -> Self {

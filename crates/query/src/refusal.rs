@@ -80,6 +80,10 @@ pub enum Refusal {
     TooFewNewTrips(String),
     #[error("the outputs are not those of this question")]
     ForeignOutputs,
+    #[error("{0}")]
+    Study(&'static str),
+    #[error("in the question {name:?}: {why}")]
+    OfQuestion { name: String, why: Box<Refusal> },
 }
 
 /// Something that cannot be asked, and the nearest thing that can.
@@ -91,6 +95,11 @@ pub struct Unsupported {
 }
 
 impl Refusal {
+    /// The same, as a reason to refuse the study that has the question with this name.
+    pub fn of(self, name: &str) -> Self {
+        Self::OfQuestion { name: name.into(), why: self.into() }
+    }
+
     pub(crate) fn expression(found: impl ToString, instead: impl ToString) -> Self {
         Self::Expression(Unsupported { found: found.to_string(), instead: instead.to_string() })
     }

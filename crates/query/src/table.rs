@@ -1,6 +1,7 @@
 //! The plan of a query: measures by cell, and how to show them.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use dashu_ratio::RBig;
 
@@ -35,6 +36,16 @@ impl Measure {
     /// Whether it says if others may be opened.
     pub fn is_a_test(&self) -> bool {
         matches!(self, Self::Enough(_) | Self::Tails(_) | Self::Audit(_))
+    }
+
+    /// Whether it is a sum, and no count.
+    pub(crate) fn sums_an_amount(&self) -> bool {
+        let is_a_bit = |of: &Expr| matches!(of, Expr::Constant(Value::Null | Value::Integer(0 | 1)));
+        match self {
+            Self::Sum(Expr::Case(arms)) => arms.iter().any(|(_, arm)| Self::Sum(arm.clone()).sums_an_amount()),
+            Self::Sum(of) => !is_a_bit(of),
+            other => matches!(other, Self::Products(_)),
+        }
     }
 }
 
@@ -95,6 +106,15 @@ pub(crate) struct Sort {
     pub nulls_first: bool,
 }
 
+/// Which measures count the rows that each column rests on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct SampleSizes {
+    /// A column with no aggregate has none.
+    pub of_columns: Vec<Option<usize>>,
+    /// Those of them that the question did not ask for.
+    pub added: Range<usize>,
+}
+
 /// The plan of a query.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Table {
@@ -123,6 +143,8 @@ pub struct Table {
     pub(crate) order: Vec<Sort>,
     pub(crate) offset: usize,
     pub(crate) limit: usize,
+    /// Only a study's tables have these.
+    pub(crate) sizes: Option<SampleSizes>,
 }
 
 impl Table {
@@ -204,12 +226,14 @@ impl Table {
                 .zip(&self.order)
                 .fold(Ordering::Equal, |order, ((a, b), sort)| order.then(sort.compare(a, b)))
         });
-        let (mut rows, mut withheld_values) = (Vec::new(), Vec::new());
+        let (mut rows, mut withheld_values, mut n) = (Vec::new(), Vec::new(), Vec::new());
         let columns = || self.columns.iter().map(|(_, column)| column);
         for (_, cell) in published.into_iter().skip(self.offset).take(self.limit) {
             let thin = columns().enumerate().filter(|(_, column)| cell.lacks(&column.measures));
             withheld_values.extend(thin.map(|(column, _)| [rows.len(), column]));
             rows.push(cell.fields(columns())?.into_iter().map(written).collect());
+            let size = |count: &Option<usize>| cell.measures[(*count)?]?.try_into().ok();
+            n.extend(self.sizes.iter().map(|sizes| sizes.of_columns.iter().map(size).collect()));
         }
         Ok(Rows {
             columns: self.columns.iter().map(|(name, _)| name.clone()).collect(),
@@ -220,6 +244,7 @@ impl Table {
             withheld: withheld.into_iter().map(|keys| keys.into_iter().map(written).collect()).collect(),
             withheld_values,
             audited: false,
+            n: self.sizes.is_some().then_some(n),
         })
     }
 }
@@ -252,9 +277,10 @@ struct Cell<'a> {
 impl Cell<'_> {
     /// A cell has no row if it has none of the aggregates that were asked for, or its HAVING cannot be told.
     fn has_a_row(&self) -> bool {
-        let Table { measures, having, .. } = self.table;
+        let Table { measures, having, sizes, .. } = self.table;
         let is_aggregate = |at: &usize| !measures[*at].is_a_test() && !matches!(measures[*at], Measure::Derived(_));
-        let mut aggregates = (0..measures.len()).filter(is_aggregate);
+        let is_asked = |at: &usize| sizes.as_ref().is_none_or(|sizes| !sizes.added.contains(at));
+        let mut aggregates = (0..measures.len()).filter(is_aggregate).filter(is_asked);
         let has_some = measures.is_empty() || aggregates.any(|at| self.measures[at].is_some());
         has_some && !self.lacks(&having.measures)
     }

@@ -9,6 +9,7 @@ mod held;
 mod holdup;
 mod listing;
 mod review;
+mod study;
 
 use std::sync::Arc;
 
@@ -29,6 +30,7 @@ pub use self::held::{held_because, offered_version};
 pub use self::holdup::Holdup;
 pub use self::listing::{Listed, Listing, Standing};
 pub use self::review::{Brief, Precedents, Similar, explanation};
+pub use self::study::{Outlook, UsesUp};
 use crate::{Client, blocking, now_ms};
 
 /// What reading a row and tallying it weighs, in products.
@@ -60,6 +62,9 @@ pub enum Refused {
     /// The log ended it.
     #[error(transparent)]
     Aborted(Abort),
+    /// It is a study, and the questions with these names were refused. Its answer says why, and has the others'.
+    #[error("some questions of the study were refused: {0:?}")]
+    InPart(Vec<String>),
 }
 
 /// Which trips a question is about.

@@ -7,7 +7,7 @@ use ledgerline_query::{Class, Plan, Question, Schema};
 use serde::Serialize;
 
 use super::backwards::Backwards;
-use crate::{Client, Replica, blocking, held_because};
+use crate::{Client, Replica, UsesUp, blocking, held_because};
 
 /// How many similar questions a brief shows.
 const SHOWN: usize = 8;
@@ -118,13 +118,14 @@ impl Brief {
         })
         .await;
         let approvers = job.approvers(&current.state.roster().groups().members(network));
+        let uses_up = plan.as_ref().and_then(|plan| UsesUp::of(network, &current.state, plan));
         Some(Self {
             job: id.to_string(),
             analyst: job.analyst.to_string(),
             question: job.request.question.clone(),
             version: job.request.version.map(|version| version.0),
             reason: held_because(replica, current, job).await,
-            description: plan.as_ref().map(Plan::description).unwrap_or_default(),
+            description: plan.iter().flat_map(Plan::description).chain(uses_up.map(|it| it.to_string())).collect(),
             is_truthful: plan.is_some_and(|plan| Declaration::of(&plan) == job.request.declaration),
             approvers: approvers.iter().map(ToString::to_string).collect(),
             needed: network.parameters().reviewers,

@@ -75,7 +75,16 @@ impl SummaryCircuit {
         let [for_a_row, for_a_run] = self.held();
         let (rows, runs) = (ROW_BUDGET / for_a_row, (RUN_BUDGET / for_a_run).max(1));
         let cities = self.page.rows;
-        ChunkLimit { rows, runs, drivers: None, short_runs: runs, short_drivers: runs, cities, closes_in_parts: false }
+        ChunkLimit {
+            rows,
+            runs,
+            drivers: None,
+            short_runs: runs,
+            short_drivers: runs,
+            cities,
+            closes_in_parts: false,
+            stretch: 1,
+        }
     }
 
     /// Roughly how many bytes an attempt on some runs holds.

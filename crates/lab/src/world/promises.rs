@@ -185,6 +185,7 @@ fn check_job(record: &Record, index: usize, job: &Job) -> Result<(), Violation> 
     let wanted = job.query.rows(&Vec::from_iter(distinct));
     let mut got = match answer {
         Answer::Rows(table) => table.rows.clone(),
+        Answer::Study(_) => unreachable!("no study is asked"),
         Answer::Fit(fit) => match &fit.coef[..] {
             [(_, Value::Fraction(slope))] => vec![vec![Value::Text(slope.to_string())]],
             _ => Vec::new(),

@@ -21,6 +21,8 @@ mod robust;
 mod rounding;
 mod secrecy;
 mod statistics;
+mod studies;
+mod study_histories;
 mod summaries;
 mod tiers;
 

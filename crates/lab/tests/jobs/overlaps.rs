@@ -42,7 +42,7 @@ fn published(trips: &Trips, figures: &[Figure], reviewers: u32) -> Vec<Vec<i128>
 }
 
 /// The rank of some weights, without the trips of some drivers.
-fn rank(weights: &[Vec<i128>], trips: &Trips, without: &[u64]) -> usize {
+pub fn rank(weights: &[Vec<i128>], trips: &Trips, without: &[u64]) -> usize {
     let kept = |row: &Vec<i128>| {
         Vec::from_iter(row.iter().zip(trips).filter(|(_, it)| !without.contains(&it.0)).map(|(&it, _)| RBig::from(it)))
     };

@@ -413,6 +413,7 @@ impl State {
             partitions: self.partitions.len(),
             widest: self.widest(),
             parameters: *network.parameters(),
+            rules: self.rules(),
             time_ms: now.time_ms,
             unix_ms: now.unix_ms(),
         }

@@ -23,6 +23,9 @@ impl BorshSerialize for State {
         (&self.roster, &self.cities, &self.council, &self.partitions, &self.searches).serialize(writer)?;
         (&self.growth, &self.jobs, &self.exclusions, &self.verdicts, &self.witnesses, &self.public)
             .serialize(writer)?;
+        if self.rules() > Rules::FIRST {
+            self.jobs.extension.serialize(writer)?;
+        }
         let mut extended = self.partitions.iter().filter(|_| self.rules() > Rules::FIRST);
         extended.try_for_each(|partition| partition.write_extension(writer))
     }
@@ -55,6 +58,7 @@ impl BorshDeserialize for State {
             public: read(reader)?,
         };
         if state.rules() > Rules::FIRST {
+            Arc::make_mut(&mut state.jobs).extension = read(reader)?;
             state.partitions.iter_mut().try_for_each(|partition| Arc::make_mut(partition).read_extension(reader))?;
         }
         Ok(state)

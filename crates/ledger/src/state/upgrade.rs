@@ -85,6 +85,9 @@ impl State {
         if now.unix_ms() < not_before_ms {
             return Err(Rejection::NotDue);
         }
+        if self.rules() == Rules::FIRST {
+            Arc::make_mut(&mut self.jobs).extend();
+        }
         self.extension.ended.push((self.rules(), self.next()));
         (self.extension.rules, self.extension.proposal) = (rules, None);
         let opened = Arc::make_mut(&mut self.jobs).restart(now);

@@ -12,7 +12,7 @@ const QUORUM: &[u8] = &[0, 1, 2];
 const MINUTE_MS: u64 = 60_000;
 
 /// Two analysts, two reviewers, a gap of three drivers, and editions of an hour.
-fn founded() -> Log {
+pub fn founded() -> Log {
     let mut charter = charter(4, 3);
     charter.parameters.edition_ms = 60 * MINUTE_MS;
     let mut log = Log::founded_on(charter);
@@ -22,7 +22,7 @@ fn founded() -> Log {
 }
 
 impl Log {
-    fn try_to_ask(
+    pub fn try_to_ask(
         &mut self,
         analyst: u32,
         declaration: Declaration,
@@ -33,25 +33,25 @@ impl Log {
         self.apply(&Entry::Job(request.clone())).map(|_| request.id(&self.network))
     }
 
-    fn ask(&mut self, analyst: u32, declaration: Declaration) -> JobId {
+    pub fn ask(&mut self, analyst: u32, declaration: Declaration) -> JobId {
         self.try_to_ask(analyst, declaration, None).unwrap()
     }
 
-    fn approve(&mut self, group: u32, job: JobId) -> Result<Position, Rejection> {
+    pub fn approve(&mut self, group: u32, job: JobId) -> Result<Position, Rejection> {
         self.apply(&Entry::Approval(Signed::new(&self.network, &key("group", group), Approval(job))))
     }
 
-    fn ask_with_approval(&mut self) -> JobId {
+    pub fn ask_with_approval(&mut self) -> JobId {
         let job = self.ask(0, Review);
         (0..2).for_each(|group| _ = self.approve(group, job).unwrap());
         job
     }
 
-    fn contribute(&mut self, drivers: Range<u32>) -> Position {
+    pub fn contribute(&mut self, drivers: Range<u32>) -> Position {
         self.save(drivers, QUORUM)
     }
 
-    fn let_pass(&mut self, minutes: u64) {
+    pub fn let_pass(&mut self, minutes: u64) {
         self.now.time_ms += minutes * MINUTE_MS;
         self.end_block_of(0);
     }
@@ -60,12 +60,12 @@ impl Log {
         self.state.jobs().get(&job).unwrap().stage
     }
 
-    fn admitted(&self, job: JobId) -> Option<Version> {
+    pub fn admitted(&self, job: JobId) -> Option<Version> {
         self.stage(job).version()
     }
 
     /// How many drivers a waiting job lacks, and in how many minutes its edition is due.
-    fn wait_of(&self, job: JobId) -> (usize, u64) {
+    pub fn wait_of(&self, job: JobId) -> (usize, u64) {
         let jobs = self.state.jobs();
         let wait = jobs.wait(jobs.get(&job).unwrap(), self.network.parameters(), self.now.time_ms).unwrap();
         (wait.lacking, wait.due_ms.saturating_sub(self.now.time_ms) / MINUTE_MS)

@@ -22,6 +22,7 @@ mod salvaging;
 mod schedule;
 mod snapshots;
 mod splits;
+mod studies;
 mod trace;
 mod upgrades;
 mod vectors;

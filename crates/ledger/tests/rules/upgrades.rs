@@ -17,7 +17,7 @@ fn old_log() -> Log {
     Log { state: State::founding(&network), network, ..Log::empty(4, 0) }.filled()
 }
 
-fn switch(log: &mut Log) {
+pub fn switch(log: &mut Log) {
     resolve(log, UPGRADE, MAJORITY).unwrap();
     log.network = log.network.clone().under(Rules(2));
 }

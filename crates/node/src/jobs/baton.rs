@@ -50,24 +50,25 @@ pub(super) async fn relay(post: &Arc<Post>) {
 
 /// A new home needs every round's totals again, so every round has its baton.
 async fn each_round(post: Arc<Post>, tenure: u64, committee: Committee) {
-    let mut tasks = JoinSet::new();
-    for round in 0.. {
-        let progress = tokio::select! {
-            progress = post.work.until_logged(round) => progress,
+    let (mut tasks, mut unseen) = (JoinSet::new(), 0);
+    loop {
+        let (round, progress) = tokio::select! {
+            next = post.work.next_logged(unseen) => next,
             () = supervise(&mut tasks) => return,
         };
+        unseen = round + 1;
         let (post, leg, other) = (post.clone(), post.work.leg(round, progress).await, committee.clone());
         if leg.fits.is_err() {
             continue;
         }
-        tasks.spawn(async move {
+        tasks.spawn(post.work.clone().while_needed(round, async move {
             if tenure < post.tenure {
                 return inherit(&post, &leg, receive(&post, &leg, tenure, &other)).await;
             }
             // A round that reads a summary is soon summed again, so only a scan is passed on.
             let _giving = give(&post, &leg, post.sums(&*post.rows(&leg, None).await, &leg), tenure, &other);
             std::future::pending().await
-        });
+        }));
     }
 }
 

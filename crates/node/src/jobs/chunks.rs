@@ -350,6 +350,7 @@ mod tests {
                     short_drivers: runs,
                     cities: 1,
                     closes_in_parts: false,
+                    stretch: 1,
                 },
             ) {
                 let [Range { start, end }] = *cut.batches.as_slice() else { panic!("no batch is lost") };

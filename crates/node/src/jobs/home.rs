@@ -111,7 +111,8 @@ enum Sequel {
 impl Home {
     /// Returns the last round's number, and its outputs.
     async fn compute(self: &Arc<Self>, tree: &Tree, tasks: &mut JoinSet<()>) -> (u32, Result<Outputs, Refusal>) {
-        let (mut round, mut previous, mut sequel) = (0, None, Sequel::Round(Progress::default(), None));
+        let (mut round, progress) = self.work.next_logged(0).await;
+        let (mut previous, mut sequel) = (None, Sequel::Round(progress, None));
         loop {
             let (progress, after) = match sequel {
                 Sequel::Round(progress, after) => (progress, after),
@@ -121,6 +122,7 @@ impl Home {
                 tasks.spawn(self.clone().record(milestone.clone()));
             }
             self.work.gauge.note(round, 0, 0);
+            previous.take_if(|_| round == progress.first_needed());
             let can_be_logged = after.as_ref().is_none_or(|it| it.statement.progress.len() <= MOST_OUTPUT_BYTES);
             let (leg, conclusion) = (self.work.leg(round, progress).await, Slot::new());
             if let Err(refusal) = &leg.fits {
@@ -131,14 +133,15 @@ impl Home {
                 return (round, Err(refusal.clone()));
             }
             let order = Order { job: self.work.id, round, after, again: false };
-            tasks.spawn(self.clone().round(tree.clone(), leg, order, previous, conclusion.clone()));
-            sequel = tokio::select! {
+            let part = self.clone().round(tree.clone(), leg, order, previous, conclusion.clone());
+            tasks.spawn(self.work.clone().while_needed(round, part));
+            (round, sequel) = tokio::select! {
                 biased;
-                progress = self.work.until_logged(round + 1) => Sequel::Round(progress, None),
-                sequel = self.sequel(round, &conclusion) => sequel,
+                (next, progress) = self.work.next_logged(round + 1) => (next, Sequel::Round(progress, None)),
+                sequel = self.sequel(round, &conclusion) => (round + 1, sequel),
                 () = supervise(tasks) => unreachable!("it only panics"),
             };
-            (round, previous) = (round + 1, Some(conclusion));
+            previous = Some(conclusion);
         }
     }
 

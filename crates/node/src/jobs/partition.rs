@@ -51,15 +51,18 @@ impl Post {
             let order = tokio::select! {
                 biased;
                 () = supervise(&mut tasks) => return,
-                _ = self.work.until_logged(unseen) => {
-                    unseen += 1;
-                    Order { job: self.work.id, round: unseen - 1, after: None, again: false }
+                (round, _) = self.work.next_logged(unseen) => {
+                    unseen = round + 1;
+                    self.forget_before(self.work.first_needed());
+                    Order { job: self.work.id, round, after: None, again: false }
                 }
                 Some(order) = orders.recv() => order,
             };
             if let Some(again) = rounds.get(&order.round) {
                 order.again.then(|| again.notify_one());
-            } else if let Some(progress) = self.ordered(&order) {
+            } else if order.round >= self.work.first_needed()
+                && let Some(progress) = self.ordered(&order)
+            {
                 // The others begin any later round together with this member.
                 let pace = match order.round.cmp(&first) {
                     Ordering::Less => Pace::Behind,
@@ -73,7 +76,8 @@ impl Post {
                 tasks.spawn(derived::demand(self.clone(), leg.clone()));
                 let summing = Summing::new(self.clone(), &*self.rows(&leg, summary.clone()).await, leg, pace);
                 let again = rounds.entry(order.round).or_default().clone();
-                tasks.spawn(summing.run(tree.clone(), Order { again: false, ..order }, again));
+                let (round, part) = (order.round, summing.run(tree.clone(), Order { again: false, ..order }, again));
+                tasks.spawn(self.work.clone().while_needed(round, part));
             }
         }
     }

@@ -124,6 +124,12 @@ impl Post {
             .clone()
     }
 
+    /// Lets go of what the rounds before one have made.
+    pub fn forget_before(&self, round: u32) {
+        lock(&self.batons).retain(|&own, _| own >= round);
+        lock(&self.results).retain(|&(following, _), _| following >= round);
+    }
+
     pub fn sums(&self, rows: &Rows, leg: &Leg) -> Sums {
         let (chunks, batons) = (self.results_before(rows, leg.number + 1), self.batons(leg.number));
         let closings = rows.cuts.iter().filter(|cut| matches!(cut.portion, Portion::Closing { .. }));

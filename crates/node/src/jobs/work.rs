@@ -11,7 +11,7 @@ use ledgerline_engine::{Job, Progress, Round, Terms};
 use ledgerline_ledger::{
     self as ledger, Extent, Hindrance, JobId, JobRequest, PartitionId, Position, Snapshot, Version,
 };
-use ledgerline_query::{Format, Plan, Refusal};
+use ledgerline_query::{Format, Plan, Question, Refusal};
 use ledgerline_sharing::Digest;
 use tokio::sync::{Notify, OnceCell};
 use tokio::task::JoinSet;
@@ -160,9 +160,42 @@ impl Work {
         self.plan.get()?.as_ref().ok()?.earlier(borsh::from_slice(&job.progress).ok()?, round)
     }
 
-    /// Waits for that.
-    pub async fn until_logged(&self, round: u32) -> Progress {
-        self.node.replica().until(|_| self.logged(round)).await
+    /// Waits until the log has what a round follows.
+    pub async fn until_logged(&self, round: u32) {
+        self.node.replica().until(|_| (self.last_logged() >= round).then_some(())).await
+    }
+
+    /// The first round from some one on that is still needed, with the progress that it follows, once the log has that.
+    pub async fn next_logged(&self, from: u32) -> (u32, Progress) {
+        self.until_logged(from).await;
+        let next = |_: &Arc<Snapshot>| {
+            let round = from.max(self.first_needed());
+            Some((round, self.logged(round)?))
+        };
+        self.node.replica().until(next).await
+    }
+
+    /// The rounds before this are those of a study's questions whose outputs the log has.
+    pub fn first_needed(&self) -> u32 {
+        let current = self.node.replica().current();
+        let study = current.state.jobs().get(&self.id).filter(|job| matches!(job.request.question, Question::Study(_)));
+        study.and_then(|job| borsh::from_slice(&job.progress).ok()).map_or(0, |it: Progress| it.first_needed())
+    }
+
+    /// Does a part of a round for as long as that is needed.
+    pub async fn while_needed(self: Arc<Self>, round: u32, part: impl Future<Output = ()>) {
+        let needless = async {
+            while let logged = self.last_logged()
+                && self.first_needed() <= round
+            {
+                self.until_logged(logged + 1).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = needless => drop(lock(&self.legs).remove(&round)),
+            () = part => {}
+        }
     }
 
     /// Waits until the log lets the home open a round. A sums test publishes nothing of an answer, and needs no leave.
@@ -226,9 +259,12 @@ impl Work {
         view: impl Fn(&Snapshot) -> V,
         mut work: impl FnMut(V) -> F,
     ) {
+        // A decree may take the log back to rounds of a study that have been let go of.
+        let is_study = matches!(self.request.question, Question::Study(_));
+        let view = |current: &Snapshot| (view(current), is_study.then(|| current.state.era()));
         loop {
             let known = view(&self.node.replica().current());
-            let working = work(known.clone());
+            let working = work(known.0.clone());
             tokio::select! {
                 biased;
                 () = self.node.replica().until(|current| (view(current) != known).then_some(())) => {}

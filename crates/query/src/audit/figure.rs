@@ -27,8 +27,10 @@ impl Figure {
         Self { rows: spelt_out(rows), cuts: Vec::new(), marks: Vec::new() }
     }
 
-    pub fn cut_by(&mut self, key: &Key) {
-        self.cut(&Filter::EVERYTHING, key.levels.iter().map(|level| &level.rows));
+    pub fn cut_first_by<'a>(&mut self, keys: impl IntoIterator<Item = &'a Key>) {
+        let own = std::mem::take(&mut self.cuts);
+        keys.into_iter().for_each(|key| self.cut(&Filter::EVERYTHING, key.levels.iter().map(|level| &level.rows)));
+        self.cuts.extend(own);
     }
 
     pub fn filters(&self) -> impl Iterator<Item = &Filter> {

@@ -2,30 +2,71 @@
 //! three values exactly, though a single trip has the third. A key with every value would not fit in a grid, so that is refused.
 
 use super::figure::ROUND;
-use crate::{Attribute, Expr, Filter, Refusal, Regression};
+use crate::{Analysis, Attribute, Expr, Filter, Measure, Refusal, Regression};
+
+/// The values that some figures sum, and the conditions that choose or group their trips.
+#[derive(Default)]
+struct Uses<'a> {
+    /// Those of regressions.
+    variables: Vec<&'a Expr>,
+    /// Those of tables beside them.
+    others: Vec<&'a Expr>,
+    conditions: Vec<&'a Filter>,
+}
 
 pub(super) fn check(regression: &Regression) -> Result<(), Refusal> {
-    for amount in ROUND {
-        // The rests of logarithms come last.
-        let numbers = &regression.shifts[..regression.shifts.len() - regression.rests.len()];
-        let forms = Vec::from_iter(numbers.iter().flat_map(|number| forms(&number.of, amount)));
-        let levels = (0..regression.factors()).flat_map(|factor| &regression.factor(factor).levels);
-        let Some(&first) = forms.first() else { continue };
-        // A logarithm brings a condition of its own, which only leaves out its NULLs.
-        let known = first.known();
-        let is_tested = levels.map(|level| &level.rows).chain([&regression.filter]).any(|it| tests(it, amount, &known));
-        let chooses =
-            |part: &Expr| matches!(part, Expr::Case(arms) if arms.iter().any(|it| tests(&it.0, amount, &known)));
-        let is_chosen_by = numbers.iter().any(|number| !number.of.visit(&mut |part| !chooses(part)));
-        if is_tested || is_chosen_by || forms.iter().any(|&form| form != first) {
-            let column = amount.column();
-            return Err(Refusal::expression(
-                format!("a reviewed regression that has {column} as a number and in a second form or a condition"),
-                format!("use it once, or in bands alone, as in factor(least({column} // 50, 4))"),
-            ));
+    let mut uses = Uses::default();
+    uses.add(regression);
+    uses.check("")
+}
+
+/// The sums of a study's other questions can stand in for the second form.
+pub(super) fn check_together(analyses: &[Analysis]) -> Result<(), Refusal> {
+    let mut uses = Uses::default();
+    for analysis in analyses {
+        match analysis {
+            Analysis::Regression(regression) => uses.add(regression),
+            Analysis::Table(table) if table.measures.iter().any(Measure::sums_an_amount) => {
+                let levels = table.grouping.keys().iter().flat_map(|key| &key.levels).map(|level| &level.rows);
+                uses.conditions.extend(levels.chain([&table.filter]));
+                uses.others.extend(table.values(false));
+            }
+            _ => {}
         }
     }
-    Ok(())
+    uses.check(", there or in another question of its study,")
+}
+
+impl<'a> Uses<'a> {
+    fn add(&mut self, regression: &'a Regression) {
+        // The rests of logarithms come last.
+        self.variables.extend(regression.unshifted().take(regression.shifts.len() - regression.rests.len()));
+        let levels = (0..regression.factors()).flat_map(|factor| &regression.factor(factor).levels);
+        self.conditions.extend(levels.map(|level| &level.rows).chain([&regression.filter]));
+    }
+
+    fn check(&self, place: &str) -> Result<(), Refusal> {
+        let values = || self.variables.iter().chain(&self.others);
+        for amount in ROUND {
+            let Some(first) = self.variables.iter().flat_map(|of| forms(of, amount)).next() else { continue };
+            // A logarithm brings a condition of its own, which only leaves out its NULLs.
+            let known = first.known();
+            let is_tested = self.conditions.iter().any(|it| tests(it, amount, &known));
+            let chooses =
+                |part: &Expr| matches!(part, Expr::Case(arms) if arms.iter().any(|it| tests(&it.0, amount, &known)));
+            let is_chosen_by = values().any(|of| !of.visit(&mut |part| !chooses(part)));
+            if is_tested || is_chosen_by || values().flat_map(|of| forms(of, amount)).any(|form| form != first) {
+                let column = amount.column();
+                return Err(Refusal::expression(
+                    format!(
+                        "a reviewed regression that has {column} as a number and{place} in a second form or a condition"
+                    ),
+                    format!("use it once, or in bands alone, as in factor(least({column} // 50, 4))"),
+                ));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Whether a filter has a condition on an amount alone, other than the one that is `allowed`.

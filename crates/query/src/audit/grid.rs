@@ -23,6 +23,8 @@ pub struct Grid {
     /// How many do.
     under: usize,
     atoms: Vec<Atom>,
+    /// Those of all the figures. The last has the lowest bit.
+    marks: Vec<Filter>,
     /// The atoms that differ only in their marks.
     kin: Vec<Vec<usize>>,
     /// Each key that has several levels, in words.
@@ -50,14 +52,14 @@ impl Grid {
             marks.extend(Vec::from_iter(figure.marks.iter().filter(|mark| !marks.contains(mark))));
         }
         Refusal::at_most(u64::BITS as usize, marks.len(), "clipped values and quotients")?;
-        let marks = Vec::from_iter(marks.into_iter().map(|mark| keys.meeting(mark)));
-        let marks = |combination| marks.iter().fold(0, |bits, mark| bits << 1 | u64::from(mark[combination]));
+        let marks = Vec::from_iter(marks.into_iter().cloned());
+        let meeting = Vec::from_iter(marks.iter().map(|mark| keys.meeting(mark)));
+        let met = |combination| bits(meeting.iter().map(|mark| mark[combination]));
 
-        let atoms = grouped(counted.ones().map(|it| ((alike[it], marks(it)), it)));
+        let atoms = grouped(counted.ones().map(|it| ((alike[it], met(it)), it)));
         let kin = grouped(atoms.iter().enumerate().map(|(atom, combinations)| (alike[combinations[0]], atom)));
-        let atoms =
-            atoms.into_iter().map(|combinations| Atom { marks: marks(combinations[0]), combinations }).collect();
-        Ok(Self { under: keys.0.iter().filter(|key| is_under(key)).count(), keys, atoms, kin, summary })
+        let atoms = atoms.into_iter().map(|combinations| Atom { marks: met(combinations[0]), combinations }).collect();
+        Ok(Self { under: keys.0.iter().filter(|key| is_under(key)).count(), keys, atoms, marks, kin, summary })
     }
 
     /// The keys that lie under a subquery, and the others. A *combination* is a cell of each, the second changing fastest.
@@ -84,18 +86,39 @@ impl Grid {
     /// One is if it differs from a fat one only in that some amounts are constant on it: there was no wait, say, or the pay was
     /// clipped. A combination of sums adds up one polynomial over both. If that is zero where the amounts vary, it is zero here.
     pub(super) fn cover(&self, fat: &[bool]) -> Vec<bool> {
-        let mut covered = vec![false; self.atoms.len()];
-        for kin in &self.kin {
-            let of_fat = Vec::from_iter(kin.iter().filter(|&&atom| fat[atom]).map(|&atom| self.atoms[atom].marks));
-            kin.iter().for_each(|&atom| covered[atom] = of_fat.iter().any(|all| self.atoms[atom].marks & !all == 0));
-        }
-        covered
+        cover(&self.kin, |atom| self.marks_met(atom), fat)
     }
 
     /// The cells of one of its figures.
     pub(super) fn cells(&self, figure: &Figure) -> Vec<Cell> {
         let cells = self.by_atom(&cut(&self.keys, figure, &figure.marks));
         grouped(cells.into_iter().enumerate().filter_map(|(atom, cell)| Some((cell?, atom))))
+    }
+
+    /// The same, but not cut by its marks.
+    pub(super) fn parts(&self, figure: &Figure) -> Vec<Cell> {
+        self.cells(&Figure { marks: Vec::new(), ..figure.clone() })
+    }
+
+    /// A bit for each mark that one of its figures has.
+    pub(super) fn marks_of(&self, figure: &Figure) -> u64 {
+        bits(self.marks.iter().map(|mark| figure.marks.contains(mark)))
+    }
+
+    /// A bit for each mark that an atom meets.
+    pub(super) fn marks_met(&self, atom: usize) -> u64 {
+        self.atoms[atom].marks
+    }
+
+    /// Each atom's cell of a grouping, on the rows of the figures that are cut by it.
+    pub(super) fn groups(&self, grouping: &Grouping) -> Vec<Option<usize>> {
+        let mut groups = vec![Some(0); self.atoms.len()];
+        for key in grouping.keys() {
+            for (group, level) in groups.iter_mut().zip(self.levels(key)) {
+                *group = group.zip(level).map(|(group, level)| group * key.levels.len() + level);
+            }
+        }
+        groups
     }
 
     /// Each atom's level of a key by which all its figures are cut.
@@ -152,6 +175,20 @@ impl Grid {
             ),
         }
     }
+}
+
+fn bits(set: impl Iterator<Item = bool>) -> u64 {
+    set.fold(0, |bits, is_set| bits << 1 | u64::from(is_set))
+}
+
+/// See [`Grid::cover`]. `kin` has the atoms that differ only in their `marks`.
+pub(super) fn cover(kin: &[Vec<usize>], marks: impl Fn(usize) -> u64, fat: &[bool]) -> Vec<bool> {
+    let mut covered = vec![false; fat.len()];
+    for kin in kin {
+        let of_fat = Vec::from_iter(kin.iter().filter(|&&atom| fat[atom]).map(|&atom| marks(atom)));
+        kin.iter().for_each(|&atom| covered[atom] = of_fat.iter().any(|all| marks(atom) & !all == 0));
+    }
+    covered
 }
 
 /// For each combination among a figure's rows, a number that is the same just where its cuts, and some marks, all are.

@@ -56,6 +56,7 @@ impl Subject {
     pub fn domain(&self, Source { schema, subquery }: Source) -> Ranges {
         let end = match self {
             Self::Scale(Scale::City) => schema.cities().len() as u64,
+            Self::Scale(Scale::HeldOut) => 2,
             Self::Scale(Scale::Clock) => Attribute::Year.span(0) * YEAR,
             Self::Scale(Scale::Attribute(attribute)) => attribute.span(schema.platforms().len()),
             Self::Scale(Scale::Level(key)) => subquery.map_or(0, |it| it.grouping.keys()[*key].levels.len() as u64),
@@ -84,7 +85,7 @@ impl Subject {
 }
 
 /// The parts of a filter that have no AND or OR.
-fn conditions(filter: &Filter) -> Vec<&Filter> {
+pub(super) fn conditions(filter: &Filter) -> Vec<&Filter> {
     spend(4);
     match filter {
         Filter::All(parts) | Filter::Any(parts) => parts.iter().flat_map(conditions).collect(),

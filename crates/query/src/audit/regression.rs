@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::Grid;
-use super::figure::Values;
+use super::figure::{Figure, Values};
 use super::keys::{GridKey, Source, union};
 use crate::regression::Wording;
 use crate::{Attribute, Expr, Filter, Ranges, Refusal, Regression, Schema, Thin, Value};
@@ -23,17 +23,17 @@ impl RegressionAudit {
     pub(crate) fn new(schema: &Schema, regression: &Regression) -> Result<Self, Refusal> {
         super::forms::check(regression)?;
         let values = Values { all: regression.numbers.iter().collect(), totals: &[] };
-        let mut figure = values.products(&regression.numbers)?;
-        // Its filter leaves out whatever is NULL.
-        figure.rows = Filter::EVERYTHING;
-        // Nearly every regression reads the distance. As a key it would cost a mask a trip, and half the grid.
-        let distance = Attribute::Distance.expr();
-        let weight = if figure.unmark(&distance) { distance } else { Expr::ONE };
-        let own = std::mem::take(&mut figure.cuts);
-        (0..regression.factors()).for_each(|factor| figure.cut_by(regression.factor(factor)));
-        figure.cuts.extend(own);
+        let (figure, reads_distance) = regression.figure(&values)?;
+        let weight = if reads_distance { Attribute::Distance.expr() } else { Expr::ONE };
         let grid = Grid::new(Source { schema, subquery: None }, &regression.filter, &[figure])?;
         Ok(Self { grid, weight, schema: schema.clone() })
+    }
+
+    /// That of a regression whose trips a study's audit has chosen. It has one atom, which is known to be fat.
+    pub(crate) fn decided(schema: &Schema) -> Result<Self, Refusal> {
+        let all = Filter::EVERYTHING;
+        let grid = Grid::new(Source { schema, subquery: None }, &all, &[Figure::of(&all)])?;
+        Ok(Self { grid, weight: Expr::ONE, schema: schema.clone() })
     }
 
     /// Whether each atom passes, given which are fat.
@@ -44,11 +44,7 @@ impl RegressionAudit {
     /// Of the regression's trips, those in the atoms that pass.
     pub fn trips(&self, fat: &[bool]) -> Filter {
         let passing = self.passing(fat);
-        if !passing.contains(&false) {
-            return Filter::EVERYTHING;
-        }
-        let is_in = indicator(&self.grid.keys().0, &self.grid.by_combination(&passing));
-        Filter::Among(is_in, Ranges::integers(1, 1), true)
+        if passing.contains(&false) { self.grid.trips(&passing) } else { Filter::EVERYTHING }
     }
 
     /// The same trips, as conditions in SQL of which each meets one.
@@ -83,6 +79,26 @@ impl RegressionAudit {
             }
         };
         vec![self.grid.description(), rule.into()]
+    }
+}
+
+impl Regression {
+    /// All its sums as one figure, and whether a driver may count in that only by trips that have a distance.
+    pub(super) fn figure(&self, values: &Values) -> Result<(Figure, bool), Refusal> {
+        let mut figure = values.products(&self.numbers)?;
+        // Its filter leaves out whatever is NULL.
+        figure.rows = Filter::EVERYTHING;
+        // Nearly every regression reads the distance. As a key it would cost a mask a trip, and half the grid.
+        let reads_distance = figure.unmark(&Attribute::Distance.expr());
+        figure.cut_first_by((0..self.factors()).map(|factor| self.factor(factor)));
+        Ok((figure, reads_distance))
+    }
+}
+
+impl Grid {
+    /// The trips in some of its atoms.
+    pub(super) fn trips(&self, chosen: &[bool]) -> Filter {
+        Filter::Among(indicator(&self.keys().0, &self.by_combination(chosen)), Ranges::integers(1, 1), true)
     }
 }
 

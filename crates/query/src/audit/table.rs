@@ -13,7 +13,7 @@ use crate::{Expr, Filter, Measure, Refusal, Schema, Table};
 const MAX_STEPS: usize = 1 << 26;
 
 /// Whether a figure stands for any sum, and for any quantile. Those are not added to each other, and so are audited apart.
-type Kinds = [bool; 2];
+pub(super) type Kinds = [bool; 2];
 
 /// The audit of a table.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,27 +22,17 @@ pub struct TableAudit {
     pub grid: Grid,
     kinds: Vec<Kinds>,
     groups: Vec<Group>,
+    /// Its verdicts, if a study's audit has reached them already. It then has no atom to test.
+    pub(crate) decided: Option<Vec<Vec<bool>>>,
 }
 
 impl TableAudit {
     fn new(source: Source, table: &Table, figures: Vec<(Kinds, Figure)>) -> Result<Self, Refusal> {
-        let (kinds, mut figures): (Vec<_>, Vec<_>) = figures.into_iter().unzip();
-        let tests = table.grouping.cells() * figures.len();
-        Refusal::at_most(MAX_TESTS, tests, "aggregates with conditions of their own, over all cells")?;
-        for figure in &mut figures {
-            let own = std::mem::take(&mut figure.cuts);
-            table.grouping.keys().iter().for_each(|key| figure.cut_by(key));
-            figure.cuts.extend(own);
-        }
+        let (kinds, figures): (Vec<_>, Vec<_>) = figures.into_iter().unzip();
         let shared = [&table.filter, &table.guard].into_iter().chain(source.subquery.map(|subquery| &subquery.filter));
         let grid = Grid::new(source, &Filter::all(shared.cloned()), &figures)?;
 
-        let mut group_of = vec![Some(0); grid.atoms().len()];
-        for key in table.grouping.keys() {
-            for (group, level) in group_of.iter_mut().zip(grid.levels(key)) {
-                *group = group.zip(level).map(|(group, level)| group * key.levels.len() + level);
-            }
-        }
+        let group_of = grid.groups(&table.grouping);
         let mut groups =
             vec![Group { atoms: Vec::new(), cells: vec![Vec::new(); figures.len()] }; table.grouping.cells()];
         // Every row has a group, so an atom with none has no rows.
@@ -59,7 +49,12 @@ impl TableAudit {
         if steps.sum::<usize>() > MAX_STEPS {
             return Err(Refusal::TooIntricate);
         }
-        Ok(Self { grid, kinds, groups })
+        Ok(Self { grid, kinds, groups, decided: None })
+    }
+
+    pub(crate) fn decided(schema: &Schema, verdicts: Vec<Vec<bool>>) -> Result<Self, Refusal> {
+        let grid = Grid::new(Source { schema, subquery: None }, &Filter::EVERYTHING, &[])?;
+        Ok(Self { grid, kinds: Vec::new(), groups: Vec::new(), decided: Some(verdicts) })
     }
 
     /// The combinations of each thing that is tested for enough drivers: the atoms, and then some whole groups.
@@ -83,7 +78,7 @@ impl TableAudit {
                 false => group.cells.iter().map(|cells| has_enough && group.is_total(cells)).collect(),
             }
         };
-        self.groups.iter().map(of_group).collect()
+        self.decided.clone().unwrap_or_else(|| self.groups.iter().map(of_group).collect())
     }
 
     /// What it publishes and withholds, a sentence or two a line.
@@ -146,11 +141,26 @@ fn values(measure: &Measure) -> &[Expr] {
 impl Table {
     /// The same table, with the audit in place of its tests for enough drivers. Aggregates that stay secret are audited too.
     pub(crate) fn audited(&self, schema: &Schema) -> Result<Self, Refusal> {
-        let is_quantile = |measure: &Measure| matches!(measure, Measure::Quantile(_));
-        let [summed, ranked] = [false, true].map(|kind| Values {
-            all: self.measures.iter().filter(|it| is_quantile(it) == kind).flat_map(values).collect(),
-            totals: self.subquery.as_ref().map_or(&[], |subquery| &subquery.sums),
-        });
+        let totals = self.subquery.as_ref().map_or(&[][..], |subquery| &subquery.sums);
+        let mut table = self.clone();
+        let figures = table.figures(&[false, true].map(|ranked| Values { all: self.values(ranked), totals }), false)?;
+        if !figures.is_empty() {
+            table.audit = Some(TableAudit::new(Source { schema, subquery: self.subquery.as_ref() }, self, figures)?);
+        }
+        Ok(table)
+    }
+
+    /// All that it sums, or all that it ranks.
+    pub(super) fn values(&self, ranked: bool) -> Vec<&Expr> {
+        self.measures.iter().filter(|it| is_quantile(it) == ranked).flat_map(values).collect()
+    }
+
+    /// Gives its figures, and makes their verdicts its tests. `kinds_apart` keeps any from standing for both a sum and a quantile.
+    pub(super) fn figures(
+        &mut self,
+        [summed, ranked]: &[Values; 2],
+        kinds_apart: bool,
+    ) -> Result<Vec<(Kinds, Figure)>, Refusal> {
         let products = self.measures.iter().filter(|measure| matches!(measure, Measure::Products(_)));
         let factors = Vec::from_iter(products.flat_map(values));
         let mut figures = Vec::<(Kinds, Figure)>::new();
@@ -166,20 +176,26 @@ impl Table {
                 Measure::Derived(_) | Measure::Enough(_) | Measure::Tails(_) | Measure::Audit(_) => None,
             };
             let test = figure.map(|figure| {
-                let at = figures.iter().position(|(_, earlier)| *earlier == figure).unwrap_or(figures.len());
+                let kind = usize::from(is_quantile(measure));
+                let is_same = |(kinds, earlier): &(Kinds, Figure)| (kinds[kind] || !kinds_apart) && *earlier == figure;
+                let at = figures.iter().position(is_same).unwrap_or(figures.len());
                 figures.extend((at == figures.len()).then_some(([false; 2], figure)));
-                figures[at].0[usize::from(is_quantile(measure))] = true;
+                figures[at].0[kind] = true;
                 Measure::Audit(at)
             });
             measures.push((measure.clone(), test));
         }
-        if figures.is_empty() {
-            return Ok(self.clone());
+        let tests = self.grouping.cells() * figures.len();
+        Refusal::at_most(MAX_TESTS, tests, "aggregates with conditions of their own, over all cells")?;
+        if !figures.is_empty() {
+            (self.measures, self.needs) = tested(measures);
+            self.opened.resize(self.measures.len(), None);
         }
-        let audit = TableAudit::new(Source { schema, subquery: self.subquery.as_ref() }, self, figures)?;
-        let (measures, needs) = tested(measures);
-        let mut table = Self { measures, needs, audit: Some(audit), ..self.clone() };
-        table.opened.resize(table.measures.len(), None);
-        Ok(table)
+        figures.iter_mut().for_each(|(_, figure)| figure.cut_first_by(self.grouping.keys()));
+        Ok(figures)
     }
+}
+
+fn is_quantile(measure: &Measure) -> bool {
+    matches!(measure, Measure::Quantile(_))
 }

@@ -29,10 +29,11 @@ impl Source<'_> {
         }
     }
 
-    fn subject(self, subject: &Subject) -> String {
+    pub fn subject(self, subject: &Subject) -> String {
         match subject {
             Subject::Scale(Scale::City) => "city".into(),
             Subject::Scale(Scale::Clock) => "started_at".into(),
+            Subject::Scale(Scale::HeldOut) => format!("({})::INTEGER", crate::HELD_OUT),
             Subject::Scale(Scale::Attribute(attribute)) => self.number(&attribute.expr()),
             Subject::Scale(Scale::Level(key)) => {
                 self.subquery.iter().map(|it| &*it.grouping.keys()[*key].name).collect()
@@ -42,7 +43,7 @@ impl Source<'_> {
     }
 
     /// What each of its positions is called, unless they are numbers or times.
-    fn labels(self, subject: &Subject) -> Option<Vec<Value>> {
+    pub fn labels(self, subject: &Subject) -> Option<Vec<Value>> {
         let texts = |names: &[String]| names.iter().cloned().map(Value::Text).collect();
         let Subject::Scale(scale) = subject else { return None };
         Some(match scale {
@@ -52,7 +53,7 @@ impl Source<'_> {
             Scale::Level(key) => {
                 self.subquery?.grouping.keys()[*key].levels.iter().map(|it| it.label.clone()).collect()
             }
-            Scale::Attribute(_) | Scale::Clock => return None,
+            Scale::Attribute(_) | Scale::Clock | Scale::HeldOut => return None,
         })
     }
 
@@ -66,11 +67,7 @@ impl Source<'_> {
                 format!("{name} IN ({})", listed(&held))
             };
         }
-        let constant = |position: u64| match subject {
-            Subject::Scale(Scale::Attribute(attribute)) => (position + attribute.range().start()).to_string(),
-            Subject::Scale(_) => moment(position),
-            Subject::Number(_) => (i128::from(position) - i128::from(Ranges::position(0))).to_string(),
-        };
+        let constant = |position| subject.constant(position);
         let domain = subject.domain(self);
         let values = domain.combine(&Ranges::from(NULL), |held, null| held && !null);
         let stretch = |ends: &[u64]| {
@@ -117,6 +114,18 @@ impl Source<'_> {
             }
             Expr::Log(inner) | Expr::LogRest(inner) => format!("ln({})", self.number(inner)),
             Expr::Bounded(inner, _) => self.number(inner),
+        }
+    }
+}
+
+impl Subject {
+    /// One of its positions as a constant, if they have no labels.
+    pub fn constant(&self, position: u64) -> String {
+        match self {
+            Self::Scale(Scale::Attribute(attribute)) => (position + attribute.range().start()).to_string(),
+            Self::Scale(Scale::HeldOut) => position.to_string(),
+            Self::Scale(_) => moment(position),
+            Self::Number(_) => (i128::from(position) - i128::from(Ranges::position(0))).to_string(),
         }
     }
 }

@@ -60,13 +60,17 @@ fn check_quantile(schema: &Schema, quantile: &Quantile) -> Result<(), Review> {
             format!("ask {NEAREST}{}", net.unwrap_or_default()),
         ));
     }
-    if !FRACTIONS.iter().any(|hundredths| hundredths * quantile.denominator == 100 * quantile.numerator) {
+    if !is_standard_fraction(quantile) {
         return Err(Review::new(
             "it asks for a quantile at an unusual fraction",
             "keep to 0.1, 0.25, 0.5, 0.75 and 0.9",
         ));
     }
     Ok(())
+}
+
+pub(crate) fn is_standard_fraction(quantile: &Quantile) -> bool {
+    FRACTIONS.iter().any(|hundredths| hundredths * quantile.denominator == 100 * quantile.numerator)
 }
 
 /// Whether it is all pay, less a listed cost or none, over the hours on trips or online. Scaling both sides of a

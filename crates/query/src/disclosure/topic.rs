@@ -4,6 +4,7 @@ use crate::{Attribute, Expr, Filter, Grouping, Op, Ranges, Scale};
 
 /// The least durations that may be asked for are whole minutes, up to so many.
 const MOST_MINUTES: i128 = 5;
+pub(crate) const LONGEST_TRIM_S: i128 = 60 * MOST_MINUTES;
 
 /// The one thing that a condition is about.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,7 +45,7 @@ impl Topic {
 }
 
 /// The conditions that a row must all meet.
-pub(super) fn conjuncts(filter: &Filter) -> &[Filter] {
+pub(crate) fn conjuncts(filter: &Filter) -> &[Filter] {
     if let Filter::All(parts) = filter { parts } else { std::slice::from_ref(filter) }
 }
 

@@ -3,6 +3,7 @@
 use super::Rows;
 use crate::ratio::Ratio;
 use crate::shown::Shown;
+use crate::table::SampleSizes;
 use crate::tree::{Aggregate, Named, Population, Scalar, Sign, Statistic};
 use crate::{Expr, Filter, MAX_CITIES, MAX_DRIVER_ROWS, Measure, Op, Quantile, Refusal};
 
@@ -43,6 +44,16 @@ impl Cells {
 
     pub fn count(&mut self, rows: Filter) -> Expr {
         self.total(Measure::Sum(Expr::indicator(rows.clone())), rows)
+    }
+
+    /// Counts the rows that feed each column, given its measures.
+    pub fn sizes<'a>(&mut self, columns: impl Iterator<Item = &'a [usize]>) -> SampleSizes {
+        let asked = self.measures.len();
+        let count = |measures: &[usize]| {
+            let fed = Filter::any(measures.iter().map(|&at| self.measures[at].1.clone()));
+            (!measures.is_empty()).then(|| self.count(fed).totals()[0])
+        };
+        SampleSizes { of_columns: columns.map(count).collect(), added: asked..self.measures.len() }
     }
 
     /// The sum, which is NULL where no row has a value. A published one always has such a row.

@@ -65,6 +65,11 @@ impl Opening {
         Self { cells, opened, derived: Vec::new() }
     }
 
+    /// Opens a measure, whether or not any column gives it away.
+    pub fn also(&mut self, measure: usize, name: &str) {
+        self.opened[measure].get_or_insert_with(|| name.into());
+    }
+
     fn is_open(&self, expr: &Expr) -> bool {
         expr.totals().into_iter().all(|measure| self.opened[measure].is_some())
     }

@@ -1,0 +1,77 @@
+"""The example's pay study, under the default rules, on 300 drivers who have each sent a long history once."""
+
+import csv
+import json
+import subprocess
+from itertools import groupby
+
+import pytest
+
+from checker import studies
+from checker.network import DEFAULT_RULES, Network, Settings
+
+DRIVERS = 300
+MAIN_JOB = "SELECT city, median(hourly_pay) FROM trips GROUP BY city"
+
+
+def write_long_histories(network, path):
+    """Those of the busiest of some 7,000 made-up drivers. They have over 100 trips on average."""
+    network.lines("synth", "--rows=150000", "--seed=1", "--out", path)
+    header, *rows = csv.reader(path.read_text().splitlines())
+    histories = sorted((list(own) for _, own in groupby(rows, lambda row: row[0])), key=len)[-DRIVERS:]
+    with path.open("w", newline="") as file:
+        csv.writer(file).writerows([header, *(row for own in histories for row in own)])
+
+
+@pytest.fixture(scope="module")
+def studied(binary, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("study")
+    with Network.up(binary, folder, Settings(nodes=4, has_default_charter=True, **DEFAULT_RULES)) as network:
+        write_long_histories(network, folder / "trips.csv")
+        receipts = network.lines("load", folder / "trips.csv")
+        edition = network.lines("query", MAIN_JOB)[-1]
+        yield network, receipts, edition, studies.run(network, studies.PAY_STUDY)
+
+
+def test_every_figure_is_right_though_a_standard_question_came_first(studied):
+    network, receipts, _, lines = studied
+    trips = studies.trips_of(network.folder / "trips.csv", receipts, lines[0]["version"])
+    studies.check(studies.PAY_STUDY, lines, trips)
+    gross, net, under_the_floor, take_rate, _ = lines
+    query = "SELECT city, service FROM every_trip GROUP BY ALL HAVING count(DISTINCT driver_id) >= 10"
+    enough, shown = set(trips.execute(query).fetchall()), {tuple(row[:2]) for row in gross["rows"]}
+    assert shown <= enough and 2 * len(shown) > len(enough)
+    assert len(net["rows"]) == len(shown) and under_the_floor["rows"] and len(take_rate["rows"]) == 2
+
+
+def test_result_and_one_exhibit_give_the_same_answers(studied):
+    network, _, _, lines = studied
+    assert [line for line in network.lines("result", lines[0]["job"]) if "name" in line] == lines
+    network.lines("export", lines[0]["job"], "--out", network.folder / "exhibit")
+    for verified, line in zip(network.lines("verify", network.folder / "exhibit"), lines, strict=True):
+        assert verified["event"] == "verified"
+        assert all(verified.get(it) == line.get(it) for it in ["name", "version", "rows", "n", "coef", "se", "cells"])
+
+
+def test_it_uses_up_the_uploads_for_a_second_study_as_explain_says_and_not_for_standard_questions(studied):
+    network, _, edition, lines = studied
+    (explained,) = network.lines("study", studies.PAY_STUDY, "--explain")
+    assert explained["uses_up"] == {"uploads": 0, "since": lines[0]["version"]}
+    assert [it["likely_thin"] for it in explained["questions"]] == [True] * 5
+
+    *tables, regression = studies.run(network, studies.PAY_STUDY)
+    assert [table["rows"] for table in tables] == [[]] * 4 and "too few new drivers" in regression["reason"]
+    assert network.run("result", regression["job"]).returncode == 3
+    assert network.lines("query", MAIN_JOB)[-1]["rows"] == edition["rows"]
+
+
+def test_each_question_of_a_cancelled_study_is_refused(studied):
+    network, _, _, lines = studied
+    command = network.command(["study", studies.PAY_STUDY], None, studies.PATIENCE)
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as client:
+        job = json.loads(client.stdout.readline())["job"]
+        (brief,) = network.lines("review", job)
+        network.lines("cancel", job)
+        ended = [json.loads(line) for line in client.stdout]
+    assert "uses up the 0 uploads" in brief["description"][-1] and client.returncode == 3
+    assert [(it["event"], it["name"]) for it in ended] == [("refused", it["name"]) for it in lines]

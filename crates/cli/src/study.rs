@@ -1,0 +1,106 @@
+//! `ledgerline study`
+
+use std::fs::File;
+use std::io::Read;
+use std::path::PathBuf;
+
+use clap::Args;
+use ledgerline_client::{Client, Outlook, Refused};
+use ledgerline_query::{Analysis, Answer, NamedAnswer, Plan, Question, Rows, StudyAnswer};
+use serde_json::{Value, json};
+
+use crate::analysis::{self, Asking};
+use crate::output::plain;
+use crate::{Failure, Options, Output};
+
+/// Far more than the questions may take, to leave room for comments.
+const MAX_FILE_BYTES: u64 = 1 << 20;
+
+#[derive(Args)]
+pub struct Study {
+    /// TOML, with a [[question]] for each table: a name, and either sql, or a formula and perhaps where and se
+    file: PathBuf,
+    #[command(flatten)]
+    asking: Asking,
+}
+
+impl Study {
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        let unusable = |why| Failure::BadInput(plain(&format!("{}: {why}. Nothing was sent", self.file.display())));
+        let study = self.read().map_err(unusable)?;
+        self.asking.ask(options, &options.home()?, study).await
+    }
+
+    fn read(&self) -> anyhow::Result<Question> {
+        let mut text = String::new();
+        File::open(&self.file)?.take(MAX_FILE_BYTES + 1).read_to_string(&mut text)?;
+        anyhow::ensure!(text.len() as u64 <= MAX_FILE_BYTES, "a study's file may have at most {MAX_FILE_BYTES} bytes");
+        Ok(Question::study_from_toml(&text)?)
+    }
+}
+
+/// Prints each question's answer or refusal. As JSON, each is a line with the fields of `record` too.
+pub(crate) fn show(record: &Value, study: &Question, answer: &StudyAnswer, excluded: &[Value], output: Output) {
+    if let Some(held_out) = answer.held_out {
+        output.say(format!(
+            "\nEvery figure is exact for fifteen sixteenths of the trips: all but those where {held_out}."
+        ));
+        output.say("A driver counts towards a figure only by a new upload that has trips of both kinds in it.");
+    }
+    for (asked, NamedAnswer { name, answer: own }) in study.named_questions().iter().zip(&answer.questions) {
+        let mut record = record.clone();
+        (record["name"], record["held_out"]) = (json!(name), json!(answer.held_out));
+        record.get_mut("question").into_iter().for_each(|question| *question = json!(asked.question));
+        output.say(format!("\n== {}", plain(name)));
+        match own {
+            Ok(own) => analysis::show(record, &asked.question, own, excluded, output),
+            Err(reason) => {
+                (record["event"], record["reason"]) = (json!("refused"), json!(reason));
+                output.record(&record);
+                output.say(format!("\nIt is refused: {}.", plain(reason)));
+            }
+        }
+    }
+}
+
+/// Fails if an answer is a study's, and some of its questions were refused.
+pub(crate) fn check_whole(answer: &Answer) -> Result<(), Refused> {
+    let Answer::Study(study) = answer else { return Ok(()) };
+    let refused = Vec::from_iter(study.questions.iter().filter(|it| it.answer.is_err()).map(|it| it.name.clone()));
+    if refused.is_empty() { Ok(()) } else { Err(Refused::InPart(refused)) }
+}
+
+/// The titles and the values of the columns that give a table's N. Figures that share theirs share a column.
+pub(crate) fn sizes(Rows { columns, n, .. }: &Rows) -> Vec<(String, Vec<String>)> {
+    let of = |column: usize| Vec::from_iter(n.iter().flatten().map(|row| row[column]));
+    let mut counted = Vec::from_iter((0..columns.len()).filter(|&at| of(at).iter().any(Option::is_some)));
+    let is_shared = counted.iter().all(|&at| of(at) == of(counted[0]));
+    counted.truncate(if is_shared { 1 } else { usize::MAX });
+    let printed = |count: Option<u64>| count.map_or("withheld".into(), |it| it.to_string());
+    let title = |at: usize| if is_shared { "N".into() } else { format!("N of {}", columns[at]) };
+    counted.into_iter().map(|at| (title(at), of(at).into_iter().map(printed).collect())).collect()
+}
+
+/// The guess at what each question would show, if the plan is a study's.
+pub(crate) fn outlook(client: &Client, plan: &Plan) -> Vec<Outlook> {
+    let Analysis::Study(study) = plan.analysis() else { return Vec::new() };
+    Outlook::of(client.network(), &client.replica().current().state, study)
+}
+
+pub(crate) fn show_outlook(outlook: &[Outlook], output: Output) {
+    if outlook.is_empty() {
+        return;
+    }
+    let row = |Outlook { name, cells, likely_shown, likely_thin }: &Outlook| {
+        let shown = likely_shown.map(|it| it.to_string()).unwrap_or_default();
+        vec![name.clone(), cells.to_string(), shown, if *likely_thin { "likely to be thin" } else { "" }.into()]
+    };
+    output.say("\nA guess at what it would show. The log tells only how many uploads there are, and how long:\n");
+    output.table(&["question", "cells", "shown whole", ""], &Vec::from_iter(outlook.iter().map(row)));
+    if outlook.iter().any(|it| it.likely_thin) {
+        output.say(
+            "\nEach key and condition thins the questions after it. To show more, put first what matters most, use fewer \
+             keys, and give all the questions the same WHERE.",
+        );
+    }
+}

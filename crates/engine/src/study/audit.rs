@@ -1,0 +1,96 @@
+//! The first round of a reviewed study. Partitions take the power sums of each combination of its grid's keys, and the home goes
+//! through the whole audit on those. No question is summed before that is over.
+
+use std::ops::Range;
+
+use ledgerline_committee::gadget::power_sums_needed;
+use ledgerline_committee::{Context, Halt};
+use ledgerline_query::{Attribute, Filter, Key, Outputs, Scale, Service, StudyAudit, StudyOutputs};
+use ledgerline_sharing::Fp;
+
+use crate::Terms;
+use crate::atoms::Atoms;
+use crate::circuit::{Circuit, Subject};
+use crate::holdout::BothSides;
+use crate::pass::Pass;
+use crate::prepare::Preparation;
+use crate::tally::{Tallies, Tally};
+use crate::wire::Wire;
+
+const PAIR: [Attribute; 2] = [Attribute::Platform, Attribute::Service];
+
+/// Where the home finds each combination's power sums.
+pub(crate) struct AuditRound(Vec<Range<usize>>);
+
+impl AuditRound {
+    pub fn new(trips: Subject, audit: &StudyAudit, terms: Terms) -> (Pass, Self) {
+        let mut tallies = Tallies::new(Circuit::new(trips.clone()), power_sums_needed(terms.min_drivers));
+        let [_, grid] = audit.grid.groupings();
+        let (keys, circuit) = (grid.keys(), &mut tallies.circuit);
+        let city = keys.iter().position(|key| key.cities().is_some());
+        let of_pair = PAIR.map(|part| keys.iter().position(|key| is_of(key, part)));
+        let others = Vec::from_iter((0..keys.len()).filter(|&at| city != Some(at) && !of_pair.contains(&Some(at))));
+        let tally = BothSides {
+            cities: city.and_then(|at| keys[at].cities()).unwrap_or_default(),
+            lanes: lanes(circuit, audit, others.iter().map(|&at| &keys[at])),
+            classes: classes(circuit, of_pair.map(|at| Some(&keys[at?]))),
+        };
+        let (cells, powers) = (tally.cells(), tallies.powers);
+        let block = tallies.push(Tally::BothSides(tally), cells, powers);
+        let place = |combination| {
+            let (levels, order) =
+                (grid.coordinates(combination), city.iter().chain(&others).chain(of_pair.iter().flatten()));
+            block.entry(order.fold(0, |entry, &at| entry * keys[at].levels.len() + levels[at]))
+        };
+        (Pass::new(Preparation::new(trips, None).into(), tallies), Self((0..grid.cells()).map(place).collect()))
+    }
+
+    /// Opens whether each thing that the audit asks about has enough drivers.
+    pub async fn conclude(&self, cx: &mut Context, audit: &StudyAudit, total: &[Fp]) -> Result<Outputs, Halt> {
+        let (mut auditor, mut fat) = (audit.auditor(), Vec::new());
+        while let Some(due) = auditor.due() {
+            let enough = Atoms::of(&due, &self.0).open(cx, total).await?;
+            auditor.take(&enough);
+            fat.extend(enough);
+        }
+        Ok(Outputs::Study(StudyOutputs { fat: Some(fat), questions: Vec::new() }))
+    }
+}
+
+fn is_of(key: &Key, part: Attribute) -> bool {
+    matches!(key.levels[0].rows, Filter::Within(Scale::Attribute(own), _) if own == part)
+}
+
+/// For each combination of some keys, the trips that count and are held out, and those that count and are not.
+fn lanes<'a>(circuit: &mut Circuit, audit: &StudyAudit, keys: impl Iterator<Item = &'a Key>) -> Vec<[Wire; 2]> {
+    let (counted, weight) = (circuit.filter(&audit.counted), circuit.number(&audit.weight).value);
+    let (all, is_held_out) = (circuit.times(&counted, &weight), circuit.filter(&Filter::held_out()));
+    let held_out = circuit.times(&all, &is_held_out);
+    let sides = [held_out.clone(), all - &held_out];
+    let one_hots = Vec::from_iter(keys.map(|key| circuit.levels(key)));
+    circuit.joint(one_hots).iter().map(|lane| sides.each_ref().map(|side| circuit.times(side, lane))).collect()
+}
+
+/// For each level of the platform and each of the service, their pairs. What is no key has one level.
+fn classes(circuit: &mut Circuit, keys: [Option<&Key>; 2]) -> Vec<Vec<Wire>> {
+    let counts = [circuit.subject.format.schema().platforms().len(), Service::ALL.len()];
+    let one_hots = [0, 1].map(|part| {
+        let only = |at| Filter::Within(Scale::Attribute(PAIR[part]), ledgerline_query::Ranges::between(at, at + 1));
+        Vec::from_iter((0..counts[part] as u64).map(|at| circuit.filter(&only(at))))
+    });
+    let pairs = circuit.joint(one_hots);
+    let [platforms, services] = [0, 1].map(|part| {
+        let values = |rows: &Filter| {
+            let is_outside = |at: usize| matches!(rows, Filter::Within(_, set) if !set.contains(at as u64));
+            Vec::from_iter((0..counts[part]).filter(|&at| !is_outside(at)))
+        };
+        keys[part]
+            .map_or(vec![values(&Filter::EVERYTHING)], |key| key.levels.iter().map(|it| values(&it.rows)).collect())
+    });
+    let class = |platforms: &[usize], services: &[usize]| {
+        let places =
+            platforms.iter().flat_map(|platform| services.iter().map(move |service| platform * counts[1] + service));
+        places.map(|at| pairs[at].clone()).collect()
+    };
+    platforms.iter().flat_map(|platforms| services.iter().map(|services| class(platforms, services))).collect()
+}

@@ -1,0 +1,193 @@
+//! A study's audit, as it goes along. It reads no amount, so the home goes through all of it before any question is summed.
+//!
+//! A turn has two halves. The first tests the atoms of its own claims, and drops those that could not be shown even alone. The second
+//! tests the atoms of the rest and of all that has passed, and eliminates.
+
+use std::cmp::Reverse;
+use std::collections::HashSet;
+
+use super::merged::Merged;
+use super::{Claim, Decision, Shape, StudyAudit, Turn};
+use crate::audit::span::{Cell, Span};
+use crate::budget::{FOR_A_STUDY, metered, taken};
+use crate::guard::MAX_TESTS;
+use crate::{Filter, Refusal};
+
+/// The home makes them all in one attempt. Whatever would come later is taken for thin.
+const MOST_TESTS: usize = 3 * MAX_TESTS / 2;
+
+type Claims = Vec<([usize; 2], Claim)>;
+
+/// An audit that is under way. Whoever drives it answers each list of tests that is [due](Self::due), until none is.
+pub struct Auditor<'a> {
+    audit: &'a StudyAudit,
+    turns: std::slice::Iter<'a, Turn>,
+    half: Option<Half>,
+    /// The atoms of each half that has made a test.
+    tested: Vec<Merged>,
+    /// Each question's claims that have passed.
+    passed: Vec<Claims>,
+    /// The questions for which the budget did not last.
+    unfinished: HashSet<usize>,
+    tests_left: usize,
+    steps_left: u64,
+}
+
+/// Half a turn, which waits for its tests.
+struct Half {
+    question: usize,
+    is_second: bool,
+    claims: Claims,
+    merged: Merged,
+}
+
+impl<'a> Auditor<'a> {
+    pub(super) fn new(audit: &'a StudyAudit) -> Self {
+        let mut auditor = Self {
+            audit,
+            turns: audit.turns.iter(),
+            half: None,
+            tested: Vec::new(),
+            passed: vec![Vec::new(); audit.shapes.len()],
+            unfinished: HashSet::new(),
+            tests_left: MOST_TESTS,
+            steps_left: FOR_A_STUDY,
+        };
+        auditor.begin_turn();
+        auditor
+    }
+
+    /// The sets of trips that must next be tested for enough drivers, each as some combinations of the grid's keys. There may be none.
+    /// `None` once the audit is over.
+    pub fn due(&self) -> Option<Vec<Vec<usize>>> {
+        let (merged, of_grid) = (&self.half.as_ref()?.merged, Vec::from_iter(self.audit.grid.atoms()));
+        let unknown = merged.atoms.iter().zip(&merged.fat).filter(|(_, fat)| fat.is_none()).take(self.tests_left);
+        Some(unknown.map(|(own, _)| own.iter().flat_map(|&atom| of_grid[atom]).copied().collect()).collect())
+    }
+
+    /// Takes whether each of those has enough.
+    pub fn take(&mut self, enough: &[bool]) {
+        let Some(mut half) = self.half.take() else { return };
+        half.merged.fat.iter_mut().filter(|fat| fat.is_none()).zip(enough).for_each(|(fat, &is)| *fat = Some(is));
+        self.tests_left -= enough.len();
+        let question = half.question;
+        if half.is_second {
+            let passed = self.within_budget(question, |it| it.eliminate(&half));
+            self.passed[question].extend(passed.into_iter().flatten());
+        } else {
+            self.half = self.within_budget(question, |it| it.half(question, true, half.showable()));
+        }
+        self.tested.extend((!enough.is_empty()).then_some(half.merged));
+        self.begin_turn();
+    }
+
+    fn begin_turn(&mut self) {
+        while self.half.is_none()
+            && let Some(Turn { question, claims }) = self.turns.next()
+        {
+            self.half = self.within_budget(*question, |it| it.half(*question, false, claims.clone()));
+        }
+    }
+
+    fn within_budget<T>(&mut self, question: usize, work: impl FnOnce(&Self) -> T) -> Option<T> {
+        let (before, done) = (taken(), metered(self.steps_left, || Ok(work(self))).ok());
+        self.steps_left = self.steps_left.saturating_sub(taken() - before);
+        self.unfinished.extend(done.is_none().then_some(question));
+        done
+    }
+
+    /// The claims that have passed, each once.
+    fn earlier(&self) -> impl Iterator<Item = &Claim> {
+        let mut seen = HashSet::new();
+        self.passed.iter().flatten().map(|(_, claim)| claim).filter(move |claim| seen.insert(*claim))
+    }
+
+    fn half(&self, question: usize, is_second: bool, claims: Claims) -> Half {
+        let earlier = self.earlier().take_while(|_| is_second && !claims.is_empty());
+        let mut merged = Merged::new(&self.audit.grid, earlier.chain(claims.iter().map(|(_, claim)| claim)));
+        self.tested.iter().for_each(|tested| merged.infer_from(tested));
+        Half { question, is_second, claims, merged }
+    }
+
+    /// The claims that pass.
+    fn eliminate(&self, half: &Half) -> Claims {
+        let fat = half.merged.covered();
+        let mut spans = [Span::new(&fat), Span::new(&fat)];
+        let earlier = self.earlier().take_while(|_| !half.claims.is_empty());
+        let mut earlier = Vec::from_iter(earlier.map(|claim| (claim.is_quantile, half.merged.cells(claim))));
+        // That takes the fewest steps.
+        earlier.sort_by_key(|(_, cells)| cells[0].len());
+        earlier.iter().for_each(|(is_quantile, cells)| spans[usize::from(*is_quantile)].assume(cells));
+        let mut best = admit(spans.clone(), &half.merged, &fat, half.claims.clone());
+        if self.audit.shapes[half.question] == Shape::Regression && best.1.len() < half.claims.len() {
+            // All the trips may differ too little from those that an earlier table has shown. It can then take just those.
+            for shown in &self.passed[..half.question] {
+                let other = admit(spans.clone(), &half.merged, &fat, narrowed(&half.claims, shown));
+                best = if other.0 > best.0 { other } else { best };
+            }
+        }
+        best.1
+    }
+
+    pub(super) fn decisions(self) -> Vec<Result<Decision, Refusal>> {
+        let decision = |(question, (shape, passed)): (usize, (&Shape, &Claims))| match *shape {
+            _ if self.unfinished.contains(&question) => Err(Refusal::TooIntricate),
+            Shape::Apart => Ok(Decision::Apart),
+            Shape::Table { groups, figures } => {
+                let mut passes = vec![vec![false; figures]; groups];
+                passed.iter().for_each(|&([group, figure], _)| passes[group][figure] = true);
+                Ok(Decision::Figures(passes))
+            }
+            Shape::Regression => self.trips(question),
+        };
+        self.audit.shapes.iter().zip(&self.passed).enumerate().map(decision).collect()
+    }
+
+    fn trips(&self, question: usize) -> Result<Decision, Refusal> {
+        let StudyAudit { grid, turns, .. } = self.audit;
+        let asked = turns.iter().filter(|turn| turn.question == question).flat_map(|turn| atoms(&turn.claims)).count();
+        let mut chosen = vec![false; grid.atoms().len()];
+        match atoms(&self.passed[question]).map(|atom| chosen[atom] = true).count() {
+            0 => Err(Refusal::Study(
+                "too few new drivers are in each of its cells, or set it apart from the study's earlier questions; put it \
+                 before them, or give all the questions one WHERE",
+            )),
+            count if count == asked => Ok(Decision::Trips(Filter::EVERYTHING, Vec::new())),
+            _ => Ok(Decision::Trips(grid.trips(&chosen), grid.conditions(self.audit.source(), &chosen))),
+        }
+    }
+}
+
+impl Half {
+    /// The claims that have a fat atom in each of their cells.
+    fn showable(&self) -> Claims {
+        let fat = self.merged.covered();
+        let is_showable = |claim| self.merged.cells(claim).iter().all(|cell| cell.iter().any(|&atom| fat[atom]));
+        self.claims.iter().filter(|(_, claim)| is_showable(claim)).cloned().collect()
+    }
+}
+
+fn atoms(claims: &Claims) -> impl Iterator<Item = usize> {
+    claims.iter().flat_map(|(_, claim)| &claim.parts).flatten().copied()
+}
+
+/// A regression's claims, on only the atoms of some others.
+fn narrowed(claims: &Claims, within: &Claims) -> Claims {
+    let (within, mut claims) = (HashSet::<_>::from_iter(atoms(within)), claims.clone());
+    claims.retain_mut(|(_, claim)| {
+        claim.parts[0].retain(|atom| within.contains(atom));
+        !claim.parts[0].is_empty()
+    });
+    claims
+}
+
+/// The claims that pass, and how many fat atoms they have. Those with most go first, so a margin costs the smallest of its cells.
+/// Ties go by the charter's order of cities and platforms. No amount has a say.
+fn admit(mut spans: [Span; 2], merged: &Merged, fat: &[bool], claims: Claims) -> (usize, Claims) {
+    let size = |cells: &[Cell]| cells.iter().flatten().filter(|&&atom| fat[atom]).count();
+    let mut claims = Vec::from_iter(claims.into_iter().map(|(place, claim)| (merged.cells(&claim), place, claim)));
+    claims.sort_by_cached_key(|(cells, _, claim)| (Reverse(size(cells)), claim.parts[0][0]));
+    claims.retain(|(cells, _, claim)| spans[usize::from(claim.is_quantile)].admit(cells));
+    let sizes = claims.iter().map(|(cells, ..)| size(cells)).sum();
+    (sizes, claims.into_iter().map(|(_, place, claim)| (place, claim)).collect())
+}

@@ -1,0 +1,312 @@
+//! A study's questions in plain sentences, for its reviewers.
+//!
+//! They are written from the lowered plans, so no alias can mislead. Nothing is nested: what is worked out on a trip gets a letter,
+//! and a sentence of its own that is given once.
+
+use crate::audit::keys::{NULL, Source, Subject, conditions};
+use crate::budget::spend;
+use crate::linear::Linear;
+use crate::{
+    Analysis, Attribute, Expr, Filter, Key, Measure, Op, Ranges, Regression, Scale, Schema, StandardErrors, Subquery,
+    Table, Value,
+};
+
+/// A key with more levels than this is described by what it reads.
+const LISTED_LEVELS: usize = 6;
+
+/// Puts things in words, and keeps the amounts that it has given letters.
+pub(crate) struct Glossary<'a> {
+    source: Source<'a>,
+    amounts: Vec<String>,
+}
+
+impl<'a> Glossary<'a> {
+    pub fn new(schema: &'a Schema) -> Self {
+        Self { source: Source { schema, subquery: None }, amounts: Vec::new() }
+    }
+
+    /// A sentence for each letter.
+    pub fn definitions(&self) -> impl Iterator<Item = String> {
+        self.amounts.iter().enumerate().map(|(at, meaning)| format!("Amount {} is {meaning}.", letter(at)))
+    }
+
+    /// What a question publishes.
+    pub fn question(&mut self, analysis: &'a Analysis) -> String {
+        let text = match analysis {
+            Analysis::Table(table) => self.table(table),
+            Analysis::Regression(regression) => self.regression(regression),
+            Analysis::Study(_) => unreachable!("studies do not nest"),
+        };
+        self.source.subquery = None;
+        text
+    }
+
+    fn table(&mut self, table: &'a Table) -> String {
+        let (mut text, rows) = match &table.subquery {
+            None => (self.trips(&table.filter), "trips"),
+            Some(subquery) => (self.subquery(subquery, &table.filter), "rows"),
+        };
+        let keys = Vec::from_iter(table.grouping.keys().iter().map(|key| format!("by {}", self.key(key))));
+        text.extend((!keys.is_empty()).then(|| format!(" It groups them {}.", series(keys, "and"))));
+        let (mut opened, mut secret) = (Vec::new(), Vec::new());
+        for (measure, name) in table.measures.iter().zip(&table.opened) {
+            if name.is_some() { &mut opened } else { &mut secret }.extend(self.figure(measure, rows));
+        }
+        text.extend((!opened.is_empty()).then(|| format!(" It publishes {}.", opened.join("; "))));
+        text.extend(
+            (!secret.is_empty())
+                .then(|| format!(" It publishes arithmetic on, and so may give away, {}.", secret.join("; "))),
+        );
+        text
+    }
+
+    fn subquery(&mut self, subquery: &'a Subquery, kept: &Filter) -> String {
+        let keys = subquery.grouping.keys().iter().map(|key| format!("by {}", self.key(key)));
+        let keys = ["by driver".into()].into_iter().chain(subquery.by_city.then(|| "by city".into())).chain(keys);
+        let (keys, trips) = (series(keys.collect(), "and"), self.trips(&subquery.filter));
+        self.source.subquery = Some(subquery);
+        format!("{trips} It sums them {keys}, in secret, and goes on with those sums as its rows{}.", self.only(kept))
+    }
+
+    fn figure(&mut self, measure: &Measure, rows: &str) -> Option<String> {
+        Some(match measure {
+            Measure::Sum(of) => match selected(of) {
+                (among, of) if *of == Expr::ONE => format!("the number of {rows}{}", self.only(&among)),
+                (among, of) => format!("the total of {}{}", self.amount(of), self.only(&among)),
+            },
+            Measure::Products([first, second]) => {
+                let ((among, first), (_, second)) = (selected(first), selected(second));
+                format!("the total of {} times {}{}", self.amount(first), self.amount(second), self.only(&among))
+            }
+            Measure::Quantile(it) => {
+                let rank = match 100.0 * it.numerator as f64 / it.denominator as f64 {
+                    50.0 => "the median".into(),
+                    percent => format!("percentile {percent}"),
+                };
+                let among = if it.among == it.of.known() { &Filter::EVERYTHING } else { &it.among };
+                format!("{rank} of {}{}", self.amount(&it.of), self.only(among))
+            }
+            Measure::Drivers(among) if *among == Filter::NOTHING => {
+                "no number of drivers, since only the question with a subquery may count them in its own way".into()
+            }
+            Measure::Drivers(among) => format!("the number of drivers with {rows}{}", self.only(among)),
+            Measure::Derived(_) | Measure::Enough(_) | Measure::Tails(_) | Measure::Audit(_) => return None,
+        })
+    }
+
+    fn regression(&mut self, regression: &Regression) -> String {
+        let trips = self.trips(&regression.filter);
+        // The rests of logarithms come last.
+        let numbers = regression.unshifted().take(regression.numbers.len() - regression.rests.len());
+        let mut terms = Vec::from_iter(numbers.map(|of| self.amount(of)));
+        terms.extend((0..regression.factors()).map(|factor| self.key(regression.factor(factor))));
+        terms.extend(regression.absorbs_drivers.then(|| "the driver".into()));
+        terms.extend((terms.len() == 1).then(|| "a constant".into()));
+        let errors = match regression.errors {
+            StandardErrors::Classical => "",
+            StandardErrors::Hc1 => " For robust errors it does the same for each of them times the residual.",
+            StandardErrors::Cluster => {
+                " For clustered errors it does the same for each driver's total of each of them times the residual."
+            }
+        };
+        format!(
+            "{trips} It asks how {} depends on {}. It publishes the totals of those, and of their products.{errors}",
+            terms.remove(0),
+            series(terms, "and"),
+        )
+    }
+
+    fn trips(&mut self, filter: &Filter) -> String {
+        format!("It takes the trips{}.", self.only(filter)).replace("the trips.", "all trips.")
+    }
+
+    fn only(&mut self, filter: &Filter) -> String {
+        if *filter == Filter::EVERYTHING { String::new() } else { format!(" where {}", self.condition(filter)) }
+    }
+
+    /// What a key tells rows apart by.
+    pub fn key(&mut self, key: &Key) -> String {
+        let mut subjects = Vec::new();
+        for subject in key.levels.iter().flat_map(|level| conditions(&level.rows)).map(|it| Subject::of(it).0) {
+            subjects.extend((!subjects.contains(&subject)).then_some(subject));
+        }
+        let is_whole = matches!(subjects[..], [Subject::Scale(scale)] if key.positions(scale).is_some());
+        let read = series(subjects.iter().map(|subject| self.subject(subject)).collect(), "and");
+        match key.levels.len() {
+            _ if is_whole => read,
+            2 => {
+                let sides = key.levels.iter().map(|level| self.condition(&level.rows));
+                format!("whether {}", sides.min_by_key(String::len).unwrap_or_default())
+            }
+            count @ ..=LISTED_LEVELS => {
+                let levels = Vec::from_iter(key.levels.iter().map(|level| self.condition(&level.rows)));
+                format!("{count} classes ({})", levels.join("; "))
+            }
+            count => format!("{read}, in {count} classes such as where {}", self.condition(&key.levels[1].rows)),
+        }
+    }
+
+    fn condition(&mut self, filter: &Filter) -> String {
+        let (parts, joint) = match filter {
+            Filter::All(parts) if parts.is_empty() => return "anything holds".into(),
+            Filter::Any(parts) if parts.is_empty() => return "something impossible holds".into(),
+            Filter::All(parts) => (parts, " and "),
+            Filter::Any(parts) => (parts, " or "),
+            condition => {
+                let (subject, set) = Subject::of(condition);
+                return format!("{} is {}", self.subject(&subject), self.values(&subject, &set));
+            }
+        };
+        let part = |part: &Filter| match part {
+            Filter::All(_) | Filter::Any(_) => format!("({})", self.condition(part)),
+            _ => self.condition(part),
+        };
+        Vec::from_iter(parts.iter().map(part)).join(joint)
+    }
+
+    fn values(&self, subject: &Subject, set: &Ranges) -> String {
+        if let Some(labels) = self.source.labels(subject) {
+            let (held, others): (Vec<_>, Vec<_>) = labels.iter().zip(0..).partition(|it| set.contains(it.1));
+            let listed = |some: Vec<(&Value, u64)>| series(some.iter().map(|it| it.0.to_string()).collect(), "or");
+            return if (1..held.len()).contains(&others.len()) {
+                format!("not {}", listed(others))
+            } else {
+                listed(held)
+            };
+        }
+        let domain = subject.domain(self.source);
+        let known = domain.combine(&Ranges::from(NULL), |held, null| held && !null);
+        let signs = if *subject == Subject::Scale(Scale::Clock) { ["from", "before"] } else { ["at least", "under"] };
+        let constant = |position| subject.constant(position).replace('\'', "");
+        let stretch = |ends: &[u64]| {
+            let bounds = signs.into_iter().zip(ends).filter(|(_, end)| !known.flips().contains(end));
+            match Vec::from_iter(bounds.map(|(sign, &end)| format!("{sign} {}", constant(end)))) {
+                bounds if bounds.is_empty() => "known".into(),
+                _ if ends[1] - ends[0] == 1 => format!("exactly {}", constant(ends[0])),
+                bounds => bounds.join(" but "),
+            }
+        };
+        let null = (set.contains(NULL) && domain.contains(NULL)).then(|| "unknown".into());
+        series(set.combine(&known, |a, b| a && b).flips().chunks(2).map(stretch).chain(null).collect(), "or")
+    }
+
+    fn subject(&mut self, subject: &Subject) -> String {
+        match (subject, self.source.subquery) {
+            (Subject::Number(of), _) => self.amount(of),
+            (Subject::Scale(Scale::City), _) => "the city".into(),
+            (Subject::Scale(Scale::Attribute(attribute)), _) => noun(*attribute).into(),
+            (Subject::Scale(Scale::Level(key)), Some(subquery)) => self.key(&subquery.grouping.keys()[*key]),
+            (Subject::Scale(Scale::Clock), _) => "the start".into(),
+            (other, _) => self.source.subject(other),
+        }
+    }
+
+    /// A few words for a value, with no arithmetic in them.
+    fn amount(&mut self, of: &Expr) -> String {
+        let meaning = match (of, self.source.subquery) {
+            (Expr::Constant(Value::Null), _) => return "unknown".into(),
+            (Expr::Constant(value), _) => return value.to_string(),
+            (Expr::Column(attribute, _), _) => return noun(*attribute).into(),
+            (Expr::Bounded(inner, _), _) => return self.amount(inner),
+            (Expr::Total(sum, _), subquery) => {
+                let summed = subquery.and_then(|it| self.figure(&Measure::Sum(it.sums[*sum].clone()), "trips"));
+                format!("for one driver, {}", summed.unwrap_or_default())
+            }
+            _ if let Some(meaning) = rate(of).or_else(|| Linear::of(of).map(|sum| weighted(&sum))) => meaning,
+            (Expr::Binary(op, sides), _) => {
+                let (first, second) = (self.amount(&sides[0]), self.amount(&sides[1]));
+                match op {
+                    Op::Add => format!("{first} plus {second}"),
+                    Op::Subtract => format!("{first} less {second}"),
+                    Op::Multiply => format!("{first} times {second}"),
+                    Op::Divide => format!("{first} divided by {second}, as a whole number"),
+                    Op::Remainder => format!("the remainder when {first} is divided by {second}"),
+                }
+            }
+            (Expr::Case(arms), _) => {
+                let arm = |(rows, arm): &(Filter, Expr)| format!("{}{}", self.amount(arm), self.only(rows));
+                Vec::from_iter(arms.iter().map(arm)).join("; ")
+            }
+            (Expr::Log(inner) | Expr::LogRest(inner), _) => format!("the logarithm of {}", self.amount(inner)),
+        };
+        spend(self.amounts.len() + meaning.len());
+        let at = self.amounts.iter().position(|known| *known == meaning).unwrap_or(self.amounts.len());
+        self.amounts.extend((at == self.amounts.len()).then_some(meaning));
+        format!("amount {}", letter(at))
+    }
+}
+
+/// The rows that a `FILTER` or a count takes, and the value on those.
+fn selected(of: &Expr) -> (Filter, &Expr) {
+    match of {
+        Expr::Case(arms) if let [(rows, value), (_, Expr::Constant(Value::Null | Value::Integer(0)))] = &arms[..] => {
+            (rows.clone(), value)
+        }
+        _ => (Filter::EVERYTHING, of),
+    }
+}
+
+/// Its meaning, if it is some of the pay, less any cost by distance, for an hour on trips or online.
+fn rate(of: &Expr) -> Option<String> {
+    use Attribute::{BasePay, Bonus, Distance, Duration, Tip, Wait};
+    let Expr::Binary(Op::Divide, sides) = of else { return None };
+    let [above, below] = sides.each_ref().map(|side| Linear::of(side).filter(|sum| sum.constant == 0));
+    let (mut above, below) = (above?.weights, below?.weights);
+    let unit = *below.get(&Duration).filter(|unit| (1..1 << 40).contains(*unit))?;
+    below.iter().all(|(of, weight)| [Duration, Wait].contains(of) && *weight == unit).then_some(())?;
+    let cost = above.remove(&Distance).unwrap_or(0).checked_mul(-1000).filter(|it| it % (3600 * unit) == 0)?;
+    above.iter().all(|(of, weight)| [BasePay, Tip, Bonus].contains(of) && *weight == 3600 * unit).then_some(())?;
+    Some(format!(
+        "the pay for an hour {}, in cents, counting {}{}",
+        if below.contains_key(&Wait) { "on trips or waiting" } else { "on trips" },
+        series(above.keys().map(|&part| noun(part).into()).collect(), "and"),
+        if cost == 0 { String::new() } else { format!(", less {} cents a kilometre", cost / (3600 * unit)) },
+    ))
+}
+
+fn weighted(sum: &Linear) -> String {
+    let term = |(&column, &weight): (&Attribute, &i128)| match weight.unsigned_abs() {
+        1 => (weight < 0, noun(column).into()),
+        times => (weight < 0, format!("{times} times {}", noun(column))),
+    };
+    let constant = (sum.constant != 0).then(|| (sum.constant < 0, sum.constant.unsigned_abs().to_string()));
+    let (taken, added): (Vec<_>, Vec<_>) = sum.weights.iter().map(term).chain(constant).partition(|term| term.0);
+    let added = added.into_iter().map(|term| term.1).reduce(|text, more| format!("{text} plus {more}"));
+    taken.into_iter().fold(added.unwrap_or("0".into()), |text, (_, more)| format!("{text}, less {more}"))
+}
+
+fn noun(attribute: Attribute) -> &'static str {
+    match attribute {
+        Attribute::Platform => "the platform",
+        Attribute::Service => "the service",
+        Attribute::Year => "the year",
+        Attribute::Month => "the month",
+        Attribute::Day => "the day of the month",
+        Attribute::Hour => "the hour",
+        Attribute::Second => "the second of the hour",
+        Attribute::Weekday => "the day of the week (0 for Sunday)",
+        Attribute::Duration => "the duration in seconds",
+        Attribute::Wait => "the wait in seconds",
+        Attribute::Distance => "the distance in metres",
+        Attribute::BasePay => "the base pay",
+        Attribute::Tip => "the tip",
+        Attribute::Bonus => "the bonus",
+        Attribute::RiderFare => "the rider's fare",
+        Attribute::Surge => "the surge in percent",
+        Attribute::HourlyPay => "the hourly pay in cents",
+    }
+}
+
+/// A to Z, and then A2 to Z2.
+fn letter(at: usize) -> String {
+    let letter = char::from(b'A' + (at % 26) as u8);
+    if at < 26 { letter.into() } else { format!("{letter}{}", 1 + at / 26) }
+}
+
+fn series(mut items: Vec<String>, conjunction: &str) -> String {
+    match items.pop() {
+        None => "nothing".into(),
+        Some(last) if items.is_empty() => last,
+        Some(last) => format!("{} {conjunction} {last}", items.join(", ")),
+    }
+}

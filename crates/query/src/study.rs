@@ -1,0 +1,92 @@
+//! A study: some questions that are reviewed together, and run as one job on one version. This has its file, and what comes of it.
+//! `plan/study.rs` plans it, and `audit/study.rs` audits it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::{Answer, NamedQuestion, Outputs, Question, Refusal, StandardErrors};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    #[serde(default)]
+    question: Vec<Written>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    name: String,
+    sql: Option<String>,
+    formula: Option<String>,
+    #[serde(rename = "where")]
+    filter: Option<String>,
+    se: Option<StandardErrors>,
+}
+
+impl Written {
+    fn named(self) -> Result<NamedQuestion, Refusal> {
+        let Self { name, sql, formula, filter, se } = self;
+        let question = match (sql, formula) {
+            (Some(sql), None) if filter.is_none() && se.is_none() => Question::Sql(sql),
+            (None, Some(formula)) => Question::Regression { formula, filter, errors: se.unwrap_or_default() },
+            _ => return Err(Refusal::Study("give it either sql, or a formula and perhaps where and se").of(&name)),
+        };
+        Ok(NamedQuestion { name, question })
+    }
+}
+
+impl Question {
+    /// Reads a study's file, which has a `[[question]]` for each table.
+    pub fn study_from_toml(text: &str) -> Result<Self, Refusal> {
+        let file: File = toml::from_str(text).map_err(|error| {
+            let line = 1 + text.bytes().take(error.span().map_or(0, |it| it.start)).filter(|&it| it == b'\n').count();
+            Refusal::Syntax(format!("line {line} of the study's TOML: {}", error.message()))
+        })?;
+        file.question.into_iter().map(Written::named).collect::<Result<_, _>>().map(Self::Study)
+    }
+}
+
+/// All that a study has opened.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StudyOutputs {
+    /// If it was audited, whether each thing that was tested has enough drivers.
+    pub fat: Option<Vec<bool>>,
+    /// Each question's, or why it was not run.
+    pub questions: Vec<Result<QuestionOutputs, String>>,
+}
+
+/// What one question of a study has opened.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QuestionOutputs {
+    /// As if it had been asked alone.
+    pub outputs: Outputs,
+    /// A regression's [cells](crate::Fit::cells). They are kept, so that an exhibit is read with no knowledge of the audit.
+    pub cells: Vec<String>,
+}
+
+/// The answer to a study.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct StudyAnswer {
+    /// The trips that every question leaves out, as a condition in SQL, if it leaves any.
+    pub held_out: Option<&'static str>,
+    /// In the order in which they were asked.
+    pub questions: Vec<NamedAnswer>,
+}
+
+/// What came of one question of a study.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct NamedAnswer {
+    /// The question's.
+    pub name: String,
+    /// Or why it has none. As JSON it is the answer's fields, or `refused`.
+    #[serde(flatten, serialize_with = "fields_or_refused")]
+    pub answer: Result<Answer, String>,
+}
+
+fn fields_or_refused<S: Serializer>(answer: &Result<Answer, String>, serializer: S) -> Result<S::Ok, S::Error> {
+    match answer {
+        Ok(answer) => answer.serialize(serializer),
+        Err(reason) => serializer.collect_map([("refused", reason)]),
+    }
+}
