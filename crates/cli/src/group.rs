@@ -1,5 +1,6 @@
 //! `ledgerline group`: what a member group does with its key.
 
+mod small_cities;
 mod upgrade;
 
 use std::path::{Path, PathBuf};
@@ -91,6 +92,15 @@ enum Act {
         cities: String,
         petition: PathBuf,
     },
+    /// Sign for a new list of small cities, likewise. Their rates are shown once a week, and count a week's drivers
+    SmallCities {
+        /// Their slugs, with commas between, or "" for none
+        cities: String,
+        petition: PathBuf,
+        /// How long a week is
+        #[arg(long, default_value = "7d", value_parser = crate::parse_duration)]
+        week: Duration,
+    },
     /// Sign for leaving uploads out of all later versions for good, likewise
     Exclude {
         #[command(flatten)]
@@ -154,6 +164,10 @@ impl Command {
                 Act::Upgrade { at, petition } => upgrade::sign(&home, &poster, &own, at, &petition, output).await,
                 Act::AddCities { cities, petition } => {
                     sign(&poster, &own, adding(&client, &cities, &petition).await?, &petition, output).await
+                }
+                Act::SmallCities { cities, petition, week } => {
+                    let listing = small_cities::listing(&client, &cities, week, &petition).await?;
+                    sign(&poster, &own, listing, &petition, output).await
                 }
                 Act::Exclude { uploads, unrescued, petition } => {
                     let target = uploads.target(&client, unrescued, &petition).await?;

@@ -29,6 +29,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     let (state, council) = (&current.state, current.state.council().members(home.network()));
     let schema = state.cities().schema(home.network(), state.position());
     let absent = state.roster().nodes().filter(|node| state.roster().is_absent(&node.id));
+    let small = Vec::from_iter(state.jobs().small_cities().cities.iter().map(|&at| &*schema.cities()[at as usize]));
     let turnout = state.turnout(home.network());
     output.record(&json!({
         "network": home.network().id().to_string(),
@@ -45,6 +46,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "council": council.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "term": state.council().term(),
         "cities": schema.cities(),
+        "small_cities": small,
         "spare_cities": schema.spare(),
         "open_jobs": state.jobs().open().len(),
         "partitions": stocked().map(|(it, stock)| partition_record(it, state.roster(), stock)).collect::<Vec<_>>(),
@@ -79,6 +81,9 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     }
     let added = Vec::from_iter(state.cities().added(state.position()));
     let added = if added.is_empty() { String::new() } else { format!(" (added: {})", added.join(" ")) };
+    if !small.is_empty() {
+        output.say(format!("Small cities, which are shown weekly: {}", small.join(" ")));
+    }
     output.say(format!("{} cities{added}, and room for {} more\n", schema.cities().len(), schema.spare()));
     let rows: Vec<_> = stocked().map(|(it, stock)| partition_row(it, state.roster(), stock)).collect();
     output.table(

@@ -19,6 +19,8 @@ pub struct Run {
     pub driver: Digest,
     /// Whether an earlier edition may have held them. They count in every figure, and in no test for enough drivers.
     pub is_old: bool,
+    /// The position at which they were saved. Rows that are no trips have zero.
+    pub saved: u64,
 }
 
 /// One member's shares of what a round reads from a chunk. [`Round::chunk`](crate::Round::chunk) loads it.

@@ -67,7 +67,11 @@ impl DerivedCircuit {
     /// Loads what it reads of so many rows: `column` gives a stored column of theirs.
     pub fn chunk<E>(&self, rows: usize, mut column: impl FnMut(usize) -> Result<Shares, E>) -> Result<Chunk, E> {
         let columns = self.reads().into_iter().map(|at| Ok((at, column(at)?))).collect::<Result<_, E>>()?;
-        Ok(Chunk { runs: vec![Run { rows, driver: Digest::default(), is_old: false }], columns, ..Chunk::default() })
+        Ok(Chunk {
+            runs: vec![Run { rows, driver: Digest::default(), is_old: false, saved: 0 }],
+            columns,
+            ..Chunk::default()
+        })
     }
 
     /// Gives each column.

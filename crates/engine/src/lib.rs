@@ -48,6 +48,7 @@ mod rollup;
 mod round;
 mod screening;
 mod select;
+mod small_cities;
 mod squares;
 mod steps;
 mod stored_products;

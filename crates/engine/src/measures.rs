@@ -104,7 +104,7 @@ impl Measures {
             }
         }
         let chunk = Chunk {
-            runs: vec![Run { rows: count, driver: Digest::default(), is_old: false }],
+            runs: vec![Run { rows: count, driver: Digest::default(), is_old: false, saved: 0 }],
             columns,
             cells,
             ..Chunk::default()

@@ -35,7 +35,7 @@ impl Circuit {
         let sources = in_gates.chain(self.packs.iter().map(|pack| &pack.of)).chain(wires).flat_map(Wire::terms);
         let column = |(source, _)| match source {
             Source::Stored(column) => Some(column),
-            Source::New => Some(PRESENT),
+            Source::New | Source::NewAfter(_) => Some(PRESENT),
             _ => None,
         };
         sources.filter_map(column).collect()

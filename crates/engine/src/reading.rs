@@ -102,7 +102,10 @@ impl Reading {
         let [under, of_grid] = table.audit.as_ref().map(|audit| audit.grid.groupings()).unwrap_or_default();
         levels.extend(it.levels(&of_grid));
         // Trips that are old are left out of the power sums by their runs.
-        let new_trips = it.rollup.as_mut().map_or(vec![Wire::present()], |rollup| rollup.count_new_trips(&under));
+        let new_trips = match &mut it.rollup {
+            Some(rollup) => rollup.count_new_trips(&under, &table.small_cities),
+            None => vec![it.circuit.counting(&table.small_cities)],
+        };
         let tested = Vec::from_iter(new_trips.iter().map(|new| it.circuit.times(&chosen, new)));
         let measure = |(measure, quantile): (&Measure, Option<Read>)| match measure {
             Measure::Sum(of) => it.sum(of, rows),

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use ledgerline_committee::gadget::Masks;
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Grouping, MAX_DRIVER_ROWS, PRESENT, Subquery};
+use ledgerline_query::{Grouping, MAX_DRIVER_ROWS, PRESENT, SmallCities, Subquery};
 use ledgerline_sharing::{Field, Fp, Product, Runs, Shares, vector};
 
 use crate::circuit::{Circuit, Subject};
@@ -61,10 +61,12 @@ impl Rollup {
     }
 
     /// Has each row of the result count its new trips in each cell of a grouping. It may have old ones too, so its run cannot tell.
-    pub fn count_new_trips(&mut self, by: &Grouping) -> Vec<Wire> {
+    pub fn count_new_trips(&mut self, by: &Grouping, small_cities: &SmallCities) -> Vec<Wire> {
         let (circuit, first) = (&mut self.circuit, self.sums.len());
         let one_hots = Vec::from_iter(by.keys().iter().map(|key| circuit.levels(key)));
-        self.sums.extend(circuit.joint(one_hots).iter().map(|cell| circuit.times(&Wire::of(Source::New), cell)));
+        let counting = circuit.counting(small_cities);
+        let new = circuit.times(&Wire::of(Source::New), &counting);
+        self.sums.extend(circuit.joint(one_hots).iter().map(|cell| circuit.times(&new, cell)));
         (first..self.sums.len()).map(|sum| Wire::of(Source::Stored(1 + sum))).collect()
     }
 

@@ -33,6 +33,8 @@ impl Screening {
         let counts = (!regression.drops_thin).then(|| groups.sums(&mut tallies, &chosen, &[Wire::present()]));
         let weight = tallies.circuit.number(&audit.weight).value;
         let weight = tallies.circuit.times(&chosen, &weight);
+        let counting = tallies.circuit.counting(&regression.small_cities);
+        let weight = tallies.circuit.times(&counting, &weight);
         let atoms = Atoms::new(&mut tallies, &Vec::from_iter(audit.grid.atoms()), &groups, &[weight]);
         (Pass::new(Preparation::new(trips, None).into(), tallies), Self { audit: audit.clone(), atoms, counts })
     }

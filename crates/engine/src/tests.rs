@@ -199,7 +199,7 @@ mod sizes {
     }
 
     fn runs(count: usize, rows: usize, driver: impl Fn(usize) -> usize) -> Vec<Run> {
-        (0..count).map(|at| Run { rows, driver: Digest::of("driver", &driver(at)), is_old: false }).collect()
+        (0..count).map(|at| Run { rows, driver: Digest::of("driver", &driver(at)), is_old: false, saved: 0 }).collect()
     }
 
     /// The most rows that a partition may have for a job to fit, to within 2^14.

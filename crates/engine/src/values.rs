@@ -127,8 +127,9 @@ impl<'a> Values<'a> {
             Source::Kept(column) => Column::Borrowed(&kept[column]),
             Source::Cells(set) => chunk.cells.iter().map(|&cell| Fp::from(self.circuit.cell_sets[set][cell])).collect(),
             Source::Cities(set) => self.spread(&self.in_set(set)).into(),
-            Source::New => {
-                let is_new = Vec::from_iter(chunk.runs.iter().map(|run| Fp::from(!run.is_old)));
+            Source::New | Source::NewAfter(_) => {
+                let is_early = |saved| matches!(source, Source::NewAfter(position) if saved <= position);
+                let is_new = Vec::from_iter(chunk.runs.iter().map(|run| Fp::from(!run.is_old && !is_early(run.saved))));
                 vector::times(&chunk.columns[&PRESENT], &self.spread(&is_new)).into()
             }
         };

@@ -29,6 +29,8 @@ pub(crate) enum Source {
     Cities(usize),
     /// 1 if the row is present, and its run is not old.
     New,
+    /// The same, if it was also saved after this position.
+    NewAfter(u64),
 }
 
 /// A column of a [`Subtraction`](ledgerline_committee::gadget::Subtraction).

@@ -72,7 +72,7 @@ impl Levels {
             let column = |at: usize| (1 + at, levels.iter().map(|own| total[own[at]]).collect());
             let mut columns = BTreeMap::from_iter((0..levels[0].len()).map(column));
             columns.insert(PRESENT, Shares::constant(Fp::ONE, levels.len()));
-            let runs = vec![Run { rows: levels.len(), driver: Digest::default(), is_old: false }];
+            let runs = vec![Run { rows: levels.len(), driver: Digest::default(), is_old: false, saved: 0 }];
             let chunk = Chunk { runs, first, columns, ..Chunk::default() };
             sums = sums + &sum_rows(cx, tallies, Digest::default(), (&chunk).into(), false).await?.0;
             cx.prove().await?;

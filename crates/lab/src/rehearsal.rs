@@ -36,6 +36,8 @@ pub struct Rehearsal {
     /// Counts every chunk this many times, which reaches the sums of billions of rows. A regression shares the
     /// rows out among up to 2^14 stripes, and their copies come out even only if the stripes divide the rows.
     pub copies: u64,
+    /// Those of the edition. The first run is saved at position 1, the next at 2, and so on.
+    pub small_cities: ledgerline_query::SmallCities,
     format: Arc<Format>,
     columns: Vec<Vec<Fp>>,
     /// So many of the first rows have their derived columns.
@@ -88,6 +90,7 @@ impl Rehearsal {
             chunk_runs: usize::MAX,
             forgetting: usize::MAX,
             copies: 1,
+            small_cities: Default::default(),
             format,
             columns,
             derived_rows: 0,
@@ -104,7 +107,15 @@ impl Rehearsal {
         }
         for (city, trips) in by_city {
             let stored = self.format.trips().store(&self.format.encode_run(trips)?);
-            self.runs.push((Run { rows: stored[0].len(), driver: Digest::of("driver", driver), is_old: false }, city));
+            self.runs.push((
+                Run {
+                    rows: stored[0].len(),
+                    driver: Digest::of("driver", driver),
+                    is_old: false,
+                    saved: 1 + self.runs.len() as u64,
+                },
+                city,
+            ));
             self.columns.iter_mut().zip(stored).for_each(|(column, more)| column.extend(more));
         }
         Ok(())
@@ -112,7 +123,10 @@ impl Rehearsal {
 
     /// Stores a run that is all padding, as only a hostile driver would send.
     pub fn pad(&mut self, driver: &str, rows: usize) {
-        self.runs.push((Run { rows, driver: Digest::of("driver", driver), is_old: false }, 0));
+        self.runs.push((
+            Run { rows, driver: Digest::of("driver", driver), is_old: false, saved: 1 + self.runs.len() as u64 },
+            0,
+        ));
         self.columns.iter_mut().for_each(|column| column.resize(column.len() + rows, Fp::new(0)));
     }
 
@@ -171,7 +185,8 @@ impl Rehearsal {
     /// Admits a question.
     pub fn job(&self, question: &Question) -> Result<Job, Refusal> {
         let (rows, seed) = (self.rows() as u64 * self.copies, Digest::of("job", question));
-        let plan = Plan::to_run(self.format.schema(), question, self.reviewers)?;
+        let plan =
+            Plan::to_run(self.format.schema(), question, self.reviewers)?.with_small_cities(self.small_cities.clone());
         Job::new(self.format.clone(), plan, Terms { min_drivers: self.min_drivers, rows, seed })
     }
 

@@ -186,6 +186,7 @@ impl Entry {
             Self::Resolution(Resolved { resolution: Resolution::Upgrade { rules, .. }, .. }) => Rules(2).max(*rules),
             Self::Amendment(_) | Self::Proposal(_) | Self::Installation(_) => Rules(2),
             Self::Demand(_) | Self::Derivation(_) | Self::Disclaimer(_) => Rules(2),
+            Self::Resolution(Resolved { resolution: Resolution::SmallCities(_), .. }) => Rules(2),
             Self::Job(request) if matches!(request.statement.question, Question::Study(_)) => Rules(2),
             _ => Rules::FIRST,
         }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
-use ledgerline_query::Question;
+use ledgerline_query::{Question, SmallCities};
 
 use crate::review::Reviewers;
 use crate::room::Tenant;
+use crate::small_cities::{SmallCityList, Weeks};
 use crate::study::UsedUp;
 use crate::sums::{SumsTests, Testing};
 use crate::version::{Contributor, Issue, Queue, Versions};
@@ -274,6 +275,7 @@ pub struct Jobs {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct JobsExtension {
     used_up: UsedUp,
+    weeks: Weeks,
 }
 
 /// What admission needs to know of the rest of the state.
@@ -355,6 +357,32 @@ impl Jobs {
     /// The version of the last study or lone approved job. A study counts only the drivers of later uploads.
     pub fn used_up(&self) -> Version {
         self.extension.used_up.last
+    }
+
+    /// The groups' latest list. It is in force once a weekly edition has been made, or at once if no city was small.
+    pub fn small_cities(&self) -> &SmallCityList {
+        &self.extension.weeks.latest
+    }
+
+    /// Takes the next list, given how many cities there are.
+    pub(crate) fn list_small_cities(&mut self, list: &SmallCityList, cities: usize) -> Result<(), Rejection> {
+        if list.serial - 1 > self.small_cities().serial {
+            return Err(Rejection::Premature);
+        } else if list.week_ms == 0 || list.cities.last().is_some_and(|&last| last as usize >= cities) {
+            return Err(Rejection::Malformed);
+        }
+        self.extension.weeks.list(list.clone(), self.versions.last_made());
+        Ok(())
+    }
+
+    /// Whose drivers count in an admitted job: the position up to which all uploads are old, and what its small cities add to that.
+    pub fn new_drivers(&self, job: &Job) -> (Option<Position>, SmallCities) {
+        let since = job.stage.version().and_then(|version| version.since);
+        let has_small_cities = job.request.declaration != Declaration::Sums && !job.is_a_study();
+        let found =
+            since.filter(|_| has_small_cities).and_then(|since| self.extension.weeks.of(since, job.is_standard()));
+        let (small_cities, weekly) = found.unwrap_or_default();
+        (weekly.or(since), small_cities)
     }
 
     /// Whether any job has been admitted.
@@ -520,6 +548,8 @@ impl Jobs {
             let mut version = self.versions.make(issue, present.version, present.time_ms);
             if issue == Issue::Own && present.rules >= Rules(2) {
                 version = self.extension.used_up.by_lone_job(version);
+            } else if issue == Issue::Common {
+                self.extension.weeks.note_common(version, present.time_ms);
             }
             let mut waiting = self.open.iter_mut().filter(|job| job.waits());
             match issue {

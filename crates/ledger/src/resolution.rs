@@ -1,4 +1,4 @@
-//! How the member groups change who takes part, and where. Nothing here can be undone, so no resolution can be replayed:
+//! How the member groups change who takes part, and where. No resolution can be replayed, since none without a serial can be undone:
 //! whoever is to come back makes a new key.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
 
-use crate::{Era, Network, Rejection, Rules, Statement};
+use crate::{Era, Network, Rejection, Rules, SmallCityList, Statement};
 
 /// A decision of member groups.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,6 +42,8 @@ pub enum Resolution {
         /// From when, in Unix time.
         not_before_ms: u64,
     },
+    /// A majority replaces the list of small cities.
+    SmallCities(SmallCityList),
 }
 
 impl Resolution {
@@ -162,6 +164,7 @@ impl Groups {
             Resolution::AddCities(_)
             | Resolution::AcceptTurnout { .. }
             | Resolution::AcceptTerm { .. }
+            | Resolution::SmallCities(_)
             | Resolution::Upgrade { .. } => (self.majority(network), true),
         };
         if is_new { self.check_signers(network, resolved, needed) } else { Err(Rejection::Repeated) }
@@ -200,6 +203,7 @@ impl Groups {
             Resolution::AddCities(_)
             | Resolution::AcceptTurnout { .. }
             | Resolution::AcceptTerm { .. }
+            | Resolution::SmallCities(_)
             | Resolution::Upgrade { .. } => {}
         }
     }

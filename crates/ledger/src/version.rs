@@ -99,9 +99,14 @@ impl Versions {
         self.runs.values().next_back().copied()
     }
 
+    /// The position of the last edition of either kind, and when it was made.
+    pub fn last_made(&self) -> (Position, u64) {
+        self.last_edition.map(|last| (last.version.position, last.made_ms)).unwrap_or_default()
+    }
+
     /// The last edition that may have been an approved job's, as far as the common ones that are remembered tell. Its extent may be too small.
     pub fn last_uncommon(&self) -> Version {
-        let mut position = self.last_edition.map_or(Position(0), |last| last.version.position);
+        let (mut position, _) = self.last_made();
         while let Some(since) = self.get(position).and_then(|common| common.since).filter(|&it| it < position) {
             position = since;
         }

@@ -8,6 +8,15 @@ use crate::{Filter, Measure};
 /// Over all cells. Each takes the home some 200 products, in one attempt, and has a place in what the log keeps of a round.
 pub(crate) const MAX_TESTS: usize = 16_384;
 
+/// The cities whose drivers count towards a cell's ten only in weekly editions.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SmallCities {
+    /// Their places among the cities.
+    pub cities: Vec<usize>,
+    /// In a weekly edition no upload of the week is old. Any other city's then count only if they were saved after this position.
+    pub others_since: Option<u64>,
+}
+
 /// Given each measure with the rows that feed it: the rows by which a cell is tested; the measures, followed by their
 /// tests; and for each of those, the tests that it needs.
 pub(crate) fn guarded(fed: Vec<(Measure, Filter)>) -> (Filter, Vec<Measure>, Vec<Vec<usize>>) {

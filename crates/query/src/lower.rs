@@ -256,6 +256,7 @@ fn publish(
         grouping,
         year,
         guard,
+        small_cities: Default::default(),
         audit: None,
         measures,
         needs,

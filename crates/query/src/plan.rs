@@ -10,8 +10,8 @@ use crate::formula::Formula;
 use crate::lower::Counts;
 use crate::regression::Wording;
 use crate::{
-    Answer, Class, Fit, Measure, Outputs, Question, Refusal, Regression, RegressionAudit, Rows, Schema, StandardErrors,
-    Table, Unit,
+    Answer, Class, Fit, Measure, Outputs, Question, Refusal, Regression, RegressionAudit, Rows, Schema, SmallCities,
+    StandardErrors, Table, Unit,
 };
 use crate::{bind, check, disclosure, explain, lower, sql, unit};
 
@@ -66,6 +66,17 @@ impl Plan {
             plan.analysis = plan.audited()?;
         }
         Ok(plan)
+    }
+
+    /// The same on an edition that has small cities.
+    #[must_use]
+    pub fn with_small_cities(mut self, cities: SmallCities) -> Self {
+        match &mut self.analysis {
+            Analysis::Table(table) => Arc::make_mut(table).small_cities = cities,
+            Analysis::Regression(regression) => Arc::make_mut(regression).small_cities = cities,
+            Analysis::Study(_) => {}
+        }
+        self
     }
 
     /// The analysis with its audit, unless it is a standard one. That has a budget of its own.

@@ -30,8 +30,8 @@ pub(crate) use self::within::MAX_WITHIN;
 use self::within::Within;
 use crate::least_squares::{self, Estimate, Solution};
 use crate::{
-    Expr, Filter, Fit, Float, Fraction, Grouping, LOG_REST_BITS, Refusal, RegressionAudit, Rounded, StandardErrors,
-    Value,
+    Expr, Filter, Fit, Float, Fraction, Grouping, LOG_REST_BITS, Refusal, RegressionAudit, Rounded, SmallCities,
+    StandardErrors, Value,
 };
 
 /// The plan of a regression.
@@ -59,6 +59,8 @@ pub struct Regression {
     pub audit: Option<Arc<RegressionAudit>>,
     /// Whether it leaves out the trips that fail the audit. Otherwise it is refused if there are any.
     pub drops_thin: bool,
+    /// Those of its edition. They matter only to its audit.
+    pub small_cities: SmallCities,
     pub(crate) shifts: Vec<Shifted>,
     /// Each number that has a [rest], and that. Once the sums are read, the first stands for the two together.
     pub(crate) rests: Vec<[usize; 2]>,

@@ -9,7 +9,9 @@ use crate::budget::spend;
 use crate::expr::is_too_large;
 use crate::ratio::Ratio;
 use crate::shown::Shown;
-use crate::{Attribute, Expr, Filter, Fraction, Grouping, Ranges, Refusal, Rows, Scale, TableAudit, Unit, Value};
+use crate::{
+    Attribute, Expr, Filter, Fraction, Grouping, Ranges, Refusal, Rows, Scale, SmallCities, TableAudit, Unit, Value,
+};
 
 /// A number that each cell has.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -128,6 +130,8 @@ pub struct Table {
     pub(crate) year: Option<usize>,
     /// A cell is published if enough drivers have a row in it that meets this.
     pub guard: Filter,
+    /// Those of its edition.
+    pub small_cities: SmallCities,
     /// If there is one, a cell is published instead if any figure passes it.
     pub audit: Option<TableAudit>,
     /// What is worked out for each. The tests come last.

@@ -303,7 +303,11 @@ impl Client {
             never = self.watch(job, report) => match never {},
         };
         // A large regression takes long to solve, and its caller may have a deadline.
-        blocking(move || finish(&plan, answer)).await
+        let mut finished = blocking(move || finish(&plan, answer)).await;
+        if let Err(Refused::Planned(Refusal::TooFewDrivers(thin))) = &mut finished {
+            thin.counts_only_new = self.replica().current().state.jobs().since(&job) > Some(Position(0));
+        }
+        finished
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use ledgerline_ledger::{self as ledger, Answer, Declaration, Event, JobId, JobRequest, Network, Snapshot, Stage};
-use ledgerline_query::{Class, Plan, Question, Schema};
+use ledgerline_query::{Analysis, Class, Plan, Question, Schema};
 use serde::Serialize;
 
 use super::backwards::Backwards;
@@ -22,7 +22,11 @@ pub fn explanation(network: &Network, plan: &Plan) -> Vec<String> {
         }
         class => class.to_string(),
     };
-    plan.description().into_iter().chain([class]).collect()
+    let enough = parameters.has_editions().then(|| {
+        let last = if let Analysis::Study(_) = plan.analysis() { "study or other approved job" } else { "edition" };
+        format!("Enough drivers means {} new ones, who have uploaded since the last {last}.", parameters.min_drivers)
+    });
+    plan.description().into_iter().chain(enough).chain([class]).collect()
 }
 
 /// A held job, as a reviewer should see it.

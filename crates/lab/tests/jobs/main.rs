@@ -20,6 +20,7 @@ mod regressions;
 mod robust;
 mod rounding;
 mod secrecy;
+mod small_cities;
 mod statistics;
 mod studies;
 mod study_histories;

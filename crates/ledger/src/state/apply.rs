@@ -141,6 +141,7 @@ impl State {
             Resolution::AcceptTurnout { after, nodes } => self.musters.quorum.is(*after, *nodes),
             Resolution::AcceptTerm { era, key } => self.has_accepted_term(*era, *key),
             Resolution::Upgrade { rules, .. } => *rules <= self.rules(),
+            Resolution::SmallCities(list) => list.serial <= self.jobs.small_cities().serial,
             _ => false,
         };
         if is_in_force {
@@ -155,6 +156,9 @@ impl State {
             Resolution::AcceptTurnout { after, nodes } => self.musters.quorum.lower(*after, *nodes)?,
             Resolution::AcceptTerm { era, key } => self.accept_term(*era, *key)?,
             Resolution::Upgrade { rules, not_before_ms } => return self.upgrade(*rules, *not_before_ms, now),
+            Resolution::SmallCities(list) => {
+                Arc::make_mut(&mut self.jobs).list_small_cities(list, self.cities.count(network, at))?
+            }
             _ => Arc::make_mut(&mut self.roster).resolve(resolved),
         }
         let may_ask = |analyst| self.roster.is_analyst(&analyst) || analyst == Routine::analyst();

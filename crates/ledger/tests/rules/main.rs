@@ -20,6 +20,7 @@ mod replay;
 mod resolutions;
 mod salvaging;
 mod schedule;
+mod small_cities;
 mod snapshots;
 mod splits;
 mod studies;

@@ -78,7 +78,12 @@ pub(crate) fn cut(
         starts.push((rows, headers));
         for &(driver, length) in saved.runs.iter() {
             if !excluded.contains(&(saved.number, driver)) {
-                runs.push(Run { rows: length, driver: Digest(driver.0), is_old: is_old(saved.position, &driver) });
+                runs.push(Run {
+                    rows: length,
+                    driver: Digest(driver.0),
+                    is_old: is_old(saved.position, &driver),
+                    saved: saved.position.0,
+                });
                 places.push((batch, rows, headers));
             }
             (rows, headers) = (rows + length, headers + 1);

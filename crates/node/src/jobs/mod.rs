@@ -201,7 +201,7 @@ impl Jobs {
                 // A node that jumps in the log may go straight from one try of a postponed job to the next.
                 old.extract_if(.., |key, _| key.0 == job.id).for_each(|(_, role)| role.playing.abort());
             }
-            let work = known.unwrap_or_else(|| Work::new(self, job, version, home));
+            let work = known.unwrap_or_else(|| Work::new(self, current, job, version, home));
             if fatal.contains(&job.id) {
                 work.give_up(Hindrance::Memory);
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_committee::{Committee, Place, PublicKey};
 use ledgerline_engine::{ChunkLimit, Lookup, Portion, Summed};
-use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, Summary, Version};
+use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, Summary};
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
 
@@ -144,7 +144,8 @@ impl Post {
                 continue;
             };
             let version = seat.version(self.work.version.position).await;
-            let (Version { position, since, .. }, current) = (self.work.version, self.work.node.replica().current());
+            let (position, since) = (self.work.version.position, self.work.old_until);
+            let current = self.work.node.replica().current();
             self.uncut.send_replace(Some((
                 seat.clone(),
                 Arc::new(move |limit, around| {

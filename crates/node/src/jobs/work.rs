@@ -11,7 +11,7 @@ use ledgerline_engine::{Job, Progress, Round, Terms};
 use ledgerline_ledger::{
     self as ledger, Extent, Hindrance, JobId, JobRequest, PartitionId, Position, Snapshot, Version,
 };
-use ledgerline_query::{Format, Plan, Question, Refusal};
+use ledgerline_query::{Format, Plan, Question, Refusal, SmallCities};
 use ledgerline_sharing::Digest;
 use tokio::sync::{Notify, OnceCell};
 use tokio::task::JoinSet;
@@ -34,6 +34,9 @@ pub(super) struct Work {
     pub id: JobId,
     pub request: JobRequest,
     pub version: Version,
+    /// No driver counts towards a cell's ten by an upload up to this position.
+    pub old_until: Option<Position>,
+    small_cities: SmallCities,
     /// The position of the request.
     pub asked: Position,
     pub home: PartitionId,
@@ -74,10 +77,11 @@ pub(super) enum Duty {
 }
 
 impl Work {
-    pub fn new(jobs: &Jobs, job: &ledger::Job, version: Version, home: PartitionId) -> Arc<Self> {
+    pub fn new(jobs: &Jobs, current: &Snapshot, job: &ledger::Job, version: Version, home: PartitionId) -> Arc<Self> {
         let (node, tasks, format) =
             (jobs.node.clone(), jobs.tasks.clone(), jobs.node.replica().format(Some(version.position)));
         let ((gauge, plan, legs), id, request) = (Default::default(), job.id, job.request.clone());
+        let (old_until, small_cities) = current.state.jobs().new_drivers(job);
         Arc::new(Self {
             node,
             tasks,
@@ -87,6 +91,8 @@ impl Work {
             id,
             request,
             version,
+            old_until,
+            small_cities,
             asked: job.asked,
             home,
             is_test: job.is_test,
@@ -125,6 +131,7 @@ impl Work {
             };
             let (format, reviewers) = (work.format.clone(), work.node.network().parameters().reviewers);
             let plan = Plan::to_run(format.schema(), &work.request.question, reviewers)?;
+            let plan = plan.with_small_cities(work.small_cities.clone());
             let job = if work.is_test {
                 // Drivers fall into the same buckets throughout an edition, so that asking again tells nothing.
                 let terms = Terms { seed: Digest::of("sums test", &work.version.since), ..terms };

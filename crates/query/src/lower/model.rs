@@ -103,6 +103,7 @@ pub(crate) fn regression(schema: &Schema, formula: &Formula) -> Result<(Regressi
         absorbs_drivers,
         drops_thin: formula.drops_thin,
         audit: None,
+        small_cities: Default::default(),
         absorbed: absorbed_factor,
         blocks,
     };

@@ -30,6 +30,8 @@ pub struct Thin {
     pub pooled: Option<Box<Question>>,
     /// The question without the trips of its thin levels and pairs of levels.
     pub dropped: Option<Box<Question>>,
+    /// Whether only new drivers counted. The outputs do not say, so it is for whoever knows the edition to set.
+    pub counts_only_new: bool,
     remedy: &'static str,
 }
 
@@ -39,7 +41,13 @@ impl Thin {
     pub(crate) fn outside(passing: &[String], wording: &Wording, levels: &BTreeMap<usize, Vec<Value>>) -> Self {
         if passing.is_empty() {
             let remedy = "leave a factor or a condition out, or widen the selection; --explain shows the grid";
-            return Self { names: "each cell of its grid".into(), pooled: None, dropped: None, remedy };
+            return Self {
+                names: "each cell of its grid".into(),
+                pooled: None,
+                dropped: None,
+                counts_only_new: false,
+                remedy,
+            };
         }
         let mut shown = passing.join("; ");
         if let Some((end, _)) = shown.char_indices().nth(SHOWN_CHARACTERS) {
@@ -57,13 +65,20 @@ impl Thin {
         };
         let Wording { formula, filter, errors, .. } = wording.clone();
         let dropped = Some(Question::Regression { formula, filter, errors }.dropping_thin().into());
-        Self { names: format!("some cell other than those that have enough ({shown})"), pooled, dropped, remedy }
+        Self {
+            names: format!("some cell other than those that have enough ({shown})"),
+            pooled,
+            dropped,
+            counts_only_new: false,
+            remedy,
+        }
     }
 }
 
 impl fmt::Display for Thin {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "too few drivers have trips in {}; {}", self.names, self.remedy)
+        let trips = if self.counts_only_new { "new trips" } else { "trips" };
+        write!(f, "too few drivers have {trips} in {}; {}", self.names, self.remedy)
     }
 }
 
@@ -107,7 +122,7 @@ impl Regression {
             (None, Some(_)) => "drop those trips with --thin drop, or leave a factor out",
             (None, None) => "filter those trips out, or widen the selection",
         };
-        Thin { names: names.join(", "), pooled, dropped, remedy }
+        Thin { names: names.join(", "), pooled, dropped, counts_only_new: false, remedy }
     }
 }
 
