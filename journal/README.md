@@ -87,6 +87,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Scheduling jobs, and the path of a round](scheduling.md)
 - [Splitting partitions](splitting.md)
 - [Stallers](stallers.md)
+- [Studies](studies.md)
 - [Testing privacy](testing-privacy.md)
 - [The council](council.md)
 - [The first runs on separate machines](separate-machines.md)
