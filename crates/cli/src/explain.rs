@@ -127,10 +127,13 @@ fn is_local(client: &Client) -> bool {
 /// How many times longer than estimated the latest jobs took.
 async fn pace(client: &Client, state: &State) -> Option<f64> {
     let took = |Listed { question, asked_ms, standing, .. }: Listed| match standing {
-        Standing::Answered { version, answer: Answer::Published(_), at_ms } => Some((
-            at_ms.saturating_sub(asked_ms) as f64 / 1000.0,
-            estimate(client, state, &question, state.jobs().version(version)?.extent, 0).ok()?.1.seconds,
-        )),
+        Standing::Answered { version, answer: Answer::Published(_), at_ms } => {
+            let (job, estimate) = estimate(client, state, &question, state.jobs().version(version)?.extent, 0).ok()?;
+            // Nothing says what stock or derived columns it found, and those can change a wait a hundredfold.
+            let cost = job.cost();
+            let is_plain = cost.masks_per_row + cost.masks_per_run == 0.0 && job.derived_sets().is_empty();
+            is_plain.then_some((at_ms.saturating_sub(asked_ms) as f64 / 1000.0, estimate.seconds))
+        }
         _ => None,
     };
     let precedents = client.jobs(PRECEDENTS, |_| true).await.into_iter().filter_map(took);

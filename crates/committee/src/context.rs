@@ -134,7 +134,13 @@ impl Context {
         self.endorse().await
     }
 
-    pub(crate) fn is_crew_only(&self) -> bool {
+    /// Lets a crew-only attempt make masks and open values under them. Nothing that its followers need may be among what is opened.
+    pub fn allow_masks(&mut self) {
+        self.slot.lock().expect("nothing panics while it holds the slot").allows_masks = true;
+    }
+
+    /// Whether only the crew holds the inputs, and what is made on the way.
+    pub fn is_crew_only(&self) -> bool {
         self.setting.plan.is_crew_only()
     }
 

@@ -81,4 +81,5 @@ pub(crate) struct Slot {
     pub request: Option<Request>,
     pub reply: Option<Reply>,
     pub objection: Option<Objection>,
+    pub allows_masks: bool,
 }

@@ -56,7 +56,12 @@ impl Purpose {
         self == Self::Pieces
     }
 
-    /// Whether a crew-only attempt may have such a step. It makes products and proves them, and nothing else.
+    /// Whether making or opening masks takes such a step, besides those of products.
+    pub(crate) fn serves_masks(self) -> bool {
+        matches!(self, Self::Randoms | Self::PublicSums | Self::Values)
+    }
+
+    /// Whether any crew-only attempt may have such a step, which makes products or proves them.
     pub(crate) fn suits_crew_only(self) -> bool {
         let proves = matches!(self, Self::Folding | Self::Proof | Self::Endorsement | Self::ProofCheck);
         proves || matches!(self, Self::Products | Self::Pieces | Self::Sums)

@@ -69,6 +69,8 @@ pub(crate) struct Circuit {
     pub is_too_wide: bool,
     /// Whether it reads [derived columns](crate::derived), where it could work them out.
     pub reads_derived: bool,
+    /// Whether every row is known to have them, so that a quotient is best compared by its stored digits.
+    pub has_derived: bool,
     #[borsh(skip)]
     pub filters: Memo<Filter, Wire>,
     #[borsh(skip)]
@@ -96,6 +98,7 @@ impl Circuit {
         Self {
             subject,
             reads_derived,
+            has_derived: false,
             gates,
             packs,
             city_sets,

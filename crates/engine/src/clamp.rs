@@ -58,7 +58,7 @@ impl Circuit {
         (0 <= bottom.low && bottom.low < bottom.high && result.high > SPAN && result.magnitude() >> 60 == 0)
             .then_some(())?;
         let least = i128::from(top.low < 0);
-        let clamped = self.stored_clamp(of, least).unwrap_or_else(|| self.opened_clamp(of, sides, least));
+        let clamped = self.stored_clamp(of).unwrap_or_else(|| self.opened_clamp(of, sides, least));
         self.clamped.insert(of.clone(), clamped.clone());
         Some(clamped)
     }
@@ -75,8 +75,8 @@ impl Circuit {
         Clamped { least, number: Distance::Opened(number), under, inside, known }
     }
 
-    fn stored_clamp(&self, of: &Expr, least: i128) -> Option<Clamped> {
-        let columns = self.reads_derived.then(|| self.subject.format.derived().digits(of))??;
+    pub fn stored_clamp(&self, of: &Expr) -> Option<Clamped> {
+        let (columns, least) = self.reads_derived.then(|| self.subject.format.derived().digits(of))??;
         let [known, under, inside, digits @ ..] = columns.each_ref().map(Wire::from);
         let one_hot = |others: &[Wire]| [&[others.iter().sum::<Wire>().not()], others].concat();
         Some(Clamped { least, number: Distance::Stored(digits.chunks(3).map(one_hot).collect()), under, inside, known })
@@ -110,7 +110,12 @@ impl Circuit {
 
     /// Whether a quotient that has been clamped, less `low`, is in a set. `None` if that changes outside the span.
     pub fn clamped_among(&mut self, of: &Expr, low: i128, set: &Ranges) -> Option<Wire> {
-        let Clamped { least, number, under, inside, known } = self.clamped.get(of)?.clone();
+        let clamped = self.clamped.get(of)?.clone();
+        self.among_digits(clamped, low, set)
+    }
+
+    pub fn among_digits(&mut self, clamped: Clamped, low: i128, set: &Ranges) -> Option<Wire> {
+        let Clamped { least, number, under, inside, known } = clamped;
         let edges = set.flips().iter().filter(|&&flip| flip > 0).map(|&flip| low + i128::from(flip) - least);
         edges.clone().all(|edge| (0..=SPAN).contains(&edge)).then_some(())?;
         // Going backwards, each edge turns over what the later ones left.

@@ -209,6 +209,7 @@ impl Preparation {
 
 impl Pass {
     /// Its loads, with the preparation or without, and for short drivers or any. Where a partition has many, most are short.
+    /// Every row is taken to have its derived columns.
     pub fn loads(&self, prepares: bool, is_short: bool) -> Loads {
         let (preparation, mut loads) = (&self.preparation, self.tallies.loads());
         loads.row.held -= self.dropped_columns();
@@ -218,13 +219,11 @@ impl Pass {
         if prepares {
             loads.row = loads.row + preparation.load(is_short);
         }
-        let derived = if prepares { self.derived().preparation.load(false) } else { Load::default() };
-        let of_trips = match &preparation.rollup {
+        match &preparation.rollup {
             Some(rollup) if prepares => rollup.loads(loads),
             Some(rollup) => Loads { run: loads.row * rollup.lanes.len() + loads.run, ..Loads::default() },
             None => loads,
-        };
-        Loads { row: of_trips.row + derived, ..of_trips }
+        }
     }
 
     /// The products that sort one driver's sums by city, at most. No cut makes them fewer.
@@ -243,7 +242,7 @@ impl Pass {
             let (whole, slot) = (rollup.subtotals_len(), rollup.lanes.len() * rollup.width());
             2 * (rows / limit.rows * whole + (runs / limit.runs * whole).min(runs * slot))
         });
-        sums + columns * prepared + subtotals
+        sums + columns * prepared + subtotals + if prepares { rows * self.derived().width() } else { 0 }
     }
 }
 

@@ -1,9 +1,12 @@
 //! Working out derived columns: for a batch that is to be stored, and in a job for the rows that have none yet.
 //!
 //! A round's circuits read a derived column as if every row had it. The rows that lack it get it first, from the very circuit that
-//! makes stored ones. So the sums are the same whichever rows those are, and a chunk is cut for the case that all are.
+//! makes stored ones. So the sums are the same whichever rows those are. Where they are too many for one attempt, other
+//! attempts work them out first, and the chunk is [given](Chunk::given) the results.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
@@ -12,10 +15,10 @@ use ledgerline_query::{ColumnSet, DerivedColumn, Format};
 use ledgerline_sharing::{Digest, Shares};
 
 use crate::circuit::Subject;
-use crate::cost::Loads;
+use crate::cost::{Load, Loads};
 use crate::pass::Pass;
 use crate::prepare::Preparation;
-use crate::{Chunk, Run};
+use crate::{Chunk, Round, Run};
 
 /// The circuit of some derived columns, which reads only a trip's own.
 #[derive(BorshSerialize)]
@@ -23,6 +26,8 @@ pub struct DerivedCircuit {
     pub(crate) preparation: Preparation,
     /// Their numbers.
     columns: Vec<usize>,
+    #[borsh(skip)]
+    pub(crate) load: Load,
 }
 
 impl DerivedCircuit {
@@ -42,7 +47,7 @@ impl DerivedCircuit {
             });
             columns.push(column);
         }
-        Self { preparation, columns }
+        Self { load: preparation.load(false), preparation, columns }
     }
 
     /// How many columns it gives.
@@ -52,12 +57,17 @@ impl DerivedCircuit {
 
     /// How many rows one attempt may take.
     pub fn most_rows(&self) -> usize {
-        Loads { row: self.preparation.load(false), ..Loads::default() }.limit(false, 1).rows
+        Loads { row: self.load, ..Loads::default() }.limit(false, 1).rows
     }
 
     /// Roughly how many bytes an attempt on so many holds.
     pub fn memory(&self, rows: usize) -> usize {
-        rows * self.preparation.load(false).held * size_of::<u64>()
+        rows * self.load.held * size_of::<u64>()
+    }
+
+    /// How many masks it spends on so many.
+    pub fn masks(&self, rows: usize) -> usize {
+        self.preparation.circuit.masks(rows)
     }
 
     fn reads(&self) -> BTreeSet<usize> {
@@ -85,6 +95,25 @@ impl DerivedCircuit {
 pub(crate) struct Lacking {
     places: Vec<usize>,
     rows: Chunk,
+}
+
+impl Chunk {
+    /// Fills in what a round's [circuit](Round::derived_circuit) has made of some stretches of its rows, each with its columns end to end.
+    #[must_use]
+    pub fn given(mut self, round: &Round, made: Vec<(Range<usize>, Arc<Shares>)>) -> Self {
+        let Some(lacking) = self.lacking.take_if(|_| !made.is_empty()) else { return self };
+        let circuit = round.pass.derived();
+        for (rows, columns) in &made {
+            for (number, part) in circuit.columns.iter().zip(columns.chunks(rows.len())) {
+                self.columns.entry(*number).and_modify(|column| column[rows.clone()].copy_from_slice(part));
+            }
+        }
+        let is_left = |(_, row): &(usize, &usize)| !made.iter().any(|(rows, _)| rows.contains(row));
+        let (left, places): (Vec<usize>, Vec<usize>) = lacking.places.iter().enumerate().filter(is_left).unzip();
+        let column = |at| Ok::<_, Infallible>(left.iter().map(|&row| lacking.rows.columns[&at][row]).collect());
+        let Ok(rows) = circuit.chunk(left.len(), column);
+        Self { lacking: (!places.is_empty()).then(|| Lacking { places, rows }.into()), ..self }
+    }
 }
 
 impl Pass {

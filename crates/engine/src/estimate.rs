@@ -155,12 +155,36 @@ impl Job {
         let mixed = |of: fn(Estimate) -> f64| {
             parts.iter().map(|&(without, with)| of(without) + pool.derived * (of(with) - of(without))).sum()
         };
-        Estimate {
+        let mut estimate = Estimate {
             products: mixed(|it| it.products),
             masks: mixed(|it| it.masks),
             bytes: mixed(|it| it.bytes),
             seconds: mixed(|it| it.seconds),
+        };
+        for deriving in self.parts().filter_map(|part| part.deriving(pool)) {
+            deriving.add_to(&mut estimate, pool, deriving.masks.min(pool.stock as f64 * deriving.committees));
         }
+        estimate
+    }
+
+    /// Working out the derived columns of the rows that have none.
+    fn deriving(&self, pool: Pool) -> Option<Effort> {
+        let (first, rows) = (self.plausible_rounds().next()?, self.terms.rows as f64 * (1.0 - pool.derived));
+        let (circuit, committees) =
+            (first.derived_circuit(false).filter(|_| rows > 0.0)?, pool.partitions.max(1) as f64);
+        let each = (rows / committees / circuit.most_rows() as f64).ceil();
+        let at_once = each.min((WINDOW / circuit.memory(circuit.most_rows())) as f64);
+        let steps = (ATTEMPT_STEPS + circuit.preparation.circuit.steps()) as f64 + MASKING_STEPS;
+        Some(Effort {
+            elements: 0.0,
+            products: rows * circuit.load.products as f64,
+            masks: rows * circuit.load.masks,
+            steps: steps * each * committees,
+            depth: steps * (each / at_once).ceil(),
+            attempts: each * committees,
+            committees,
+            at_once,
+        })
     }
 
     fn estimate_over(&self, pool: Pool, has_derived: bool) -> Estimate {
@@ -207,20 +231,13 @@ impl Job {
 
 impl Round {
     fn loads_over(&self, has_derived: bool) -> Loads {
-        if !has_derived || self.resumes() {
-            return self.loads();
-        }
-        let pass = self.pass_over(true);
-        let (mut loads, saved) = (pass.loads(true, true), pass.derived().preparation.load(false));
-        loads.row.products -= saved.products;
-        loads.row.masks -= saved.masks;
-        loads
+        self.pass_over(has_derived).loads(!self.resumes(), true)
     }
 
     fn steps(&self, has_derived: bool) -> usize {
         let pass = self.pass_over(has_derived);
-        let is_saved = |circuit| has_derived && std::ptr::eq(circuit, &pass.derived().preparation.circuit);
-        let circuits: usize = pass.circuits().filter(|&it| !self.resumes() && !is_saved(it)).map(Circuit::steps).sum();
+        let is_due = |circuit| !self.resumes() && !std::ptr::eq(circuit, &pass.derived().preparation.circuit);
+        let circuits: usize = pass.circuits().filter(|&it| is_due(it)).map(Circuit::steps).sum();
         ATTEMPT_STEPS + circuits.max(pass.tallies.circuit.steps())
     }
 

@@ -5,6 +5,7 @@
 use ledgerline_query::{Expr, Filter, Op, Ranges};
 
 use crate::circuit::Circuit;
+use crate::wire::Wire;
 
 /// More comparisons of one quotient than this would cost as much as it does.
 const MOST_COMPARISONS: usize = 3;
@@ -22,6 +23,21 @@ impl Circuit {
         };
         // A quotient by zero is NULL, and so on neither side.
         Some(Filter::all([side, below.positive()]))
+    }
+
+    /// The same rows from stored digits, if the number is a quotient that has those, or is such a comparison multiplied out.
+    pub fn by_stored_digits(&mut self, of: &Expr, low: i128, set: &Ranges) -> Option<Wire> {
+        let format = self.has_derived.then(|| self.subject.format.clone())?;
+        if format.derived().digits(of).is_some() {
+            let clamped = self.stored_clamp(of)?;
+            return self.among_digits(clamped, low, set);
+        }
+        let (&[flip] | &[0, flip]) = set.flips() else { return None };
+        (low.checked_add(flip.into())? == 0).then_some(())?;
+        let (quotient, floor) = format.derived().floor_of(of)?;
+        let side = if set.contains(0) { Ranges::between(0, floor) } else { Ranges::from(floor) };
+        let clamped = self.stored_clamp(quotient)?;
+        self.among_digits(clamped, 0, &side)
     }
 
     /// Whether reading a number costs nothing more.

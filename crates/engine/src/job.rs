@@ -227,7 +227,9 @@ impl Job {
                 (pass, Home::Gain(home.into()))
             }
             (Some(query), _) => {
-                TableRound::new(query, progress).map(|(pass, home)| (pass, Home::Table(home.into())))?
+                let ((pass, home), query) = (TableRound::new(query, progress)?, query.clone());
+                let round = Round::new(self.clone(), pass, Home::Table(home.into()), progress.clone());
+                return Ok(if round.resumes() { round } else { round.or_by(move || query.with_derived()) });
             }
             (_, Analysis::Regression(regression))
                 if let Some(audit) = &regression.audit
@@ -307,7 +309,7 @@ impl Job {
     pub fn cost(&self) -> Cost {
         let mut cost = Cost::default();
         for round in self.plausible_rounds() {
-            let Loads { row, run, driver, .. } = round.loads();
+            let Loads { row, run, driver, .. } = round.loads_if_lacking();
             cost.rounds += 1;
             cost.products_per_row += row.products;
             cost.products_per_run += (run + driver).products;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use ledgerline_query::{Expr, Tier};
 
 use crate::circuit::Circuit;
-use crate::clamp::{Clamped, SPAN};
+use crate::clamp::{Clamped, Distance, SPAN};
 use crate::select::wires;
 use crate::wire::Wire;
 
@@ -65,7 +65,9 @@ impl Circuit {
             let digits = self.one_hots(&number);
             let mut ladder = Ladder { least: 0, lead: Vec::new(), tiers: Vec::new(), exact: least..least + SPAN };
             ladder.push(vec![under.clone(); least as usize], &[]);
-            self.climb(&mut ladder, &digits, std::slice::from_ref(&inside));
+            // A second leading digit takes twelve gates. Beside stored digits that is more than a round does.
+            let leading = if let Distance::Stored(_) = number { 1 } else { 2 };
+            self.climb(&mut ladder, &digits, leading, std::slice::from_ref(&inside));
             ladder.push(vec![(under + &inside).not()], &[]);
             return ladder;
         }
@@ -79,16 +81,17 @@ impl Circuit {
         let mut ladder = Ladder { least: -number.lift, lead: Vec::new(), tiers: Vec::new(), exact: ALL };
         // Negative answers are rare, so they are one bucket, and take the most rounds.
         ladder.push(Vec::from_iter(negative), &digits[..digits.len() - 1]);
-        self.climb(&mut ladder, &digits, &[]);
+        self.climb(&mut ladder, &digits, 2, &[]);
         ladder
     }
 
     /// Adds the tiers of the numbers that some digits spell, lowest first, on the rows that meet some conditions.
-    fn climb(&mut self, ladder: &mut Ladder, digits: &[Vec<Wire>], conditions: &[Wire]) {
+    /// The first tier leads with so many digits.
+    fn climb(&mut self, ladder: &mut Ladder, digits: &[Vec<Wire>], leading: usize, conditions: &[Wire]) {
         let zeros = digits.iter().skip(EVEN).map(|digit| &digit[0]).chain(conditions);
         let zero_from = self.all_from(&Vec::from_iter(zeros.cloned()));
         let even = EVEN.min(digits.len());
-        let (lower, leading) = digits[..even].split_at(even.saturating_sub(2));
+        let (lower, leading) = digits[..even].split_at(even.saturating_sub(leading));
         let mut buckets = vec![zero_from[0].clone()];
         for digit in leading.iter().rev() {
             buckets = buckets.iter().flat_map(|bucket| self.divided_among(bucket, digit)).collect();

@@ -18,6 +18,7 @@ mod clamp;
 mod compare;
 mod conjunction;
 mod cost;
+mod crew_only;
 mod derived;
 mod descent;
 mod divide;

@@ -181,7 +181,8 @@ impl Pass {
             cx.prove().await?;
         }
         let kept = trips.left.as_ref().map_or(&recapped, |left| &left.kept);
-        let (sums, kept) = sum_rows(cx, &self.tallies, seed, Rows { kept, ..rows }, self.distinct.is_none()).await?;
+        let is_result = self.distinct.is_none() && !self.preparation.shares_columns();
+        let (sums, kept) = sum_rows(cx, &self.tallies, seed, Rows { kept, ..rows }, is_result).await?;
         let (counts, subtotals) = match (&self.distinct, rows.chunk.portion) {
             (Some((rollup, tallies)), Portion::Piece { .. }) => {
                 (Shares::zeros(tallies.len), rollup.subtotals(cx, rows).await?)

@@ -41,7 +41,12 @@ impl Preparation {
     /// Takes the circuit of one that was made in the same way for short drivers, if that is cheaper and has come to the same columns.
     pub fn offer(&mut self, short: Self) {
         let is_cheaper = short.circuit.load().products < self.circuit.load().products && !short.circuit.is_too_wide;
-        self.for_short = (is_cheaper && short.exported == self.exported).then_some((short.circuit, short.columns));
+        self.for_short = (is_cheaper && short.is_like(self)).then_some((short.circuit, short.columns));
+    }
+
+    /// Whether one that was made in the same way has come to the same columns.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.exported == other.exported
     }
 
     /// One of its circuit's wires, as the tallies can read it.

@@ -52,6 +52,7 @@ pub(crate) struct Reading {
     pub measures: Vec<Read>,
     /// The keys' levels that are too costly to work out in each round.
     levels: Memo<Filter, Wire>,
+    clamps: bool,
 }
 
 /// Whether every number within some bounds has an element of its own.
@@ -76,6 +77,15 @@ impl Reading {
             own.offer(short);
         }
         reading
+    }
+
+    /// The same reading for rows that all have their derived columns, if its tallies are the same.
+    pub fn with_derived(&self, table: &Table, rows: u64) -> Option<Self> {
+        let own = &self.preparation;
+        (own.rollup.is_none() && !own.circuit.packs.is_empty() && own.circuit.gates.len() <= WORTH_TWO).then_some(())?;
+        let mut preparation = Preparation::new(own.circuit.subject.clone(), None);
+        preparation.circuit.has_derived = true;
+        Some(Self::by(preparation, table, rows, self.clamps)).filter(|other| other.preparation.is_like(own))
     }
 
     fn by(mut preparation: Preparation, table: &Table, rows: u64, clamps: bool) -> Self {
@@ -121,6 +131,7 @@ impl Reading {
             guards,
             measures,
             levels: Memo::from_iter(levels),
+            clamps,
             preparation: preparation.into(),
         }
     }

@@ -22,12 +22,14 @@ use crate::screening::Screening;
 use crate::study::{AuditRound, StudyJob};
 use crate::table::TableRound;
 use crate::tally::Tallies;
-use crate::{Chunk, ChunkLimit, Lookup, Run, Summed};
+use crate::{Chunk, ChunkLimit, DerivedCircuit, Lookup, Run, Summed};
 
 /// Beyond this, a chunk without masks would have only a few dozen rows.
 const MAX_GATES: usize = 4096;
 /// The products for one driver, and those of the home's arithmetic on all its cells, must each fit in one attempt.
 const MAX_IN_ONE_PIECE: usize = 1 << 22;
+/// A chunk's derived columns can be worked out in so many attempts. A handoff undoes those of a chunk that is not summed yet.
+const MOST_SLICES: usize = 12;
 
 /// One pass over the rows, and what the home makes of it.
 pub struct Round {
@@ -40,6 +42,7 @@ pub struct Round {
     /// The circuits of the earlier rounds, for a chunk that has lost what they kept.
     recap: OnceLock<Vec<Tallies>>,
     loads: OnceLock<Loads>,
+    pub(crate) suits_crew_only: OnceLock<bool>,
     /// A pass with the same sums, for a chunk that has stored products on every row. Planning need not work it out.
     shortcut: LazyLock<Option<Pass>, Box<dyn FnOnce() -> Option<Pass> + Send>>,
     derived_sets: OnceLock<BTreeSet<ColumnSet>>,
@@ -66,6 +69,7 @@ impl Round {
             of_study,
             recap,
             loads,
+            suits_crew_only: OnceLock::new(),
             shortcut: LazyLock::new(Box::new(|| None)),
             derived_sets,
             lookup,
@@ -74,8 +78,9 @@ impl Round {
 
     /// Gives it a shortcut, if that takes fewer products.
     pub(crate) fn or_by(self, shortcut: impl FnOnce() -> Option<Pass> + Send + 'static) -> Self {
-        let gates = self.pass.tallies.circuit.gates.len();
-        let shortcut = move || shortcut().filter(|pass| pass.tallies.circuit.gates.len() < gates);
+        let products = |pass: &Pass| (pass.preparation.circuit.load() + pass.tallies.circuit.load()).products;
+        let own = products(&self.pass);
+        let shortcut = move || shortcut().filter(|pass| products(pass) < own);
         Self { shortcut: LazyLock::new(Box::new(shortcut)), ..self }
     }
 
@@ -88,6 +93,13 @@ impl Round {
     /// How it reads a summary, if it can.
     pub fn lookup(&self) -> Option<&Arc<Lookup>> {
         self.lookup.get_or_init(|| Lookup::new(self).map(Arc::new)).as_ref()
+    }
+
+    /// The circuit for the rows that lack derived columns, if a chunk cannot do without those. One that `resumes` has
+    /// what the round before left.
+    pub fn derived_circuit(&self, resumes: bool) -> Option<&DerivedCircuit> {
+        let reads_any = || self.pass.reads(None)[0].iter().any(|&at| self.job.format.derived().get(at).is_some());
+        Some(self.pass.derived()).filter(|circuit| circuit.width() > 0 && (!resumes || reads_any()))
     }
 
     pub(crate) fn pass_over(&self, has_derived: bool) -> &Pass {
@@ -105,7 +117,7 @@ impl Round {
         // After a screening the real circuit depends on which atoms are fat, and must not be hopeless whichever are.
         let room = if self.progress.fat.is_empty() { MOST_GATES } else { MOST_GATES / 4 };
         too_large("products or more to make on a row", gates.unwrap_or(0), room)?;
-        let Loads { row, run, driver, .. } = self.loads();
+        let Loads { row, run, driver, .. } = self.loads_if_lacking();
         too_large("sums to take in one round", self.sums(), MAX_SUMS)?;
         let most = if row.masks > 0.0 { MOST_GATES } else { MAX_GATES };
         too_large("products a trip to make in one round", row.products, most)?;
@@ -141,8 +153,14 @@ impl Round {
         parts.map(|(load, count)| (load.masks * (count + DIGITS) as f64) as usize).iter().sum()
     }
 
+    /// Whether a chunk needs some though all its rows have their derived columns.
+    pub fn always_needs_masks(&self) -> bool {
+        let Loads { row, run, driver } = self.pass_over(true).loads(!self.resumes(), true);
+        (row + run + driver).masks > 0.0
+    }
+
     /// Whether a chunk may need masks, if only because it has lost what the earlier rounds left.
-    pub fn chunks_need_masks(&self) -> bool {
+    pub(crate) fn chunks_need_masks(&self) -> bool {
         let earlier = self.recap().iter().map(|tallies| &tallies.circuit);
         self.pass.circuits().chain(earlier).any(|circuit| circuit.load().masks > Default::default())
     }
@@ -201,17 +219,24 @@ impl Round {
     /// How large its chunks could be, if no other round had to go on from them.
     pub fn own_limit(&self) -> ChunkLimit {
         let limit = self.loads().limit(self.job.plan().sums_by_driver(), self.job.format.schema().cities().len());
+        let rows = limit.rows.min(MOST_SLICES * self.pass.derived().most_rows());
         let stretch = if let Home::Audit(_) = self.home { STRETCH } else { 1 };
-        ChunkLimit { closes_in_parts: self.pass.closes_in_parts(), stretch, ..limit }
+        ChunkLimit { rows, closes_in_parts: self.pass.closes_in_parts(), stretch, ..limit }
     }
 
     /// Whether it goes on from what the round before left.
-    pub(crate) fn resumes(&self) -> bool {
+    pub fn resumes(&self) -> bool {
         !self.progress.cells.is_empty()
     }
 
     pub(crate) fn loads(&self) -> Loads {
         *self.loads.get_or_init(|| self.pass.loads(!self.resumes(), true))
+    }
+
+    /// The same, if no row has its derived columns.
+    pub(crate) fn loads_if_lacking(&self) -> Loads {
+        let row = self.derived_circuit(self.resumes()).map(|circuit| circuit.load).unwrap_or_default();
+        self.loads() + Loads { row, ..Loads::default() }
     }
 
     /// Loads what this round reads of a chunk: `column` gives a stored column of its trips, and `city` one of the

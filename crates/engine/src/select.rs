@@ -83,6 +83,7 @@ impl Circuit {
             Some(false) => Wire::ZERO,
             Some(true) if !bounds.is_nullable => Wire::present(),
             _ if let Some(inside) = self.clamped_among(of, bounds.low, &set) => inside,
+            _ if let Some(inside) = self.by_stored_digits(of, bounds.low, &set) => inside,
             _ if let Some(filter) = self.multiplied_out(of, bounds.low, &set) => self.filter(&filter),
             Some(true) => self.number(of).known,
             None if set.flips() == [1]

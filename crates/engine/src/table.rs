@@ -75,6 +75,13 @@ impl Query {
         })
     }
 
+    /// Its first pass, for rows that all have their derived columns.
+    pub fn with_derived(&self) -> Option<Pass> {
+        let reading = self.reading.with_derived(&self.table, self.terms.rows)?;
+        let query = Arc::new(Self { table: self.table.clone(), reading, terms: self.terms });
+        Some(TableRound::new(&query, &Progress::default()).ok()?.0)
+    }
+
     pub fn counting(&self) -> Counting {
         let fractions = self.table.measures.iter().filter_map(|measure| match measure {
             Measure::Quantile(quantile) => Some(fraction(quantile)),

@@ -154,10 +154,22 @@ impl DerivedColumns {
         Some([Form::element(value), known])
     }
 
-    /// The same for the columns of a quotient's [digits](DerivedColumn::OF_DIGITS).
-    pub fn digits(&self, of: &Expr) -> Option<[Form; DerivedColumn::OF_DIGITS]> {
-        let (first, _) = self.find(of, |column| matches!(column, DerivedColumn::Digits(_, 0)))?;
-        Some(std::array::from_fn(|at| Form::element(first + at)))
+    /// The same for the columns of a quotient's [digits](DerivedColumn::OF_DIGITS), with the start of their span.
+    pub fn digits(&self, of: &Expr) -> Option<([Form; DerivedColumn::OF_DIGITS], i128)> {
+        let (first, stored) = self.find(of, |column| matches!(column, DerivedColumn::Digits(_, 0)))?;
+        let Expr::Binary(_, sides) = stored else { return None };
+        Some((std::array::from_fn(|at| Form::element(first + at)), (sides[0].bounds(1).low < 0).into()))
+    }
+
+    /// A quotient whose digits are stored, and a floor that it is under on just those trips on which a number is negative.
+    /// Neither is ever NULL.
+    pub fn floor_of(&self, number: &Expr) -> Option<(&Expr, u64)> {
+        let number = (is_small(number) && !number.is_nullable()).then(|| Linear::of(number))??;
+        self.columns.iter().find_map(|(_, column)| {
+            let DerivedColumn::Digits(quotient @ Expr::Binary(_, sides), 0) = column else { return None };
+            (!quotient.is_nullable() && sides[1].bounds(1).low > 0).then_some(())?;
+            Some((quotient, floor_in(&number, &Linear::of(&sides[0])?, &Linear::of(&sides[1])?)?))
+        })
     }
 
     /// The number of the first column of some kind that has an expression, and how that spells it.
@@ -243,4 +255,13 @@ fn are_alike(stored: &Expr, asked: &Expr) -> Option<bool> {
         }
         _ => false,
     })
+}
+
+/// The positive whole `floor` for which a number is a positive multiple of `above - floor * below`, if there is one.
+fn floor_in(number: &Linear, above: &Linear, below: &Linear) -> Option<u64> {
+    let ((top, &unit), (bottom, &weight)) = (above.weights.first_key_value()?, below.weights.first_key_value()?);
+    let scale = number.weights.get(top).copied().filter(|scale| scale.signum() * unit.signum() > 0)?;
+    let floor = number.weights.get(bottom)?.checked_mul(-unit)?.checked_div(scale.checked_mul(weight)?)?;
+    let floor = u32::try_from(floor).ok().filter(|&floor| floor > 0)?;
+    (above.clone().plus(-i128::from(floor), below)?.times(scale)? == number.times(unit)?).then_some(floor.into())
 }

@@ -35,7 +35,7 @@ impl Linear {
         Self::default().plus(scale, self)
     }
 
-    fn plus(mut self, scale: i128, other: &Self) -> Option<Self> {
+    pub fn plus(mut self, scale: i128, other: &Self) -> Option<Self> {
         self.constant = self.constant.checked_add(other.constant.checked_mul(scale)?)?;
         for (&column, weight) in &other.weights {
             let total = self.weights.remove(&column).unwrap_or(0).checked_add(weight.checked_mul(scale)?)?;

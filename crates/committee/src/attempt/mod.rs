@@ -155,7 +155,9 @@ impl<O: Send> Attempt<O> {
         let request = self.slot.lock().expect("nothing panics while it holds the slot").request.take();
         let Setting { task, plan, me, .. } = &*self.setting;
         let is_idle = plan.is_crew_only() && plan.rank(task, *me).is_none();
-        let is_allowed = |round: &Round| !plan.is_crew_only() || (!is_idle && round.purpose.suits_crew_only());
+        let allows_masks = self.slot.lock().expect("nothing panics while it holds the slot").allows_masks;
+        let suits = |purpose: Purpose| purpose.suits_crew_only() || (allows_masks && purpose.serves_masks());
+        let is_allowed = |round: &Round| !plan.is_crew_only() || (!is_idle && suits(round.purpose));
         let (round, speech) = match request.expect("a program waits for nothing but its context") {
             Request::Step(round, speech) if is_allowed(&round) => (round, speech),
             Request::Result(len) if is_idle => return self.follower = Some(Follower::new(len)),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ledgerline_committee::gadget::{Masks, less_than};
 use ledgerline_committee::message::{Message, Word};
 use ledgerline_committee::note::{Header, Note, Purpose};
 use ledgerline_committee::{Bench, Context, Evidence, Fallback, Halt, Offence, Place, Plan, Verdict};
@@ -309,5 +310,45 @@ fn a_program_that_draws_or_opens_anything_or_alters_its_result_gets_none_among_t
         let (mut stage, ..) = staged(N, &input(), run);
         assert!(stage.finishes_despite(&[]));
         assert!(modes(&stage) == [true, false] && stage.sim.record.results.iter().all(|results| results.len() == 1));
+    }
+}
+
+/// The cubes, each times whether 3 is less than 4. So many masks have their fourth powers stated.
+const MASKED: Step<Shares, Shares> = |input, cx| {
+    Box::pin(async move {
+        if cx.is_idle() {
+            return cx.await_result(input.len()).await;
+        }
+        cx.allow_masks();
+        let mut masks = Masks::new(cx, 16).await?;
+        let [three, four] = [3, 4].map(|value| Shares::constant(Fp::new(value), input.len()));
+        let ones = less_than(cx, &three, &four, 5, &mut masks).await?;
+        CUBES(&cx.times(&ones, input).await?, cx).await
+    })
+};
+
+#[test]
+fn a_crew_makes_and_opens_masks_alone_if_its_program_allows_that() {
+    let (mut stage, _, roll) = staged(N, &input(), MASKED);
+    assert_survives(&mut stage, &[]);
+    assert_eq!(modes(&stage), [true]);
+    let heard = |by| stage.wire.notes().into_iter().filter(move |it| it.0 == by).map(|it| it.1.header().purpose);
+    assert_eq!(Vec::from_iter(heard(roll[CREW])), [[Purpose::Products; CREW], [Purpose::Endorsement; CREW]].concat());
+    for purpose in [Purpose::Randoms, Purpose::PublicSums, Purpose::Values] {
+        assert!(heard(roll[1]).any(|it| it == purpose), "{purpose:?}");
+    }
+}
+
+#[test]
+fn a_lie_in_any_step_of_a_crews_masks_changes_no_result_and_names_only_the_liar() {
+    use Purpose::{Pieces, Products, ProofCheck, PublicSums, Sums, Values};
+    for purposes in [&[Pieces], &[Sums], &[PublicSums], &[Products], &[ProofCheck], &[Values]] {
+        for rank in [1, CREW - 1] {
+            let (mut stage, _, roll) = staged(N, &input(), MASKED);
+            stage.nudge(roll[rank], purposes, 0);
+            assert_survives(&mut stage, &[roll[rank]]);
+            assert!(modes(&stage).starts_with(&[true, false]), "{purposes:?}");
+            assert_eq!(Vec::from_iter(stage.named().iter().map(|it| it.0)), [roll[rank]], "{purposes:?}");
+        }
     }
 }

@@ -71,7 +71,7 @@ fn jobs_that_compare_and_divide_keep_under_their_ceilings() {
     let questions = [
         (Question::Sql(median_driver), [18_400, 145, 97]),
         (by_city(&under_a_floor, "true"), [21_700, 49, 19]),
-        (by_city(&format!("median(18 * {NET} // (5 * (duration_s + wait_s)))"), "true"), [115_200, 214, 97]),
+        (by_city(&format!("median(18 * {NET} // (5 * (duration_s + wait_s)))"), "true"), [100_000, 192, 106]),
     ];
     check(&pool(2000), &questions);
 }

@@ -176,3 +176,50 @@ fn every_set_can_be_made_under_any_layout_and_cost() {
         }
     }
 }
+
+#[test]
+fn a_floor_on_net_pay_reads_stored_digits_however_it_is_spelt_and_rows_without_them_are_not_divided() {
+    let (pools, trips, net) = (pools(), trips(), net_pay(42));
+    let sides = |trip: &Trip| {
+        let pay = i64::from(trip.base_pay_cents + trip.tip_cents + trip.bonus_cents);
+        (18 * (1000 * pay - 42 * i64::from(trip.distance_m)), 5 * i64::from(trip.duration_s + trip.wait_s))
+    };
+    let (above, below) = (format!("(1000 * {PAY} - 42 * distance_m)"), "(duration_s + wait_s)");
+    let count = |condition: &str| sql(&format!("sum(CASE WHEN {condition} THEN 1 ELSE 0 END)"));
+    let usual = sides(&trips[5].1).0 / sides(&trips[5].1).1;
+    for floor in [1, usual, usual + 1, 1 + (1 << 14)] {
+        let under = trips.iter().map(|(_, trip)| sides(trip)).filter(|(above, below)| above / below < floor).count();
+        for (condition, expected) in [
+            (format!("{net} < {floor}"), under),
+            (format!("18 * {above} < 5 * {floor} * {below}"), under),
+            (format!("3600 * {above} >= {floor} * 1000 * {below}"), trips.len() - under),
+        ] {
+            let [computed, stored] = assert_alike(&pools, &count(&condition));
+            assert!(5 * stored < computed && computed < 150 * pools[0].rows(), "{condition}: {computed}, {stored}");
+            let Question::Sql(text) = count(&condition) else { unreachable!() };
+            assert_eq!(json!(rows(&pools[2], &text).rows), json!([[expected]]), "{condition}");
+        }
+    }
+    for unlike in [
+        format!("{net} < 0"),
+        format!("{net} < 20000"),
+        format!("18 * {above} <= 7500 * {below}"),
+        format!("18 * {above} < 7501 * {below}"),
+        format!("18 * {above} < 7500 * {below} + 5"),
+        format!("18 * {above} < -7500 * {below}"),
+        format!("18 * {above} < 7500 * duration_s"),
+        format!("-18 * {above} < -7500 * {below}"),
+        format!("18 * {above} + rider_fare_cents < 7500 * {below} + rider_fare_cents"),
+        "1000 * (rider_fare_cents - base_pay_cents) < 250 * rider_fare_cents".into(),
+    ] {
+        assert_eq!(pools[0].job(&count(&unlike)).unwrap().derived_sets(), [].into(), "{unlike}");
+    }
+}
+
+#[test]
+fn a_chunk_is_cut_for_rows_that_have_their_derived_columns() {
+    let pool = Rehearsal::new(&oracle::schema());
+    for values in [format!("avg({TAKE_RATE})"), format!("median({TAKE_RATE})")] {
+        assert!(pool.job(&sql(&values)).unwrap().limit().rows > 20_000, "{values}");
+    }
+}

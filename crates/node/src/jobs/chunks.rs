@@ -18,6 +18,7 @@ use super::excuses::Excuses;
 use super::pieces::Pieces;
 use super::rack::Allotment;
 use super::scattered::Scattered;
+use super::slices::Slices;
 use super::slot::Slot;
 use super::summary::Term;
 use crate::lock;
@@ -135,6 +136,7 @@ pub(super) struct SumChunk {
     pub round: Arc<Round>,
     pub cut: Arc<Cut>,
     pub pieces: Pieces,
+    pub slices: Slices,
     pub before: Arc<Slot<Stowed<Summed>>>,
     pub masks: Allotment,
     pub excuses: Arc<Excuses>,
@@ -176,15 +178,42 @@ impl SumChunk {
         // Of a piece that was summed again, the result that most hold is taken, so that whoever asked for it can join.
         let widest = if self.pieces.range.is_empty() { quorum } else { offers.len() };
         let without_before = || (quorum..=widest).rev().find_map(|it| one_of_each_and_extra(self.needed(), offers, it));
-        let with_derived = || Some(self.derived().choose(without_before()?, offers, quorum));
-        one_of_each(self.needed() + 1, offers, enough).or_else(with_derived)
+        let mut inputs = one_of_each(self.needed() + 1, offers, enough).or_else(without_before)?;
+        inputs.retain(|input| input.slot <= self.needed());
+        let resumes = inputs.len() > self.needed();
+        if resumes && self.round.derived_circuit(true).is_none() {
+            return Some(inputs);
+        }
+        [self.derived(), DerivedBatches::default()].iter().find_map(|derived| {
+            let inputs = inputs.iter().copied().chain(derived.offer()).collect();
+            self.slices.choose(inputs, &self.lacking(derived, resumes), offers, quorum)
+        })
+    }
+
+    /// The rows of a sliced chunk that need derived columns, and have none in some batches.
+    fn lacking(&self, derived: &DerivedBatches, resumes: bool) -> Vec<usize> {
+        if self.slices.is_empty() || self.round.derived_circuit(resumes).is_none() {
+            return Vec::new();
+        }
+        derived.locate(&self.seat, &self.cut.batches, &self.cut.rows).lacking()
+    }
+
+    /// Those that are expected to. This blocks.
+    pub fn rows_to_derive(&self) -> Vec<usize> {
+        let logged = DerivedBatches::logged(&self.seat, &self.cut.batches, self.round.derived_sets());
+        self.lacking(&logged, !self.before.is_empty() || self.before.is_excused())
+    }
+
+    /// Lots are allotted as if no row had derived columns, and might be spent unused.
+    fn wants_lots(&self, inputs: &[Input]) -> bool {
+        !DerivedBatches::are_among(inputs) || self.round.always_needs_masks()
     }
 
     /// The sharings that the store has of the chunk's batches, if it has one of each.
     ///
     /// A live chunk has thousands of batches, and this is asked several times a round. So the store's directories are read again
     /// only if the log has named other sharings since.
-    fn held(&self) -> Option<(Input, Vec<BatchId>)> {
+    pub fn held(&self) -> Option<(Input, Vec<BatchId>)> {
         let named = |ids: Vec<BatchId>| {
             let name = Digest::of("sharings of a chunk", &())
                 .keyed(Vec::from_iter(ids.iter().map(|id| id.name.0)).as_flattened());
@@ -220,7 +249,7 @@ impl SumChunk {
     }
 
     /// A member that cannot read its store abstains, and has it scrubbed.
-    fn abstain(&self, error: &Error) -> Halt {
+    pub fn abstain(&self, error: &Error) -> Halt {
         tracing::warn!(%error, "cannot read a chunk");
         lock(&self.cut.found).take();
         self.seat.doubt();
@@ -238,7 +267,13 @@ impl Program for SumChunk {
 
     fn holdings(&self) -> Vec<Input> {
         let pieces = self.pieces.offers().into_iter().chain(self.masks.offers()).chain(self.derived().offer());
-        self.held().map(|held| held.0).into_iter().chain(pieces).chain(self.kept()).collect()
+        self.held()
+            .map(|held| held.0)
+            .into_iter()
+            .chain(pieces)
+            .chain(self.slices.offers())
+            .chain(self.kept())
+            .collect()
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
@@ -246,19 +281,20 @@ impl Program for SumChunk {
         let may_spare = !self.before.is_empty() || self.before.is_excused();
         let enough = if may_spare { self.excuses.enough(offers.len(), quorum) } else { offers.len() };
         let inputs = self.choose_resuming_with(enough, offers, quorum)?;
-        // Lots are allotted as if no row had derived columns, and would be spent unused.
-        Some(if DerivedBatches::are_among(&inputs) { inputs } else { self.masks.choose(inputs, offers) })
+        Some(if self.wants_lots(&inputs) { self.masks.choose(inputs, offers) } else { inputs })
     }
 
-    /// A piece's subtotals are for everybody, and masks are never made among the crew alone. A lookup has no product to spare.
+    /// A piece's subtotals are for everybody. A lookup has no product to spare.
     fn fallback(&self) -> Option<&Fallback> {
         let is_plain = self.cut.portion == Portion::Whole && matches!(self.cut.term, Term::Added | Term::Tested(_));
-        self.crews.fallback.as_ref().filter(|_| is_plain && !self.round.chunks_need_masks())
+        self.crews.fallback.as_ref().filter(|_| is_plain && self.round.suits_crew_only())
     }
 
     /// The crew of the round before goes on from what it has kept, if the conductor was one of it.
     fn choose_for_crew(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        self.choose_resuming_with(if self.kept().next().is_some() { quorum } else { offers.len() }, offers, quorum)
+        let enough = if self.kept().next().is_some() { quorum } else { offers.len() };
+        let inputs = self.choose_resuming_with(enough, offers, quorum)?;
+        Some(if self.wants_lots(&inputs) { self.masks.choose_for_crew(inputs, offers, quorum) } else { inputs })
     }
 
     fn excuses(&self, left_out: Place) -> bool {
@@ -284,12 +320,16 @@ impl Program for SumChunk {
 
     async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
         if cx.is_idle() {
-            return Ok(self.stow(self.crews.follow(cx, self.round.sums()).await?));
+            self.masks.discard(cx.inputs());
+            return Ok(self.stow(self.crews.follow(cx, &self.round, &self.cut.runs).await?));
         }
         let (batches, ids) = self.held().ok_or(Halt::Abstained)?;
         let mut inputs = cx.inputs().to_vec();
+        cx.allow_masks();
         cx.bring(self.masks.take(&mut inputs).ok_or(Halt::Abstained)?);
         let derived = self.derived().chosen(&mut inputs).ok_or(Halt::Abstained)?;
+        let resumes = inputs.iter().any(|input| input.slot == self.needed());
+        let slices = self.slices.chosen(&mut inputs, &self.lacking(&derived, resumes)).ok_or(Halt::Abstained)?;
         if inputs.first() != Some(&batches) {
             return Err(Halt::Abstained);
         }
@@ -306,16 +346,15 @@ impl Program for SumChunk {
             }
             _ => return Err(Halt::Abstained),
         };
-        let (members, resumes) = (cx.members().len(), before.is_some());
+        let members = cx.members().len();
         tracing::debug!(batches = ?self.cut.batches, members, resumes, "summing a chunk");
         let chunk = self.load(&ids, &derived, before.as_deref()).map_err(|error| self.abstain(&error))?;
-        let chunk = chunk.being(self.cut.portion, subtotals);
+        let chunk = chunk.being(self.cut.portion, subtotals).given(&self.round, slices);
         let mut summed = self.round.sum_chunk(cx, &chunk).await?;
         if let Term::Subtracted = self.cut.term {
             summed.sums = self.round.without_stripes(cx, summed.sums).await?;
         }
-        summed.sums = cx.share_result(summed.sums).await?;
-        Ok(self.stow(summed))
+        Ok(self.stow(self.round.share(cx, summed).await?))
     }
 }
 

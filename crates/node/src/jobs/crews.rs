@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Mutex;
 
 use ledgerline_committee::{Context, Fallback, Halt, Input};
-use ledgerline_engine::Summed;
+use ledgerline_engine::{Round, Run, Summed};
 use ledgerline_sharing::Digest;
 
 use crate::lock;
@@ -26,11 +26,13 @@ impl Crews {
         Self { fallback: is_on.then(Fallback::default), followed: Mutex::default() }
     }
 
-    /// Takes so many sums from the crew.
-    pub async fn follow(&self, cx: &mut Context, sums: usize) -> Result<Summed, Halt> {
-        let sums = cx.await_result(sums).await?;
-        lock(&self.followed).insert(cx.awaited_name());
-        Ok(Summed::from_vectors(0, vec![sums]))
+    /// Takes what the crew has made of a chunk with these runs.
+    pub async fn follow(&self, cx: &mut Context, round: &Round, runs: &[Run]) -> Result<Summed, Halt> {
+        let summed = round.follow(cx, runs).await?;
+        if !round.shares_columns() {
+            lock(&self.followed).insert(cx.awaited_name());
+        }
+        Ok(summed)
     }
 
     /// Whether this member has the columns that were kept with a result. The next round cannot go on from the sums alone.

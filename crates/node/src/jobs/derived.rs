@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_committee::Input;
-use ledgerline_ledger::{Demand, Derived, Entry, Kind, Ranges, Signed};
+use ledgerline_ledger::{Demand, Derived, Entry, Kind, Ranges, Seats, Signed};
 use ledgerline_query::ColumnSet;
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
 use ledgerline_store::{BatchId, Error};
@@ -46,13 +46,30 @@ struct Stretch {
 impl DerivedBatches {
     /// Those of some sets that have rows of some saved batches. This blocks.
     pub fn held(seat: &Seat, batches: &Ranges, sets: &BTreeSet<ColumnSet>) -> Self {
+        let is_stored = |id: &BatchId| {
+            seat.store.batches(id.sequence..=id.sequence).is_ok_and(|all| all.iter().any(|it| it.id == *id))
+        };
+        Self::among(seat, batches, sets, |holders, id| holders.contains(seat.place) && is_stored(id))
+    }
+
+    /// The same, of those that the log says that a quorum holds.
+    pub fn logged(seat: &Seat, batches: &Ranges, sets: &BTreeSet<ColumnSet>) -> Self {
+        Self::among(seat, batches, sets, |holders, _| holders.count() >= seat.committee.quorum())
+    }
+
+    fn among(
+        seat: &Seat,
+        batches: &Ranges,
+        sets: &BTreeSet<ColumnSet>,
+        counts: impl Fn(Seats, &BatchId) -> bool,
+    ) -> Self {
         let (current, index) = (seat.node.replica().current(), seat.index());
         let partition = current.state.partition(seat.tenure.partition).ok().filter(|_| !sets.is_empty());
         let sharing = |set, group| {
             let batch = Derived::columns(set, group);
-            partition?.custody(seat.tenure.number)?.holders_of(batch.number()).contains(seat.place).then_some(())?;
+            let holders = partition?.custody(seat.tenure.number)?.holders_of(batch.number());
             let id = index.borrow().get(batch.number())?.id();
-            seat.store.batches(id.sequence..=id.sequence).ok()?.iter().any(|it| it.id == id).then_some((set, id))
+            counts(holders, &id).then_some((set, id))
         };
         let groups = (0..).zip(partition.map_or(&[][..], |it| it.row_groups())).filter(|it| it.1.meets(batches));
         let of_group = |(group, sources): (u32, &Ranges)| {
@@ -63,14 +80,6 @@ impl DerivedBatches {
 
     pub fn offer(&self) -> Option<Input> {
         (!self.groups.is_empty()).then(|| Input { slot: SLOT, name: Digest::of("derived sharings", &self.groups) })
-    }
-
-    /// Adds them to a conductor's other inputs, if a quorum holds all that. A liar that offers none must not make the job slow.
-    pub fn choose(&self, mut inputs: Vec<Input>, offers: &[&[Input]], quorum: usize) -> Vec<Input> {
-        inputs.retain(|input| input.slot < SLOT);
-        let with_them = Vec::from_iter(inputs.iter().copied().chain(self.offer()));
-        let holders = offers.iter().filter(|offer| with_them.iter().all(|input| offer.contains(input)));
-        if holders.count() >= quorum { with_them } else { inputs }
     }
 
     pub fn are_among(inputs: &[Input]) -> bool {

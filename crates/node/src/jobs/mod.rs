@@ -26,6 +26,7 @@ mod rack;
 mod readiness;
 mod scattered;
 mod shelf;
+mod slices;
 mod slot;
 mod spill;
 mod stock;

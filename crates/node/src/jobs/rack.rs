@@ -148,11 +148,31 @@ impl Allotment {
         inputs
     }
 
+    /// The same for a crew-only attempt. Whoever lacks the lots can follow that, so a quorum of holders is enough.
+    pub fn choose_for_crew(&self, mut inputs: Vec<Input>, offers: &[&[Input]], quorum: usize) -> Vec<Input> {
+        inputs.retain(|input| input.slot != SLOT);
+        let with_own = Vec::from_iter(inputs.iter().copied().chain(self.offers().into_iter().take(self.own.len())));
+        let holders = offers.iter().filter(|offer| with_own.iter().all(|input| offer.contains(input)));
+        if holders.count() >= quorum { with_own } else { self.choose(inputs, offers) }
+    }
+
     /// Takes the lots out of a plan's inputs, and out of the rack: they are spent whatever becomes of the attempt. `None` unless
     /// it had them all. It blocks.
-    ///
-    /// Lots that were passed over go too. Not all members hold those, so they should be made again.
     pub fn take(&self, inputs: &mut Vec<Input>) -> Option<Stock> {
+        let lots = self.remove(inputs)?;
+        if !lots.is_empty() {
+            tracing::info!(masks = lots.len() * LOT, "a chunk draws on the stock");
+        }
+        lots.into_iter().map(|lot| lot.spilt.read(self.rack.file.get()?)?.pop()).collect()
+    }
+
+    /// Drops the lots that a crew spends without this member.
+    pub fn discard(&self, inputs: &[Input]) {
+        self.remove(&mut inputs.to_vec());
+    }
+
+    /// Lots that were passed over go too. Not all members hold those, so they should be made again.
+    fn remove(&self, inputs: &mut Vec<Input>) -> Option<Vec<Lot>> {
         let named = Vec::from_iter(inputs.extract_if(.., |input| input.slot == SLOT));
         let (due, mut taken) = (self.offered(), Vec::new());
         if named.len() > self.own.len() {
@@ -164,12 +184,7 @@ impl Allotment {
             }
             due.iter().take(self.own.len()).for_each(|(position, _)| drop(lots.remove(position)));
         });
-        let read = |taken: Option<(usize, Lot)>| taken?.1.spilt.read(self.rack.file.get()?)?.pop();
-        let masks = taken.into_iter().map(read).collect::<Option<Stock>>()?;
-        if !named.is_empty() {
-            tracing::info!(masks = named.len() * LOT, "a chunk draws on the stock");
-        }
-        Some(masks)
+        taken.into_iter().map(|taken| Some(taken?.1)).collect()
     }
 }
 

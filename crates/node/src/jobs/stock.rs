@@ -1,6 +1,7 @@
 //! Preprocessing: masks that are made ahead of time, so that a job need not make them while the researcher waits. Products need none.
 //!
-//! The [home's](super::shelf) are few, and are made whatever else is running. The [chunks'](super::rack) are made while no job or handoff is.
+//! The [home's](super::shelf) are few, and are made whatever else is running. The [chunks'](super::rack) are made while no handoff
+//! is, and no job that may soon end.
 //! All are lost at a restart or a handoff, so they can be neither replayed from an old disk nor found on one. Without them a job
 //! is slower, and no less exact.
 
@@ -34,6 +35,8 @@ const MOST_BAYS: usize = 64;
 const BAYS_AT_ONCE: usize = 2;
 /// How long things must have been quiet, so that no bay is begun between jobs that follow each other, or during a bulk load.
 const QUIET: Duration = Duration::from_secs(2);
+/// A job that has run so long may go on for hours, and must not keep the rack empty for all who ask meanwhile.
+const LONG_JOB_MS: u64 = 180_000;
 /// Shares come first: no masks go on a disk with less room than this.
 const ROOM: u64 = 1 << 30;
 
@@ -99,7 +102,7 @@ fn occasion(current: &Snapshot, seat: &Seat) -> Option<u64> {
     (is_wanted && is_settled).then(|| state.public().count())
 }
 
-/// A time without jobs, by a name that all members share, and how many bays the median driver takes.
+/// A time with no jobs but long ones, by a name that all members share, and how many bays the median driver takes.
 #[derive(Clone, Copy, PartialEq)]
 struct Spell {
     name: u64,
@@ -110,7 +113,8 @@ struct Spell {
 fn idle_spell(current: &Snapshot, seat: &Seat) -> Option<Spell> {
     let (name, partition) = (occasion(current, seat)?, current.state.partition(seat.tenure.partition).ok()?);
     let bays = (partition.extent.logbooks as usize * MASKS_A_LOGBOOK / MASKS_A_BAY).min(MOST_BAYS);
-    let is_idle = partition.incoming().is_none() && current.state.jobs().under_way().next().is_none();
+    let is_long = |began_ms: u64| began_ms.saturating_add(LONG_JOB_MS) <= current.tip.moment.time_ms;
+    let is_idle = partition.incoming().is_none() && current.state.jobs().under_way().all(|job| is_long(job.0.began_ms));
     (is_idle && bays > 0).then_some(Spell { name, bays })
 }
 

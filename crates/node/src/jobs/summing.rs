@@ -23,6 +23,7 @@ use super::cover::{SendSums, Sums};
 use super::pieces::Pieces;
 use super::post::{Post, Rows};
 use super::rack::Loan;
+use super::slices::{self, DeriveSlice, Slices, Slicing};
 use super::slot::{Backoff, Slot};
 use super::tree::Tree;
 use super::work::{Duty, Leg, Work, supervise};
@@ -53,22 +54,25 @@ pub(super) struct Summing {
 impl Summing {
     pub fn new(post: Arc<Post>, rows: &Rows, leg: Arc<Leg>, pace: Pace) -> Self {
         let sums = post.sums(rows, &leg);
-        let needs = Vec::from_iter(rows.cuts.iter().map(|cut| leg.round.masks_of(&cut.runs)));
+        let row_group = post.work.node.network().parameters().row_group_rows() as usize;
+        let (slicings, needs) = Slicing::of(&leg.round, &rows.cuts, row_group);
         let borrower = (post.work.began_ms, Digest::of("borrower", &(post.work.id, post.partition)));
         let (loan, masks) = post.work.stocks.of(&post.committee).rack.lend(borrower, &needs);
+        let mut masks = masks.into_iter();
         // A position's high bits are its era.
         let first_rank = u64::from(post.work.asked.0 as u32) * RANKS_OF_A_JOB;
-        let chunk = |(index, (cut, before)): (_, (Arc<Cut>, _))| {
+        let chunk = |(index, (cut, before)): (usize, (Arc<Cut>, _))| {
             let pieces = Pieces { sums: sums.clone(), range: cut.portion.pieces(index) };
             let (seat, round, excuses) = (rows.seat.clone(), cut.term.round(&leg.round).clone(), post.excuses.clone());
-            let (memory, rank) = (round.memory(&cut.runs), first_rank + index as u64);
+            let (memory, rank) = (round.memory(&cut.runs) + slicings[index].memory(&round), first_rank + index as u64);
             SumChunk {
                 seat,
                 round,
                 cut,
                 pieces,
                 before,
-                masks: masks[index].clone(),
+                masks: masks.next().expect("each chunk has an allotment"),
+                slices: Slices::new(slicings[index], &mut masks),
                 excuses,
                 crews: post.crews.clone(),
                 attic: post.work.attic.clone(),
@@ -98,7 +102,12 @@ impl Summing {
             let (job, round, chunks) = (self.post.work.id.0, self.leg.number, self.chunks.len());
             tracing::info!(?job, round, chunks, carried = self.sums.carried(), waited_ms, "summing a round");
             let began = Instant::now();
-            self.sum_all().await;
+            let slices = slices::make(&self.chunks, || self.slices_at_once(), |index| self.sums.has(index));
+            tokio::select! {
+                biased;
+                () = slices.then(|()| std::future::pending()) => {}
+                () = self.sum_all() => {}
+            }
             drop(loan);
             let (partition, took, gaps) = (self.post.partition.0, began.elapsed(), self.sums.gaps().len());
             tracing::info!(?job, round, partition, ?took, gaps, "summed a round");
@@ -118,6 +127,7 @@ impl Summing {
         let (complain, lacking) = mpsc::channel(1);
         let Post { work, committee, place, partition, tenure, .. } = &*self.post;
         for (index, (chunk, slot)) in self.chunks.iter().zip(self.sums.chunks.iter().cloned()).enumerate() {
+            self.open_slices(index, tasks);
             let duty = Duty::Chunk { partition: *partition, tenure: *tenure, cut: self.sums.cut, index };
             let task = work.task(&self.leg, duty, committee, None);
             let (running, front) = (work.tasks.stand_by(task, *place, chunk.clone()), self.front.clone());
@@ -131,6 +141,24 @@ impl Summing {
             });
         }
         lacking
+    }
+
+    fn open_slices(&self, chunk: usize, tasks: &mut JoinSet<()>) {
+        let &Post { ref work, ref committee, place, partition, tenure, .. } = &*self.post;
+        for slice in DeriveSlice::all(&self.chunks[chunk]) {
+            let duty = Duty::Slice { partition, tenure, cut: self.sums.cut, chunk, index: slice.index };
+            let (results, work) = (slice.results(), work.clone());
+            let running = work.tasks.stand_by(work.task(&self.leg, duty, committee, None), place, slice);
+            tasks.spawn(async move { results.fill(&work, running, Pace::InTurn, || {}).await });
+        }
+    }
+
+    /// As many as fit in this job's part of the window.
+    fn slices_at_once(&self) -> usize {
+        let Work { node, tasks, .. } = &*self.post.work;
+        let jobs = node.replica().current().state.jobs().under_way().count().max(1);
+        let memory = self.leg.round.derived_circuit(false).map_or(1, |circuit| circuit.memory(circuit.most_rows()));
+        (tasks.scheduler.window() / jobs / memory).max(1)
     }
 
     /// Goes through the chunks in order, as many at once as fit in this job's part of the window.
@@ -163,6 +191,7 @@ impl Summing {
             if !self.has_rows(index).await {
                 self.chunks[index].handed_over().await;
             }
+            slices::made(&self.chunks[index]).await;
             if self.is_ready(index).await {
                 tokio::join!(self.sums.chunks[index].refill(), self.hurry_if_alone(index));
             }
@@ -231,13 +260,14 @@ impl Summing {
         }
     }
 
-    /// Sums a long driver's pieces again, if that is why the closing chunk cannot be.
+    /// Sums a long driver's pieces again, if that is why the closing chunk cannot be. The same goes for a chunk's slices.
     async fn renew_pieces(&self, mut lacking: mpsc::Receiver<usize>) {
         while let Some(index) = lacking.recv().await {
+            let SumChunk { cut, slices, .. } = &self.chunks[index];
             tokio::select! {
                 biased;
                 () = self.sums.covers(index) => {}
-                () = self.redo(self.chunks[index].cut.portion.pieces(index)) => {}
+                _ = async { tokio::join!(self.redo(cut.portion.pieces(index)), slices.renew(self.slices_at_once())) } => {}
             }
         }
     }

@@ -70,6 +70,7 @@ pub(super) struct Leg {
 #[derive(Clone, Copy, borsh::BorshSerialize)]
 pub(super) enum Duty {
     Chunk { partition: PartitionId, tenure: u64, cut: Digest, index: usize },
+    Slice { partition: PartitionId, tenure: u64, cut: Digest, chunk: usize, index: usize },
     Baton { partition: PartitionId, from: u64, to: u64 },
     Transfer(PartitionId, Digest),
     Masks,

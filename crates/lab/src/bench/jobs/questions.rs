@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use super::fits::{FORMULA, LOG_FORMULA, ROBUST_FORMULA, check_clustered, check_fit, check_robust};
 use super::pool::{Pool, Version};
 use super::tables::Aggregate::{self, Count, Mean, Percentile, Positive, Sum, Under};
-use super::tables::check_table;
+use super::tables::{check_table, only};
 
 /// A wage floor, in cents an hour.
 const FLOOR: i64 = 1500;
@@ -70,8 +70,10 @@ pub enum Kind {
     ClusteredRegression,
     /// A regression of nine terms with HC1 errors.
     RobustRegression,
-    /// Median hourly pay in the largest city, by month.
+    /// The number of trips in the largest city, their base pay and their time, in each month of a year.
     CityByMonth,
+    /// Median hourly pay in the largest city, by month.
+    CityMedianByMonth,
     /// How many trips there are by city and service, and with `FILTER` how many were tipped.
     TippedTable,
 }
@@ -129,7 +131,10 @@ impl Kind {
             Self::Totals => by("platform", "count(*), sum(base_pay_cents)"),
             Self::MeanTakeRate => by("platform", &format!("avg({TAKE_RATE})")),
             Self::MedianTakeRate => by("platform", &format!("median({TAKE_RATE})")),
-            Self::CityByMonth => by("month(started_at)", "median(hourly_pay)"),
+            Self::CityByMonth => {
+                by("date_trunc('month', started_at)", "count(*), sum(base_pay_cents), sum(duration_s)")
+            }
+            Self::CityMedianByMonth => by("month(started_at)", "median(hourly_pay)"),
             Self::TippedTable => by("city, service", "count(*), count(*) FILTER (WHERE tip_cents > 0)"),
             Self::ComparisonCount => query(format!("SELECT count(*) FROM trips{filter}")),
             Self::RatioMedian => by("city", "median(1000 * base_pay_cents // (distance_m + 1))"),
@@ -174,6 +179,11 @@ impl Kind {
                 (Some(format!("distance_m > {metres}")), Box::new(move |trip| trip.distance_m > metres))
             }
             Self::CityByMonth => {
+                let city = schema.cities()[0].clone();
+                let sql = format!("city = '{city}' AND started_at >= '2025-01-01' AND started_at < '2026-01-01'");
+                (Some(sql), Box::new(move |trip| trip.city == city && trip.started_at.local().year() == 2025))
+            }
+            Self::CityMedianByMonth => {
                 let city = schema.cities()[0].clone();
                 (Some(format!("city = '{city}'")), Box::new(move |trip| trip.city == city))
             }
@@ -230,6 +240,13 @@ impl Asked {
             Kind::MeanTakeRate => by(|trip| &trip.platform, &[Mean], take_rate),
             Kind::MedianTakeRate => by(|trip| &trip.platform, &[MEDIAN], take_rate),
             Kind::CityByMonth => {
+                let month = |trip: &Trip| [format!("2025-{:02}-01", trip.started_at.local().month())];
+                let rows =
+                    |of: fn(&Trip) -> u32| selected().map(move |(driver, it)| (driver, month(it), of(it).into()));
+                check_table(&only(done, &[0, 1, 2]), &[Count, Sum], rows(|trip| trip.base_pay_cents))?;
+                check_table(&only(done, &[0, 3]), &[Sum], rows(|trip| trip.duration_s))
+            }
+            Kind::CityMedianByMonth => {
                 let row =
                     |(driver, trip): (_, &Trip)| Some((driver, [trip.started_at.local().month()], hourly_pay(trip)?));
                 check_table(done, &[MEDIAN], selected().filter_map(row))

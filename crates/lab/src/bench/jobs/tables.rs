@@ -49,6 +49,12 @@ impl Aggregate {
     }
 }
 
+/// An answer with only some of its columns.
+pub(super) fn only(done: &Value, columns: &[usize]) -> Value {
+    let rows = done["rows"].as_array().into_iter().flatten();
+    json!({ "rows": Vec::from_iter(rows.map(|row| Vec::from_iter(columns.iter().map(|&at| &row[at])))) })
+}
+
 /// Each value comes with its driver, and with an array of its cell's keys.
 pub(super) fn check_table<K: Ord + Serialize>(
     done: &Value,

@@ -100,3 +100,15 @@ fn the_disk_can_lose_masks_but_can_neither_change_them_nor_bring_old_ones_back()
     let _failing = faults::fail(folder.path(), Call::Write);
     assert!(fill(&rack, &dir, 0, 2).is_err() && rack.masks() == 0);
 }
+
+#[test]
+fn a_crew_draws_on_lots_that_one_member_lacks_and_its_followers_drop_theirs() {
+    let (rack, _dir, _folder) = stocked(0..1);
+    let (_loan, chunks) = rack.lend(JOB, &[2 * LOT]);
+    let own = chunks[0].offers();
+    let choose = |offers: [&[Input]; 4]| chunks[0].choose_for_crew(Vec::new(), &offers, 3);
+    assert_eq!(choose([&own, &[], &own, &[]]), []);
+    assert_eq!(choose([&own, &[], &own, &own]), own[..2]);
+    chunks[0].discard(&own[..2]);
+    assert_eq!(chunks[0].offers(), own[2..]);
+}

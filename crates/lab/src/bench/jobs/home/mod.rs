@@ -46,6 +46,8 @@ const MAIN_JOBS: &str = "median,trimmed-median,windowed-median,percentile99,tota
 const UPLOAD: u64 = 12;
 /// How long the nodes may take to fall idle before anything is measured, even if `--pause` is shorter.
 const FIRST_PAUSE: Duration = Duration::from_secs(180);
+/// How long a job takes to put its derived columns in demand, at most.
+const FOR_A_DEMAND: Duration = Duration::from_secs(3);
 
 /// How to run the benchmark.
 #[derive(clap::Args, Clone, Serialize)]
@@ -91,6 +93,11 @@ pub struct Options {
     /// Only these kinds of job
     #[arg(long, value_enum, value_delimiter = ',', default_value = MAIN_JOBS)]
     only: Vec<Kind>,
+    /// Have the committee store the derived columns that those jobs read, before the links are capped
+    // Off by default, since one set of ratios takes each core minutes at the reference. Turn it on to time what every job but a
+    // pool's first would wait. See journal/timing-comparisons.md.
+    #[arg(long)]
+    derive: bool,
     /// How many times, at each delay. A repair and a handoff are measured once at each
     #[arg(long, default_value = "3")]
     runs: NonZero<u64>,
@@ -179,6 +186,9 @@ impl Options {
         if self.summary {
             run.summarise()?;
         }
+        if self.derive {
+            run.derive()?;
+        }
         let settling = run.committee.meter()?.until_quiet(run.pause.max(FIRST_PAUSE));
         eprintln!("The nodes were busy for {:.0} s more", settling.seconds);
         if let Some(derived) = run.committee.partition()?.get("derived") {
@@ -251,6 +261,22 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// Begins each job, which puts its columns in demand, and gives it up. Then waits until no more are made.
+    fn derive(&self) -> anyhow::Result<()> {
+        let network = &self.committee.network;
+        for kind in &self.options.only {
+            let mut arguments = kind.ask(&self.schema, &mut Prg::new(&Seed::fresh())).arguments;
+            arguments.push("--detach".into());
+            let admitted = network.run(arguments)?.pop().unwrap_or_default();
+            std::thread::sleep(FOR_A_DEMAND);
+            // It may have ended by now.
+            _ = network.run(["cancel", admitted["job"].as_str().unwrap_or_default()]);
+        }
+        let meter = self.committee.meter()?;
+        while (0..3).any(|_| meter.until_quiet(Duration::MAX).seconds > 0.5) {}
+        Ok(())
+    }
+
     fn keep_pool(&self) -> anyhow::Result<()> {
         self.kept.iter().try_for_each(|kept| kept.write(&self.pool))
     }
@@ -292,6 +318,10 @@ impl Run<'_> {
         }
         for kind in only.iter().filter(|_| measure.contains(&Part::Jobs)) {
             let mut asked = kind.ask(&self.schema, &mut Prg::new(&Seed([0; 32]).derive(&(self.seed + turn))));
+            let explained =
+                self.committee.network.run(asked.arguments.iter().map(|it| &it[..]).chain(["--explain"]))?;
+            let estimate = explained.last().and_then(|line| line["wait_seconds"].as_f64());
+            eprintln!("{kind}: --explain says {:.1} s", estimate.unwrap_or(f64::NAN));
             asked.arguments.push("--timeout=24h".into());
             let ((done, _), cost) = meter.watch(|| answer(&self.committee.network, &asked.arguments))?;
             self.record(&kind.to_string(), cost, Some(meter.until_quiet(self.pause)));
