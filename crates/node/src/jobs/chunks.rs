@@ -204,11 +204,6 @@ impl SumChunk {
         self.lacking(&logged, !self.before.is_empty() || self.before.is_excused())
     }
 
-    /// Lots are allotted as if no row had derived columns, and might be spent unused.
-    fn wants_lots(&self, inputs: &[Input]) -> bool {
-        !DerivedBatches::are_among(inputs) || self.round.always_needs_masks()
-    }
-
     /// The sharings that the store has of the chunk's batches, if it has one of each.
     ///
     /// A live chunk has thousands of batches, and this is asked several times a round. So the store's directories are read again
@@ -281,7 +276,7 @@ impl Program for SumChunk {
         let may_spare = !self.before.is_empty() || self.before.is_excused();
         let enough = if may_spare { self.excuses.enough(offers.len(), quorum) } else { offers.len() };
         let inputs = self.choose_resuming_with(enough, offers, quorum)?;
-        Some(if self.wants_lots(&inputs) { self.masks.choose(inputs, offers) } else { inputs })
+        Some(self.masks.choose(inputs, offers))
     }
 
     /// A piece's subtotals are for everybody. A lookup has no product to spare.
@@ -294,7 +289,7 @@ impl Program for SumChunk {
     fn choose_for_crew(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
         let enough = if self.kept().next().is_some() { quorum } else { offers.len() };
         let inputs = self.choose_resuming_with(enough, offers, quorum)?;
-        Some(if self.wants_lots(&inputs) { self.masks.choose_for_crew(inputs, offers, quorum) } else { inputs })
+        Some(self.masks.choose_for_crew(inputs, offers, quorum))
     }
 
     fn excuses(&self, left_out: Place) -> bool {

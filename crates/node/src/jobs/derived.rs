@@ -82,10 +82,6 @@ impl DerivedBatches {
         (!self.groups.is_empty()).then(|| Input { slot: SLOT, name: Digest::of("derived sharings", &self.groups) })
     }
 
-    pub fn are_among(inputs: &[Input]) -> bool {
-        inputs.iter().any(|input| input.slot == SLOT)
-    }
-
     /// Takes the conductor's choice out of its inputs. `None` if that is not what this member holds.
     pub fn chosen(self, inputs: &mut Vec<Input>) -> Option<Self> {
         match Vec::from_iter(inputs.extract_if(.., |input| input.slot == SLOT))[..] {

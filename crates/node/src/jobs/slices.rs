@@ -43,7 +43,7 @@ pub(super) struct Slicing {
 impl Slicing {
     /// Slices a round's chunks. Also gives the masks to set aside for each chunk, and after it for each of its slices.
     ///
-    /// Of slices, only the last get any. As a rule the others have stored columns, and else they need far more than any stock.
+    /// Only the last rows get any for work that stored columns save. As a rule the others have those, and else need more than the stock.
     pub fn of(round: &Arc<Round>, cuts: &[Arc<Cut>], row_group: usize) -> (Vec<Self>, Vec<usize>) {
         let rows_of = |cut: &Arc<Cut>| cut.runs.iter().map(|run| run.rows).sum::<usize>();
         let (mut slicings, mut needs, mut left) = (Vec::new(), Vec::new(), cuts.iter().map(rows_of).sum::<usize>());
@@ -51,10 +51,13 @@ impl Slicing {
             let round = cut.term.round(round);
             let (slicing, circuit) =
                 (Self::new(round, rows_of(cut), row_group), round.derived_circuit(round.resumes()));
-            let masks = |rows| circuit.map_or(0, |circuit| circuit.masks(rows));
-            needs.push(round.masks_of(&cut.runs) + if slicing.count == 0 { masks(slicing.rows) } else { 0 });
-            let slices = (0..slicing.count).map(|slice| slicing.rows_of(slice));
-            needs.extend(slices.map(|rows| if rows.end + row_group > left { masks(rows.len()) } else { 0 }));
+            let is_last = |end: usize| end + row_group > left;
+            let to_derive =
+                |rows: Range<usize>| circuit.filter(|_| is_last(rows.end)).map_or(0, |it| it.masks(rows.len()));
+            let own = Some(round.masks_of(&cut.runs))
+                .filter(|&it| it > 0 && (is_last(slicing.rows) || round.always_needs_masks()));
+            needs.push(own.unwrap_or(0) + if slicing.count == 0 { to_derive(0..slicing.rows) } else { 0 });
+            needs.extend((0..slicing.count).map(|slice| to_derive(slicing.rows_of(slice))));
             slicings.push(slicing);
             left -= slicing.rows;
         }
