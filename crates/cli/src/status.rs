@@ -47,6 +47,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "term": state.council().term(),
         "cities": schema.cities(),
         "small_cities": small,
+        "weekly_version": state.jobs().last_weekly().map(|it| it.0),
         "spare_cities": schema.spare(),
         "open_jobs": state.jobs().open().len(),
         "partitions": stocked().map(|(it, stock)| partition_record(it, state.roster(), stock)).collect::<Vec<_>>(),
@@ -83,6 +84,9 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     let added = if added.is_empty() { String::new() } else { format!(" (added: {})", added.join(" ")) };
     if !small.is_empty() {
         output.say(format!("Small cities, which are shown weekly: {}", small.join(" ")));
+        if let Some(version) = state.jobs().last_weekly() {
+            output.say(format!("For their last figures, ask with --version {version}"));
+        }
     }
     output.say(format!("{} cities{added}, and room for {} more\n", schema.cities().len(), schema.spare()));
     let rows: Vec<_> = stocked().map(|(it, stock)| partition_row(it, state.roster(), stock)).collect();

@@ -364,6 +364,11 @@ impl Jobs {
         &self.extension.weeks.latest
     }
 
+    /// The last edition that could show them.
+    pub fn last_weekly(&self) -> Option<Position> {
+        self.extension.weeks.last
+    }
+
     /// Takes the next list, given how many cities there are.
     pub(crate) fn list_small_cities(&mut self, list: &SmallCityList, cities: usize) -> Result<(), Rejection> {
         if list.serial - 1 > self.small_cities().serial {

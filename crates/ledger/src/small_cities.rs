@@ -25,6 +25,8 @@ pub struct SmallCityList {
 pub(crate) struct Weeks {
     /// It may not be in force yet.
     pub latest: SmallCityList,
+    /// The last weekly edition.
+    pub last: Option<Position>,
     /// Each list, by the edition after which it came into force.
     lists: BTreeMap<Position, BTreeSet<u32>>,
     /// For each weekly edition, from where its small cities count.
@@ -58,6 +60,7 @@ impl Weeks {
         let (since, week) = (edition.since.unwrap_or_default(), |ms: u64| ms.checked_div(self.latest.week_ms));
         if self.in_force(since).is_some() && (since == Position(0) || week(now_ms) > week(self.began.1)) {
             self.weekly.insert(since, self.began.0);
+            self.last = Some(edition.position);
             self.begin((edition.position, now_ms));
         }
     }
