@@ -23,6 +23,7 @@ on 31,000 small random histories with a threshold of three, and none leaked. Eac
 
 In that model the holdout moved the typical city's median by 1 to 5 cents, and by 21 at most. Percentiles of two cells that shared one trip singled it out 69% of the time, and deciles 2%, so a study has five quantiles.
 `lab/tests/jobs/study_histories.rs` searches the real planner and engine, and gives the analyst every upload's standard sums besides.
+It fails if the questions are audited apart, if the held-out trip is not asked for, or if its five minutes are not.
 
 | Set aside | Why |
 | --- | --- |
@@ -47,6 +48,26 @@ The home goes through all the turns in its first round, since no amount has a sa
 since the product of two sums does not add. So later keys do thin earlier tables a little. A pass for each question would mend that, at up to 233,000 sums a chunk each time.
 
 One job of forty rounds would be run again from its first by every new home. So its progress says where the present question began, and the rounds before that are let go.
+
+## What it shows
+
+Four real nodes, test builds on four busy cores, the default rules and 32 cities. Each study was asked while drivers were still uploading, and its version had just over 30,000 of them, with 20 trips on average.
+Every figure and N that was shown equalled DuckDB's or statsmodels's.
+
+| Study | Took | Table | Shown | Cells with ten drivers |
+| --- | --- | --- | --- | --- |
+| a median and an average | 37 s | by city; by platform | 32; 6 | 32; 6 |
+| | | then by both | 178 | 192 |
+| the example | 530 s | gross pay by city and service; net pay | 120; 120 | 128 |
+| | | the share under a floor, by the same | **48** | 123, on both sides of the floor |
+| | | the take rate; the regression | both periods; all trips | |
+
+The floor does badly. The likely cause is that a driver needs two trips on its rarer side in one upload, one of them held out, and they must agree in the later questions' keys too. That was not taken apart.
+
+`--explain` assumes Zipf's law and uploads of one length. On 2,000 drivers it guessed 45 cells of gross pay, and 31 were shown.
+
+Six tables of margins over 512 cities first ran out of the audit's budget. A total's row is as long as the grid, and each cell under it met that row first. I took the order of the earlier cells for the cause, and sorting them was not enough.
+Cells come in the order of their atoms, so it was mended by having the *last* atom lead each row.
 
 ## Holes, on paper
 

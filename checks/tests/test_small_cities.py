@@ -27,5 +27,8 @@ def test_a_small_city_is_shown_only_weekly_and_no_other_counts_from_the_week_bef
         list_as_small(network, "1s")
         assert shown(9, 1) == [OTHER_CITY]
         assert shown(10, 9) == [CITY]
+        assert shown(0, 10) == [OTHER_CITY]
+        list_as_small(network, "365d")
+        assert shown(10, 10) == [CITY]
         weekly = network.lines("query", MAIN_JOB, "--version", network.status()["weekly_version"])[-1]
         assert [city for city, _ in weekly["rows"]] == [OTHER_CITY]
