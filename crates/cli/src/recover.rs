@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::Subcommand;
-use ledgerline_client::{STANDSTILL, Survey, age, files, gather_pledges, now_ms, survey, wire};
+use ledgerline_client::{Survey, age, files, gather_pledges, has_stopped, now_ms, survey, wire};
 use ledgerline_committee::{Committee, SigningKey};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{
@@ -117,7 +117,7 @@ pub async fn last_state(home: &Home, unpledged: &BTreeSet<PartitionId>, output: 
     let (nodes, seconds) = (highest.state.roster().nodes().len(), age(highest.tip).as_secs());
     if highest.tip.height == 0 {
         return Err(Failure::Refused("no node showed any of the log".into()));
-    } else if age(highest.tip) < STANDSTILL {
+    } else if !has_stopped(highest) {
         return Err(Failure::Refused(format!("the council made a block {seconds} s ago, so it is not lost")));
     } else if highest.state.partitions().len() == 0 {
         let advice = "Start more nodes. If it never had any, found the network anew";

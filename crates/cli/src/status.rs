@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use ledgerline_client::wire::{self, Inventory, Stocked};
-use ledgerline_client::{Backlog, Client, Holdup, Upgrade, age, is_fresh};
+use ledgerline_client::{Backlog, Client, Holdup, Upgrade, age, is_current};
 use ledgerline_ledger::{Custody, Derived, Kind, Partition, Roster, Rules, Seats, Snapshot};
 use ledgerline_query::ColumnSet;
 use serde_json::{Value, json};
@@ -119,7 +119,7 @@ pub async fn look(options: &Options, home: &Home, client: &Client) -> anyhow::Re
         return Err(Failure::Late(format!("gave up after {waited}: {}", unreachable(client).await)).into());
     };
     home.remember(client);
-    if !is_fresh(current.tip) {
+    if !is_current(&current) {
         let seconds = age(current.tip).as_secs();
         eprintln!("warning: the last block is {seconds} s old: the council has no quorum, or this clock is wrong");
     } else if let seconds @ 30.. = current.tip.moment.unix_ms().saturating_sub(ledgerline_client::now_ms()) / 1000 {

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::files::{self, FileError};
 use crate::wire;
-use crate::{Follower, Listed, Replica, age, is_fresh};
+use crate::{Follower, Listed, Replica, age, is_current};
 
 /// How long a client looks for a fresh state before it settles for one that is merely younger than an epoch.
 const SEARCH: Duration = Duration::from_secs(3);
@@ -47,9 +47,9 @@ impl Client {
     pub async fn ready(&self) -> Arc<Snapshot> {
         let replica = self.replica();
         self.follower.heard().await;
-        _ = timeout(SEARCH, replica.until(|current| is_fresh(current.tip).then_some(()))).await;
+        _ = timeout(SEARCH, replica.until(|current| is_current(current).then_some(()))).await;
         let epoch = Duration::from_millis(self.network().parameters().epoch_ms);
-        replica.until(|current| (is_fresh(current.tip) || age(current.tip) < epoch).then(|| current.clone())).await
+        replica.until(|current| (is_current(current) || age(current.tip) < epoch).then(|| current.clone())).await
     }
 
     /// What a trip is in a version, or else now. This waits for the log only if the charter lets it add cities.

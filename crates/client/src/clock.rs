@@ -10,11 +10,11 @@ use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
-use ledgerline_ledger::Tip;
+use ledgerline_ledger::{Snapshot, Tip};
 
 use crate::lock;
 
-/// An idle council makes a block a second, so a tip that is older than this is behind, or the council is in trouble.
+/// A council that is not resting makes a block a second, so a tip that is older than this is behind, or the council is in trouble.
 const FRESH: Duration = Duration::from_secs(3);
 /// The youngest blocks of two such spells in a row are compared.
 const SPELL_MS: u64 = 5_000;
@@ -51,6 +51,16 @@ pub(crate) fn is_ahead(tip: Tip) -> bool {
 /// Whether a block was made within the last few heartbeats.
 pub fn is_fresh(tip: Tip) -> bool {
     age(tip) < FRESH
+}
+
+/// Whether the block after a state's is not overdue. That is later if the log is idle, since the council then rests.
+pub fn is_current(snapshot: &Snapshot) -> bool {
+    age(snapshot.tip) < FRESH + snapshot.rest()
+}
+
+/// Whether a block was fresh at a time, or has been made since.
+pub fn was_fresh(tip: Tip, then: Instant) -> bool {
+    age(tip) < FRESH + then.elapsed()
 }
 
 /// Learns from a block that has just arrived.

@@ -29,10 +29,10 @@ pub use analyst::{
 };
 pub use backoff::Backoff;
 pub use client::{Client, recall};
-pub use clock::{age, is_fresh, now_ms};
+pub use clock::{age, is_current, is_fresh, now_ms, was_fresh};
 pub use follower::{Follower, Gatherer};
 pub use replica::{Applied, BadUpdate, Replica, Step, Verified};
-pub use survey::{STANDSTILL, Survey, gather_pledges, survey};
+pub use survey::{Survey, gather_pledges, has_stopped, survey};
 pub use upgrade::{Upgrade, when_to_switch};
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.

@@ -20,12 +20,17 @@ use crate::{Follower, Replica};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 /// A log that has grown within this time has not stopped. How much longer to wait is for people to judge.
-pub const STANDSTILL: Duration = Duration::from_secs(10);
+const STANDSTILL: Duration = Duration::from_secs(10);
 /// For how long a log with dates that are still to come is watched, at most, and how often it is asked for.
 const WATCH: Duration = Duration::from_secs(60);
 const GLANCE: Duration = Duration::from_secs(1);
 /// How long the committees have to follow whoever is ahead of them.
 const CATCHING_UP: Duration = Duration::from_secs(20);
+
+/// Whether the log has stood at this state for longer than a working council leaves it.
+pub fn has_stopped(highest: &Snapshot) -> bool {
+    age(highest.tip) >= STANDSTILL + highest.rest()
+}
 
 /// The highest certified state that any node showed.
 pub struct Survey {
@@ -54,7 +59,7 @@ pub async fn survey(
 ) -> Survey {
     let found = search(network.clone(), endpoint.clone(), hints.clone(), known, u64::MAX).await;
     let (highest, began) = (&found.highest, Instant::now());
-    while age(highest.tip) >= STANDSTILL
+    while has_stopped(highest)
         && let Some(ceiling) = ceiling(&endpoint, &found, unpledged).await
     {
         if began.elapsed() > CATCHING_UP {
@@ -135,7 +140,7 @@ async fn search(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>, kno
         }
         let highest = follower.replica().current();
         let has_grown = (highest.state.era(), highest.tip.height) != (follow.era, follow.after);
-        if is_ahead(highest.tip) && age(highest.tip) < STANDSTILL && began.elapsed() < WATCH {
+        if is_ahead(highest.tip) && !has_stopped(&highest) && began.elapsed() < WATCH {
             sleep(GLANCE).await;
         } else if !has_grown || is_fresh(highest.tip) {
             return Survey { highest, answered, keepers, certified, passed_over: None };

@@ -12,7 +12,7 @@ use commonware_consensus::simplex::types;
 use commonware_consensus::types::Height;
 use commonware_consensus::{Application, BoundedBlock, Heightable, marshal};
 use commonware_cryptography::{Digested, Digestible, blake3};
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use ledgerline_committee::Signature;
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
@@ -193,7 +193,7 @@ impl Application<Context> for Rules {
     type Block = Link;
     type Input = ();
 
-    /// Proposes as soon as there is an entry or the term may end, and an empty block when the heartbeat is due.
+    /// Proposes as soon as there is an entry or the term may end, and an empty block when the heartbeat is due and any rest is over.
     async fn propose(&mut self, (_, turn): Turn, mut ancestry: impl Ancestry<Link>, (): ()) -> Option<Digested<Link>> {
         let (parent, base) = ancestry.peek().map(|link| (link.inner().block.header, link.inner().base))?;
         let unsettled = parent.height.saturating_sub(*self.settled.borrow()).min(MAX_UNSETTLED);
@@ -208,7 +208,7 @@ impl Application<Context> for Rules {
                 biased;
                 true = self.closed() => (Stage::Last, self.pool.fill(&proposed)),
                 entries = self.some_entries(&proposed, age) => (Stage::Within, entries),
-                () = heartbeat => (Stage::Within, Vec::new()),
+                () = heartbeat.then(|()| self.pool.rest.over()) => (Stage::Within, Vec::new()),
             },
             Stage::Last | Stage::Void => {
                 heartbeat.await;
@@ -218,6 +218,7 @@ impl Application<Context> for Rules {
         let earliest = if is_put_back(parent.time_ms, self.clocks.now_ms()) { 0 } else { parent.time_ms + 1 };
         let (round, time_ms) = (term::number_of(turn.round), own_ms().max(earliest));
         let header = Header { height: parent.height + 1, round, parent: parent.digest(), time_ms, stage, ..parent };
+        self.pool.rest.proposed(header.height);
         let mut block = Block { header, entries };
         if !self.conduct.proposing(&mut block) {
             return std::future::pending().await;
@@ -230,6 +231,7 @@ impl Application<Context> for Rules {
     async fn verify(&mut self, (_, turn): Turn, mut ancestry: impl Ancestry<Link>) -> bool {
         let (Some(block), Some(parent)) = (ancestry.next().await, ancestry.next().await) else { return false };
         let (Block { header, entries }, parent) = (block.inner().block(), parent.inner().block.header);
+        self.pool.rest.proposed(header.height);
         let fits = header.round == term::number_of(turn.round) && may_follow(parent.stage, header.stage, entries.len());
         let fits = fits && self.pool.has_room_for(entries) && self.pool.charge(header.round, entries);
         let fits = fits && self.is_clean(&turn.leader, block.inner());
@@ -301,7 +303,6 @@ fn timely(time: u64, parent_time: u64, now: u64) -> Option<Duration> {
 mod tests {
     use commonware_codec::{Decode, Encode};
     use commonware_runtime::Supervisor;
-    use futures::FutureExt;
 
     use super::*;
 

@@ -30,6 +30,7 @@ const STRAGGLERS: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Council {
     pool: Arc<Pool>,
+    heartbeat: Duration,
     beacons: Beacons,
     position: Position,
     endorser: Arc<Endorser>,
@@ -106,7 +107,18 @@ impl Convened {
         })?;
         let running = Arc::new(Mutex::new(Some(running)));
         Ok(Self {
-            council: Council { pool, beacons, position, endorser, closing, caught, footing, alive, running },
+            council: Council {
+                pool,
+                heartbeat: config.heartbeat,
+                beacons,
+                position,
+                endorser,
+                closing,
+                caught,
+                footing,
+                alive,
+                running,
+            },
             summons,
             reached,
             seats,
@@ -146,6 +158,13 @@ impl Council {
     /// blocks that are [long past](Config::kept). If it is far behind that block itself, it skips to there, and so do its [`Blocks`].
     pub fn rest_on(&self, secured: u64, applied: Option<CertifiedBlock>) {
         self.footing.send_replace(Footing { secured, applied: applied.map(Arc::new) });
+    }
+
+    /// Says that nothing waits for the block after the final one at `height`, which is of this `age`. Unless an entry comes, the member
+    /// then lets `rest` pass besides the heartbeat, before it proposes that block or misses it. All members should be told alike.
+    pub fn rest_after(&self, height: u64, age: Duration, rest: Duration) {
+        let start = self.heartbeat.saturating_sub(age);
+        self.pool.plan_rest(height, start..start + rest);
     }
 
     /// The entries that were submitted here and are not final yet, which the next term may want.

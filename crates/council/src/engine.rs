@@ -34,7 +34,7 @@ use crate::storage::{self, BUFFER, FETCH_RETRY, FETCH_TIMEOUT, RETENTION, Storag
 use crate::term::Endless;
 use crate::{CertifiedBlock, Config, Error, GroupKey, Opening, greeting, repair, spread};
 
-// An idle leader may take a whole heartbeat, so each of these is counted from the end of one.
+// An idle leader may take a whole heartbeat, so each of these is counted from the end of one. None runs during a rest.
 /// For the leader's proposal.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(1000);
 /// For a quorum's votes on it.
@@ -239,7 +239,8 @@ impl Engine {
         };
         let [votes, certificates, missing] = means.channels;
         let votes = (Sealed(votes.0, means.ballots.clone()), Sealed(votes.1, means.ballots));
-        simplex::Engine::new(context.child("simplex"), config).start(votes, certificates, missing)
+        let context = context.child("simplex").resting(self.pool.rest.clone());
+        simplex::Engine::new(context, config).start(votes, certificates, missing)
     }
 }
 

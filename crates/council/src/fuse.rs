@@ -18,10 +18,12 @@ use commonware_runtime::{
     Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, Name, Network, ReadOptions, Resolver, SinkOf,
     Spawner, Storage, StreamOf, Supervisor, WriteOptions,
 };
+use futures::FutureExt;
 use tokio::sync::mpsc;
 
 use crate::cache::Checked;
 use crate::porter::{Porter, Rations};
+use crate::rest::Rest;
 
 #[derive(Clone)]
 pub struct Fuse {
@@ -30,6 +32,8 @@ pub struct Fuse {
     pub rations: Rations,
     /// Whether the caller is told of bytes that were read and are wrong.
     reports_damage: bool,
+    /// What stops the clock, if anything does.
+    rest: Option<Rest>,
 }
 
 impl Fuse {
@@ -59,7 +63,7 @@ impl Fused<Bare> {
     /// Returns the context, and where the failure that blows its fuse arrives.
     pub fn new(inner: Bare) -> (Self, mpsc::Receiver<String>) {
         let (blow, blown) = mpsc::channel(1);
-        (Self { inner, fuse: Fuse { blow, rations: Rations::default(), reports_damage: false } }, blown)
+        (Self { inner, fuse: Fuse { blow, rations: Rations::default(), reports_damage: false, rest: None } }, blown)
     }
 
     /// Puts something else behind the same fuse.
@@ -70,6 +74,11 @@ impl Fused<Bare> {
     /// The same context, for a caller that does not panic on damage.
     pub fn reporting_damage(self) -> Self {
         Self { fuse: Fuse { reports_damage: true, ..self.fuse }, ..self }
+    }
+
+    /// The same context, with a clock that stands still during rests.
+    pub fn resting(self, rest: Rest) -> Self {
+        Self { fuse: Fuse { rest: Some(rest), ..self.fuse }, ..self }
     }
 
     fn map(self, change: impl FnOnce(Bare) -> Bare) -> Self {
@@ -152,7 +161,7 @@ impl Network for Fused<Bare> {
     }
 }
 
-// The rest only passes calls on.
+// But for the clock, what follows only passes calls on.
 
 impl Supervisor for Fused<Bare> {
     fn name(&self) -> Name {
@@ -160,7 +169,9 @@ impl Supervisor for Fused<Bare> {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), fuse: self.fuse.clone() }
+        // The engine's resolver waits for times that the links name, so it must have their clock.
+        let rest = self.fuse.rest.clone().filter(|_| label != "resolver");
+        Self { inner: self.inner.child(label), fuse: Fuse { rest, ..self.fuse.clone() } }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -208,7 +219,7 @@ impl Metrics for Fused<Bare> {
 
 impl Clock for Fused<Bare> {
     fn current(&self) -> SystemTime {
-        crate::clocks::steady()
+        self.fuse.rest.as_ref().map_or_else(crate::clocks::steady, Rest::now)
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
@@ -216,7 +227,10 @@ impl Clock for Fused<Bare> {
     }
 
     fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
-        self.inner.sleep(deadline.duration_since(self.current()).unwrap_or_default())
+        match self.fuse.rest.clone() {
+            Some(rest) => async move { rest.until(deadline).await }.left_future(),
+            None => self.inner.sleep(deadline.duration_since(self.current()).unwrap_or_default()).right_future(),
+        }
     }
 }
 

@@ -48,6 +48,7 @@ mod referee;
 mod rejoin;
 mod repair;
 mod resharing;
+mod rest;
 mod runtime;
 mod salvage;
 mod scheme;

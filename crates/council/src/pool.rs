@@ -5,6 +5,7 @@
 //! room. When there is not, a flood of them waits behind everybody else's entries, and is the first to be dropped.
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -16,6 +17,7 @@ use tokio::sync::Notify;
 use crate::allowance::{Allowance, cost};
 use crate::block::Room;
 use crate::referee::{Lenient, Referee};
+use crate::rest::Rest;
 use crate::{MAX_BLOCK_BYTES, MAX_ENTRY_BYTES, term};
 
 const QUOTA: usize = 4 * MAX_BLOCK_BYTES;
@@ -60,6 +62,8 @@ pub struct Pool {
     state: Mutex<State>,
     /// Wakes all who wait whenever an entry is added.
     pub grown: Notify,
+    /// Ends then too.
+    pub rest: Rest,
 }
 
 #[derive(Default)]
@@ -116,7 +120,7 @@ impl Pool {
     pub fn new(seats: usize, mine: usize) -> Self {
         let queues = (0..seats).map(|_| Queue::new(seats)).collect();
         let state = Mutex::new(State { queues, ..State::default() });
-        Self { mine, weigh: |_| 1, referee: Arc::new(Lenient), state, grown: Notify::new() }
+        Self { mine, weigh: |_| 1, referee: Arc::new(Lenient), state, grown: Notify::new(), rest: Rest::default() }
     }
 
     /// The same, for entries that do not all weigh one.
@@ -196,7 +200,16 @@ impl Pool {
         queue.entries.insert(queue.entries.partition_point(|other| other.due <= due), waiting);
         state.waiting.entry(name).or_insert_with(|| (Instant::now(), Vec::new())).1.push(seat);
         self.grown.notify_waiters();
+        self.rest.end();
         Ok(())
+    }
+
+    /// [Plans](Rest::plan) a rest, unless an entry waits.
+    pub fn plan_rest(&self, height: u64, rest: Range<Duration>) {
+        let state = self.state();
+        if state.waiting.is_empty() {
+            self.rest.plan(height, rest);
+        }
     }
 
     /// Fills a block, leaving out `proposed`. The queues take turns, from this member's own on, each in its order, and

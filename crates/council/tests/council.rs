@@ -4,6 +4,8 @@
 mod damage;
 #[path = "support/plan.rs"]
 mod plan;
+#[path = "council/rests.rs"]
+mod rests;
 #[path = "support/threads.rs"]
 mod threads;
 

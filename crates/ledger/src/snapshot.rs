@@ -9,7 +9,10 @@ use crate::{Bulletin, Decreed, Era, Moment, Network, PartitionId, State, Stateme
 const BUSY_PERIOD_MS: u64 = 4_000;
 
 /// How often an unchanging state is certified, which bounds the empty blocks that follow a snapshot.
-const IDLE_PERIOD_MS: u64 = 60_000;
+const UNCHANGED_PERIOD_MS: u64 = 60_000;
+
+/// The same for an idle state that has had two such chances. Every node writes each snapshot twice, and few blocks follow this one.
+const IDLE_PERIOD_MS: u64 = 300_000;
 
 /// The last block that has been applied.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,7 +48,9 @@ impl Snapshot {
         let changed = self.state.changed_ms() / BUSY_PERIOD_MS >= before / BUSY_PERIOD_MS;
         // A decree's pedigree needs the council's word on who sits.
         let has_seated = self.state.partitions().any(|partition| partition.succession.seated_ms > before);
-        has_seated || begins(IDLE_PERIOD_MS) || (begins(BUSY_PERIOD_MS) && changed)
+        let is_settled = self.unchanged_ms() > 2 * UNCHANGED_PERIOD_MS && self.is_idle();
+        let period = if is_settled { IDLE_PERIOD_MS } else { UNCHANGED_PERIOD_MS };
+        has_seated || begins(period) || (begins(BUSY_PERIOD_MS) && changed)
     }
 
     /// A height at which this and an earlier state are seen to have had different blocks. A decree may drop any.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_client::reach::Reachability;
 use ledgerline_client::wire::{self, Call, Health, Message};
-use ledgerline_client::{Follower, Replica, is_fresh};
+use ledgerline_client::{Follower, Replica, is_current, was_fresh};
 use ledgerline_committee::{Class, Committee, PublicKey};
 use ledgerline_ledger::{
     Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Rules, Snapshot, State,
@@ -34,6 +34,7 @@ pub struct Node {
     pub(crate) ailments: seat::Ailments,
     pub(crate) scheduler: ledgerline_committee::Scheduler,
     pub(crate) used: Mutex<Consumption>,
+    pub(crate) started: std::time::Instant,
     /// When this process took the folder over from the previous release's, if it did.
     pub(crate) took_over_ms: Option<u64>,
     /// What others last said when they were asked to dial this node.
@@ -78,7 +79,9 @@ impl Node {
 
     /// Waits for a state from the last few seconds. What a node finds on its disk may be old, so it signs nothing before.
     pub async fn caught_up(&self) -> Arc<Snapshot> {
-        let looks_fresh = |current: &Snapshot| is_fresh(current.tip) && self.tap.sees_fresh(&current.state);
+        let looks_fresh = |current: &Snapshot| {
+            is_current(current) && was_fresh(current.tip, self.started) && self.tap.sees_fresh(&current.state)
+        };
         self.replica().until(|current| looks_fresh(current).then(|| current.clone())).await
     }
 

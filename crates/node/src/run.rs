@@ -235,6 +235,7 @@ fn open(
         ailments,
         used,
         reachability,
+        started: std::time::Instant::now(),
         took_over_ms,
         scheduler,
     }))

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_client::wire::{self, Health, NoReply, Probe};
-use ledgerline_client::{files, is_fresh, now_ms};
+use ledgerline_client::{files, is_current, now_ms};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Entry, Installation, Rejection, Rules, Signed};
 use ledgerline_net::{CallError, Endpoint, Peer};
@@ -159,7 +159,7 @@ async fn missed(node: &Node) {
     let refuses = |reply: &Result<_, _>| matches!(reply, Err(NoReply::Link(CallError::Version { .. })));
     loop {
         sleep(PATIENCE).await;
-        if !is_fresh(node.replica().current().tip)
+        if !is_current(&node.replica().current())
             && most_reply(node.follower.endpoint(), node.follower.council(), refuses).await
         {
             if is_next_installed().await {

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use ledgerline_client::wire::NoReply;
-use ledgerline_client::{files, is_fresh};
+use ledgerline_client::{files, is_current};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Rejection, Resolution, Resolved, Rules, State};
 use ledgerline_net::{CallError, Endpoint};
@@ -31,7 +31,7 @@ pub async fn upgrade(program: &Path, home: &Home) -> anyhow::Result<()> {
 /// Whether the log is seen to move soon. It may wait for other machines, or for a decree.
 pub(super) async fn log_moves(home: &Home) -> bool {
     let client = home.client(&anonymous());
-    tokio::time::timeout(RESUMING, client.replica().until(|current| is_fresh(current.tip).then_some(()))).await.is_ok()
+    tokio::time::timeout(RESUMING, client.replica().until(|current| is_current(current).then_some(()))).await.is_ok()
 }
 
 /// Refuses to start nodes beside `running` ones that they could not talk to.
@@ -52,7 +52,7 @@ pub(super) async fn switch(home: &Home, started: &[Folder]) -> anyhow::Result<()
         return Ok(());
     }
     let client = home.client(&anonymous());
-    let current = client.replica().until(|current| is_fresh(current.tip).then(|| current.clone())).await;
+    let current = client.replica().until(|current| is_current(current).then(|| current.clone())).await;
     match client.submit(&sign(home, &current.state)?.into()).await {
         Ok(_) | Err(Rejection::Repeated) => {}
         Err(rejection) => {

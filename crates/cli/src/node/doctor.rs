@@ -135,7 +135,10 @@ async fn reached(folder: &Folder, client: &Client) -> anyhow::Result<String> {
 }
 
 async fn reach(client: &Client, patience: Duration) -> anyhow::Result<(Arc<Snapshot>, String)> {
-    let Ok(current) = timeout(patience, client.ready()).await else { bail!(unreachable(client).await) };
+    ensure!(timeout(patience, client.ready()).await.is_ok(), unreachable(client).await);
+    // The clock is held against a new block.
+    _ = timeout(patience.min(Duration::from_millis(CLOCK_SLACK_MS)), client.follower().wake()).await;
+    let current = client.replica().current();
     let text = format!("{} nodes, at position {}", current.state.roster().nodes().len(), current.state.position());
     Ok((current, text))
 }

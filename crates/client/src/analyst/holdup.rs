@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::Backlog;
 use crate::wire::{self, Health, NoReply, Probe};
-use crate::{Client, held_because, is_fresh};
+use crate::{Client, held_because, is_current, is_fresh};
 
 /// How long trips may be out of reach before a job is refused, once the log has waited its grace for their holders.
 const OUTAGE: Duration = Duration::from_secs(10);
@@ -28,6 +28,8 @@ const USUAL_LAG: Duration = Duration::from_secs(3);
 const SILENCE: Duration = Duration::from_secs(5);
 /// How long a node may take when only a message depends on it.
 const GLANCE: Duration = Duration::from_millis(500);
+/// How long an idle council has to show that it still makes blocks.
+const WAKING: Duration = Duration::from_secs(2);
 /// How many partitions are probed together. A client that dials a whole network at once is too slow to hear its answers.
 const AT_ONCE: usize = 4;
 
@@ -101,6 +103,7 @@ pub enum Outlook {
 impl Client {
     /// Looks for the reason why a job is late, or else a contribution or a request that has not yet become a job.
     pub async fn holdup(&self, job: Option<JobId>) -> Holdup {
+        _ = tokio::time::timeout(WAKING, self.follower().wake()).await;
         let current = self.replica().current();
         let jobs = current.state.jobs();
         if !is_fresh(current.tip) {
@@ -238,7 +241,7 @@ impl Client {
     /// whether that is sure. If nobody answers and the log is not heard from either, the trouble may be at this end.
     pub async fn count_holders(&self, id: PartitionId, needed: usize) -> Option<(Holdup, bool)> {
         let before = self.replica().current();
-        let (partition, was_fresh) = (before.state.partition(id).ok()?, is_fresh(before.tip));
+        let (partition, was_fresh) = (before.state.partition(id).ok()?, is_current(&before));
         let ids = BTreeSet::from_iter(partition.custodies().flat_map(|it| &it.committee.members).map(|it| it.id));
         let probe = |id| async move { self.probe(id, SILENCE).await.map(|_| id) };
         let (mut probes, mut answering) = (FuturesUnordered::from_iter(ids.into_iter().map(probe)), BTreeSet::new());

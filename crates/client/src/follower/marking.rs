@@ -64,6 +64,17 @@ impl Follower {
         self.replica.until(|current| (current.tip.height >= step.reached.tip.height).then(|| current.clone())).await
     }
 
+    /// Has an idle log make a block, and waits for that. The council then makes one a second for a while.
+    pub async fn wake(&self) {
+        let height = self.replica.current().tip.height;
+        let awake = self.replica.until(|current| (!current.is_idle() || current.tip.height > height).then_some(()));
+        tokio::select! {
+            biased;
+            () = awake => {}
+            _ = self.catch_up() => {}
+        }
+    }
+
     /// Puts a mark in the log. Returns a step, and a trail from the mark to one of that step's.
     pub async fn mark(&self, mark: Digest) -> (Trail, Arc<Step>) {
         let (to_root, (from_root, step)) = self.marks.add(mark, |root| self.press(root)).await;

@@ -24,7 +24,7 @@ use tokio::time::Instant;
 pub use self::marking::Gatherer;
 pub(crate) use self::turns::Turns;
 use crate::wire::{Follow, NoReply, Update};
-use crate::{Backoff, BadUpdate, Replica, Step, is_fresh};
+use crate::{Backoff, BadUpdate, Replica, Step, is_current};
 
 /// How long an answer may take beyond [`Follow::WAIT`]. It doubles after each late one, for the sake of slow links.
 const PATIENCE: Backoff = Backoff::from_millis(1000, 30_000);
@@ -87,7 +87,7 @@ impl Follower {
     pub fn everybody(&self) -> Vec<Peer> {
         let current = self.replica.current();
         let roster = current.state.roster().nodes().map(|node| Peer { key: node.id, address: node.contact.address });
-        let hints = self.hints.iter().copied().filter(|_| !is_fresh(current.tip));
+        let hints = self.hints.iter().copied().filter(|_| !is_current(&current));
         self.council().into_iter().chain(roster).chain(hints).collect::<HashSet<_>>().into_iter().collect()
     }
 
@@ -116,6 +116,8 @@ impl Follower {
     ) {
         let (mut patience, mut pause) = (PATIENCE, PAUSE);
         let mut turns = Turns::default();
+        // An upstream can feign a rest. Somebody is waiting for a client, so that goes on asking others with one of its two.
+        let sits_out_rests = slot == 0 || !starting;
         loop {
             let tenure = Duration::from_millis(TENURE_MS + Prg::new(&Seed::fresh()).below(TENURE_MS));
             let began = Instant::now();
@@ -151,14 +153,15 @@ impl Follower {
                     }
                     self.upstreams.send_modify(|upstreams| upstreams[slot] = Some(peer));
                     self.heard.send_replace(true);
-                    let tip = self.replica.current().tip;
-                    if tip.height > follow.after {
+                    let current = self.replica.current();
+                    let has_moved = current.tip.height > follow.after;
+                    if has_moved {
                         pause = PAUSE;
                     }
                     // One that drips old blocks is left as surely as one that sends none. But a long snapshot has aged on its
                     // way, and only its sender has kept the blocks since.
-                    let has_moved = tip.height > follow.after;
-                    if !(is_fresh(tip) || (is_lent(lent) && has_moved)) || !(has_moved || starting) {
+                    let owes_nothing = starting || (sits_out_rests && current.is_idle());
+                    if !(is_current(&current) || (is_lent(lent) && has_moved)) || !(has_moved || owes_nothing) {
                         break;
                     }
                     starting = false;

@@ -47,7 +47,13 @@ impl Follower {
             let (tip, term) = (self.replica.current().tip, self.replica.current().state.council().term());
             match self.replica.rehearse(entry) {
                 Ok(()) => post(std::mem::replace(&mut again, true)),
-                Err(rejection) if rejection.may_pass() && (tip.height == first_height || !is_fresh(tip)) => {}
+                Err(rejection) if rejection.may_pass() && (tip.height == first_height || !is_fresh(tip)) => {
+                    // Only a later block can tell.
+                    if self.replica.current().is_idle() {
+                        self.wake().await;
+                        continue;
+                    }
+                }
                 Err(rejection) => return outcome_so_far(&mut steps, name).unwrap_or(Err(rejection)),
             }
             // A council that ends takes with it what was waiting at the members who leave.

@@ -107,7 +107,7 @@ impl Council {
                 Some(Mischief::Usurper(machine)) => (Vec::new(), vec![machine]),
                 _ => (log.fill(&present), present.clone()),
             };
-            if !entries.is_empty() || since_last >= HEARTBEAT {
+            if !entries.is_empty() || since_last >= HEARTBEAT + self.replica.current().rest() {
                 let block = self.block(parent, entries, &leaders);
                 let step = self.replica.step(&block);
                 log.filed.extend(step.applied.iter().filter_map(|it| it.outcome.as_ref().ok()?.filed.clone()));

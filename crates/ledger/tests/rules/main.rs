@@ -8,6 +8,7 @@ mod fixture;
 mod handoffs;
 mod heirs;
 mod holds;
+mod idle;
 mod jobs;
 mod lost_quorums;
 mod membership;

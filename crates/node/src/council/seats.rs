@@ -5,7 +5,7 @@ use std::io;
 use std::mem::{Discriminant, discriminant};
 use std::sync::Arc;
 
-use ledgerline_client::{Backoff, files, is_fresh};
+use ledgerline_client::{Backoff, age, files, is_current, is_fresh};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::{Blocks, Config, Convened, Council, Error, GroupKey, Opening, Outside};
 use ledgerline_ledger::{Entry, LastBlock, Rotation, Snapshot};
@@ -45,6 +45,9 @@ pub async fn run(node: Arc<Node>) -> Result<(), NodeError> {
         let current = states.borrow_and_update().clone();
         usher.change_seats(&node, &current).await;
         usher.rotate(&node, &current).await;
+        if let Some(seat) = node.chamber.council().filter(|_| current.is_idle() && is_current(&current)) {
+            seat.rest_after(current.tip.height, age(current.tip), current.rest());
+        }
         let secured_height = *secured.borrow_and_update();
         usher.tidy(&node, &current, secured_height).await;
         let retry = usher.retry;

@@ -160,6 +160,8 @@ impl Keeper {
 
     async fn submit(&self, derivation: Derivation) {
         let (node, present) = (&self.seat.node, self.tasks.detector.of(&self.seat.committee).await);
+        // The statement's short life begins at the last block's date.
+        node.follower.wake().await;
         let made_ms = node.caught_up().await.tip.moment.time_ms;
         let attested = self.attest(present, Derivation { made_ms, ..derivation }, Certify).await;
         let (batch, holders) = (attested.statement.batch, attested.signatures.len());

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_client::wire::{self, Follow, Health, Message, Probe, Secured, Summon, Update};
-use ledgerline_client::{Replica, is_fresh, now_ms};
+use ledgerline_client::{Replica, is_current, now_ms};
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_disk::{Dir, FileError, Found};
 use ledgerline_ledger::{CertifiedSnapshot, Decree, Era, Pledge, Position, Restart, State, Statement};
@@ -41,7 +41,7 @@ const ARRIVING: Duration = Duration::from_secs(3);
 pub async fn pledge(node: Arc<Node>, Summon { decree, signatures }: Summon) -> Option<Signature> {
     let current = node.replica().current();
     // A decree that was given up must not stop nodes that are new, or see the log grow.
-    (current.state.position() > Position(0) && !is_fresh(current.tip)).then_some(())?;
+    (current.state.position() > Position(0) && !is_current(&current)).then_some(())?;
     (now_ms() <= decree.restart.era.0.saturating_add(Decree::LIFE_MS)).then_some(())?;
     decree.is_signed(node.network(), current.state.roster().groups(), &signatures).then_some(())?;
     let (own, wanted) = (node.clone(), decree.clone());

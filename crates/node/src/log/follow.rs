@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::wire::{self, Update};
-use ledgerline_client::{age, is_fresh, now_ms};
+use ledgerline_client::{age, is_current, now_ms};
 use ledgerline_ledger::{Endorsed, Entry, Item, Reveal, Snapshot, Statement};
 use ledgerline_net::Peer;
 use tokio::time::{Instant, timeout};
@@ -16,7 +16,7 @@ use crate::{Node, blocking, council};
 /// Each relay has about this many nodes that may pick it, for each of their two upstreams.
 const FAN_OUT: usize = 16;
 
-/// A member whose seat delivers nothing for this long asks other nodes. Its term may have ended without it.
+/// A member whose seat delivers nothing for this long, beyond any rest, asks other nodes. Its term may have ended without it.
 const SILENCE: Duration = Duration::from_secs(3);
 
 /// A member that is catching up does nothing about states older than this, for which nobody is waiting.
@@ -66,9 +66,16 @@ pub async fn follow(node: &Arc<Node>) -> Infallible {
             () = node.follower.run(|current| relays(node, current), take, false) => {}
             _ = pulse.changed() => {}
         }
-        let is_seated = || node.chamber.seat().is_some() && is_fresh(node.replica().current().tip);
-        while is_seated() && timeout(SILENCE, pulse.changed()).await.is_ok() {}
+        let is_seated = || node.chamber.seat().is_some() && is_current(&node.replica().current());
+        while is_seated() && timeout(SILENCE + node.replica().current().rest(), pulse.changed()).await.is_ok() {}
     }
+}
+
+/// A node has not [caught up](Node::caught_up) with a block from before its start, so it does not wait out a rest for the next.
+pub async fn wake_council(node: &Node) -> Infallible {
+    node.replica().until(|current| is_current(current).then_some(())).await;
+    node.follower.wake().await;
+    std::future::pending().await
 }
 
 /// The nodes that this one may follow. With the council first and the rest in order of joining, they are the first
@@ -76,8 +83,8 @@ pub async fn follow(node: &Arc<Node>) -> Infallible {
 /// behind does not know who those are today, and tries everybody.
 fn relays(node: &Node, current: &Snapshot) -> Vec<Peer> {
     let (roster, council) = (current.state.roster(), current.state.council());
-    let mut relays = if is_fresh(current.tip) { node.follower.council() } else { node.follower.everybody() };
-    if is_fresh(current.tip) && !council.has(node.network(), &node.id()) {
+    let mut relays = if is_current(current) { node.follower.council() } else { node.follower.everybody() };
+    if is_current(current) && !council.has(node.network(), &node.id()) {
         let joined = roster.node(&node.id()).map(|me| me.joined);
         let mut earlier: Vec<_> = roster
             .nodes()

@@ -320,6 +320,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), NodeError> {
         never = decrees::proclaim(&node) => match never {},
         () = decrees::await_failure(&node) => Err(NodeError::Decreed),
         never = follow::follow(&node) => match never {},
+        never = follow::wake_council(&node) => match never {},
         never = follow::endorse_snapshots(&node) => match never {},
         never = follow::prompt_draws(&node) => match never {},
         never = upkeep::repair_histories(&node) => match never {},

@@ -12,7 +12,7 @@ use axum::response::Html;
 use axum::routing::get;
 use ledgerline_client::reach::Reachability;
 use ledgerline_client::wire::Inventory;
-use ledgerline_client::{age, is_fresh};
+use ledgerline_client::{age, is_current};
 use ledgerline_ledger::{PartitionId, Snapshot};
 use tokio::net::TcpListener;
 
@@ -83,12 +83,12 @@ impl Status {
     }
 }
 
-fn condition(node: &Node, Snapshot { tip, state }: &Snapshot) -> (&'static str, bool) {
+fn condition(node: &Node, current @ Snapshot { state, .. }: &Snapshot) -> (&'static str, bool) {
     let (id, roster) = (node.id(), state.roster());
     let is_free = node.is_relieved(state);
     match () {
         () if lock(&node.used).is_resting => ("Near its limit on traffic, and resting until the month ends.", false),
-        () if !is_fresh(*tip) => ("Cannot see the log's latest blocks. Run ledgerline node doctor.", false),
+        () if !is_current(current) => ("Cannot see the log's latest blocks. Run ledgerline node doctor.", false),
         () if matches!(*node.reachability.borrow(), Reachability::Unreachable(_)) => {
             ("Other nodes cannot reach it, so it gets no seats. Check its address, its firewall and its router.", false)
         }
