@@ -20,6 +20,11 @@ impl Landmarks {
         self.0.retain(|&kept, _| height.saturating_sub(kept) / SPAN < kept & kept.wrapping_neg());
     }
 
+    /// The last block's height.
+    pub fn height(&self) -> u64 {
+        self.0.last_key_value().map_or(0, |(&height, _)| height)
+    }
+
     /// The first height that both have, with different blocks.
     pub fn differ(&self, other: &Self) -> Option<u64> {
         let differs = |(height, ours): &(&u64, &Digest)| other.0.get(height).is_some_and(|theirs| theirs != *ours);

@@ -8,6 +8,7 @@
 mod decree;
 mod nominate;
 mod pedigree;
+mod prolong;
 mod rotation;
 mod succession;
 

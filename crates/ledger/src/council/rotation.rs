@@ -11,13 +11,13 @@ use ledgerline_sharing::Digest;
 use super::nominate::Nomination;
 use super::{Council, Councillor, LastBlock, Succession, Term};
 use crate::clock::Timer;
-use crate::{Beacon, Network, Rejection, Signed, State, Statement};
+use crate::{Beacon, Moment, Network, Rejection, Signed, State, Statement};
 
-/// A term lasts half an epoch, and at most this long.
+/// A term lasts half an epoch, and at most this long unless it is [prolonged](super::prolong).
 const LONGEST_TERM_MS: u64 = 300_000;
 /// This often, the member that has sat longest gives up its claim to a seat. Honest volunteers leave and colluders need
 /// not, so without this the colluders would collect seats until they had a third.
-const RETIREMENT_MS: u64 = 1_800_000;
+pub(super) const RETIREMENT_MS: u64 = 1_800_000;
 /// How long a roll call waits for a sitting member before it gives the seat to another.
 const ROLL_CALL_MS: u64 = 3_000;
 /// The same while under half of the roster has answered, or a short outage would leave the empty seats to whoever caused it.
@@ -165,15 +165,16 @@ impl Council {
         Ok(())
     }
 
-    /// What the council becomes at the end of a block of time `now`, unless it stays as it is.
-    pub(crate) fn advanced(&self, network: &Network, state: &State, now: u64) -> Option<Self> {
-        let (lot, step) = (self.lot.after(state), self.step.after(state.clock(), now));
+    /// What the council becomes at the end of a block, unless it stays as it is.
+    pub(crate) fn advanced(&self, network: &Network, state: &State, now: Moment) -> Option<Self> {
+        let (lot, step) = (self.lot.after(state), self.step.after(state.clock(), now.time_ms));
         let is_timed = matches!(self.rotation, Rotation::RollCall(_) | Rotation::Resharing { .. });
         let moved = (lot != self.lot || (is_timed && step != self.step)).then(|| Self { lot, step, ..self.clone() });
         moved.as_ref().unwrap_or(self).stepped(network, state, now).or(moved)
     }
 
-    fn stepped(&self, network: &Network, state: &State, now: u64) -> Option<Self> {
+    fn stepped(&self, network: &Network, state: &State, moment: Moment) -> Option<Self> {
+        let now = moment.time_ms;
         let (waited, term_ms) = (now.saturating_sub(self.step.opened_ms), term_ms(network));
         let has_run = |ms| self.step.has_run(state.clock(), ms);
         let next = match &self.rotation {
@@ -181,7 +182,8 @@ impl Council {
                 (state.epoch() > 0).then(|| Self { retired_ms: now, ..self.clone() })
             }
             Rotation::Resting => {
-                (waited >= term_ms || self.could_be_fitter(network, state)).then(|| self.calling_the_roll())
+                let is_over = waited >= term_ms && !self.is_prolonged(network, state, moment);
+                (is_over || self.could_be_fitter(network, state)).then(|| self.calling_the_roll())
             }
             Rotation::RollCall(present) => {
                 let retiring = self.step.opened_ms >= self.retired_ms.saturating_add(RETIREMENT_MS);

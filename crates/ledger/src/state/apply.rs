@@ -114,7 +114,7 @@ impl State {
         self.arm(network, now);
         let council = match last {
             Some(last) => self.council.succeeded(network, self, last, now.time_ms),
-            None => self.council.advanced(network, self, now.time_ms),
+            None => self.council.advanced(network, self, now),
         };
         council.into_iter().for_each(|council| self.install(council, now.time_ms));
     }

@@ -15,6 +15,7 @@ mod membership;
 mod minorities;
 mod obstruction;
 mod postponing;
+mod prolonging;
 mod proposals;
 mod records;
 mod replay;
