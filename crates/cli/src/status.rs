@@ -23,8 +23,7 @@ const GLANCE: Duration = Duration::from_millis(500);
 pub async fn status(options: &Options) -> anyhow::Result<()> {
     let (home, output) = (options.home()?, options.output());
     let client = home.client(&anonymous());
-    let current = look(options, &home, &client).await?;
-    let stocks = join_all(current.state.partitions().map(|it| stock(&client, it, current.state.roster()))).await;
+    let (current, stocks) = look_with_stocks(options, &home, &client).await?;
     let stocked = || current.state.partitions().zip(stocks.iter().copied());
     let (state, council) = (&current.state, current.state.council().members(home.network()));
     let schema = state.cities().schema(home.network(), state.position());
@@ -126,6 +125,26 @@ pub async fn look(options: &Options, home: &Home, client: &Client) -> anyhow::Re
         eprintln!("warning: the last block is dated {seconds} s ahead: this clock is slow, or the council's were fast");
     }
     Ok(current)
+}
+
+/// The same, with each partition's stock. The committees of the remembered state are asked while the log is fetched, which halves the
+/// round trips if they still sit.
+async fn look_with_stocks(
+    options: &Options,
+    home: &Home,
+    client: &Client,
+) -> anyhow::Result<(Arc<Snapshot>, Vec<Option<Stocked>>)> {
+    let known = client.replica().current();
+    let early =
+        known.state.partitions().map(async |it| ((it.id, it.tenure), stock(client, it, known.state.roster()).await));
+    let (current, early) = tokio::join!(look(options, home, client), join_all(early));
+    let (current, early) = (current?, BTreeMap::from_iter(early));
+    let stocks = current.state.partitions().map(async |it| match early.get(&(it.id, it.tenure)) {
+        Some(&Some(stocked)) => Some(stocked),
+        _ => stock(client, it, current.state.roster()).await,
+    });
+    let stocks = join_all(stocks).await;
+    Ok((current, stocks))
 }
 
 /// A partition's stock is in no log, so this is the word of whichever of a few holders answers first.
