@@ -1,7 +1,6 @@
 use ledgerline_ledger::*;
 
 use crate::fixture::*;
-use crate::resolutions::resolve;
 
 /// The state, as if only empty blocks had come for so long.
 fn after(log: &Log, ms: u64) -> Snapshot {
@@ -9,34 +8,27 @@ fn after(log: &Log, ms: u64) -> Snapshot {
     Snapshot { tip: Tip { moment, ..Tip::default() }, state: log.state.clone() }
 }
 
-fn upgraded() -> Log {
-    upgrade(Log::founded(4, 0))
-}
-
-pub fn upgrade(mut log: Log) -> Log {
-    resolve(&mut log, Resolution::Upgrade { rules: Rules(2), not_before_ms: 0 }, &[0, 1, 2]).unwrap();
-    log.network = log.network.clone().under(Rules(2));
-    log
-}
-
 #[test]
 fn the_log_is_idle_once_nothing_has_changed_for_a_while_but_never_under_the_first_rules() {
-    assert_eq!([14_999, 15_000].map(|ms| after(&upgraded(), ms).is_idle()), [false, true]);
-    assert!(!after(&Log::founded(4, 0), 60_000).is_idle());
+    assert_eq!([14_999, 15_000].map(|ms| after(&Log::founded(4, 0), ms).is_idle()), [false, true]);
+    let network = Network::founded_under(charter(4, 0), Rules::FIRST).unwrap().under(Rules::FIRST);
+    let first = Log { state: State::founding(&network), network, ..Log::empty(4, 0) }.filled();
+    assert!(!after(&first, 60_000).is_idle());
 }
 
 #[test]
 fn it_is_not_while_a_muster_or_a_roll_call_is_open() {
-    let (mut mustering, mut calling) = (upgraded(), upgraded());
+    let (mut mustering, mut calling) = (Log::founded(4, 0), Log::founded(4, 0));
     mustering.now.time_ms += GRACE_MS;
     mustering.apply(&mustering.alarm(0)).unwrap();
+    calling.tick(0);
     calling.tick(EPOCH_MS / 2);
     assert_eq!([mustering, calling].map(|log| after(&log, 60_000).is_idle()), [false; 2]);
 }
 
 #[test]
 fn an_idle_state_has_a_few_chances_to_be_certified_and_then_one_in_five_minutes() {
-    let log = upgraded();
+    let log = Log::founded(4, 0);
     let due = |second: &u64| after(&log, second * 1000).is_due(after(&log, second * 1000 - 1000).tip);
     assert_eq!(Vec::from_iter((1..600).filter(due)), [4, 20, 80, 200, 500]);
 }

@@ -2,13 +2,13 @@ use ledgerline_ledger::*;
 use ledgerline_sharing::Digest;
 
 use crate::fixture::*;
-use crate::idle::upgrade;
 
 /// A log with epochs of so many minutes, whose second term has just begun.
 fn seated(epoch: u64) -> Log {
     let mut charter = charter(4, 0);
     charter.parameters.epoch_ms = epoch * 60_000;
-    let mut log = upgrade(Log::founded_on(charter));
+    let mut log = Log::founded_on(charter);
+    log.tick(0);
     log.tick(300_000);
     for node in 0..4 {
         log.say(node, Speech::Present(log.contact(node, 0).statement.address)).unwrap();
