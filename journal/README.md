@@ -90,6 +90,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Studies](studies.md)
 - [Testing privacy](testing-privacy.md)
 - [The council](council.md)
+- [The council when it is idle](idle-council.md)
 - [The first runs on separate machines](separate-machines.md)
 - [The general path](general-path.md)
 - [The hops of a round, and the size of a chunk](a-rounds-hops.md)
