@@ -64,3 +64,8 @@ Writes are 2.1 GB for blocks and 0.4 for snapshots. Both would miss the aim a li
 
 It fetched the log and then asked members for their stock, each over a new link of three round trips. It now asks the members of its remembered state meanwhile, which makes three by count; this was not timed.
 Two would take a request inside the handshake.
+
+## Open
+
+`ledgerline-lab world --seed 123` fails with these changes, and passes without them. With a `last-word` liar, one job's chunk is summed again and again for 600 s, and the liar is never named.
+The cause is not known. The log is never quiet for 15 s in that run, and the two runs differ already in their first job. So the guess is an older fault in jobs, which another order of tasks brings out.
