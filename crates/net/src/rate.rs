@@ -26,6 +26,8 @@ const CHUNK_TIME: Duration = Duration::from_micros(2700);
 const ROUND: Duration = Duration::from_millis(80);
 /// For how many rounds a measure counts.
 const MEMORY: usize = 12;
+/// For how long it counts as more than the usual line. Twenty links that overrun a line by far spend seconds on their losses.
+const FAST_MEMORY: Duration = Duration::from_secs(2);
 /// Only a line that has become slower has such a queue, so earlier measures no longer count.
 const LONG_QUEUE: Duration = Duration::from_millis(250);
 /// The part of the line's rate at which a queue is drained.
@@ -52,8 +54,8 @@ pub(crate) struct Estimator {
     changed: Duration,
     was_held_back: bool,
     round: Option<Round>,
-    /// The rates at which the latest rounds were acknowledged.
-    measures: VecDeque<f64>,
+    /// The rates at which the latest rounds were acknowledged, and when those ended.
+    measures: VecDeque<(f64, Duration)>,
 }
 
 struct Round {
@@ -114,9 +116,10 @@ impl Estimator {
 
     fn conclude(&mut self, round: &Round) {
         let measure = round.bytes as f64 / (round.latest - round.began).as_secs_f64();
-        // After a loss, all that waited behind it is acknowledged at once.
-        self.measures.push_front(measure.min(self.capacity()));
-        self.measures.truncate(MEMORY);
+        // A round in which there was little to send says nothing of the line, and must not push out those that do.
+        if self.common_delay(round) > Some(self.target()) || measure > DRAINING * self.rate.min(USUAL_RATE as f64) {
+            self.remember(measure, round.latest);
+        }
         let keeps_up = measure > self.rate * (1.0 - TOLERANCE);
         let Some(queue) = self.common_delay(round) else {
             if measure > self.rate * DRAINING {
@@ -125,8 +128,8 @@ impl Estimator {
             return;
         };
         if queue > self.target() && !keeps_up {
-            // A line that was any slower would have a longer queue by now.
-            let least = self.rate * ROUND.div_duration_f64(ROUND + queue);
+            // A line that was any slower would have a longer queue by now. But TCP may not have let much more than the usual out.
+            let least = self.rate.min(USUAL_RATE as f64) * ROUND.div_duration_f64(ROUND + queue);
             if queue > LONG_QUEUE {
                 self.measures.truncate(1);
             }
@@ -138,8 +141,17 @@ impl Estimator {
         }
     }
 
+    fn remember(&mut self, measure: f64, now: Duration) {
+        // After a loss, all that waited behind it is acknowledged at once.
+        self.measures.push_front((measure.min(self.capacity()), now));
+        self.measures.truncate(MEMORY);
+        for (stale, _) in self.measures.iter_mut().filter(|(_, ended)| *ended + FAST_MEMORY < now) {
+            *stale = stale.min(USUAL_RATE as f64);
+        }
+    }
+
     fn best_measure(&self) -> f64 {
-        self.measures.iter().copied().fold(0.0, f64::max)
+        self.measures.iter().map(|(measure, _)| *measure).fold(0.0, f64::max)
     }
 
     fn target(&self) -> Duration {

@@ -8,7 +8,16 @@ const LIARS: u8 = 7;
 
 /// The part of the line that is used, and the mean wait in its queue, once `settling` has passed. `word` is what a peer says.
 fn run(line: f64, settling: Duration, word: impl Fn(u8, Ack) -> Option<Ack>) -> (f64, Duration) {
-    let (mut estimator, mut acks) = (Estimator::new(LIARS.into()), VecDeque::<(Duration, u8, Ack)>::new());
+    send(&mut Estimator::new(LIARS.into()), line, settling, word)
+}
+
+fn send(
+    estimator: &mut Estimator,
+    line: f64,
+    settling: Duration,
+    word: impl Fn(u8, Ack) -> Option<Ack>,
+) -> (f64, Duration) {
+    let mut acks = VecDeque::<(Duration, u8, Ack)>::new();
     let (mut now, mut free) = (Duration::ZERO, Duration::ZERO);
     let (mut sent, mut waits) = (0.0, Vec::new());
     let counted = 60_000 * MS;
@@ -68,4 +77,36 @@ fn t_peers_that_say_nothing_or_anything_do_not_empty_the_line() {
 fn delay_that_the_sender_has_not_caused_does_not_slow_it() {
     let (used, _) = run(HOME, 1000 * MS, |_, ack| Some(Ack { delay: ack.delay + 100 * MS, ..ack }));
     assert!(used > 0.85, "{used}");
+}
+
+/// Has so many chunks arrive at a rate, each with the same delay, from some second on.
+fn deliver(estimator: &mut Estimator, second: u32, chunks: usize, rate: f64, delay: Duration) {
+    let bytes = chunk_at(estimator.rate());
+    for (number, peer) in (0..3 * LIARS).cycle().take(chunks).enumerate() {
+        let stamp = second * 1000 * MS + Duration::from_secs_f64((number * bytes) as f64 / rate);
+        estimator.acknowledge(
+            stamp + 60 * MS + delay,
+            PublicKey([peer; 32]),
+            Ack { bytes: bytes as u64, stamp, delay },
+        );
+    }
+}
+
+#[test]
+fn a_line_that_has_become_far_slower_during_a_rest_is_found_out_in_one_round() {
+    let mut estimator = Estimator::new(LIARS.into());
+    send(&mut estimator, 20.0 * HOME, Duration::ZERO, |_, ack| Some(ack));
+    assert!(estimator.rate() > 15.0 * HOME);
+    // The modem's queue is full, and TCP lets out only what the line carries.
+    deliver(&mut estimator, 70, 30, HOME, 100 * MS);
+    assert!((0.8 * HOME..HOME).contains(&estimator.rate()), "{}", estimator.rate());
+}
+
+#[test]
+fn busy_receivers_after_a_spell_of_light_traffic_do_not_make_a_line_seem_narrow() {
+    let mut estimator = Estimator::new(LIARS.into());
+    send(&mut estimator, HOME, Duration::ZERO, |_, ack| Some(ack));
+    deliver(&mut estimator, 70, 500, HOME / 4.0, Duration::ZERO);
+    deliver(&mut estimator, 80, 150, HOME / 4.0, 50 * MS);
+    assert!(estimator.rate() > 0.8 * HOME, "{}", estimator.rate());
 }
