@@ -72,6 +72,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [One number for the rules](upgrades.md)
 - [One scheduler, and one budget for memory](scheduler.md)
 - [One sender for all links](one-sender.md)
+- [Why a job left half of its link idle](filling-links-in-jobs.md)
 - [Overlapping cells, and the audit](overlapping-cells.md)
 - [Products through kings](kings.md)
 - [Quantiles above $100 an hour](high-quantiles.md)

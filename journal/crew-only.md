@@ -11,7 +11,7 @@ link, and chunks are over two thirds of a median's bytes.
 A conductor's first attempt at a chunk is *crew-only*: [the protocol](../docs/protocol.md#crew-only-attempts) has the steps and the argument. In the simulator a product takes 217 bytes for 322, which a test pins, and a step
 210 messages for 315. Seven of 22 members read nothing and compute nothing.
 
-## Why it is off
+## Why it was off at first
 
 Real nodes on home links: 22 seats, 500,000 trips, 32 idle cores, before links were paced. These are single runs, in this order on one network, and every answer was right.
 
@@ -29,7 +29,28 @@ We expected a third off every line, and got that only for the job that keeps not
 In the whole-node simulator, which loses no packets, every later chunk of three jobs at 13 seats kept its crew and went on from its columns. On congested links honest members earn marks and miss roll calls.
 One such member is in two thirds of all crews, and each of those chunks then repeats all earlier rounds. So does every chunk after a fallback.
 
-To try next: log each chunk's mode and whether it resumed; keep a crew despite marks; have the old crew deal its kept columns afresh, at one product a row, in place of repeating the rounds; or deal kept columns to everybody, and keep only the rest to the crew.
+## Why it is now the default
+
+Logging each chunk's roll and whether it resumed showed two ways in which a crew was lost with nobody at fault. On a busy machine, honest members became laggards between rounds, and were then given an eighth of a timeout to answer.
+A windowed median of 250,000 trips sent 105 MB for 55. And at the reference, ten of 15 chunks lost their crews at once while all 22 answered. That is the crews of one member, so we take it that its [measured rate had dipped](filling-links-in-jobs.md).
+
+So a crew is now kept unless one of it is struck, named, absent or under half of the usual rate, and the roll call waits half a timeout for it. Followers need no memory, so half as many chunks again fit in the window.
+
+These are single runs at the reference, on 32 idle cores, with one program and one kept committee. They have the first cure and not the second, so the median repeated 6 of its 30 later chunks, and the trimmed one 10.
+
+| Seconds; MB that a member sends | Ordinary | Crew-only |
+| --- | --- | --- |
+| median | 36.9; 118 | **31.7; 94** |
+| windowed median | 58.6; 256 | **44.8; 178** |
+| trimmed median | | 35.9; 110 |
+| median, with a member paused a second into the last round | 40.8; 119 | 41.4; 117 |
+| median, with one member at 10 Mbit/s: the job that finds that out; the next | | 42.4; 118, and 30.9; 86 |
+
+The last round is the worst time to lose a member, and the two modes then tie. Stallers were timed only in the simulator: `uneven-jobs --committee 7 --trips 30000 --kbit 50000 --liar staller`.
+Four medians took 5.4, 4.1, 4.5 and 4.5 s, against 4.4, 4.2, 4.0 and 4.5 in ordinary attempts, and both sent 69 MB. With no stallers they sent 46 MB against 58. Those jobs have one chunk, and the stallers had already been met while loading.
+So the mode wins by 14 to 24% in calm, and at worst gives that back. The switch is gone; ordinary attempts remain as the fallback.
+
+Not built: having the rest of a crew deal its kept columns afresh when one is lost. That costs a product for each kept column, which for a median is about what making them again does.
 
 ## Options
 

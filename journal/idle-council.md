@@ -62,10 +62,9 @@ Writes are 2.1 GB for blocks and 0.4 for snapshots. Both would miss the aim a li
 
 ## `status`
 
-It fetched the log and then asked members for their stock, each over a new link of three round trips. It now asks the members of its remembered state meanwhile, which makes three by count; this was not timed.
-Two would take a request inside the handshake.
+It fetched the log and then asked members for their stock, each over a new link of three round trips. It now asks the members of its remembered state meanwhile, which makes three. At the reference it took 0.19 to 0.21 s in six runs, where it had taken 0.26 to 0.38.
+**The aim of two is missed.** TCP and TLS take one each, so it would need a request inside the handshake: TLS's early data, which needs tickets that outlive their link, or TCP Fast Open, which Linux servers have off.
 
-## Open
+## A seed that failed
 
-`ledgerline-lab world --seed 123` fails with these changes, and passes without them. With a `last-word` liar, one job's chunk is summed again and again for 600 s, and the liar is never named.
-The cause is not known. The log is never quiet for 15 s in that run, and the two runs differ already in their first job. So the guess is an older fault in jobs, which another order of tasks brings out.
+`ledgerline-lab world --seed 123` failed with these changes, and passed without them. They had only changed its course, and [the fault was older](bugs/slow-senders-beside-a-liar.md).

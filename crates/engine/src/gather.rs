@@ -13,7 +13,7 @@ use ledgerline_query::MAX_DRIVER_ROWS;
 use crate::Run;
 
 /// How many chunks one job works towards at once, if they fit. Some compute while the others wait for the network.
-pub const CHUNKS_OF_A_JOB: usize = 9;
+pub const CHUNKS_OF_A_JOB: usize = 16;
 
 /// A driver with no more rows than this is *short*. Their sums are narrower, so they have chunks of their own, and a cheaper circuit.
 pub(crate) const SHORT: usize = 1024;

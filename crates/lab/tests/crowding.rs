@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use ledgerline_committee::message::{Envelope, Message};
 use ledgerline_committee::{
-    Bench, Class, Context, Event, Halt, Honest, Host, Place, Plan, Program, Task, Ticket, Worker, budget,
+    Bench, Class, Context, Event, Fallback, Halt, Honest, Host, Place, Plan, Program, Task, Ticket, Worker, budget,
 };
 use ledgerline_lab::sim::{Cast, Sim, TIMEOUT};
-use ledgerline_sharing::{Digest, Seed};
+use ledgerline_sharing::{Digest, Fp, Seed};
 
 const SEED: Seed = Seed([7; 32]);
 const N: usize = 13;
@@ -20,6 +20,7 @@ struct Bulky {
     bulk: Arc<()>,
     excuses: bool,
     rank: u64,
+    fallback: Option<Fallback>,
 }
 
 impl Program for Bulky {
@@ -42,8 +43,22 @@ impl Program for Bulky {
         self.excuses
     }
 
+    fn fallback(&self) -> Option<&Fallback> {
+        self.fallback.as_ref()
+    }
+
+    /// That crew has seats 1 to 9.
+    fn rotation(&self) -> Option<usize> {
+        self.fallback.as_ref().map(|_| 3)
+    }
+
     async fn run(&self, cx: &mut Context) -> Result<(), Halt> {
         let _held = self.bulk.clone();
+        if cx.is_idle() {
+            return cx.await_result(1).await.map(drop);
+        } else if cx.is_crew_only() {
+            return cx.times(&[Fp::new(1)], &[Fp::new(1)]).await.map(drop);
+        }
         cx.random(1).await.map(drop)
     }
 }
@@ -63,7 +78,11 @@ impl Crowded {
     }
 
     fn with_links(tasks: u8, longest: usize) -> Self {
-        let (cast, program) = (Cast::new(N, &SEED), Bulky::default());
+        Self::running_as(Bulky::default(), tasks, longest)
+    }
+
+    fn running_as(program: Bulky, tasks: u8, longest: usize) -> Self {
+        let cast = Cast::new(N, &SEED);
         let (bench, room, scheduler) = Default::default();
         let host = Host {
             keys: cast.keys[ME].clone(),
@@ -323,4 +342,21 @@ fn at_any_point_in_a_series_of_chunks_no_member_has_been_in_two_more_crews_than_
         assert!(crews.iter().max().unwrap() - crews.iter().min().unwrap() <= 1, "{crews:?}");
     }
     assert_eq!(conducted, [1; N]);
+}
+
+#[test]
+fn a_member_needs_no_room_to_follow_a_crew_only_attempt_and_still_does_if_it_is_put_in_the_crew() {
+    let (as_follower, in_the_crew) = (Vec::from_iter((1..N).chain([ME])), Vec::from_iter(0..N));
+    for (order, running) in [(as_follower, 12), (in_the_crew, 4)] {
+        let program = Bulky { fallback: Some(Fallback::default()), ..Bulky::default() };
+        let mut node = Crowded::running_as(program, 12, usize::MAX);
+        for task in 0..12 {
+            let ticket = node.call(task, 1).expect("the call is put off");
+            let roll = order.iter().map(|&place| (place, ticket)).collect();
+            let mut plan = Plan { conductor: 1, serial: 0, roll, inputs: Vec::new() };
+            plan.keep_to_crew();
+            node.say(task, 1, Message::Plan(plan));
+        }
+        assert_eq!(node.running(), running);
+    }
 }

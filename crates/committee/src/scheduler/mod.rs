@@ -143,6 +143,12 @@ impl Grant {
         self.held += more;
     }
 
+    /// How many attempts hold memory for the same use, with this one.
+    pub(crate) fn attempts_of_its_class(&self) -> usize {
+        let is_alike = |entry: &&Entry| entry.is_held && entry.request.purpose == self.purpose;
+        self.scheduler.books().entries.values().filter(is_alike).count()
+    }
+
     /// Whether the memory could be taken now.
     pub(crate) fn is_next(&self, urgency: Urgency) -> bool {
         self.scheduler.books().admits(self.number, urgency)

@@ -4,6 +4,7 @@
 //! it puts off its answer to a roll call. The conductor waits a little, and then goes on without it if it can.
 //!
 //! An answer keeps its place in the line for a timeout. A plan that comes later, or is overtaken, waits for its memory.
+//! So does one that puts in its crew a member that had expected to be idle, and so had answered without room.
 
 use std::time::Duration;
 
@@ -49,7 +50,7 @@ impl<P: Program> Worker<P> {
         let (following, now) = (&self.following[&conductor], self.now);
         // An attempt that it is in would make way for the next.
         let has_one = following.run.as_ref().is_some_and(|run| run.grant.is_some());
-        if has_one || self.is_small() {
+        if has_one || self.is_small() || self.expects_to_idle() {
             return true;
         }
         let Some(mut queued) = self.place_in_line(conductor) else { return false };
@@ -65,7 +66,8 @@ impl<P: Program> Worker<P> {
     /// Begins a plan that this member has consented to, as soon as there is room.
     pub(super) fn admit(&mut self, plan: Plan) {
         let conductor = plan.conductor;
-        if self.is_small() {
+        if self.is_small() || (plan.is_crew_only() && plan.rank(&self.task, self.me).is_none()) {
+            self.admission(conductor).queued = None;
             return self.begin(plan, None);
         }
         let Some(queued) = self.place_in_line(conductor) else {

@@ -6,9 +6,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use super::marks::Marks;
 use crate::{Committee, PublicKey, USUAL_RATE};
 
-/// A member is slow if a whole crew can send more than this many times as fast. Measured rates swing by a third.
-const SLOWER: u64 = 2;
-
 /// Who has been slow, absent or named. A node keeps one for all its tasks; clones share it.
 #[derive(Clone, Default)]
 pub struct Bench(Arc<Mutex<Opinion>>);
@@ -30,13 +27,20 @@ struct Opinion {
     absent: BTreeSet<PublicKey>,
     /// The bytes a second that each says it can send.
     rates: BTreeMap<PublicKey, u64>,
+    /// The senders of transfers that have been inconclusive since a new liar was last named.
+    needed: BTreeSet<PublicKey>,
 }
 
 impl Bench {
     /// Notes a checked verdict on a node, which is also a strike. Returns whether it is the first.
     pub fn name(&self, node: PublicKey) -> bool {
         let number = self.strike(node);
-        self.opinion().named.insert(node, number).is_none()
+        let mut opinion = self.opinion();
+        let is_first = opinion.named.insert(node, number).is_none();
+        if is_first {
+            opinion.needed.clear();
+        }
+        is_first
     }
 
     /// Whether a member has no turn to conduct: it is among the last t of its committee to be named. If more have been, the
@@ -62,10 +66,19 @@ impl Bench {
         self.opinion().rates.get(node).map_or(USUAL_RATE, |&rate| rate.min(USUAL_RATE))
     }
 
-    /// Whether a member's line is far narrower than the usual one, and than those of 2t+1 of its committee, as at most t can be.
+    /// Whether a member's line has under two thirds of the usual one, and of those of 2t+1 of its committee, as at most t can.
+    /// Without t such members the others have half as much again to send, which is still quicker.
     /// A liar's word can make only itself so, or a member that t+1 honest ones outdo.
     pub fn is_slow(&self, committee: &Committee, node: &PublicKey) -> bool {
-        let bar = SLOWER * self.rate(node);
+        self.is_outdone(committee, self.rate(node) * 3 / 2)
+    }
+
+    /// Whether it has under half. Measured rates swing by a third, so no work is thrown away for less.
+    pub(super) fn is_very_slow(&self, committee: &Committee, node: &PublicKey) -> bool {
+        self.is_outdone(committee, self.rate(node) * 2)
+    }
+
+    fn is_outdone(&self, committee: &Committee, bar: u64) -> bool {
         bar < USUAL_RATE
             && committee.members.iter().filter(|member| self.rate(&member.id) > bar).count() >= committee.quorum()
     }
@@ -123,6 +136,12 @@ impl Bench {
         let mut opinion = self.opinion();
         opinion.strikes.remove(node);
         opinion.lateness.clear(node);
+        opinion.needed.insert(*node);
+    }
+
+    /// Whether it may take a sender's shares to outvote a liar, however slow that sender is.
+    pub(super) fn is_needed(&self, node: &PublicKey) -> bool {
+        self.opinion().needed.contains(node)
     }
 
     /// Zero for a node in good standing; higher is worse.
@@ -153,6 +172,7 @@ mod tests {
     #[test]
     fn a_member_is_slow_only_if_a_faster_crew_is_left_and_boasting_liars_make_nobody_so() {
         assert_eq!([slow(&[10]), slow(&[50, 10, 0, 30])], [vec![0], vec![1, 2]]);
+        assert_eq!([slow(&[27]), slow(&[35])], [vec![0], vec![]]);
         assert!(slow(&[10, 10, 10]).is_empty());
         assert!(slow(&[u64::MAX, u64::MAX, 10, 10, 10, 10, 10]).is_empty());
         assert!(slow(&[50, 1000, 1000, 1000, 1000, 1000, 1000]).is_empty());

@@ -229,7 +229,7 @@ impl<P: Program> Worker<P> {
         let (timeout, quorate) = (patience(self.host.timeout, self.conducting.serial), self.answered().is_some());
         let State::Calling(RollCall { present, .. }) = &self.conducting.state else { return None };
         let unheard: Vec<_> = (0..self.task.places()).filter(|place| !present.contains_key(place)).collect();
-        let wait = self.grace(&unheard, timeout);
+        let wait = self.grace(&unheard, self.awaits_crew(present), timeout);
         let State::Calling(call) = &mut self.conducting.state else { return None };
         let quorate = quorate.then(|| *call.quorate.get_or_insert(now));
         let recall = now >= call.again;
@@ -297,8 +297,8 @@ impl<P: Program> Worker<P> {
         };
         if task.senders.is_some() {
             // Every sender in a plan is waited for, so the benched come in only to make up the number.
-            let in_good_standing = |&&place: &&Place| self.distrust(place) == Default::default();
-            let wanted = holders.iter().filter(in_good_standing).count();
+            holders.sort_by_cached_key(|&place| !self.is_wanted(place));
+            let wanted = holders.iter().filter(|&&place| self.is_wanted(place)).count();
             holders.truncate(if self.program.is_thrifty() { fewest } else { wanted.max(fewest) });
         }
         roll.extend(&holders);

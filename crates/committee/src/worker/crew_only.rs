@@ -1,7 +1,9 @@
 //! When an attempt is crew-only, and when the work falls back to ordinary ones.
 
-use super::{Run, Worker};
-use crate::{Fallback, Input, Place, Plan, Program};
+use std::collections::BTreeMap;
+
+use super::{Bench, Run, Worker};
+use crate::{Fallback, Input, Place, Plan, Program, Ticket};
 
 /// The timeouts that a conductor is taken to waste by a crew-only attempt that fails after the work has fallen back.
 const RELAPSE: f32 = 2.0;
@@ -14,13 +16,31 @@ pub(super) struct Joined {
 }
 
 impl<P: Program> Worker<P> {
+    fn expects_crew_only(&self) -> bool {
+        let is_first = self.conducting.serial == 0 && self.following.values().all(|following| following.joined == 0);
+        is_first && self.task.senders.is_none() && self.program.fallback().is_some_and(|fallback| !fallback.is_taken())
+    }
+
+    /// Whether this member is likely to have nothing to do in the task's next attempt but take its result.
+    pub(super) fn expects_to_idle(&self) -> bool {
+        let mut crew = self.turns().into_iter().take(self.task.committee.quorum());
+        self.program.rotation().is_some() && self.expects_crew_only() && crew.all(|seat| seat != self.me)
+    }
+
+    /// Whether this member has something that too few of those present have, such as what the crew of the round before has kept.
+    pub(super) fn awaits_crew(&self, present: &BTreeMap<Place, (Ticket, Vec<Input>)>) -> bool {
+        let holders = |input| present.values().filter(|(_, held)| held.contains(input)).count();
+        let mut own = present.get(&self.me).into_iter().flat_map(|(_, held)| held);
+        self.expects_crew_only() && own.any(|input| holders(input) < self.task.committee.quorum())
+    }
+
     /// The inputs of a crew-only attempt, if this member's next is to be one. The offers are those of `sources`.
     ///
-    /// Only members in good standing count. What a crew has kept would else bring its stallers into the next.
+    /// What a crew has kept must not bring its stallers into the next. But one who is only late costs less than all the earlier rounds.
     pub(super) fn choose_for_crew(&self, sources: &[Place], offers: &[&[Input]]) -> Option<Vec<Input>> {
-        let is_first = self.conducting.serial == 0 && self.following.values().all(|following| following.joined == 0);
-        self.program.fallback().filter(|fallback| is_first && !fallback.is_taken() && self.task.senders.is_none())?;
-        let is_good = |place: Place| place == self.me || self.distrust(place) == Default::default();
+        self.expects_crew_only().then_some(())?;
+        let is_good =
+            |place: Place| place == self.me || (self.is_innocent(place) && !self.consult(place, Bench::is_very_slow));
         let good = Vec::from_iter(sources.iter().zip(offers).filter(|it| is_good(*it.0)).map(|it| *it.1));
         let quorum = self.task.committee.quorum();
         let inputs = self.program.choose_for_crew(if good.len() < quorum { offers } else { &good }, quorum)?;

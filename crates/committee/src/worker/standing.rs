@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::{Bench, DEFERRED, STALL, Worker};
-use crate::{Committee, Halt, Place, Plan, Program, PublicKey};
+use crate::{Committee, Grant, Halt, Place, Plan, Program, PublicKey};
 
 /// How many times as much a wait counts when its cause has no excuse.
 const INEXCUSABLE: f32 = 3.0;
@@ -67,22 +67,35 @@ impl<P: Program> Worker<P> {
         (self.conducting.serial < DEFERRED && (is_laggard || self.is_barred(place)), strike, is_laggard)
     }
 
+    /// Whether a sender is worth waiting for, though there are enough without it.
+    pub(super) fn is_wanted(&self, sender: Place) -> bool {
+        self.distrust(sender) == Default::default() || (self.is_needed(sender) && self.is_innocent(sender))
+    }
+
+    pub(super) fn is_innocent(&self, place: Place) -> bool {
+        self.host.bench.latest_strike(&self.node(place)) == 0 && !self.is_barred(place)
+    }
+
+    fn is_needed(&self, place: Place) -> bool {
+        !self.task.computes(place) && self.is_slow(place) && self.host.bench.is_needed(&self.node(place))
+    }
+
     /// How long a roll call waits for the `unheard` once enough have answered.
     ///
     /// Liars are quick to answer, and a result that 2t+1 hold only with their help is theirs to stall. So the wait is long
     /// while too few of those present are reliable.
-    pub(super) fn grace(&self, unheard: &[Place], timeout: Duration) -> Duration {
+    pub(super) fn grace(&self, unheard: &[Place], awaits_crew: bool, timeout: Duration) -> Duration {
         let counts = |place: &Place| !unheard.contains(place) && self.is_reliable(*place);
         let (n, places) = (self.task.committee.n(), self.task.places());
         let is_short = (0..n).filter(counts).count() < self.task.committee.quorum()
             || (n < places && (n..places).filter(counts).count() < self.program.fewest_holders(self.task.source()));
         let wants_everybody = !unheard.is_empty() && self.program.wants_everybody();
-        let grace = |&place: &Place| match (self.is_reliable(place), is_short) {
+        let grace = |&place: &Place| match (self.is_reliable(place) || self.is_needed(place), is_short) {
             _ if !self.host.bench.is_expected(&self.node(place)) => Duration::ZERO,
             (true, true) => timeout * (STALL + 1),
             (true, false) if wants_everybody => timeout * 3,
             (true, false) | (false, true) => timeout / 2,
-            (false, false) if wants_everybody => timeout / 2,
+            (false, false) if wants_everybody || awaits_crew => timeout / 2,
             // A whole load is dealt again for a receiver that is left out of one of its parts.
             (false, false) if self.program.sole_conductor().is_some() && self.task.computes(place) => timeout / 2,
             (false, false) if self.program.is_chunk() => timeout / 8,
@@ -106,6 +119,9 @@ impl<P: Program> Worker<P> {
             let lost = until.saturating_sub(since).min(look);
             vigil.lost += lost;
             vigil.excusable += if weight < INEXCUSABLE { lost } else { Duration::ZERO };
+            // While one of several large attempts waits, the others have the link. Counted in full, those waits would make a laggard
+            // of whoever is in one more crew than the rest.
+            let weight = weight / run.grant.as_ref().map_or(1, Grant::attempts_of_its_class) as f32;
             for member in late.into_iter().filter_map(|place| self.task.member(place)) {
                 self.host.bench.mark(member.id, weight * lost.div_duration_f32(run.timeout));
             }
@@ -170,7 +186,7 @@ impl<P: Program> Worker<P> {
         self.host.bench.credit(self.node(plan.conductor), speakers.map(|place| self.node(place)));
     }
 
-    fn consult(&self, place: Place, question: fn(&Bench, &Committee, &PublicKey) -> bool) -> bool {
+    pub(super) fn consult(&self, place: Place, question: fn(&Bench, &Committee, &PublicKey) -> bool) -> bool {
         let committee = if self.task.computes(place) { &self.task.committee } else { self.task.source() };
         question(&self.host.bench, committee, &self.node(place))
     }

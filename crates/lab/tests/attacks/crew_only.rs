@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledgerline_committee::gadget::{Masks, less_than};
 use ledgerline_committee::message::{Message, Word};
 use ledgerline_committee::note::{Header, Note, Purpose};
-use ledgerline_committee::{Bench, Context, Evidence, Fallback, Halt, Offence, Place, Plan, Verdict};
+use ledgerline_committee::{Bench, Context, Evidence, Fallback, Halt, Offence, Place, Plan, USUAL_RATE, Verdict};
 use ledgerline_lab::liar::{redeal, spoil_parcel};
 use ledgerline_lab::sim::{Cast, Script, Step, TIMEOUT};
 use ledgerline_sharing::{Digest, Fp, Prg, Product, Shares, dealing};
@@ -92,6 +92,21 @@ fn a_product_among_22_takes_a_third_fewer_bytes() {
         stage.sim.record.bytes as f64
     };
     assert_eq!([false, true].map(|mode| ((bytes(2400, mode) - bytes(800, mode)) / 12. / 1600.).round()), [219., 325.]);
+}
+
+#[test]
+fn a_crew_that_alone_has_the_inputs_keeps_a_member_whose_rate_has_dipped() {
+    let cast = Cast::new(N, &SEED);
+    let (shares, roll) = (cast.share(&input(), &mut Prg::new(&SEED)), usual_roll(&cast));
+    let (conductor, slow, bench) = (roll[0], roll[1], Bench::default());
+    let mut stage = Stage::of(&cast, move |place| {
+        let script = Script { fallback: Some(Fallback::default()), ..Script::new(shares[place].clone(), CUBES) };
+        Script { input: script.input.filter(|_| roll[..CREW].contains(&place)), ..script }
+    });
+    bench.note_rate(cast.keys[slow].signing.public(), Some(USUAL_RATE * 3 / 5));
+    stage.sim.set_bench(conductor, bench);
+    assert_survives(&mut stage, &[]);
+    assert_eq!(modes(&stage), [true]);
 }
 
 #[test]

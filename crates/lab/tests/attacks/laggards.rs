@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_committee::message::{Envelope, Message};
-use ledgerline_committee::{Bench, Halt, Place, Task};
+use ledgerline_committee::note::Purpose;
+use ledgerline_committee::{Bench, Halt, Offence, Place, Task, USUAL_RATE, transfer};
 use ledgerline_lab::liar::{Attack, Liar, LyingTap};
 use ledgerline_lab::sim::{Cast, Script, Sim, TIMEOUT, Tap};
 use ledgerline_sharing::{Digest, Fp, Prg, Shares};
@@ -125,6 +126,23 @@ fn a_conductor_waits_only_a_timeout_or_so_for_a_member_that_never_begins() {
     let (mut stage, staller) = (Stage::multiplying(&cast), usual_roll(&cast)[3]);
     stage.rewrite(staller, |_, _| None);
     assert!(stage.finishes_despite(&[staller]) && stage.sim.now() < TIMEOUT * 2, "{:?}", stage.sim.now());
+}
+
+/// Without the slow senders there are just 2t+1, and one liar among those keeps them from agreeing.
+#[test]
+fn slow_senders_are_called_on_when_it_takes_them_to_outvote_a_liar() {
+    let (cast, input) = (Cast::with_senders(7, 7, &SEED), [Fp::new(3)]);
+    let (slow, liar) = ([7, 8], 9);
+    let mut stage = Stage::new(&cast, &input, |held, cx| Box::pin(transfer(cx, 1, Some(held))));
+    for receiver in 0..7 {
+        let bench = Bench::default();
+        slow.iter().for_each(|&sender| bench.note_rate(cast.keys[sender].signing.public(), Some(USUAL_RATE / 10)));
+        stage.sim.set_bench(receiver, bench);
+    }
+    slow.iter().for_each(|&sender| stage.sim.set_delay(sender, TIMEOUT / 4));
+    stage.nudge(liar, &[Purpose::Shares, Purpose::Fingerprints], 0);
+    assert!(stage.sim.finish(&cast.members(), TIMEOUT * 10), "the transfer never ends");
+    assert_eq!(stage.named(), [(liar, Offence::WrongTransfer)]);
 }
 
 mod open_bugs {

@@ -282,7 +282,7 @@ impl Program for SumChunk {
     /// A piece's subtotals are for everybody. A lookup has no product to spare.
     fn fallback(&self) -> Option<&Fallback> {
         let is_plain = self.cut.portion == Portion::Whole && matches!(self.cut.term, Term::Added | Term::Tested(_));
-        self.crews.fallback.as_ref().filter(|_| is_plain && self.round.suits_crew_only())
+        Some(&self.crews.fallback).filter(|_| is_plain && self.round.suits_crew_only())
     }
 
     /// The crew of the round before goes on from what it has kept, if the conductor was one of it.

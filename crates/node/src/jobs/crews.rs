@@ -10,22 +10,14 @@ use ledgerline_sharing::Digest;
 use crate::lock;
 
 /// What a member knows of such attempts in one job.
+#[derive(Default)]
 pub(super) struct Crews {
-    /// `None` if they are switched off.
-    pub fallback: Option<Fallback>,
+    pub fallback: Fallback,
     /// The results of which it has only the sums.
     followed: Mutex<BTreeSet<Digest>>,
 }
 
 impl Crews {
-    pub fn new() -> Self {
-        // Off by default. It takes a third off the bytes of a job of one round, but on real home links a median gained little and
-        // a windowed one lost. Make it the default once it wins those, also with stallers.
-        // To measure it, turn it on at all nodes. See journal/crew-only.md.
-        let is_on = std::env::var_os("LEDGERLINE_CREW_ONLY").is_some_and(|value| value == "1");
-        Self { fallback: is_on.then(Fallback::default), followed: Mutex::default() }
-    }
-
     /// Takes what the crew has made of a chunk with these runs.
     pub async fn follow(&self, cx: &mut Context, round: &Round, runs: &[Run]) -> Result<Summed, Halt> {
         let summed = round.follow(cx, runs).await?;

@@ -67,7 +67,7 @@ impl Post {
             partition: partition.id,
             tenure,
             excuses: Excuses::new(&committee).into(),
-            crews: Crews::new().into(),
+            crews: Arc::default(),
             committee,
             place,
             is_heir,

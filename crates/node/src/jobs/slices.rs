@@ -255,7 +255,7 @@ impl Program for DeriveSlice {
     }
 
     fn fallback(&self) -> Option<&Fallback> {
-        self.chunk.crews.fallback.as_ref()
+        Some(&self.chunk.crews.fallback)
     }
 
     fn choose_for_crew(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {

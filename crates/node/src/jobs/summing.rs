@@ -1,5 +1,6 @@
 //! One round at one partition: sum the chunks, add the totals of the partitions below, and send that on.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use ledgerline_client::rounds::Order;
+use ledgerline_committee::Program;
 use ledgerline_engine::CHUNKS_OF_A_JOB;
 use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::{Digest, Shares};
@@ -169,19 +171,31 @@ impl Summing {
         let jobs = || self.post.work.node.replica().current().state.jobs().under_way().count().max(1);
         let is_new = self.post.is_heir && self.chunks.iter().any(|chunk| chunk.before.is_empty());
         let (mut under_way, mut most) = (FuturesUnordered::new(), if is_new { 1 } else { CHUNKS_OF_A_JOB });
-        let mut memory = 0;
+        let mut wanted = BTreeSet::new();
         for index in 0..self.chunks.len() {
-            memory += self.chunks[index].memory;
+            wanted.insert(index);
             while (under_way.len() >= most.min(CHUNKS_OF_A_JOB)
-                || memory > self.post.work.tasks.scheduler.window() / jobs())
+                || self.memory(&wanted) > self.post.work.tasks.scheduler.window() / jobs())
                 && let Some::<usize>(ended) = under_way.next().await
             {
-                memory -= self.chunks[ended].memory;
+                wanted.remove(&ended);
                 most += usize::from(!self.sums.chunks[ended].is_empty());
             }
             under_way.push(self.sum(index).map(move |()| index));
         }
         under_way.count().await;
+    }
+
+    /// The most memory that some chunks take at any member. Crews go round, and outside a crew-only attempt's a member holds none.
+    fn memory(&self, chunks: &BTreeSet<usize>) -> usize {
+        let (committee, bench) = (&self.post.committee, self.post.work.tasks.bench());
+        let able = committee.members.iter().filter(|member| bench.is_reliable(committee, &member.id)).count();
+        let is_crew_only = |chunk: &&SumChunk| chunk.fallback().is_some_and(|fallback| !fallback.is_taken());
+        let (mut crew_only, ordinary): (Vec<_>, Vec<_>) =
+            chunks.iter().map(|&at| &self.chunks[at]).partition(is_crew_only);
+        let crews = (crew_only.len() * committee.quorum()).div_ceil(able.max(1));
+        crew_only.sort_by_key(|chunk| chunk.memory);
+        crew_only.iter().rev().take(crews).chain(&ordinary).map(|chunk| chunk.memory).sum()
     }
 
     /// Works towards a chunk in step with the others, who would else wait for this member's turn in the next ones.

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use super::{HOME_LINE, Query, SECOND, Scenario, Step, WIDE_LINE};
+use crate::corrupt::Kind;
 
 impl Scenario {
-    pub(super) fn uneven_jobs(seats: usize, trips: usize, kbit_s: u64) -> Self {
+    pub(super) fn uneven_jobs(seats: usize, trips: usize, kbit_s: u64, liar: Option<Kind>) -> Self {
         let mut lines = vec![HOME_LINE; seats];
         lines[1].1 = kbit_s.div_ceil(1000);
         let mut scenario = Self::calm(seats, lines, SECOND * 3600);
+        scenario.liars.extend((2..seats).step_by(3).filter_map(|node| Some((node, liar?))));
         scenario.load(trips.div_ceil(250), 250);
         scenario.at(SECOND, [Step::AwaitHonestHolders, Step::Phase("jobs")]);
         (0..4).for_each(|_| scenario.at(SECOND, [Step::Ask(Query::Medians), Step::Settle]));
