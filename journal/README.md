@@ -34,6 +34,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Convoys](convoys.md)
 - [Derived batches, and which columns pay](derived-batches.md)
 - [Summaries: a median that does not read old rows](summaries.md)
+- [Packs, and retiring the shares that they replace](packs.md)
 - [Each attack test goes red without its defence](attacks.md)
 - [Earlier runs](earlier-runs.md)
 - [Estimating a wait on home links](estimates.md)

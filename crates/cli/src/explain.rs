@@ -25,7 +25,8 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
     let (state, extent) = (&current.state, current.state.extent());
     let fullest = state.partitions().max_by_key(|partition| partition.extent.logbooks);
     let stock = OptionFuture::from(fullest.map(|partition| status::stock(client, partition, state.roster()))).await;
-    let (job, estimate) = estimate(client, state, question, extent, stock.flatten().map_or(0, |stock| stock.masks))?;
+    let (job, estimate, unpacking) =
+        estimate(client, state, question, extent, stock.flatten().map_or(0, |stock| stock.masks))?;
     job.fits(state.widest().rows, state.widest().logbooks)?;
     let (lines, cost, pace) = (explanation(client.network(), job.plan()), job.cost(), pace(client, state).await);
     let (seconds, [products, masks, bytes]) = (
@@ -33,12 +34,15 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
         [estimate.products, estimate.masks, estimate.bytes].map(|it| it as u64),
     );
     let (outlook, uses_up) = (study::outlook(client, job.plan()), UsesUp::of(client.network(), state, job.plan()));
+    let unpacking = unpacking.seconds * pace.unwrap_or(1.0);
     output.record(&json!({
         "event": "explained",
         "plan": lines,
         "class": job.plan().class().name(),
         "template": job.plan().template(),
         "padded_rows": extent.rows,
+        "packed_rows": packed_rows(state),
+        "unpacking_seconds": unpacking,
         "rounds": cost.rounds,
         "products_per_row": cost.products_per_row,
         "products_per_logbook": cost.products_per_run,
@@ -61,6 +65,13 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
         DecimalBytes(bytes),
         HumanCount(masks),
     ));
+    if packed_rows(state) > 0 {
+        output.say(format!(
+            "{} of the rows are packed. Unpacking them is about {} of the wait.",
+            HumanCount(packed_rows(state)),
+            humantime::format_duration(Duration::from_secs(unpacking.ceil() as u64)),
+        ));
+    }
     output.say(format!(
         "Expect to wait about {}, {}, once it is admitted.",
         humantime::format_duration(Duration::from_secs(seconds.ceil() as u64)),
@@ -74,13 +85,18 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
     Ok(())
 }
 
+fn packed_rows(state: &State) -> u64 {
+    state.partitions().map(|partition| partition.packed_rows()).sum()
+}
+
+/// A job, all that it takes, and the part of that which is unpacking.
 fn estimate(
     client: &Client,
     state: &State,
     question: &Question,
     extent: Extent,
     stock: u64,
-) -> Result<(Job, Estimate), Refusal> {
+) -> Result<(Job, Estimate, Estimate), Refusal> {
     let (format, min_drivers) = (client.replica().format(None), client.network().parameters().min_drivers as usize);
     let terms = Terms { min_drivers, rows: extent.rows, seed: Digest::default() };
     let plan = Plan::to_run(format.schema(), question, client.network().parameters().reviewers)?;
@@ -90,7 +106,7 @@ fn estimate(
     let link = if is_local(client) { Link::LOOPBACK } else { Link::HOME };
     let own = std::thread::available_parallelism().ok().filter(|_| is_local(client));
     let cores = own.map_or(CORES_A_NODE * committee * partitions.max(1), usize::from);
-    let estimate = job.estimate(Pool {
+    let pool = Pool {
         logbooks: extent.logbooks,
         partitions,
         committee,
@@ -99,8 +115,10 @@ fn estimate(
         stock,
         derived: derived(state, &job),
         summarised: summarised(state),
-    });
-    Ok((job, estimate))
+    };
+    let unpacking = job.estimate_unpacking(pool, packed_rows(state).min(extent.rows));
+    let estimate = job.estimate(pool) + unpacking;
+    Ok((job, estimate, unpacking))
 }
 
 /// About what share of the saved batches have all the derived columns that a job can use.
@@ -128,7 +146,8 @@ fn is_local(client: &Client) -> bool {
 async fn pace(client: &Client, state: &State) -> Option<f64> {
     let took = |Listed { question, asked_ms, standing, .. }: Listed| match standing {
         Standing::Answered { version, answer: Answer::Published(_), at_ms } => {
-            let (job, estimate) = estimate(client, state, &question, state.jobs().version(version)?.extent, 0).ok()?;
+            let (job, estimate, _) =
+                estimate(client, state, &question, state.jobs().version(version)?.extent, 0).ok()?;
             // Nothing says what stock or derived columns it found, and those can change a wait a hundredfold.
             let cost = job.cost();
             let is_plain = cost.masks_per_row + cost.masks_per_run == 0.0 && job.derived_sets().is_empty();

@@ -79,6 +79,14 @@ enum Act {
     },
     /// Sign for letting each partition grow to so many rows, likewise. First see what `ledgerline plan` makes of that many trips
     RaiseBound { rows: u64, petition: PathBuf },
+    /// Sign for keeping only so many of the latest rows indexed, over all partitions, likewise. Older ones are packed for good: read
+    /// docs/packs.md first
+    IndexedRows {
+        /// A number, or `all` to pack no more
+        #[arg(value_parser = rows_or_all)]
+        rows: std::option::Option<u64>,
+        petition: PathBuf,
+    },
     /// Sign for switching the network to the next rules, likewise. It switches once enough nodes have their program
     Upgrade {
         /// Switch at this time instead, whoever is ready: in UTC, as 2027-03-01T04:00:00Z. A network of the first release needs one
@@ -161,6 +169,9 @@ impl Command {
                     }
                     sign(&poster, &own, Resolution::RaiseBound(rows), &petition, output).await
                 }
+                Act::IndexedRows { rows, petition } => {
+                    sign(&poster, &own, indexing(&client, rows, &petition).await?, &petition, output).await
+                }
                 Act::Upgrade { at, petition } => upgrade::sign(&home, &poster, &own, at, &petition, output).await,
                 Act::AddCities { cities, petition } => {
                     sign(&poster, &own, adding(&client, &cities, &petition).await?, &petition, output).await
@@ -235,6 +246,25 @@ async fn adding(client: &Client, cities: &str, petition: &Path) -> Result<Resolu
     }
     schema.with_cities(cities).map_err(Failure::bad_input)?;
     Ok(resolution)
+}
+
+fn rows_or_all(text: &str) -> Result<Option<u64>, std::num::ParseIntError> {
+    (text != "all").then(|| text.parse()).transpose()
+}
+
+/// The resolution that sets the indexed rows. A petition is for one change, so that it cannot undo a later one.
+async fn indexing(client: &Client, rows: Option<u64>, petition: &Path) -> Result<Resolution, Failure> {
+    let changes = client.ready().await.state.indexed_rows_changes();
+    let after = match files::read::<Resolved>(petition).map(|begun| begun.resolution) {
+        Ok(begun @ Resolution::IndexRows { after, .. }) if is_carried(client, &begun, petition) => after,
+        Ok(Resolution::IndexRows { after, .. }) if after != changes => {
+            return Err(Failure::Refused(
+                "the indexed rows have been set since this petition was begun; begin another".into(),
+            ));
+        }
+        _ => changes,
+    };
+    Ok(Resolution::IndexRows { after, rows })
 }
 
 /// Whether a petition has been carried out. Its signers may come again, to hear that no decree can undo it.

@@ -1,7 +1,7 @@
 //! What members ask of one another to get batches to those who lack them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_ledger::{Derivation, Handover, PartitionId, Position, Ranges, Resharing};
+use ledgerline_ledger::{Confirmation, Derivation, Handover, PartitionId, Position, Ranges, Resharing};
 use ledgerline_sharing::Digest;
 
 /// A try at making new sharings of some batches. A member of the receiving committee leads it.
@@ -92,6 +92,10 @@ pub struct Countersign {
 /// Asks a member to write a derived batch to disk, whose sealing the caller has conducted, and to sign for it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Certify(pub Derivation);
+
+/// Asks a member to read a pack back, and to sign for that.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Confirm(pub Confirmation);
 
 /// Asks a member to sign for a step of a handoff.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -18,7 +18,7 @@ use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
 use crate::amending::{Amend, Gaps, StandIns};
-use crate::errands::{Adopt, Approve, Certify, Claim, Countersign, Join, Rummage};
+use crate::errands::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Rummage};
 use crate::reach::DialBack;
 use crate::rounds::{News, Order, Ready, Vote, Watch};
 use crate::saving::{AwaitSaved, Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
@@ -122,6 +122,7 @@ calls! {
     AwaitSaved => Option<Secured>,
     Certify => Option<Signature>,
     Claim => bool,
+    Confirm => Option<Signature>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.

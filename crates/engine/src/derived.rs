@@ -70,7 +70,8 @@ impl DerivedCircuit {
         self.preparation.circuit.masks(rows)
     }
 
-    fn reads(&self) -> BTreeSet<usize> {
+    /// The stored columns that it reads.
+    pub fn reads(&self) -> BTreeSet<usize> {
         self.preparation.circuit.columns(self.preparation.columns.iter())
     }
 

@@ -2,6 +2,7 @@
 //! core of a server. `journal/estimates.md` has how near they come.
 
 use std::collections::BTreeSet;
+use std::ops::Add;
 
 use ledgerline_committee::WORTH_KINGS;
 use ledgerline_committee::budget::WINDOW;
@@ -10,8 +11,9 @@ use ledgerline_query::ColumnSet;
 
 use crate::circuit::Circuit;
 use crate::cost::Loads;
+use crate::pack::unpacking;
 use crate::tally::Tally;
-use crate::{CHUNKS_OF_A_JOB, Job, Round};
+use crate::{CHUNKS_OF_A_JOB, Job, PackLimit, Round};
 
 /// Seconds of a member's CPU, in a committee of 22: for an element that is worked on, for a product, for what a mask takes
 /// besides its products, and for the signatures of a step.
@@ -30,6 +32,8 @@ const MASKING_STEPS: f64 = 20.0;
 /// The products of a comparison at the home, with its mask's; and the steps of a round of them.
 const COMPARISON: usize = 3 * DIGITS + 40;
 const SEARCH_STEPS: usize = 30;
+/// A chunk of packed rows takes as much memory as any may.
+const UNPACKED_AT_ONCE: f64 = 4.0;
 
 /// What lies between the members.
 #[derive(Clone, Copy, Debug)]
@@ -79,6 +83,20 @@ pub struct Estimate {
     pub bytes: f64,
     /// The wait, if no other job is running.
     pub seconds: f64,
+}
+
+impl Add for Estimate {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let sum = |of: fn(Self) -> f64| of(self) + of(other);
+        Self {
+            products: sum(|it| it.products),
+            masks: sum(|it| it.masks),
+            bytes: sum(|it| it.bytes),
+            seconds: sum(|it| it.seconds),
+        }
+    }
 }
 
 /// Some committees' part in a round.
@@ -185,6 +203,38 @@ impl Job {
             committees,
             at_once,
         })
+    }
+
+    /// What it takes besides, if so many of the rows are in packs. Every round unpacks what it reads.
+    pub fn estimate_unpacking(&self, pool: Pool, rows: u64) -> Estimate {
+        let (format, all, mut estimate) = (self.format.pack(), self.terms.rows.max(1) as f64, Estimate::default());
+        let (limit, partitions) = (PackLimit::new(format).chunks(), pool.partitions.max(1) as f64);
+        for round in self.parts().filter(|_| rows > 0).flat_map(|part| Vec::from_iter(part.plausible_rounds())) {
+            // A summary counts the oldest rows.
+            let rows = rows as f64 - if rows > 0 && round.lookup().is_some() { pool.summarised * all } else { 0.0 };
+            if rows < 1.0 {
+                continue;
+            }
+            let runs = pool.logbooks as f64 * rows / all;
+            let each = ((rows / limit.rows as f64).max(runs / limit.runs as f64) / partitions).ceil();
+            let [columns, cities] = round.reads(true);
+            let (Loads { row, run, .. }, steps) = unpacking(format, columns, cities);
+            let (steps, at_once) = ((steps + round.steps(false)) as f64, each.min(UNPACKED_AT_ONCE));
+            let effort = Effort {
+                products: row.products as f64 * rows
+                    + run.products as f64 * runs
+                    + round.sums() as f64 * each * partitions,
+                masks: row.masks * rows + run.masks * runs,
+                steps: steps * each * partitions,
+                depth: steps * (each / at_once).ceil(),
+                attempts: each * partitions,
+                committees: partitions,
+                at_once,
+                ..Effort::default()
+            };
+            effort.add_to(&mut estimate, pool, 0.0);
+        }
+        estimate
     }
 
     fn estimate_over(&self, pool: Pool, has_derived: bool) -> Estimate {

@@ -70,6 +70,6 @@ pub use derived::DerivedCircuit;
 pub use estimate::{Estimate, Link, Pool};
 pub use gather::{CHUNKS_OF_A_JOB, ChunkLimit, Gathered, Portion};
 pub use job::{Conclusion, ForeignProgress, Job, MAX_ROWS, Progress, Terms, masks_a_round};
-pub use pack::{Columns, PackLimit, pack, unpack};
+pub use pack::{PackLimit, Unpacked, pack, unpack};
 pub use round::Round;
 pub use summary::{Lookup, SummaryCircuit, SummaryRows};

@@ -11,14 +11,16 @@ use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Form, Gates, PackFormat};
 use ledgerline_sharing::{Fp, Product, Shares, vector};
 
-use crate::ChunkLimit;
 use crate::cost::{Load, Loads, MASK, PRODUCT};
+use crate::{ChunkLimit, Run};
 
 /// A wrong pack passes each random sum of differences with chance 1/p.
 const COMPARISONS: usize = 3;
+/// About how many it takes to make masks, and to open something under them.
+const STEPS_TO_OPEN: usize = 30;
 
-/// Some columns, by number.
-pub type Columns = BTreeMap<usize, Shares>;
+/// Some stored columns, or other wires, by number.
+pub type Unpacked = BTreeMap<usize, Shares>;
 
 /// The part of a circuit that some of its outputs depend on.
 struct Pruned<'a> {
@@ -54,7 +56,7 @@ impl<'a> Pruned<'a> {
         Self::new(circuit, 0..circuit.outputs.len())
     }
 
-    async fn run(&self, cx: &mut Context, rows: usize, mut wires: Columns) -> Result<Columns, Halt> {
+    async fn run(&self, cx: &mut Context, rows: usize, mut wires: Unpacked) -> Result<Unpacked, Halt> {
         for layer in &self.layers {
             let gates = layer.iter().map(|wire| &self.circuit.gates[wire - self.circuit.inputs]);
             let [left, right] =
@@ -70,14 +72,14 @@ impl<'a> Pruned<'a> {
     }
 
     /// Runs it on the bits of packed rows.
-    async fn unpack(&self, cx: &mut Context, elements: &[Shares]) -> Result<Columns, Halt> {
+    async fn unpack(&self, cx: &mut Context, elements: &[Shares]) -> Result<Unpacked, Halt> {
         let (rows, places) = (elements[0].len(), self.places());
         if rows == 0 || places.is_empty() {
             return Ok(self.outputs.iter().map(|&at| (at, Shares::zeros(rows))).collect());
         }
         let hidden = Vec::from_iter(places.keys().map(|&element| (&elements[element][..], DIGITS)));
         let mut subtractions = Masks::from_stock(cx, None).decompose(cx, &hidden).await?;
-        let mut bits = Columns::new();
+        let mut bits = Unpacked::new();
         for at in 0..places.values().copied().max().unwrap_or(0) {
             let reaching = Vec::from_iter(places.iter().zip(&mut subtractions).filter(|((_, count), _)| at < **count));
             let products = Vec::from_iter(reaching.iter().flat_map(|(_, it)| {
@@ -94,6 +96,10 @@ impl<'a> Pruned<'a> {
         self.run(cx, rows, bits).await
     }
 
+    fn steps(&self) -> usize {
+        self.places().into_values().max().map_or(0, |places| STEPS_TO_OPEN + 2 * (places + self.layers.len()))
+    }
+
     /// What [`Self::unpack`] takes for each row.
     fn load(&self) -> Load {
         let (places, gates) = (self.places(), self.layers.iter().map(Vec::len).sum::<usize>());
@@ -101,7 +107,7 @@ impl<'a> Pruned<'a> {
     }
 }
 
-fn apply(form: &Form, rows: usize, wires: &Columns) -> Shares {
+fn apply(form: &Form, rows: usize, wires: &Unpacked) -> Shares {
     let (wires, weights): (Vec<_>, Vec<_>) = form.terms().map(|(wire, weight)| (&wires[&wire], weight)).unzip();
     if wires.is_empty() { Shares::zeros(rows) } else { Shares::combine(&weights, &wires) }
 }
@@ -121,7 +127,7 @@ pub async fn unpack(
     circuit: &Gates,
     wanted: BTreeSet<usize>,
     elements: &[Shares],
-) -> Result<Columns, Halt> {
+) -> Result<Unpacked, Halt> {
     Pruned::new(circuit, wanted).unpack(cx, elements).await
 }
 
@@ -132,7 +138,7 @@ pub async fn pack(
     cx: &mut Context,
     format: &PackFormat,
     runs: &[usize],
-    (trips, headers): (Columns, Columns),
+    (trips, headers): (Unpacked, Unpacked),
 ) -> Result<Option<Vec<Shares>>, Halt> {
     let (cities, rows) = (apply(&format.city, runs.len(), &headers), runs.iter().sum());
     let city_of_each = cities.iter().zip(runs).flat_map(|(&city, &rows)| repeat_n(city, rows)).collect();
@@ -151,10 +157,14 @@ pub async fn pack(
     Ok(open_is_zero(cx, &sums).await?.into_iter().all(|is_zero| is_zero).then_some(elements))
 }
 
-/// What it takes to unpack some columns of each row, and every city of each run.
-pub(crate) fn unpacking(format: &PackFormat, columns: impl IntoIterator<Item = usize>) -> Loads {
-    let (row, run) = (Pruned::new(&format.trips, columns).load(), Pruned::whole(&format.headers).load());
-    Loads { row, run, ..Loads::default() }
+/// What it takes to unpack some columns of each row and some cities of each run, and about how many steps.
+pub(crate) fn unpacking(
+    format: &PackFormat,
+    columns: impl IntoIterator<Item = usize>,
+    cities: impl IntoIterator<Item = usize>,
+) -> (Loads, usize) {
+    let (trips, headers) = (Pruned::new(&format.trips, columns), Pruned::new(&format.headers, cities));
+    (Loads { row: trips.load(), run: headers.load(), ..Loads::default() }, trips.steps() + headers.steps())
 }
 
 /// How much one attempt may pack or unpack, whichever columns it wants.
@@ -164,23 +174,24 @@ pub struct PackLimit(Loads);
 impl PackLimit {
     /// That of a format.
     pub fn new(format: &PackFormat) -> Self {
-        Self(unpacking(format, 0..format.trips.outputs.len()))
+        Self(unpacking(format, 0..format.trips.outputs.len(), 0..format.headers.outputs.len()).0)
     }
 
-    /// The most rows, which are whole sealed ones, and the most runs. The runs get a quarter of the memory.
-    pub fn most(self) -> (usize, usize) {
-        let ChunkLimit { rows, runs, .. } = self.0.limit(false, 1);
-        ((rows * 3 / 4).next_multiple_of(PackFormat::TRIPS_A_SEAL), runs.div_ceil(4))
+    /// The limit for chunks that are only packed. The runs get a quarter of the memory.
+    pub fn chunks(self) -> ChunkLimit {
+        let either = self.0.limit(false, 1);
+        let (rows, runs) = (either.rows - either.rows / 4, either.runs.div_ceil(4));
+        ChunkLimit { rows, runs, short_runs: runs, ..either }
     }
 
     /// A job's limit, for chunks that may have to be unpacked.
     pub fn narrow(self, limit: ChunkLimit) -> ChunkLimit {
-        let (rows, runs) = self.most();
+        let ChunkLimit { rows, runs, .. } = self.chunks();
         limit.min(ChunkLimit { rows, runs, short_runs: runs, ..limit })
     }
 
-    /// Roughly how many bytes an attempt holds for so many rows and runs.
-    pub fn memory(self, rows: usize, runs: usize) -> usize {
-        (rows * self.0.row.held + runs * self.0.run.held) * size_of::<u64>()
+    /// Roughly how many bytes an attempt holds for some runs.
+    pub fn memory(self, runs: &[Run]) -> usize {
+        runs.iter().map(|run| run.rows * self.0.row.held + self.0.run.held).sum::<usize>() * size_of::<u64>()
     }
 }

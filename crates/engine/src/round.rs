@@ -239,6 +239,19 @@ impl Round {
         self.loads() + Loads { row, ..Loads::default() }
     }
 
+    /// The columns of a trip's own, and the cities, that it may read of a chunk, which `has_before` what the last round made of it or not.
+    pub fn reads(&self, has_before: bool) -> [BTreeSet<usize>; 2] {
+        let recap = (!has_before || !self.resumes()).then(|| self.recap());
+        let [mut columns, mut cities] = self.pass.reads(recap);
+        let [by_shortcut, its_cities] = self.pass_over(true).reads(recap);
+        let own = self.job.format.trips().stored_width();
+        if columns.last().is_some_and(|&last| last >= own) {
+            columns.extend(self.pass.derived().reads());
+        }
+        cities.extend(its_cities);
+        [columns.into_iter().chain(by_shortcut).filter(|&at| at < own).collect(), cities]
+    }
+
     /// Loads what this round reads of a chunk: `column` gives a stored column of its trips, and `city` one of the
     /// headers, with an element for each run. `before` is what the last round made of the same chunk; without it, the rows
     /// in play are worked out from the start. `first` is how many rows the partition's earlier chunks have, and

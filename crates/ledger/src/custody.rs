@@ -1,6 +1,7 @@
 //! One committee's charge of a partition's batches, and which of its members hold which.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
@@ -8,7 +9,7 @@ use ledgerline_sharing::Digest;
 
 use crate::{
     Accumulator, Derived, DerivedHoldings, Forebear, Holding, Origin, PartitionId, Position, Ranges, Rejection,
-    Resharing, Seats, Statement,
+    Resharing, Retired, Seats, Statement,
 };
 
 /// What the log knows of one seat's disk.
@@ -82,6 +83,9 @@ pub struct Custody {
     /// Only questions about given batches count these. What a seat lacks, or who holds everything, is of saved batches alone.
     #[borsh(skip)]
     pub derived: DerivedHoldings,
+    /// The partition's. What is asked of one of these packs is asked of its sources.
+    #[borsh(skip)]
+    pub retired: Arc<Retired>,
 }
 
 impl Custody {
@@ -109,6 +113,7 @@ impl Custody {
             unshared,
             shelves,
             derived: DerivedHoldings::default(),
+            retired: Arc::default(),
         }
     }
 
@@ -137,9 +142,9 @@ impl Custody {
 
     /// Those of a re-sharing's batches that it counts for, given its [sponsor](Resharing::sponsor).
     pub fn sponsored(&self, sponsor: Option<u8>, batches: &Ranges) -> Ranges {
-        match sponsor {
-            Some(seat) => batches.without(&batches.without(&self.lacked(seat.into()).unwrap_or_default())),
-            None => batches.clone(),
+        match sponsor.map(|seat| self.lacked(seat.into()).unwrap_or_default()) {
+            Some(lacked) => batches.without(&batches.without(&self.retired.stored_for(&lacked))),
+            None => batches.without(self.retired.batches()),
         }
     }
 
@@ -150,7 +155,9 @@ impl Custody {
 
     /// The seats that hold the current sharing of one batch.
     pub fn holders_of(&self, batch: u64) -> Seats {
-        if batch >= Derived::SERIES {
+        if let Some(sources) = self.retired.sources(batch) {
+            return self.holders_of_all(sources);
+        } else if batch >= Derived::SERIES {
             return self.derived.holders_of(batch);
         }
         self.seats_where(|missing| !missing.contains(batch))
@@ -158,6 +165,7 @@ impl Custody {
 
     /// The seats that hold the current sharings of all of some batches.
     pub fn holders_of_all(&self, batches: &Ranges) -> Seats {
+        let batches = &self.retired.stood_for(batches);
         if Derived::are(batches) {
             return self.seats_with_derived(|held| batches.without(held).is_empty());
         }
@@ -166,6 +174,7 @@ impl Custody {
 
     /// The seats that may hold the current sharing of any of some batches.
     pub fn holders_of_any(&self, batches: &Ranges) -> Seats {
+        let batches = &self.retired.stood_for(batches);
         if Derived::are(batches) {
             return self.seats_with_derived(|held| batches.meets(held));
         }
@@ -175,7 +184,12 @@ impl Custody {
 
     /// The position of its last re-sharing of batches like these, saved or derived.
     pub fn reshared_like(&self, batches: &Ranges) -> Position {
-        if Derived::are(batches) { self.derived.reshared } else { self.reshared }
+        if self.can_remake(batches) { self.derived.reshared } else { self.reshared }
+    }
+
+    /// Whether some batches are derived ones that stand for no saved ones.
+    pub fn can_remake(&self, batches: &Ranges) -> bool {
+        Derived::are(&self.retired.stood_for(batches))
     }
 
     fn seats_with_derived(&self, test: impl Fn(&Ranges) -> bool) -> Seats {
@@ -268,7 +282,7 @@ impl Custody {
         self.reshared = at;
         self.holders_of_any(&batches).without(by).iter().for_each(|seat| self.shelves[seat].bereft_ms = now_ms);
         self.remember(now_ms, resharing);
-        self.set_holders(&batches, by);
+        self.set_holders(&self.retired.stood_for(&batches), by);
         Ok(batches)
     }
 

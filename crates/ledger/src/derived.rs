@@ -2,7 +2,8 @@
 //!
 //! A partition's batches are cut into *row groups*. A derived batch holds one set of columns for one row group, and its number says
 //! which, for good. It is sealed, stored, handed over, topped up and rescued like a saved batch. But it can be made again, so
-//! nothing that protects the saved ones counts it, and a handoff waits for it only while it is arriving.
+//! nothing that protects the saved ones counts it, and a handoff waits for it only while it is arriving. For a [pack](crate::pack) that
+//! holds until its sources are retired.
 
 use std::collections::BTreeMap;
 
@@ -67,6 +68,21 @@ impl Derived {
     /// One set of columns for one row group.
     pub fn columns(set: ColumnSet, group: u32) -> Self {
         Self { kind: Kind::Columns(set), index: group }
+    }
+
+    /// The pack of one row group.
+    pub fn pack(group: u32) -> Self {
+        Self { kind: Kind::Pack, index: group }
+    }
+
+    /// Whether the batch of some number is a pack.
+    pub fn is_pack(number: u64) -> bool {
+        number / Self::SERIES == Kind::Pack.series()
+    }
+
+    /// The row group whose rows it has, if any.
+    pub fn row_group(self) -> Option<u32> {
+        (self.kind != Kind::Summary).then_some(self.index)
     }
 
     /// Its number among the partition's batches.
@@ -333,6 +349,7 @@ impl Partition {
 
     /// Whether a committee may be asked for some batches: the log has saved them, or it has had them if they are derived.
     pub fn has_batches(&self, tenure: u64, batches: &Ranges) -> bool {
+        let batches = &self.retired.stood_for(batches);
         self.custody(tenure).is_some_and(|custody| match Derived::are(batches) {
             true => batches.iter().all(|batch| custody.derived.holders.contains_key(&batch)),
             false => batches.is_tidy_below(self.extent.batches),
@@ -345,11 +362,13 @@ impl Partition {
         let groups = self.row_groups.clone();
         let lost = self.lost.clone();
         self.drop_summaries(|summary| summary.batches.meets(&lost));
-        self.retain_derived(|batch| batch.kind == Kind::Summary || !groups[batch.index as usize].is_empty());
+        self.retain_derived(|batch| batch.row_group().is_none_or(|group| !groups[group as usize].is_empty()));
+        self.set_retired(&self.retired.packs());
     }
 
     /// The others are handed on no more, and so go when the stores that have them are erased.
     pub(crate) fn retain_derived(&mut self, stays: impl Fn(Derived) -> bool) {
         self.custodies_mut().for_each(|custody| custody.derived.retain(&stays));
+        self.packing.confirmed_ms.retain(|&group, _| stays(Derived::pack(group)));
     }
 }

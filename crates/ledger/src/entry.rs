@@ -9,10 +9,10 @@ use ledgerline_query::Question;
 use ledgerline_sharing::Digest;
 
 use crate::{
-    Abort, Accusation, Alarm, Amendment, Approval, Attested, Batch, Bequest, Cancellation, Chime, Contact, Dated,
-    Demand, Derivation, Descent, Disclaimer, Endorsed, Exclusion, Handover, Headway, Holding, Inability, Installation,
-    JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached, Resharing, Resignation, Resolution,
-    Resolved, Reveal, Rules, Signed, Speech, Target, Vouch,
+    Abort, Accusation, Alarm, Amendment, Approval, Attested, Batch, Bequest, Cancellation, Chime, Confirmation,
+    Contact, Dated, Demand, Derivation, Descent, Disclaimer, Endorsed, Exclusion, Handover, Headway, Holding,
+    Inability, Installation, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached, Resharing,
+    Resignation, Resolution, Resolved, Reveal, Rules, Signed, Speech, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -89,6 +89,7 @@ impl Item {
             | Entry::Outcome(Attested { signatures, .. })
             | Entry::Amendment(Attested { signatures, .. })
             | Entry::Derivation(Attested { signatures, .. })
+            | Entry::Confirmation(Attested { signatures, .. })
             | Entry::Handover(Attested { signatures, .. })
             | Entry::Opening(Attested { signatures, .. })
             | Entry::Milestone(Attested { signatures, .. }) => signatures.len(),
@@ -177,6 +178,8 @@ pub enum Entry {
     Derivation(Attested<Derivation>),
     /// A member has lost some derived batches.
     Disclaimer(Signed<Disclaimer>),
+    /// 2t+1 members or more have read a pack back, so that its sources can be retired.
+    Confirmation(Attested<Confirmation>),
 }
 
 impl Entry {
@@ -185,9 +188,10 @@ impl Entry {
         match self {
             Self::Resolution(Resolved { resolution: Resolution::Upgrade { rules, .. }, .. }) => Rules(2).max(*rules),
             Self::Amendment(_) | Self::Proposal(_) | Self::Installation(_) => Rules(2),
-            Self::Demand(_) | Self::Derivation(_) | Self::Disclaimer(_) => Rules(2),
             Self::Resolution(Resolved { resolution: Resolution::SmallCities(_), .. }) => Rules(2),
             Self::Job(request) if matches!(request.statement.question, Question::Study(_)) => Rules(2),
+            Self::Demand(_) | Self::Derivation(_) | Self::Disclaimer(_) | Self::Confirmation(_) => Rules(2),
+            Self::Resolution(Resolved { resolution: Resolution::IndexRows { .. }, .. }) => Rules(2),
             _ => Rules::FIRST,
         }
     }

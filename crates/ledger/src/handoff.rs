@@ -127,7 +127,7 @@ impl Partition {
 
     /// Whether a committee has had over half of the batches.
     pub(crate) fn is_past_halfway(&self, custody: &Custody) -> bool {
-        2 * custody.unshared().count() < self.extent.batches
+        2 * self.retired.weigh(custody.unshared()) < self.retired.weigh(&(0..self.extent.batches).into())
     }
 
     /// Whether a handoff has stood still for too long, or crawls. Members may answer every muster and yet receive nothing,
@@ -209,10 +209,10 @@ impl Partition {
 
     /// Draw.
     pub(crate) fn appoint(&mut self, committee: Committee, now: Moment) {
+        let drawn = self.next_custody(committee);
         let succession = &mut self.succession;
         succession.drawn_ms = now.time_ms;
         succession.advance(now);
-        let drawn = Custody::new(succession.next_tenure(), committee, self.history.clone(), &self.lost);
         succession.bulk = self.extent.batches;
         let passed = succession.incoming.replace(drawn);
         let has_shares = |custody: &Custody| !custody.may_have_had(self.extent.batches).without(&self.lost).is_empty();

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::Committee;
 use ledgerline_sharing::Digest;
 
-use crate::{Custody, Partition, Position, Ranges, Rejection, Roster, Seats, State};
+use crate::{Partition, Position, Ranges, Rejection, Roster, Seats, State};
 
 /// What the member groups saw when they began to sign for a loss. Signatures take days and can be kept, so they count only
 /// against members who have lacked the batches, or been away, ever since.
@@ -34,7 +34,9 @@ impl Partition {
     /// Those that have been scarce all through an outage.
     pub(crate) fn scarce_throughout(&self, outage: Outage, roster: &Roster) -> Ranges {
         let needed = self.committee.quorum().min(outage.needed as usize);
-        self.scarce_since(outage.position, needed, |committee| roster.serving_since(outage.muster, committee))
+        let scarce =
+            self.scarce_since(outage.position, needed, |committee| roster.serving_since(outage.muster, committee));
+        self.lost_with(&scarce, needed, roster)
     }
 
     fn scarce_since(&self, since: Position, needed: usize, present: impl Fn(&Committee) -> Seats) -> Ranges {
@@ -61,7 +63,7 @@ impl Partition {
     pub(crate) fn give_up(&mut self, lost: &Ranges, batches: &Ranges) -> Result<Position, Rejection> {
         let is_tidy = batches.is_tidy_below(self.extent.batches) && !batches.is_empty();
         let first_saved = self.first_saved.filter(|_| is_tidy).ok_or(Rejection::Malformed)?;
-        if !batches.without(lost).is_empty() {
+        if !batches.without(lost).is_empty() || self.whole_packs(batches) != *batches {
             return Err(Rejection::NotLost);
         }
         self.lost.add(batches);
@@ -77,7 +79,7 @@ impl Partition {
     /// partition that has lost everything forgets them too, and its latest committee sits at once under a new tenure.
     fn begin_again(&mut self) {
         let committee = self.latest().committee.clone();
-        self.sitting = Custody::new(self.succession.next_tenure(), committee, self.history.clone(), &self.lost);
+        self.sitting = self.next_custody(committee);
         (self.succession.incoming, self.succession.outgoing) = (None, Vec::new());
         (self.forgotten, self.head, self.first_saved) = (self.history.clone(), Digest::default(), None);
     }

@@ -8,6 +8,7 @@ use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::Digest;
 
 use crate::handoff::Succession;
+use crate::pack::Packing;
 use crate::{
     Accumulator, Attested, Batch, Custody, Derived, Extent, Holding, Moment, Network, Position, Ranges, Rejection,
     Resharing, Span,
@@ -103,6 +104,8 @@ pub struct Partition {
     #[borsh(skip)]
     pub(crate) row_groups: Vec<Ranges>,
     #[borsh(skip)]
+    pub(crate) packing: Packing,
+    #[borsh(skip)]
     pub(crate) summaries: crate::summary::Summaries,
 }
 
@@ -133,6 +136,7 @@ impl Partition {
             lost: Ranges::default(),
             forgotten: Accumulator::default(),
             row_groups: Vec::new(),
+            packing: Packing::default(),
             summaries: Default::default(),
         }
     }
@@ -167,6 +171,13 @@ impl Partition {
     /// Whether a committee may be given new sharings.
     pub fn receives(&self, tenure: u64) -> bool {
         self.sitting.tenure == tenure || self.incoming().is_some_and(|incoming| incoming.tenure == tenure)
+    }
+
+    /// That of the next tenure, which has nothing yet.
+    pub(crate) fn next_custody(&mut self, committee: Committee) -> Custody {
+        let mut custody = Custody::new(self.succession.next_tenure(), committee, self.history.clone(), &self.lost);
+        custody.retired = self.retired.clone();
+        custody
     }
 
     pub(crate) fn custodies_mut(&mut self) -> impl Iterator<Item = &mut Custody> {
@@ -222,10 +233,16 @@ impl Partition {
         attested: &Attested<Resharing>,
     ) -> Result<(Seats, Ranges), Rejection> {
         let (tenure, batches) = (attested.statement.tenure, attested.statement.batches().ok_or(Rejection::Malformed)?);
+        let has_packs = !batches.is_tidy_below(Derived::SERIES);
+        // A load that was on its way as its batches were retired counts for none of those.
+        let batches = self.retired.stood_for(&batches.without(self.retired.batches()));
         if Derived::are(&batches) {
             return self.reshare_derived(network, at, now, (attested, &batches)).map(|signers| (signers, batches));
         } else if !batches.is_tidy_below(self.extent.batches) {
             return Err(Rejection::Premature);
+        } else if has_packs && attested.statement.made_ms <= self.packing.retired_ms {
+            // Its signers may have passed holders over as lightly as for any derived batch.
+            return Err(Rejection::Outdated);
         } else if !self.receives(tenure) {
             return Err(Rejection::Outdated);
         } else if attested.statement.loads.iter().flat_map(|load| &load.from).any(|&from| self.custody(from).is_none())

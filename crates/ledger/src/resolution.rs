@@ -44,6 +44,13 @@ pub enum Resolution {
     },
     /// A majority replaces the list of small cities.
     SmallCities(SmallCityList),
+    /// A majority says how many of the latest rows stay indexed. Older ones are packed, for good.
+    IndexRows {
+        /// How often they [have said](crate::State::indexed_rows_changes) before.
+        after: u64,
+        /// Over all partitions. With `None`, no more are packed.
+        rows: Option<u64>,
+    },
 }
 
 impl Resolution {
@@ -165,6 +172,7 @@ impl Groups {
             | Resolution::AcceptTurnout { .. }
             | Resolution::AcceptTerm { .. }
             | Resolution::SmallCities(_)
+            | Resolution::IndexRows { .. }
             | Resolution::Upgrade { .. } => (self.majority(network), true),
         };
         if is_new { self.check_signers(network, resolved, needed) } else { Err(Rejection::Repeated) }
@@ -204,6 +212,7 @@ impl Groups {
             | Resolution::AcceptTurnout { .. }
             | Resolution::AcceptTerm { .. }
             | Resolution::SmallCities(_)
+            | Resolution::IndexRows { .. }
             | Resolution::Upgrade { .. } => {}
         }
     }

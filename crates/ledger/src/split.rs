@@ -2,7 +2,8 @@
 //!
 //! A split forks a partition at an epoch's draw. Both halves begin as copies of it, with its history, its batch numbers and
 //! its committee, whose members each divide their own store. The same draw gives each half a committee of its own, and two
-//! ordinary handoffs do the rest. The lower half keeps the partition's name. Each half makes its derived batches again.
+//! ordinary handoffs do the rest. The lower half keeps the partition's name. Packs that stand for retired batches are divided like
+//! those, and each half makes its other derived batches again.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -101,6 +102,7 @@ impl Partition {
         let ((low, high), lower) = (self.range.halves(), Extent { batches, ..std::mem::take(&mut self.lower) });
         let upper = Extent { batches, ..self.extent.each(lower, u64::saturating_sub) };
         (self.range, self.extent) = (low, lower);
+        self.packing.rows /= 2;
         Self { id, range: high, extent: upper, ..self.clone() }
     }
 }

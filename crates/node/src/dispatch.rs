@@ -111,6 +111,7 @@ impl Parts {
             Request::Claim(call) => answer(call, |call| async move { self.keeping.consents(&from, call) }).await,
             Request::Adopt(call) => answer(call, |call| self.keeping.adopt(from, call)).await,
             Request::Approve(call) => answer(call, |call| self.keeping.approve(from, call)).await,
+            Request::Confirm(call) => answer(call, |call| self.keeping.confirm(from, call)).await,
             Request::Certify(call) => answer(call, |call| self.keeping.certify(from, call)).await,
             Request::Countersign(call) => answer(call, |call| self.keeping.countersign(from, call)).await,
             Request::Gaps(call) => answer(call, |call| async move { self.amending.gaps(call) }).await,

@@ -3,7 +3,7 @@
 //! ```text
 //! head        format (8 bytes), salt (32), length of the directory (8)
 //! directory   one piece: an entry for each batch, in order of sequence
-//! metadata    one piece for each batch
+//! metadata    one piece for each batch, or pieces of 16 kB beyond the first series
 //! sections    one for each table and width, column after column; a column runs through all the batches, in pieces of
 //!             8,192 rows, or as few as 512 if the table is wide
 //! ```
@@ -12,6 +12,7 @@
 //! So a piece that is changed, moved or taken from another file fails. Every offset follows from the directory.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
@@ -24,6 +25,9 @@ pub(crate) const TAG: usize = 16;
 pub(crate) const ELEMENT: usize = 8;
 /// 64 kB, which stays in the processor's cache between being read, decrypted and copied.
 pub(crate) const STRETCH: usize = 8192;
+
+/// A pack's directory has megabytes, of which a driver wants a few hundred bytes.
+const METADATA_PIECE: usize = 16 << 10;
 
 /// The rows of a piece. Reads are rounded out to whole pieces, and the wider a table, the fewer rows are read at a time.
 pub(crate) fn block_rows(columns: usize) -> usize {
@@ -57,10 +61,32 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    /// The length of each piece of its metadata but the last. The first release kept saved batches only, and cut none.
+    pub fn metadata_piece(&self) -> usize {
+        let is_cut = self.place.is_some_and(|(sequence, _)| series(sequence) > 0);
+        if is_cut { METADATA_PIECE } else { self.metadata.max(1) }
+    }
+
+    /// The pieces that some bytes of its metadata are in, which begins at an offset. Even empty metadata has one.
+    pub fn metadata_pieces(&self, offset: u64, bytes: Range<usize>) -> impl Iterator<Item = Piece> + Clone + use<> {
+        let (full, all) = (self.metadata_piece(), self.metadata);
+        let piece = move |at| Piece { offset: offset + (at * (full + TAG)) as u64, length: full.min(all - at * full) };
+        (bytes.start / full..bytes.end.div_ceil(full).max(1)).map(piece)
+    }
+
+    fn metadata_length(&self) -> u64 {
+        self.metadata_pieces(0, 0..self.metadata).last().map_or(0, |last| last.end())
+    }
+
     /// Roughly the bytes that it takes.
     pub fn weight(&self) -> usize {
         size_of::<Self>() + self.metadata + self.shapes.iter().map(|s| s.rows * s.columns * ELEMENT).sum::<usize>()
     }
+}
+
+/// The sequence numbers with one top byte are a series.
+pub(crate) fn series(sequence: u64) -> u8 {
+    sequence.to_be_bytes()[0]
 }
 
 /// A piece's offset, and its length without the tag.
@@ -102,7 +128,8 @@ impl Section {
 
 /// Where one batch lies.
 pub(crate) struct Location {
-    pub metadata: Piece,
+    /// The offset of its first piece of metadata.
+    pub metadata: u64,
     /// For each of its shapes, the section and its first row there.
     pub tables: Vec<(Section, usize)>,
 }
@@ -118,7 +145,7 @@ pub(crate) fn sections<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<
 
 /// Locates each of a directory's entries, given where the directory ends.
 pub(crate) fn locate(entries: &[Entry], mut metadata_offset: u64) -> Vec<Location> {
-    let mut offset = metadata_offset + entries.iter().map(|entry| (entry.metadata + TAG) as u64).sum::<u64>();
+    let mut offset = metadata_offset + entries.iter().map(Entry::metadata_length).sum::<u64>();
     let mut next_rows = BTreeMap::new();
     for shape in sections(entries) {
         let section = Section { offset, shape };
@@ -126,8 +153,8 @@ pub(crate) fn locate(entries: &[Entry], mut metadata_offset: u64) -> Vec<Locatio
         next_rows.insert((shape.table, shape.columns), (section, 0));
     }
     let locate_one = |entry: &Entry| {
-        let metadata = Piece { offset: metadata_offset, length: entry.metadata };
-        metadata_offset = metadata.end();
+        let metadata = metadata_offset;
+        metadata_offset += entry.metadata_length();
         let tables = entry.shapes.iter().map(|shape| {
             let (section, next) = next_rows.get_mut(&(shape.table, shape.columns)).expect("each shape has a section");
             (*section, std::mem::replace(next, *next + shape.rows))

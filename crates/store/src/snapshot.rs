@@ -37,6 +37,11 @@ impl Snapshot {
         metadata(&self.batches[index])
     }
 
+    /// Those of some bytes of it that there are. Beyond the first series, little else is read.
+    pub fn some_metadata(&self, index: usize, bytes: Range<usize>) -> Result<Vec<u8>, Error> {
+        some_metadata(&self.batches[index], bytes)
+    }
+
     /// How many rows of `table` the batches hold in all.
     pub fn rows(&self, table: u32) -> usize {
         let shapes = self.batches.iter().flat_map(|batch| &batch.entry.shapes);
@@ -70,8 +75,16 @@ impl Snapshot {
 }
 
 pub(crate) fn metadata(batch: &Stored) -> Result<Vec<u8>, Error> {
-    let read = batch.segment.open().and_then(|reader| reader.read(batch.location.metadata));
-    read.map_err(|fault| fault.in_batch(batch.id))
+    some_metadata(batch, 0..batch.entry.metadata)
+}
+
+fn some_metadata(batch: &Stored, bytes: Range<usize>) -> Result<Vec<u8>, Error> {
+    let end = bytes.end.min(batch.entry.metadata);
+    let (bytes, mut read) = (bytes.start.min(end)..end, Vec::new());
+    let pieces = batch.entry.metadata_pieces(batch.location.metadata, bytes.clone());
+    let reading = batch.segment.open().and_then(|it| it.read_each(pieces, &mut Vec::new(), |piece| read.extend(piece)));
+    reading.map_err(|fault| fault.in_batch(batch.id))?;
+    Ok(read.into_iter().skip(bytes.start % batch.entry.metadata_piece()).take(bytes.len()).collect())
 }
 
 /// Reads every byte of some batches.

@@ -102,7 +102,10 @@ impl Store {
         }));
         ahead_of_merges(|| {
             let (mut writer, mut elements) = (Writer::begin(&self.vault, &entries)?, elements);
-            batches.iter().try_for_each(|(_, metadata)| writer.piece(metadata.as_ref()))?;
+            entries
+                .iter()
+                .zip(batches)
+                .try_for_each(|(entry, (_, metadata))| writer.metadata(entry, metadata.as_ref()))?;
             for Shape { columns, rows, .. } in layout::sections(&entries) {
                 (0..columns)
                     .try_for_each(|_| writer.rows(columns, elements.split_off(..rows).expect("too few elements")))?;

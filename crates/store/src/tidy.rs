@@ -13,7 +13,7 @@ use std::sync::{Arc, PoisonError, RwLock, TryLockError};
 use crate::catalogue::Survey;
 use crate::error::Fault;
 use crate::file_name::{Contents, FileName, SegmentName};
-use crate::layout::Entry;
+use crate::layout::{self, Entry};
 use crate::segment::{Segment, Stored};
 use crate::writer::Writer;
 use crate::{Error, Store, lock, snapshot};
@@ -125,7 +125,7 @@ impl Store {
         let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return Ok(()) };
         let entry = |batch: &Stored| Entry { place: Some((batch.id.sequence, batch.position)), ..batch.entry.clone() };
         let mut writer = Writer::begin(&self.vault, &batches.iter().map(entry).collect::<Vec<_>>())?;
-        batches.iter().try_for_each(|batch| writer.piece(&snapshot::metadata(batch)?))?;
+        batches.iter().try_for_each(|batch| writer.metadata(&entry(batch), &snapshot::metadata(batch)?))?;
         snapshot::read_through(batches, |columns, rows| writer.rows(columns, rows))?;
         let (partial, length) = writer.finish()?;
 
@@ -157,7 +157,7 @@ fn reads_back(segment: &Arc<Segment>) -> bool {
 }
 
 fn series(segment: &Arc<Segment>) -> u8 {
-    segment.name.sequences().start().to_be_bytes()[0]
+    layout::series(*segment.name.sequences().start())
 }
 
 /// The earliest segments of the lowest tier that has enough.

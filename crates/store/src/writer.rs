@@ -36,6 +36,11 @@ impl Writer {
         if self.buffer.len() >= BUFFER { self.flush() } else { Ok(()) }
     }
 
+    pub fn metadata(&mut self, entry: &Entry, mut bytes: &[u8]) -> Result<(), Error> {
+        let mut pieces = entry.metadata_pieces(0, 0..entry.metadata);
+        pieces.try_for_each(|piece| self.piece(bytes.split_off(..piece.length).expect("the entry has counted them")))
+    }
+
     /// Writes rows of a column of a table that has so many: whole blocks, unless they are its last.
     pub fn rows(&mut self, columns: usize, rows: &[Fp]) -> Result<(), Error> {
         rows.chunks(block_rows(columns)).try_for_each(|block| self.piece(Fp::as_bytes(block)))

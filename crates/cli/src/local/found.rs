@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use ledgerline_client::{Client, files};
 use ledgerline_committee::SigningKey;
 use ledgerline_council::GroupKey;
-use ledgerline_ledger::{Position, Role, Signed, Snapshot, Vouch};
+use ledgerline_ledger::{Position, Resolution, Resolved, Role, Signed, Snapshot, Vouch};
 use ledgerline_net::Endpoint;
 use ledgerline_node::{Config, Folder};
 use serde_json::json;
@@ -64,6 +64,18 @@ pub async fn up(program: &Path, dir: &Path, plan: &Blueprint, output: Output) ->
     all_reach(client.follower().endpoint(), &folders, drawn.state.position()).await?;
     report(&home, &drawn, output);
     Ok(home)
+}
+
+/// Has the groups of a new network resolve to pack all but so many rows, if any number is given.
+pub(super) async fn index_rows(home: &Home, rows: Option<u64>) -> anyhow::Result<()> {
+    if rows.is_some() {
+        let mut resolved = Resolved::new(Resolution::IndexRows { after: 0, rows });
+        for group in 0..home.network().charter().groups.len() {
+            resolved = resolved.signed_by(home.network(), &home.key(&format!("group-{group}"))?);
+        }
+        Poster::new(home.client(&home.key("group-0")?)).post(&resolved.into()).await?;
+    }
+    Ok(())
 }
 
 /// Writes the charter and the keys in `dir`, and each node's folder. The first nodes are the council.

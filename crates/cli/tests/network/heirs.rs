@@ -19,6 +19,7 @@ use crate::decrees::{FOUNDERS, all_hold, back_up_logs, lag, pass, recover, start
 use crate::handoffs::{await_no_handoff, names_in};
 use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
 use crate::log::connect;
+use crate::packs::{PACKING, await_packs};
 use crate::trips::{Row, UNGUARDED, totals};
 
 /// Saves some trips with the founders. Returns what puts their logs back to how they are then.
@@ -26,6 +27,9 @@ async fn found(options: &str) -> (Cooperative, Client, Vec<Row>, impl FnOnce() +
     let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4 --council 4 {options}"));
     let rows = network.synthesize(200, 1);
     network.load(&rows).ok();
+    if options.contains(PACKING) {
+        await_packs(&network);
+    }
     let client = connect(&network).await;
     pass(&network, &client, &FOUNDERS, all_hold(&client, Position(0)).await).await;
     let put_back = back_up_logs(&network, FOUNDERS);
@@ -69,7 +73,16 @@ async fn trips_that_were_handed_on_twice_in_dropped_blocks_still_count_though_no
 
 #[tokio::test(flavor = "multi_thread")]
 async fn trips_that_were_split_between_two_committees_in_dropped_blocks_still_count() {
-    let (network, client, rows, put_back) = found("--grace 4s --epoch 8s").await;
+    split_in_dropped_blocks("").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn packs_that_were_split_between_two_committees_in_dropped_blocks_still_count() {
+    split_in_dropped_blocks(PACKING).await;
+}
+
+async fn split_in_dropped_blocks(options: &str) {
+    let (network, client, rows, put_back) = found(&format!("--grace 4s --epoch 8s {options}")).await;
     network.local("add", "7 --no-council").ok();
     let has_split = |now: &Arc<Snapshot>| now.state.partitions().nth(1).map(|upper| upper.tenure);
     let first = in_time("it has split", client.replica().until(has_split)).await;

@@ -31,7 +31,7 @@ fn values(book: &[u8]) -> impl Iterator<Item = Range<usize>> {
 }
 
 /// Overwrites one record and its hash.
-fn destroy_record(book: &Path, index: usize) {
+pub fn destroy_record(book: &Path, index: usize) {
     let mut bytes = fs::read(book).unwrap();
     let value = values(&bytes).nth(index).unwrap();
     bytes[value.start - 32..value.end].fill(0xff);
@@ -64,7 +64,7 @@ fn save_three(network: &Cooperative, members: &[usize]) -> ([Vec<Row>; 3], Vec<P
 }
 
 /// Sends some trips, and returns how many new batches that took.
-fn batches_for(network: &Cooperative, rows: &[Row]) -> u64 {
+pub fn batches_for(network: &Cooperative, rows: &[Row]) -> u64 {
     let batches = || network.status()["partitions"][0]["batches"].as_u64().unwrap();
     let before = batches();
     network.load(rows).ok();

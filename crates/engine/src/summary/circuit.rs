@@ -6,8 +6,8 @@
 //!
 //! A moment has four too: the platform, the service and two numbers. Each pair is multiplied on every row, and the two are summed.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_committee::gadget::{Masks, split};
 use ledgerline_committee::{Context, Halt};
@@ -92,6 +92,11 @@ impl SummaryCircuit {
         let [for_a_row, for_a_run] = self.held();
         let for_runs: usize = runs.iter().map(|run| run.rows * for_a_row + for_a_run).sum();
         (for_runs + self.page.elements() * HELD_FOR_AN_OUTPUT) * size_of::<Fp>()
+    }
+
+    /// The stored columns that it reads of the trips, and of the headers.
+    pub fn reads(&self) -> [BTreeSet<usize>; 2] {
+        [self.digits.iter().flatten().flat_map(Form::terms).map(|term| term.0).collect(), (0..self.page.rows).collect()]
     }
 
     /// Loads what it reads: `column` gives a stored column of the runs' trips, and `city` one of their headers.

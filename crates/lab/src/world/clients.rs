@@ -27,6 +27,8 @@ pub struct Record {
     pub contributions: Vec<Contribution>,
     pub jobs: Vec<Job>,
     pub withdrawals: Vec<Withdrawal>,
+    /// The position of each batch that has been given up, and of that entry.
+    pub lost: Vec<(Position, Position)>,
     /// What a driver has been told of partitions that have no holder.
     pub blames: Vec<String>,
 }
@@ -200,6 +202,12 @@ impl Clients {
         Driver::new(&self.secrets.derive(&number), |pseudonym| Enrolment::new(network, &self.enrolment, pseudonym))
     }
 
+    /// Takes an entry to the log.
+    pub fn post(&self, entry: Entry) {
+        let client = self.analyst.parts().0.clone();
+        kernel::spawn(self.analyst.machine, async move { _ = client.submit(&entry).await });
+    }
+
     pub fn analyst_key(&self) -> SigningKey {
         self.analyst.key.clone()
     }
@@ -220,11 +228,11 @@ impl Clients {
             kernel::with(links::forget_hops);
         }
         lock(&record).jobs.push(Job { query, asked: now(), named, outcome: None, hops: 0 });
+        let without_lost = !lock(&record).lost.is_empty();
         kernel::spawn(analyst.machine, async move {
             let (client, question) = (&analyst.parts().0, query.question());
             let outcome = async {
-                let job =
-                    client.ask(&analyst.key, question.clone(), Scope { version: named, ..Scope::default() }).await?;
+                let job = client.ask(&analyst.key, question.clone(), Scope { version: named, without_lost }).await?;
                 anyhow::Ok((client.admission(job).await?, client.answer(job, &question, drop).await?))
             };
             let outcome = outcome.await.map_err(|error| error.to_string());

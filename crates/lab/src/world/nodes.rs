@@ -1,5 +1,6 @@
 //! Founding a simulated network, and starting and stopping its nodes. A node's machine has the node's number.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use ledgerline_client::lock;
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::Notary;
-use ledgerline_ledger::{Charter, CouncilSeat, Derived, Network, Parameters, Role, Signed, Vouch};
+use ledgerline_ledger::{Charter, CouncilSeat, Network, Parameters, Role, Signed, Vouch};
 use ledgerline_node::{Config, Folder, NodeError, Tap, Untapped};
 use ledgerline_query::Schema;
 use ledgerline_sharing::Seed;
@@ -174,12 +175,12 @@ impl Nodes {
         kernel::with(|kernel| ["data", "epoch-keys"].map(|name| image.entry(name).rot(one_in, &mut kernel.coins)));
     }
 
-    /// Kills a node, and deletes its files of derived batches.
-    pub fn lose_derived(&mut self, index: usize) {
+    /// Kills a node, and deletes its files of some batches.
+    pub fn lose_batches(&mut self, index: usize, batches: Range<u64>) {
         self.kill(index);
-        let first_batch = |name: &str| name.split_once("-to-")?.0.parse::<u64>().ok();
+        let first_batch = |name: &str| name.split_once("-to-").or(name.split_once("-at-"))?.0.parse::<u64>().ok();
         let image = self.all[index].at_rest.as_mut().expect("it was just killed");
-        image.delete(&|name| first_batch(name).is_some_and(|number| number >= Derived::SERIES));
+        image.delete(&|name| first_batch(name).is_some_and(|number| batches.contains(&number)));
     }
 
     /// Kills a node, and leaves it only its name.

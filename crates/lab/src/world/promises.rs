@@ -20,6 +20,8 @@ pub enum Violation {
     WrongSize { partition: u32, logged: u64, receipts: usize },
     #[error("the disks' sharing of {0:?} does not follow from their trips")]
     WrongDerivedBatch(Derived),
+    #[error("the disks have {found} trips where the receipts have {wanted}, or have others")]
+    WrongDisks { found: usize, wanted: usize },
     #[error("on a sound network, a driver was told that {0}")]
     FalseReason(String),
     #[error("{0} was refused: {1}")]
@@ -166,6 +168,14 @@ pub fn check_record(record: &Record) -> Result<(), Violation> {
     record.jobs.iter().enumerate().try_for_each(|(index, job)| check_job(record, index, job))
 }
 
+/// The trips that a version must have, each with its driver.
+pub fn counted(record: &Record, version: Position) -> HashSet<(usize, &Trip)> {
+    let is_withdrawn = |driver, saved| record.withdrawn().any(|it| it.0 == driver && (saved..=version).contains(&it.2));
+    let saved = record.receipts().filter(|receipt| receipt.2 <= version && !is_withdrawn(receipt.0.driver, receipt.2));
+    let saved = saved.filter(|receipt| record.lost.iter().all(|&(batch, at)| batch != receipt.2 || version < at));
+    saved.flat_map(|(it, ..)| it.trips.iter().map(|trip| (it.driver, trip))).collect()
+}
+
 fn check_job(record: &Record, index: usize, job: &Job) -> Result<(), Violation> {
     let (version, answer) = match &job.outcome {
         Some((_, Ok((version, answer)))) => (*version, answer),
@@ -179,10 +189,7 @@ fn check_job(record: &Record, index: usize, job: &Job) -> Result<(), Violation> 
     {
         return Err(Violation::WrongVersion { job: index, version, wanted });
     }
-    let is_withdrawn = |driver, saved| record.withdrawn().any(|it| it.0 == driver && (saved..=version).contains(&it.2));
-    let saved = record.receipts().filter(|receipt| receipt.2 <= version && !is_withdrawn(receipt.0.driver, receipt.2));
-    let distinct: HashSet<_> = saved.flat_map(|(it, ..)| it.trips.iter().map(|trip| (it.driver, trip))).collect();
-    let wanted = job.query.rows(&Vec::from_iter(distinct));
+    let wanted = job.query.rows(&Vec::from_iter(counted(record, version)));
     let mut got = match answer {
         Answer::Rows(table) => table.rows.clone(),
         Answer::Study(_) => unreachable!("no study is asked"),

@@ -1,6 +1,6 @@
 //! Packing on shares gives what the format gives in the clear, and refuses rows that would not come back.
 
-use ledgerline_engine::{Columns, pack, unpack};
+use ledgerline_engine::{Unpacked, pack, unpack};
 use ledgerline_lab::sim::{Cast, Step, calmly};
 use ledgerline_query::{Attribute, Format, Schema};
 use ledgerline_sharing::{Field, Fp, Prg, Seed, Shares};
@@ -38,7 +38,7 @@ fn packed(n: usize, stored: &[Vec<Vec<Fp>>; 2]) -> Vec<Fp> {
         Box::pin(async move {
             let format = format();
             let (trips, headers) = input.split_at(ROWS * format.trips().stored_width());
-            let columns = |all: &[Fp], len| Columns::from_iter(all.chunks(len).map(Shares::from).enumerate());
+            let columns = |all: &[Fp], len| Unpacked::from_iter(all.chunks(len).map(Shares::from).enumerate());
             let elements = pack(cx, format.pack(), &RUNS, (columns(trips, ROWS), columns(headers, RUNS.len()))).await?;
             Ok(Shares::concat(elements.unwrap_or_default()))
         })

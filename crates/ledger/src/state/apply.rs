@@ -80,6 +80,7 @@ impl State {
             Entry::Demand(demand) => self.demand(network, now, demand).map(|()| None),
             Entry::Derivation(derivation) => self.derive(network, now, derivation),
             Entry::Disclaimer(disclaimer) => self.disclaim(network, now, disclaimer).map(|()| None),
+            Entry::Confirmation(word) => self.confirm_pack(network, now, word).map(|()| None),
         }?;
         let position = self.next();
         (self.position, self.changed_ms) = (position, now.time_ms);
@@ -142,6 +143,9 @@ impl State {
             Resolution::AcceptTerm { era, key } => self.has_accepted_term(*era, *key),
             Resolution::Upgrade { rules, .. } => *rules <= self.rules(),
             Resolution::SmallCities(list) => list.serial <= self.jobs.small_cities().serial,
+            &Resolution::IndexRows { after, rows } => {
+                (self.indexed_rows_changes().checked_sub(1), self.indexed_rows()) == (Some(after), rows)
+            }
             _ => false,
         };
         if is_in_force {
@@ -159,6 +163,7 @@ impl State {
             Resolution::SmallCities(list) => {
                 Arc::make_mut(&mut self.jobs).list_small_cities(list, self.cities.count(network, at))?
             }
+            &Resolution::IndexRows { after, rows } => self.index_rows(after, rows)?,
             _ => Arc::make_mut(&mut self.roster).resolve(resolved),
         }
         let may_ask = |analyst| self.roster.is_analyst(&analyst) || analyst == Routine::analyst();

@@ -17,15 +17,17 @@ impl State {
         self.extension.demands.contains_key(&kind)
     }
 
-    /// The derived batches that a partition's committee may make now, in order: those in demand that no quorum holds. The last
-    /// of each set would begin a row group, if there are the rows for one. None is due in a handoff.
+    /// The derived batches that a partition's committee may make now, in order: the packs and the columns in demand that no
+    /// quorum holds. Members pack only row groups that are [old enough](Self::indexed_rows_of). The last
+    /// of each kind would begin a row group, if there are the rows for one. None is due in a handoff.
     pub fn derived_due(&self, partition: &Partition) -> Vec<Derived> {
-        let kinds = self.extension.demands.keys().filter(|_| partition.custodies().count() == 1);
-        let sets = kinds.filter_map(|kind| if let Kind::Columns(set) = kind { Some(set) } else { None });
+        let sets = self.extension.demands.keys().copied().filter(|kind| matches!(kind, Kind::Columns(_)));
+        let kinds = self.wants_packs(partition).then_some(Kind::Pack).into_iter().chain(sets);
+        let kinds = kinds.filter(|_| partition.custodies().count() == 1);
         let is_dissolved = |group: u32| partition.row_groups().get(group as usize).is_some_and(Ranges::is_empty);
-        let groups = (0..=partition.row_groups().len() as u32).filter(|&group| !is_dissolved(group));
-        let mut due =
-            Vec::from_iter(sets.flat_map(|&set| groups.clone().map(move |group| Derived::columns(set, group))));
+        let is_retired = |group| partition.retired.sources(Derived::pack(group).number()).is_some();
+        let groups = (0..=partition.row_groups().len() as u32).filter(|&it| !is_dissolved(it) && !is_retired(it));
+        let mut due = Vec::from_iter(kinds.flat_map(|kind| groups.clone().map(move |index| Derived { kind, index })));
         if !due.is_empty() {
             let held = partition.derived_held(partition.committee.quorum(), &self.roster);
             due.retain(|batch| !held.contains(batch.number()));

@@ -28,6 +28,12 @@ pub(crate) struct Extension {
     pub salvaging: Arc<BTreeMap<PartitionId, Ranges>>,
     /// When each kind of derived batch that is kept was last [demanded](crate::Demand).
     pub demands: BTreeMap<Kind, u64>,
+    /// How many rows the groups want [indexed](crate::State::indexed_rows), and how often they have said so.
+    // All by default, so that nothing is packed. Packing makes an old trip about a twentieth of its size on disk, and shortens
+    // handoffs likewise. It is off since it destroys drivers' original shares, nobody but its author has yet tried to break that, and a
+    // decree with `--unpledged` can lose packed trips. Turn it on for made-up trips, or for real ones once those two are settled.
+    // See journal/packs.md.
+    pub indexed_rows: Option<(Option<u64>, u64)>,
     /// The members who have raised the alarm for the open muster.
     pub alarmed: BTreeSet<PublicKey>,
     /// If the last muster was [cut short](crate::State::is_in_haste): the last that was not. Whoever answered that is still waited for.
@@ -43,13 +49,17 @@ impl Extension {
 /// Fields that begin and end with a partition or a committee lie in those. Their bytes come last, and only under later rules.
 impl Partition {
     pub(super) fn write_extension(&self, writer: &mut impl Write) -> io::Result<()> {
-        self.row_groups.serialize(writer)?;
+        let packs = Some((self.packing.clone(), self.retired.packs())).filter(|packs| *packs != Default::default());
+        (&self.row_groups, packs).serialize(writer)?;
         self.summaries.serialize(writer)?;
         self.custodies().try_for_each(|custody| custody.derived.serialize(writer))
     }
 
     pub(super) fn read_extension(&mut self, reader: &mut impl Read) -> io::Result<()> {
         self.row_groups = BorshDeserialize::deserialize_reader(reader)?;
+        let (packing, retired): (_, Ranges) = Option::deserialize_reader(reader)?.unwrap_or_default();
+        self.packing = packing;
+        self.set_retired(&retired);
         self.summaries = BorshDeserialize::deserialize_reader(reader)?;
         for custody in self.custodies_mut() {
             custody.derived = BorshDeserialize::deserialize_reader(reader)?;

@@ -13,8 +13,8 @@ use ledgerline_sharing::Digest;
 use super::State;
 use crate::deed::Seated;
 use crate::{
-    Beacon, Bequest, Custody, Deed, Descent, Era, Moment, Network, Partition, PartitionId, Position, Rejection,
-    Restart, Statement,
+    Beacon, Bequest, Deed, Descent, Era, Moment, Network, Partition, PartitionId, Position, Rejection, Restart,
+    Statement,
 };
 
 /// What the state keeps of a decree that did without some committees. It lasts while any from before it is left.
@@ -55,8 +55,7 @@ impl Partition {
     }
 
     fn take_back(&mut self, deed: &Deed, batches: Option<u64>) {
-        let mut heir =
-            Custody::new(self.succession.next_tenure(), deed.committee.clone(), self.history.clone(), &self.lost);
+        let mut heir = self.next_custody(deed.committee.clone());
         (heir.origin, heir.decreed_after) = (Some(deed.origin), batches.or(self.decreed_after()).unwrap_or_default());
         self.succession.outgoing.push((heir, false));
     }

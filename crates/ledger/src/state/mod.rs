@@ -8,6 +8,7 @@ mod extension;
 mod heirs;
 mod holding;
 mod mustering;
+mod packing;
 mod postponing;
 mod records;
 mod salvaging;

@@ -96,7 +96,8 @@ impl State {
         if let Some(Filed { history, record, .. }) = filed.filter(|it| it.history.partition().is_some()) {
             self.unconfirmed_mut().entry(*history).or_default().push((now.time_ms, record.clone().into()));
             if let Event::Reshared { resharing, taken, .. } = &record.event {
-                self.end_salvage(resharing.partition, taken);
+                let stood_for = self.partition(resharing.partition).map(|it| it.retired.stood_for(taken));
+                self.end_salvage(resharing.partition, &stood_for.unwrap_or_default());
             }
         }
     }

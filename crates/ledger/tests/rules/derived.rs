@@ -1,4 +1,5 @@
 mod model;
+mod packs;
 mod summaries;
 
 use std::ops::Range;

@@ -1,6 +1,6 @@
 //! Making a batch's record again.
 //!
-//! The file of its shares has its position and its uploads' papers. So every holder makes the same stand-in, as does whoever still has
+//! The file of its shares, or of its pack, has its position and its uploads' papers. So every holder makes the same stand-in, as does whoever still has
 //! the record. The others take it on the word of t+1 members of one committee.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -16,7 +16,7 @@ use ledgerline_ledger::{
 use ledgerline_store::{Error, Store};
 
 use super::Amending;
-use crate::seat::read_papers;
+use crate::seat::{Directory, read_papers};
 use crate::{Node, blocking, lock};
 
 /// How many are made, or asked for, at a time.
@@ -158,16 +158,18 @@ fn from_book(node: &Node, partition: &Partition, number: u64) -> Option<Record> 
 /// position gives away.
 fn from_stores(stores: &[Store], state: &State, partition: &Partition, number: u64) -> Option<Option<Record>> {
     let mut is_certain = true;
-    for store in stores {
-        let listing = store.list(number..=number).ok()?;
+    let files = Vec::from_iter([number].into_iter().chain(partition.pack_of(number)));
+    for (store, &file) in stores.iter().flat_map(|store| files.iter().map(move |file| (store, file))) {
+        let listing = store.list(file..=file).ok()?;
         is_certain &= listing.is_complete;
         for held in listing.held {
-            let position = Position(held.position);
-            if state.council().restarts().iter().any(|restart| restart.skips(position)) {
-                continue;
-            }
-            match store.snapshot(&[held.id]).and_then(|snapshot| read_papers(&snapshot, 0, held.id)) {
-                Ok(papers) => {
+            let read = |snapshot| match file == number {
+                true => Ok((Position(held.position), read_papers(&snapshot, 0, held.id)?)),
+                false => Directory::open(&snapshot, 0, held.id)?.get(number),
+            };
+            match store.snapshot(&[held.id]).and_then(read) {
+                Ok((position, _)) if state.council().restarts().iter().any(|restart| restart.skips(position)) => {}
+                Ok((position, papers)) => {
                     let uploads = papers.iter().map(Papers::listing).collect();
                     return Some(Some(partition.stand_in(number, position, uploads)));
                 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use ledgerline_committee::{
     Context, Fallback, Halt, Input, Place, Program, PublicKey, one_of_each, one_of_each_and_extra,
 };
-use ledgerline_engine::{Chunk, ChunkLimit, Gathered, Portion, Round, Run, Summed};
+use ledgerline_engine::{Chunk, ChunkLimit, Gathered, PackLimit, Portion, Round, Run, Summed, Unpacked};
 use ledgerline_ledger::{Position, Ranges, Snapshot};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::{BatchId, Error};
@@ -15,6 +15,7 @@ use super::attic::{Attic, Stowed};
 use super::crews::Crews;
 use super::derived::DerivedBatches;
 use super::excuses::Excuses;
+use super::packs::Source;
 use super::pieces::Pieces;
 use super::rack::Allotment;
 use super::scattered::Scattered;
@@ -28,13 +29,15 @@ use crate::seat::{LOGBOOKS, Seat, Selection, TRIPS, Tenure};
 pub(crate) struct Cut {
     pub batches: Ranges,
     /// Its rows, and its runs' headers, counted from the start of its first batch.
-    rows: Scattered,
-    headers: Scattered,
+    pub(super) rows: Scattered,
+    pub(super) headers: Scattered,
     pub runs: Vec<Run>,
     pub portion: Portion,
     pub term: Term,
     /// How many rows the earlier chunks have.
     first: usize,
+    /// What unpacking takes besides, in bytes, if it may have to be unpacked.
+    pub unpacking: Option<usize>,
     /// The name of the sharings that the store was last found to have of its batches.
     found: Mutex<Option<Digest>>,
 }
@@ -44,21 +47,51 @@ type Reader<'a> = &'a mut dyn FnMut(usize) -> Result<Shares, Error>;
 
 impl Cut {
     pub fn without_rows(batches: Ranges) -> Self {
-        let (runs, portion, term, first, found) = Default::default();
-        Self { batches, rows: Scattered::new([]), headers: Scattered::new([]), runs, portion, term, first, found }
+        let (runs, portion, term, first, unpacking, found) = Default::default();
+        Self {
+            batches,
+            rows: Scattered::new([]),
+            headers: Scattered::new([]),
+            runs,
+            portion,
+            term,
+            first,
+            unpacking,
+            found,
+        }
     }
 
     pub fn being(self, term: Term) -> Self {
         Self { term, ..self }
     }
 
-    /// Has `load` read its trips and its headers, from these sharings of its batches. This blocks.
+    /// The same as one that may have to be unpacked, and comes after so many rows that do not.
+    pub(super) fn packed_after(self, rows: usize, limit: PackLimit) -> Self {
+        Self { first: self.first + rows, unpacking: Some(limit.memory(&self.runs)), ..self }
+    }
+
+    /// A member that cannot read its store abstains, and has it scrubbed.
+    pub(super) fn abstain(&self, seat: &Seat, error: &Error) -> Halt {
+        tracing::warn!(%error, "cannot read a chunk");
+        lock(&self.found).take();
+        seat.doubt();
+        Halt::Abstained
+    }
+
+    /// Has `load` read its trips and its headers. This blocks.
     pub fn read<T>(
         &self,
         seat: &Seat,
-        ids: &[BatchId],
+        source: &Source,
         load: impl FnOnce(Reader, Reader) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        let get = |columns: &Unpacked, table, at| columns.get(&at).cloned().ok_or(Error::OutOfRange(table));
+        let ids = match source {
+            Source::Batches(ids) => ids,
+            Source::Unpacked([trips, headers]) => {
+                return load(&mut |at| get(trips, TRIPS, at), &mut |at| get(headers, LOGBOOKS, at));
+            }
+        };
         let (Self { rows, headers, .. }, snapshot) = (self, seat.store.snapshot(ids)?);
         let (trips, logbooks) =
             (snapshot.select_all(TRIPS, &rows.windows)?, snapshot.select_all(LOGBOOKS, &headers.windows)?);
@@ -105,6 +138,7 @@ pub(crate) fn cut(
             portion,
             term: Term::Added,
             first: earlier - length,
+            unpacking: None,
             found: Mutex::default(),
         }
     };
@@ -204,7 +238,7 @@ impl SumChunk {
         self.lacking(&logged, !self.before.is_empty() || self.before.is_excused())
     }
 
-    /// The sharings that the store has of the chunk's batches, if it has one of each.
+    /// The sharings that the store has of the chunk's batches, or of their packs, if it has one of each.
     ///
     /// A live chunk has thousands of batches, and this is asked several times a round. So the store's directories are read again
     /// only if the log has named other sharings since.
@@ -215,17 +249,18 @@ impl SumChunk {
             (Input { slot: 0, name }, ids)
         };
         let (index, found) = (self.seat.index(), *lock(&self.cut.found));
+        let stored = self.seat.retired().stored_for(&self.cut.batches);
         let current = {
             let index = index.borrow();
-            self.cut.batches.iter().map(|number| Some(index.get(number)?.id())).collect::<Option<_>>()
+            stored.iter().map(|number| Some(index.get(number)?.id())).collect::<Option<_>>()
         };
         if let Some(current) = current.map(named).filter(|(input, _)| Some(input.name) == found) {
             return Some(current);
         }
         // A job checks no seals, so it takes no sharing that the log has not named.
-        let mut ids = self.seat.sharings(&self.cut.batches).ok()?;
+        let mut ids = self.seat.sharings(&stored).ok()?;
         ids.retain(|id| index.borrow().knows(id));
-        let held = ids.iter().map(|id| id.sequence).eq(self.cut.batches.iter()).then(|| named(ids))?;
+        let held = ids.iter().map(|id| id.sequence).eq(stored.iter()).then(|| named(ids))?;
         *lock(&self.cut.found) = Some(held.0.name);
         Some(held)
     }
@@ -234,21 +269,17 @@ impl SumChunk {
         DerivedBatches::held(&self.seat, &self.cut.batches, self.round.derived_sets())
     }
 
-    fn load(&self, ids: &[BatchId], derived: &DerivedBatches, before: Option<&Summed>) -> Result<Chunk, Error> {
+    fn load(&self, source: &Source, derived: &DerivedBatches, before: Option<&Summed>) -> Result<Chunk, Error> {
         let Cut { rows, runs, first, .. } = &*self.cut;
         let derived = derived.locate(&self.seat, &self.cut.batches, rows);
-        self.cut.read(&self.seat, ids, |stored, city| {
+        self.cut.read(&self.seat, source, |stored, city| {
             let trip = |at| derived.read(at).unwrap_or_else(|| stored(at));
             self.round.chunk((*first, runs.clone()), before, derived.lacking(), trip, city)
         })
     }
 
-    /// A member that cannot read its store abstains, and has it scrubbed.
     pub fn abstain(&self, error: &Error) -> Halt {
-        tracing::warn!(%error, "cannot read a chunk");
-        lock(&self.cut.found).take();
-        self.seat.doubt();
-        Halt::Abstained
+        self.cut.abstain(&self.seat, error)
     }
 
     fn stow(&self, mut summed: Summed) -> Stowed<Summed> {
@@ -282,7 +313,7 @@ impl Program for SumChunk {
     /// A piece's subtotals are for everybody. A lookup has no product to spare.
     fn fallback(&self) -> Option<&Fallback> {
         let is_plain = self.cut.portion == Portion::Whole && matches!(self.cut.term, Term::Added | Term::Tested(_));
-        Some(&self.crews.fallback).filter(|_| is_plain && self.round.suits_crew_only())
+        Some(&self.crews.fallback).filter(|_| is_plain && self.cut.unpacking.is_none() && self.round.suits_crew_only())
     }
 
     /// The crew of the round before goes on from what it has kept, if the conductor was one of it.
@@ -301,7 +332,7 @@ impl Program for SumChunk {
     }
 
     fn memory(&self) -> usize {
-        self.memory
+        self.memory + self.cut.unpacking.unwrap_or(0)
     }
 
     fn rank(&self) -> u64 {
@@ -343,7 +374,8 @@ impl Program for SumChunk {
         };
         let members = cx.members().len();
         tracing::debug!(batches = ?self.cut.batches, members, resumes, "summing a chunk");
-        let chunk = self.load(&ids, &derived, before.as_deref()).map_err(|error| self.abstain(&error))?;
+        let source = Source::open(cx, (&self.seat, &self.cut), &ids, || self.round.reads(resumes)).await?;
+        let chunk = self.load(&source, &derived, before.as_deref()).map_err(|error| self.abstain(&error))?;
         let chunk = chunk.being(self.cut.portion, subtotals).given(&self.round, slices);
         let mut summed = self.round.sum_chunk(cx, &chunk).await?;
         if let Term::Subtracted = self.cut.term {

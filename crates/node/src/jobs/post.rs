@@ -16,6 +16,7 @@ use super::chunks::{self, Cut};
 use super::cover::{Baton, Sums};
 use super::crews::Crews;
 use super::excuses::Excuses;
+use super::packs::cut_with_packs;
 use super::slot::Slot;
 use super::summary::cut_around;
 use super::work::{Leg, Work};
@@ -146,6 +147,8 @@ impl Post {
             let version = seat.version(self.work.version.position).await;
             let (position, since) = (self.work.version.position, self.work.old_until);
             let current = self.work.node.replica().current();
+            let packed =
+                current.state.partition(self.partition).map(|it| it.packed_for(self.work.began_ms)).unwrap_or_default();
             self.uncut.send_replace(Some((
                 seat.clone(),
                 Arc::new(move |limit, around| {
@@ -154,8 +157,9 @@ impl Post {
                     };
                     let is_old =
                         |saved, driver: &PublicKey| since.is_some_and(|since| saved <= since || may_repeat(driver));
-                    let around = around.and_then(|it| cut_around(&seat, &it, (&version, position), is_old, limit));
-                    let cuts = around.unwrap_or_else(|| chunks::cut(&version, is_old, limit));
+                    let around =
+                        around.and_then(|it| cut_around((&seat, &packed), &it, (&version, position), is_old, limit));
+                    let cuts = around.unwrap_or_else(|| cut_with_packs((&seat, &packed), &version, is_old, limit));
                     Rows {
                         seat: seat.clone(),
                         name: chunks::name(&cuts),

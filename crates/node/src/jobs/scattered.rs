@@ -62,6 +62,14 @@ impl Scattered {
         })
     }
 
+    /// The wanted rows, in the order wanted.
+    pub fn wanted(&self) -> impl Iterator<Item = usize> {
+        self.picks.iter().cloned().flatten().map(|read| {
+            let window = self.offsets.partition_point(|&offset| offset <= read) - 1;
+            self.windows[window].start + read - self.offsets[window]
+        })
+    }
+
     /// The wanted rows of a column of the windows.
     pub fn pick(&self, read: Shares) -> Shares {
         if self.picks.len() == 1 { read } else { Shares::concat(self.picks.iter().map(|pick| &read[pick.clone()])) }

@@ -17,6 +17,7 @@ use tokio::sync::OnceCell;
 
 use super::attic::Stowed;
 use super::chunks::{Cut, SumChunk};
+use super::packs::Source;
 use super::rack::Allotment;
 use super::slot::Slot;
 use crate::blocking;
@@ -49,8 +50,9 @@ impl Slicing {
         let (mut slicings, mut needs, mut left) = (Vec::new(), Vec::new(), cuts.iter().map(rows_of).sum::<usize>());
         for cut in cuts {
             let round = cut.term.round(round);
-            let (slicing, circuit) =
-                (Self::new(round, rows_of(cut), row_group), round.derived_circuit(round.resumes()));
+            // Each slice would unpack the whole chunk.
+            let longest = if cut.unpacking.is_some() { usize::MAX } else { row_group };
+            let (slicing, circuit) = (Self::new(round, rows_of(cut), longest), round.derived_circuit(round.resumes()));
             let is_last = |end: usize| end + row_group > left;
             let to_derive =
                 |rows: Range<usize>| circuit.filter(|_| is_last(rows.end)).map_or(0, |it| it.masks(rows.len()));
@@ -255,7 +257,7 @@ impl Program for DeriveSlice {
     }
 
     fn fallback(&self) -> Option<&Fallback> {
-        Some(&self.chunk.crews.fallback)
+        Some(&self.chunk.crews.fallback).filter(|_| self.chunk.cut.unpacking.is_none())
     }
 
     fn choose_for_crew(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
@@ -271,7 +273,7 @@ impl Program for DeriveSlice {
     }
 
     fn memory(&self) -> usize {
-        self.circuit().memory(self.rows().len())
+        self.circuit().memory(self.rows().len()) + self.chunk.cut.unpacking.unwrap_or(0)
     }
 
     fn rank(&self) -> u64 {
@@ -295,9 +297,10 @@ impl Program for DeriveSlice {
         if inputs != [batches] {
             return Err(Halt::Abstained);
         }
-        let trips = chunk
-            .cut
-            .read(&chunk.seat, &ids, |column, _| circuit.chunk(rows.len(), |at| Ok(column(at)?[rows.clone()].into())));
+        let source = Source::open(cx, (&chunk.seat, &chunk.cut), &ids, || [circuit.reads(), [].into()]).await?;
+        let trips = chunk.cut.read(&chunk.seat, &source, |column, _| {
+            circuit.chunk(rows.len(), |at| Ok(column(at)?[rows.clone()].into()))
+        });
         let columns = circuit.run(cx, &trips.map_err(|error| chunk.abstain(&error))?).await?;
         Ok(chunk.attic.stow(cx.share_result(Shares::concat(columns.iter().map(Arc::as_ref))).await?))
     }

@@ -11,7 +11,8 @@ use ledgerline_engine::{ChunkLimit, Lookup, Round};
 use ledgerline_ledger::{Position, Ranges, Snapshot, Summary};
 use ledgerline_sharing::{Field, Fp, Shares};
 
-use super::chunks::{Cut, cut};
+use super::chunks::Cut;
+use super::packs::cut_with_packs;
 use super::post::Post;
 use crate::seat::{Difference, Seat, Selection};
 
@@ -69,7 +70,7 @@ impl Post {
 
 /// Cuts a round around a summary, unless that would leave as many rows as the version has. The seat must have read its batches' records.
 pub(super) fn cut_around(
-    seat: &Seat,
+    packs @ (seat, _): (&Seat, &Ranges),
     (summary, lookup): &(Summary, Arc<Lookup>),
     (version, position): (&Selection, Position),
     is_old: impl Fn(Position, &PublicKey) -> bool,
@@ -85,9 +86,12 @@ pub(super) fn cut_around(
 
     let pages = lookup.pages().map(|page| summary.page(page).number()).collect();
     let mut cuts = vec![Cut::without_rows(pages).being(Term::LookedUp(lookup.clone()))];
-    cuts.extend(cut(&added, &is_old, limit));
-    cuts.extend(cut(&subtracted, |_, _| true, limit).into_iter().map(|cut| cut.being(Term::Subtracted)));
-    let tested = lookup.tests().into_iter().flat_map(|tests| cut(&common, |_, _| false, tests.own_limit()));
+    cuts.extend(cut_with_packs(packs, &added, &is_old, limit));
+    cuts.extend(
+        cut_with_packs(packs, &subtracted, |_, _| true, limit).into_iter().map(|cut| cut.being(Term::Subtracted)),
+    );
+    let tested =
+        lookup.tests().into_iter().flat_map(|tests| cut_with_packs(packs, &common, |_, _| false, tests.own_limit()));
     cuts.extend(tested.map(|cut| cut.being(Term::Tested(lookup.clone()))));
     Some(cuts)
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::select_all;
 use ledgerline_client::errands::Certify;
 use ledgerline_committee::{Place, PublicKey, Signature, Task};
-use ledgerline_ledger::{Derivation, Entry, History, Resharing, Snapshot, Statement};
+use ledgerline_ledger::{Derivation, Entry, History, Kind, Resharing, Snapshot, Statement};
 use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -63,7 +63,12 @@ impl Keeper {
             let mut due = Some(current.state.derived_due(partition)).filter(|due| !due.is_empty())?;
             let within_reach = partition.derived_within_reach(current.state.roster());
             due.sort_by_key(|batch| within_reach.contains(batch.number()));
-            due.into_iter().find_map(|batch| Some(Due::OfRowGroup(batch, self.seat.row_group(partition, batch.index)?)))
+            let old =
+                current.state.indexed_rows_of(partition).map_or(0, |rows| self.seat.index().borrow().before_last(rows));
+            due.into_iter().find_map(|batch| {
+                let sources = self.seat.row_group(partition, batch.index)?;
+                (batch.kind != Kind::Pack || sources.is_tidy_below(old)).then_some(Due::OfRowGroup(batch, sources))
+            })
         };
         of_a_row_group().or_else(|| self.seat.next_page(&current.state, partition).map(Due::Page))
     }
@@ -84,8 +89,10 @@ impl Keeper {
         while !self.has_room_to_spare().await {
             sleep(FIRST_PATIENCE).await;
         }
+        // Or else an analyst could keep a partition from ever getting smaller.
+        let is_pack = due.batch().kind == Kind::Pack;
         let deriving = Arc::new(blocking(move || Deriving::new(seat, due)).await);
-        let is_idle = |current: &Snapshot| current.state.jobs().under_way().next().is_none();
+        let is_idle = |current: &Snapshot| is_pack || current.state.jobs().under_way().next().is_none();
         loop {
             replica.until(|current| is_idle(current).then_some(())).await;
             let mut workers = Vec::from_iter(deriving.steps().map(|step| self.stand_by(step)));
@@ -184,11 +191,13 @@ impl Keeper {
 
         let (seat, it) = (self.seat.clone(), sealed.clone());
         let until_ms = current.tip.moment.time_ms + ABANDONED.as_millis() as u64;
-        let stage = move || {
-            let batches = std::slice::from_ref(&it.batch);
-            seat.stage_together(Bid::Load { until_ms }, batches, &[Vec::new()], &it.elements).map(|()| until_ms)
+        let stage = async move {
+            let batches = [it.batch.clone()];
+            let papers = seat.fetch_all_papers(&batches).await.ok_or(())?;
+            let stage = move || seat.stage_together(Bid::Load { until_ms }, &batches, &papers, &it.elements);
+            blocking(stage).await.map(|()| until_ms).map_err(drop)
         };
-        let until_ms = *sealed.staged_until_ms.get_or_try_init(|| blocking(stage)).await.ok()?;
+        let until_ms = *sealed.staged_until_ms.get_or_try_init(|| stage).await.ok()?;
         let is_kept = derivation.made_ms + Resharing::LIFE_MS <= until_ms
             && node.has_on_disk(History::Custody(derivation.partition, derivation.tenure), &current).await;
         is_kept.then(|| node.keys().signing.sign(&derivation.digest(node.network())))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::{Class, Context, Halt, Input, Place, Program, SealKey, one_of_each};
-use ledgerline_ledger::{Derivation, Derived};
+use ledgerline_ledger::Derivation;
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::BatchId;
 
@@ -66,10 +66,10 @@ impl Deriving {
     /// The current sharings of what a part reads, if the log takes this member to hold them. No seal is checked, so no other will do.
     fn held(&self, part: usize) -> Option<(Input, Vec<BatchId>)> {
         let (seat, current, index) = (&self.seat, self.seat.node.replica().current(), self.seat.index());
-        let batches = self.recipe.reads(part);
+        let batches = &seat.retired().stored_for(self.recipe.reads(part));
         let ids: Vec<_> = batches.iter().map(|it| index.borrow().get(it).map(Saved::id)).collect::<Option<_>>()?;
         // The log lists no holders of a summary that may not be handed on.
-        let is_held = match Derived::are(batches) {
+        let is_held = match seat.can_remake(batches) {
             true => seat.sharings(batches).is_ok_and(|held| held == ids),
             false => custody_of(seat, &current)?.1.holders_of_all(batches).contains(seat.place),
         };

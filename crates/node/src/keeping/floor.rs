@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_client::errands::Claim;
 use ledgerline_committee::{Place, PublicKey};
-use ledgerline_ledger::{Derived, Position, Ranges, Seats, Snapshot};
+use ledgerline_ledger::{Position, Ranges, Seats, Snapshot};
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep};
 
@@ -53,7 +53,8 @@ struct Account {
 /// The floor, which is free again once this is dropped.
 pub struct Lead<'a> {
     keeper: &'a Keeper,
-    batches: Ranges,
+    /// Which floor. A pack goes over to that of the saved batches when its sources are retired.
+    is_derived: bool,
 }
 
 /// The wait that so many elements are worth.
@@ -127,7 +128,7 @@ impl Floor {
 impl Keeper {
     /// The floor for batches like these, saved or derived.
     pub(super) fn floor(&self, batches: &Ranges) -> MutexGuard<'_, Floor> {
-        self.floor_of(Derived::are(batches))
+        self.floor_of(self.seat.can_remake(batches))
     }
 
     pub(super) fn floor_of(&self, is_derived: bool) -> MutexGuard<'_, Floor> {
@@ -158,7 +159,8 @@ impl Keeper {
 
     /// Takes the floor without asking, for a convoy that a fellow's could not stand in for.
     pub(super) fn seize_floor(&self, batches: &Ranges) -> Lead<'_> {
-        Lead::new(self, &mut self.floor(batches), batches)
+        let is_derived = self.seat.can_remake(batches);
+        Lead::new(self, &mut self.floor_of(is_derived), is_derived)
     }
 
     pub(super) fn consents(&self, caller: &PublicKey, claim: Claim) -> bool {
@@ -173,7 +175,7 @@ impl Keeper {
         let (seat, members) = (&self.seat, &self.seat.committee.members);
         let (lacking, previous) = self.lacking(batches)?;
         let (partition, tenure) = (seat.tenure.partition, seat.tenure.number);
-        let claim = Claim { partition, tenure, is_derived: Derived::are(batches), previous };
+        let claim = Claim { partition, tenure, is_derived: self.seat.can_remake(batches), previous };
         let stands = |claimed| self.timing.is_running(claimed, COURTESY);
         let (asked, _asking) = (Instant::now(), self.floor(batches).asking.clone());
         let claimants = self.floor(batches).claimants(stands);
@@ -185,9 +187,9 @@ impl Keeper {
             }
         };
         self.timing.timeout(READYING, join_all(fellows.among(self.present()).iter().map(ask))).await;
-        let (present, mut floor) = (self.present(), self.floor(batches));
+        let (present, mut floor) = (self.present(), self.floor_of(claim.is_derived));
         let rivals = floor.claimants(stands).among(present);
-        Some(if rivals.is_empty() { Ok(Lead::new(self, &mut floor, batches)) } else { Err(rivals) })
+        Some(if rivals.is_empty() { Ok(Lead::new(self, &mut floor, claim.is_derived)) } else { Err(rivals) })
     }
 
     /// The members who lack any of some batches and are not absent, and the last re-sharing of any like those.
@@ -212,16 +214,18 @@ impl Keeper {
 }
 
 impl<'a> Lead<'a> {
-    fn new(keeper: &'a Keeper, floor: &mut Floor, batches: &Ranges) -> Self {
+    fn new(keeper: &'a Keeper, floor: &mut Floor, is_derived: bool) -> Self {
         floor.convoys += 1;
-        Self { keeper, batches: batches.clone() }
+        Self { keeper, is_derived }
     }
 }
 
 impl Drop for Lead<'_> {
     fn drop(&mut self) {
-        let last = self.keeper.lacking(&self.batches).unwrap_or_default().1;
-        let mut floor = self.keeper.floor(&self.batches);
+        let current = self.keeper.seat.node.replica().current();
+        let own = custody_of(&self.keeper.seat, &current).map(|it| it.1);
+        let last = own.map(|own| if self.is_derived { own.derived.reshared } else { own.reshared }).unwrap_or_default();
+        let mut floor = self.keeper.floor_of(self.is_derived);
         (floor.convoys, floor.ended) = (floor.convoys - 1, last);
     }
 }

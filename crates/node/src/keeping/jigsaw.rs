@@ -30,7 +30,9 @@ pub struct Jigsaw {
 impl Jigsaw {
     /// `None` unless the range is the first, and the whole batches could have travelled together.
     pub fn new(seat: &Seat, errand: &Errand, range: Span) -> Option<Self> {
-        let batches = seat.index().borrow().load(&errand.batches).filter(|_| range.first == seat.range.first)?;
+        let batches = seat
+            .load(&errand.batches)
+            .filter(|_| range.first == seat.range.first && !seat.can_remake(&errand.batches))?;
         let elements = Cargo::new(batches.iter().map(|it| seat.shape(it)).collect(), false)?.elements();
         let (numbers, heirs) = (errand.batches.clone(), vec![errand.from]);
         Some(Self { numbers, batches, elements, pieces: Vec::new(), heirs, range, next: None })

@@ -51,7 +51,7 @@ pub struct Plea {
 
 impl Plea {
     pub fn new(passed_over: Seats, batches: &Ranges, index: &Index) -> Self {
-        let sharings = batches.iter().filter_map(|batch| Some(index.batches.get(batch as usize)?.id())).collect();
+        let sharings = batches.iter().filter_map(|batch| Some(index.get(batch)?.id())).collect();
         Self { passed_over, sharings }
     }
 

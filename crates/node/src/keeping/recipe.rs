@@ -9,6 +9,7 @@ use ledgerline_ledger::{Derived, Kind, Ranges, Update};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::{BatchId, Error};
 
+use super::packing::Packing;
 use super::summarising::Summarising;
 use crate::seat::{NextPage, Seat, TRIPS};
 
@@ -36,7 +37,7 @@ impl Due {
     }
 
     pub fn update(&self) -> Option<Update> {
-        let Self::Page(NextPage { from, to }) = self else { return None };
+        let Self::Page(NextPage { from, to, .. }) = self else { return None };
         Some(Update { from: from.as_ref().map(|from| from.generation), exclusions: to.exclusions })
     }
 }
@@ -44,6 +45,7 @@ impl Due {
 pub(super) enum Recipe {
     Columns(Box<Columns>),
     Page(Summarising),
+    Pack(Packing),
 }
 
 /// Each part works the columns out for some rows.
@@ -60,7 +62,7 @@ pub(super) fn read<T>(seat: &Seat, read: impl FnOnce() -> Result<T, Error>) -> R
 
 impl Columns {
     fn new(seat: &Seat, batch: Derived, sources: Ranges) -> Self {
-        let Kind::Columns(set) = batch.kind else { unreachable!("only columns are due for a row group") };
+        let Kind::Columns(set) = batch.kind else { unreachable!("a pack has a recipe of its own") };
         let circuit = DerivedCircuit::new(&seat.format, seat.format.derived().of_set(set));
         let rows = seat.index().borrow().derived_from(batch, &sources).rows();
         let count = rows.div_ceil(circuit.most_rows());
@@ -81,6 +83,7 @@ impl Recipe {
     /// The seat must have read the records of the sources.
     pub fn new(seat: &Seat, due: &Due) -> Self {
         match due {
+            Due::OfRowGroup(Derived { kind: Kind::Pack, .. }, sources) => Self::Pack(Packing::new(seat, sources)),
             Due::OfRowGroup(batch, sources) => Self::Columns(Columns::new(seat, *batch, sources.clone()).into()),
             Due::Page(page) => Self::Page(Summarising::new(seat, page)),
         }
@@ -91,6 +94,7 @@ impl Recipe {
         match self {
             Self::Columns(it) => Digest::of("circuit of derived columns", &it.circuit),
             Self::Page(it) => it.name(),
+            Self::Pack(it) => it.name(),
         }
     }
 
@@ -98,6 +102,7 @@ impl Recipe {
         match self {
             Self::Columns(it) => it.parts.len(),
             Self::Page(it) => it.cuts.len(),
+            Self::Pack(it) => it.cuts.len(),
         }
     }
 
@@ -106,6 +111,7 @@ impl Recipe {
         match self {
             Self::Columns(it) => &it.sources,
             Self::Page(it) => &it.cuts[part].batches,
+            Self::Pack(it) => &it.cuts[part].batches,
         }
     }
 
@@ -114,6 +120,7 @@ impl Recipe {
         match self {
             Self::Columns(it) => it.circuit.memory(it.parts[part].len()),
             Self::Page(it) => it.memory(part),
+            Self::Pack(it) => it.memory(part),
         }
     }
 
@@ -122,6 +129,7 @@ impl Recipe {
         match self {
             Self::Columns(it) => it.compute(cx, seat, part, ids).await,
             Self::Page(it) => it.compute(cx, seat, part, ids).await,
+            Self::Pack(it) => it.compute(cx, seat, part, ids).await,
         }
     }
 
@@ -134,6 +142,7 @@ impl Recipe {
                 Shares::concat((0..width).flat_map(column))
             }
             Self::Page(it) => parts.iter().fold(Shares::zeros(it.page.elements()), |page, part| page + &**part),
+            Self::Pack(it) => it.assemble(parts),
         }
     }
 }

@@ -51,6 +51,7 @@ impl Keeper {
         rescue: bool,
     ) -> Option<Route> {
         self.seat.reach(current).await;
+        let wanted = &custody_of(&self.seat, current)?.0.retired.stored_for(wanted);
         match self.route_by_the_log(current, wanted, failed, rescue).await {
             Some(route) if !lock(&self.leading).salvages => Some(route),
             route => self.salvage(current, wanted).await.or(route),
@@ -141,6 +142,7 @@ impl Keeper {
                     load.count() < Load::MAX_BATCHES
                         && load.as_slice().len() < Load::MAX_RANGES
                         && load.iter().take(1).all(is_alike)
+                        && !has_a_pack(load, batch)
                 };
                 if !(loads.last().is_some_and(has_room) && suffice(common) && elements + size <= LOAD) {
                     if loads.len() == MOST_LOADS {
@@ -157,6 +159,11 @@ impl Keeper {
     }
 }
 
+/// Whether a load with one more batch would have a pack, which must go alone.
+pub(super) fn has_a_pack(load: &Ranges, batch: u64) -> bool {
+    load.iter().take(1).chain([batch]).any(Derived::is_pack)
+}
+
 /// A committee, and its members who are present.
 type Source<'a> = (&'a Custody, Seats);
 
@@ -165,7 +172,7 @@ fn stretches(wanted: &Ranges, failed: &Ranges, sources: &[Source<'_>]) -> Vec<Ra
     let shelves =
         sources.iter().flat_map(|(custody, _)| (0..custody.committee.n()).filter_map(|seat| custody.missing(seat)));
     let ranges = shelves.chain([wanted, failed]).flat_map(Ranges::as_slice);
-    let derived = wanted.iter().take_while(|&batch| batch >= Derived::SERIES);
+    let derived = wanted.as_slice().iter().filter(|range| range.start >= Derived::SERIES).cloned().flatten();
     let cuts = Vec::from_iter(BTreeSet::from_iter(ranges.flat_map(|range| [range.start, range.end]).chain(derived)));
     cuts.windows(2).map(|pair| pair[0]..pair[1]).filter(|stretch| wanted.contains(stretch.start)).collect()
 }

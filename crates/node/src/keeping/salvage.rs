@@ -12,7 +12,7 @@ use ledgerline_ledger::{Custody, Load, Partition, Ranges, Resharing, Seats, Snap
 use ledgerline_sharing::{Digest, Prg, Seed};
 
 use super::cargo::{LOAD, fewest_senders};
-use super::route::{Leg, Route};
+use super::route::{Leg, Route, has_a_pack};
 use super::{Keeper, READYING, custody_of};
 use crate::blocking;
 
@@ -28,7 +28,7 @@ impl Keeper {
         let (seat, current) = (self.seat.clone(), self.seat.node.replica().current());
         custody_of(&seat, &current)?.0.custodies().find_map(|custody| custody.committee.seat_of(&caller))?;
         seat.reach(&current).await;
-        let last = seat.index().borrow().load(&batches)?.last()?.number;
+        let last = Load::may_cover(&batches).then(|| seat.batch(batches.iter().last()?))??.number;
         seat.inherited(last + 1).await;
         let ids = blocking(move || seat.all_sharings(&batches)).await.ok()?;
         Some(ids.into_iter().map(|id| (id.sequence, id.name)).collect())
@@ -46,11 +46,11 @@ impl Keeper {
         theirs.retain(|batch, _| onward.iter().all(|leg| leg.sharings.contains_key(batch)));
         let source = partition.custody(from)?;
 
-        let (index, mut errands, mut elements) = (self.seat.index(), Vec::<Errand>::new(), 0);
+        let (mut errands, mut elements) = (Vec::<Errand>::new(), 0);
         for (batch, name) in theirs {
-            let size = self.seat.shape(index.borrow().batches.get(batch as usize)?).stored_len();
-            if errands.last().is_none_or(|it| elements + size > LOAD || it.batches.as_slice().len() == Load::MAX_RANGES)
-            {
+            let size = self.seat.shape(&self.seat.batch(batch)?).stored_len();
+            let is_full = |load: &Ranges| load.as_slice().len() == Load::MAX_RANGES || has_a_pack(load, batch);
+            if errands.last().is_none_or(|it| elements + size > LOAD || is_full(&it.batches)) {
                 errands.push(self.errand(source, own, Ranges::default(), true));
                 elements = 0;
             }

@@ -9,7 +9,7 @@ use ledgerline_client::errands::{Adopt, Countersign, Errand, Join};
 use ledgerline_client::saving::Papers;
 use ledgerline_committee::budget::Use;
 use ledgerline_committee::{Class, Committee, Place, PublicKey, Signature, Task};
-use ledgerline_ledger::{Derived, History, Load, Ranges, Snapshot, Span, Statement};
+use ledgerline_ledger::{History, Load, Ranges, Snapshot, Span, Statement};
 use ledgerline_sharing::{Digest, Fp, Shares};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -378,7 +378,7 @@ impl Keeper {
         if !doubtful.is_empty() {
             doubtful = doubtful.among(self.tasks.detector.of(&self.seat.committee).await);
         }
-        if !doubtful.is_empty() && !Derived::are(&batches) {
+        if !doubtful.is_empty() && !self.seat.can_remake(&batches) {
             let plea = Plea::new(resharing.passed_over, &batches, &self.seat.index().borrow());
             lock(&self.leading).pleas.insert(leader, plea);
             self.pleaded.notify_one();

@@ -241,7 +241,8 @@ impl Keeper {
 
     /// `None` unless some batches have lately read back whole. A file that is listed may have rotted since the last scrub.
     async fn await_read_back(&self, batches: &Ranges) -> Option<()> {
-        let (batches, mut read_back) = (batches.without(&self.seat.lost()), self.read_back.subscribe());
+        let (batches, mut read_back) =
+            (self.seat.retired().stored_for(&batches.without(&self.seat.lost())), self.read_back.subscribe());
         let covers = |it: &ReadBack| {
             it.as_ref().is_some_and(|(sound, until)| Instant::now() < *until && batches.without(sound).is_empty())
         };
@@ -257,13 +258,13 @@ impl Keeper {
         loop {
             self.unread.notified().await;
             let (began, all) = (Instant::now(), Ranges::from(0..self.seat.index().borrow().batches.len() as u64));
-            let lacked = lacking(&self.seat, all.clone(), Depth::Scrub).await;
+            let (retired, lacked) = (self.seat.retired(), lacking(&self.seat, all.clone(), Depth::Scrub).await);
             if lacked.as_ref().is_none_or(|lacked| !lacked.is_empty()) {
                 self.seat.doubt();
             }
             let took = began.elapsed();
             let until = Instant::now() + Duration::from_millis(Handover::LIFE_MS) + took * READ_BACK_REST;
-            self.read_back.send_replace(lacked.map(|lacked| (all.without(&lacked), until)));
+            self.read_back.send_replace(lacked.map(|lacked| (retired.stored_for(&all.without(&lacked)), until)));
             sleep(took).await;
         }
     }

@@ -8,7 +8,7 @@ use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::BatchId;
 
 use super::recipe::read;
-use crate::jobs::{Cut, Term, cut, name_of_cuts};
+use crate::jobs::{Cut, Source, Term, cut_with_packs, name_of_cuts};
 use crate::seat::{Difference, NextPage, Seat};
 
 pub(super) struct Summarising {
@@ -19,7 +19,7 @@ pub(super) struct Summarising {
 }
 
 impl Summarising {
-    pub fn new(seat: &Seat, NextPage { from, to }: &NextPage) -> Self {
+    pub fn new(seat: &Seat, NextPage { from, to, packed }: &NextPage) -> Self {
         let page = seat.format.schema().summary_pages()[to.pages];
         let (circuit, current, none) =
             (SummaryCircuit::new(&seat.format, page), seat.node.replica().current(), Ranges::default());
@@ -30,8 +30,12 @@ impl Summarising {
 
         let earlier = from.iter().map(|from| Ranges::from_iter([from.page(to.pages).number()]));
         let mut cuts = Vec::from_iter(earlier.map(Cut::without_rows));
-        cuts.extend(cut(&added, |_, _| true, circuit.limit()));
-        cuts.extend(cut(&subtracted, |_, _| true, circuit.limit()).into_iter().map(|it| it.being(Term::Subtracted)));
+        cuts.extend(cut_with_packs((seat, packed), &added, |_, _| true, circuit.limit()));
+        cuts.extend(
+            cut_with_packs((seat, packed), &subtracted, |_, _| true, circuit.limit())
+                .into_iter()
+                .map(|it| it.being(Term::Subtracted)),
+        );
         Self { page, circuit, cuts }
     }
 
@@ -40,7 +44,7 @@ impl Summarising {
     }
 
     pub fn memory(&self, part: usize) -> usize {
-        self.circuit.memory(&self.cuts[part].runs)
+        self.circuit.memory(&self.cuts[part].runs) + self.cuts[part].unpacking.unwrap_or(0)
     }
 
     pub async fn compute(&self, cx: &mut Context, seat: &Seat, part: usize, ids: &[BatchId]) -> Result<Shares, Halt> {
@@ -48,7 +52,8 @@ impl Summarising {
         if cut.runs.is_empty() {
             return read(seat, || seat.page(ids[0]));
         }
-        let rows = read(seat, || cut.read(seat, ids, |trip, city| self.circuit.load(&cut.runs, trip, city)))?;
+        let source = Source::open(cx, (seat, cut), ids, || self.circuit.reads()).await?;
+        let rows = read(seat, || cut.read(seat, &source, |trip, city| self.circuit.load(&cut.runs, trip, city)))?;
         Ok(cut.term.of(self.circuit.run(cx, &rows).await?))
     }
 }

@@ -1,9 +1,10 @@
 //! A seat's derived batches: which rows each stands for, and whether there is room for more.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use ledgerline_ledger::{Derived, Kind, Load, Partition, Position, Ranges, Seats, Summary};
-use ledgerline_query::ColumnSet;
+use ledgerline_ledger::{Derived, Kind, Load, Partition, Position, Ranges, Retired, Seats, Summary};
+use ledgerline_query::{ColumnSet, PackFormat};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 
@@ -18,6 +19,8 @@ const HEADROOM: u64 = 3;
 pub(super) struct DerivedIndex {
     /// The log's row groups, as of the last record that was read or later.
     pub groups: Vec<Ranges>,
+    /// Likewise.
+    pub retired: Arc<Retired>,
     batches: BTreeMap<u64, Saved>,
 }
 
@@ -33,6 +36,12 @@ fn page(batch: Derived) -> Saved {
     Saved { number: batch.number(), position: Position(0), sharing, signers, runs: [].into() }
 }
 
+/// Some runs, with their lengths in the sealed rows of a derived batch.
+fn in_rows_of(batch: Derived, saved: Saved) -> Saved {
+    let sealed = |&(driver, rows): &(_, usize)| (driver, rows / PackFormat::TRIPS_A_SEAL);
+    if batch.kind == Kind::Pack { Saved { runs: saved.runs.iter().map(sealed).collect(), ..saved } } else { saved }
+}
+
 impl Index {
     /// A derived batch without a sharing. All those of one row group share their runs.
     pub(crate) fn derived_from(&self, batch: Derived, sources: &Ranges) -> Saved {
@@ -42,7 +51,20 @@ impl Index {
         let sibling = ColumnSet::ALL.into_iter().find_map(|set| self.get(Derived::columns(set, batch.index).number()));
         let runs = || sources.iter().flat_map(|number| &*self.batches[number as usize].runs).copied().collect();
         let (runs, (sharing, signers)) = (sibling.map_or_else(runs, |it| it.runs.clone()), Default::default());
-        Saved { number: batch.number(), position: Position(0), sharing, signers, runs }
+        in_rows_of(batch, Saved { number: batch.number(), position: Position(0), sharing, signers, runs })
+    }
+
+    /// A pack, without a sharing if the committee has had none.
+    pub(super) fn pack_mut(&mut self, pack: Derived) -> &mut Saved {
+        let known = self.derived.batches.remove(&pack.number());
+        let saved = known.unwrap_or_else(|| self.derived_from(pack, &self.derived.groups[pack.index as usize]));
+        self.derived.batches.entry(pack.number()).or_insert(saved)
+    }
+
+    /// What a member stores for all the saved batches, as far as the committee has had that.
+    pub(super) fn stored(&self) -> impl Iterator<Item = &Saved> {
+        let numbers = self.derived.retired.stored_for(&(0..self.batches.len() as u64).into());
+        numbers.as_slice().to_owned().into_iter().flatten().filter_map(|number| self.get(number))
     }
 
     /// Takes note of a derived batch's new sharing, and returns the one that it replaces.
@@ -62,11 +84,14 @@ impl Index {
         self.spent.extend(spent.map(|(_, page)| (at, page.id())));
     }
 
-    /// The saved batches that some batches have the rows of.
+    /// The saved batches that some batches have the rows of, counted in those rows.
     pub(super) fn sources(&self, batches: &[Saved]) -> Vec<Saved> {
         let of = |batch: &Saved| match Derived::numbered(batch.number) {
             Some(Derived { kind: Kind::Summary, .. }) => Vec::new(),
-            Some(it) => self.derived.groups[it.index as usize].iter().filter_map(|it| self.get(it)).cloned().collect(),
+            Some(derived) => {
+                let sources = self.derived.groups[derived.index as usize].iter().filter_map(|it| self.get(it));
+                sources.map(|source| in_rows_of(derived, source.clone())).collect()
+            }
             None => vec![batch.clone()],
         };
         batches.iter().flat_map(of).collect()
@@ -88,11 +113,14 @@ impl Seat {
         })
     }
 
-    /// Some batches that a peer has named, if one errand may carry them: saved ones, or derived ones of one set.
+    /// Some batches that a peer has named, if one errand may carry them: saved ones, or derived ones of one kind. A pack
+    /// goes alone, for its papers may be megabytes.
     pub(crate) fn load(&self, batches: &Ranges) -> Option<Vec<Saved>> {
         let series = batches.as_slice().first()?.start / Derived::SERIES;
         let batch = |number| self.batch(number).filter(|_| number / Derived::SERIES == series);
-        Load::may_cover(batches).then(|| batches.iter().map(batch).collect())?
+        let may_travel =
+            Load::may_cover(batches) && (batches.count() == 1 || !Derived::is_pack(series * Derived::SERIES));
+        may_travel.then(|| batches.iter().map(batch).collect())?
     }
 
     /// The saved batches of a row group. Those of the next are the first that are in none, if they have the rows to fill it.
@@ -110,7 +138,7 @@ impl Seat {
 
     /// Whether one more derived batch would leave the saved ones all the room that they can need. This blocks.
     pub(crate) fn has_room_to_spare(&self) -> bool {
-        let saved: usize = self.index.borrow().batches.iter().map(|saved| self.shape(saved).stored_len()).sum();
+        let saved: usize = self.index.borrow().stored().map(|saved| self.shape(saved).stored_len()).sum();
         self.node.free_bytes().is_ok_and(|free| free >= HEADROOM * (saved * size_of::<u64>()) as u64)
     }
 }

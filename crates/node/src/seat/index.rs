@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Derived, Event, Extent, Load, Position, Ranges, Record, Resharing, Seats, Span};
+use ledgerline_ledger::{Derived, Event, Extent, Kind, Load, Position, Ranges, Record, Resharing, Seats, Span};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 
@@ -14,7 +14,8 @@ use super::formers::{Former, Formers};
 /// The room that a batch takes besides its rows, in rows.
 const OVERHEAD: u64 = 4;
 
-/// A batch that the log has, whether or not this member holds it. A derived one has the runs of its row group.
+/// A batch that the log has, whether or not this member holds it. A derived one has the runs of its row group,
+/// and a pack's are counted in its sealed rows.
 #[derive(Clone, Debug)]
 pub struct Saved {
     /// Its number, which is its sequence in the store and its index in the partition's history.
@@ -66,7 +67,8 @@ impl Saved {
     }
 
     fn room(&self) -> u64 {
-        OVERHEAD + self.rows() as u64
+        // A pack's sealed row is a tenth as wide, and the papers of a run take about as much as a whole one.
+        OVERHEAD + if Derived::is_pack(self.number) { self.rows() / 10 + self.runs.len() } else { self.rows() } as u64
     }
 
     fn leading(&self) -> Taken {
@@ -117,6 +119,17 @@ impl Index {
         runs.filter(|run| run.0 == *driver).map(|run| run.1).sum()
     }
 
+    /// How many batches come before the last ones that have so many rows between them.
+    pub fn before_last(&self, rows: u64) -> u64 {
+        let mut later = 0;
+        let last = self.batches.iter().rev().take_while(|saved| {
+            let is_needed = later < rows;
+            later += saved.rows() as u64;
+            is_needed
+        });
+        (self.batches.len() - last.count()) as u64
+    }
+
     /// How much of the first so many batches is of the drivers in a range.
     pub fn extent_in(&self, range: Span, batches: u64) -> Extent {
         if batches == 0 {
@@ -158,10 +171,12 @@ impl Index {
 
     /// Whether a [sponsor](Resharing::sponsor) has room for the current sharings of some batches, should they have to be kept.
     pub fn has_room(&self, sponsor: Option<u8>, batches: &Ranges) -> bool {
-        let known = batches.iter().map_while(|number| self.batches.get(number as usize));
+        let batches = self.derived.retired.stored_for(batches);
+        let keeps_formers = |&number: &u64| number < Derived::SERIES || Derived::is_pack(number);
+        let known = batches.iter().filter(keeps_formers).filter_map(|number| self.get(number));
         let shared = Vec::from_iter(known.filter(|saved| saved.sharing != Digest::default()));
-        let all = self.rows + OVERHEAD * self.batches.len() as u64;
-        shared.is_empty() || self.formers.has_room(sponsor, shared.iter().map(|it| (it.number, it.room())), all)
+        let all = || self.stored().map(Saved::room).sum();
+        shared.is_empty() || self.formers.has_room(sponsor, shared.iter().map(|it| (it.number, it.room())), all())
     }
 
     /// The files among `staged` that the log has taken: its loads, and the first sharings of batches.
@@ -207,20 +222,27 @@ impl Index {
                     self.spent.push_back((at, BatchId { sequence: batch, name }));
                     continue;
                 }
-                // A derived batch can be made again, so no former sharing of it is kept.
-                if let Some(derived) = Derived::numbered(batch) {
+                // All but a pack can always be made again, so no former sharing of them is kept.
+                let derived = Derived::numbered(batch);
+                if let Some(derived) = derived.filter(|it| it.kind != Kind::Pack) {
                     let replaced = self.reshare_derived(derived, name, signers);
                     self.replaced.extend(replaced.map(|id| id.name));
                     self.spent.extend(replaced.map(|id| (at, id)));
                     continue;
                 }
-                let saved = &mut self.batches[batch as usize];
+                let saved = match derived {
+                    Some(pack) => self.pack_mut(pack),
+                    None => &mut self.batches[batch as usize],
+                };
                 // A member may hold what it was too late to sign for. If so it signs now, or is passed over.
                 let holders = saved.signers.iter().chain(resharing.passed_over.iter()).chain(signers.iter()).collect();
                 let former = Former { id: saved.id(), holders, rows: saved.room(), sponsor: resharing.sponsor };
-                self.spent.extend(self.formers.replace(former, signers).into_iter().map(|id| (at, id)));
-                self.replaced.insert(former.id.name);
                 (saved.sharing, saved.signers) = (name, signers);
+                // A pack that is made again has a new seal key, which would not fit the halves of an earlier one.
+                let relieved =
+                    if load.from.is_empty() && derived.is_some() { (0..Seats::MAX).collect() } else { signers };
+                self.spent.extend(self.formers.replace(former, relieved).into_iter().map(|id| (at, id)));
+                self.replaced.insert(former.id.name);
             }
             let file = |(sequence, name)| {
                 Some((name, Taken { first: BatchId { sequence, name }, saved_at: self.get(sequence)?.position }))

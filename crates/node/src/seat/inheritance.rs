@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 use ledgerline_client::Backoff;
 use ledgerline_client::saving::Papers;
-use ledgerline_ledger::{Forebear, Ranges, State};
+use ledgerline_ledger::{Derived, Forebear, Ranges, State};
+use ledgerline_query::PackFormat;
 use ledgerline_store::{BatchId, Error, Listing, Snapshot, Store};
 use tokio::time::{Instant, sleep};
 
@@ -82,7 +83,7 @@ impl Seating {
             };
             half.reach(&self.node.replica().current()).await;
             let all = Ranges::from(0..half.index.borrow().batches.len() as u64);
-            half.inherit_in_the_end(whole.store.clone(), all).await;
+            half.inherit_in_the_end(whole.store.clone(), half.retired().stored_for(&all)).await;
             done.push(whole.tenure);
         }
     }
@@ -104,6 +105,8 @@ impl Seating {
         let (seat, store) = (heir.clone(), estate.clone());
         blocking(move || seat.wind_up(&store)).await?;
         heir.estate.send_replace(Some(estate.clone()));
+        let (seat, store) = (heir.clone(), estate.clone());
+        unread.add(&blocking(move || seat.inherit_all(&store, &seat.retired().packs())).await?);
         while *heir.inherited.borrow() < forebear.batches {
             let (seat, estate, first) = (heir.clone(), estate.clone(), *heir.inherited.borrow());
             let (next, is_whole) =
@@ -205,7 +208,8 @@ impl Seat {
         wholes.retain(|whole| whole.id.sequence < next);
         let copied = self.store.read_back(numbers.start..next, |_| true)?;
         let mut ids = Vec::from_iter(wholes.iter().map(|it| it.id).filter(|id| !copied.contains(id)));
-        ids.retain(|id| !self.store.has_forgotten(id));
+        let retired = self.retired();
+        ids.retain(|id| !self.store.has_forgotten(id) && !retired.batches().contains(id.sequence));
         ids.retain(|&id| {
             let is_true = self.is_true_sharing(estate, id, |papers| self.range.covers(&papers.manifest.driver));
             is_complete &= is_true.is_some();
@@ -233,7 +237,9 @@ impl Seat {
         let papers = ids.iter().enumerate().map(|(at, &id)| papers::read(&whole, at, id));
         let mut papers = papers.collect::<Result<Vec<_>, _>>()?;
         let is_ours = |papers: &Papers| self.range.covers(&papers.manifest.driver);
-        let runs = |it: &Papers| Vec::from_iter(it.manifest.runs.iter().map(|&rows| (rows as usize, is_ours(it))));
+        let a_seal = if Derived::is_pack(ids[0].sequence) { PackFormat::TRIPS_A_SEAL } else { 1 };
+        let runs =
+            |it: &Papers| Vec::from_iter(it.manifest.runs.iter().map(|&rows| (rows as usize / a_seal, is_ours(it))));
         let runs = Vec::from_iter(papers.iter().flatten().flat_map(runs));
         let ours = |height: fn(usize) -> usize| {
             let placed = runs.iter().scan(0, |end, &(rows, is_ours)| {
@@ -260,9 +266,9 @@ impl Seat {
         // Until it is committed, the file could be taken for a load of the same name.
         let _settling = lock(&self.settling);
         let saved =
-            |id: &BatchId| Saved { sharing: id.name, ..self.index.borrow().batches[id.sequence as usize].clone() };
-        let batches = Vec::from_iter(ids.iter().map(saved));
-        self.store.stage_together(&self.listing(&batches, &papers), &elements)?;
+            |&id: &BatchId| Ok(Saved { sharing: id.name, ..self.batch(id.sequence).ok_or(Error::Missing(id))? });
+        let batches = ids.iter().map(saved).collect::<Result<Vec<_>, Error>>()?;
+        self.store.stage_together(&self.listing(&batches, &papers)?, &elements)?;
         self.store.commit(ids[0], batches[0].position.0)
     }
 }

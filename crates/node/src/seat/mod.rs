@@ -9,11 +9,13 @@ mod commit;
 mod contents;
 mod deeds;
 mod derived;
+mod directory;
 mod erasure;
 mod fitness;
 mod formers;
 mod index;
 mod inheritance;
+mod packs;
 mod papers;
 mod seating;
 mod securing;
@@ -44,6 +46,7 @@ use self::bids::Bids;
 use self::commit::commit_taken;
 pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS, Unsealed};
 pub(crate) use self::deeds::has_orphans;
+pub(crate) use self::directory::Directory;
 pub(crate) use self::erasure::is_on_disk;
 pub(crate) use self::fitness::{Ailments, Duty};
 pub use self::index::{Index, Saved, Selection};
@@ -258,13 +261,16 @@ impl Seat {
                 Shape { width: self.format.derived().of_set(set).len(), cities: 0, rows: saved.rows(), logbooks: 0 }
             }
             Some(Kind::Summary) => self.shape_of_page(saved.number),
-            Some(Kind::Pack) | None => Shape::new(&self.format, saved.runs.iter().map(|run| run.1)),
+            Some(Kind::Pack) => {
+                Shape { width: self.format.pack().sealed_width(), cities: 0, rows: saved.rows(), logbooks: 0 }
+            }
+            None => Shape::new(&self.format, saved.runs.iter().map(|run| run.1)),
         }
     }
 
     /// How many elements are stored for some batches.
     pub(crate) fn stored_len(&self, batches: &Ranges) -> usize {
-        let index = self.index.borrow();
+        let (batches, index) = (self.retired().stored_for(batches), self.index.borrow());
         batches.iter().map_while(|batch| index.get(batch)).map(|saved| self.shape(saved).stored_len()).sum()
     }
 
@@ -282,22 +288,26 @@ impl Seat {
         papers: &[Vec<Papers>],
         elements: &[Fp],
     ) -> Result<(), Error> {
-        let is_saved = batches[0].number < Derived::SERIES;
+        let is_saved = !self.can_remake(&Ranges::from_iter([batches[0].number]));
         if !is_saved && !self.has_room_to_spare() {
             return Err(Error::Full);
         }
-        self.bid(bid, batches[0].sharing, is_saved, || {
-            self.store.stage_together(&self.listing(batches, papers), elements)
-        })
+        let listing = self.listing(batches, papers)?;
+        self.bid(bid, batches[0].sharing, is_saved, || self.store.stage_together(&listing, elements))
     }
 
     /// What the store is told of some batches, besides their elements.
-    fn listing(&self, batches: &[Saved], papers: &[Vec<Papers>]) -> Vec<(Held, Bytes)> {
+    fn listing(&self, batches: &[Saved], papers: &[Vec<Papers>]) -> Result<Vec<(Held, Bytes)>, Error> {
         let held = |saved: &Saved| {
             let shapes = self.shape(saved).tables().into();
             Held { id: saved.id(), position: saved.position.0, shapes }
         };
-        batches.iter().map(held).zip(papers.iter().map(wire::encode)).collect()
+        let metadata = |saved: &Saved, papers: &Vec<Papers>| match Derived::is_pack(saved.number) {
+            true => Some(directory::encode(self.sources_of(saved.number)?.iter(), papers)),
+            false => Some(wire::encode(papers)),
+        };
+        let list = |(saved, papers)| Ok((held(saved), metadata(saved, papers).ok_or(Error::Missing(saved.id()))?));
+        batches.iter().zip(papers).map(list).collect()
     }
 
     /// A node steps aside only for failing at what `is_a_duty`.
@@ -382,7 +392,7 @@ impl Seat {
     /// Puts the elements that some batches have in a range, and their keys, in their places among those of the `whole`.
     pub(crate) fn scatter(&self, batches: &[Saved], range: Span, elements: &[Fp], whole: &mut [Fp]) {
         let runs = |saved: &Saved| saved.runs.iter().map(|run| (run.1, range.covers(&run.0))).collect();
-        Shape::new(&self.format, []).scatter(&Vec::from_iter(batches.iter().map(runs)), elements, whole);
+        self.shape(&batches[0]).scatter(&Vec::from_iter(batches.iter().map(runs)), elements, whole);
     }
 
     /// Has the store scrubbed soon, because a read has failed.
@@ -443,6 +453,7 @@ impl Seat {
         self.index.send_modify(|index| {
             index.derived.groups =
                 current.state.partition(self.tenure.partition).map_or(Vec::new(), |it| it.row_groups().into());
+            index.derived.retired = self.retired();
             records.iter().for_each(|record| index.apply(self.range, is_own, record));
             if let Ok(partition) = current.state.partition(self.tenure.partition) {
                 index.spend_pages(current.state.position(), partition);

@@ -11,7 +11,7 @@ use ledgerline_ledger::{Derived, Event, History, Ranges, Record};
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error, Snapshot, Store};
 
-use super::{Saved, Seat, Seating};
+use super::{Directory, Saved, Seat, Seating};
 use crate::{blocking, lock};
 
 /// How long a fellow may be silent. A large batch has megabytes of papers.
@@ -27,14 +27,26 @@ const RECENT: usize = 8;
 /// The papers of the batches that were last asked about, by number.
 pub(super) type Recent = Mutex<VecDeque<(u64, Arc<[Papers]>)>>;
 
-/// The papers of the batch at some index in a snapshot.
+/// The papers of the batch at some index in a snapshot. A pack has those of all its sources.
 pub(crate) fn read(snapshot: &Snapshot, at: usize, id: BatchId) -> Result<Vec<Papers>, Error> {
+    if Derived::is_pack(id.sequence) {
+        return Directory::open(snapshot, at, id)?.papers();
+    }
     borsh::from_slice(&snapshot.metadata(at)?).map_err(|_| Error::Damaged(id))
 }
 
 impl Seat {
-    /// Reads the papers of some batches' uploads, from any sharings of them that this member has. This blocks.
-    fn papers(&self, batches: &[Saved]) -> Result<Vec<Vec<Papers>>, Error> {
+    /// Reads the papers of some batches' uploads, from any sharings that this member has of them or of their packs. This blocks.
+    fn papers(&self, batches: &[Saved]) -> Option<Vec<Vec<Papers>>> {
+        let retired = self.retired();
+        let alike =
+            batches.chunk_by(|a, b| retired.batches().contains(a.number) == retired.batches().contains(b.number));
+        let each: Option<Vec<_>> =
+            alike.map(|it| self.own_papers(it).ok().or_else(|| self.packed_papers(it))).collect();
+        Some(each?.into_iter().flatten().collect())
+    }
+
+    fn own_papers(&self, batches: &[Saved]) -> Result<Vec<Vec<Papers>>, Error> {
         let ids = self.sharings(&numbers(batches))?;
         if ids.len() < batches.len() {
             let (estate, ids) = (self.estate(), Vec::from_iter(batches.iter().map(Saved::id)));
@@ -57,15 +69,20 @@ impl Seat {
         Some(papers)
     }
 
-    /// The same for all the batches of an errand. Derived ones have none.
+    /// The same for all the batches of an errand. Of the derived ones, only a pack has any.
     pub async fn fetch_all_papers(self: &Arc<Self>, batches: &[Saved]) -> Option<Vec<Vec<Papers>>> {
-        if Derived::are(&numbers(batches)) {
-            return Some(vec![Vec::new(); batches.len()]);
+        match batches {
+            [pack] if Derived::is_pack(pack.number) => Some(vec![self.fetch_directory(pack.number).await?]),
+            _ if Derived::are(&numbers(batches)) => Some(vec![Vec::new(); batches.len()]),
+            _ => self.fetch_saved_papers(batches).await,
         }
+    }
+
+    pub(super) async fn fetch_saved_papers(self: &Arc<Self>, batches: &[Saved]) -> Option<Vec<Vec<Papers>>> {
         let (seat, wanted) = (self.clone(), batches.to_vec());
         match blocking(move || seat.papers(&wanted)).await {
-            Ok(papers) => Some(papers),
-            Err(_) => self.ask_fellows(batches).await,
+            Some(papers) => Some(papers),
+            None => self.ask_fellows(batches).await,
         }
     }
 
@@ -88,13 +105,15 @@ impl Seat {
     pub(super) fn is_true_sharing(&self, store: &Store, id: BatchId, counts: impl Fn(&Papers) -> bool) -> Option<bool> {
         if self.index.borrow().knows(&id) {
             return Some(true);
-        } else if id.sequence >= Derived::SERIES {
+        }
+        let batches = self.retired().stood_for(&(id.sequence..id.sequence + 1).into());
+        if Derived::are(&batches) {
             return Some(false);
         }
         let current = self.node.replica().current();
         let custody = current.state.partition(self.tenure.partition).ok().and_then(|it| it.custody(self.tenure.number));
         let is_amended = self.origin.is_none() && self.index.borrow().is_amended;
-        if !is_amended && custody.is_none_or(|custody| id.sequence >= custody.decreed_after) {
+        if !is_amended && custody.is_none_or(|custody| !batches.is_tidy_below(custody.decreed_after)) {
             return Some(false);
         }
         let papers = match store.snapshot(&[id]).and_then(|snapshot| read(&snapshot, 0, id)) {
@@ -102,7 +121,8 @@ impl Seat {
             read => read.ok()?,
         };
         let digests = Vec::from_iter(papers.iter().filter(|it| counts(it)).map(Papers::digest));
-        Some(self.listed(&(id.sequence..id.sequence + 1).into()).pop()? == digests)
+        let listed = Some(self.listed(&batches)).filter(|listed| listed.len() as u64 == batches.count())?;
+        Some(listed.concat() == digests)
     }
 
     /// Asks the members of all the partition's committees, likely holders first.
@@ -164,7 +184,7 @@ impl Seating {
             let batches =
                 seat.index.borrow().load(&call.batches).filter(|_| seat.tenure.partition == call.partition)?;
             let rows: usize = batches.iter().map(|saved| seat.shape(saved).rows).sum();
-            (batches.len() == 1 || rows <= MAX_ROWS).then(|| seat.papers(&batches).ok())?
+            (batches.len() == 1 || rows <= MAX_ROWS).then(|| seat.papers(&batches))?
         };
         let (heirs, seats): (Vec<_>, Vec<_>) = seats.into_iter().partition(|seat| seat.origin.is_some());
         let of_heirs = move |read: &dyn Fn(&Seat) -> Option<Vec<Vec<Papers>>>| {

@@ -39,6 +39,8 @@ pub struct NextPage {
     pub from: Option<Summary>,
     /// Its own, with the pages before it.
     pub to: Summary,
+    /// The saved batches that are read from packs.
+    pub packed: Ranges,
 }
 
 impl Selection {
@@ -49,7 +51,7 @@ impl Selection {
     }
 
     /// Takes in a later batch, if any of its runs is chosen.
-    fn push(&mut self, saved: &Saved, chosen: impl Iterator<Item = bool> + Clone) {
+    pub(crate) fn push(&mut self, saved: &Saved, chosen: impl Iterator<Item = bool> + Clone) {
         if chosen.clone().any(|is_chosen| is_chosen) {
             self.batches.push(saved.clone());
             self.excluded
@@ -118,8 +120,9 @@ impl Seat {
     /// An update begins for a new row group, for as many rows that have been excluded, or for an erasure.
     pub(crate) fn next_page(&self, state: &State, partition: &Partition) -> Option<NextPage> {
         let SummaryDue { from, draft, next } = state.summary_due(self.node.network(), partition)?;
+        let packed = partition.retired.batches().clone();
         if let Some(draft) = draft {
-            return Some(NextPage { from: from.cloned(), to: draft.clone() });
+            return Some(NextPage { from: from.cloned(), to: draft.clone(), packed });
         }
         let (index, group_rows) = (self.index.borrow(), self.node.network().parameters().row_group_rows() as usize);
         let (mut exclusions, mut excluded) = (from.map_or(Position(0), |from| from.exclusions), HashSet::new());
@@ -134,6 +137,6 @@ impl Seat {
         let batches = index.extended(&before, partition, group_rows);
         let must_subtract = from.is_some() && (subtracted >= group_rows || partition.has_confined_summary());
         let to = Summary { generation: next, batches, exclusions, pages: 0 };
-        (to.batches != before || must_subtract).then(|| NextPage { from: from.cloned(), to })
+        (to.batches != before || must_subtract).then(|| NextPage { from: from.cloned(), to, packed })
     }
 }

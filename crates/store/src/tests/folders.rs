@@ -180,6 +180,30 @@ fn batches_that_are_staged_together_take_one_file_and_are_committed_together() {
     assert_eq!(again.metadata(3).unwrap(), moved[3].metadata());
 }
 
+#[test]
+fn any_bytes_of_long_metadata_are_read_alone_in_any_series_and_after_a_merge() {
+    let (_folder, store) = fresh();
+    let metadata = |id: BatchId| Vec::from_iter((0..id.sequence % 16 * 8192).map(|at| (at % 251) as u8));
+    let ids = Vec::from_iter(
+        (0..8)
+            .chain(1 << 56..(1 << 56) + 8)
+            .map(|sequence| BatchId { sequence, name: ledgerline_sharing::Digest::of("name", &sequence) }),
+    );
+    for &id in &ids {
+        store.stage_together(&[(Held { id, position: 0, shapes: Vec::new() }, metadata(id))], &[]).unwrap();
+        store.commit(id, 0).unwrap();
+    }
+    for _ in 0..2 {
+        for (&id, bytes) in
+            ids.iter().flat_map(|id| [0..0, 0..4, 16_380..16_390, 16_384..usize::MAX].map(|it| (id, it)))
+        {
+            let expected = Vec::from_iter(metadata(id).into_iter().take(bytes.end).skip(bytes.start));
+            assert!(store.snapshot(&[id]).unwrap().some_metadata(0, bytes).unwrap() == expected);
+        }
+        store.tidy().unwrap();
+    }
+}
+
 mod open_bugs {
     use super::*;
 

@@ -5,7 +5,7 @@ use ledgerline_query::{Attribute, ColumnSet, Expr, Format, PRESENT};
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::vector::dot;
 use ledgerline_sharing::{Field, Fp};
-use ledgerline_store::Store;
+use ledgerline_store::{BatchId, Store};
 
 use super::Run;
 use crate::world::disk::Image;
@@ -20,6 +20,8 @@ impl Run {
             Stage::Made => has_any(partition),
             Stage::Drawn => partition.incoming().is_some_and(|it| it.unshared().is_empty()),
             Stage::Seated => partition.outgoing().any(has_any),
+            Stage::Retired => partition.packed_rows() > 0,
+            Stage::Succeeded => partition.packed_rows() > 0 && partition.outgoing().next().is_some(),
         };
         let what = format!("derived batches were {stage:?}");
         self.until(&what, |state| state.partitions().any(|partition| is_reached(state, partition)).then_some(()))
@@ -84,17 +86,21 @@ impl Run {
 
 /// A batch's rows in the clear, if all the stores have one sharing of it, and that has true seals.
 pub(super) fn sealed_rows(stores: &[(usize, Store)], number: u64) -> Option<Vec<Vec<Fp>>> {
-    stores.first()?.1.batches(number..=number).ok()?.into_iter().find_map(|held| {
-        let read = |(seat, store): &(usize, Store)| Some((*seat, store.snapshot(&[held.id]).ok()?.elements().ok()?));
-        let elements = interpolate(&stores.iter().map(read).collect::<Option<Vec<_>>>()?, Point::SECRET);
-        let (width, rows) = (held.shapes[0].columns - 1, held.shapes[0].rows);
-        let key = &elements[elements.len() - (2 * width + 1)..][..width];
-        let row = |at: usize| {
-            let row = Vec::from_iter((0..width).map(|column| elements[column * rows + at]));
-            (dot(&row, key) == elements[width * rows + at]).then_some(row)
-        };
-        (0..rows).map(row).collect()
-    })
+    stores.first()?.1.batches(number..=number).ok()?.into_iter().find_map(|held| sealed_rows_of(stores, held.id))
+}
+
+/// The same of one given sharing.
+pub(super) fn sealed_rows_of(stores: &[(usize, Store)], id: BatchId) -> Option<Vec<Vec<Fp>>> {
+    let read = |(seat, store): &(usize, Store)| Some((*seat, store.snapshot(&[id]).ok()?.elements().ok()?));
+    let elements = interpolate(&stores.iter().map(read).collect::<Option<Vec<_>>>()?, Point::SECRET);
+    let shape = stores.first()?.1.snapshot(&[id]).ok()?.batches().next()?.shapes[0];
+    let (width, rows) = (shape.columns - 1, shape.rows);
+    let key = &elements[elements.len() - (2 * width + 1)..][..width];
+    let row = |at: usize| {
+        let row = Vec::from_iter((0..width).map(|column| elements[column * rows + at]));
+        (dot(&row, key) == elements[width * rows + at]).then_some(row)
+    };
+    (0..rows).map(row).collect()
 }
 
 /// Whether a set's columns are those of a trip, as far as is written out here. Padding and erased trips must have only zeros.

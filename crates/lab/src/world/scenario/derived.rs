@@ -9,7 +9,7 @@ use crate::corrupt::Kind;
 use crate::world::promises::Query;
 
 /// Makes a row group of 32 rows.
-const PARTITION_ROWS: u64 = 2048;
+pub(super) const PARTITION_ROWS: u64 = 2048;
 const QUERIES: [Query; 3] = [Query::Slope, Query::TakeRate, Query::TipsByDriver];
 /// What those read.
 const SETS: &[ColumnSet] = &[ColumnSet::Products, ColumnSet::Tipped, ColumnSet::TakeRate];
@@ -24,6 +24,10 @@ pub enum Stage {
     Drawn,
     /// It sits, and the old one has yet to erase its own.
     Seated,
+    /// The log has retired the sources of a pack.
+    Retired,
+    /// A committee that was drawn after that sits, and the old one has yet to erase them.
+    Succeeded,
 }
 
 impl Scenario {

@@ -1,0 +1,48 @@
+//! Packing, as the commands turn it on and show it.
+
+use serde_json::json;
+
+use crate::decrees::FOUNDERS;
+use crate::harness::{Cooperative, eventually};
+use crate::lost_records::{batches_for, destroy_record};
+use crate::trips::{UNGUARDED, totals};
+
+/// Options for `local up` under which every batch is a row group, and is packed.
+pub const PACKING: &str = "--partition-rows 256 --indexed-rows 0";
+
+pub fn await_packs(network: &Cooperative) {
+    eventually("every row is packed", || {
+        let partition = &network.status()["partitions"][0];
+        partition["packed_rows"] == partition["padded_rows"]
+    });
+}
+
+#[test]
+fn packed_trips_outlast_their_record_and_are_known_when_sent_again_and_the_groups_can_stop_the_packing() {
+    let network = Cooperative::up(&format!("{UNGUARDED} {PACKING} --nodes 4 --committee 4 --grace 4s --epoch 20s"));
+    let rows = network.synthesize(60, 1);
+    rows.chunks(20).for_each(|rows| _ = network.load(rows).ok());
+    await_packs(&network);
+    let explained = network.run(&["query", "--explain", "SELECT sum(tip_cents) FROM trips"]).ok().remove(0);
+    assert!(
+        explained["packed_rows"] == explained["padded_rows"] && explained["unpacking_seconds"].as_f64() > Some(0.0)
+    );
+
+    let handoffs = || network.status()["partitions"][0]["handoffs"].as_u64().unwrap();
+    let then = handoffs();
+    eventually("the sources are gone", || handoffs() > then + 1);
+    network.kill(&FOUNDERS);
+    FOUNDERS.into_iter().for_each(|index| destroy_record(&network.data(index).join("log/history-partition-0"), 1));
+    network.restart();
+    assert_eq!((network.totals(), batches_for(&network, &rows)), (totals(&rows), 0));
+
+    let sign = |group: usize, rows: &str| {
+        let [key, petition] = [format!("keys/group-{group}.key"), rows.into()].map(|it| network.dir().join(it));
+        let [key, petition] = [&key, &petition].map(|it| it.to_str().unwrap());
+        network.run(&["group", "--timeout", "180s", "--key", key, "indexed-rows", rows, petition])
+    };
+    sign(0, "5").ok();
+    (0..4).for_each(|group| _ = sign(group, "all").ok());
+    sign(1, "5").fails(3, "begin another");
+    assert_eq!(network.status()["indexed_rows"], json!(null));
+}

@@ -1,0 +1,69 @@
+//! How many rows the groups want indexed, and which packs are due for that.
+
+use super::State;
+use crate::{Attested, Confirmation, Derived, Kind, Moment, Network, Partition, Rejection};
+
+impl State {
+    /// How many of the latest rows stay indexed, over all partitions. Older ones are packed. With `None`, none are.
+    pub fn indexed_rows(&self) -> Option<u64> {
+        self.extension.indexed_rows?.0
+    }
+
+    /// How often the groups have set that. Their next [resolution](crate::Resolution::IndexRows) names this.
+    pub fn indexed_rows_changes(&self) -> u64 {
+        self.extension.indexed_rows.map_or(0, |(_, changes)| changes)
+    }
+
+    /// A partition's part of the indexed rows, by the width of its range. A row group is packed once the later rows fill that.
+    pub fn indexed_rows_of(&self, partition: &Partition) -> Option<u64> {
+        let width = u128::from(partition.range.width()) + 1;
+        self.indexed_rows().map(|rows| ((u128::from(rows) * width) >> u64::BITS) as u64)
+    }
+
+    /// Whether a partition has more indexed rows than it should. Only its members know which row groups those are in.
+    pub(super) fn wants_packs(&self, partition: &Partition) -> bool {
+        self.indexed_rows_of(partition).is_some_and(|rows| partition.extent.rows > rows)
+    }
+
+    /// The packs that a quorum of the sitting committee holds, and whose confirmation would be the first, or would retire their sources.
+    pub fn confirmations_due(&self, partition: &Partition) -> Vec<Derived> {
+        if !self.wants_packs(partition) {
+            return Vec::new();
+        }
+        let (held, oldest_job_ms) =
+            (partition.derived_held(partition.committee.quorum(), &self.roster), self.oldest_job_ms());
+        let is_news =
+            |group| !partition.packing.confirmed_ms.contains_key(&group) || partition.may_retire(group, oldest_job_ms);
+        held.iter().filter_map(Derived::numbered).filter(|it| it.kind == Kind::Pack && is_news(it.index)).collect()
+    }
+
+    fn oldest_job_ms(&self) -> Option<u64> {
+        self.jobs.under_way().map(|(job, ..)| job.began_ms).min()
+    }
+
+    pub(super) fn confirm_pack(
+        &mut self,
+        network: &Network,
+        now: Moment,
+        attested: &Attested<Confirmation>,
+    ) -> Result<(), Rejection> {
+        let Confirmation { partition, batch, .. } = attested.statement;
+        if !self.confirmations_due(self.partition(partition)?).contains(&batch) {
+            return Err(Rejection::Outdated);
+        }
+        let (at, roster, oldest_job_ms) = (self.next(), self.roster.clone(), self.oldest_job_ms());
+        self.partition_mut(partition)?.confirm((network, &roster), (at, now), oldest_job_ms, attested)
+    }
+
+    /// What is retired stays so. The other packs are dropped, and made again if they are still due.
+    pub(super) fn index_rows(&mut self, after: u64, rows: Option<u64>) -> Result<(), Rejection> {
+        if after != self.indexed_rows_changes() {
+            return Err(Rejection::Outdated);
+        }
+        self.extension.indexed_rows = Some((rows, after + 1));
+        for partition in self.partitions.iter_mut().map(std::sync::Arc::make_mut) {
+            partition.retain_derived(|batch| batch.kind != Kind::Pack);
+        }
+        Ok(())
+    }
+}
