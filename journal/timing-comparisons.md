@@ -67,8 +67,36 @@ for chunks whose every row has them, as for stored products. `a < k * b` is reco
 - A job on stored columns borrowed the rack as if it had none, and lots that a plan passes over are dropped. So it would have emptied the rack without using it. Now only its last rows are given lots.
 - **An incoming committee still has none.** Seat follows the last batch at once, so filling before it means holding Seat back for 400 MB, by a rule of the log. With 32 partitions and 22 handoffs a day, more than half of all jobs meet a partition that is still refilling (c).
 
+## Measured afterwards
+
+`a09add4e` with crew-only attempts, at 22 seats and 400,000 trips on 32 idle cores, one run each (m). Followers were still counted as holding a chunk's memory. No node held over 478 MB.
+
+    ledgerline-lab bench home --committee 22 --rows 400000 --seed 1 --extra-delay 0 --runs 1 --measure jobs --pause 0 --derive --only KINDS
+
+| Question | Wait, s | `--explain` | MB | CPU, s | At the reference (c) | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| median driver since a date, with the floor | 58.8 | 59.8 | 132 | 13.4 | 160 | 130 |
+| the same in ordinary attempts | 59.6 | 59.8 | 160 | 16.1 | 160 | |
+| median driver | 55.1 | 40.0 | 111 | 13.0 | 150 | 100 |
+| one city by month | 11.7 | 11.6 | 44 | 2.6 | 33 | 30 |
+| mean take rate, stored | 20.2 | 10.1 | 25 | 2.8 | 22 | 10 |
+| a table with `FILTER`, stored | 19.8 | 9.4 | 26 | 3.4 | 25 | 15 |
+| count under a floor, stored | 19.8 | 18.7 | 56 | 4.1 | 40 to 55 | 45 |
+| median net pay, stored | over 88 | 47.8 | | | 250 | 150 |
+
+The last was stopped by the run's limit in its fourth round, so its answer was not checked. Its first three were summed in 38, 27 and 14 s. All the other answers were right.
+
+**Crew-only attempts saved 17% of the median driver's bytes and CPU, and none of its wait.** Its first round took 44 to 49 s whatever it sent, on about a third of the link. So the limit is how many drivers are in flight, at some 15 s for a chunk.
+In the crew-only run the cores also waited 60 s for other tenants, at unknown times. Next to try: fewer steps; and chunks of under 77 MB, of which seven fit where followers hold nothing.
+
+The take rate's wait is most likely one slice's steps, for the rows after the last row group. The table with `FILTER` also spent 6.8 s at its home. Net pay's rounds are ordinary ones, of about five products a row each.
+
+The median take rate and both robust regressions ran only at four seats, on 36,000 trips, and were right. So were 60 mixed jobs asked at once, at four seats, 40,000 trips and 500 Mbit/s: the last came after 312 s, receipts beside them
+took 1.5 s at most, and no node held over 570 MB (m).
+
 ## Wrong guesses
 
+- I took the median driver to be bound by its links, and spent the work on bytes.
 - The first run on idle cores was given 170 s to store three sets for 150,000 trips. One set of ratios alone takes each core 42 s, or six minutes at the reference. So that run timed no stored column.
 - The benchmark's "one city by month" was a median, of three rounds and 114 MB. The target is for a year's counts and sums, which send 28 (m). Both are now lines.
 - I expected to find the gain in the division's gates. No change to them that I found is worth over 5%.
