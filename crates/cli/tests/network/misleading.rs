@@ -154,9 +154,9 @@ fn a_leader_holds_no_more_of_a_senders_memory_than_its_lanes_take() {
     assert!(after < before + 400, "{REQUESTS} requests took an honest member from {before} MB to {after} MB");
 }
 
-/// Each lane used to hold the whole batch, which came to 480 MB here.
+/// Each lane used to hold the whole batch, which is 40 MB here.
 #[test]
-fn leaders_who_begin_a_large_batch_in_many_lanes_pin_only_the_parts_that_they_call_for() {
+fn leaders_who_begin_a_large_batch_in_every_lane_pin_only_the_parts_that_they_call_for() {
     let network = committee_of(4, "1h");
     upload(&network, "a", 28_000, &["boston"]);
     network.kill(&[0]);
@@ -170,7 +170,7 @@ fn leaders_who_begin_a_large_batch_in_many_lanes_pin_only_the_parts_that_they_ca
         }
     };
     let runtime = Runtime::new().unwrap();
-    for lane in (1..4).flat_map(|leader| (0..4).map(move |lane| (leader, lane))) {
+    for lane in (1..4).flat_map(|leader| (0..Errand::LANES as u8).map(move |lane| (leader, lane))) {
         runtime.block_on(in_time("the member serves the lane", pin(lane)));
     }
     let after = peak_mb(&network, 0);

@@ -87,8 +87,8 @@ impl Use {
             Self::Finished => [0, 96, 96],
             Self::Uploads => [8, 64, 64],
             Self::Results => [0, 96, 96],
-            Self::Parts => [8, 96, 96],
-            Self::SendQueues => [0, 192, 192],
+            Self::Parts => [7, 96, 96],
+            Self::SendQueues => [1, 192, 192],
         };
         Share { floor: floor * MB, room: room * MB, ceiling: ceiling * MB }
     }
