@@ -55,3 +55,25 @@ At the reference, on 32 idle cores. The later two columns are single runs. The s
 
 **The aim of 70% is missed by the default,** which sends fewer bytes through the same hops. While it sums, the windowed median uses about 73%.
 With one member at 10 Mbit/s a median took 30.9 s, which meets the aim of a tenth more. The job that first finds that member out took 42.4.
+
+## Receipts and jobs beside other work
+
+At the reference a receipt took 0.91 to 1.01 s in six runs. None was timed beside a backfill. The one of 6.4 s came just as the links were capped, so the stale rate would explain it.
+These are single runs of `bench home --committee 10 --only median`, with 40,000 or 60,000 trips, on a machine with a load of 35 to 110. A median of 40,000 trips took 8.4 s alone.
+
+| Seconds | Receipts: median; worst | Jobs: median; worst | The repair |
+| --- | --- | --- | --- |
+| a burst of 21 jobs | 1.3; 2.1 | | |
+| a busy repair, 40,000 trips | 1.3; 6.3 | 8.0; 24.7 | 38 |
+| the same, on a later build | 1.5; 3.1 | 11.2; 16.6 | 34 |
+| 60,000 trips | 1.9; 3.3 | 15.3; 25.0 | 51 |
+| the same, with the repair at half rate between a job's steps | 1.9; 4.5 | 17.5; 20.9 | 80 |
+
+**Both aims beside a repair are missed:** 3 s for a receipt, and 1.5 times for a job. In the second repair, which was traced, no one timeout was to blame. A later round's conclusion took 1.6 to 2.2 s for 0.8, and the slowest receipts met both a job and the repair.
+Short frames leave first, so our guess is that they wait at the downlinks of the repair's kings. The last row tried to drain those queues: for 200 ms after a job's frame, less urgent classes paid twice for their time on the line.
+It only lengthened the repair, and stays on the branch `repair-gives-way`. Next we would have a receiver's own delay slow what is sent to it.
+
+## What could not be deleted
+
+The scheduler was meant to replace four things, and by reading it replaces none. `threads.rs` gives chunks their lower priority, and `jobs/ballot.rs` is only the exchange around the shared `Quorum`.
+Clients pace nothing, so they have no rate from which a deadline could replace `while_moving`. `leisure` covers a part's time where no lag is foreseen, as within one machine. Taking it out was not tried.

@@ -60,6 +60,16 @@ So no term went without a missed round, and a prolonged one has been seen only i
 **Calculated for 31 among 200:** about 12,000 blocks and 48 terms a day. Traffic is 1.3 GB for blocks, 0.5 for terms, and 0.4 for pings and followers' empty answers: 2.2 GB. With terms of five minutes it would be about 5.
 Writes are 2.1 GB for blocks and 0.4 for snapshots. Both would miss the aim a little. Every member sends every other both certificates of a block, which is the next thing to cut.
 
+**Measured with 31 among 40,** on loopback and a real disk, in 13 windows of 100 s. One term ended in them, after five minutes, and the next was prolonged for the other 17.
+
+| GB a day | Traffic | Writes |
+| --- | --- | --- |
+| a councillor, between changes of term | 1.2 to 1.3 | 0.9 to 1.8 |
+| the same, over all windows | **1.5** | **2.0** |
+| another node, between changes of term | 0.2 | 0.1 to 0.3 |
+
+So both aims are met among 40, the writes only just. Sockets were read every five seconds, so the last bytes of those that closed are missing. 200 nodes were not run. A councillor would then serve about ten more followers, which we put at 1 GB: a little over the aim.
+
 ## `status`
 
 It fetched the log and then asked members for their stock, each over a new link of three round trips. It now asks the members of its remembered state meanwhile, which makes three. At the reference it took 0.19 to 0.21 s in six runs, where it had taken 0.26 to 0.38.

@@ -38,3 +38,5 @@ The ledger has `a_quorums_word_of_headway_puts_a_redraw_off_but_not_for_ever`.
 An errand waits a fifth of a second longer for a member that hangs. One that hangs in the middle of a part while a job runs costs it four timeouts, up to 24 s, where it had cost one second.
 
 **Second reader.** Tried replays of that entry, and two leaders who both give way, by reading, and ran top-ups under a `misleader`. After the fourth fix, ran stallers and dawdlers, and fresh seeds at 150, of which two in three did not end.
+
+With the [later pacer](../filling-links-in-jobs.md) and the resting council, seeds 12 to 23 at 150 kbit/s had one rescue that did not end, and one that took over twice its bytes. Seeds 0 to 7 had neither.
