@@ -22,6 +22,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [A trip that resembles a saved one](resembling-trips.md)
 - [AM or PM, and statuses that no list has](twelve-hours-and-statuses.md)
 - [Adding cities](adding-cities.md)
+- [An idle council](idle-council.md)
 - [Answers at once](answers-at-once.md)
 - [Answers in spreadsheets](answers-in-spreadsheets.md)
 - [Bugs that the checker found](bugs-found-by-faults.md)
@@ -33,21 +34,19 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Commands that are given again](giving-commands-again.md)
 - [Convoys](convoys.md)
 - [Derived batches, and which columns pay](derived-batches.md)
-- [Summaries: a median that does not read old rows](summaries.md)
-- [Packs, and retiring the shares that they replace](packs.md)
 - [Each attack test goes red without its defence](attacks.md)
 - [Earlier runs](earlier-runs.md)
 - [Estimating a wait on home links](estimates.md)
 - [Every column is used, or asked about](unused-columns.md)
-- [Excel workbooks](workbooks.md)
-- [Finishing a job on the pages](finishing-on-the-pages.md)
 - [Exact sums](exact-sums.md)
+- [Excel workbooks](workbooks.md)
 - [Excluding uploads, and ending jobs](exclusions.md)
 - [Fewer steps, and cheaper ones](cheaper-steps.md)
 - [Files of trips, and synthetic ones](trip-files.md)
 - [Filling the links in a repair](repair-speed.md)
 - [Finding quantiles](quantile-descent.md)
 - [Finding the honest survivors](rescue.md)
+- [Finishing a job on the pages](finishing-on-the-pages.md)
 - [Fixed effects whose levels stay secret](fixed-effects.md)
 - [Floods on a whole network](floods.md)
 - [Following the log](following-the-log.md)
@@ -73,8 +72,8 @@ One file for each decision: the problem, the options that were tried, their numb
 - [One number for the rules](upgrades.md)
 - [One scheduler, and one budget for memory](scheduler.md)
 - [One sender for all links](one-sender.md)
-- [Why a job left half of its link idle](filling-links-in-jobs.md)
 - [Overlapping cells, and the audit](overlapping-cells.md)
+- [Packs, and retiring the shares that they replace](packs.md)
 - [Products through kings](kings.md)
 - [Quantiles above $100 an hour](high-quantiles.md)
 - [Quotients, logarithms and their quantiles](ratios.md)
@@ -90,9 +89,9 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Splitting partitions](splitting.md)
 - [Stallers](stallers.md)
 - [Studies](studies.md)
+- [Summaries: a median that does not read old rows](summaries.md)
 - [Testing privacy](testing-privacy.md)
 - [The council](council.md)
-- [The council when it is idle](idle-council.md)
 - [The first runs on separate machines](separate-machines.md)
 - [The general path](general-path.md)
 - [The hops of a round, and the size of a chunk](a-rounds-hops.md)
@@ -122,4 +121,6 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Who gets a seat](who-gets-a-seat.md)
 - [Who keeps old questions](volumes.md)
 - [Whole nodes in the simulator](whole-nodes.md)
+- [Why a job left half of its link idle](filling-links-in-jobs.md)
 - [Windows of time](windows.md)
+- [`saved_at`](saved-at.md)

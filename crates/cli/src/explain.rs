@@ -22,12 +22,15 @@ const CORRECTION: [f64; 2] = [0.3, 10.0];
 
 pub(crate) async fn explain(client: &Client, question: &Question, output: Output) -> Result<(), Refusal> {
     let current = client.ready().await;
-    let (state, extent) = (&current.state, current.state.extent());
+    let (state, intake) = (&current.state, current.state.jobs().intake());
+    let declaration = ledgerline_client::weigh(client.network(), client.replica().format(None), question)?.declaration;
+    let extent = intake.read(declaration, state.extent());
+    let widest = intake.widest(declaration, state.widest(), state.partitions().len());
     let fullest = state.partitions().max_by_key(|partition| partition.extent.logbooks);
     let stock = OptionFuture::from(fullest.map(|partition| status::stock(client, partition, state.roster()))).await;
     let (job, estimate, unpacking) =
         estimate(client, state, question, extent, stock.flatten().map_or(0, |stock| stock.masks))?;
-    job.fits(state.widest().rows, state.widest().logbooks)?;
+    job.fits(widest.rows, widest.logbooks)?;
     let (lines, cost, pace) = (explanation(client.network(), job.plan()), job.cost(), pace(client, state).await);
     let (seconds, [products, masks, bytes]) = (
         estimate.seconds * pace.unwrap_or(1.0),
@@ -41,7 +44,7 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
         "class": job.plan().class().name(),
         "template": job.plan().template(),
         "padded_rows": extent.rows,
-        "packed_rows": packed_rows(state),
+        "packed_rows": packed_rows(state, extent),
         "unpacking_seconds": unpacking,
         "rounds": cost.rounds,
         "products_per_row": cost.products_per_row,
@@ -65,10 +68,10 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
         DecimalBytes(bytes),
         HumanCount(masks),
     ));
-    if packed_rows(state) > 0 {
+    if packed_rows(state, extent) > 0 {
         output.say(format!(
             "{} of the rows are packed. Unpacking them is about {} of the wait.",
-            HumanCount(packed_rows(state)),
+            HumanCount(packed_rows(state, extent)),
             humantime::format_duration(Duration::from_secs(unpacking.ceil() as u64)),
         ));
     }
@@ -85,8 +88,10 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
     Ok(())
 }
 
-fn packed_rows(state: &State) -> u64 {
-    state.partitions().map(|partition| partition.packed_rows()).sum()
+/// How many of the latest rows, which a job will `read`, are packed. The oldest are packed first.
+fn packed_rows(state: &State, read: Extent) -> u64 {
+    let packed: u64 = state.partitions().map(|partition| partition.packed_rows()).sum();
+    packed.saturating_sub(state.extent().rows.saturating_sub(read.rows)).min(read.rows)
 }
 
 /// A job, all that it takes, and the part of that which is unpacking.
@@ -116,7 +121,7 @@ fn estimate(
         derived: derived(state, &job),
         summarised: summarised(state),
     };
-    let unpacking = job.estimate_unpacking(pool, packed_rows(state).min(extent.rows));
+    let unpacking = job.estimate_unpacking(pool, packed_rows(state, extent));
     let estimate = job.estimate(pool) + unpacking;
     Ok((job, estimate, unpacking))
 }

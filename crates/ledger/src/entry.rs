@@ -192,6 +192,9 @@ impl Entry {
             Self::Job(request) if matches!(request.statement.question, Question::Study(_)) => Rules(2),
             Self::Demand(_) | Self::Derivation(_) | Self::Disclaimer(_) | Self::Confirmation(_) => Rules(2),
             Self::Resolution(Resolved { resolution: Resolution::IndexRows { .. }, .. }) => Rules(2),
+            Self::Job(request) if matches!(request.statement.declaration, crate::Declaration::ReviewSince(_)) => {
+                Rules(2)
+            }
             _ => Rules::FIRST,
         }
     }

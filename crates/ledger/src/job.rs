@@ -134,7 +134,7 @@ impl Job {
     }
 
     fn is_standard(&self) -> bool {
-        self.request.declaration != Declaration::Review
+        self.request.declaration.is_standard()
     }
 
     /// One that is falsely declared standard has had no review, and so must use nothing up.
@@ -274,8 +274,11 @@ pub struct Jobs {
 /// What rules 1 did not keep about jobs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct JobsExtension {
+    #[borsh(serialize_with = "crate::sparse::write", deserialize_with = "crate::sparse::read")]
     used_up: UsedUp,
+    #[borsh(serialize_with = "crate::sparse::write", deserialize_with = "crate::sparse::read")]
     weeks: Weeks,
+    intake: crate::DailyIntake,
 }
 
 /// What admission needs to know of the rest of the state.
@@ -412,6 +415,11 @@ impl Jobs {
         })
     }
 
+    /// What was saved on each day.
+    pub fn intake(&self) -> &crate::DailyIntake {
+        &self.extension.intake
+    }
+
     /// The analysts' budgets.
     pub fn accounts(&self) -> &Accounts {
         &self.accounts
@@ -434,10 +442,7 @@ impl Jobs {
             return Err(Rejection::Expired);
         } else if question_bytes(request) > MAX_QUESTION_BYTES {
             return Err(Rejection::TooLarge);
-        } else if present.parameters.has_editions()
-            && request.version.is_some()
-            && request.declaration == Declaration::Review
-        {
+        } else if present.parameters.has_editions() && request.version.is_some() && !request.declaration.is_standard() {
             return Err(Rejection::NotStandard);
         }
         // Counted apart, so that an analyst whose jobs all wait can still ask about rates, or about an earlier version.
@@ -449,7 +454,7 @@ impl Jobs {
         let tenant =
             Tenant::seek(analyst, vouchers, OPEN_BYTES + question_bytes(request), self.tenants(present.unix_ms))?;
         let named = request.version.map(|named| self.version(named).ok_or(Rejection::UnknownVersion(named)));
-        let rows = named.transpose()?.unwrap_or(present.version).extent.rows;
+        let rows = self.intake().read(request.declaration, named.transpose()?.unwrap_or(present.version).extent).rows;
         let charge_ms = Accounts::charge_ms(request.weight, rows, present.partitions);
         if analyst != crate::Routine::analyst() {
             self.accounts.charge(analyst, charge_ms, present.time_ms)?;
@@ -517,7 +522,8 @@ impl Jobs {
         }
     }
 
-    pub(crate) fn note_contributors(&mut self, drivers: &[Contributor], present: Present) {
+    pub(crate) fn note_batch(&mut self, saved: Extent, drivers: &[Contributor], present: Present) {
+        self.extension.intake.note(present.unix_ms, present.version.position, saved);
         self.versions.note_contributors(drivers, &present.parameters, present.time_ms);
         self.extension.used_up.note_contributors(drivers, &present.parameters);
         self.admit_waiting(present);
@@ -591,13 +597,15 @@ impl Jobs {
             let turn = self.accounts.take_turn(&self.open[index]);
             let (job, home) = (&mut self.open[index], PartitionId((turn % present.partitions as u64) as u32));
             let version = job.stage.version().expect("a queued job is admitted");
-            (job.stage, job.widest) = (Stage::Running { version, home }, present.widest.each(version.extent, u64::min));
+            let widest = self.extension.intake.widest(job.request.declaration, present.widest, present.partitions);
+            (job.stage, job.widest) = (Stage::Running { version, home }, widest.each(version.extent, u64::min));
             job.begin(present.time_ms);
         }
     }
 
     /// Works out what rules 1 did not keep.
-    pub(crate) fn extend(&mut self) {
+    pub(crate) fn extend(&mut self, now: Moment, saved: Extent) {
+        self.extension.intake.note(now.unix_ms(), Position(0), saved);
         self.extension.used_up = UsedUp::until(self.versions.last_uncommon());
     }
 

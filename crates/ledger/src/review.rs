@@ -21,6 +21,8 @@ pub enum Declaration {
     Sums,
     /// It runs once it is approved.
     Review,
+    /// Likewise, and it reads nothing that was saved before this day.
+    ReviewSince(u32),
 }
 
 impl Declaration {
@@ -29,8 +31,14 @@ impl Declaration {
         match plan.class() {
             Class::Rates => Self::Rates,
             Class::Sums(_) => Self::Sums,
+            Class::Review(_) if plan.days().first > 0 => Self::ReviewSince(plan.days().first),
             Class::Review(_) => Self::Review,
         }
+    }
+
+    /// Whether it runs with no approval.
+    pub fn is_standard(self) -> bool {
+        matches!(self, Self::Rates | Self::Sums)
     }
 }
 

@@ -4,6 +4,7 @@
 mod call;
 mod clauses;
 mod constant;
+mod saved_at;
 mod scalar;
 
 use sqlparser::ast::{self, GroupByExpr, OrderByKind, OrderBySort, Query};
@@ -11,10 +12,11 @@ use sqlparser::ast::{self, GroupByExpr, OrderByKind, OrderBySort, Query};
 pub(crate) use self::call::Call;
 use self::clauses::{Clauses, MAX_COLUMNS};
 pub(crate) use self::constant::parse_moment;
+pub use self::saved_at::Days;
 pub(crate) use self::scalar::Scope;
 use crate::budget::spend;
 use crate::sql::check_name;
-use crate::tree::{Aggregate, Named, Operator, Order, Scalar, Tree, trip_columns};
+use crate::tree::{Aggregate, Function, Named, Operator, Order, Scalar, Tree, trip_columns};
 use crate::{Refusal, Schema};
 
 pub(crate) fn query(schema: &Schema, query: &Query) -> Result<Tree, Refusal> {
@@ -28,7 +30,14 @@ pub(crate) fn selection(schema: &Schema, condition: Option<&ast::Expr>) -> Resul
 
 fn filtered(tree: Tree, rows: Scope, condition: Option<&ast::Expr>) -> Result<Tree, Refusal> {
     let Some(condition) = condition else { return Ok(tree) };
-    Ok(tree.then(Operator::Filter(rows.scalar(condition)?)))
+    let bounds = if tree.input.is_none() { saved_at::split(rows, condition)? } else { None };
+    let (days, others) = bounds.unwrap_or((tree.days, vec![condition]));
+    let tree = Tree { days, ..tree };
+    Ok(match others[..] {
+        [] => tree,
+        [only] => tree.then(Operator::Filter(rows.scalar(only)?)),
+        _ => tree.then(Operator::Filter(rows.applied(Function::And, others)?)),
+    })
 }
 
 /// A SELECT's tree, and the names of its columns.

@@ -13,7 +13,7 @@ use std::fmt;
 pub(crate) use self::rates::is_standard_fraction;
 pub use self::sums::Sums;
 pub(crate) use self::topic::{LONGEST_TRIM_S, conjuncts};
-use crate::{Analysis, Measure, Schema};
+use crate::{Analysis, Days, Measure, Schema};
 
 /// How a question may come to run.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,6 +69,14 @@ impl fmt::Display for Class {
 }
 
 impl Class {
+    /// That of the same question about the trips that were saved on some days.
+    pub(crate) fn on(self, days: Days) -> Self {
+        if days == Days::ALL || matches!(self, Self::Review(_)) {
+            return self;
+        }
+        Self::Review(Review::new("it tells trips apart by when they were saved", "leave saved_at out"))
+    }
+
     /// `rates`, `sums` or `review`.
     pub fn name(&self) -> &'static str {
         match self {

@@ -8,7 +8,11 @@ use crate::{Analysis, Filter, Grouping, Key, Level, Measure, Regression, Standar
 pub(crate) fn query(tree: &Tree) -> Vec<String> {
     let operators = tree.printed(Style::Words);
     let mut groups_left = operators.iter().filter(|(it, _)| matches!(it, Operator::Group { .. })).count();
-    let (mut lines, mut is_grouped) = (vec!["Takes every trip.".to_owned()], false);
+    let trips = match tree.days {
+        crate::Days::ALL => "Takes every trip.".to_owned(),
+        days => format!("Takes the trips that were saved {days}."),
+    };
+    let (mut lines, mut is_grouped) = (vec![trips], false);
     for (operator, columns) in operators {
         let listed = |items: &[Named], joint| {
             Vec::from_iter(items.iter().map(|item| item.scalar.print(&columns, Style::Words))).join(joint)

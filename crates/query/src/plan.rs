@@ -10,8 +10,8 @@ use crate::formula::Formula;
 use crate::lower::Counts;
 use crate::regression::Wording;
 use crate::{
-    Answer, Class, Fit, Measure, Outputs, Question, Refusal, Regression, RegressionAudit, Rows, Schema, SmallCities,
-    StandardErrors, Table, Unit,
+    Answer, Class, Days, Fit, Measure, Outputs, Question, Refusal, Regression, RegressionAudit, Rows, Schema,
+    SmallCities, StandardErrors, Table, Unit,
 };
 use crate::{bind, check, disclosure, explain, lower, sql, unit};
 
@@ -27,6 +27,7 @@ const STACK: usize = 4 << 20;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Plan {
     analysis: Analysis,
+    days: Days,
     class: Class,
     template: String,
     /// What the question asks, in words.
@@ -120,24 +121,26 @@ impl Plan {
 
     fn unmetered(schema: &Schema, question: &Question, counts: Counts) -> Result<Self, Refusal> {
         let mut units = Vec::new();
+        let days;
         let (analysis, template, asks, wording) = match question {
             Question::Sql(text) => {
                 let tree = bind::query(schema, &*sql::query(text)?)?;
                 check::tree(None, &tree)?;
                 let table = lower::table(schema, &tree, counts)?;
-                units = unit::of_columns(&tree);
+                (units, days) = (unit::of_columns(&tree), tree.days);
                 (Analysis::Table(table.into()), tree.template(), explain::query(&tree), Wording::default())
             }
             Question::Regression { formula, filter, errors } => {
                 let formula = Formula::new(schema, None, formula, filter.as_deref(), *errors)?;
                 let (regression, wording) = lower::regression(schema, &formula)?;
+                days = formula.selection.days;
                 (Analysis::Regression(regression.into()), formula.template(), explain::formula(&formula), wording)
             }
             Question::Study(_) => unreachable!("a study has a plan of its own, and none within it"),
         };
-        let class = disclosure::classify(schema, &analysis);
+        let class = disclosure::classify(schema, &analysis).on(days);
         let schema = matches!(class, Class::Review(_)).then(|| schema.clone());
-        Ok(Self { analysis, class, template, asks, wording, units, schema })
+        Ok(Self { analysis, days, class, template, asks, wording, units, schema })
     }
 
     /// Whether the question is a standard one, or needs review.
@@ -160,6 +163,11 @@ impl Plan {
     /// The description, and then the class.
     pub fn explain(&self) -> Vec<String> {
         self.description().into_iter().chain([self.class.to_string()]).collect()
+    }
+
+    /// It reads only the batches that were saved on these.
+    pub fn days(&self) -> Days {
+        self.days
     }
 
     /// What there is to compute.

@@ -24,6 +24,8 @@ pub(crate) struct Tree {
     pub operator: Operator,
     /// Only `trips` has none.
     pub input: Option<Box<Tree>>,
+    /// When its trips were saved.
+    pub days: crate::Days,
 }
 
 /// Each one's scalars read the columns of its input.
@@ -45,10 +47,10 @@ pub(crate) enum Operator {
 }
 
 impl Tree {
-    pub const TRIPS: Self = Self { operator: Operator::Trips, input: None };
+    pub const TRIPS: Self = Self { operator: Operator::Trips, input: None, days: crate::Days::ALL };
 
     pub fn then(self, operator: Operator) -> Self {
-        Self { operator, input: Some(self.into()) }
+        Self { operator, days: self.days, input: Some(self.into()) }
     }
 
     /// The operators, from `trips` up.

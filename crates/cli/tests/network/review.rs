@@ -191,6 +191,22 @@ fn an_answer_with_every_city_withheld_has_the_last_figures_beside_its_rows() {
 }
 
 #[test]
+fn bounds_on_saved_at_choose_the_trips() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --reviewers 0");
+    let day = |later: bool| {
+        let (now, gap) = (std::time::SystemTime::now(), std::time::Duration::from_hours(48));
+        humantime::format_rfc3339(if later { now + gap } else { now - gap }).to_string()[..10].to_owned()
+    };
+    network.load(&network.waited(0..40, 12, "uber")).ok();
+    for (relation, later, has_all) in [(">=", false, true), (">=", true, false), ("<", false, false), ("<", true, true)]
+    {
+        let sql = format!("{ALL} WHERE distance_m < 6 AND saved_at {relation} '{}'", day(later));
+        let expected = if has_all { json!([[240, 24_000]]) } else { json!([]) };
+        assert_eq!(Asking::new(&network, &["query", &sql]).done()["rows"], expected, "{sql}");
+    }
+}
+
+#[test]
 fn questions_that_were_never_answered_do_not_hide_one_that_was_from_reviewers() {
     let network = Cooperative::reviewed();
     let mut twin = Asking::new(&network, &["query", &trimmed(100)]);

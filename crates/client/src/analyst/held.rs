@@ -33,7 +33,7 @@ fn hold(network: &Network, current: &Snapshot, job: &Job) -> Option<(Hold, Optio
 
 /// The version on which a waiting job's question would run at once, if there is one.
 pub fn offered_version(network: &Network, state: &State, job: &Job) -> Option<Position> {
-    let may_name = !network.parameters().has_editions() || job.request.declaration != Declaration::Review;
+    let may_name = !network.parameters().has_editions() || job.request.declaration.is_standard();
     let last = state.jobs().last_version().filter(|_| may_name)?.position;
     state.exclusions().bars(last, job.request.without_lost).is_none().then_some(last)
 }
@@ -44,7 +44,7 @@ pub async fn held_because(replica: &Replica, current: &Snapshot, job: &Job) -> O
     let (hold, Some(wait)) = hold(network, current, job)? else { return Some(for_review(replica, job).await) };
     let what = match job.request.declaration {
         _ if !network.parameters().has_editions() => "a new version",
-        Declaration::Review => "an edition of its own",
+        Declaration::Review | Declaration::ReviewSince(_) => "an edition of its own",
         Declaration::Rates | Declaration::Sums => "the next edition",
     };
     let mut reason = format!("it waits for {what}");

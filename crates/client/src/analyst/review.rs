@@ -90,7 +90,7 @@ impl Precedents {
     fn ranked(self, jobs: &ledger::Jobs) -> Vec<(u8, JobId, JobRequest)> {
         let ranked = |(id, request): (JobId, JobRequest)| {
             let is_released = jobs.get(&id).is_some_and(|job| job.stage != Stage::Held);
-            let is_standard = request.declaration != Declaration::Review;
+            let is_standard = request.declaration.is_standard();
             (if is_released || self.answered.contains(&id) { is_standard.into() } else { 2 }, id, request)
         };
         let mut requests = Vec::from_iter(self.requests.into_iter().map(ranked));

@@ -270,7 +270,7 @@ impl State {
         partition.save(at, batch, signers)?;
         let present = self.present(network, now);
         let counted = self.note_uploads(network, batch);
-        Arc::make_mut(&mut self.jobs).note_contributors(&counted, present);
+        Arc::make_mut(&mut self.jobs).note_batch(batch.extent(), &counted, present);
         Ok(Some((History::Partition(batch.partition), Event::Saved { batch: batch.clone(), signers })))
     }
 

@@ -18,6 +18,7 @@ pub(crate) struct Extension {
     /// The earlier rules, each with the position of the upgrade that ended it.
     pub ended: Vec<(Rules, Position)>,
     pub proposal: Option<Arc<Proposal>>,
+    #[borsh(serialize_with = "crate::sparse::write", deserialize_with = "crate::sparse::read")]
     pub routine: Routine,
     /// The open jobs that have been postponed, each with the time when it first was.
     pub postponed: BTreeMap<JobId, u64>,

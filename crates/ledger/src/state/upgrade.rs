@@ -86,7 +86,8 @@ impl State {
             return Err(Rejection::NotDue);
         }
         if self.rules() == Rules::FIRST {
-            Arc::make_mut(&mut self.jobs).extend();
+            let saved = self.extent();
+            Arc::make_mut(&mut self.jobs).extend(now, saved);
         }
         self.extension.ended.push((self.rules(), self.next()));
         (self.extension.rules, self.extension.proposal) = (rules, None);

@@ -92,6 +92,28 @@ impl Log {
 }
 
 #[test]
+fn a_job_is_charged_and_sized_by_the_days_that_it_declares() {
+    let mut log = founded();
+    let before = log.state.extent().rows;
+    log.let_pass(3 * 24 * 60);
+    let (today, first) = ((log.now.unix_ms() / 86_400_000) as u32, log.contribute(8..10));
+    log.contribute(10..12);
+    let positions = |first, end| log.state.jobs().intake().positions(ledgerline_query::Days { first, end });
+    assert_eq!(positions(today - 1, today + 1), first..Position(u64::MAX));
+    assert!(positions(0, today).end == first && positions(today - 2, today).is_empty());
+
+    let [all, recent] = [(0, Review), (1, Declaration::ReviewSince(today))].map(|(analyst, declaration)| {
+        let request = JobRequest { declaration, ..weighing(&log, analyst, None, 1 << 20).statement };
+        let request = Signed::new(&log.network, &key("analyst", analyst), request);
+        log.apply(&Entry::Job(request.clone())).unwrap();
+        (request.id(&log.network), 1.0 - log.state.jobs().accounts().left(&request.signer, log.now.time_ms))
+    });
+    assert!((all.1 / recent.1 - 3.0).abs() < 1e-6);
+    (0..2).for_each(|group| _ = log.approve(group, recent.0).unwrap());
+    assert_eq!(log.state.jobs().get(&recent.0).unwrap().widest.rows, log.state.extent().rows - before);
+}
+
+#[test]
 fn anybody_may_ask_the_routine_questions_once_of_each_common_edition_and_nothing_else() {
     let mut log = founded();
     let next = |log: &Log| Routine::next(&log.network, &log.state, log.now.unix_ms());

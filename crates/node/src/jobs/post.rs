@@ -7,6 +7,7 @@ use std::time::Duration;
 use ledgerline_committee::{Committee, Place, PublicKey};
 use ledgerline_engine::{ChunkLimit, Lookup, Portion, Summed};
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, Summary};
+use ledgerline_query::Days;
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
 
@@ -144,11 +145,14 @@ impl Post {
                 tokio::time::sleep(REPEAT).await;
                 continue;
             };
-            let version = seat.version(self.work.version.position).await;
+            let mut version = seat.version(self.work.version.position).await;
             let (position, since) = (self.work.version.position, self.work.old_until);
             let current = self.work.node.replica().current();
             let packed =
                 current.state.partition(self.partition).map(|it| it.packed_for(self.work.began_ms)).unwrap_or_default();
+            let days = self.work.plan().await.map_or(Days::ALL, |job| job.plan().days());
+            let saved = current.state.jobs().intake().positions(days);
+            version.batches.retain(|batch| days == Days::ALL || saved.contains(&batch.position));
             self.uncut.send_replace(Some((
                 seat.clone(),
                 Arc::new(move |limit, around| {
@@ -157,6 +161,8 @@ impl Post {
                     };
                     let is_old =
                         |saved, driver: &PublicKey| since.is_some_and(|since| saved <= since || may_repeat(driver));
+                    // A summary counts every day's trips.
+                    let around = around.filter(|_| days == Days::ALL);
                     let around =
                         around.and_then(|it| cut_around((&seat, &packed), &it, (&version, position), is_old, limit));
                     let cuts = around.unwrap_or_else(|| cut_with_packs((&seat, &packed), &version, is_old, limit));

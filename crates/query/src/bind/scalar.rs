@@ -72,6 +72,10 @@ impl<'a> Scope<'a> {
             }
             (Some(at), _) => Ok(Scalar::Column(at)),
             (None, Some(item)) if name != self.table => self.scalar(item.expr),
+            (None, _) if name == super::saved_at::COLUMN => Err(Refusal::expression(
+                name,
+                "use it only in a WHERE on trips, in bounds such as saved_at >= '2027-03-01' that are joined by AND",
+            )),
             (None, _) => Err(Refusal::UnknownColumn {
                 name: name.to_owned(),
                 instead: nearest::column(self.schema, name, self.columns),

@@ -98,8 +98,10 @@ impl Plan {
         let (asks, study) =
             bounded(questions, || Study::new(schema, questions, reviewers).map(|study| (study.description(), study)))?;
         let template = Vec::from_iter(study.plans.iter().map(Self::template)).join("\n");
+        let days = study.plans[0].days;
         let analysis = Analysis::Study(study.into());
         Ok(Self {
+            days,
             class: classify(schema, &analysis),
             template,
             analysis,
@@ -155,6 +157,9 @@ impl Study {
                 Ok(plan)
             };
             plans.push(plan().map_err(|why: Refusal| why.of(name))?);
+            if plans.iter().any(|plan| plan.days != plans[0].days) {
+                return Err(Refusal::Study("every question of a study needs the same bounds on saved_at").of(name));
+            }
         }
         if reviewers > 0 {
             withhold_rival_counts(&mut plans);
@@ -192,7 +197,8 @@ impl Study {
     /// What it asks and would publish, a sentence or two a line.
     fn description(&self) -> Vec<String> {
         let mut glossary = Glossary::new(&self.schema);
-        let mut lines = Vec::new();
+        let days = Some(self.plans[0].days).filter(|&days| days != crate::Days::ALL);
+        let mut lines = Vec::from_iter(days.map(|days| format!("It takes only the trips that were saved {days}.")));
         for ((name, plan), number) in self.names.iter().zip(&self.plans).zip(1..) {
             lines.push(format!("Question {number}, named {name:?}. {}", glossary.question(&plan.analysis)));
         }

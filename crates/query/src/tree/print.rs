@@ -48,6 +48,7 @@ impl Tree {
         let line = |(operator, columns): (&Operator, Vec<String>)| {
             let print = |scalar: &Scalar| scalar.print(&columns, Style::Template);
             match operator {
+                Operator::Trips if self.days != crate::Days::ALL => "FROM trips SAVED ?".to_owned(),
                 Operator::Trips => "FROM trips".to_owned(),
                 Operator::Filter(condition) => format!("WHERE {}", print(condition)),
                 Operator::Group { keys, .. } => {

@@ -1,0 +1,16 @@
+# `saved_at`
+
+With a year of trips, most rows are packed and slow to read, and a job that read them all would take more than a day's budget. A filter on `started_at` skips nothing, since that is secret.
+The day on which a batch was saved is public, so a bound on that can skip whole batches.
+
+| Where a batch's day comes from | Verdict |
+| --- | --- |
+| the time in its record | The first plan. But a record that is lost everywhere is made again from the shares' files, which have its position and no time. Its trips would silently change days. The log would need counts by day besides, to charge a job |
+| the state, which keeps the first position and the size of each day | Chosen. One table gives both the meaning and the charge, and takes 10 kB a year |
+
+Rules 1 kept no such table, so all that they saved has the day of the upgrade.
+
+The log cannot plan a question, and a request's fields are frozen. So the first day is a new kind of `Declaration`, which the home checks as it does the class. An upper bound is obeyed, and earns no rebate: with editions
+a window that stops short of the present has no new drivers anyway. The table is of the whole network. One for each partition would size a job exactly, for 32 times the bytes, so the widest is taken as twice the average.
+
+The bounds are taken out of the `WHERE` before it is bound, so no later pass knows the column. A question with none is bound just as before, which keeps old exhibits' plans.
