@@ -15,6 +15,11 @@ export type Errors = (typeof ERRORS)[number];
 
 export type Question = { sql: string } | { regression: { formula: string; filter: string | null; errors: Errors } };
 
+export type NamedQuestion = Question & { name: string };
+
+/** What the log may hold. The page asks no study itself. */
+export type Logged = Question | { study: NamedQuestion[] };
+
 /** An exact fraction is text, "p/q", and so is a whole number that a float would round. */
 export type Value = string | number | boolean | null | Value[];
 
@@ -48,6 +53,12 @@ export interface Fit {
   cells?: string[];
 }
 
+export interface Study {
+  /** The trips that every question leaves out, as a condition in SQL. */
+  held_out: string | null;
+  questions: ((Rows | Fit | { refused: string }) & { name: string })[];
+}
+
 /** Uploads that a version leaves out: crates/client/src/analyst/excluded.rs. */
 export type Excluded =
   | { reason: "withdrawn" | "revoked" | "replacement"; pseudonym: string; from: number; through: number }
@@ -62,13 +73,13 @@ export type Job =
   // Its version is left unread, since a decree can still change it.
   | { stage: "running"; rounds_done: number }
   | { stage: "refused"; reason: string }
-  | { stage: "done"; version: number; since: number | null; excluded: Excluded[]; answer: Rows | Fit };
+  | { stage: "done"; version: number; since: number | null; excluded: Excluded[]; answer: Rows | Fit | Study };
 
 export interface Listed {
   job: string;
   analyst: string;
   time_ms: number;
-  question: Question;
+  question: Logged;
   /** A search gives neither of these. */
   stage?: Selection["stage"];
   record?: number;
@@ -189,7 +200,7 @@ export async function latestJobs(
 export interface Brief {
   job: string;
   analyst: string;
-  question: Question;
+  question: Logged;
   version: number | null;
   reason: string | null;
   description: string[];

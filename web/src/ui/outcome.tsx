@@ -1,10 +1,11 @@
 // How far one job has come, and its answer.
 
 import { useState } from "preact/hooks";
-import { type Excluded, type Job, type Question, follow } from "../pool/jobs.ts";
+import { type Excluded, type Job, type Logged, follow } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
 import { Answer } from "./answer.tsx";
 import { t } from "./language.ts";
+import { StudyAnswers } from "./study.tsx";
 import type { Meanings } from "./titles.ts";
 import { moment } from "./words.ts";
 import { Doing, useLoaded } from "./work.tsx";
@@ -62,7 +63,7 @@ export function Outcome({
 }: {
   pool: Pool;
   job: string;
-  question: Question;
+  question: Logged;
   meanings?: Meanings;
   /** They are spared the reasons, which are advice to the analyst, and in English. */
   forDrivers?: boolean;
@@ -92,11 +93,15 @@ export function Outcome({
       {state && "reason" in state && !forDrivers && <Options reason={state.reason} />}
       {state?.stage === "done" && (
         <>
-          <Answer
-            answer={state.answer}
-            meanings={meanings}
-            errors={"regression" in question ? question.regression.errors : undefined}
-          />
+          {"questions" in state.answer ? (
+            "study" in question && <StudyAnswers study={state.answer} asked={question.study} />
+          ) : (
+            <Answer
+              answer={state.answer}
+              meanings={meanings}
+              errors={"regression" in question ? question.regression.errors : undefined}
+            />
+          )}
           <p class="faint" role="status">
             {state.excluded.length > 0
               ? t(

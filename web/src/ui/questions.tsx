@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { type Listed, type Question, latestJobs } from "../pool/jobs.ts";
+import { type Listed, type Logged, latestJobs } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
 import type { Selection } from "../pool/testimony.ts";
 import { kindOf } from "./answer.tsx";
@@ -43,7 +43,8 @@ export function Jobs({ pool, selection = {}, none, children: card }: Listing) {
   );
 }
 
-export function wording(question: Question): string {
+export function wording(question: Logged): string {
+  if ("study" in question) return question.study.map((it) => `${it.name}: ${wording(it)}`).join(";\n");
   if ("sql" in question) return question.sql;
   const { formula, filter, errors } = question.regression;
   return `${filter ? `${formula} where ${filter}` : formula} (${kindOf(errors)})`;

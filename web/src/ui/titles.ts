@@ -1,6 +1,6 @@
 // Questions in plain words. Only the simplest are put so: a title that misled would be worse than none.
 
-import type { Question } from "../pool/jobs.ts";
+import type { Logged } from "../pool/jobs.ts";
 import { t } from "./language.ts";
 import { named } from "./words.ts";
 
@@ -14,7 +14,7 @@ const EQUALITY = /^(?:city|platform|service) ?= ?'([^']+)'$/;
 /** Any analyst writes the text, and `SIMPLE` backtracks in cubic time on the page's one thread. */
 const LONGEST = 500;
 
-function parse(question: Question) {
+function parse(question: Logged) {
   if (!("sql" in question)) return undefined;
   const sql = question.sql.trim().toLowerCase().replace(/\s+/g, " ");
   if (sql.length > LONGEST) return undefined;
@@ -27,7 +27,7 @@ function parse(question: Question) {
   return { meanings: bare(list), filter, groups: bare(groups).filter(Boolean) };
 }
 
-export const meaningsOf = (question: Question): Meanings => parse(question)?.meanings ?? [];
+export const meaningsOf = (question: Logged): Meanings => parse(question)?.meanings ?? [];
 
 const keys = () =>
   new Map([
@@ -58,7 +58,8 @@ export function columnName(meaning: string): string | undefined {
   return aggregate === "avg" ? t("Average {0} on a trip", amount) : t("Typical {0} on a trip", amount);
 }
 
-export function title(question: Question): string {
+export function title(question: Logged): string {
+  if ("study" in question) return t("A study");
   if ("regression" in question) {
     const amount = amounts().get(question.regression.formula.split("~")[0].trim());
     return amount ? t("What goes with {0}", amount) : t("A researcher's own question");
@@ -78,7 +79,7 @@ function among(filter: string): string {
 }
 
 /** Whether it asks for the median hourly pay of all trips, city by city, and nothing else. */
-export function asksPayByCity(question: Question): boolean {
+export function asksPayByCity(question: Logged): boolean {
   const { meanings, filter, groups } = parse(question) ?? {};
   return `${meanings}` === "city,median(hourly_pay)" && ["city", "1"].includes(`${groups}`) && filter === undefined;
 }

@@ -66,6 +66,25 @@ export function review(stage: Stage) {
     assert.deepEqual(strangers, { jobs: [], earlier: 0 });
   });
 
+  it("finds a study among its questions, with each table under its name", async (test) => {
+    const network = await startNetwork("--nodes 4 --committee 4 --min-drivers 3 --reviewers 0");
+    test.after(network.stop);
+    const file = network.write("made-up.csv", "");
+    await network.run("synth", "--rows", "500", "--seed", "1", "--out", file);
+    await network.run("load", file);
+    const questions = [
+      'name = "All trips"\nsql = "SELECT count(*) + 7 FROM trips"',
+      'name = "Pay by distance"\nformula = "base_pay_cents ~ distance_m"',
+    ];
+    await network.run("study", network.write("study.toml", questions.map((it) => `[[question]]\n${it}\n`).join("")));
+
+    const page = await researcher({ ...stage, network });
+    await page.getByText("Earlier questions").click();
+    await page.getByRole("cell", { name: "507" }).waitFor();
+    await page.getByRole("heading", { name: "Pay by distance" }).waitFor();
+    await see(page, "(Intercept)");
+  });
+
   it("is told what a question waits for, and runs it at once on the last edition", async (test) => {
     const network = await startNetwork("--nodes 4 --committee 4 --min-drivers 3 --edition 100h");
     test.after(network.stop);
