@@ -58,12 +58,18 @@ Packing took 56 s. Then on simulated home links, with 4 seats and 32,768 trips, 
 
 | | Indexed | Packed |
 | --- | --- | --- |
-| repair | 43 s, 202 MB | 35 s, 14 MB |
-| filtered median | 7 s, 11 MB | 223 s, 2,453 MB |
-| packing | | 281 s, 1,403 MB |
+| repair | 43 s, 202 MB | 35 s, 10 MB |
+| filtered median | 7 s, 11 MB | 121 s, 1,371 MB |
+| packing | | 286 s, 1,438 MB |
 
-So packing has paid for itself after eight handoffs, and one such median costs thirteen. That median took 245 attempts at 97 tasks, which is not explained. Every round also unpacks again.
+So packing has paid for itself after eight handoffs, and one such median costs seven, since every round unpacks again. It took 147 attempts at 94 tasks, and
+on a slightly earlier program 245, with 2,453 MB. That is not explained.
 Nothing has been measured at 22 seats, or with 1.5 million trips.
+
+## What the tests found
+
+- Five of the log's rules were taken out in turn. The random histories caught three. Only the test written for them caught the two races, so a walk of 16,000 steps is weak evidence about timing.
+- Making a summary from packs panicked on its page of sums, which asked for more cities than there are. Each had been tested alone. What a circuit says that it reads is a second list beside what it loads, and only packs use that list.
 
 ## What is not built
 

@@ -96,7 +96,7 @@ impl SummaryCircuit {
 
     /// The stored columns that it reads of the trips, and of the headers.
     pub fn reads(&self) -> [BTreeSet<usize>; 2] {
-        [self.digits.iter().flatten().flat_map(Form::terms).map(|term| term.0).collect(), (0..self.page.rows).collect()]
+        [self.digits.iter().flatten().flat_map(Form::terms).map(|term| term.0).collect(), (0..self.cities()).collect()]
     }
 
     /// Loads what it reads: `column` gives a stored column of the runs' trips, and `city` one of their headers.
