@@ -1,8 +1,8 @@
 //! Attempts in which only the crew holds what is made on the way. Followers read nothing and compute nothing, and are dealt
 //! just the result. In a committee of 22 a product then takes 27 elements in place of 40, and a step 210 messages for 315.
 //!
-//! A check has no share to spare in such an attempt, so one liar can spoil it and not be named. So it opens nothing else,
-//! and the work [falls back](Fallback) to ordinary attempts as soon as a task needs a second.
+//! A check has no share to spare in such an attempt, so one liar can spoil it and not be named. So the work
+//! [falls back](Fallback) to ordinary attempts as soon as a task needs a second.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -1,6 +1,7 @@
 //! Cutting a partition's version into chunks, and summing one.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::{
@@ -172,6 +173,8 @@ pub(super) struct SumChunk {
     pub pieces: Pieces,
     pub slices: Slices,
     pub before: Arc<Slot<Stowed<Summed>>>,
+    /// Whether attempts have failed on inputs that some lacked. Liars may be claiming what the round before left with too few honest members.
+    pub is_doubted: Arc<AtomicBool>,
     pub masks: Allotment,
     pub excuses: Arc<Excuses>,
     pub crews: Arc<Crews>,
@@ -304,7 +307,7 @@ impl Program for SumChunk {
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
         // A conductor that lacks what the round before made, and was not excused from it, must not leave itself out.
-        let may_spare = !self.before.is_empty() || self.before.is_excused();
+        let may_spare = (!self.before.is_empty() || self.before.is_excused()) && !self.is_doubted.load(Relaxed);
         let enough = if may_spare { self.excuses.enough(offers.len(), quorum) } else { offers.len() };
         let inputs = self.choose_resuming_with(enough, offers, quorum)?;
         Some(self.masks.choose(inputs, offers))

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -73,6 +74,7 @@ impl Summing {
                 cut,
                 pieces,
                 before,
+                is_doubted: Arc::default(),
                 masks: masks.next().expect("each chunk has an allotment"),
                 slices: Slices::new(slicings[index], &mut masks),
                 excuses,
@@ -133,13 +135,17 @@ impl Summing {
             let duty = Duty::Chunk { partition: *partition, tenure: *tenure, cut: self.sums.cut, index };
             let task = work.task(&self.leg, duty, committee, None);
             let (running, front) = (work.tasks.stand_by(task, *place, chunk.clone()), self.front.clone());
-            let (complain, work) = (complain.clone(), work.clone());
+            let (complain, work, is_doubted) = (complain.clone(), work.clone(), chunk.is_doubted.clone());
+            let lacking = move || {
+                is_doubted.store(true, Relaxed);
+                _ = complain.try_send(index);
+            };
             tasks.spawn(async move {
                 let advance = async {
                     slot.first().await;
                     front.send_modify(|front| *front = index.max(*front));
                 };
-                tokio::join!(slot.fill(&work, running, Pace::InTurn, || _ = complain.try_send(index)), advance);
+                tokio::join!(slot.fill(&work, running, Pace::InTurn, lacking), advance);
             });
         }
         lacking
