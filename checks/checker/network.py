@@ -35,6 +35,7 @@ class Settings:
     mbit: int | None = None  # every node's `upload_mbit_s`
     edition: str | None = None
     gateways: int = 0
+    partition_rows: int | None = None
     has_default_charter: bool = False  # leaves the rules, the cities and the platforms to `local up`
 
     @property
@@ -135,6 +136,8 @@ class Network(Remote):
         }
         if self.settings.gateways:
             options["gateways"] = self.settings.gateways
+        if self.settings.partition_rows:
+            options["partition-rows"] = self.settings.partition_rows
         if self.settings.edition:
             options["edition"] = self.settings.edition
         if not self.settings.has_default_charter:

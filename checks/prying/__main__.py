@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import campaign, differences, overlaps, remains
+from . import campaign, differences, mixtures, overlaps, remains
 
 parser = argparse.ArgumentParser(prog="prying", description=__doc__)
 parser.add_argument("--binary", type=Path, required=True, help="the ledgerline program")
@@ -38,11 +38,11 @@ def each_on_its_own(attacks, rules):
 
 
 def no_rules():
-    return all(on_the_target(campaign.NO_RULES) + each_on_its_own(differences.ATTACKS + overlaps.ATTACKS, campaign.NO_RULES))
+    return all(on_the_target(campaign.NO_RULES) + each_on_its_own(differences.ATTACKS + overlaps.ATTACKS + mixtures.ATTACKS, campaign.NO_RULES))
 
 
 def default_rules():
-    attacks = differences.ATTACKS + differences.OF_VERDICTS + overlaps.ATTACKS
+    attacks = differences.ATTACKS + differences.OF_VERDICTS + overlaps.ATTACKS + mixtures.ATTACKS
     return not any(on_the_target(campaign.DEFAULT_RULES) + each_on_its_own(attacks, campaign.DEFAULT_RULES))
 
 
