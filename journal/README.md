@@ -89,6 +89,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Splitting partitions](splitting.md)
 - [Stallers](stallers.md)
 - [Studies](studies.md)
+- [Attacking studies and small cities](attacking-studies.md)
 - [Summaries: a median that does not read old rows](summaries.md)
 - [Testing privacy](testing-privacy.md)
 - [The council](council.md)
@@ -109,6 +110,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Two leaders in one handoff](two-leaders-in-one-handoff.md)
 - [Uploads that come to nothing](wasted-uploads.md)
 - [Values that only the crew holds](crew-only.md)
+- [Attacking crews that open masks alone](attacking-crews.md)
 - [Verdicts carry their own evidence](verdicts.md)
 - [What a browser believes](what-a-browser-believes.md)
 - [What a browser keeps for a driver](a-browsers-store.md)

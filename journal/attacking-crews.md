@@ -15,7 +15,8 @@ They became the default, masks included, before anybody but their authors had lo
 | liars who claim those columns | [An endless stall](bugs/claiming-what-a-crew-kept.md), now mended |
 
 Seven real nodes with 1,500 drivers answered the median driver, a comparison and a quotient's median. They did so in calm, amid restarts, and beside two tyrants, stallers, false accusers and wrong openers in turn.
-All 18 answers equalled DuckDB's, and only the two liars were named. No run watched for a mask being spent twice: that rests on the reading above.
+All 18 answers equalled DuckDB's, and only the two liars were named. In the simulator, twelve kinds of liar had four seeds each at seven seats, half of them with derived batches, and every promise was kept.
+No run watched for a mask being spent twice: that rests on the reading above.
 
 ## Left as it is
 

@@ -194,3 +194,4 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [One wrong bit in a node's key, or in a council share](one-bit-in-a-key.md)
 - [Release did not wait for a top-up](release-amid-a-top-up.md)
 - [A transfer that never ended, beside slow members and a liar](slow-senders-beside-a-liar.md)
+- [A job that never ended, beside liars who claimed what a crew had kept](claiming-what-a-crew-kept.md)
