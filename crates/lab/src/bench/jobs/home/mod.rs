@@ -93,7 +93,7 @@ pub struct Options {
     /// Only these kinds of job
     #[arg(long, value_enum, value_delimiter = ',', default_value = MAIN_JOBS)]
     only: Vec<Kind>,
-    /// Have the committee store the derived columns that those jobs read, before the links are capped
+    /// Have the committee store the derived columns and the summary that those jobs read, before the links are capped
     // Off by default, since one set of ratios takes each core minutes at the reference. Turn it on to time what every job but a
     // pool's first would wait. See journal/timing-comparisons.md.
     #[arg(long)]
@@ -120,10 +120,6 @@ pub struct Options {
     // Use it to run two programs by turns: it saves loading, which is minutes at the reference. See journal/home-links.md.
     #[arg(long, value_name = "DIR", requires_all = ["seed", "measure"], conflicts_with = "epoch")]
     keep: Option<PathBuf>,
-    /// First ask for a median, and wait with no caps until the summary is made. The pool must be large enough to keep one
-    // Off by default, since it takes longer than loading. Use it to time a pool that has been asked before. See journal/summaries.md.
-    #[arg(long)]
-    summary: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize)]
@@ -183,9 +179,6 @@ impl Options {
         let first_epoch = run.committee.status()?["epoch"].take();
         let loading = is_new.then(|| run.load()).transpose()?;
         run.committee.until_whole()?;
-        if self.summary {
-            run.summarise()?;
-        }
         if self.derive {
             run.derive()?;
         }
@@ -250,17 +243,6 @@ impl Run<'_> {
         Ok(cost)
     }
 
-    fn summarise(&self) -> anyhow::Result<()> {
-        let mut asked = Kind::Median.ask(&self.schema, &mut Prg::new(&Seed([0; 32])));
-        asked.arguments.push("--timeout=24h".into());
-        answer(&self.committee.network, &asked.arguments)?;
-        let Cost { seconds, sent_bytes, cpu_seconds, .. } = self.committee.meter()?.until_quiet(Duration::MAX);
-        let (megabytes, cpu) = (sent_bytes.mean / 1e6, cpu_seconds.mean);
-        eprintln!("Summarised in {seconds:.0} s, with {megabytes:.0} MB and {cpu:.0} s of CPU a member");
-        ensure!(self.committee.partition()?["summarised"].as_u64() > Some(0), "the committee has made no summary");
-        Ok(())
-    }
-
     /// Begins each job, which puts its columns in demand, and gives it up. Then waits until no more are made.
     fn derive(&self) -> anyhow::Result<()> {
         let network = &self.committee.network;
@@ -273,7 +255,8 @@ impl Run<'_> {
             _ = network.run(["cancel", admitted["job"].as_str().unwrap_or_default()]);
         }
         let meter = self.committee.meter()?;
-        while (0..3).any(|_| meter.until_quiet(Duration::MAX).seconds > 0.5) {}
+        // A step that fails is tried again within 40 idle seconds.
+        while (0..12).any(|_| meter.until_quiet(Duration::MAX).seconds > 0.5) {}
         Ok(())
     }
 
