@@ -95,7 +95,7 @@ impl Keeper {
         let is_idle = |current: &Snapshot| is_pack || current.state.jobs().under_way().next().is_none();
         loop {
             replica.until(|current| is_idle(current).then_some(())).await;
-            let mut workers = Vec::from_iter(deriving.steps().map(|step| self.stand_by(step)));
+            let mut workers = Vec::from_iter(deriving.parts().map(|step| self.stand_by(step)));
             tokio::select! {
                 biased;
                 () = replica.until(|current| (!is_idle(current)).then_some(())) => {}
@@ -116,12 +116,16 @@ impl Keeper {
         self.tasks.stand_by(task.into(), self.seat.place, step)
     }
 
-    /// Works towards one step after another, for ever. The last worker seals.
-    async fn work_through(&self, deriving: &Deriving, workers: &mut [Running<Shares>]) {
-        let (sealing, mut patience) = (workers.len() - 1, FIRST_PATIENCE);
+    /// Works towards one part after another, and then the sealing, for ever.
+    async fn work_through(&self, deriving: &Arc<Deriving>, workers: &mut Vec<Running<Shares>>) {
+        let (sealing, mut patience) = (workers.len(), FIRST_PATIENCE);
         let (mut wanted, mut begun) = (Vec::from_iter((0..=sealing).map(|step| !deriving.has(step))), None);
         let mut deadline = None;
         loop {
+            // A roll call waits for a member that is silent, and leaves out one that answers a moment before it has the last part.
+            if workers.len() == sealing && !wanted[..sealing].contains(&true) {
+                workers.push(self.stand_by(deriving.sealing()));
+            }
             if let Some(next) = wanted.iter().position(|&it| it).filter(|&next| begun != Some(next)) {
                 workers[next].conduct();
                 begun = Some(next);

@@ -40,9 +40,12 @@ impl Deriving {
         Self { parts: (0..recipe.parts()).map(|_| Part::default()).collect(), seat, due, recipe, name, unshared }
     }
 
-    /// Each part, and then the sealing.
-    pub fn steps(self: &Arc<Self>) -> impl Iterator<Item = Step> {
-        (0..=self.parts.len()).map(|index| Step { of: self.clone(), index })
+    pub fn parts(self: &Arc<Self>) -> impl Iterator<Item = Step> {
+        (0..self.parts.len()).map(|index| Step { of: self.clone(), index })
+    }
+
+    pub fn sealing(self: &Arc<Self>) -> Step {
+        Step { of: self.clone(), index: self.parts.len() }
     }
 
     /// Whether a step is a part of which this member has a result.
