@@ -65,13 +65,27 @@ Stripes were the trouble: they cannot be subtracted from, and a partition's sum 
 
 ## Measurements
 
-With four seats and 600,000 trips on home links, the median took 15.4 s and 34.5 MB a member by a scan, and 8.5 s and 6.1 MB with the summary (m).
+`bench home`, on a machine that was busy with other work, so bytes say more than waits (m). Each is the wait in seconds, and a member's megabytes.
+
+| | Scan | With the summary | Making it, with no caps |
+| --- | --- | --- | --- |
+| median, 4 seats, 600,000 trips | 15.4; 34.5 | 8.5 and 9.6; 6.1 | over 326 s |
+| median, 7 seats, 500,000 trips | 17.4; 36.7 | 11.1; 10.1, and 9.3; 7.3 | 676 s; 9,520 MB; 186 s of CPU |
+| regression, likewise | 2.33; 0.42 | 2.35; 0.38, and 4.7 beside a refill of masks | |
+
+So the making cost as much as 260 scans, which is about 1,400 products a row and nearer the live pool's figure than the bulk one. The moments gained nothing that could be seen at that size, in a charter without editions.
+Seven generations left 41.7 MB on a member's disk.
+
+**A day** (c), at 450,000 trips a partition: updates take 710 passes, and 22 handoffs 90 more. That is 1.5 Mbit/s. A scanned median takes 5.6 passes, so by bytes the scan wins below 150 quantiles a day.
+The summary is there for the wait. That is why it is made only on demand, and only from half a million rows.
 
 ## What went wrong
 
 - Pages differ in width, and an errand's columns run through all its batches. A transfer of mixed pages worked by luck, and a rescue of them ended the node. The first eight simulated runs passed, and adding a page made one of them fail.
 - A filter such as `NOT city = 'x'` was looked up over the spare places too, where a scan takes only the version's cities. A job on an older version would have counted a city that was added since. Reading the scan's code found it.
 - The page of moments came to lie where the twentieth range of pay would, so a high quantile read it. The test that holds each lookup against a scan caught that.
+- At seven seats, two pages in five waited four idle seconds. A member would answer the sealing's roll call a moment before it had the last part, be left out, and then be waited for as a signer and topped up. Derived columns had
+  the same fault. It now keeps silent until it has every part, and all seven signed all 21 pages of one run. The benchmark had taken such a pause for the end, which wasted a first run at the reference.
 - With four seats a repair leaves no holder to spare, so Seat does not wait, and an erasure then always costs the summary.
 
 ## Not tested
