@@ -75,8 +75,14 @@ fn in_order(stretches: &[Stretch]) -> Vec<(Range<usize>, usize)> {
 
 /// Reads stretches of some tables, and lays them end to end. This blocks.
 pub(super) fn read(snapshot: &Snapshot, views: &[View], stretches: &[Stretch]) -> Result<Shares, Error> {
-    let mut elements = Shares::zeros(stretches.iter().map(Stretch::len).sum());
+    // Whatever was not found would pass for zeros.
+    let widths = || views.iter().map(|view| (view.table, view.columns));
+    let are_alike = snapshot.batches().all(|held| held.shapes.iter().map(|it| (it.table, it.columns)).eq(widths()));
     let (stored, mut first) = (in_order(stretches), 0);
+    if !are_alike || stored.iter().any(|(range, _)| range.end > views.iter().map(View::elements).sum()) {
+        return Err(Error::OutOfRange(views.last().map_or(0, |view| view.table)));
+    }
+    let mut elements = Shares::zeros(stretches.iter().map(Stretch::len).sum());
     for view in views {
         let (height, len) = (view.height(), view.elements());
         // Each is some rows of one column, and their offset.
@@ -161,6 +167,19 @@ mod tests {
             blank(&mut found, &stretches, (0..).map(stays));
             assert!(found.iter().copied().eq(expected));
         }
+    }
+
+    #[test]
+    fn nothing_is_read_of_batches_of_two_widths_or_beyond_the_end() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path()).unwrap();
+        let wide = snapshot(&store, &[7], &mut Prg::new(&Seed([1; 32])));
+        let narrow = BatchId { sequence: 1, name: Digest::default() };
+        store.stage(&narrow.name, &[], &[Table { id: 0, columns: vec![&[Fp::ONE]] }]).unwrap();
+        store.commit(narrow, 1).unwrap();
+        let both = store.snapshot(&[wide.batches().next().unwrap().id, narrow]).unwrap();
+        let reads = |snapshot, len| read(snapshot, &View::all(snapshot), &[Stretch::Stored(0..len)]).is_ok();
+        assert_eq!([reads(&wide, 37), reads(&wide, 38), reads(&both, 1)], [true, false, false]);
     }
 
     fn some_ranges(len: usize, coins: &mut Prg) -> Vec<Range<usize>> {
