@@ -44,6 +44,10 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Fewer steps, and cheaper ones](cheaper-steps.md)
 - [Files of trips, and synthetic ones](trip-files.md)
 - [Filling the links in a repair](repair-speed.md)
+- [Moving less in a repair](moving-less.md)
+- [The memory of errands](memory-of-errands.md)
+- [A storm on home links](storms.md)
+- [How much a partition may hold](safe-size.md)
 - [Finding quantiles](quantile-descent.md)
 - [Finding the honest survivors](rescue.md)
 - [Finishing a job on the pages](finishing-on-the-pages.md)

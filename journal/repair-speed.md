@@ -75,3 +75,25 @@ If so, receivers must grant what is sent to them.
 | no window, leaving it to the links' queues | at 1 Mbit/s sixteen parts take seven minutes, and a failure wastes them all |
 | recover only the lost seat, on the same polynomials | 9 elements in place of 34. But the one who left and t-1 fellows, with the newcomer, would have t+1 shares of one sharing. Adding a fresh sharing of zero costs 26 more |
 | all 22 in the crew, with 15 kings | 28.5 elements, or 17% less. Every part would wait for the slowest of all, and no member could live on seeds |
+
+## From 64% to 81%
+
+The 54% above was mostly the run's shortness: with 100,000 trips and no uploads the same code used 64%. The rest was put down to three things, by reading:
+
+1. **Crews fell by chance.** For each part a king takes in 22 slices, a masker 14 and a follower none. Among 16 parts the fullest link then has about a third more than the mean (calculated). Each crew now begins where the last ended.
+2. **A lane stands idle** while its slowest part ends and its load is written, so four lanes kept well under 16 parts going. There are now six.
+3. **A convoy ended after 64 loads,** which is four times in a seat of the reference. It now has up to 1,024. No run below is long enough to show that.
+
+All are `bench home --committee 22 --measure repair --seed 1`, from the draw to Release, once each.
+
+| Trips | Program | Seconds | MB a member | Share of the link | CPU, s | Memory, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100,000, on a shared machine | `bc11aa1` | 265.8 | 293 | 18% | 23 | 200 |
+| | before these changes | 74.9 | 300 | 64% | 15 | 291 |
+| 150,000, side by side on 32 otherwise idle cores | with these three switched off | 113.3 | 451 | 64% | 25 | 306 |
+| | with them | **89.0** | 450 | **81%** | 23 | 369 |
+
+The last two rows both have the [new floor](two-leaders-in-one-handoff.md) and the [budget](memory-of-errands.md), so those cost no speed. Runs of 1 and 2 alone were begun, but the machine's load passed 300 and the first took 195 s, so their gains are not known apart.
+
+In proportion, 1.25 million trips take 12.4 minutes with nothing else going on. **That was not run, and nor was a repair beside jobs.** It sends 3.75 GB, and 15 minutes at 81% carry 4.55. So it meets 15 minutes only while jobs and uploads
+take under 800 MB, which is about six medians at 118 MB. [Sending less](moving-less.md) is not to be had.

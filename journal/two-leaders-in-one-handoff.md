@@ -25,3 +25,20 @@ always answer probes and keep that word back. With the same pause, two runs then
 
 Looking at the ranks before every part was not built. It would stop a second convoy sooner, but would let a liar void a whole window
 with one call. So a leader that stalls for longer and comes back still doubles up to four errands, and so can the third way.
+
+## Asking, in place of guessing
+
+Those rules inferred who leads from calls that happened to have arrived, and each gap in that needed another. Now a member asks, as in Ricart and Agrawala's mutual exclusion, and all three ways are closed by the answer:
+a leader objects, so does one whose last entry the caller has not seen, and a member that was too slow to hear anything must still ask. A test runs every interleaving of two claims.
+
+That did away with the word of a convoy's end, the flag that a convoy goes on, giving way in the middle of one, marks on the bench, and a second copy of the waiting for derived batches. Three clocks for each rival became one debt.
+A claim costs a round trip, and nothing if only one member lacks batches.
+
+| Not chosen | Why |
+| --- | --- |
+| members join one leader at a time | quorums would exclude a second leader outright, but liars could keep one honest member bound at all times, and an honest leader needs all 2t+1 |
+| each member leads for its own share of the loads | nobody waits, but 22 parts are under way even on the narrowest lines, and a large batch goes a part at a time |
+| the log names the leader | one more thing that can stall a rescue |
+
+A leader that is out of reach for over 5 s is still replaced, since it cannot be told from a dead one. If it comes back, both carry until one finds a load of its own in the log, which takes an entry or two.
+A liar's debt is forgiven once the member lacks nothing, where a mark on the bench stayed. A careful liar never earned one.

@@ -14,7 +14,7 @@ holder that appeared at the last moment, is signed again and not carried again. 
 the t who owe most are waited for no more. One whose convoy fails says so. A member stands in for leaders by turns, and only with what its own allowance can spare.
 
 **Tests.** In `network/misleading.rs`: `one_liar_stops_no_handoff`, `one_liar_keeps_no_empty_disk_from_being_topped_up` and
-`a_leader_of_tiny_convoys_keeps_nobody_from_being_topped_up`. Unit tests in `keeping/rivals.rs` and `keeping/allowance.rs`.
+`a_leader_of_tiny_convoys_keeps_nobody_from_being_topped_up`. Unit tests in `keeping/floor/tests.rs` and `keeping/allowance.rs`.
 All three fail without the fix. The first used to pass, so it now has handoffs go on until the log has taken a convoy that the liar came before. No test on processes repeats a plea, or claims
 a batch at the last moment.
 

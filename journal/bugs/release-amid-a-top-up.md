@@ -9,4 +9,4 @@ convoy landed. A leader never counted its own parts.
 **Fix.** A member keeps the last arrival of any part, by the slowed clock. That alone would hold every Release with a dead member back after the handoff's own last part,
 so it waits only for a member whom the log does not take for absent. The bound of two minutes stands, since liars can keep parts coming.
 
-**Test.** `a_top_up_advances_between_its_convoys_whoever_leads_them`, in `node/src/keeping/rivals.rs`.
+**Test.** `a_top_up_advances_between_its_convoys_whoever_leads_them`, in `node/src/keeping/floor/tests.rs`.

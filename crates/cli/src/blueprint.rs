@@ -9,7 +9,7 @@ use crate::Lists;
 
 const USUAL_EDITION: Duration = Duration::from_secs(3600);
 /// What committees of the default size can repair soon enough to be safe, by the forecast.
-pub(crate) const PARTITION_ROWS: u64 = 4_000_000;
+pub(crate) const PARTITION_ROWS: u64 = 2_800_000;
 const TRIAL_COMMITTEE: u32 = 13;
 
 /// What a network is to be.

@@ -6,10 +6,13 @@ use clap::Parser;
 use ledgerline_forecast::{Colluders, Forecast, Scenario};
 use ledgerline_ledger::Parameters;
 
+use crate::blueprint::PARTITION_ROWS;
 use crate::{Failure, Output, parse_duration};
 
 /// The most that a committee's size may leave of the yearly risk of loss, and of that of capture.
 const SAFE: f64 = 1e-3;
+/// How many days ahead it looks.
+const HORIZON: u32 = 4096;
 
 /// The fewest seats with which a network is safe on this command's defaults, at so many nodes and as it grows to the usual
 /// number. A charter fixes them for good.
@@ -68,6 +71,9 @@ pub struct Command {
     /// The mean number of trips in a contribution
     #[arg(long, default_value_t = 20.0)]
     trips_each: f64,
+    /// Pack all but so many of the newest rows [default: pack none]
+    #[arg(long)]
+    indexed_rows: Option<u64>,
     /// A node's link in Mbit/s, in its slower direction
     #[arg(long, default_value_t = 50.0)]
     link: f64,
@@ -83,9 +89,13 @@ impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         let scenario = self.scenario();
         let forecast = scenario.forecast().map_err(Failure::bad_input)?;
-        output.record(&serde_json::to_value(forecast)?);
+        let full = self.days_until(|it| it.cost.partition_size > PARTITION_ROWS as f64);
+        let risky = self.days_until(|it| it.loss.yearly >= SAFE);
+        let mut record = serde_json::to_value(forecast)?;
+        record["days_until"] = serde_json::json!({"full": full, "risky": risky});
+        output.record(&record);
         describe(&scenario, &forecast, output);
-        for (title, rows) in [risks(&forecast), waits(&forecast), needs(&forecast)] {
+        for (title, rows) in [risks(&forecast), waits(&forecast), needs(&forecast), outlook(full, risky)] {
             output.say("");
             output
                 .table(&[title, ""], &Vec::from_iter(rows.into_iter().map(|(what, it)| vec![format!("  {what}"), it])));
@@ -95,6 +105,17 @@ impl Command {
         }
         output.say("\nThese come from a model. docs/sizing.md says what it assumes, and which inputs were measured.");
         Ok(())
+    }
+
+    /// The days of further intake after which something first holds.
+    fn days_until(&self, holds: impl Fn(&Forecast) -> bool) -> Option<u32> {
+        let after = |days: u32| Scenario {
+            after: self.after.saturating_add(Duration::from_hours(24) * days),
+            ..self.scenario()
+        };
+        let holds = |days: u32| after(days).forecast().is_ok_and(|it| holds(&it));
+        let most = (0..=HORIZON.ilog2()).map(|power| 1 << power).find(|&days| holds(days))?;
+        Some(Vec::from_iter(0..most).partition_point(|&days| !holds(days)) as u32)
     }
 
     fn is_safe(&self) -> bool {
@@ -118,6 +139,7 @@ impl Command {
             intake: self.intake,
             after: self.after,
             trips_each: self.trips_each,
+            indexed_rows: self.indexed_rows,
             link_mbit: self.link,
             round_trip: self.round_trip,
             busy: self.busy / 100.0,
@@ -182,6 +204,18 @@ fn needs(Forecast { cost, .. }: &Forecast) -> Section {
     ("Each node", rows)
 }
 
+fn outlook(full: Option<u32>, risky: Option<u32>) -> Section {
+    let when = |days| match days {
+        Some(0) => "at once".into(),
+        Some(1) => "within a day".into(),
+        Some(days) => format!("in {days} days"),
+        None => "not in ten years".into(),
+    };
+    let rows =
+        vec![("uploads are refused, by default", when(full)), ("the yearly risk of loss would pass 0.1%", when(risky))];
+    ("At this intake", rows)
+}
+
 fn chance(chance: f64) -> String {
     match chance {
         0.0 => "none".into(),
@@ -203,12 +237,22 @@ fn figure(value: f64) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::blueprint::PARTITION_ROWS;
 
     #[test]
     fn the_default_committees_are_safe_when_every_partition_is_at_the_default_bound() {
         let usual = Command { committee: safe_committee(0).unwrap(), ..Command::parse_from(["plan"]) };
-        let trips = PARTITION_ROWS * u64::from(usual.scenario().forecast().unwrap().partitions);
-        assert!(Command { trips, ..usual }.is_safe() && !Command { trips: 2 * trips, ..usual }.is_safe());
+        let partitions = u64::from(usual.scenario().forecast().unwrap().partitions);
+        for (trips_each, rows_each) in [(20.0, 22.2), (12.0, 13.5)] {
+            let trips = ((PARTITION_ROWS * partitions) as f64 * trips_each / rows_each) as u64;
+            assert!(Command { trips, trips_each, ..usual }.is_safe());
+            assert!(!Command { trips: trips * 5 / 4, trips_each, ..usual }.is_safe());
+        }
+    }
+
+    #[test]
+    fn a_network_that_packs_its_rows_refuses_uploads_before_its_risk_is_too_great() {
+        let packing = Command::parse_from("plan --committee 22 --trips-each 12 --indexed-rows 48000000".split(' '));
+        let full = packing.days_until(|it| it.cost.partition_size > PARTITION_ROWS as f64).unwrap();
+        assert!(full > 90 && Command { after: Duration::from_hours(24) * full, ..packing }.is_safe(), "{full} days");
     }
 }

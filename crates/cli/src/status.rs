@@ -30,6 +30,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     let absent = state.roster().nodes().filter(|node| state.roster().is_absent(&node.id));
     let small = Vec::from_iter(state.jobs().small_cities().cities.iter().map(|&at| &*schema.cities()[at as usize]));
     let turnout = state.turnout(home.network());
+    let filling = state.filling(home.network(), current.tip.moment);
     output.record(&json!({
         "network": home.network().id().to_string(),
         "position": state.position().0,
@@ -43,6 +44,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "absent": absent.map(|node| node.id.to_string()).collect::<Vec<_>>(),
         "turnout": {"present": turnout.present, "needed": turnout.needed},
         "thin_draw": state.thin_draw().map(|it| json!({"present": it.present, "usual": it.usual()})),
+        "filling": filling.map(|it| json!({"size": it.size, "bound": it.bound, "days_left": it.days_left})),
         "council": council.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "term": state.council().term(),
         "cities": schema.cities(),
@@ -80,6 +82,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
             thin.usual()
         ));
     }
+    filling.iter().for_each(|filling| output.say(format!("Alarm: {filling}")));
     let added = Vec::from_iter(state.cities().added(state.position()));
     let added = if added.is_empty() { String::new() } else { format!(" (added: {})", added.join(" ")) };
     if !small.is_empty() {

@@ -1,5 +1,6 @@
 //! Disk and traffic. `docs/sizing.md` says where each constant comes from.
 
+use ledgerline_ledger::Partition;
 use serde::Serialize;
 
 use crate::Scenario;
@@ -12,6 +13,9 @@ use crate::errands::{
 const ROW: f64 = 178.0;
 const HEADER: f64 = 515.0;
 const SEAL_KEY: f64 = 355.0;
+const PACKED_ROW: f64 = 4.25;
+/// So many packed rows count as one towards a partition's size.
+const PACKED_FOR_ONE: f64 = 40.0;
 /// Elements as a driver deals them.
 const DEALT_ROW: f64 = 485.0;
 const DEALT_HEADER: f64 = 513.0;
@@ -21,6 +25,8 @@ const PADDING: f64 = 1.11;
 const ROUNDING_ROWS: f64 = 1.5;
 const TAG_BYTES: f64 = 16.0;
 const PAPERS_BYTES: f64 = 750.0;
+/// What a pack keeps of those.
+const DIRECTORY_BYTES: f64 = 250.0;
 /// From the draw to the first part, and from the last to Release.
 const CEREMONY_SECONDS: f64 = 8.0;
 /// A median's measured bytes a trip at n = 13, over the 22.4 elements that one product sends there.
@@ -31,6 +37,10 @@ const MEDIAN_BYTES: f64 = 1_500.0 / 22.4;
 pub struct Cost {
     /// The trips that the network holds.
     pub trips: f64,
+    /// What counts against a partition's bound: its rows, of which packed ones count for a fortieth.
+    pub partition_size: f64,
+    /// How many seats fall vacant before it is repaired.
+    pub vacancies_to_repair: u32,
     /// The disk for one seat.
     pub disk_bytes: f64,
     /// The disk for an old seat and a new one.
@@ -54,6 +64,11 @@ pub struct Cost {
 }
 
 impl Cost {
+    /// From a departure. It takes a quarter of the grace period to miss a member, a quarter between musters, and the whole for the muster.
+    pub(crate) fn hours_to_repair(&self, scenario: &Scenario) -> f64 {
+        (1.5 * scenario.grace.as_secs_f64() + self.repair_seconds) / 3600.0
+    }
+
     pub(crate) fn of(scenario: &Scenario) -> Self {
         let [nodes, partitions, n, t] =
             [scenario.nodes, scenario.partitions(), scenario.committee, scenario.t()].map(f64::from);
@@ -61,21 +76,33 @@ impl Cost {
         let trips = scenario.trips as f64 + scenario.intake * scenario.after.as_secs_f64() / 3600.0 * each;
         // A contribution opens a logbook, and unless contributions crowd, it is a batch with a key of its own.
         let rows = (each * PADDING).max(each + ROUNDING_ROWS).max(4.0);
-        let (contributions, elements) = (trips / each / partitions, rows * ROW + HEADER + SEAL_KEY);
-        let disk_bytes = contributions * (elements * ELEMENT_BYTES + rows * TAG_BYTES + PAPERS_BYTES);
+        let contributions = trips / each / partitions;
+        let indexed = scenario.indexed_rows.map_or(1.0, |most| (most as f64 / (trips / each * rows)).min(1.0));
+        let mean = |of_indexed: f64, of_packed: f64| indexed * of_indexed + (1.0 - indexed) * of_packed;
+        let elements = mean(rows * ROW + HEADER + SEAL_KEY, rows * PACKED_ROW);
+        let papers_bytes = contributions * (rows * TAG_BYTES + mean(PAPERS_BYTES, DIRECTORY_BYTES));
+        let disk_bytes = contributions * elements * ELEMENT_BYTES + papers_bytes;
+        let partition_size = contributions * rows * mean(1.0, 1.0 / PACKED_FOR_ONE);
+        let is_lazy =
+            partition_size > Partition::LAZY_SIZE as f64 && scenario.committee as usize >= Partition::LAZY_SEATS;
+        let vacancies_to_repair = 1 + u32::from(is_lazy);
 
         let (parcels, parts) = (sent_for_each(scenario), contributions * elements / PART);
         let handoff_bytes = parts * PART * parcels * ELEMENT_BYTES * OVERHEAD;
         let seconds = |busy: f64| {
             let speed = |share| 1.0 / seconds_a_part(scenario, share);
             let moving = parts / (busy * speed(SHARE_BESIDE_A_JOB) + (1.0 - busy) * speed(1.0));
-            CEREMONY_SECONDS + seconds_alone(scenario, 1.0) * parts.min(1.0) + moving
+            // A newcomer fetches the papers too.
+            let fetching = mbit(papers_bytes) / scenario.link_mbit;
+            CEREMONY_SECONDS + fetching + seconds_alone(scenario, 1.0) * parts.min(1.0) + moving
         };
-        let handoffs_a_day = scenario.handoffs_an_epoch() * 24.0 / scenario.epoch_hours();
+        let handoffs_a_day = scenario.handoffs_an_epoch(vacancies_to_repair) * 24.0 / scenario.epoch_hours();
         let each_second = partitions * handoffs_a_day / 86_400.0 / nodes;
         let dealt_bytes = (rows * DEALT_ROW + DEALT_HEADER) * (n - t) * ELEMENT_BYTES;
         Self {
             trips,
+            partition_size,
+            vacancies_to_repair,
             disk_bytes,
             disk_bytes_in_a_handoff: 2.0 * disk_bytes,
             handoffs_a_day,

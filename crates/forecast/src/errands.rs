@@ -10,13 +10,13 @@ pub const CPU_SECONDS_A_PARCEL: f64 = 0.1;
 /// The bytes on the wire, with notes and headers, over those of the parcels alone.
 pub const OVERHEAD: f64 = 1.1;
 /// How full the links are while every one has something to carry. Bytes meet at some receivers, and leave others waiting.
-const USE: f64 = 0.8;
+const USE: f64 = 0.92;
 /// For joining, the plan and the pieces, the sums, the fingerprints, endorsing, opening and adopting.
 const ROUND_TRIPS: f64 = 5.0;
 /// A leader has as many parts under way as arrive in this time, within these bounds.
 const WINDOW_SECONDS: f64 = 8.0;
 const LEAST_WINDOW: f64 = 2.0;
-const MOST_WINDOW: f64 = 16.0;
+const MOST_WINDOW: f64 = 24.0;
 /// What is left of the links and processors while a job runs, by the weights of their classes.
 pub const SHARE_BESIDE_A_JOB: f64 = 1.0 / 3.0;
 

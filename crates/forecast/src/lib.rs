@@ -10,6 +10,7 @@ mod errands;
 mod loss;
 mod odds;
 mod scenario;
+mod vacancies;
 
 use serde::Serialize;
 
@@ -40,12 +41,13 @@ impl Scenario {
     pub fn forecast(&self) -> Result<Forecast, ScenarioError> {
         self.check()?;
         let cost = Cost::of(self);
+        let conditions = vacancies::Condition::all(self, &cost);
         Ok(Forecast {
             partitions: self.partitions(),
             seats_a_group: self.committee.div_ceil(self.groups),
             capture: Capture::of(self),
-            loss: Loss::of(self, &cost),
-            quorum: Quorum::of(self, &cost),
+            loss: Loss::of(self, &cost, &conditions),
+            quorum: Quorum::of(self, &cost, &conditions),
             cost,
         })
     }

@@ -5,6 +5,7 @@ use serde::Serialize;
 use crate::capture::seats_by_the_end_of_an_epoch;
 use crate::odds::{Odds, at_least, ever, expect, hypergeometric, leavers};
 use crate::scenario::HOURS_A_YEAR;
+use crate::vacancies::{Condition, STAGES};
 use crate::{Cost, Scenario};
 
 /// The longest that a council sits before it replaces its absent members.
@@ -22,14 +23,24 @@ pub struct Loss {
 }
 
 impl Loss {
-    pub(crate) fn of(scenario: &Scenario, cost: &Cost) -> Self {
+    pub(crate) fn of(scenario: &Scenario, cost: &Cost, conditions: &[(Condition, f64)]) -> Self {
         let (mut in_a_race, mut in_a_storm) = (0.0, 0.0);
         // A committee with more colluders counts as captured.
         for (colluders, chance) in (0..=scenario.t()).zip(seats_by_the_end_of_an_epoch(scenario)) {
-            let race = Race::for_the_last_batch(scenario, cost, scenario.committee - colluders);
-            // A handoff that is started over has a fresh committee, and so has just the one vacancy behind it.
-            in_a_race += chance * (race.in_a_handoff() + restarts(scenario, cost) * race.with_vacancies(1));
-            in_a_storm += chance * race.in_a_storm(scenario.honest_nodes());
+            let race = |stages| Race::for_the_last_batch(scenario, cost, scenario.committee - colluders, stages);
+            let races = Vec::from_iter((0..=STAGES).map(race));
+            let (race, threshold) = (&races[STAGES as usize], cost.vacancies_to_repair);
+            // A handoff that is started over has a fresh committee, and so has just the vacancies behind it that began it.
+            in_a_race +=
+                chance * (race.in_a_handoff(threshold) + restarts(scenario, cost) * race.with_vacancies(threshold));
+            let storms = Vec::from_iter(races.iter().map(|race| race.in_a_storm(scenario.honest_nodes())));
+            // What has yet to move has fewer holders, and goes first. What has moved may wait for a whole handoff. The same
+            // departures threaten both. The chain has counted all of the present stage.
+            for &(Condition { left, sitting, latest, .. }, part) in conditions {
+                let [unmoved, moved] = [(left.saturating_sub(1), sitting), (STAGES, latest)]
+                    .map(|it| storms[it.0 as usize][it.1 as usize]);
+                in_a_storm += chance * part * unmoved.max(moved);
+            }
         }
         let from_churn = ever(in_a_race, races_a_year(scenario, cost));
         let in_a_storm = ever(in_a_storm, scenario.partitions().into());
@@ -55,9 +66,11 @@ pub struct Quorum {
 }
 
 impl Quorum {
-    pub(crate) fn of(scenario: &Scenario, cost: &Cost) -> Self {
+    pub(crate) fn of(scenario: &Scenario, cost: &Cost, conditions: &[(Condition, f64)]) -> Self {
         let race = Race::for_the_seat(scenario, cost);
-        let (in_a_storm, partitions) = (race.in_a_storm(scenario.nodes), f64::from(scenario.partitions()));
+        let by_vacancies = race.in_a_storm(scenario.nodes);
+        let in_a_storm: f64 = conditions.iter().map(|(it, part)| part * by_vacancies[it.sitting as usize]).sum();
+        let partitions = f64::from(scenario.partitions());
 
         let (seats, term) = (scenario.council, TERM_HOURS.min(scenario.epoch_hours() / 2.0));
         let stalls = |gone: u32| {
@@ -66,7 +79,7 @@ impl Quorum {
         let calm = ever(stalls(0), HOURS_A_YEAR / term);
         let stormy = expect(&hypergeometric(scenario.nodes.into(), scenario.storm.into(), seats), stalls);
         Self {
-            lost_to_churn: race.in_a_handoff() * races_a_year(scenario, cost),
+            lost_to_churn: race.in_a_handoff(cost.vacancies_to_repair) * races_a_year(scenario, cost),
             lost_in_a_storm: in_a_storm * partitions,
             any_in_a_storm: ever(in_a_storm, partitions),
             council_lost: calm + (1.0 - calm) * ever(stormy, scenario.storms_a_year),
@@ -76,8 +89,7 @@ impl Quorum {
 
 /// How often a member is expected to leave during one repair.
 fn exposure(scenario: &Scenario, cost: &Cost) -> f64 {
-    // A quarter of the grace period to miss a member, a quarter between musters, and the whole for the muster.
-    scenario.churn * (1.5 * scenario.grace.as_secs_f64() + cost.repair_seconds) / 3600.0
+    scenario.churn * cost.hours_to_repair(scenario)
 }
 
 /// The vacancies of a handoff that carries on, which are at most t.
@@ -102,11 +114,11 @@ fn restarts(scenario: &Scenario, cost: &Cost) -> f64 {
 /// carries on without, and one to begin the next if there were none of those.
 fn races_a_year(scenario: &Scenario, cost: &Cost) -> f64 {
     let late = late_vacancies(scenario, scenario.committee, exposure(scenario, cost));
-    handoffs_a_year(scenario) / (restarts(scenario, cost) + expect(&late, |gone| gone.max(1).into()))
+    handoffs_a_year(scenario, cost) / (restarts(scenario, cost) + expect(&late, |gone| gone.max(1).into()))
 }
 
-fn handoffs_a_year(scenario: &Scenario) -> f64 {
-    f64::from(scenario.partitions()) * scenario.epochs_a_year() * scenario.handoffs_an_epoch()
+fn handoffs_a_year(scenario: &Scenario, cost: &Cost) -> f64 {
+    f64::from(scenario.partitions()) * scenario.epochs_a_year() * scenario.handoffs_an_epoch(cost.vacancies_to_repair)
 }
 
 /// One committee's repair, against the departures of its holders.
@@ -122,9 +134,9 @@ struct Race<'a> {
 
 impl<'a> Race<'a> {
     /// The batches with the fewest holders go first. So however often the incoming committee is drawn again, a batch waits
-    /// for no more than one handoff, and is lost if its honest holders fall to t meanwhile.
-    fn for_the_last_batch(scenario: &'a Scenario, cost: &Cost, members: u32) -> Self {
-        let (exposure, t) = (exposure(scenario, cost), scenario.t());
+    /// for no more than so many `stages` of one handoff, and is lost if its honest holders fall to t meanwhile.
+    fn for_the_last_batch(scenario: &'a Scenario, cost: &Cost, members: u32, stages: u32) -> Self {
+        let (exposure, t) = (exposure(scenario, cost) * f64::from(stages) / f64::from(STAGES), scenario.t());
         let risk = (0..=members).map(|holders| at_least(&leavers(holders, exposure), holders.saturating_sub(t)));
         Self { scenario, members, vacancies: late_vacancies(scenario, members, exposure), risk: risk.collect() }
     }
@@ -150,17 +162,21 @@ impl<'a> Race<'a> {
     }
 
     /// An epoch's own handoff is counted as a repair too. It starts with more holders, and is one once it has lost them.
-    fn in_a_handoff(&self) -> f64 {
-        expect(&self.vacancies, |gone| self.with_vacancies(gone.max(1)))
+    fn in_a_handoff(&self, threshold: u32) -> f64 {
+        expect(&self.vacancies, |gone| self.with_vacancies(gone.max(threshold)))
     }
 
     fn with_vacancies(&self, gone: u32) -> f64 {
-        self.risk[(self.members - gone) as usize]
+        self.risk[self.members.saturating_sub(gone) as usize]
     }
 
-    /// The storm picks its victims from `exposed` nodes.
-    fn in_a_storm(&self, exposed: u32) -> f64 {
-        let victims = hypergeometric(exposed.into(), self.scenario.storm.into(), self.members);
-        expect(&victims, |gone| if gone == 0 { 0.0 } else { self.with_vacancies(gone) })
+    /// By the seats that it finds vacant. It picks its victims from `exposed` nodes.
+    fn in_a_storm(&self, exposed: u32) -> Vec<f64> {
+        let risk = |vacant| {
+            let victims =
+                hypergeometric(exposed.into(), self.scenario.storm.into(), self.members.saturating_sub(vacant));
+            expect(&victims, |gone| if gone == 0 { 0.0 } else { self.with_vacancies(vacant + gone) })
+        };
+        (0..=self.scenario.committee).map(risk).collect()
     }
 }

@@ -49,6 +49,8 @@ pub struct Scenario {
     pub after: Duration,
     /// The mean number of trips in a contribution.
     pub trips_each: f64,
+    /// If older rows are packed: how many are not, over all partitions.
+    pub indexed_rows: Option<u64>,
     /// What a node can send and receive, each, in Mbit/s.
     pub link_mbit: f64,
     /// Between two nodes.
@@ -126,9 +128,9 @@ impl Scenario {
         HOURS_A_YEAR / self.epoch_hours()
     }
 
-    /// A partition's handoffs in an epoch: one for the draw, and one for each member that it loses.
-    pub(crate) fn handoffs_an_epoch(&self) -> f64 {
-        1.0 + f64::from(self.committee) * self.churn * self.epoch_hours()
+    /// A partition's handoffs in an epoch: one for the draw, and one for each so many `vacancies`.
+    pub(crate) fn handoffs_an_epoch(&self, vacancies: u32) -> f64 {
+        1.0 + f64::from(self.committee) * self.churn * self.epoch_hours() / f64::from(vacancies)
     }
 }
 

@@ -86,6 +86,19 @@ impl Statement for Alarm {
     const IS_OF_AN_ERA: bool = true;
 }
 
+/// When a muster opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Opening {
+    round: u64,
+    timer: Timer,
+}
+
+impl Opening {
+    pub fn is_older_than(self, ms: u64, clock: &Clock, now: Moment) -> bool {
+        now.round >= self.round.saturating_add(ms / SLOWEST_ROUND_MS) && self.timer.has_run(clock, ms)
+    }
+}
+
 /// The musters and epochs so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Musters {
@@ -118,8 +131,12 @@ impl Musters {
     }
 
     fn has_been_open(&self, ms: u64, clock: &Clock, now: Moment) -> bool {
-        let Draw::Mustering { since } = self.draw else { return false };
-        now.round >= since.round.saturating_add(ms / SLOWEST_ROUND_MS) && self.timer.has_run(clock, ms)
+        self.opening().is_some_and(|opening| opening.is_older_than(ms, clock, now))
+    }
+
+    pub fn opening(&self) -> Option<Opening> {
+        let Draw::Mustering { since } = self.draw else { return None };
+        Some(Opening { round: since.round, timer: self.timer })
     }
 
     /// Whether a node may raise an alarm. Each costs every node an entry, so it must wait four times as long for the next.

@@ -9,13 +9,28 @@ use ledgerline_sharing::Digest;
 
 use crate::census::Census;
 use crate::split::{Growth, ripe, split};
-use crate::{Moment, Network, Node, Partition, Roster, Seats, draw, group_cap, refill};
+use crate::{Moment, Network, Node, Partition, Roster, Rules, Seats, draw, group_cap, refill};
 
 /// A group that has vacated so many more of a partition's seats in an epoch than it may hold at once is spurned in its repairs.
 /// Or else one with many nodes would win back each seat that it gave up, and call for one handoff after another.
 const SPARE_FORFEITS: usize = 2;
 
 impl Partition {
+    /// Beyond this size a partition is repaired lazily: at its second vacancy, which saves a third of all traffic.
+    pub const LAZY_SIZE: u64 = 1 << 21;
+    /// A committee with fewer seats cannot spare one.
+    pub const LAZY_SEATS: usize = 22;
+
+    /// Whether it does without a member until another goes, or the epoch ends. That member must be merely absent: one that has been
+    /// named, or is leaving, still has its shares.
+    fn bears_vacancy(&self, roster: &Roster, stays: impl Fn(&PublicKey) -> bool) -> bool {
+        let (latest, is_large) =
+            (self.latest(), self.extent.rows > Self::LAZY_SIZE && self.committee.n() >= Self::LAZY_SEATS);
+        is_large
+            && latest.resigned.is_empty()
+            && matches!(Vec::from_iter(latest.vacant(stays))[..], [id] if roster.is_merely_absent(&id))
+    }
+
     /// Whether an epoch's draw found it in a handoff that has since ended.
     pub(crate) fn is_overdue(&self) -> bool {
         self.succession.missed_renewal && self.custodies().count() == 1
@@ -48,9 +63,18 @@ impl Partition {
 }
 
 /// The partitions whose latest committee must be repaired, closest to loss first. `stays` says who could keep a seat.
-pub(crate) fn depleted(partitions: &[Arc<Partition>], renews: bool, stays: impl Fn(&PublicKey) -> bool) -> Vec<usize> {
+pub(crate) fn depleted(
+    rules: Rules,
+    roster: &Roster,
+    partitions: &[Arc<Partition>],
+    renews: bool,
+    stays: impl Fn(&PublicKey) -> bool,
+) -> Vec<usize> {
     let gone: Vec<_> = partitions.iter().map(|partition| partition.latest().vacancies(&stays)).collect();
-    let is_depleted = |&index: &usize| gone[index] > 0 && !partitions[index].carries_on(gone[index], renews);
+    let is_depleted = |&index: &usize| {
+        let is_lazy = rules >= Rules(2) && partitions[index].bears_vacancy(roster, &stays);
+        gone[index] > 0 && !is_lazy && !partitions[index].carries_on(gone[index], renews)
+    };
     let mut depleted: Vec<_> = (0..partitions.len()).filter(is_depleted).collect();
     depleted.sort_by_key(|&index| std::cmp::Reverse(gone[index]));
     depleted
@@ -84,6 +108,7 @@ pub(crate) struct Plan {
 impl Plan {
     pub fn new(
         network: &Network,
+        rules: Rules,
         roster: &Roster,
         partitions: &[Arc<Partition>],
         growth: &mut Growth,
@@ -101,7 +126,7 @@ impl Plan {
         }
         let ids = BTreeSet::from_iter(candidates.iter().map(|node| node.id));
         let stays = |id: &PublicKey| ids.contains(id);
-        let depleted = depleted(partitions, renews, stays);
+        let depleted = depleted(rules, roster, partitions, renews, stays);
         let is_stuck = |it: &Partition| it.is_stuck(network, now) && (renews || it.is_wasting_away(roster, stays));
         let stuck = Vec::from_iter((0..partitions.len()).filter(|&index| is_stuck(&partitions[index])));
         let is_renewed = |index: &usize| {

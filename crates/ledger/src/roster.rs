@@ -169,6 +169,10 @@ impl Roster {
         self.node(id).is_none_or(|node| node.contact.muster < self.counted)
     }
 
+    pub(crate) fn is_merely_absent(&self, id: &PublicKey) -> bool {
+        self.is_absent(id) && !self.named.contains(id) && !self.is_leaving(id)
+    }
+
     /// Whether a node has asked to leave.
     pub fn is_leaving(&self, id: &PublicKey) -> bool {
         self.node(id).is_some_and(|node| node.contact.leaving)

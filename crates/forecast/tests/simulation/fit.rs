@@ -7,7 +7,8 @@ use ledgerline_forecast::Scenario;
 use crate::{CALM, assert_ratio};
 
 /// Seats, trips, and the seconds from the draw to Release. See journal/repair-speed.md.
-const RUNS: [(u32, u64, f64); 3] = [(22, 60_000, 53.7), (7, 150_000, 81.4), (7, 30_000, 23.8)];
+const RUNS: [(u32, u64, f64); 5] =
+    [(22, 150_000, 89.0), (22, 100_000, 77.6), (22, 60_000, 53.7), (7, 150_000, 81.4), (7, 30_000, 23.8)];
 
 /// Those trips were loaded in bulk, so they had fewer seal keys than the forecast gives them.
 #[test]

@@ -28,6 +28,7 @@ const CALM: Scenario = Scenario {
     intake: 0.0,
     after: Duration::ZERO,
     trips_each: 20.0,
+    indexed_rows: None,
     link_mbit: 50.0,
     round_trip: Duration::from_millis(50),
     busy: 0.0,

@@ -24,12 +24,23 @@ struct Partition {
     holders: Vec<Members>,
     newcomers: std::ops::RangeFrom<usize>,
     lacked_quorum: bool,
+    /// How often the handoff has been begun, and after how many times it carries on while it has a quorum.
+    starts: usize,
+    most_starts: usize,
 }
 
 impl Partition {
     fn whole() -> Self {
         let sitting = Members::from_iter(0..13);
-        Self { holders: vec![sitting.clone(); LOADS], sitting, incoming: None, newcomers: 13.., lacked_quorum: false }
+        Self {
+            holders: vec![sitting.clone(); LOADS],
+            sitting,
+            incoming: None,
+            newcomers: 13..,
+            lacked_quorum: false,
+            starts: 0,
+            most_starts: usize::MAX,
+        }
     }
 
     fn latest(&self) -> &Members {
@@ -49,7 +60,9 @@ impl Partition {
     /// Fills the latest committee if it has a vacancy, unless it is past halfway and has a member to spare.
     fn muster(&mut self) {
         let gone = 13 - self.latest().len();
-        if gone > 0 && !self.incoming.as_ref().is_some_and(|it| gone < 4 && 2 * it.1.len() < LOADS) {
+        let is_begun_anew = self.starts >= self.most_starts && gone <= 4;
+        if gone > 0 && !is_begun_anew && !self.incoming.as_ref().is_some_and(|it| gone < 4 && 2 * it.1.len() < LOADS) {
+            self.starts += 1;
             let members = self.latest().iter().copied().chain(self.newcomers.clone().take(gone)).collect();
             (self.incoming, self.newcomers.start) =
                 (Some((members, (0..LOADS).collect())), self.newcomers.start + gone);
@@ -68,7 +81,7 @@ impl Partition {
             now += dice.wait(SLOW.churn * self.latest().len() as f64);
         }
         if let Some((members, _)) = self.incoming.take_if(|incoming| incoming.1.is_empty()) {
-            self.sitting = members;
+            (self.sitting, self.starts) = (members, 0);
         }
         self.muster();
     }
@@ -102,17 +115,22 @@ fn repairs_fall_short_about_as_often_as_forecast_and_no_more() {
     assert_ratio("lost, a year", -(-forecast.loss.from_churn).ln_1p(), lost, 0.9, 1.6);
 }
 
+/// Each strikes after a day of churn, and so mostly in the middle of a repair.
 #[test]
 fn storms_do_as_much_harm_as_forecast() {
     let scenario = Scenario { nodes: 20, storm: 7, ..SLOW };
     let (forecast, hours, mut dice) = (scenario.forecast().unwrap(), hours_a_load(&scenario), Dice::new());
     let (mut short, mut lost) = (0.0, 0.0);
     for _ in 0..RUNS {
-        let (mut partition, mut nodes) = (Partition::whole(), Vec::from_iter((0..13).chain(1000..1007)));
+        let mut partition = Partition { most_starts: 2, ..Partition::whole() };
+        (0..(24.0 / hours) as usize).for_each(|_| partition.step(hours, &mut dice));
+        partition.lacked_quorum = false;
+        let mut nodes = Vec::from_iter(partition.latest().iter().copied().chain(1000..).take(20));
+        let later = partition.newcomers.start;
         (0..7).for_each(|_| partition.lose(nodes.swap_remove(dice.below(nodes.len()))));
         partition.muster();
         let mut is_lost = partition.is_lost();
-        while partition.incoming.is_some() && partition.sitting.last() < Some(&13) && !is_lost {
+        while partition.incoming.is_some() && partition.sitting.last() < Some(&later) && !is_lost {
             partition.step(hours, &mut dice);
             is_lost = partition.is_lost();
         }

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
 use super::records::Unconfirmed;
+use crate::muster::Opening;
 use crate::{JobId, Kind, Partition, PartitionId, Position, Proposal, Ranges, Routine, Rules};
 
 /// Under rules 1 every field but the first must keep its default.
@@ -39,6 +40,10 @@ pub(crate) struct Extension {
     pub alarmed: BTreeSet<PublicKey>,
     /// If the last muster was [cut short](crate::State::is_in_haste): the last that was not. Whoever answered that is still waited for.
     pub last_full_muster: Option<u64>,
+    /// If it was, when it opened.
+    pub short_muster: Option<Opening>,
+    /// Recent times, each with the size of the [fullest](crate::State::filling) partition then.
+    pub sizes: Vec<(u64, u64)>,
 }
 
 impl Extension {

@@ -5,6 +5,7 @@ mod deriving;
 mod encoding;
 mod exclude;
 mod extension;
+mod filling;
 mod heirs;
 mod holding;
 mod mustering;
@@ -21,6 +22,7 @@ use ledgerline_sharing::Digest;
 
 pub use self::apply::Accepted;
 use self::extension::Extension;
+pub use self::filling::Filling;
 use self::heirs::Search;
 use crate::clock::Clock;
 use crate::landmarks::Landmarks;

@@ -81,7 +81,17 @@ impl State {
     }
 
     fn has_run_its_course(&self, network: &Network, now: Moment) -> bool {
-        self.is_answered(network) || self.musters.is_overdue(network.parameters(), &self.clock, now)
+        self.is_answered(network)
+            || self.musters.is_overdue(network.parameters(), &self.clock, now)
+            || self.awaits_only_the_long_silent(network, now)
+    }
+
+    /// Whether all who have yet to answer have been silent for a grace period already, since a muster that was cut short.
+    fn awaits_only_the_long_silent(&self, network: &Network, now: Moment) -> bool {
+        let grace_ms = network.parameters().grace_ms;
+        self.musters.opening().is_some()
+            && self.extension.short_muster.is_some_and(|opening| opening.is_older_than(grace_ms, &self.clock, now))
+            && self.awaited().all(|node| self.has_answered(node) || self.roster.is_absent(&node.id))
     }
 
     /// Whether enough nodes are present for a draw.
@@ -142,11 +152,14 @@ impl State {
         self.extension.alarmed.clear();
         let last_full = self.extension.last_full_muster.unwrap_or(self.roster.counted());
         self.extension.last_full_muster = is_cut_short.then_some(last_full);
+        self.extension.short_muster = self.musters.opening().filter(|_| is_cut_short);
         Arc::make_mut(&mut self.roster).count(self.musters.number);
+        self.note_size(now);
         let turnout = self.turnout(network);
         if turnout.is_met() {
             let renews = self.musters.is_epoch_over(network.parameters(), now);
-            let mut plan = Plan::new(network, &self.roster, &self.partitions, &mut self.growth, renews, now);
+            let mut plan =
+                Plan::new(network, self.rules(), &self.roster, &self.partitions, &mut self.growth, renews, now);
             if is_cut_short {
                 plan.restrict(&inquorate);
             }
@@ -163,7 +176,8 @@ impl State {
             let is_urgent = |it: &Arc<Partition>| {
                 it.is_overdue() || (it.is_stuck(network, now) && it.is_wasting_away(&self.roster, stays))
             };
-            self.partitions.iter().any(is_urgent) || !depleted(&self.partitions, false, stays).is_empty()
+            self.partitions.iter().any(is_urgent)
+                || !depleted(self.rules(), &self.roster, &self.partitions, false, stays).is_empty()
         };
         // The draw may have to make do with nodes that have been named. Their seats are then not vacant, but others may be.
         calls_for_one(&|id| self.roster.is_candidate(id)) && {

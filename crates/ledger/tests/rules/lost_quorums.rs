@@ -39,8 +39,8 @@ fn draw(log: &mut Log) -> Vec<bool> {
     log.state.partitions().map(|it| it.incoming().is_some()).collect()
 }
 
-#[test]
-fn a_committee_without_its_quorum_is_drawn_at_once_and_other_members_keep_their_grace() {
+/// Has the first committee drawn in haste, and opens the next muster.
+fn after_a_short_muster() -> (Log, Vec<PublicKey>) {
     let (mut log, silent) = muster(&[2, 1], GRACE_MS);
     log.wait(HASTE_MS - 1);
     assert_eq!(log.chime(), None);
@@ -50,12 +50,30 @@ fn a_committee_without_its_quorum_is_drawn_at_once_and_other_members_keep_their_
 
     log.wait(GRACE_MS / 4);
     log.chime().unwrap();
-    answer(&mut log, &silent);
-    log.wait(GRACE_MS - 1);
+    (log, silent)
+}
+
+fn assert_closes_after(log: &mut Log, ms: u64) {
+    log.wait(ms - 1);
     assert!(log.chime().is_none() && matches!(log.state.draw(), Draw::Mustering { .. }));
     log.wait(1);
     log.chime().unwrap();
-    assert_eq!(draw(&mut log), [true, true, false, false]);
+    assert_eq!(draw(log), [true, true, false, false]);
+}
+
+#[test]
+fn a_committee_without_its_quorum_is_drawn_at_once_and_other_members_keep_their_grace() {
+    let (mut log, silent) = after_a_short_muster();
+    answer(&mut log, &silent);
+    assert_closes_after(&mut log, GRACE_MS - HASTE_MS - GRACE_MS / 4);
+}
+
+#[test]
+fn a_member_that_is_heard_from_after_a_short_muster_opened_has_the_next_ones_whole_grace() {
+    let (mut log, mut silent) = after_a_short_muster();
+    silent.push(log.state.partition(PartitionId(1)).unwrap().committee.members[3].id);
+    answer(&mut log, &silent);
+    assert_closes_after(&mut log, GRACE_MS);
 }
 
 #[test]

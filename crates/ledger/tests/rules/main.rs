@@ -10,6 +10,7 @@ mod heirs;
 mod holds;
 mod idle;
 mod jobs;
+mod large_partitions;
 mod lost_quorums;
 mod membership;
 mod minorities;

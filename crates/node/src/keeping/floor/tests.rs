@@ -77,3 +77,14 @@ fn of_two_who_claim_the_floor_exactly_one_gets_it_however_their_steps_interleave
         assert_eq!(floors[0].convoys + floors[1].convoys, 1, "{order:06b}");
     }
 }
+
+#[test]
+fn a_top_up_advances_between_its_convoys_whoever_leads_them() {
+    let mut floor = Floor::new(7);
+    floor.hear(1);
+    assert!(floor.arrival.is_none());
+    floor.credit(2, PART);
+    floor.note_answer(2, Instant::now(), true);
+    floor.forgive();
+    assert!(floor.arrival.is_some());
+}

@@ -1,0 +1,84 @@
+//! Lazy repair, and the warning that a partition is filling up.
+
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::*;
+
+use crate::fixture::*;
+
+const DAY_MS: u64 = 86_400_000;
+
+impl Log {
+    fn with_seats(seats: u32) -> Self {
+        let mut charter = charter(seats + 3, 0);
+        charter.parameters.committee_size = seats;
+        let seat = |index| CouncilSeat { id: key("node", index).public(), ..charter.council[0] };
+        charter.council = (0..seats).map(seat).collect();
+        Self::founded_on(charter)
+    }
+
+    fn grow_by(&mut self, mut rows: u64) {
+        let all = Vec::from_iter(0..self.first().committee.n() as u8);
+        while rows > 0 {
+            let (driver, more) = (self.first().extent.batches as u32, rows.min(1 << 16));
+            let mut batch = self.batch(driver..driver + 1);
+            batch.uploads[0].runs = vec![more as u32];
+            self.apply(&Entry::Batch(self.date(FIRST, &all, batch))).unwrap();
+            rows -= more;
+        }
+    }
+
+    fn all_nodes(&self) -> std::ops::Range<u32> {
+        0..self.network.parameters().founding_nodes
+    }
+
+    /// Has a muster that so many of the first members miss. Says whether a repair begins.
+    fn is_repaired_without(&mut self, lost: usize) -> bool {
+        let silent: Vec<PublicKey> = self.first().committee.members[..lost].iter().map(|it| it.id).collect();
+        self.wait(GRACE_MS);
+        self.apply(&self.alarm(10 + lost as u8)).unwrap();
+        self.muster_of(self.all_nodes(), &silent);
+        self.first().incoming().is_some()
+    }
+}
+
+#[test]
+fn only_a_large_partition_with_a_large_committee_waits_for_a_second_vacancy() {
+    for (seats, rows, waits) in [(22, (1 << 21) + 4, true), (22, 1 << 21, false), (19, (1 << 21) + 4, false)] {
+        let mut log = Log::with_seats(seats);
+        log.grow_by(rows);
+        assert_eq!(log.is_repaired_without(1), !waits, "{seats} seats, {rows} rows");
+        if waits {
+            log.wait(GRACE_MS);
+            assert_eq!(log.chime(), None);
+            assert!(log.is_repaired_without(2));
+        }
+    }
+}
+
+#[test]
+fn a_member_that_leaves_a_large_partition_is_replaced_at_once() {
+    let mut log = Log::with_seats(22);
+    log.grow_by(1 << 22);
+    let leaver = log.all_nodes().find(|&it| key("node", it).public() == log.first().committee.members[0].id).unwrap();
+    let mut contact = log.contact(leaver, log.state.position().0).statement;
+    contact.leaving = true;
+    let contact = Signed::new(&log.network, &key("node", leaver), contact);
+    log.apply(&log.announce(log.vouch(leaver % 4, key("node", leaver).public(), Role::Node), contact)).unwrap();
+    log.wait(GRACE_MS);
+    log.chime().unwrap();
+    log.muster_of(log.all_nodes(), &[key("node", leaver).public()]);
+    assert!(log.first().incoming().is_some());
+}
+
+#[test]
+fn the_groups_are_warned_six_weeks_before_a_partition_is_full() {
+    let mut log = Log::with_seats(4);
+    for day in 1..64 {
+        log.grow_by(log.network.parameters().partition_rows / 64);
+        log.wait(DAY_MS);
+        log.chime().unwrap();
+        log.muster_of(log.all_nodes(), &[]);
+        let days_left = log.state.filling(&log.network, log.now).map(|it| it.days_left.unwrap());
+        assert_eq!(days_left, Some(64 - day).filter(|&days| days < 42));
+    }
+}
