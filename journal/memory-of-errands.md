@@ -24,6 +24,11 @@ A load is still whole in memory while it is written. That waits its turn in the 
 - What an attempt keeps after its end was counted, but only chunks let go of it early.
 - During a split, a call for papers read all the shares of those batches, and threw them away.
 
+## What went wrong
+
+The new reader took the tables' widths from a load's first batch, and left zeros wherever it found nothing. Meanwhile a summary's pages, which have two widths, had begun to travel in one load. After a handoff the simulator's
+answers were wrong in six seeds of six. Such a load is now refused where it is made, and the reader refuses whatever it cannot find.
+
 ## What is left
 
 A split copies a batch whole, outside the budget. The store could take a load as a stream, which would also end the wait before staging. A rescue's parts are not in the store's order, so that needs a second pass.

@@ -95,5 +95,8 @@ All are `bench home --committee 22 --measure repair --seed 1`, from the draw to 
 
 The last two rows both have the [new floor](two-leaders-in-one-handoff.md) and the [budget](memory-of-errands.md), so those cost no speed. Runs of 1 and 2 alone were begun, but the machine's load passed 300 and the first took 195 s, so their gains are not known apart.
 
-In proportion, 1.25 million trips take 12.4 minutes with nothing else going on. **That was not run, and nor was a repair beside jobs.** It sends 3.75 GB, and 15 minutes at 81% carry 4.55. So it meets 15 minutes only while jobs and uploads
+**On a shared machine the gain did not show.** At a load of 40 to 100, with a second benchmark on four of the same cores, 100,000 trips took 77.6 s (61%). Beside uploads and one median they took 75.2 s (66%),
+with receipts at 3.2 s, and 6.8 at worst. Among 7, 30,000 and 150,000 trips took 24.7 and 82.5 s, as before. Starved processors are our guess. `plan` is held to these runs too.
+
+In proportion to the idle run, 1.25 million trips take 12.4 minutes with nothing else going on. **That was not run.** It sends 3.75 GB, and 15 minutes at 81% carry 4.55. So it meets 15 minutes only while jobs and uploads
 take under 800 MB, which is about six medians at 118 MB. [Sending less](moving-less.md) is not to be had.

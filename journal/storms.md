@@ -34,6 +34,6 @@ A node that missed a short muster, and has not been heard from since, has its gr
 | draw for all partitions at the short muster | whoever silences t+1 members of one committee for 5 s could then unseat any slow node anywhere |
 | no pause between the two musters | the first one's grace period outlasts it anyway |
 
-The redraw's 13 s were not profiled. In the simulator it takes 9.7, but its council never waits for a leader that has gone, and the muster's two ends and the beacon each take f+1 = 11 leaders.
+The redraw's 13 s were not profiled. In the simulator it takes 7.6, but its council never waits for a leader that has gone, and the muster's two ends and the beacon each take f+1 = 11 leaders.
 
 The nodes' logs also had 22 lines saying that a task had panicked, among 174 that their folder was gone. The benchmark deletes the folders before the nodes end, which is the likely cause. The lines' times were not kept.

@@ -245,7 +245,7 @@ mod tests {
         for (trips_each, rows_each) in [(20.0, 22.2), (12.0, 13.5)] {
             let trips = ((PARTITION_ROWS * partitions) as f64 * trips_each / rows_each) as u64;
             assert!(Command { trips, trips_each, ..usual }.is_safe());
-            assert!(!Command { trips: trips * 5 / 4, trips_each, ..usual }.is_safe());
+            assert!(!Command { trips: trips * 3 / 2, trips_each, ..usual }.is_safe());
         }
     }
 

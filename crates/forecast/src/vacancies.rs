@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use crate::{Cost, Scenario};
 
 /// A handoff is so many stages in a row, each of which ends at random.
-pub(crate) const STAGES: u32 = 8;
+pub(crate) const STAGES: u32 = 16;
 /// The chain forgets where it began within a few handoffs.
 const STEPS: usize = 400;
-const NEGLIGIBLE: f64 = 1e-12;
+const NEGLIGIBLE: f64 = 1e-10;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Condition {

@@ -94,7 +94,7 @@ impl Log {
     pub fn filled(self) -> Self {
         let (nodes, mut log) = (self.network.parameters().founding_nodes, self);
         (0..nodes).for_each(|index| _ = log.apply(&log.join(index, 0)).unwrap());
-        log.apply(&reveal(3)).unwrap();
+        log.apply(&reveal(log.state.draw().awaited_round().unwrap())).unwrap();
         log.apply(&Entry::Analyst(log.vouch(0, key("analyst", 0).public(), Role::Analyst))).unwrap();
         log
     }
