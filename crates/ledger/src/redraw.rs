@@ -25,7 +25,7 @@ impl Partition {
     /// named, or is leaving, still has its shares.
     fn bears_vacancy(&self, roster: &Roster, stays: impl Fn(&PublicKey) -> bool) -> bool {
         let (latest, is_large) =
-            (self.latest(), self.extent.rows > Self::LAZY_SIZE && self.committee.n() >= Self::LAZY_SEATS);
+            (self.latest(), self.size() > Self::LAZY_SIZE && self.committee.n() >= Self::LAZY_SEATS);
         is_large
             && latest.resigned.is_empty()
             && matches!(Vec::from_iter(latest.vacant(stays))[..], [id] if roster.is_merely_absent(&id))
