@@ -81,7 +81,7 @@ mod tests {
     fn the_window_opens_at_once_on_fast_links_and_closes_when_they_narrow() {
         let window = Window::default();
         assert_eq!(sizes(&window, Duration::ZERO), [LEAST, MOST, MOST, MOST]);
-        assert_eq!(sizes(&window, DELAY / 12), [MOST; 4]);
+        assert_eq!(sizes(&window, DELAY * 4 / 3 / MOST as u32), [MOST; 4]);
         assert_eq!(sizes(&window, DELAY / 8), [MOST, 8, 8, 8]);
         assert_eq!(sizes(&window, DELAY * 8), [8, LEAST, LEAST, LEAST]);
     }
