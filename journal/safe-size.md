@@ -10,6 +10,9 @@ A Markov chain now gives the part of the time that a partition spends with so ma
 Two drafts failed that check. Adding the risks of what has moved and what has not overstated loss 1.8 times, since the same departures threaten both. Taking the greater overstated it 1.3 times: a stage that ends at
 random is on average a whole stage old, and has a whole one to go.
 
+The third still failed, at 1.2 times where 1.15 is allowed. Twice the stages changed nothing, and ten times the runs gave 1.17, so it was not chance. The simulation was too kind: it took a load for moved before its time had passed.
+With that mended, storms are overstated 1.07 times. Losses to steady churn, which had always seemed overstated by half, now agree: 0.332 a year against 0.335.
+
 ## The figures
 
 All are calculated: 800 nodes, committees of 22, uploads of 12 trips, and `plan`'s other defaults.

@@ -6,7 +6,8 @@ use ledgerline_forecast::Scenario;
 
 use crate::{CALM, Dice, HOUR, assert_ratio};
 
-const RUNS: usize = 20_000;
+/// Under one storm in a hundred loses anything. It takes so many for chance to move that count by under 3%.
+const RUNS: usize = 200_000;
 /// How many loads the partition is made of.
 const LOADS: usize = 16;
 
@@ -69,16 +70,19 @@ impl Partition {
         }
     }
 
-    /// Lets the time of one load pass, and moves the one with the fewest holders.
+    /// Lets the time of one load pass, and only then moves the one with the fewest holders.
     fn step(&mut self, hours: f64, dice: &mut Dice) {
-        if let Some((members, waiting)) = &mut self.incoming {
-            let next = (0..waiting.len()).min_by_key(|&at| self.holders[waiting[at]].len()).unwrap();
-            self.holders[waiting.remove(next)] = members.clone();
-        }
         let mut now = dice.wait(SLOW.churn * self.latest().len() as f64);
         while now < hours {
             self.lose(*self.latest().iter().nth(dice.below(self.latest().len())).unwrap());
             now += dice.wait(SLOW.churn * self.latest().len() as f64);
+        }
+        if self.is_lost() {
+            return;
+        }
+        if let Some((members, waiting)) = &mut self.incoming {
+            let next = (0..waiting.len()).min_by_key(|&at| self.holders[waiting[at]].len()).unwrap();
+            self.holders[waiting.remove(next)] = members.clone();
         }
         if let Some((members, _)) = self.incoming.take_if(|incoming| incoming.1.is_empty()) {
             (self.sitting, self.starts) = (members, 0);
