@@ -67,6 +67,20 @@ impl Scenario {
         scenario
     }
 
+    /// A summary is made from packs alone, and a driver who withdraws is subtracted from it.
+    pub(super) fn packed_summary() -> Self {
+        let mut scenario = Self { partition_rows: 3072, ..Self::calm(4, vec![WIDE_LINE; 6], SECOND * 360_000) };
+        scenario.load(8, 120);
+        let repair = |count| [Step::Phase("repair"), Step::Decimate(1), Step::AwaitHandoffs(count)];
+        let ask = |name| [Step::Phase(name), Step::Ask(Query::CountedQuartiles), Step::Settle, Step::Phase("idle")];
+        scenario.at(Duration::ZERO, [Step::IndexRows(0), Step::AwaitPacks].into_iter().chain(repair(1)));
+        scenario.at(Duration::ZERO, ask("unpacked"));
+        scenario.at(SECOND * 90, ask("looked up").into_iter().chain([Step::Withdraw(0), Step::Settle]));
+        scenario.at(SECOND * 90, ask("subtracted").into_iter().chain(repair(2)));
+        scenario.at(SECOND * 150, ask("handed over"));
+        scenario
+    }
+
     /// Ten drivers, in enough batches for two row groups and a few indexed rows.
     fn load_in_pairs(&mut self) {
         let contribute = |driver| Step::Contribute { driver, trips: 7, repeats: 0 };
