@@ -51,7 +51,7 @@ impl State {
     }
 
     fn largest_size(&self) -> u64 {
-        self.partitions().map(|it| it.size()).max().unwrap_or(0)
+        self.partitions().map(|it| it.extent.rows).max().unwrap_or(0)
     }
 }
 
