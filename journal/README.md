@@ -31,6 +31,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Changes before the first release](changes-before-the-first-release.md)
 - [Changing programs with nobody at the keyboard](live-switch.md)
 - [Checking the promises after kings](checking-after-kings.md)
+- [Checking summaries, interim answers and the floor](checking-summaries.md)
 - [Commands that are given again](giving-commands-again.md)
 - [Convoys](convoys.md)
 - [Derived batches, and which columns pay](derived-batches.md)

@@ -36,6 +36,7 @@ class Settings:
     edition: str | None = None
     gateways: int = 0
     partition_rows: int | None = None
+    options: tuple[str, ...] = ()  # further ones for `local up`
     has_default_charter: bool = False  # leaves the rules, the cities and the platforms to `local up`
 
     @property
@@ -147,7 +148,7 @@ class Network(Remote):
                 "reviewers": self.settings.reviewers,
                 "spare-cities": self.settings.spare_cities,
             }
-        self.local("up", *(f"--{name}={value}" for name, value in options.items()))
+        self.local("up", *(f"--{name}={value}" for name, value in options.items()), *self.settings.options)
         self._cap(set(self.nodes()))
 
     def _cap(self, indexes):

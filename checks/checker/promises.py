@@ -9,7 +9,7 @@ PROMISES = {
     "quorum": ["P1"],
     "durability": ["P2"],
     "versions": ["P3", "P4", "P33", "P36"],
-    "exactness": ["P5", "P35", "P43"],
+    "exactness": ["P5", "P35", "P43", "P57"],
     "reasons": ["P6"],
     "refusal": ["P6"],
     "secrecy": ["P7"],

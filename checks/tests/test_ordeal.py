@@ -97,3 +97,15 @@ def test_a_planted_error(entries, plant, promise):
 def test_a_command_that_hangs_crashes_or_prints_what_is_not_json(entries, ending, promise):
     load = next(entry for entry in entries if entry["kind"] == "load")
     assert broken([*entries, load | ending]) == {promise}
+
+
+@pytest.mark.parametrize("slip", [None, "figure", "job", "exclusions"])
+def test_an_interim_answer(entries, slip):
+    asked = next(entry for entry in reversed(entries) if entry["kind"] == "ask")
+    seen, done = asked["lines"][-1]
+    listed = done | {"analyst": "a", "question": {"sql": asked["args"][1]}, "state": "done"}
+    entries.append({"kind": "jobs", "at": seen, "is_all": True, "exit": 0, "lines": [(seen, listed)]})
+    rows = [[city, pay + 1] for city, pay in done["rows"]]
+    slips = {"figure": {"rows": rows}, "job": {"job": "0" * 64}, "exclusions": {"excluded": []}}
+    asked["lines"].insert(-1, (seen, done | {"event": "interim"} | slips.get(slip, {})))
+    assert ("P57" in broken(entries)) == bool(slip)

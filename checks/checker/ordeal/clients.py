@@ -105,6 +105,8 @@ class Run:
                 self.analysts.append(self.root / name)
                 if (out := self.operate(None, "group", "--key", self.groups[0], "vouch-analyst", key, folder=self.office))["exit"]:
                     raise RuntimeError(out["stderr"])
+        for key in self.groups[: len(self.groups) // 2 + 1] if o.partition_rows else []:
+            self.network.lines("group", "--key", key, "raise-bound", 4_000_000, self.root / "bound.petition")
         rng = random.Random(f"{o.seed} first")
         if not self.settle([self.fresh(rng, self.enrol(rng), 30) for _ in range(o.drivers)], rng, self.record.now() + PATIENCE):
             raise RuntimeError("the first trips were not saved")
@@ -235,7 +237,7 @@ class Run:
         seen = set()
 
         def heard(line):
-            if job := line.get("job"):
+            if (job := line.get("job")) and line["event"] != "interim":
                 self.owner[job] = analyst
                 for event, act in (("held", on_held), (None, on_job)):
                     if act and event in (None, line["event"]) and event not in seen:

@@ -22,6 +22,7 @@ from pathlib import Path
 from .. import links, memory, record
 from ..network import Network, Settings, seconds
 from ..runs import RECORD
+from .clients import CITIES
 from .faults import DEFAULT, FAULTS
 from .judge import Judge
 from .rounds import Ordeal
@@ -49,6 +50,9 @@ def parser():
     # Off by default, since it makes a run slow. Give it after a change to links or timeouts, to have faults meet home
     # links. What it adds was not measured. See journal/bugs/K67-K68-faults-that-no-check-had.md.
     parser.add_argument("--mbit", type=int, help="every node's uplink, in Mbit/s")
+    # Off by default, since the default charter is what users get. Give 16384 after a change to summaries, and little `--asking`,
+    # since they are made between jobs. It has no gain to measure. See journal/checking-summaries.md.
+    parser.add_argument("--partition-rows", type=int, help="found with so small a bound and only the drivers' cities, and then raise it, so that summaries are made")
     # These two are off by default, to spare the disk. Use them to judge a clean run again, or to look into its nodes.
     # They have no gain to measure, and no journal entry covers them.
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
@@ -65,6 +69,9 @@ def staged(o, folder):
     entries.add("ordeal", **{key: value for key, value in vars(o).items() if key not in ("binary", "run")})
     edition = f"{o.edition}s" if o.edition else None
     settings = Settings(o.committee, o.nodes, o.council, f"{o.epoch:.0f}s", edition=edition, has_default_charter=True)
+    if o.partition_rows:
+        (cities := folder / "cities.txt").write_text("\n".join(CITIES))
+        settings.options = (f"--partition-rows={o.partition_rows}", f"--cities={cities}", "--spare-cities=1")
     with Network.up(o.binary, folder, settings) as network:
         run = Ordeal(o, network, entries)
         try:

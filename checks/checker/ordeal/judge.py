@@ -11,8 +11,8 @@ from ..memory import LIMIT_MB
 from ..network import PATIENCE
 from ..promises import Report, Violation, name_of
 from .clients import lacks_signatures
-from .oracle import ENOUGH, differences, fit, gains, trip
-from .questions import STANDARD
+from .oracle import ENOUGH, differences, fit, gains, table, trip
+from .questions import ROUTINE, STANDARD
 
 
 class Clock:
@@ -44,7 +44,7 @@ class Judge:
         self.start, self.run = events[0]["at"], events[0]
         self.trips = {int(number): trip(it["driver"], row) for it in self.of["trips"] for number, row in it["rows"].items()}
         self.storms = [(it["began"], it["at"]) for it in self.of["round"] if not it["is_bearable"]]
-        for check in (self.receipts, self.exclusions, self.jobs, self.versions, self.editions, self.sums, self.exhibits, self.network, self.commands, self.coverage):
+        for check in (self.receipts, self.exclusions, self.jobs, self.interims, self.versions, self.editions, self.sums, self.exhibits, self.network, self.commands, self.coverage):
             check()
         self.report.violations.sort(key=lambda it: it.at)
 
@@ -149,7 +149,9 @@ class Judge:
     def jobs(self):
         self.job, self.lists = defaultdict(lambda: {"lines": [], "refusals": [], "ask": None}), {}
         self.since, self.cached = {}, (None, [])
-        texts = {json.dumps(out["question"]["args"]): out["question"] for out in self.of["ask"]}
+        listings = [it for it in self.of["jobs"] if it["is_all"] and it["exit"] == 0]
+        self.listed = {it["job"]: it for it in listings[-1]["lines"]} if listings else {}
+        texts = {json.dumps(it["args"]): it for it in [*ROUTINE, *(out["question"] for out in self.of["ask"])]}
         for out in self.of["ask"] + self.of["result"]:
             if name := out.get("job") or next((it["job"] for it in out["lines"] if it.get("job")), None):
                 job = self.job[name]
@@ -158,8 +160,7 @@ class Judge:
                 job |= {"ask": out, "question": out["question"]} if out["kind"] == "ask" else {}
             elif out["exit"] == 3:
                 self.refusal(None, {"ask": out, "lines": []}, {"reason": out["stderr"], "seen": out["at"], "began": out["began"]})
-        listings = [it for it in self.of["jobs"] if it["is_all"] and it["exit"] == 0]
-        self.listed = {it["job"]: it for it in listings[-1]["lines"]} if listings else {}
+        self.analysts = {line["analyst"] for name, line in self.listed.items() if self.job[name]["ask"]}
         for name, line in self.listed.items():
             asked = line["question"]
             fitted = asked.get("regression", {})
@@ -199,13 +200,44 @@ class Judge:
                 is_census = job["question"]["class"] == "census" and promise == "P5"
                 self.broke("P2" if is_census else promise, got["seen"], f"{label}, at version {got['version']}: {text}: {job['question']['args']}")
 
+    def interims(self) -> None:
+        """Each is exact on the last common edition, and names a job that published it. So is a row that was last published."""
+        for out in self.of["ask"]:
+            asked, own = out["question"], next((self.job[it["job"]] for it in out["lines"] if it.get("job")), None)
+            for got in (it for it in out["lines"] if it["event"] == "interim"):
+                version, label = got["version"], f"the interim answer from job {got['job'][:8]}"
+                shown = (job["answer"] for job in self.job.values() if job.get("answer") and job.get("question", {}).get("class") in STANDARD)
+                if asked["class"] not in STANDARD or version > (own["version"] or math.inf):
+                    self.broke("P57", got["seen"], f"{label} is to a question that needs review, or is later than the fresh one")
+                if any(it["seen"] < out["began"] and it["since"] > got["since"] for it in shown):
+                    self.broke("P57", got["seen"], f"{label} is on version {version}, though a later common edition had been seen")
+                if self.listed and self.listed.get(got["job"], {}).get("version") != version:
+                    self.broke("P57", got["seen"], f"{label} is on version {version}, and that job is not")
+                if self.is_known(version):
+                    self.counts["interim answers"] += 1
+                    if (got["excluded"], got["since"]) != (self.lists[version], self.since[version]):
+                        self.broke("P57", got["seen"], f"{label} has other exclusions than version {version}, or follows another edition")
+                    for _, text in differences(asked, self.rows(version), got):
+                        self.broke("P57", got["seen"], f"{label}, at version {version}: {text}: {asked['args']}")
+            for old in (old for it in out["lines"] for old in it.get("last_published", []) if self.is_known(old["version"])):
+                self.counts["rows last published"] += 1
+                if table(asked, self.rows(old["version"])).get((old["row"][0],)) != old["row"][1:]:
+                    self.broke("P57", out["at"], f"{old} was never published for {asked['args']}")
+
+    def is_routine(self, name: str) -> bool:
+        """Whether a job is listed with a routine question, and under the key of no analyst who asked any."""
+        line = self.listed.get(name)
+        return bool(line) and self.job[name].get("question", {}).get("args") in [it["args"] for it in ROUTINE] and line["analyst"] not in self.analysts
+
     def fate(self, label, name, job, line, answers):
         bare = [{key: value for key, value in it.items() if key != "seen"} for it in answers]
         if any(it != bare[0] for it in bare):
             self.broke("P16", answers[-1]["seen"], f"{label} has two different answers")
         cancels = [it for it in self.of["cancel"] if it["job"] == name]
         is_cancelled = any(it["exit"] == 0 for it in cancels)
-        if answers and (is_cancelled or line and line["state"] not in ("done", "published")):
+        # The last edition's routine jobs begin after all others have ended.
+        is_late = self.is_routine(name) and line["state"] in ("queued", "running") and all(it["seen"] > line["seen"] for it in answers)
+        if answers and (is_cancelled or line and line["state"] not in ("done", "published") and not is_late):
             self.broke("P16", answers[0]["seen"], f"{label} gave its analyst an answer, and the log has it as {line['state'] if line else 'cancelled'}")
         elif is_cancelled and line and line["state"] in ("done", "published"):
             self.broke("P16", cancels[0]["at"], f"{label} was confirmed as cancelled, and the log has it as done")
@@ -230,6 +262,7 @@ class Judge:
             # A client that died or gave up early never learnt its job's name.
             nameless = [it for it in self.of["ask"] if it["question"] == job.get("question") and not any(line.get("job") for line in it["lines"])]
             named = max((it["named"] for it in ([out] if out else nameless) if it["named"] is not None), default=None)
+            named = job["version"] if self.is_routine(name) else named
             settled = self.eras(sum(it["began"] < line["seen"] for it in self.made))
             is_fair = named is not None and any(position <= named and era < settled[driver] for driver, era, position in self.uploads)
             kind, promise = "erased", "P28"
@@ -387,6 +420,7 @@ class Judge:
         for field, name in (("dropped", "packets dropped"), ("failed", "calls on a disk that failed")):
             self.counts[name] = sum(it.get(field, 0) for it in self.of["fault"])
         self.counts.update(trips=len(self.position), jobs=len(self.job))
+        self.counts["most batches in a summary"] = max((part.get("summarised", 0) for it in self.of["status"] for part in it["partitions"]), default=0)
         for last in self.of["status"][-1:]:
             handoffs = [it["handoffs"] for it in last["partitions"]]
             self.counts.update(epochs=last["epoch"], terms=last["term"], partitions=len(handoffs), handoffs=sum(handoffs))

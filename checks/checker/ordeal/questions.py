@@ -33,6 +33,7 @@ def regression(kind, response, terms, factor=None, where=()):
 
 
 MEDIANS = query("rates", [["median", "hourly_pay"]], ["city"])
+ROUTINE = [MEDIANS, regression("sums", "base_pay_cents", ["distance_m", "duration_s", "surge_pct"], "platform")]
 CENSUS = query("census", [["count"], ["drivers"], *(["sum", it] for it in [*NUMBERS, "hourly_pay"])])
 
 
