@@ -45,7 +45,7 @@ impl Recipe {
         self.products.iter().map(Outline::bulk).fold(0, usize::saturating_add).max(self.len)
     }
 
-    /// What [`Fold::account`] makes of one piece, worked out in little memory.
+    /// What one piece adds to the fold, hidden under its pad. This is worked out in little memory.
     pub(crate) fn account(&self, t: usize, rank: usize, piece: &[Fp], by_pad: Ext) -> Ext {
         let packing = Packing::new(t, self.len);
         let mut spread = packing.spread(rank, piece);
@@ -102,10 +102,9 @@ impl Fold {
         self.packing.part(rank, sum, |slice, values| self.of_slice(slice, values))
     }
 
-    /// What some pieces for one of the crew add to it, hidden under their pads.
-    pub fn account(&self, rank: usize, pieces: &[impl AsRef<[Fp]>], by_pad: Ext) -> Ext {
-        let pads: Ext = pieces.iter().map(|piece| packing::pad(piece.as_ref())).sum();
-        self.of_sum(rank, &self.packing.sum(rank, pieces)) + pads * by_pad
+    /// What some pieces for one of the crew add to it.
+    pub fn of_pieces(&self, rank: usize, pieces: &[impl AsRef<[Fp]>]) -> Ext {
+        self.of_sum(rank, &self.packing.sum(rank, pieces))
     }
 
     fn of_slice(&self, slice: usize, mut values: &[Fp]) -> Ext {
@@ -158,7 +157,8 @@ mod tests {
                 (Packing::new(t, len).pack(Fp::ONE, coins.elements(len).into(), &seeds), coins.ext());
             for (fold, recipe) in [(Fold::of_products(t, drawn), recipe), (Fold::of_transfer(t, &transfer), transfer)] {
                 for (rank, piece) in pieces.iter().enumerate() {
-                    assert!(recipe.account(t, rank, piece, by_pad) == fold.account(rank, &[piece], by_pad));
+                    let stated = fold.of_pieces(rank, &[piece]) + packing::pad(piece) * by_pad;
+                    assert!(recipe.account(t, rank, piece, by_pad) == stated);
                 }
             }
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ledgerline_sharing::sumcheck::Claimed;
-use ledgerline_sharing::{Ext, Fp, Shares};
+use ledgerline_sharing::{Ext, Field, Fp, Shares};
 
 use crate::fold::{Fold, Recipe};
 
@@ -46,15 +46,32 @@ pub(crate) struct Reshared {
     pub sent: Option<Arc<[Shares]>>,
     /// Each sender's piece for this member.
     pub got: Vec<Shares>,
-    /// This member's shares of each of the crew's sums.
-    pub sums: Vec<Shares>,
 }
 
-/// A resharing, and the function by which it is checked.
+/// A resharing, and what the function by which it is checked makes of it. The weights and the sums need not then be kept.
 pub(crate) struct Batch {
     pub reshared: Reshared,
     pub recipe: Recipe,
-    pub fold: Fold,
+    /// What each piece that this member has sent adds to the fold.
+    pub sent: Vec<Ext>,
+    /// What all those that it has got add.
+    pub got: Ext,
+    /// Its share of what the sum of each of the crew adds.
+    pub dealt: Vec<Ext>,
+}
+
+impl Batch {
+    /// `sums` are this member's shares of the crew's, and `rank` is where it stands among them.
+    pub fn new(reshared: Reshared, sums: &[Shares], rank: Option<usize>, recipe: Recipe, fold: &Fold) -> Self {
+        let pieces = reshared.sent.as_deref().unwrap_or_default().iter().enumerate();
+        Self {
+            sent: pieces.map(|(rank, piece)| fold.of_pieces(rank, &[piece])).collect(),
+            got: rank.map_or(Ext::ZERO, |rank| fold.of_pieces(rank, &reshared.got)),
+            dealt: sums.iter().enumerate().map(|(rank, sum)| fold.of_sum(rank, sum)).collect(),
+            reshared,
+            recipe,
+        }
+    }
 }
 
 impl Pads {

@@ -1,6 +1,6 @@
 //! The rows that one attempt works on.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_sharing::{Digest, Shares};
@@ -8,7 +8,6 @@ use ledgerline_sharing::{Digest, Shares};
 use crate::Portion;
 use crate::derived::Lacking;
 use crate::gather::are_short;
-use crate::wire::Wire;
 
 /// Consecutive rows of one logbook. A logbook, and a driver, may have any number of runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,7 +22,7 @@ pub struct Run {
     pub saved: u64,
 }
 
-/// One member's shares of what a round reads from a chunk. [`Round::chunk`](crate::Round::chunk) loads it.
+/// One member's shares of what a round holds of a chunk. [`Round::chunk`](crate::Round::chunk) loads it, and a [`Reader`](crate::Reader) gives the rest.
 #[derive(Clone, Default)]
 pub struct Chunk {
     pub(crate) runs: Vec<Run>,
@@ -31,8 +30,6 @@ pub struct Chunk {
     pub(crate) first: usize,
     /// Stored columns of the trips, by number.
     pub(crate) columns: BTreeMap<usize, Shares>,
-    /// Wires that were worked out as the chunk was loaded, in place of the columns that only they read.
-    pub(crate) combined: HashMap<Wire, Shares>,
     /// The rows on which the derived columns have yet to be worked out.
     pub(crate) lacking: Option<Box<Lacking>>,
     /// Whether every row came with all that the round could use.

@@ -24,6 +24,18 @@ fn is_linear(terms: &Terms) -> bool {
     terms.iter().all(|(a, b)| scales(a, b) || scales(b, a))
 }
 
+/// Joins the terms that have the same left side. Each term is as long in the proof as a whole gate.
+fn factored(terms: impl Iterator<Item = (Wire, Wire)>) -> Terms {
+    let mut joined = Terms::new();
+    for (left, right) in terms {
+        match joined.iter_mut().find(|known| !right.is_by_run() && !known.1.is_by_run() && known.0 == left) {
+            Some((_, sum)) => *sum = right + sum,
+            None => joined.push((left, right)),
+        }
+    }
+    joined
+}
+
 impl Circuit {
     /// Each must be 0 or 1 on every row that matters. Of two, the result's own gate is left to the caller.
     pub fn and(&mut self, bits: impl IntoIterator<Item = Terms>) -> Terms {
@@ -39,7 +51,7 @@ impl Circuit {
         if count == 1 {
             return sums.remove(0);
         }
-        let set = self.dot(sums.into_iter().flatten());
+        let set = self.dot(factored(sums.into_iter().flatten()));
         match count {
             2 => vec![(&(set.clone() - &Wire::present()) * Fp::HALF, set)],
             _ => linear(self.all_counted(&set, count)),

@@ -1,35 +1,39 @@
 //! What a pass costs, and so how large its chunks may be.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::{Add, Mul};
 
 use ledgerline_committee::gadget::DIGITS;
 
 use crate::ChunkLimit;
-use crate::circuit::Circuit;
+use crate::circuit::{Circuit, Gate};
 use crate::pass::Pass;
 use crate::prepare::Preparation;
 use crate::rollup::Rollup;
-use crate::tally::{Axis, Tallies, Tally};
-use crate::wire::Source;
+use crate::tally::{Axis, Stretch, Tallies, Tally};
+use crate::wire::{Source, Wire};
 
 /// What one attempt may hold for its rows, and for its runs, in elements: 48 MB and 24 MB.
 const ROW_BUDGET: usize = 6 << 20;
 const RUN_BUDGET: usize = 3 << 20;
+/// Products a row fill the links best if many attempts make them at once. So those that can do with 32 MB have no more.
+const BUDGET_IF_READ_LATE: usize = 4 << 20;
 /// With masks an attempt has many steps, each with its signatures. It may hold 88 MB, to spread them over more rows.
 const BUDGET_WITH_MASKS: usize = 11 << 20;
-/// Roughly what a king holds for an output until its proof: the pieces and the sums that it got, and the fold's weights.
+/// Roughly what a king holds for an output while it is made: the pieces and the sums that it got, and the fold's weights.
 pub(crate) const HELD_FOR_AN_OUTPUT: usize = 9;
-/// Of that, what it holds until the attempt ends: the result, and what it sent, in case a latecomer asks.
+/// Of that, what it holds until the proof: the result, and the pieces that it sent and got.
+const UNPROVED_OF_AN_OUTPUT: usize = 4;
+/// And what it holds until the attempt ends, in case a latecomer asks for what it sent.
 const KEPT_OF_AN_OUTPUT: usize = 3;
 /// A term's two sides wait for the proof in the extension field.
 const HELD_FOR_A_TERM: usize = 4;
 /// A mask has three products for each digit. Making a digit leaves six elements, and opening it takes nine. The
 /// rest is for the slice that is being made.
-pub(crate) const MASK: Load = Load { held: 20 * DIGITS, spared: 0, products: 3 * DIGITS, masks: 1.0 };
+pub(crate) const MASK: Load = Load { held: 20 * DIGITS, spared: 0, read: 0, products: 3 * DIGITS, masks: 1.0 };
 /// Enough for rows to share masks with none left over.
 const MANY_ROWS: usize = 960;
-pub(crate) const PRODUCT: Load = Load { held: HELD_FOR_AN_OUTPUT, spared: 0, products: 1, masks: 0.0 };
+pub(crate) const PRODUCT: Load = Load { held: HELD_FOR_AN_OUTPUT, spared: 0, read: 0, products: 1, masks: 0.0 };
 
 /// What a job costs if every cell is published and its quantiles lie in the usual range.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -57,6 +61,8 @@ pub(crate) struct Load {
     pub held: usize,
     /// Of those, the ones that a chunk of short drivers does without.
     pub spared: usize,
+    /// And the ones that are [read](crate::reader) for a single step.
+    pub read: usize,
     pub products: usize,
     pub masks: f64,
 }
@@ -88,6 +94,7 @@ impl Add for Load {
         Self {
             held: self.held + other.held,
             spared: self.spared + other.spared,
+            read: self.read + other.read,
             products: self.products + other.products,
             masks: self.masks + other.masks,
         }
@@ -100,6 +107,7 @@ impl Mul<usize> for Load {
         Self {
             held: self.held * times,
             spared: self.spared * times,
+            read: self.read * times,
             products: self.products * times,
             masks: self.masks * times as f64,
         }
@@ -136,7 +144,26 @@ impl Circuit {
         let [held_for_masks, products] = [MASK.held, MASK.products].map(|it| (it as f64 * masks).ceil() as usize);
         Load { held: KEPT_OF_AN_OUTPUT, ..PRODUCT } * self.gates.len()
             + held(passing / phases)
-            + Load { held: held_for_masks, spared: 0, products, masks }
+            + Load { held: held_for_masks, products, masks, ..Load::default() }
+    }
+
+    /// If it has no packs, and its columns are read late: what waits for the proof, and the most that one layer takes besides.
+    fn held_if_read_late(&self) -> [usize; 2] {
+        let (mut waiting, mut layers) = (0, BTreeMap::<_, usize>::new());
+        for family in self.families((0..self.gates.len()).collect()) {
+            let Gate { terms, layer } = &self.gates[family[0]];
+            let by_row = terms.iter().filter(|(_, factor)| !factor.is_by_run()).count();
+            waiting += family.len() * UNPROVED_OF_AN_OUTPUT + by_row * HELD_FOR_A_TERM;
+            *layers.entry(layer).or_default() +=
+                terms.len() + family.len() * (by_row + HELD_FOR_AN_OUTPUT - UNPROVED_OF_AN_OUTPUT);
+        }
+        [waiting, layers.into_values().max().unwrap_or(0)]
+    }
+
+    /// How many of the columns that the round before kept it reads.
+    fn restored(&self) -> usize {
+        let sources = self.gates.iter().flat_map(|gate| &gate.terms).flat_map(|(a, b)| a.terms().chain(b.terms()));
+        sources.map(|(of, _)| if let Source::Kept(at) = of { at + 1 } else { 0 }).max().unwrap_or(0)
     }
 }
 
@@ -145,14 +172,9 @@ impl Tallies {
         let worked_out = |tally: &Tally| tally.wires().into_iter().filter(|wire| !wire.is_a_column()).count();
         let for_tally = |tally: &Tally| match tally {
             Tally::Drivers { axis: Axis::Wires(_), weight } if weight.is_present() => 0,
-            Tally::Cross { .. } | Tally::Stripes { .. } => worked_out(tally) + HELD_FOR_A_TERM,
-            Tally::Drivers { axis: Axis::Cities(_), .. } => worked_out(tally),
-            Tally::ByCity { weight, .. } if weight.is_present() => worked_out(tally),
-            _ => worked_out(tally) + HELD_FOR_A_TERM,
+            _ => worked_out(tally) + HELD_FOR_A_TERM * usize::from(tally.multiplies_rows()),
         };
-        let sources =
-            self.circuit.gates.iter().flat_map(|gate| &gate.terms).flat_map(|(a, b)| a.terms().chain(b.terms()));
-        let restored = sources.map(|(of, _)| if let Source::Kept(at) = of { at + 1 } else { 0 }).max().unwrap_or(0);
+        let restored = self.circuit.restored();
         let for_tallies: usize = self.list.iter().map(for_tally).sum();
         let row = self.circuit.load()
             + held(1 + self.circuit.columns(self.wires()).len() + restored + self.keeps.len() + for_tallies);
@@ -212,17 +234,42 @@ impl Pass {
     /// Every row is taken to have its derived columns.
     pub fn loads(&self, prepares: bool, is_short: bool) -> Loads {
         let (preparation, mut loads) = (&self.preparation, self.tallies.loads());
-        loads.row.held -= self.dropped_columns();
         if let Some((rollup, tallies)) = &self.distinct {
             loads = loads + rollup.loads(tallies.loads());
         }
         if prepares {
             loads.row = loads.row + preparation.load(is_short);
         }
+        if self.reads_late() {
+            loads = self.read_late(loads, prepares);
+        }
         match &preparation.rollup {
             Some(rollup) if prepares => rollup.loads(loads),
             Some(rollup) => Loads { run: loads.row * rollup.lanes.len() + loads.run, ..Loads::default() },
             None => loads,
+        }
+    }
+
+    /// The same loads, with the memory that they take if no column is held for longer than a step is computed.
+    fn read_late(&self, Loads { row, run, driver }: Loads, prepares: bool) -> Loads {
+        let (Self { preparation, tallies, .. }, list) = (self, &self.tallies.list);
+        let circuits = || [&tallies.circuit].into_iter().chain(prepares.then_some(&preparation.circuit));
+        let [waiting, layer] =
+            circuits().map(Circuit::held_if_read_late).fold([0, 0], |all, own| [all[0] + own[0], all[1].max(own[1])]);
+        let columns = preparation.columns.len() + tallies.circuit.restored() + tallies.keeps.len();
+        let terms = HELD_FOR_A_TERM * list.iter().filter(|tally| tally.multiplies_rows()).count();
+        let wires = HashSet::<&Wire>::from_iter(list.iter().flat_map(Tally::wires));
+        let mixed = wires.iter().filter(|wire| wire.terms().any(|(source, _)| !matches!(source, Source::Stored(_))));
+        let beside = BTreeSet::from_iter(mixed.flat_map(|wire| wire.terms()).filter_map(|(source, _)| source.column()));
+        let of_a_row = layer.saturating_sub(terms).max(1 + wires.len() + beside.len());
+
+        let cities = |together: Vec<Stretch>| BTreeSet::from_iter(together.into_iter().flat_map(|it| it.1)).len();
+        let of_a_run = tallies.stretches_of_cities().into_iter().map(cities).max().unwrap_or(0);
+        let sets: usize = circuits().map(|circuit| circuit.city_sets.len()).sum();
+        Loads {
+            row: Load { held: waiting + columns + terms + of_a_row, read: of_a_row, ..row },
+            run: Load { held: run.held - tallies.cities().len() + sets + of_a_run, read: of_a_run, ..run },
+            driver,
         }
     }
 
@@ -248,11 +295,12 @@ impl Pass {
 
 impl Loads {
     pub fn limit(self, by_driver: bool, cities: usize) -> ChunkLimit {
+        let row_budget = if self.row.read > 0 && self.row.products > 0 { BUDGET_IF_READ_LATE } else { ROW_BUDGET };
         let fit = |load: Load, budget, is_short| {
             ((if load.masks > 0.0 { BUDGET_WITH_MASKS } else { budget }) / load.held_by(is_short).max(1)).max(1)
         };
         ChunkLimit {
-            rows: fit(self.row, ROW_BUDGET, false),
+            rows: fit(self.row, row_budget, false),
             runs: fit(self.run, RUN_BUDGET, false),
             drivers: by_driver.then(|| fit(self.driver, RUN_BUDGET, false)),
             short_runs: fit(self.run, RUN_BUDGET, true),

@@ -87,7 +87,7 @@ impl DerivedCircuit {
 
     /// Gives each column.
     pub async fn run(&self, cx: &mut Context, chunk: &Chunk) -> Result<Vec<Arc<Shares>>, Halt> {
-        Ok(self.preparation.run(cx, chunk).await?.1)
+        Ok(self.preparation.run(cx, chunk.into()).await?.1)
     }
 }
 

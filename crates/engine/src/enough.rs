@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use ledgerline_committee::gadget::{Masks, drivers_determinant, enough_drivers, is_negative, is_zero, open_is_zero};
+use ledgerline_committee::gadget::{
+    Determinant, Layered, Masks, digit_matches, is_negative, is_zero, open_is_zero, side_by_side,
+};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Measure, Table};
 use ledgerline_sharing::{Field, Fp, Product, Runs, Shares};
@@ -26,11 +28,45 @@ fn batches(total: &[Fp], cells: &[Range<usize>]) -> Vec<Vec<Shares>> {
 
 /// Opens whether each cell has enough drivers, from the total of [`Groups::drivers`](crate::groups::Groups::drivers).
 pub(crate) async fn have_enough(cx: &mut Context, total: &[Fp], cells: &[Range<usize>]) -> Result<Vec<bool>, Halt> {
+    have_enough_beside(cx, total, cells, None).await
+}
+
+/// The same, with another circuit in its steps and under its proof.
+async fn have_enough_beside(
+    cx: &mut Context,
+    total: &[Fp],
+    cells: &[Range<usize>],
+    mut beside: Option<&mut dyn Layered>,
+) -> Result<Vec<bool>, Halt> {
     let mut enough = Vec::new();
     for batch in batches(total, cells) {
-        enough.extend(enough_drivers(cx, &batch).await?);
+        let mut determinant = Determinant::new(batch);
+        if let Some(other) = beside.take() {
+            side_by_side(cx, &mut [&mut determinant, other]).await?;
+        }
+        let determinant = determinant.finish(cx).await?;
+        enough.extend(open_is_zero(cx, &determinant).await?.into_iter().map(|singular| !singular));
     }
     Ok(enough)
+}
+
+/// Shares, for each cell, of a number that is zero just if it has rows, and too few drivers. Nothing else of it may be opened.
+/// `counts` are those of their rows. Spends a mask a cell.
+pub(crate) async fn zero_if_thin(
+    cx: &mut Context,
+    total: &[Fp],
+    (cells, mut counts): (&[Range<usize>], &[Fp]),
+    masks: &mut Masks,
+) -> Result<Shares, Halt> {
+    let mut numbers = Vec::new();
+    for batch in Vec::from_iter(cells.chunks(MOST_MASKS).flat_map(|cells| batches(total, cells))) {
+        let own = counts.split_off(..batch[0].len()).expect("each cell has a count");
+        let (mut is_empty, mut determinant) = (digit_matches(cx, own, masks).await?, Determinant::new(batch));
+        side_by_side(cx, &mut [&mut determinant, &mut is_empty]).await?;
+        // An empty cell's determinant is zero.
+        numbers.push(determinant.finish(cx).await? + &is_empty.0[0]);
+    }
+    Ok(Shares::concat(numbers))
 }
 
 /// Shares of whether each cell has too few drivers. Spends a mask a cell.
@@ -42,7 +78,7 @@ pub(crate) async fn have_too_few(
 ) -> Result<Shares, Halt> {
     let mut too_few = Vec::new();
     for batch in batches(total, cells) {
-        for determinants in drivers_determinant(cx, &batch).await?.chunks(MOST_MASKS) {
+        for determinants in Determinant::new(batch).finish(cx).await?.chunks(MOST_MASKS) {
             too_few.push(is_zero(cx, determinants, masks).await?);
         }
     }
@@ -88,10 +124,11 @@ impl Tests {
         (table, rows): (&Table, u64),
         total: &[Fp],
         masks: &mut Masks,
+        beside: Option<&mut dyn Layered>,
     ) -> Result<(Vec<Option<Vec<i128>>>, Vec<bool>), Halt> {
         let (mut cells, fat) = match &self.drivers {
             Drivers::OfCells(of_cells, of_tests) => {
-                let published = have_enough(cx, total, of_cells).await?;
+                let published = have_enough_beside(cx, total, of_cells, beside).await?;
                 let mut cells = Vec::from_iter(published.into_iter().map(|passes| passes.then(|| blank(table, &[]))));
                 let due = due_tests(table, &mut cells, of_tests.iter().map(|(test, _)| *test));
                 let sums = Vec::from_iter(due.iter().map(|&(at, cell, _)| of_tests[at].1[cell].clone()));

@@ -1,14 +1,14 @@
 //! The tallies of a round, on a chunk's shares.
 
 use ledgerline_committee::gadget::Masks;
-use ledgerline_committee::{Context, Halt};
+use ledgerline_committee::{Borrower, Context, Halt, Lender};
 use ledgerline_sharing::{Digest, Field, Fp, Product, Runs, Shares, vector};
 
 use crate::Chunk;
 use crate::squares::halves;
-use crate::tally::{Axis, Tallies, Tally};
+use crate::tally::{Axis, Stretch, Tallies, Tally};
 use crate::values::{Column, Rows, Values};
-use crate::wire::Basis;
+use crate::wire::Wire;
 
 /// Runs one round's circuit and tallies on some rows. Returns the sums, and the columns that are kept.
 ///
@@ -41,24 +41,26 @@ pub(crate) async fn sum_rows(
     });
     let stripes = stripes.map(|shape| shape.stripe_lengths(rows.chunk.place())).unwrap_or(stretches);
 
-    let over_rows =
-        perform(cx, tallies.list.iter().map(|tally| values.over_rows(tally, [&powers, &buckets], &stripes)).collect())
-            .await?;
-    let over_runs = tallies.list.iter().zip(over_rows).map(|(tally, sums)| values.over_runs(tally, sums, &powers));
-    let over_runs = Vec::from_iter(over_runs);
-    let sums = match over_runs.iter().map(Work::product).collect::<Option<Vec<_>>>() {
-        Some(products) if is_result && !products.is_empty() => cx.multiply_into_result(&products).await?,
-        _ => {
-            let mut sums = perform(cx, over_runs).await?;
-            if let (Some(Tally::Halves { .. }), Some(last)) = (tallies.list.last(), sums.last_mut()) {
-                let halves = Shares::concat(halves(cx, last, masks).await?);
-                *last = halves.chunks(stripes.len()).map(|own| own.iter().copied().sum()).collect();
-            }
-            Shares::concat(sums)
+    let over_rows = sum_over_rows(cx, tallies, &values, [&powers, &buckets], &stripes).await?;
+    let by_run = tallies.list.iter().zip(over_rows).map(|(tally, sums)| by_run(tally, sums, &powers));
+    let mut sums = Vec::from_iter(by_run);
+    let stretches = tallies.stretches_of_cities();
+    let by_city: &mut Lender =
+        &mut |take| stretches.iter().try_for_each(|together| values.lend_by_city(together, &sums, take));
+    if is_result && !stretches.is_empty() && tallies.list.iter().all(|tally| !tally.cities().is_empty()) {
+        sums = vec![cx.multiply_lent_into_result(by_city).await?];
+    } else {
+        let made = cx.multiply_lent(by_city).await?;
+        let made = Vec::from_iter(stretches.iter().flatten().map(|(tally, _)| *tally).zip(made));
+        for own in made.chunk_by(|one, next| one.0 == next.0) {
+            sums[own[0].0] = Shares::concat(own.iter().map(|(_, sums)| sums));
         }
-    };
-    let kept = tallies.keeps.iter().map(|wire| values.wire(wire).into_owned().into()).collect();
-    Ok((sums, kept))
+    }
+    if let (Some(Tally::Halves { .. }), Some(last)) = (tallies.list.last(), sums.last_mut()) {
+        let halves = Shares::concat(halves(cx, last, masks).await?);
+        *last = halves.chunks(stripes.len()).map(|own| own.iter().copied().sum()).collect();
+    }
+    Ok((Shares::concat(sums), values.columns(&tallies.keeps)?))
 }
 
 /// For each exponent, that power of each run's driver's point. It is zero for an old run.
@@ -107,18 +109,46 @@ impl Work<'_> {
     }
 }
 
-/// Makes all the products in one step, or takes no step if there are none.
-async fn perform(cx: &mut Context, works: Vec<Work<'_>>) -> Result<Vec<Shares>, Halt> {
-    let products = Vec::from_iter(works.iter().filter_map(Work::product));
-    let mut made = if products.is_empty() { Vec::new() } else { cx.multiply(&products).await? }.into_iter();
-    Ok(works
-        .into_iter()
-        .filter_map(|work| if let Work::Done(sums) = work { Some(sums) } else { made.next() })
-        .collect())
+/// The step that sums rows, or none if that takes no product. For a tally by city it leaves sums for each run.
+async fn sum_over_rows(
+    cx: &mut Context,
+    tallies: &Tallies,
+    values: &Values<'_>,
+    weights: [&[Vec<Fp>]; 2],
+    stripes: &[usize],
+) -> Result<Vec<Shares>, Halt> {
+    let (wanted, mut free) = (values.wanted(tallies.list.iter().flat_map(Tally::wires), []), None);
+    let lender: &mut Lender = &mut |take| {
+        let values = values.reading(&wanted)?;
+        let works = Vec::from_iter(tallies.list.iter().map(|tally| values.over_rows(tally, weights, stripes)));
+        take(&Vec::from_iter(works.iter().filter_map(Work::product)));
+        let of = |(tally, work)| match work {
+            Work::Done(sums) => vec![Some(sums)],
+            _ => values.unweighted(tally),
+        };
+        free.get_or_insert_with(|| Vec::from_iter(tallies.list.iter().zip(works).map(of)));
+        Ok(())
+    };
+    let mut made = cx.multiply_lent(lender).await?.into_iter();
+    let filled = |parts: Vec<Option<Shares>>| {
+        let gaps = parts.iter().filter(|part| part.is_none()).count();
+        let mut own = made.by_ref().take(gaps.min(1)).flat_map(|product| product.pieces(gaps));
+        Shares::concat(parts.into_iter().filter_map(|part| part.or_else(|| own.next())))
+    };
+    Ok(free.into_iter().flatten().map(filled).collect())
 }
 
 impl Values<'_> {
-    /// The step that sums rows. For a tally by city it leaves a sum for each run.
+    /// The parts of a tally's sums over rows. Those that take a product are `None`.
+    fn unweighted(&self, tally: &Tally) -> Vec<Option<Shares>> {
+        let Tally::ByCity { weight, values, .. } = tally else { return vec![None] };
+        let part = |value| match (weight, value) {
+            (one, other) | (other, one) if Wire::is_present(one) => Some(self.by_run(other)),
+            _ => None,
+        };
+        values.iter().map(part).collect()
+    }
+
     fn over_rows<'a>(&'a self, tally: &Tally, [powers, buckets]: [&'a [Vec<Fp>]; 2], stripes: &'a [usize]) -> Work<'a> {
         match tally {
             Tally::Matrix { left, right } => Work::Matrix(self.wires(left), self.wires(right), Runs::Whole),
@@ -137,19 +167,15 @@ impl Values<'_> {
             Tally::ByCity { weight, values, .. } => {
                 let multiplied = self.wires(values.iter().filter(|value| !weight.is_present() && !value.is_present()));
                 if multiplied.is_empty() {
-                    return Work::Done(Shares::default());
+                    return Work::Done(Shares::concat(self.unweighted(tally).into_iter().flatten()));
                 }
                 Work::Matrix(self.wires([weight]), multiplied, Runs::Ragged(&self.lengths))
             }
-            Tally::Drivers { axis: Axis::Cities(_), weight } => {
-                let trips = self.by_run(weight);
-                Work::Done(Shares::concat(powers.iter().map(|power| trips.times(power))))
-            }
+            Tally::Drivers { axis: Axis::Cities(_), weight } => Work::Done(self.by_run(weight)),
             Tally::Drivers { axis: Axis::Wires(entries), weight } if weight.is_present() => {
-                let basis = Basis::new(entries.clone());
-                let trips: Vec<_> = basis.wires.iter().map(|entry| self.by_run(entry)).collect();
+                let trips: Vec<_> = entries.iter().map(|entry| self.by_run(entry)).collect();
                 Work::Done(
-                    basis.expand(trips.iter().flat_map(|trips| powers.iter().map(|p| vector::dot(trips, p))).collect()),
+                    trips.iter().flat_map(|trips| powers.iter().map(|power| vector::dot(trips, power))).collect(),
                 )
             }
             Tally::DriversOfBoth { both: [a, b], .. } => {
@@ -164,33 +190,29 @@ impl Values<'_> {
         }
     }
 
-    /// The step that sums runs by city. Other tallies need none.
-    fn over_runs(&self, tally: &Tally, over_rows: Shares, powers: &[Vec<Fp>]) -> Work<'_> {
-        let mut made = over_rows.chunks(self.lengths.len()).map(<[Fp]>::to_vec);
-        let (cities, by_run): (_, Vec<_>) = match tally {
-            Tally::Drivers { axis: Axis::Cities(cities), .. } => (cities, made.collect()),
-            Tally::DriversOfBoth { cities, .. } => {
-                (cities, powers.iter().map(|power| vector::times(&over_rows, power)).collect())
-            }
-            Tally::ByCity { cities, weight, values } => {
-                let by_run = values.iter().filter_map(|value| match (weight, value) {
-                    (one, other) | (other, one) if one.is_present() => Some(self.by_run(other).into_vec()),
-                    _ => made.next(),
-                });
-                (cities, by_run.collect())
-            }
-            Tally::Cross { levels, shape, .. } => {
-                let [cross, by_level] = shape.regroup(&over_rows);
-                return Work::Done(Shares::concat([cross, levels.expand(by_level)]));
-            }
-            Tally::StoredCross { shape, is_striped: false, .. } => {
-                return Work::Done(Shares::concat(shape.regroup(&over_rows)));
-            }
-            Tally::Stripes { shape, .. } | Tally::StoredCross { shape, .. } => {
-                return Work::Done(shape.regroup_stripes(&over_rows));
-            }
-            _ => return Work::Done(over_rows),
-        };
-        Work::Matrix(self.cities(cities), by_run.into_iter().map(Column::Owned).collect(), Runs::Whole)
+    /// Shows the products that sum some tallies' runs by some of their cities.
+    fn lend_by_city(&self, together: &[Stretch], by_run: &[Shares], take: Borrower) -> Result<(), Halt> {
+        let values = self.reading(&self.wanted([], together.iter().flat_map(|(_, cities)| *cities)))?;
+        for &(tally, cities) in together {
+            let (cities, sums) = (values.cities(cities), by_run[tally].chunks(self.lengths.len()).collect());
+            take(&[Product::new(cities.iter().map(AsRef::as_ref).collect(), sums, Runs::Whole)]);
+        }
+        Ok(())
+    }
+}
+
+/// A tally's sums, from those over its rows. If it is by city, they are still to be summed over the runs.
+fn by_run(tally: &Tally, over_rows: Shares, powers: &[Vec<Fp>]) -> Shares {
+    match tally {
+        Tally::Drivers { axis: Axis::Cities(_), .. } | Tally::DriversOfBoth { .. } => {
+            Shares::concat(powers.iter().map(|power| over_rows.times(power)))
+        }
+        Tally::Cross { levels, shape, .. } => {
+            let [cross, by_level] = shape.regroup(&over_rows);
+            Shares::concat([cross, levels.expand(by_level)])
+        }
+        Tally::StoredCross { shape, is_striped: false, .. } => Shares::concat(shape.regroup(&over_rows)),
+        Tally::Stripes { shape, .. } | Tally::StoredCross { shape, .. } => shape.regroup_stripes(&over_rows),
+        _ => over_rows,
     }
 }

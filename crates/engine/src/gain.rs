@@ -14,7 +14,6 @@ use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Attribute, Expr, Outputs, Sums};
 use ledgerline_sharing::{Digest, Field, Fp, Shares, vector};
 
-use crate::Chunk;
 use crate::circuit::{Circuit, Subject};
 use crate::enough::have_too_few;
 use crate::evaluate::sum_rows;
@@ -22,6 +21,7 @@ use crate::groups::{ByCell, Groups};
 use crate::pass::Pass;
 use crate::prepare::Preparation;
 use crate::tally::Tallies;
+use crate::values::Rows;
 use crate::wire::Wire;
 
 /// Rule 2 is applied to buckets of drivers, of which there are this many for each driver needed. That takes a comparison for each
@@ -112,8 +112,8 @@ impl GainRound {
     }
 
     /// A partition's part, on a chunk that has no new row.
-    pub async fn sum_old(&self, cx: &mut Context, chunk: &Chunk, sums: usize) -> Result<Shares, Halt> {
-        let (totals, _) = sum_rows(cx, &self.of_old, Digest::default(), chunk.into(), false).await?;
+    pub async fn sum_old(&self, cx: &mut Context, rows: Rows<'_>, sums: usize) -> Result<Shares, Halt> {
+        let (totals, _) = sum_rows(cx, &self.of_old, Digest::default(), rows, false).await?;
         Ok(Shares::concat([totals, Shares::zeros(sums - self.of_old.len)]))
     }
 

@@ -96,7 +96,9 @@ impl ChunkLimit {
     /// Chunks of consecutive rows, and of about one size, so that none is left to the end alone.
     fn slice(&self, runs: &[Run]) -> Vec<Gathered> {
         let rows = runs.iter().map(|run| run.rows).sum::<usize>();
-        let most_rows = rows.div_ceil(rows.div_ceil(self.rows).max(runs.len().div_ceil(self.runs)).max(1));
+        let fewest = rows.div_ceil(self.rows).max(runs.len().div_ceil(self.runs));
+        // Three crews go round a committee twice and a little more. After a multiple of three, a few members have a chunk more than all others.
+        let most_rows = rows.div_ceil(fewest + usize::from(fewest.is_multiple_of(3)));
         let parts = fill(runs.iter().map(|run| 0..run.rows).enumerate(), most_rows, self.runs, self.stretch);
         parts.into_iter().map(|part| (Portion::Whole, part)).collect()
     }

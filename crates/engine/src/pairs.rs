@@ -4,7 +4,7 @@
 //! sum wrapped, and one out of the low half. Each number has two spare bits below it, so those never change its sign. It has one above
 //! it, so they are linear in the mask's digits, and the two numbers are parted without a product.
 
-use ledgerline_committee::gadget::{DIGITS, Masked, Masks, OneHot};
+use ledgerline_committee::gadget::{DIGITS, Layered, Masked, Masks, OneHot, side_by_side};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_sharing::{Field, Fp, Product, Shares};
 
@@ -103,22 +103,30 @@ impl Signs {
         }
     }
 
-    /// Shares of whether each number so far is negative. Neighbouring digits are merged level by level.
-    pub async fn negative(self, cx: &mut Context) -> Result<Shares, Halt> {
-        let mut spans = self.digits;
-        while spans.len() > 1 {
-            let (neighbours, odd) = spans.as_chunks::<2>();
-            let passed_on = neighbours.iter().map(|[low, high]| Product::each(&high.propagate, &low.generate));
-            // Nothing is borrowed from below the lowest.
-            let through = neighbours[1..].iter().map(|[low, high]| Product::each(&high.propagate, &low.propagate));
-            let mut passed_on = cx.multiply(&Vec::from_iter(passed_on.chain(through))).await?;
-            let through = [Shares::default()].into_iter().chain(passed_on.split_off(neighbours.len()));
-            let merge = |(([_, high], passed_on), through): ((&[Borrows; 2], Shares), Shares)| Borrows {
-                generate: (passed_on + &high.generate).into_vec(),
-                propagate: through.into_vec(),
-            };
-            spans = neighbours.iter().zip(passed_on).zip(through).map(merge).chain(odd.iter().cloned()).collect();
-        }
-        Ok(Shares::from(self.rough) + &spans[0].generate)
+    /// Shares of whether each number so far is negative.
+    pub async fn negative(mut self, cx: &mut Context) -> Result<Shares, Halt> {
+        side_by_side(cx, &mut [&mut self]).await?;
+        Ok(Shares::from(self.rough) + &self.digits[0].generate)
+    }
+}
+
+/// Neighbouring digits are merged level by level. No number may be added once that has begun.
+impl Layered for Signs {
+    fn products(&self) -> Vec<Product<'_>> {
+        let neighbours = self.digits.as_chunks::<2>().0;
+        let passed_on = neighbours.iter().map(|[low, high]| Product::each(&high.propagate, &low.generate));
+        // Nothing is borrowed from below the lowest.
+        let through = neighbours.iter().skip(1).map(|[low, high]| Product::each(&high.propagate, &low.propagate));
+        passed_on.chain(through).collect()
+    }
+
+    fn advance(&mut self, mut passed_on: Vec<Shares>) {
+        let (neighbours, odd) = self.digits.as_chunks::<2>();
+        let through = [Shares::default()].into_iter().chain(passed_on.split_off(neighbours.len()));
+        let merge = |(([_, high], passed_on), through): ((&[Borrows; 2], Shares), Shares)| Borrows {
+            generate: (passed_on + &high.generate).into_vec(),
+            propagate: through.into_vec(),
+        };
+        self.digits = neighbours.iter().zip(passed_on).zip(through).map(merge).chain(odd.iter().cloned()).collect();
     }
 }

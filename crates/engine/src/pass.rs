@@ -1,11 +1,10 @@
 //! All that a partition does to one chunk in one round, and what that takes.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use borsh::BorshSerialize;
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::PRESENT;
 use ledgerline_sharing::{Digest, Shares};
 
 use crate::chunk::Left;
@@ -15,8 +14,11 @@ use crate::prepare::Preparation;
 use crate::rollup::Rollup;
 use crate::tally::{Tallies, Tally};
 use crate::values::Rows;
-use crate::wire::{Source, Wire};
-use crate::{Chunk, DerivedCircuit, Portion, Summed};
+use crate::wire::Wire;
+use crate::{Chunk, DerivedCircuit, Portion, Reader, Summed};
+
+/// So many gates hold more than all of a trip's columns do.
+const FEW_GATES: usize = 32;
 
 #[derive(BorshSerialize)]
 pub(crate) struct Pass {
@@ -33,12 +35,7 @@ impl Circuit {
     pub fn columns<'a>(&'a self, wires: impl Iterator<Item = &'a Wire>) -> BTreeSet<usize> {
         let in_gates = self.gates.iter().flat_map(|gate| &gate.terms).flat_map(|(a, b)| [a, b]);
         let sources = in_gates.chain(self.packs.iter().map(|pack| &pack.of)).chain(wires).flat_map(Wire::terms);
-        let column = |(source, _)| match source {
-            Source::Stored(column) => Some(column),
-            Source::New | Source::NewAfter(_) => Some(PRESENT),
-            _ => None,
-        };
-        sources.filter_map(column).collect()
+        sources.filter_map(|(source, _)| source.column()).collect()
     }
 }
 
@@ -85,55 +82,21 @@ impl Pass {
         self.rollups().map(|it| &it.circuit).chain(prepared).chain(tallies.map(|it| &it.circuit))
     }
 
+    /// Whether it [reads](crate::reader) each column for the steps that need it. Masks, or many gates, take far more memory than
+    /// columns do. A driver's rows lie all over, and a study's audit takes steps of its own.
+    pub fn reads_late(&self) -> bool {
+        let is_small = |circuit: &Circuit| circuit.packs.is_empty() && circuit.gates.len() <= FEW_GATES;
+        !matches!(self.tallies.list[..], [Tally::BothSides(_)])
+            && self.rollups().next().is_none()
+            && is_small(&self.preparation.circuit)
+            && is_small(&self.tallies.circuit)
+    }
+
     /// The stored columns of trips, and of headers, that it reads. `recap` is given unless the chunk has been prepared.
     pub fn reads(&self, recap: Option<&[Tallies]>) -> [BTreeSet<usize>; 2] {
-        self.reads_beside(&HashSet::new(), recap)
-    }
-
-    /// What is summed by city and is made of a trip's own columns alone. A quantile's paired counts are half as many as those columns.
-    fn combinations(&self) -> HashSet<&Wire> {
-        let width = self.tallies.circuit.subject.format.trips().stored_width();
-        let is_own = |(source, _)| matches!(source, Source::Stored(column) if column < width);
-        let of_trips = self.tallies.list.iter().filter(|_| self.preparation.rollup.is_none());
-        let values =
-            of_trips.flat_map(|tally| if let Tally::ByCity { values, .. } = tally { &values[..] } else { &[] });
-        let mut wires = HashSet::from_iter(values);
-        wires.retain(|wire| wire.terms().nth(1).is_some() && wire.terms().all(is_own));
-        wires
-    }
-
-    /// Works those out, and drops the columns that nothing else reads, before the attempt waits for anybody.
-    pub fn combine(&self, chunk: &mut Chunk, recap: Option<&[Tallies]>) {
-        let wires = self.combinations();
-        for &wire in &wires {
-            let stored = |(source, weight)| match source {
-                Source::Stored(column) => (&chunk.columns[&column], weight),
-                _ => unreachable!("it reads only stored columns"),
-            };
-            let (columns, weights): (Vec<_>, Vec<_>) = wire.terms().map(stored).unzip();
-            chunk.combined.insert(wire.clone(), Shares::combine(&weights, &columns));
-        }
-        let [still_read, _] = self.reads_beside(&wires, recap);
-        chunk.columns.retain(|column, _| still_read.contains(column));
-    }
-
-    /// How many columns that drops, unless the chunk has to repeat earlier rounds.
-    pub fn dropped_columns(&self) -> usize {
-        let wires = self.combinations();
-        if wires.is_empty() {
-            0
-        } else {
-            self.reads(Some(&[]))[0].len() - self.reads_beside(&wires, Some(&[]))[0].len()
-        }
-    }
-
-    fn reads_beside(&self, combined: &HashSet<&Wire>, recap: Option<&[Tallies]>) -> [BTreeSet<usize>; 2] {
         let Preparation { rollup, circuit, columns: derived, .. } = &*self.preparation;
         let tallies = || recap.into_iter().flatten().chain([&self.tallies]);
-        let mut columns = BTreeSet::from_iter(
-            tallies()
-                .flat_map(|tallies| tallies.circuit.columns(tallies.wires().filter(|wire| !combined.contains(wire)))),
-        );
+        let mut columns = BTreeSet::from_iter(tallies().flat_map(|tallies| tallies.circuit.columns(tallies.wires())));
         let mut cities = BTreeSet::from_iter(tallies().flat_map(Tallies::cities));
         if recap.is_some() {
             columns.extend(circuit.columns(derived.iter()));
@@ -152,7 +115,13 @@ impl Pass {
     }
 
     /// `recap` has the earlier rounds' circuits, for a chunk that has lost what they left.
-    pub async fn run(&self, cx: &mut Context, seed: Digest, trips: &Chunk, recap: &[Tallies]) -> Result<Summed, Halt> {
+    pub async fn run(
+        &self,
+        cx: &mut Context,
+        seed: Digest,
+        (trips, reader): (&Chunk, Reader<'_>),
+        recap: &[Tallies],
+    ) -> Result<Summed, Halt> {
         let completed = self.complete(cx, trips).await?;
         let trips = completed.as_ref().unwrap_or(trips);
         let nothing = |subtotals| Summed::piece(self.len(), subtotals);
@@ -165,17 +134,23 @@ impl Pass {
                 let sums = Shares::concat([Shares::zeros(self.tallies.len), self.count(cx, seed, trips.into()).await?]);
                 Ok(Summed { sums, left: Left::default() })
             }
-            _ => self.sum(cx, seed, trips, recap).await,
+            _ => self.sum(cx, seed, (trips, reader), recap).await,
         }
     }
 
-    async fn sum(&self, cx: &mut Context, seed: Digest, trips: &Chunk, recap: &[Tallies]) -> Result<Summed, Halt> {
+    async fn sum(
+        &self,
+        cx: &mut Context,
+        seed: Digest,
+        (trips, reader): (&Chunk, Reader<'_>),
+        recap: &[Tallies],
+    ) -> Result<Summed, Halt> {
         let (rolled, mut derived) = match &trips.left {
             Some(left) => (self.preparation.rollup.as_ref().map(|rollup| rollup.frame(trips)), left.derived.clone()),
-            None => self.preparation.run(cx, trips).await?,
+            None => self.preparation.run(cx, Rows { reader, ..trips.into() }).await?,
         };
         let (rows, mut recapped) =
-            (Rows { chunk: rolled.as_ref().unwrap_or(trips), derived: &derived, kept: &[] }, Vec::new());
+            (Rows { chunk: rolled.as_ref().unwrap_or(trips), reader, derived: &derived, kept: &[] }, Vec::new());
         for earlier in recap {
             (_, recapped) = sum_rows(cx, earlier, seed, Rows { kept: &recapped, ..rows }, false).await?;
             cx.prove().await?;

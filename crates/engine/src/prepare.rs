@@ -13,7 +13,7 @@ use ledgerline_sharing::Shares;
 use crate::Chunk;
 use crate::circuit::{Circuit, Subject};
 use crate::rollup::Rollup;
-use crate::values::Values;
+use crate::values::{Rows, Values};
 use crate::wire::{Source, Wire};
 
 #[derive(BorshSerialize)]
@@ -72,18 +72,18 @@ impl Preparation {
     }
 
     /// Gives the rows that take the trips' place, if any do, and the new columns.
-    pub async fn run(&self, cx: &mut Context, trips: &Chunk) -> Result<(Option<Chunk>, Vec<Arc<Shares>>), Halt> {
+    pub async fn run(&self, cx: &mut Context, trips: Rows<'_>) -> Result<(Option<Chunk>, Vec<Arc<Shares>>), Halt> {
         let rolled = match &self.rollup {
-            Some(rollup) => Some(rollup.run(cx, trips.into()).await?),
+            Some(rollup) => Some(rollup.run(cx, trips).await?),
             None => None,
         };
-        let rows = rolled.as_ref().unwrap_or(trips).into();
+        let rows = rolled.as_ref().map_or(trips, Rows::from);
         let (circuit, columns) = match &self.for_short {
-            Some((circuit, columns)) if trips.is_short() => (circuit, columns),
+            Some((circuit, columns)) if trips.chunk.is_short() => (circuit, columns),
             _ => (&self.circuit, &self.columns),
         };
         let values = Values::new(cx, circuit, rows, &mut Masks::from_stock(cx, None)).await?;
-        let columns = columns.iter().map(|wire| Arc::new(values.wire(wire).into_owned().into())).collect();
+        let columns = values.columns(columns)?.into_iter().map(Arc::new).collect();
         Ok((rolled, columns))
     }
 }

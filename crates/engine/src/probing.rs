@@ -3,7 +3,7 @@
 //! The digit's values are cut into *blocks* of about five. Partitions count the rows above each block, and within each block those above
 //! each value. The home compares the first with the rank and opens the block, and then does the same within that block.
 
-use ledgerline_committee::gadget::{Masks, is_negative, masks_for_signs};
+use ledgerline_committee::gadget::{Layered, Masks, is_negative, masks_for_signs};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_sharing::{Fp, Shares, vector};
 
@@ -15,6 +15,8 @@ use crate::wire::Wire;
 pub(crate) const ALL_AT_ONCE: usize = 256;
 /// How many searches share a batch of masks.
 const BATCH: usize = 1024;
+/// With fewer rows than this for each mask, most cells are likely to be withheld.
+pub const ROWS_A_MASK: u64 = 64;
 
 /// The search for the next digit of one quantile of one cell.
 pub(crate) struct Search {
@@ -39,6 +41,27 @@ struct Parts<'a> {
     first: usize,
     /// What is spare if the digit is in the last.
     spare: Fp,
+}
+
+/// The comparisons of some searches' blocks, of which nothing has been opened but values under masks.
+pub(crate) struct Begun {
+    probes: Probes,
+    /// What each search would have spare, if its digit were in each block.
+    by_block: Vec<Shares>,
+}
+
+impl Begun {
+    /// Their products, if those can share another circuit's steps.
+    pub fn circuit(&mut self) -> Option<&mut dyn Layered> {
+        if let Spares::Paired(signs) = &mut self.probes.spares { Some(signs) } else { None }
+    }
+
+    /// Drops all but some of the searches. Nothing is opened of the others.
+    pub fn only(mut self, due: Vec<usize>) -> Self {
+        self.by_block = due.iter().map(|&at| std::mem::take(&mut self.by_block[at])).collect();
+        self.probes.due = due;
+        self
+    }
 }
 
 /// How a query's counts lie in elements: two in each, if they fit.
@@ -130,23 +153,52 @@ impl Counting {
         let (mut found, at_once) = (Vec::new(), self.at_once(searches.iter().map(|it| it.0)).is_some());
         for batch in searches.chunks(BATCH) {
             masks.top_up(cx, self.masks(batch.iter().map(|it| it.0)).min(MOST_MASKS)).await?;
-            found.extend(self.open_batch(cx, total, batch, at_once, masks).await?);
+            let begun = self.begin(cx, total, batch, masks).await?;
+            found.extend(self.finish(cx, (total, batch), begun, at_once, masks).await?);
         }
         Ok(found)
     }
 
-    async fn open_batch(
+    /// Begins before it is known which cells are withheld, if among so many rows few are likely to be. That saves a go's steps.
+    pub async fn begin_early(
+        self,
+        cx: &mut Context,
+        (total, rows): (&[Fp], u64),
+        searches: &[(&Search, Fp)],
+        masks: &mut Masks,
+    ) -> Result<Option<Begun>, Halt> {
+        let all = || searches.iter().map(|it| it.0);
+        let (count, has_two_goes) = (self.masks(all()), self.at_once(all()).is_none());
+        if !self.is_paired() || !has_two_goes || searches.len() > BATCH || rows < ROWS_A_MASK * count as u64 {
+            return Ok(None);
+        }
+        masks.top_up(cx, count.min(MOST_MASKS)).await?;
+        self.begin(cx, total, searches, masks).await.map(Some)
+    }
+
+    async fn begin(
         self,
         cx: &mut Context,
         total: &[Fp],
         batch: &[(&Search, Fp)],
-        at_once: bool,
         masks: &mut Masks,
-    ) -> Result<Vec<(usize, Fp)>, Halt> {
+    ) -> Result<Begun, Halt> {
         let by_block =
             batch.iter().map(|&(search, spare)| Parts { search, count: search.blocks().len(), first: 0, spare });
         let mut probes = Probes::new(self, batch.len());
         let by_block = probes.add(cx, total, &Vec::from_iter(by_block.map(|parts| vec![parts])), masks).await?;
+        Ok(Begun { probes, by_block })
+    }
+
+    /// As [`Self::open_digits`], for the searches that have been begun.
+    pub async fn finish(
+        self,
+        cx: &mut Context,
+        (total, batch): (&[Fp], &[(&Search, Fp)]),
+        Begun { mut probes, by_block }: Begun,
+        at_once: bool,
+        masks: &mut Masks,
+    ) -> Result<Vec<(usize, Fp)>, Halt> {
         let blocks: Vec<_> = if at_once {
             by_block.iter().map(|spares| 0..spares.len()).collect()
         } else {
@@ -174,7 +226,8 @@ impl Counting {
 struct Probes {
     counting: Counting,
     spares: Spares,
-    searches: usize,
+    /// The searches whose outcomes are opened.
+    due: Vec<usize>,
     /// For each addition, how many each search had in it.
     lengths: Vec<Vec<usize>>,
 }
@@ -191,7 +244,7 @@ impl Probes {
         } else {
             Spares::Single(Shares::default())
         };
-        Self { counting, spares, searches, lengths: Vec::new() }
+        Self { counting, spares, due: (0..searches).collect(), lengths: Vec::new() }
     }
 
     /// Adds some parts of each search. Returns what the search would have spare if its digit were in each.
@@ -230,15 +283,17 @@ impl Probes {
 
     /// Opens, for each search, how many of its parts the digit is above.
     async fn open(self, cx: &mut Context, masks: &mut Masks) -> Result<Vec<usize>, Halt> {
-        if self.lengths.iter().flatten().all(|&length| length == 0) {
-            return Ok(vec![0; self.searches]);
+        if self.due.is_empty() || self.lengths.iter().flatten().all(|&length| length == 0) {
+            return Ok(vec![0; self.due.len()]);
         }
         let negative = match self.spares {
             Spares::Paired(signs) => signs.negative(cx).await?,
             Spares::Single(all) => is_negative(cx, &all, self.counting.bits, masks).await?,
         };
         let by_addition = Shares::from(vector::sum_runs(&negative, &self.lengths.concat()));
-        let passed = cx.open(&Shares::sum(&by_addition.pieces(self.lengths.len()))).await?;
+        let passed = Shares::sum(&by_addition.pieces(self.lengths.len()));
+        let passed = Shares::from_iter(self.due.iter().map(|&at| passed[at]));
+        let passed = cx.open(&passed).await?;
         Ok(passed.into_iter().map(|passed| passed.value() as usize).collect())
     }
 }

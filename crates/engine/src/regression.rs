@@ -4,14 +4,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ledgerline_committee::gadget::{Masks, open_is_zero, power_sums_needed};
+use ledgerline_committee::gadget::{Blinded, Factors, Masks, power_sums_needed};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::budget::Memo;
 use ledgerline_query::{Expr, LIMB_BITS, Outputs, Regression, StandardErrors};
-use ledgerline_sharing::{Fp, Shares};
+use ledgerline_sharing::{Field, Fp, Shares};
 
 use crate::circuit::{Circuit, Number, Subject};
-use crate::enough::{are_all_zero, have_enough, have_too_few};
+use crate::enough::{have_enough, zero_if_thin};
 use crate::exact::{CrossProducts, triangle};
 use crate::groups::{ByCell, Groups};
 use crate::pass::Pass;
@@ -248,18 +248,22 @@ impl RegressionRound {
             let passes = !have_enough(cx, total, &self.drivers).await?.contains(&false);
             return Ok(if passes { Tested::Passed { is_any_thin: false } } else { Tested::Refused(vec![0]) });
         }
-        // The first cell is the whole selection. If it has too few, so has every other, and then only it comes out as thin.
-        let too_few = have_too_few(cx, total, &self.drivers, masks).await?;
-        let others = Shares::from_iter(too_few[1..].iter().map(|&own| own - too_few[0]));
-        let others = cx.times(&others, &Shares::from_iter(self.counts[1..].iter().map(|&at| total[at]))).await?;
-        let thin = Shares::concat([&too_few[..1], &others]);
-        let (secret, named): (Vec<_>, Vec<_>) = (0..thin.len()).partition(|&cell| cell > 0 && may_be_secret(cell));
-        let of = |cells: &[usize]| Shares::from_iter(cells.iter().map(|&cell| thin[cell]));
-        let passes = open_is_zero(cx, &of(&named)).await?;
-        let refused = Vec::from_iter(named.iter().zip(passes).filter(|it| !it.1).map(|it| *it.0 as u32));
+        // The first cell is the whole selection, which fails even if it is empty.
+        let counts = Shares::from_iter([Fp::ONE].into_iter().chain(self.counts[1..].iter().map(|&at| total[at])));
+        let numbers = zero_if_thin(cx, total, (&self.drivers, &counts), masks).await?;
+        let (secret, named): (Vec<_>, Vec<_>) = (1..numbers.len()).partition(|&cell| may_be_secret(cell));
+        let secret = Factors(secret.iter().map(|&cell| numbers[cell..=cell].into()).collect()).finish(cx).await?;
+        let of_named = Shares::from_iter(named.iter().map(|&cell| numbers[cell]));
+        let all = Shares::concat([numbers[..1].into(), of_named].into_iter().chain(secret));
+        let blinded = Blinded::new(cx, &all).await?;
+        if blinded.open(cx, 0..1).await?[0] {
+            return Ok(Tested::Refused(vec![0]));
+        }
+        let are_thin = blinded.open(cx, 1..1 + named.len()).await?;
+        let refused = Vec::from_iter(named.iter().zip(are_thin).filter(|it| it.1).map(|it| *it.0 as u32));
         if !refused.is_empty() {
             return Ok(Tested::Refused(refused));
         }
-        Ok(Tested::Passed { is_any_thin: !are_all_zero(cx, &of(&secret)).await? })
+        Ok(Tested::Passed { is_any_thin: blinded.open(cx, 1 + named.len()..all.len()).await?.contains(&true) })
     }
 }

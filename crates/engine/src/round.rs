@@ -22,7 +22,8 @@ use crate::screening::Screening;
 use crate::study::{AuditRound, StudyJob};
 use crate::table::TableRound;
 use crate::tally::Tallies;
-use crate::{Chunk, ChunkLimit, DerivedCircuit, Lookup, Run, Summed};
+use crate::values::Rows;
+use crate::{Chunk, ChunkLimit, DerivedCircuit, Lookup, Reader, Run, Summed};
 
 /// Beyond this, a chunk without masks would have only a few dozen rows.
 const MAX_GATES: usize = 4096;
@@ -195,8 +196,10 @@ impl Round {
         let (Loads { row, run, driver }, rows) = (self.loads(), runs.iter().map(|run| run.rows).sum::<usize>());
         let drivers = runs.chunk_by(|one, next| one.driver == next.driver).count();
         let sums = self.sums() * crate::cost::HELD_FOR_AN_OUTPUT;
+        // No step reads both trips and headers.
+        let never_at_once = (rows * row.read).min(runs.len() * run.read);
         let [run, driver] = [run, driver].map(|load| load.held_by(are_short(runs)));
-        (rows * row.held + runs.len() * run + drivers * driver + sums) * size_of::<u64>()
+        (rows * row.held + runs.len() * run + drivers * driver + sums - never_at_once) * size_of::<u64>()
     }
 
     /// [`Job::fits`] again, for the rounds so far as they were really cut.
@@ -252,7 +255,7 @@ impl Round {
         [columns.into_iter().chain(by_shortcut).filter(|&at| at < own).collect(), cities]
     }
 
-    /// Loads what this round reads of a chunk: `column` gives a stored column of its trips, and `city` one of the
+    /// Loads what this round holds of a chunk: `column` gives a stored column of its trips, and `city` one of the
     /// headers, with an element for each run. `before` is what the last round made of the same chunk; without it, the rows
     /// in play are worked out from the start. `first` is how many rows the partition's earlier chunks have, and
     /// exactness rests on it.
@@ -273,15 +276,20 @@ impl Round {
             (runs.iter().map(|run| run.rows).sum(), before.filter(|_| self.resumes()).map(|it| it.left.clone()));
         let has_derived = lacking.is_empty() && rows > 0;
         let (pass, recap) = (self.pass_over(has_derived), left.is_none().then(|| self.recap()));
-        let [columns, cities] = pass.reads(recap);
+        let [mut columns, mut cities] = pass.reads(recap);
+        let lacking = self.pass.lacking(&columns, lacking, &mut column)?;
+        if pass.reads_late() && rows > 0 {
+            columns.retain(|&at| lacking.is_some() && self.job.format.derived().get(at).is_some());
+            cities.clear();
+        }
         let load = |all: BTreeSet<usize>, read: &mut dyn FnMut(usize) -> Result<Shares, E>| {
             all.into_iter().map(|at| Ok((at, read(at)?))).collect::<Result<_, E>>()
         };
-        let mut chunk = Chunk {
+        let chunk = Chunk {
             runs,
             first,
             has_derived,
-            lacking: self.pass.lacking(&columns, lacking, &mut column)?,
+            lacking,
             columns: if rows == 0 {
                 columns.into_iter().map(|at| (at, Shares::default())).collect()
             } else {
@@ -293,12 +301,11 @@ impl Round {
         };
         assert!(chunk.columns.values().all(|column| column.len() == rows), "a column has an element for each row");
         assert!(chunk.cities.values().all(|city| city.len() == chunk.runs.len()), "a city has an element for each run");
-        pass.combine(&mut chunk, recap);
         Ok(chunk)
     }
 
     /// A partition's part. The round's total is the sum of this over every chunk of every partition.
-    pub async fn sum_chunk(&self, cx: &mut Context, chunk: &Chunk) -> Result<Summed, Halt> {
+    pub async fn sum_chunk(&self, cx: &mut Context, chunk: &Chunk, reader: Reader<'_>) -> Result<Summed, Halt> {
         let reads_old = !matches!(self.home, Home::Audit(_));
         if !chunk.runs.iter().any(|run| reads_old || !run.is_old) {
             return Ok(Summed { sums: Shares::zeros(self.sums()), left: Left::default() });
@@ -306,10 +313,13 @@ impl Round {
         if let Home::Gain(round) = &self.home
             && chunk.runs.iter().all(|run| run.is_old)
         {
-            return Ok(Summed { sums: round.sum_old(cx, chunk, self.sums()).await?, left: Left::default() });
+            return Ok(Summed {
+                sums: round.sum_old(cx, Rows { reader, ..chunk.into() }, self.sums()).await?,
+                left: Left::default(),
+            });
         }
         self.pass_over(chunk.has_derived)
-            .run(cx, self.job.terms.seed, chunk, if chunk.left.is_some() { &[] } else { self.recap() })
+            .run(cx, self.job.terms.seed, (chunk, reader), if chunk.left.is_some() { &[] } else { self.recap() })
             .await
     }
 

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_committee::gadget::{Masks, power_sums_needed};
+use ledgerline_committee::gadget::{Layered, Masks, power_sums_needed};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Expr, Measure, Outputs, Table};
 use ledgerline_sharing::{Fp, Shares};
@@ -15,7 +15,7 @@ use crate::enough::{Drivers, Tests};
 use crate::groups::{ByCell, Groups};
 use crate::measures::{Measures, Summand};
 use crate::pass::Pass;
-use crate::probing::{Counting, Search};
+use crate::probing::{Begun, Counting, Search};
 use crate::reading::{Places, Read, Reading};
 use crate::rollup::Rollup;
 use crate::tally::Tallies;
@@ -270,12 +270,23 @@ impl TableRound {
         masks: &mut Masks,
     ) -> Result<Conclusion, Halt> {
         let width = self.shape.1;
-        let (mut cells, fat) = self.open_cells(cx, total, masks).await?;
+        let (counting, rows) = (self.query.counting(), self.query.terms.rows);
+        let all = Vec::from_iter(self.searches.iter().map(|search| (search, self.spare(search, total, kept))));
+        let mut early = match &self.first {
+            Some((Tests { drivers: Drivers::OfCells(..), .. }, _)) => {
+                counting.begin_early(cx, (total, rows), &all, masks).await?
+            }
+            _ => None,
+        };
+        let (mut cells, fat) = self.open_cells(cx, total, masks, early.as_mut().and_then(Begun::circuit)).await?;
         let slot = |search: &Search| search.cell * width + search.measure;
-        let searches = self.searches.iter().filter(|search| self.is_due(search, &cells[search.cell]));
-        let searches: Vec<_> = searches.map(|search| (search, self.spare(search, total, kept))).collect();
+        let due = Vec::from_iter((0..all.len()).filter(|&at| self.is_due(all[at].0, &cells[all[at].0.cell])));
+        let searches = Vec::from_iter(due.iter().map(|&at| all[at]));
 
-        let found = self.query.counting().open_digits(cx, total, &searches, masks).await?;
+        let found = match early {
+            Some(begun) => counting.finish(cx, (total, &searches), begun.only(due), false, masks).await?,
+            None => counting.open_digits(cx, total, &searches, masks).await?,
+        };
         let mut kept = Shares::zeros(cells.len() * width);
         for ((search, _), (digit, spare)) in searches.into_iter().zip(found) {
             kept[slot(search)] = spare;
@@ -305,12 +316,18 @@ impl TableRound {
     }
 
     /// In the first round, opens which cells pass their tests, and only then, and only of those, the sums.
-    async fn open_cells(&self, cx: &mut Context, total: &[Fp], masks: &mut Masks) -> Result<(Cells, Vec<bool>), Halt> {
+    async fn open_cells(
+        &self,
+        cx: &mut Context,
+        total: &[Fp],
+        masks: &mut Masks,
+        beside: Option<&mut dyn Layered>,
+    ) -> Result<(Cells, Vec<bool>), Halt> {
         let Some((tests, measures)) = &self.first else {
             return Ok((self.progress.cells.clone(), self.progress.fat.clone()));
         };
         let Query { table, terms, .. } = &*self.query;
-        let (mut cells, fat) = tests.open(cx, (table, terms.rows), total, masks).await?;
+        let (mut cells, fat) = tests.open(cx, (table, terms.rows), total, masks, beside).await?;
         measures.open(cx, (table, total), &mut cells, masks).await?;
         Ok((cells, fat))
     }

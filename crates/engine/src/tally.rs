@@ -1,5 +1,6 @@
 //! The sums that a round takes over rows, and where each lies in the vector that goes to the home.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
@@ -107,6 +108,15 @@ impl Tally {
         }
     }
 
+    /// Whether summing its rows takes a product.
+    pub fn multiplies_rows(&self) -> bool {
+        match self {
+            Self::Drivers { axis: Axis::Cities(_), .. } => false,
+            Self::Drivers { weight, .. } | Self::ByCity { weight, .. } => !weight.is_present(),
+            _ => true,
+        }
+    }
+
     /// How many products it makes for each run.
     pub fn products_per_run(&self) -> usize {
         match self {
@@ -132,6 +142,12 @@ impl Block {
         self.start + entry * self.width..self.start + (entry + 1) * self.width
     }
 }
+
+/// The number of a tally, and some of its cities.
+pub(crate) type Stretch<'a> = (usize, &'a [Vec<usize>]);
+
+/// So many cities take about as much memory as the rest of what a run needs.
+const CITIES_AT_ONCE: usize = 128;
 
 /// All that partitions do in a round.
 #[derive(BorshSerialize)]
@@ -221,6 +237,16 @@ impl Tallies {
         let cross = self.push(Tally::Cross { limbs, levels: Basis::new(levels), shape: shape.clone() }, 1, shape.len());
         let by_level = self.reserve(count, shape.numbers());
         [cross, by_level, self.push(Tally::Stripes { limbs: striped, shape: shape.clone() }, 1, shape.splits())]
+    }
+
+    /// The tallies' cities in order, in the stretches that are read together. That is all at once, if each would else be read over twice.
+    pub fn stretches_of_cities(&self) -> Vec<Vec<Stretch<'_>>> {
+        let whole = self.list.iter().map(Tally::cities).enumerate().filter(|(_, cities)| !cities.is_empty());
+        let sets = whole.clone().flat_map(|(_, cities)| cities);
+        if sets.clone().count() > 2 * BTreeSet::from_iter(sets).len() {
+            return vec![whole.collect()];
+        }
+        whole.flat_map(|(tally, cities)| cities.chunks(CITIES_AT_ONCE).map(move |some| vec![(tally, some)])).collect()
     }
 
     /// The wires that are summed or kept.

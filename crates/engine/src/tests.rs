@@ -313,6 +313,20 @@ mod sizes {
         }
     }
 
+    /// The links are as full as the chunks under way are many, and those share a window of memory.
+    #[test]
+    fn a_median_holds_only_so_many_bytes_for_a_row_in_each_round() {
+        let window = "platform = 'uber' AND started_at >= '2025-03-14' AND started_at < '2025-08-19'";
+        let bytes = ["true", "duration_s >= 180", window].map(|filter| {
+            let sql = format!("SELECT city, median(hourly_pay) FROM trips WHERE {filter} GROUP BY city");
+            let job = admit(&sql, 512).unwrap();
+            let chunk = runs(job.limit().runs.min(job.limit().rows / 21), 21, |at| at);
+            let each = job.plausible_rounds().map(|round| round.memory(&chunk) / (21 * chunk.len()));
+            (21 * chunk.len(), Vec::from_iter(each))
+        });
+        assert_eq!(bytes, [(0, vec![0, 0, 0]), (0, vec![0, 0, 0]), (0, vec![0, 0, 0])]);
+    }
+
     /// A chunk takes some hundred steps, so the wait on slow links goes by how many drivers are in flight.
     #[test]
     fn the_median_driver_takes_thousands_of_short_drivers_in_a_chunk_and_fewer_long_ones() {

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_committee::gadget::{Masks, Subtraction};
-use ledgerline_committee::{Context, Halt};
+use ledgerline_committee::{Context, Halt, Lender};
 use ledgerline_query::PRESENT;
 use ledgerline_sharing::{Factor, Field, Fp, Product, Runs, Shares, vector};
 
-use crate::Chunk;
 use crate::circuit::Circuit;
 use crate::wire::{Part, Source, Wire};
+use crate::{Chunk, Fetched, Reader, Wanted};
 
 pub(crate) type Column<'a> = Cow<'a, [Fp]>;
 
@@ -19,25 +19,37 @@ pub(crate) type Column<'a> = Cow<'a, [Fp]>;
 #[derive(Clone, Copy)]
 pub(crate) struct Rows<'a> {
     pub chunk: &'a Chunk,
+    pub reader: Reader<'a>,
     pub derived: &'a [Arc<Shares>],
     pub kept: &'a [Shares],
 }
 
 impl<'a> From<&'a Chunk> for Rows<'a> {
     fn from(chunk: &'a Chunk) -> Self {
-        Self { chunk, derived: &[], kept: &[] }
+        Self { chunk, reader: &|_| unreachable!("the chunk holds all that is read"), derived: &[], kept: &[] }
     }
 }
 
-/// This member's shares of every source.
+/// This member's shares of every source, but for the stored columns that are still to be [read](Self::reading).
 pub(crate) struct Values<'a> {
     rows: Rows<'a>,
     circuit: &'a Circuit,
     /// Of the runs.
     pub lengths: Vec<usize>,
+    made: Arc<Made>,
+    read: Fetched,
+}
+
+#[derive(Default)]
+struct Made {
+    /// For each of the circuit's sets, whether each run's city is in it.
+    in_sets: Vec<Shares>,
     gates: Vec<Shares>,
     opened: BTreeMap<usize, Opened>,
 }
+
+/// The left sides of the terms of a family of gates, and the right ones, each with whether it is by run.
+type Sides<'a> = (Vec<Column<'a>>, Vec<(Column<'a>, bool)>);
 
 /// A pack that has been opened.
 struct Opened {
@@ -64,9 +76,13 @@ impl<'a> Values<'a> {
             rows,
             circuit,
             lengths: rows.chunk.runs.iter().map(|run| run.rows).collect(),
-            gates: vec![Shares::default(); circuit.gates.len()],
-            opened: BTreeMap::new(),
+            made: Arc::default(),
+            read: Fetched::default(),
         };
+        let with_cities = values.reading(&values.wanted([], &circuit.city_sets))?;
+        let in_sets = with_cities.cities(&circuit.city_sets).into_iter().map(|set| set.into_owned().into()).collect();
+        drop(with_cities);
+        *values.made() = Made { in_sets, gates: vec![Shares::default(); circuit.gates.len()], opened: BTreeMap::new() };
         masks.top_up(cx, circuit.masks(rows.chunk.rows())).await?;
         let mut layers = BTreeMap::<_, [Vec<usize>; 2]>::new();
         circuit.gates.iter().enumerate().for_each(|(at, gate)| layers.entry(gate.layer).or_default()[0].push(at));
@@ -77,60 +93,110 @@ impl<'a> Values<'a> {
         Ok(values)
     }
 
-    async fn multiply(&mut self, cx: &mut Context, due: Vec<usize>) -> Result<(), Halt> {
-        let (gates, families) = (&self.circuit.gates, self.circuit.families(due));
+    fn made(&mut self) -> &mut Made {
+        Arc::get_mut(&mut self.made).expect("what is read for a step is dropped within it")
+    }
+
+    /// What the chunk does not hold of some wires and some sets of cities.
+    pub fn wanted<'w>(
+        &self,
+        wires: impl IntoIterator<Item = &'w Wire>,
+        sets: impl IntoIterator<Item = &'w Vec<usize>>,
+    ) -> Wanted {
+        let (Chunk { columns, cities, .. }, mut wanted) = (self.rows.chunk, Wanted::default());
+        let unheld = |source: Source| source.column().filter(|column| !columns.contains_key(column));
+        for wire in wires {
+            let term =
+                |(source, weight)| Some((unheld(source).filter(|_| matches!(source, Source::Stored(_)))?, weight));
+            let alone = |column| (Wire::of(Source::Stored(column)), vec![(column, Fp::ONE)]);
+            match wire.terms().map(term).collect() {
+                Some(sum) if *wire != Wire::ZERO => _ = wanted.of_trips.insert(wire.clone(), sum),
+                _ => wanted.of_trips.extend(wire.terms().filter_map(|(source, _)| unheld(source)).map(alone)),
+            }
+        }
+        let sets = sets.into_iter().filter(|set| set.iter().any(|city| !cities.contains_key(city)));
+        wanted.of_headers.extend(sets.map(|set| (set.clone(), set.iter().map(|&city| (city, Fp::ONE)).collect())));
+        wanted
+    }
+
+    /// The same values, and those too.
+    pub fn reading(&self, wanted: &Wanted) -> Result<Self, Halt> {
+        let read = if wanted.is_empty() { Fetched::default() } else { (self.rows.reader)(wanted)? };
+        Ok(Self { lengths: self.lengths.clone(), made: self.made.clone(), read, ..*self })
+    }
+
+    fn sides(&self, families: &[Vec<usize>]) -> Vec<Sides<'_>> {
+        let gates = &self.circuit.gates;
         let factor = |wire: &Wire| if wire.is_by_run() { self.of_each_run(wire).into() } else { self.wire(wire) };
         let sides = |family: &Vec<usize>| {
             let lefts = self.wires(gates[family[0]].terms.iter().map(|(a, _)| a));
             let rights = family.iter().flat_map(|&gate| &gates[gate].terms).map(|(_, b)| (factor(b), b.is_by_run()));
             (lefts, Vec::from_iter(rights))
         };
-        let sides = Vec::from_iter(families.iter().map(sides));
-        let products = Vec::from_iter(sides.iter().map(|(lefts, rights)| {
+        families.iter().map(sides).collect()
+    }
+
+    fn products<'s>(&'s self, sides: &'s [Sides]) -> Vec<Product<'s>> {
+        let product = |(lefts, rights): &'s Sides| {
             if rights.len() > lefts.len() {
                 return Product::new(vec![&lefts[0]], rights.iter().map(|(b, _)| &b[..]).collect(), Runs::Each);
             }
             Product::sum_each(lefts.iter().zip(rights).map(|(a, (b, by_run))| {
                 (&a[..], if *by_run { Factor::ByRun(b, &self.lengths) } else { Factor::ByRow(b) })
             }))
-        }));
-        let made = cx.multiply(&products).await?;
+        };
+        sides.iter().map(product).collect()
+    }
+
+    async fn multiply(&mut self, cx: &mut Context, due: Vec<usize>) -> Result<(), Halt> {
+        let terms = due.iter().flat_map(|&gate| &self.circuit.gates[gate].terms);
+        let (wanted, families) = (self.wanted(terms.flat_map(|(a, b)| [a, b]), []), self.circuit.families(due));
+        let made = if wanted.is_empty() {
+            cx.multiply(&self.products(&self.sides(&families))).await?
+        } else {
+            let lender: &mut Lender =
+                &mut |take| self.reading(&wanted).map(|values| take(&self.products(&values.sides(&families))));
+            cx.multiply_lent(lender).await?
+        };
         for (family, made) in families.into_iter().zip(made) {
             let each = if family.len() == 1 { vec![made] } else { made.pieces(family.len()) };
-            family.into_iter().zip(each).for_each(|(gate, shares)| self.gates[gate] = shares);
+            family.into_iter().zip(each).for_each(|(gate, shares)| self.made().gates[gate] = shares);
         }
         Ok(())
     }
 
     async fn open(&mut self, cx: &mut Context, due: Vec<usize>, masks: &mut Masks) -> Result<(), Halt> {
         let packs = || due.iter().map(|&pack| &self.circuit.packs[pack]);
-        let numbers = self.wires(packs().map(|pack| &pack.of));
+        let numbers = self.columns(&Vec::from_iter(packs().map(|pack| pack.of.clone())))?;
         let columns = Vec::from_iter(numbers.iter().zip(packs()).map(|(of, pack)| (&of[..], pack.digits)));
         let subtractions = masks.decompose(cx, &columns).await?;
         for (pack, subtraction) in due.into_iter().zip(subtractions) {
-            self.opened.insert(pack, Opened { rough_shifts: subtraction.rough_shifts(), subtraction });
+            self.made().opened.insert(pack, Opened { rough_shifts: subtraction.rough_shifts(), subtraction });
         }
         Ok(())
     }
 
     pub fn wire(&self, wire: &Wire) -> Column<'_> {
-        let Rows { chunk, derived, kept } = self.rows;
-        if let Some(combined) = chunk.combined.get(wire) {
-            return Column::Borrowed(combined);
+        let Rows { chunk, derived, kept, .. } = self.rows;
+        if let Some(read) = self.read.of_trips.get(wire) {
+            return Column::Borrowed(read);
         }
+        let stored = |column| {
+            chunk.columns.get(&column).unwrap_or_else(|| &self.read.of_trips[&Wire::of(Source::Stored(column))])
+        };
         let source = |source| match source {
-            Source::Stored(column) => Column::Borrowed(&chunk.columns[&column]),
-            Source::Gate(gate) => Column::Borrowed(&self.gates[gate]),
-            Source::Masked(pack, place, part) => Column::Borrowed(self.opened[&pack].column(place as usize, part)),
+            Source::Stored(column) => Column::Borrowed(stored(column)),
+            Source::Gate(gate) => Column::Borrowed(&self.made.gates[gate]),
+            Source::Masked(pack, place, part) => Column::Borrowed(self.made.opened[&pack].column(place as usize, part)),
             Source::One => vec![Fp::ONE; chunk.rows()].into(),
             Source::Derived(column) => Column::Borrowed(&derived[column]),
             Source::Kept(column) => Column::Borrowed(&kept[column]),
             Source::Cells(set) => chunk.cells.iter().map(|&cell| Fp::from(self.circuit.cell_sets[set][cell])).collect(),
-            Source::Cities(set) => self.spread(&self.in_set(set)).into(),
+            Source::Cities(set) => self.spread(&self.made.in_sets[set]).into(),
             Source::New | Source::NewAfter(_) => {
                 let is_early = |saved| matches!(source, Source::NewAfter(position) if saved <= position);
                 let is_new = Vec::from_iter(chunk.runs.iter().map(|run| Fp::from(!run.is_old && !is_early(run.saved))));
-                vector::times(&chunk.columns[&PRESENT], &self.spread(&is_new)).into()
+                vector::times(stored(PRESENT), &self.spread(&is_new)).into()
             }
         };
         let (mut columns, weights): (Vec<_>, Vec<_>) = wire.terms().map(|(of, weight)| (source(of), weight)).unzip();
@@ -143,25 +209,30 @@ impl<'a> Values<'a> {
 
     /// A wire that reads only the city, with an element for each run.
     fn of_each_run(&self, wire: &Wire) -> Vec<Fp> {
-        let sets =
-            wire.terms().filter_map(
-                |(of, weight)| if let Source::Cities(set) = of { Some(self.in_set(set) * weight) } else { None },
-            );
+        let sets = wire.terms().filter_map(|(of, weight)| {
+            if let Source::Cities(set) = of {
+                Some(Shares::combine(&[weight], &[&self.made.in_sets[set]]))
+            } else {
+                None
+            }
+        });
         sets.fold(Shares::zeros(self.lengths.len()), |sum, set| sum + &set).into_vec()
-    }
-
-    /// For each run, whether its city is in one of the circuit's sets.
-    fn in_set(&self, set: usize) -> Shares {
-        self.in_any(&self.circuit.city_sets[set])
     }
 
     pub fn wires<'w>(&self, wires: impl IntoIterator<Item = &'w Wire>) -> Vec<Column<'_>> {
         wires.into_iter().map(|wire| self.wire(wire)).collect()
     }
 
+    /// Some wires, to be held.
+    pub fn columns(&self, wires: &[Wire]) -> Result<Vec<Shares>, Halt> {
+        let values = self.reading(&self.wanted(wires, []))?;
+        Ok(wires.iter().map(|wire| values.wire(wire).into_owned().into()).collect())
+    }
+
     /// For each set of cities, whether each run is in it.
     pub fn cities(&self, sets: &[Vec<usize>]) -> Vec<Column<'_>> {
         let column = |set: &Vec<usize>| match set[..] {
+            _ if let Some(read) = self.read.of_headers.get(set) => Column::Borrowed(read),
             [city] => Column::Borrowed(&self.rows.chunk.cities[&city]),
             _ => self.in_any(set).into_vec().into(),
         };

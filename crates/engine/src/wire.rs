@@ -33,6 +33,17 @@ pub(crate) enum Source {
     NewAfter(u64),
 }
 
+impl Source {
+    /// The stored column that it reads.
+    pub fn column(self) -> Option<usize> {
+        match self {
+            Self::Stored(column) => Some(column),
+            Self::New | Self::NewAfter(_) => Some(PRESENT),
+            _ => None,
+        }
+    }
+}
+
 /// A column of a [`Subtraction`](ledgerline_committee::gadget::Subtraction).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
 pub(crate) enum Part {

@@ -64,6 +64,7 @@ fn report(pool: &Rehearsal, question: &Question, only_explain: bool) -> Result<V
     let estimate = pool.estimate(&job);
     report["estimate"] = json!({"products": estimate.products, "bytes": estimate.bytes, "masks": estimate.masks, "seconds": estimate.seconds});
     if only_explain {
+        report["chunks"] = json!(format!("{:?}", job.limit()));
         report["plan"] = json!(job.plan().explain());
     } else {
         let outcome = pool.run(&job);

@@ -1,6 +1,7 @@
 //! Whole jobs in the simulator: the real encoding, engine and protocol, with no log, disks or transfers. One committee
 //! plays every partition and the home.
 
+mod source;
 mod summary;
 
 use std::collections::BTreeMap;
@@ -11,12 +12,13 @@ use std::sync::{Arc, Mutex};
 use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{Conduct, Moment};
 use ledgerline_engine::{
-    ChunkLimit, Conclusion, DerivedCircuit, Estimate, Gathered, Job, Link, Pool, Portion, Progress, Round, Run, Summed,
-    Terms,
+    Chunk, ChunkLimit, Conclusion, DerivedCircuit, Estimate, Gathered, Job, Link, Pool, Portion, Progress, Round, Run,
+    Summed, Terms,
 };
 use ledgerline_query::{Answer, ColumnSet, Format, Outputs, Plan, Question, Refusal, Schema, Trip, TripError};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
+use self::source::{Dealt, Source};
 use crate::sim::{Cast, Script, Sim, Step, TIMEOUT};
 
 /// Stored trips in the clear, from which shares are dealt as they are needed.
@@ -39,10 +41,10 @@ pub struct Rehearsal {
     /// Those of the edition. The first run is saved at position 1, the next at 2, and so on.
     pub small_cities: ledgerline_query::SmallCities,
     format: Arc<Format>,
-    columns: Vec<Vec<Fp>>,
+    columns: Arc<Vec<Vec<Fp>>>,
     /// So many of the first rows have their derived columns.
     derived_rows: usize,
-    derived: BTreeMap<usize, Vec<Fp>>,
+    derived: Arc<BTreeMap<usize, Vec<Fp>>>,
     runs: Runs,
 }
 
@@ -81,7 +83,7 @@ impl Rehearsal {
     /// No trips yet, a committee of four, and a threshold of ten drivers.
     pub fn new(schema: &Schema) -> Self {
         let format = Arc::new(Format::new(schema));
-        let columns = vec![Vec::new(); format.trips().stored_width()];
+        let columns = Arc::new(vec![Vec::new(); format.trips().stored_width()]);
         Self {
             committee: 4,
             min_drivers: 10,
@@ -94,7 +96,7 @@ impl Rehearsal {
             format,
             columns,
             derived_rows: 0,
-            derived: BTreeMap::new(),
+            derived: Arc::default(),
             runs: Vec::new(),
         }
     }
@@ -116,7 +118,7 @@ impl Rehearsal {
                 },
                 city,
             ));
-            self.columns.iter_mut().zip(stored).for_each(|(column, more)| column.extend(more));
+            Arc::make_mut(&mut self.columns).iter_mut().zip(stored).for_each(|(column, more)| column.extend(more));
         }
         Ok(())
     }
@@ -127,7 +129,7 @@ impl Rehearsal {
             Run { rows, driver: Digest::of("driver", driver), is_old: false, saved: 1 + self.runs.len() as u64 },
             0,
         ));
-        self.columns.iter_mut().for_each(|column| column.resize(column.len() + rows, Fp::new(0)));
+        Arc::make_mut(&mut self.columns).iter_mut().for_each(|column| column.resize(column.len() + rows, Fp::new(0)));
     }
 
     /// Gives the trips so far all their derived columns, which are worked out on shares. Later ones have none.
@@ -148,15 +150,9 @@ impl Rehearsal {
                 },
                 &mut Traffic::default(),
             );
-            self.derived.extend(columns.zip(opened[0].chunks(rows).map(Vec::from)));
+            Arc::make_mut(&mut self.derived).extend(columns.zip(opened[0].chunks(rows).map(Vec::from)));
         }
         self.derived_rows = rows;
-    }
-
-    /// A row that lacks a derived column has rubbish there, which no job may read.
-    fn element(&self, column: usize, row: usize) -> Fp {
-        let stored = self.columns.get(column).or(self.derived.get(&column));
-        stored.and_then(|column| column.get(row)).copied().unwrap_or(Fp::new(1 << 50))
     }
 
     fn stage(&self) -> Stage {
@@ -283,29 +279,22 @@ impl Rehearsal {
         traffic: &mut Traffic,
     ) -> Vec<Summed> {
         let cast = Cast::new(self.committee, &stage.coins.seed());
-        let (mut columns, mut cities) = (BTreeMap::new(), BTreeMap::new());
-        let (mut for_columns, mut for_cities) = (Prg::new(&stage.coins.seed()), Prg::new(&stage.coins.seed()));
+        let dealt = Arc::new(Dealt { cast, seed: stage.coins.seed(), shares: Mutex::default() });
+        let (stored, wanted) = ((self.columns.clone(), self.derived.clone()), Arc::new((rows.clone(), runs.clone())));
         let load = |member: usize| {
-            let column = |at: usize| {
-                let deal =
-                    || cast.share(&Vec::from_iter(rows.iter().map(|&row| self.element(at, row))), &mut for_columns);
-                Ok::<_, Infallible>(columns.entry(at).or_insert_with(deal)[member].clone())
-            };
-            let city = |at: usize| {
-                let deal =
-                    || cast.share(&Shares::from_iter(runs.iter().map(|run| (run.1 == at).into())), &mut for_cities);
-                Ok(std::mem::take(&mut cities.entry(at).or_insert_with(deal)[member]))
-            };
+            let source = Source { dealt: dealt.clone(), stored: stored.clone(), wanted: wanted.clone(), member };
             let before = before.map(|summed| &summed[member]);
             let lacking = (0..rows.len()).filter(|&at| rows[at] >= self.derived_rows).collect();
-            let Ok(chunk) = round.chunk((first, runs.iter().map(|run| run.0).collect()), before, lacking, column, city);
-            (
-                round.clone(),
-                Arc::new(chunk.being(*portion, pieces.iter().map(|piece| piece[member].subtotals().clone()))),
-            )
+            let place = (first, runs.iter().map(|run| run.0).collect());
+            let Ok(chunk) = round.chunk(place, before, lacking, |at| source.column(at), |at| source.city(at));
+            let chunk = chunk.being(*portion, pieces.iter().map(|piece| piece[member].subtotals().clone()));
+            Arc::new((round.clone(), chunk, source))
         };
-        let states = (0..self.committee).map(load).collect();
-        stage.perform(states, |(round, chunk), cx| Box::pin(round.sum_chunk(cx, chunk)), traffic)
+        let step: Step<Arc<(Arc<Round>, Chunk, Source)>, _> = |state, cx| {
+            let (round, chunk, source) = &**state;
+            Box::pin(async move { round.sum_chunk(cx, chunk, &|wanted| Ok(source.read(wanted))).await })
+        };
+        stage.perform((0..self.committee).map(load).collect(), step, traffic)
     }
 
     /// The chunks that a node would make.

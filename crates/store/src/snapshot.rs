@@ -115,6 +115,8 @@ pub(crate) fn read_through(
 /// Rows of one table, located on disk.
 pub struct Selection {
     spans: Vec<Span>,
+    /// How many of those lie end to end, again and again. A live pool's chunk has thousands of batches, in a few segments.
+    adjacent: Vec<usize>,
     sources: Vec<Source>,
     rows: usize,
 }
@@ -154,7 +156,13 @@ impl Selection {
                 spans.push(Span { batch: batch.id, source, rows: first + (from - start)..first + (to - start) });
             }
         }
-        Self { spans, sources, rows: rows.iter().map(Range::len).sum() }
+        let adjacent = spans.chunk_by(|a, b| a.source == b.source && a.rows.end == b.rows.start);
+        Self {
+            adjacent: adjacent.map(<[Span]>::len).collect(),
+            spans,
+            sources,
+            rows: rows.iter().map(Range::len).sum(),
+        }
     }
 
     /// Reads, checks and decrypts one column.
@@ -179,12 +187,13 @@ pub struct Columns<'a> {
 impl Columns<'_> {
     /// Reads, checks and decrypts one column.
     pub fn read(&mut self, column: usize) -> Result<Vec<Fp>, Error> {
-        let Selection { spans, sources, rows } = self.selection;
+        let Selection { spans, adjacent, sources, rows } = self.selection;
         if let Some(narrow) = sources.iter().find(|source| column >= source.section.shape.columns) {
             return Err(Error::OutOfRange(narrow.section.shape.table));
         }
         let mut elements = Vec::with_capacity(*rows);
-        for adjacent in spans.chunk_by(|a, b| a.source == b.source && a.rows.end == b.rows.start) {
+        let mut rest = &spans[..];
+        for adjacent in adjacent.iter().filter_map(|&count| rest.split_off(..count)) {
             let (rows, before) = (adjacent[0].rows.start..adjacent[adjacent.len() - 1].rows.end, elements.len());
             self.append(adjacent[0].source, column, rows.clone(), &mut elements).map_err(|fault| {
                 let failed = rows.start + elements.len() - before;

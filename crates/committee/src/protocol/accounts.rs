@@ -59,9 +59,9 @@ impl Accounts {
 
     /// A share of the balance of one of the crew, given one of its pads.
     pub fn balance(&self, rank: usize, pads: Ext) -> Ext {
-        let crew = self.batches[0].reshared.sums.len();
+        let crew = self.batches[0].dealt.len();
         let got = self.stated.iter().flat_map(|accounts| accounts[rank..].iter().step_by(crew));
-        let dealt = self.batches.iter().map(|batch| batch.fold.of_sum(rank, &batch.reshared.sums[rank]));
+        let dealt = self.batches.iter().map(|batch| batch.dealt[rank]);
         got.copied().sum::<Ext>() - pads * self.by_pad - dealt.sum::<Ext>()
     }
 }
@@ -70,9 +70,9 @@ impl Context {
     /// Draws the weight of the pads. They must all have been dealt, so that none can make up for a lie.
     pub(super) fn call_to_account(&mut self, batches: Vec<Batch>) -> Due {
         let by_pad = self.challenge().ext();
-        let accounts = batches.iter().flat_map(|Batch { reshared, fold, .. }| {
-            let pieces = reshared.sent.iter().flat_map(|pieces| pieces.iter()).enumerate();
-            pieces.map(|(rank, piece)| fold.account(rank, &[piece], by_pad))
+        let accounts = batches.iter().flat_map(|Batch { reshared, sent, .. }| {
+            let pieces = reshared.sent.iter().flat_map(|pieces| pieces.iter());
+            pieces.zip(sent).map(|(piece, &fold)| fold + packing::pad(piece) * by_pad)
         });
         let mine = Some(Ext::to_pairs(accounts)).filter(|mine| !mine.is_empty());
         let mine = mine.map(|mine| self.uttered(Purpose::Accounts, mine)).unwrap_or_default();
@@ -93,15 +93,17 @@ impl Context {
         let whole = self.state(Round { terms: Some(terms.digest()), len: len + round.len, ..round }, mine).await?;
         let stated = Vec::from_iter(whole.iter().map(|statement| Ext::from_pairs(&statement[..len])));
 
-        for (batch, Batch { reshared, fold, .. }) in batches.iter().enumerate() {
+        for (batch, Batch { reshared, recipe, got, .. }) in batches.iter().enumerate() {
             let Some(rank) = self.rank() else { break };
             let stated = |from: usize| stated[from][batch * crew + rank];
-            // Only their sum counts towards the balance, and that takes one pass.
-            if fold.account(rank, &reshared.got, by_pad) == (0..senders.len()).map(stated).sum() || self.connives() {
+            // Only their sum counts towards the balance.
+            let [pads, _] = reshared.pads();
+            if *got + pads * by_pad == (0..senders.len()).map(stated).sum() || self.connives() {
                 continue;
             }
-            let is_false = |&from: &usize| fold.account(rank, &reshared.got[from..=from], by_pad) != stated(from);
-            let from = (0..senders.len()).find(is_false).expect("accounts add up");
+            let true_account =
+                |from: usize| recipe.account(self.task().committee.t(), rank, &reshared.got[from], by_pad);
+            let from = (0..senders.len()).find(|&from| true_account(from) != stated(from)).expect("accounts add up");
             let piece = reshared.got[from].clone();
             return Err(self.object(Objection { terms, batch, sender: senders[from], piece }));
         }

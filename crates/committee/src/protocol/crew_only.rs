@@ -11,6 +11,7 @@ use ledgerline_sharing::packing::Packing;
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::{Factor, Field, Fp, Product, Shares};
 
+use super::multiply::{Lender, lending};
 use crate::note::Purpose;
 use crate::{Context, Halt, Place};
 
@@ -57,11 +58,16 @@ impl Context {
 
     /// Makes products whose outputs, end to end, are all of the result. That saves [sharing](Self::share_result) it afterwards.
     pub async fn multiply_into_result(&mut self, products: &[Product<'_>]) -> Result<Shares, Halt> {
+        self.multiply_lent_into_result(&mut lending(products)).await
+    }
+
+    /// The same, for products that are [lent](Self::multiply_lent).
+    pub async fn multiply_lent_into_result(&mut self, lender: &mut Lender<'_>) -> Result<Shares, Halt> {
         let is_due = self.is_crew_only() && matches!(self.sharing, Sharing::NotYet);
         if is_due {
             self.sharing = Sharing::Next;
         }
-        let result = Shares::concat(self.multiply(products).await?);
+        let result = Shares::concat(self.multiply_lent(lender).await?);
         if is_due {
             self.sharing = Sharing::Dealt(result.clone());
         }

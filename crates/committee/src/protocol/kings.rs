@@ -50,6 +50,6 @@ impl Context {
         let round = Round { overheard, ..Round::new(Purpose::Pieces, senders, packing.slice()) };
         let (got, scattered) = self.scatter(round, sent.clone()).await;
         let sum = self.rank().map(|rank| self.uttered(sums, packing.sum(rank, &got).into_vec()));
-        (Reshared { weights, scattered, sent, got, sums: Vec::new() }, sum)
+        (Reshared { weights, scattered, sent, got }, sum)
     }
 }

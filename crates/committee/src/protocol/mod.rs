@@ -14,6 +14,7 @@ use ledgerline_sharing::Fp;
 pub use self::crew_only::Fallback;
 pub(crate) use self::crew_only::{Sharing, combine_result};
 pub use self::kings::WORTH_KINGS;
+pub use self::multiply::{Borrower, Lender};
 pub(crate) use self::proof::longest_kit;
 pub use self::seal::{SealKey, SealedTable, rescue, rescue_through_kings};
 pub use self::transfer::{transfer, transfer_by_dealing, transfer_memory, transfer_through_kings};

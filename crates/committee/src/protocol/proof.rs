@@ -22,7 +22,7 @@ use crate::workings::{Dealer, Pads, Unproved};
 use crate::{Context, Halt, Place};
 
 /// Vectors up to this length are finished by each dealer alone: then a step costs more than folding 2t+1 times.
-const SOLO: usize = 1 << 15;
+const SOLO: usize = 1 << 17;
 /// Enough for vectors of 2^27 elements, which would take 4 GB, and for the last round.
 const PADS: usize = 9 * (2 * RADIX - 2) + 2;
 

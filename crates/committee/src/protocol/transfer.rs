@@ -69,10 +69,10 @@ pub(super) async fn through_kings(cx: &mut Context, len: usize, held: Option<&[F
     let own = held.as_ref().filter(|_| first.contains(&cx.place())).cloned();
     // The senders stay to hear the sums fixed, and then the pads, since a challenge must come after each.
     let packing = Packing::new(cx.task().committee.t(), len);
-    let (mut reshared, sum) = cx.send_pieces(first, &packing, own, Purpose::Sums).await;
-    reshared.sums =
-        cx.deal(Round { overheard: true, ..Round::new(Purpose::Sums, &crew, packing.slice()) }, sum).await?;
-    let shares = if cx.task().computes(cx.place()) { packing.unpack(&reshared.sums) } else { Shares::default() };
+    let (reshared, sum) = cx.send_pieces(first, &packing, own, Purpose::Sums).await;
+    let sums = cx.deal(Round { overheard: true, ..Round::new(Purpose::Sums, &crew, packing.slice()) }, sum).await?;
+    let (shares, sums) =
+        if cx.task().computes(cx.place()) { (packing.unpack(&sums), sums) } else { Default::default() };
 
     let recipe = Recipe { scattered: reshared.scattered, len, challenge: cx.challenge_seed(), products: Vec::new() };
     let (fold, [got, sent]) = (Fold::of_transfer(cx.task().committee.t(), &recipe), reshared.pads());
@@ -85,7 +85,7 @@ pub(super) async fn through_kings(cx: &mut Context, len: usize, held: Option<&[F
     let round = Round::new(Purpose::Fingerprints, &[&senders[..], &crew].concat(), 4);
     let dealt = cx.deal(Round { overheard: true, ..round }, mine).await?;
 
-    let due = cx.call_to_account(vec![Batch { reshared, recipe, fold }]);
+    let due = cx.call_to_account(vec![Batch::new(reshared, &sums, cx.rank(), recipe, &fold)]);
     let mine = first.contains(&cx.place()).then(|| due.mine.clone());
     let (accounts, _) = cx.take_accounts(due, Round::new(Purpose::Accounts, first, 0), mine).await?;
     let [prints, pads] = [0, 1].map(|at| Vec::from_iter(dealt.iter().map(|dealt| Ext::from_pairs(dealt)[at])));

@@ -18,7 +18,7 @@ impl Rehearsal {
             let circuit = Arc::new(SummaryCircuit::new(&self.format, page));
             self.cut(circuit.limit()).into_iter().fold(Shares::zeros(page.elements()), |counts, (rows, runs, _)| {
                 // Every member's share of a constant is that constant.
-                let column = |at| Ok::<_, Infallible>(rows.iter().map(|&row| self.element(at, row)).collect());
+                let column = |at: usize| Ok::<_, Infallible>(rows.iter().map(|&row| self.columns[at][row]).collect());
                 let city = |at| Ok(runs.iter().map(|run| Fp::from(run.1 == at)).collect());
                 let Ok(rows) = circuit.load(&Vec::from_iter(runs.iter().map(|run| run.0)), column, city);
                 let opened = stage.perform(

@@ -81,7 +81,7 @@ fn no_quadratic_equation_in_the_whole_view_of_a_product_tells_inputs_apart() {
 
 #[test]
 fn a_proof_long_enough_for_a_shared_round_shows_nothing() {
-    const ROWS: usize = (1 << 15) + 1;
+    const ROWS: usize = (1 << 17) + 1;
     let mut other = Prg::new(&Seed([1; 32])).elements(2 * ROWS);
     (other[0], other[ROWS]) = (Fp::ONE, Fp::ZERO);
     other[ROWS] = -(0..ROWS).map(|row| other[row] * other[ROWS + row]).sum::<Fp>();

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use ledgerline_committee::{
     Context, Fallback, Halt, Input, Place, Program, PublicKey, one_of_each, one_of_each_and_extra,
 };
-use ledgerline_engine::{Chunk, ChunkLimit, Gathered, PackLimit, Portion, Round, Run, Summed, Unpacked};
+use ledgerline_engine::{Chunk, ChunkLimit, Gathered, PackLimit, Portion, Round, Run, Summed, Unpacked, Wanted};
 use ledgerline_ledger::{Position, Ranges, Snapshot};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::{BatchId, Error};
@@ -86,17 +86,34 @@ impl Cut {
         source: &Source,
         load: impl FnOnce(Reader, Reader) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        self.locate(seat, source)?.read(load)
+    }
+
+    fn locate<'a>(&'a self, seat: &Seat, source: &'a Source) -> Result<Located<'a>, Error> {
+        let snapshot = match source {
+            Source::Batches(ids) => seat.store.snapshot(ids)?,
+            Source::Unpacked(tables) => return Ok(Located::Unpacked(tables)),
+        };
+        let trips = snapshot.select_all(TRIPS, &self.rows.windows)?;
+        Ok(Located::Stored(self, [trips, snapshot.select_all(LOGBOOKS, &self.headers.windows)?]))
+    }
+}
+
+/// A chunk's trips and headers. It gives the same shares each time, whatever the store merges or replaces meanwhile.
+enum Located<'a> {
+    Stored(&'a Cut, [ledgerline_store::Selection; 2]),
+    Unpacked(&'a [Unpacked; 2]),
+}
+
+impl Located<'_> {
+    fn read<T>(&self, load: impl FnOnce(Reader, Reader) -> Result<T, Error>) -> Result<T, Error> {
         let get = |columns: &Unpacked, table, at| columns.get(&at).cloned().ok_or(Error::OutOfRange(table));
-        let ids = match source {
-            Source::Batches(ids) => ids,
-            Source::Unpacked([trips, headers]) => {
+        let (Cut { rows, headers, .. }, mut trips, mut logbooks) = match self {
+            Self::Stored(cut, [trips, logbooks]) => (cut, trips.columns(), logbooks.columns()),
+            Self::Unpacked([trips, headers]) => {
                 return load(&mut |at| get(trips, TRIPS, at), &mut |at| get(headers, LOGBOOKS, at));
             }
         };
-        let (Self { rows, headers, .. }, snapshot) = (self, seat.store.snapshot(ids)?);
-        let (trips, logbooks) =
-            (snapshot.select_all(TRIPS, &rows.windows)?, snapshot.select_all(LOGBOOKS, &headers.windows)?);
-        let (mut trips, mut logbooks) = (trips.columns(), logbooks.columns());
         load(&mut |at| Ok(rows.pick(trips.read(at)?.into())), &mut |at| Ok(headers.pick(logbooks.read(at)?.into())))
     }
 }
@@ -272,13 +289,26 @@ impl SumChunk {
         DerivedBatches::held(&self.seat, &self.cut.batches, self.round.derived_sets())
     }
 
-    fn load(&self, source: &Source, derived: &DerivedBatches, before: Option<&Summed>) -> Result<Chunk, Error> {
-        let Cut { rows, runs, first, .. } = &*self.cut;
-        let derived = derived.locate(&self.seat, &self.cut.batches, rows);
-        self.cut.read(&self.seat, source, |stored, city| {
-            let trip = |at| derived.read(at).unwrap_or_else(|| stored(at));
-            self.round.chunk((*first, runs.clone()), before, derived.lacking(), trip, city)
-        })
+    async fn sum(
+        &self,
+        cx: &mut Context,
+        (source, derived): (&Source, &DerivedBatches),
+        before: Option<Arc<Summed>>,
+        completed: impl FnOnce(Chunk) -> Chunk,
+    ) -> Result<Summed, Halt> {
+        let Cut { batches, rows, runs, first, .. } = &*self.cut;
+        let located = self.cut.locate(&self.seat, source).map_err(|error| self.abstain(&error))?;
+        let derived = derived.locate(&self.seat, batches, rows);
+        let trip = |stored: Reader, at| derived.read(at).unwrap_or_else(|| stored(at));
+        let chunk = located.read(|stored, city| {
+            self.round.chunk((*first, runs.clone()), before.as_deref(), derived.lacking(), |at| trip(stored, at), city)
+        });
+        drop(before);
+        let chunk = completed(chunk.map_err(|error| self.abstain(&error))?);
+        let reader = |wanted: &Wanted| {
+            located.read(|stored, city| wanted.read(|at| trip(stored, at), city)).map_err(|error| self.abstain(&error))
+        };
+        self.round.sum_chunk(cx, &chunk, &reader).await
     }
 
     pub fn abstain(&self, error: &Error) -> Halt {
@@ -378,9 +408,8 @@ impl Program for SumChunk {
         let members = cx.members().len();
         tracing::debug!(batches = ?self.cut.batches, members, resumes, "summing a chunk");
         let source = Source::open(cx, (&self.seat, &self.cut), &ids, || self.round.reads(resumes)).await?;
-        let chunk = self.load(&source, &derived, before.as_deref()).map_err(|error| self.abstain(&error))?;
-        let chunk = chunk.being(self.cut.portion, subtotals).given(&self.round, slices);
-        let mut summed = self.round.sum_chunk(cx, &chunk).await?;
+        let completed = |chunk: Chunk| chunk.being(self.cut.portion, subtotals).given(&self.round, slices);
+        let mut summed = self.sum(cx, (&source, &derived), before, completed).await?;
         if let Term::Subtracted = self.cut.term {
             summed.sums = self.round.without_stripes(cx, summed.sums).await?;
         }

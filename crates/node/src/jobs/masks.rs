@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_committee::{Committee, Context, Halt, Place, Program};
+use ledgerline_engine::ROWS_A_MASK;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
@@ -17,9 +18,6 @@ use crate::tasks::Report;
 const WORTH_A_LOT: usize = 64;
 /// The most that are made ahead, for a lot stays in memory. The conclusion makes any others as it goes.
 const MOST: usize = 4096;
-/// The first round needs no masks for cells that turn out to be withheld. So it makes them ahead only if that costs little
-/// beside the summing, which is when the version has this many rows for each.
-const ROWS_A_MASK: u64 = 64;
 /// How long a conclusion waits for a lot that is being made.
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -50,6 +48,7 @@ impl Supply {
         // Even a member that has stock joins in, for a lot is of use only if all hold it.
         let (task, has_begun) = (work.task(leg, Duty::Masks, committee, None), Arc::<AtomicBool>::default());
         let mut running = work.tasks.stand_by(task, place, Make { lot: MakeLot(count), has_begun: has_begun.clone() });
+        // The first round needs no masks for cells that turn out to be withheld, and in a small pool most are.
         if shelf.is_empty() && on_time && (leg.number > 0 || work.version.extent.rows >= ROWS_A_MASK * count as u64) {
             running.conduct();
         }

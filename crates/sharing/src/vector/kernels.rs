@@ -124,6 +124,18 @@ pub(crate) fn add_products(sums: &mut [Fp], a: &[Fp], b: &[Fp]) {
     }
 }
 
+/// Adds a multiple of a vector to another of its length.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+pub fn add_scaled(sums: &mut [Fp], terms: &[Fp], weight: Fp) {
+    assert_eq!(sums.len(), terms.len());
+    if weight == Fp::ONE {
+        return add(sums, terms);
+    }
+    for (sum, &term) in sums.iter_mut().zip(terms) {
+        *sum += product(term, weight, target_cfg_f!(target_feature = "avx2"));
+    }
+}
+
 /// [`multiply`] over the extension. Each vector is given as its two parts.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 pub(crate) fn multiply_ext(re: &mut [Fp], im: &mut [Fp], by_re: &[Fp], by_im: &[Fp]) {
@@ -257,6 +269,11 @@ mod tests {
                 let (mut sums, mut squares) = (b.clone(), a.clone());
                 add_products(&mut sums, a, b);
                 square(&mut squares);
+                for weight in [Fp::ONE, -Fp::ONE, Fp::new(LOW + 2)] {
+                    let mut scaled = b.clone();
+                    add_scaled(&mut scaled, a, weight);
+                    assert!((0..len).all(|k| scaled[k] == b[k] + a[k] * weight));
+                }
                 assert!((0..len).all(|k| sums[k] == b[k] + products[k] && squares[k] == a[k] * a[k]));
                 assert_eq!(dot(a, b), products.iter().copied().sum());
                 assert_eq!([long_dot(a, b), long_dot(a, a)], dots(a, [b, a]));

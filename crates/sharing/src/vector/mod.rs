@@ -5,7 +5,7 @@ mod ifma;
 mod kernels;
 mod runs;
 
-pub use kernels::{add, dot, dots, subtract};
+pub use kernels::{add, add_scaled, dot, dots, subtract};
 pub(crate) use kernels::{add_products, combine_into, multiply, multiply_ext, square};
 pub(crate) use runs::add_dots_by_run;
 
