@@ -6,7 +6,7 @@
 
 use ledgerline_committee::gadget::{DIGITS, Layered, Masked, Masks, OneHot, side_by_side};
 use ledgerline_committee::{Context, Halt};
-use ledgerline_sharing::{Field, Fp, Product, Shares};
+use ledgerline_sharing::{Factor, Field, Fp, Product, Runs, Shares, vector};
 
 /// The high number is worth 2^this.
 pub(crate) const HALF: u32 = 32;
@@ -18,15 +18,23 @@ const SLACK: u32 = 2;
 pub(crate) struct Signs {
     /// Whether each is negative, less the borrow into its sign.
     rough: Vec<Fp>,
-    /// The digits below the sign, lowest first.
-    digits: Vec<Borrows>,
+    /// The digits below the sign, lowest first: whether each generates a borrow, and whether it propagates one.
+    digits: Vec<[Vec<Fp>; 2]>,
+    /// How many numbers are counted together, again and again.
+    lengths: Vec<usize>,
+    /// What is left of those digits to merge.
+    spans: Vec<Span>,
+    /// Once they are merged, how many numbers of each count borrow from their signs.
+    borrows: Shares,
 }
 
+/// A bit of each number, as a sum of products that has not been made.
+type Terms = Vec<[Shares; 2]>;
+
 /// Whether some neighbouring digits of each subtraction generate a borrow, and whether they propagate one.
-#[derive(Clone, Default)]
-struct Borrows {
-    generate: Vec<Fp>,
-    propagate: Vec<Fp>,
+struct Span {
+    generate: Terms,
+    propagate: Terms,
 }
 
 /// One half of an opened sum, and of its mask.
@@ -69,11 +77,19 @@ impl Signs {
     /// For numbers in `-2^bits..2^bits`.
     pub fn new(bits: u32) -> Self {
         assert!(bits <= MOST_BITS);
-        Self { rough: Vec::new(), digits: vec![Borrows::default(); (bits + SLACK).div_ceil(2) as usize] }
+        let (rough, lengths, spans, borrows) = Default::default();
+        Self { rough, digits: vec![Default::default(); (bits + SLACK).div_ceil(2) as usize], lengths, spans, borrows }
     }
 
     /// Spends a mask on each element, and returns shares of its low number, and then of its high one if it says that it has one.
-    pub async fn part(&mut self, cx: &mut Context, pairs: &[(Fp, bool)], masks: &mut Masks) -> Result<Shares, Halt> {
+    /// Those are counted so many at a time.
+    pub async fn part(
+        &mut self,
+        cx: &mut Context,
+        pairs: &[(Fp, bool)],
+        lengths: &[usize],
+        masks: &mut Masks,
+    ) -> Result<Shares, Halt> {
         let (scale, lift) = (Fp::new(1 << SLACK), Fp::new((1 << (2 * self.digits.len())) + 1));
         let lifted = pairs.iter().map(|&(pair, _)| pair * scale + lift * Fp::new(1 + (1 << HALF)));
         let lifted = Shares::from_iter(lifted);
@@ -91,42 +107,72 @@ impl Signs {
                 self.push(half);
             }
         }
+        self.lengths.extend(lengths);
+        self.spans = self.digits.chunks(2).map(Span::of).collect();
         Ok(numbers.into())
     }
 
     fn push(&mut self, half: &Half) {
         self.rough.push(Fp::ONE - half.difference(self.digits.len()));
-        for (digit, borrows) in self.digits.iter_mut().enumerate() {
-            let [generate, propagate] = half.compare(digit);
-            borrows.generate.push(generate);
-            borrows.propagate.push(propagate);
+        for (digit, columns) in self.digits.iter_mut().enumerate() {
+            columns.iter_mut().zip(half.compare(digit)).for_each(|(column, bit)| column.push(bit));
         }
     }
 
-    /// Shares of whether each number so far is negative.
+    /// Shares of how many numbers of each count are negative.
     pub async fn negative(mut self, cx: &mut Context) -> Result<Shares, Halt> {
         side_by_side(cx, &mut [&mut self]).await?;
-        Ok(Shares::from(self.rough) + &self.digits[0].generate)
+        Ok(self.borrows + &vector::sum_runs(&self.rough, &self.lengths))
     }
 }
 
-/// Neighbouring digits are merged level by level. No number may be added once that has begun.
+impl Span {
+    /// Of one digit, or two.
+    fn of(digits: &[[Vec<Fp>; 2]]) -> Self {
+        let term = |a: &[Fp], b: &[Fp]| [a.into(), b.into()];
+        let ([generate, propagate], ones) = (&digits[digits.len() - 1], &vec![Fp::ONE; digits[0][0].len()]);
+        match digits {
+            [low, _] => Self {
+                generate: vec![term(generate, ones), term(propagate, &low[0])],
+                propagate: vec![term(propagate, &low[1])],
+            },
+            _ => Self { generate: vec![term(generate, ones)], propagate: vec![term(propagate, ones)] },
+        }
+    }
+}
+
+/// Neighbouring spans are merged level by level. No number may be added once that has begun.
+///
+/// As in a [conjunction](crate::conjunction), two bits need not be made to be multiplied. Their sum s is, and both are set if s(s - 1)/2 is.
 impl Layered for Signs {
     fn products(&self) -> Vec<Product<'_>> {
-        let neighbours = self.digits.as_chunks::<2>().0;
-        let passed_on = neighbours.iter().map(|[low, high]| Product::each(&high.propagate, &low.generate));
-        // Nothing is borrowed from below the lowest.
-        let through = neighbours.iter().skip(1).map(|[low, high]| Product::each(&high.propagate, &low.propagate));
-        passed_on.chain(through).collect()
+        if let [all] = &self.spans[..] {
+            let ([a, b], more) = all.generate.split_first().expect("a span has a digit");
+            let first = Product::new(vec![a], vec![b], Runs::Ragged(&self.lengths));
+            return vec![more.iter().fold(first, |sum, [a, b]| sum.plus(vec![a], vec![b]))];
+        }
+        let mut sums = Vec::new();
+        for (at, [low, high]) in self.spans.as_chunks().0.iter().enumerate() {
+            // Nothing is borrowed from below the lowest, so it does not matter what that propagates.
+            for bit in [&low.generate].into_iter().chain((at > 0).then_some(&low.propagate)) {
+                sums.push(Product::sum_each(high.propagate.iter().chain(bit).map(|[a, b]| (&a[..], Factor::ByRow(b)))));
+            }
+        }
+        sums
     }
 
-    fn advance(&mut self, mut passed_on: Vec<Shares>) {
-        let (neighbours, odd) = self.digits.as_chunks::<2>();
-        let through = [Shares::default()].into_iter().chain(passed_on.split_off(neighbours.len()));
-        let merge = |(([_, high], passed_on), through): ((&[Borrows; 2], Shares), Shares)| Borrows {
-            generate: (passed_on + &high.generate).into_vec(),
-            propagate: through.into_vec(),
-        };
-        self.digits = neighbours.iter().zip(passed_on).zip(through).map(merge).chain(odd.iter().cloned()).collect();
+    fn advance(&mut self, mut made: Vec<Shares>) {
+        let mut spans = std::mem::take(&mut self.spans).into_iter();
+        if spans.len() == 1 {
+            return self.borrows = made.remove(0);
+        }
+        let mut both = made.into_iter().map(|sum| [sum.complement() * -Fp::HALF, sum]);
+        while let Some(mut span) = spans.next() {
+            if let Some(Span { mut generate, .. }) = spans.next() {
+                generate.extend(both.next());
+                span = Span { generate, propagate: both.by_ref().take(self.spans.len().min(1)).collect() };
+            }
+            self.spans.push(span);
+        }
     }
 }

@@ -226,15 +226,16 @@ impl Counting {
 struct Probes {
     counting: Counting,
     spares: Spares,
+    /// How often anything has been added.
+    additions: usize,
     /// The searches whose outcomes are opened.
     due: Vec<usize>,
-    /// For each addition, how many each search had in it.
-    lengths: Vec<Vec<usize>>,
 }
 
 enum Spares {
     Paired(Signs),
-    Single(Shares),
+    /// With how many each search had in each addition.
+    Single(Shares, Vec<usize>),
 }
 
 impl Probes {
@@ -242,9 +243,9 @@ impl Probes {
         let spares = if counting.is_paired() {
             Spares::Paired(Signs::new(counting.bits))
         } else {
-            Spares::Single(Shares::default())
+            Spares::Single(Shares::default(), Vec::new())
         };
-        Self { counting, spares, due: (0..searches).collect(), lengths: Vec::new() }
+        Self { counting, spares, due: (0..searches).collect(), additions: 0 }
     }
 
     /// Adds some parts of each search. Returns what the search would have spare if its digit were in each.
@@ -263,17 +264,19 @@ impl Probes {
                 elements.push((spares - total[place] * Fp::new(search.fraction[1]), has_high));
             }
         }
+        let lengths = Vec::from_iter(parts.iter().map(|own| own.iter().map(|parts| parts.count - 1).sum()));
         let spares = match &mut self.spares {
             _ if elements.is_empty() => Shares::default(),
-            Spares::Paired(signs) => signs.part(cx, &elements, masks).await?,
-            Spares::Single(all) => {
+            Spares::Paired(signs) => signs.part(cx, &elements, &lengths, masks).await?,
+            Spares::Single(all, counted) => {
+                counted.extend(lengths);
                 let more = Shares::from_iter(elements.iter().map(|element| element.0));
                 *all = Shares::concat([&*all, &more]);
                 more
             }
         };
 
-        self.lengths.push(parts.iter().map(|own| own.iter().map(|parts| parts.count - 1).sum()).collect());
+        self.additions += usize::from(!elements.is_empty());
         let mut rest = &spares[..];
         let mut with_last = |parts: &Parts| {
             Shares::concat([rest.split_off(..parts.count - 1).expect("each has its counts"), &[parts.spare]])
@@ -283,15 +286,16 @@ impl Probes {
 
     /// Opens, for each search, how many of its parts the digit is above.
     async fn open(self, cx: &mut Context, masks: &mut Masks) -> Result<Vec<usize>, Halt> {
-        if self.due.is_empty() || self.lengths.iter().flatten().all(|&length| length == 0) {
+        if self.due.is_empty() || self.additions == 0 {
             return Ok(vec![0; self.due.len()]);
         }
         let negative = match self.spares {
             Spares::Paired(signs) => signs.negative(cx).await?,
-            Spares::Single(all) => is_negative(cx, &all, self.counting.bits, masks).await?,
+            Spares::Single(all, lengths) => {
+                vector::sum_runs(&is_negative(cx, &all, self.counting.bits, masks).await?, &lengths).into()
+            }
         };
-        let by_addition = Shares::from(vector::sum_runs(&negative, &self.lengths.concat()));
-        let passed = Shares::sum(&by_addition.pieces(self.lengths.len()));
+        let passed = Shares::sum(&negative.pieces(self.additions));
         let passed = Shares::from_iter(self.due.iter().map(|&at| passed[at]));
         let passed = cx.open(&passed).await?;
         Ok(passed.into_iter().map(|passed| passed.value() as usize).collect())
