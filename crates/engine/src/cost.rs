@@ -16,8 +16,6 @@ use crate::wire::{Source, Wire};
 /// What one attempt may hold for its rows, and for its runs, in elements: 48 MB and 24 MB.
 const ROW_BUDGET: usize = 6 << 20;
 const RUN_BUDGET: usize = 3 << 20;
-/// Products a row fill the links best if many attempts make them at once. So those that can do with 32 MB have no more.
-const BUDGET_IF_READ_LATE: usize = 4 << 20;
 /// With masks an attempt has many steps, each with its signatures. It may hold 88 MB, to spread them over more rows.
 const BUDGET_WITH_MASKS: usize = 11 << 20;
 /// Roughly what a king holds for an output while it is made: the pieces and the sums that it got, and the fold's weights.
@@ -295,12 +293,11 @@ impl Pass {
 
 impl Loads {
     pub fn limit(self, by_driver: bool, cities: usize) -> ChunkLimit {
-        let row_budget = if self.row.read > 0 && self.row.products > 0 { BUDGET_IF_READ_LATE } else { ROW_BUDGET };
         let fit = |load: Load, budget, is_short| {
             ((if load.masks > 0.0 { BUDGET_WITH_MASKS } else { budget }) / load.held_by(is_short).max(1)).max(1)
         };
         ChunkLimit {
-            rows: fit(self.row, row_budget, false),
+            rows: fit(self.row, ROW_BUDGET, false),
             runs: fit(self.run, RUN_BUDGET, false),
             drivers: by_driver.then(|| fit(self.driver, RUN_BUDGET, false)),
             short_runs: fit(self.run, RUN_BUDGET, true),

@@ -316,7 +316,7 @@ mod sizes {
     /// The links are as full as the chunks under way are many, and those share a window of memory.
     #[test]
     fn a_median_holds_only_so_many_bytes_for_a_row_in_each_round() {
-        let window = "platform = 'uber' AND started_at >= '2025-03-14' AND started_at < '2025-08-19'";
+        let window = "platform = 'name-1' AND started_at >= '2025-03-14' AND started_at < '2025-08-19'";
         let bytes = ["true", "duration_s >= 180", window].map(|filter| {
             let sql = format!("SELECT city, median(hourly_pay) FROM trips WHERE {filter} GROUP BY city");
             let job = admit(&sql, 512).unwrap();
@@ -324,7 +324,10 @@ mod sizes {
             let each = job.plausible_rounds().map(|round| round.memory(&chunk) / (21 * chunk.len()));
             (21 * chunk.len(), Vec::from_iter(each))
         });
-        assert_eq!(bytes, [(0, vec![0, 0, 0]), (0, vec![0, 0, 0]), (0, vec![0, 0, 0])]);
+        assert_eq!(
+            bytes,
+            [(153_447, vec![141, 231, 391]), (153_447, vec![222, 295, 391]), (92_505, vec![619, 305, 401])]
+        );
     }
 
     /// A chunk takes some hundred steps, so the wait on slow links goes by how many drivers are in flight.

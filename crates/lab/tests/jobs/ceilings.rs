@@ -47,11 +47,11 @@ fn check(pool: &Rehearsal, questions: &[(Question, [u64; 3])]) {
 fn quantiles_of_hourly_pay_keep_under_their_ceilings() {
     let window = "platform = 'uber' AND started_at >= '2025-06-14' AND started_at < '2026-01-19'";
     let questions = [
-        (by_city("median(hourly_pay)", "true"), [18_900, 27, 128]),
-        (by_city("median(hourly_pay)", "duration_s >= 180"), [22_100, 32, 128]),
-        (by_city("median(hourly_pay)", window), [32_400, 43, 93]),
-        (by_city("quantile_disc(hourly_pay, 0.99)", "true"), [28_900, 47, 179]),
-        (by_city("median(duration_s)", "true"), [54_400, 64, 156]),
+        (by_city("median(hourly_pay)", "true"), [17_400, 23, 111]),
+        (by_city("median(hourly_pay)", "duration_s >= 180"), [20_500, 27, 111]),
+        (by_city("median(hourly_pay)", window), [29_600, 36, 89]),
+        (by_city("quantile_disc(hourly_pay, 0.99)", "true"), [25_500, 39, 153]),
+        (by_city("median(duration_s)", "true"), [51_200, 56, 145]),
     ];
     check(&pool(20_000), &questions);
 }
@@ -60,7 +60,7 @@ fn quantiles_of_hourly_pay_keep_under_their_ceilings() {
 fn totals_and_regressions_keep_under_their_ceilings() {
     let totals = Question::Sql("SELECT platform, count(*), sum(base_pay_cents) FROM trips GROUP BY platform".into());
     let dated = regression(Some("started_at >= '2025-06-14'"));
-    check(&pool(20_000), &[(totals, [800, 6, 17]), (regression(None), [1_600, 7, 40]), (dated, [22_200, 15, 40])]);
+    check(&pool(20_000), &[(totals, [750, 4, 13]), (regression(None), [1_300, 4, 29]), (dated, [21_200, 13, 29])]);
 }
 
 #[test]
@@ -69,8 +69,8 @@ fn jobs_that_compare_and_divide_keep_under_their_ceilings() {
     let median_driver = format!("SELECT city, median(net) FROM ({drivers} GROUP BY ALL) GROUP BY city");
     let under_a_floor = format!("sum(CASE WHEN 18 * {NET} < 7500 * (duration_s + wait_s) THEN 1 ELSE 0 END)");
     let questions = [
-        (Question::Sql(median_driver), [18_400, 145, 97]),
-        (by_city(&under_a_floor, "true"), [21_700, 49, 19]),
+        (Question::Sql(median_driver), [16_100, 124, 82]),
+        (by_city(&under_a_floor, "true"), [19_200, 39, 14]),
         (by_city(&format!("median(18 * {NET} // (5 * (duration_s + wait_s)))"), "true"), [100_000, 192, 106]),
     ];
     check(&pool(2000), &questions);
