@@ -84,6 +84,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Quotients, logarithms and their quantiles](ratios.md)
 - [Randomness made ahead of time](stock.md)
 - [Reading apps' exports](exports.md)
+- [Reading columns late, and what a scan has left to gain](late-reads.md)
 - [Real exports](real-exports.md)
 - [Redrawing a committee that has lost its quorum](lost-quorums.md)
 - [Robust standard errors](robust-errors.md)
@@ -100,6 +101,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [The council](council.md)
 - [The first runs on separate machines](separate-machines.md)
 - [The general path](general-path.md)
+- [The home's steps](the-homes-steps.md)
 - [The hops of a round, and the size of a chunk](a-rounds-hops.md)
 - [The layout of a trip](layout.md)
 - [The log's files under faults that strike every node](log-files.md)
