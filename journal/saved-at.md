@@ -8,6 +8,8 @@ The day on which a batch was saved is public, so a bound on that can skip whole 
 | the time in its record | The first plan. But a record that is lost everywhere is made again from the shares' files, which have its position and no time. Its trips would silently change days. The log would need counts by day besides, to charge a job |
 | the state, which keeps the first position and the size of each day | Chosen. One table gives both the meaning and the charge, and takes 10 kB a year |
 
+At first the table's days never ran backwards. A tester put the council's clocks 40 days ahead for one upload, and every trip after it got that date. Now it is a list of runs, and only that upload has it.
+
 Rules 1 kept no such table, so all that they saved has the day of the upgrade.
 
 The log cannot plan a question, and a request's fields are frozen. So the first day is a new kind of `Declaration`, which the home checks as it does the class. An upper bound is obeyed, and earns no rebate: with editions

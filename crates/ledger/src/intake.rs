@@ -1,8 +1,5 @@
 //! What was saved on each day. That gives `saved_at` its meaning, and lets a job be charged for only the days that it reads.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_query::Days;
 
@@ -12,22 +9,31 @@ const DAY_MS: u64 = 86_400_000;
 /// What one long driver adds to its partition.
 const SKEW: u64 = 1 << 18;
 
-/// For each day on which anything was saved, the position at which that began, and its rows and logbooks.
+/// The runs of batches that were saved on one day, in order. Days run backwards when the council's clocks are put right.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct DailyIntake(BTreeMap<u32, (Position, [u64; 2])>);
+pub struct DailyIntake(Vec<Run>);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Run {
+    day: u32,
+    first: Position,
+    rows: u64,
+    logbooks: u64,
+}
 
 impl DailyIntake {
-    /// Days never run backwards, though the council's clocks may.
-    pub(crate) fn note(&mut self, unix_ms: u64, at: Position, saved: Extent) {
-        let today = ((unix_ms / DAY_MS) as u32).max(self.0.keys().next_back().copied().unwrap_or(0));
-        let (_, [rows, logbooks]) = self.0.entry(today).or_insert((at, [0; 2]));
-        (*rows, *logbooks) = (rows.saturating_add(saved.rows), logbooks.saturating_add(saved.logbooks));
+    pub(crate) fn note(&mut self, unix_ms: u64, at: Position, Extent { rows, logbooks, .. }: Extent) {
+        let day = (unix_ms / DAY_MS) as u32;
+        match self.0.last_mut().filter(|last| last.day == day) {
+            Some(last) => (last.rows, last.logbooks) = (last.rows + rows, last.logbooks + logbooks),
+            None => self.0.push(Run { day, first: at, rows, logbooks }),
+        }
     }
 
-    /// The positions of the batches that were saved on some days.
-    pub fn positions(&self, days: Days) -> Range<Position> {
-        let from = |day| self.0.range(day..).next().map_or(Position(u64::MAX), |(_, (first, _))| *first);
-        from(days.first)..from(days.end)
+    /// Whether the batch at a position was saved on one of some days.
+    pub fn has(&self, days: Days, batch: Position) -> bool {
+        let begun = &self.0[..self.0.partition_point(|run| run.first <= batch)];
+        (days.first..days.end).contains(&begun.last().map_or(0, |run| run.day))
     }
 
     /// The most that a job reads of a version.
@@ -46,10 +52,7 @@ impl DailyIntake {
     fn since(&self, declaration: Declaration) -> Option<Extent> {
         let Declaration::ReviewSince(day) = declaration else { return None };
         let uncounted = Extent { batches: u64::MAX, uploads: u64::MAX, ..Extent::default() };
-        Some(
-            self.0
-                .range(day..)
-                .fold(uncounted, |sum, (_, &(_, [rows, logbooks]))| sum + Extent { rows, logbooks, ..uncounted }),
-        )
+        let read = self.0.iter().filter(|run| run.day >= day);
+        Some(read.fold(uncounted, |sum, &Run { rows, logbooks, .. }| sum + Extent { rows, logbooks, ..uncounted }))
     }
 }

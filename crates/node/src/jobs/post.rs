@@ -151,8 +151,7 @@ impl Post {
             let packed =
                 current.state.partition(self.partition).map(|it| it.packed_for(self.work.began_ms)).unwrap_or_default();
             let days = self.work.plan().await.map_or(Days::ALL, |job| job.plan().days());
-            let saved = current.state.jobs().intake().positions(days);
-            version.batches.retain(|batch| days == Days::ALL || saved.contains(&batch.position));
+            version.batches.retain(|batch| current.state.jobs().intake().has(days, batch.position));
             self.uncut.send_replace(Some((
                 seat.clone(),
                 Arc::new(move |limit, around| {
