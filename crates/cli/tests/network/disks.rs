@@ -193,7 +193,14 @@ pub fn snapshot_position(network: &Cooperative, index: usize) -> Option<u64> {
 
 #[test]
 fn members_whose_records_are_lost_repair_their_other_books_and_salvage_their_shares() {
-    let (network, books) = with_archived_records(1);
+    // If a late member got its sharing just before the Release, the state still has that record, and it cannot be lost.
+    let is_only_in_books = |(network, _): &(Cooperative, Books)| {
+        let (tenure, home) = (partition(network)["tenure"].as_u64().unwrap(), network.home());
+        let seen = ledgerline_client::recall(home.network(), &home.path().join("checkpoint")).unwrap();
+        let history = ledgerline_ledger::History::Custody(ledgerline_ledger::PartitionId(0), tenure);
+        seen.state.unconfirmed(history).count() == 0
+    };
+    let (network, books) = (0..4).map(|_| with_archived_records(1)).find(is_only_in_books).unwrap();
     let (members, tenure) = (network.members(0), partition(&network)["tenure"].clone());
     let book = |index, name: &str| network.data(index).join("log").join(name);
     let (keepers, position) = (network.running(), network.status()["position"].as_u64());
