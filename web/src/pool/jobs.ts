@@ -1,7 +1,7 @@
 // Questions and their answers: crates/ledger/src/request.rs, and crates/node/src/witness.rs.
 
 import { randomBytes } from "@noble/hashes/utils.js";
-import { type Bytes, hex, join, option, text, u8, u32, u64, unhex } from "../sharing/borsh.ts";
+import { type Bytes, hex, join, list, option, text, u8, u32, u64, unhex } from "../sharing/borsh.ts";
 import { digest } from "../sharing/digest.ts";
 import { publicKey, sign } from "../sharing/keys.ts";
 import { json } from "./gateways.ts";
@@ -9,7 +9,7 @@ import type { Pool } from "./pool.ts";
 import type { Selection } from "./testimony.ts";
 import { Refusal, Trouble, type Watch, backoff, sleep } from "./trouble.ts";
 
-const ERRORS = ["classical", "hc1", "cluster"] as const;
+export const ERRORS = ["classical", "hc1", "cluster"] as const;
 
 export type Errors = (typeof ERRORS)[number];
 
@@ -17,7 +17,7 @@ export type Question = { sql: string } | { regression: { formula: string; filter
 
 export type NamedQuestion = Question & { name: string };
 
-/** What the log may hold. The page asks no study itself. */
+/** What a job may ask. */
 export type Logged = Question | { study: NamedQuestion[] };
 
 /** An exact fraction is text, "p/q", and so is a whole number that a float would round. */
@@ -33,6 +33,8 @@ export interface Rows {
   withheld_values: [number, number][];
   /** Whether a figure may also have been withheld because too few drivers set it apart from the others. */
   audited?: boolean;
+  /** In a study, how many trips each value rests on. A key has no such count, and a count may be withheld. */
+  n?: (number | null)[][];
 }
 
 export interface Fit {
@@ -97,7 +99,7 @@ export interface Cost {
 }
 
 export interface JobRequest {
-  question: Question;
+  question: Logged;
   version: number | null;
   madeMs: number;
   /** A position that the log had reached by then. */
@@ -107,6 +109,8 @@ export interface JobRequest {
   declaration: string;
   withoutLost: boolean;
 }
+
+export type Draft = Omit<JobRequest, "madeMs" | "seen" | "nonce">;
 
 /** The page encodes a request itself, so that it never signs what it has not read. */
 export function signRequest(network: string, key: Bytes, asked: JobRequest) {
@@ -128,13 +132,14 @@ export function signRequest(network: string, key: Bytes, asked: JobRequest) {
   };
 }
 
-function encode(question: Question): Bytes {
+export function encode(question: Logged): Bytes {
+  if ("study" in question) return join(u8(2), list(question.study.map((it) => join(text(it.name), encode(it)))));
   if ("sql" in question) return join(u8(0), text(question.sql));
   const { formula, filter, errors } = question.regression;
   return join(u8(1), text(formula), option(filter, text), u8(ERRORS.indexOf(errors)));
 }
 
-export const explain = (pool: Pool, watch: Watch, question: Question) =>
+export const explain = (pool: Pool, watch: Watch, question: Logged) =>
   pool.persist(watch, async (): Promise<Cost> => {
     const found = await pool.askAny<Omit<Cost, "rows"> | { refused: string }>({ about: "cost", question });
     if ("refused" in found) throw new Refusal(`This cannot be asked: ${found.refused}`);
@@ -142,14 +147,21 @@ export const explain = (pool: Pool, watch: Watch, question: Question) =>
   });
 
 /** Puts a question in the log, and returns its job once a committee has seen it there. */
-export async function ask(pool: Pool, watch: Watch, key: Bytes, asked: Omit<JobRequest, "madeMs" | "seen" | "nonce">) {
+export const ask = async (pool: Pool, watch: Watch, key: Bytes, draft: Draft) =>
+  send(pool, watch, await prepare(pool, watch, key, draft));
+
+/** Dates and signs a request. It is one job, however often it is sent. */
+export async function prepare(pool: Pool, watch: Watch, key: Bytes, draft: Draft) {
   const { position } = await pool.persist(watch, () => pool.bulletin());
-  const { job, signed } = signRequest(pool.charter.network, key, {
-    ...asked,
+  return signRequest(pool.charter.network, key, {
+    ...draft,
     madeMs: Date.now(),
     seen: position,
     nonce: randomBytes(8),
   });
+}
+
+export function send(pool: Pool, watch: Watch, { job, signed }: { job: string; signed: Bytes }) {
   return pool.persist(watch, async () => {
     await pool.gateways.call("jobs", signed, json);
     if ((await pool.askAny<Job>({ about: "job", job })).stage === "unknown") throw new Trouble("waiting");

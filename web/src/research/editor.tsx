@@ -8,10 +8,11 @@ import { SERVICES } from "../trips/trip.ts";
 import { Choice } from "../ui/parts.tsx";
 import { useStashed } from "../ui/stash.ts";
 
+/** The first and the last are the routine questions, to the letter, so the log has their interim answers. */
 const EXAMPLES = {
-  "Pay by city": "SELECT city, median(hourly_pay)\nFROM trips\nGROUP BY city\nORDER BY 2 DESC",
+  "Pay by city": "SELECT city, median(hourly_pay) FROM trips GROUP BY city",
   "Base pay by app": "SELECT platform, count(*), avg(base_pay_cents)\nFROM trips\nGROUP BY platform",
-  "What sets the pay": "base_pay_cents ~ distance_m + duration_s + factor(platform)",
+  "What sets the pay": "base_pay_cents ~ distance_m + duration_s + surge_pct + factor(platform)",
 };
 
 const ERRORS: [Errors, string][] = [

@@ -1,7 +1,7 @@
 // The researcher's page.
 
 import { useState } from "preact/hooks";
-import { type Cost, type Question, ask, cancel, explain } from "../pool/jobs.ts";
+import { type Cost, type Draft, type Logged, ask, cancel, explain } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
 import type { Watch } from "../pool/trouble.ts";
 import type { Bytes } from "../sharing/borsh.ts";
@@ -14,8 +14,10 @@ import { whole } from "../ui/words.ts";
 import { Doing, useTerms, useWork } from "../ui/work.tsx";
 import { Earlier } from "./earlier.tsx";
 import { Editor } from "./editor.tsx";
+import { Interim } from "./interim.tsx";
 import { KeyHolder, KeyPicker, useKey } from "./key.tsx";
 import { Review } from "./review.tsx";
+import { StudyPicker } from "./study.tsx";
 
 const TABS = ["Ask", "Earlier questions", "For reviewers"] as const;
 
@@ -38,11 +40,16 @@ start("research.html", ({ pool }: { pool: Pool }) => {
 });
 
 interface Plan {
-  question: Question;
+  question: Logged;
   /** The one that was asked for, if any was. */
   version: number | null;
   cost: Cost;
+  withoutLost: boolean;
   job?: string;
+}
+
+function draftOf({ question, version, cost: { weight, declaration }, withoutLost }: Plan): Draft {
+  return { question, version, weight, declaration, withoutLost };
 }
 
 function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
@@ -52,31 +59,36 @@ function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
   // that gain was not measured. It is off so that nobody takes such an answer for one of all acknowledged trips. Turn
   // it on after that refusal, if the rest will do. See journal/exclusions.md.
   const [withoutLost, setWithoutLost] = useState(false);
-  const pose = async (watch: Watch, question: Question, run: boolean, version: number | null) => {
+  // A mistake in a study is not to be pointed at in the editor.
+  const [isStudy, setIsStudy] = useState(false);
+  const pose = async (watch: Watch, question: Logged, run: boolean, version: number | null) => {
     setPlan(undefined);
-    const cost = await explain(pool, watch, question);
-    setPlan({ question, version, cost });
-    const request = { question, version, weight: cost.weight, declaration: cost.declaration, withoutLost };
-    if (run && key) setPlan({ question, version, cost, job: await ask(pool, watch, key, request) });
+    const planned = { question, version, withoutLost, cost: await explain(pool, watch, question) };
+    setPlan(planned);
+    if (run && key) setPlan({ ...planned, job: await ask(pool, watch, key, draftOf(planned)) });
   };
-  const submit = (question: Question, run: boolean, version: number | null) =>
+  const submit = (question: Logged, run: boolean, version: number | null) => {
+    setIsStudy("study" in question);
     work.start((watch) => pose(watch, question, run, version));
+  };
   // A job that was answered before it could be cancelled is not asked again, or both answers would be published.
   const giveUp = (version?: number) =>
     work.start(async (watch) => {
       const isUnanswered = await cancel(pool, watch, key!, plan!.job!);
       if (isUnanswered && version !== undefined) await pose(watch, plan!.question, true, version);
     });
+  const lone = plan && !("study" in plan.question) ? plan.question : undefined;
   return (
     <>
       <Editor
         charter={terms}
         mayRun={!!key}
         busy={work.busy}
-        shown={plan?.question}
-        failure={work.failure}
+        shown={lone}
+        failure={isStudy ? undefined : work.failure}
         onSubmit={submit}
       />
+      <StudyPicker mayRun={!!key} busy={work.busy} onSubmit={(study, run) => submit(study, run, null)} />
       <p class="faint">
         <button class="quiet" aria-pressed={withoutLost} onClick={() => setWithoutLost(!withoutLost)}>
           If some trips are lost: {withoutLost ? "go on without them" : "refuse"}
@@ -95,6 +107,17 @@ function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
             job={plan.job}
             question={plan.question}
             onCancel={key && !work.busy ? giveUp : undefined}
+            meanwhile={(state) =>
+              lone && (
+                <Interim
+                  pool={pool}
+                  secret={key}
+                  job={plan.job!}
+                  state={state}
+                  draft={{ ...draftOf(plan), question: lone }}
+                />
+              )
+            }
           />
           <p class="faint">
             Job <code>{plan.job}</code>
@@ -106,7 +129,7 @@ function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
   );
 }
 
-function Costs({ question, cost }: { question: Question; cost: Cost }) {
+function Costs({ question, cost }: { question: Logged; cost: Cost }) {
   const figures: [string, string][] = [
     [whole(cost.rows), "rows, padding included"],
     [whole(cost.rounds), cost.rounds === 1 ? "pass over them" : "passes over them"],

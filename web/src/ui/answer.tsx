@@ -13,16 +13,27 @@ const MOST_BARS = 40;
 const MOST_ROWS = 1000;
 const MOST_WITHHELD = 40;
 
+interface Marked {
+  /** If it is an interim answer, its version, which its files then bear in their names and on every row. */
+  interim_version?: number;
+}
+
 /** `meanings` gives, for drivers, what each column's name stands for in the question. `errors` is for a fit. */
 export const Answer = ({
   answer,
   meanings,
   errors = "classical",
-}: {
+  ...mark
+}: Marked & {
   answer: Rows | Fit;
   meanings?: Meanings;
   errors?: Errors;
-}) => ("rows" in answer ? <Cells {...answer} meanings={meanings} /> : <Terms {...answer} se_type={errors} />);
+}) =>
+  "rows" in answer ? (
+    <Cells {...answer} {...mark} meanings={meanings} />
+  ) : (
+    <Terms {...answer} {...mark} se_type={errors} />
+  );
 
 export const kindOf = (errors: Errors) =>
   ({
@@ -31,7 +42,9 @@ export const kindOf = (errors: Errors) =>
     cluster: t("standard errors clustered by driver"),
   })[errors];
 
-type Shown = Rows & { meanings?: Meanings };
+type Lines = [header: string[], ...rows: Cell[][]];
+
+type Shown = Rows & Marked & { meanings?: Meanings };
 
 const heading = ({ columns, meanings }: Shown, column: number) =>
   (meanings && columnName(meanings[column] ?? "")) ?? columns[column];
@@ -52,8 +65,8 @@ function shown(answer: Shown, value: Value, column: number): string {
   return cents === 0 || (cents >= 1 && cents < 1e14) ? money(approximate(value)) : `${digits(value)}¢`;
 }
 
-/** The rows of the CSV. A value that is withheld has a word, since an empty cell is a NULL. */
-function filed(answer: Rows): Cell[][] {
+/** The lines of the CSV. A value that is withheld has a word, since an empty cell is a NULL. */
+function filed(answer: Rows): Lines {
   const cell = (value: Value, column: number, absent: Cell): Cell => {
     if (Array.isArray(value)) return `[${value.map((item) => cell(item, column, absent) ?? "NULL").join(", ")}]`;
     return typeof value === "string" && isNumeric(answer, column) ? decimal(value) : (value ?? absent);
@@ -61,20 +74,42 @@ function filed(answer: Rows): Cell[][] {
   const rows = answer.rows.map((row) => row.map((value, column) => cell(value, column, null)));
   for (const [row, column] of answer.withheld_values)
     rows[row][column] = cell(answer.rows[row][column], column, "withheld");
-  return rows;
+  const { columns, n = [] } = answer;
+  const counted = [...columns.keys()].filter((column) => n.some((row) => row[column] !== null));
+  return [
+    [...columns, ...counted.map((column) => `n(${columns[column]})`)],
+    ...rows.map((row, at) => [...row, ...counted.map((column) => n[at][column] ?? "withheld")]),
+  ];
 }
 
 /** The CSV is for spreadsheets. The JSON has the exact fractions and labels, as the command prints them. */
-const downloads = (name: string, table: () => string, exact: object) => (
-  <div class="row">
-    <Download name={`${name}.csv`} text={table}>
-      {t("Download as CSV")}
-    </Download>
-    <Download name={`${name}.json`} text={() => `${JSON.stringify(exact)}\n`}>
-      {t("Download exactly, as JSON")}
-    </Download>
-  </div>
-);
+function downloads(kind: string, lines: () => Lines, exact: Marked & Record<string, unknown>) {
+  const version = exact.interim_version;
+  const isInterim = version !== undefined;
+  const name = isInterim ? `interim-${kind}-version-${version}` : kind;
+  const table = () => {
+    const [header, ...rows] = lines();
+    if (!isInterim) return csv(header, rows);
+    const marked = rows.map((row) => [...row, version]);
+    return csv([...header, "interim_version"], marked);
+  };
+  return (
+    <div class="row">
+      <Download name={`${name}.csv`} text={table}>
+        {isInterim ? "Download the interim CSV" : t("Download as CSV")}
+      </Download>
+      <Download name={`${name}.json`} text={() => `${JSON.stringify(exact)}\n`}>
+        {isInterim ? "Download the interim JSON" : t("Download exactly, as JSON")}
+      </Download>
+    </div>
+  );
+}
+
+/** A figure, over its N if it has one. */
+function withN(figure: string, { n }: Rows, row: number, column: number) {
+  const trips = n?.[row][column];
+  return typeof trips === "number" ? [figure, <small class="count">N = {whole(trips)}</small>] : figure;
+}
 
 function Cells(answer: Shown) {
   const { columns, rows, withheld } = answer;
@@ -88,7 +123,7 @@ function Cells(answer: Shown) {
       label={t("The answer")}
       columns={columns.map((_, column) => heading(answer, column))}
       words={keys}
-      rows={cells}
+      rows={cells.map((row, at) => row.map((cell, column) => withN(cell, answer, at, column)))}
     />
   );
   const isCharted = rows.length > 1 && keys > 0 && texts < columns.length;
@@ -115,7 +150,7 @@ function Cells(answer: Shown) {
           )}
         </p>
       )}
-      {rows.length > 0 && downloads("answer", () => csv(columns, filed(answer)), { ...answer, meanings: undefined })}
+      {rows.length > 0 && downloads("answer", () => filed(answer), { ...answer, meanings: undefined })}
     </>
   );
 }
@@ -140,7 +175,7 @@ function Bars({ keys, ...answer }: Shown & { keys: number }) {
         role="img"
         aria-label={t("A bar chart: {0}. The table that follows has the same numbers.", title)}
       >
-        {bars.map(({ row, size }) => (
+        {bars.map(({ row, size }, at) => (
           <>
             <span>
               {row
@@ -149,7 +184,7 @@ function Bars({ keys, ...answer }: Shown & { keys: number }) {
                 .join(", ")}
             </span>
             <Bar size={size} among={sizes} />
-            <span class="number">{shown(answer, row[column], column)}</span>
+            <span class="number">{withN(shown(answer, row[column], column), answer, at, column)}</span>
           </>
         ))}
       </div>
@@ -176,7 +211,7 @@ const wrappable = (term: string) => (
   <span class="term">{term.match(/[^):]*[):]?/g)!.map((part) => [part, <wbr />])}</span>
 );
 
-function Terms(fit: Fit & { se_type: Errors }) {
+function Terms(fit: Fit & Marked & { se_type: Errors }) {
   const { n, r2, coef, se, se_type, aliased, rounded, coef_bound, se_bound, cells } = fit;
   const terms = (fit.terms ?? Object.keys(coef)).map((term) => [term, coef[term]] as const);
   const missing = (term: string) => (term in se_bound ? `< ${(1.01 * se_bound[term]).toPrecision(3)}` : t("none"));
@@ -186,11 +221,10 @@ function Terms(fit: Fit & { se_type: Errors }) {
     se[term]?.toPrecision(3) ?? missing(term),
   ]);
   const isExact = Object.keys(coef_bound).length === 0;
-  const file = () =>
-    csv(
-      ["term", "coefficient", "standard_error", "se_type", "bound_on_rounding"],
-      terms.map(([term, value]) => [term, decimal(value), se[term], se_type, coef_bound[term] ?? 0]),
-    );
+  const file = (): Lines => [
+    ["term", "coefficient", "standard_error", "se_type", "bound_on_rounding"],
+    ...terms.map(([term, value]) => [term, decimal(value), se[term], se_type, coef_bound[term] ?? 0]),
+  ];
   return (
     <>
       <Figures

@@ -1,5 +1,6 @@
 // How far one job has come, and its answer.
 
+import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { type Excluded, type Job, type Logged, follow } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
@@ -52,6 +53,18 @@ function Exclusions({ excluded }: { excluded: Excluded[] }) {
   );
 }
 
+/** What an answer's version leaves out. */
+export const Caveats = ({ since, excluded }: { since: number | null; excluded: Excluded[] }) => (
+  <>
+    {!!since && (
+      <p class="faint">
+        {t("A figure is shown only if enough of its drivers have added trips since position {0}.", since)}
+      </p>
+    )}
+    {excluded.length > 0 && <Exclusions excluded={excluded} />}
+  </>
+);
+
 /** Follows a job to its answer. `onCancel` lets its analyst give it up, perhaps to ask about an earlier version instead. */
 export function Outcome({
   pool,
@@ -60,6 +73,7 @@ export function Outcome({
   meanings,
   forDrivers,
   onCancel,
+  meanwhile,
 }: {
   pool: Pool;
   job: string;
@@ -68,6 +82,8 @@ export function Outcome({
   /** They are spared the reasons, which are advice to the analyst, and in English. */
   forDrivers?: boolean;
   onCancel?(version?: number): void;
+  /** What is shown until the job ends. */
+  meanwhile?(state: Job): ComponentChildren;
 }) {
   const [state, setState] = useState<Job>();
   const [, work] = useLoaded((watch) => follow(pool, watch, job, setState), job);
@@ -83,6 +99,7 @@ export function Outcome({
           <button onClick={() => onCancel()}>Cancel this question</button>
         </div>
       )}
+      {state && state.stage !== "done" && state.stage !== "refused" && meanwhile?.(state)}
       {state?.stage === "refused" && (
         <p class="notice warn">
           {forDrivers
@@ -111,12 +128,7 @@ export function Outcome({
               : t("Answered on every trip saved up to position {0} of the log.", state.version)}{" "}
             {t("This page has checked the volunteers' signatures on it.")}
           </p>
-          {!!state.since && (
-            <p class="faint">
-              {t("A figure is shown only if enough of its drivers have added trips since position {0}.", state.since)}
-            </p>
-          )}
-          {state.excluded.length > 0 && <Exclusions excluded={state.excluded} />}
+          <Caveats {...state} />
         </>
       )}
     </>
