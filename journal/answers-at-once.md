@@ -28,3 +28,11 @@ They are asked even if an analyst has just had the same answer. Skipping that wo
 - `--version last` could make an edition if one is due. It does not: scripts rely on its naming an earlier answer's version, and on a small pool the new edition would withhold everything.
 - The last figures of withheld cities were first a field of `done`. But the checker demands that `done` be the same from `query`, `result` and `verify`, and those figures depend on which jobs are still recent. They are an event of their own.
 - A refused sum is not given its last published figure. Its interim answer is that, if it had to wait.
+
+## Measured
+
+On four local nodes with 30,000 trips, three times each, an interim median from the log took 0.05 to 0.07 s from Python, and 0.09 to 0.14 s from the command. It has not been timed on home links.
+
+Python used to link the command, for one type that reads a network's folder, and so the node and Parquet too: 51 CPU-minutes. That type is now the client's, and the module is built at
+`opt-level = 1`. A wheel from a git URL then took 21 CPU-minutes on an overloaded machine, and is 9 MB. The two changes were not timed apart. About 360 crates remain, since checking a block's certificate
+takes the consensus library's types, and those bring its runtime. Installed in a new environment, the wheel ran the median and a regression.
