@@ -52,7 +52,7 @@ A chunk's size hardly matters. How many run at once does, since each loads the l
 | windowed | 619, 305, 401 | about 1,250 | 28 → 16 |
 
 A first version gave such chunks two thirds of the memory, and so had 14, 14 and 23 of them. They took 378, 448 and 920 steps, and 95.9, 129.0 and 222.0 MB for 96.9, 130.1 and 227.9, with the same answers (m).
-The model gave that no edge over the usual budget, which has a third fewer steps again.
+The model gave that no edge over the usual budget, with which the median without short trips takes 320 steps and 124.7 MB (m).
 
 Nearly all of a round's chunks now fit at once. By the model that takes a fifth off the summing. **No wait has been timed with and without this change alone.**
 

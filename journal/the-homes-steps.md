@@ -17,7 +17,7 @@ The steps are counted from the circuits, for 512 cities and 12 digits.
 | A regression tests whether a cell is empty beside its determinant, and adds the two. It used to test the determinant afterwards, which took a proof more | 7 | none |
 
 `rehearse --rows 1250000 --cities 512 --committee 22` has a median's home at 120 steps for 139, and 21.5 MB a member for 23.6. Both count the making of masks, which is about 14 MB and as a rule is done beforehand.
-That is less than the lines add up to: shared layers are longer, so more of them go through kings, in two steps. Among seven members a regression's home has 29 steps, where its ceiling was 40.
+That is less than the lines add up to: shared layers are longer, so more of them go through kings, in two steps. A regression's home has 29 steps for 37. A windowed median, with half its cells withheld, sends 15.4 MB there for 14.3.
 So a median should gain about a second, and a regression 0.3 s. Neither has been timed alone.
 
 A regression in 2 s is out of reach this way. With no steps at the home it would still take 1.85.
