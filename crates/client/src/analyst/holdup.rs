@@ -137,7 +137,9 @@ impl Client {
             Some(job) if job.postponed_until_ms().is_some() => Holdup::Postponed,
             Some(job) if job.awaits_test() => Holdup::Test,
             Some(job) if matches!(job.stage, Stage::Queued(_)) => Holdup::Queue,
-            _ => Holdup::Working,
+            // An upload need not wait for a rescue, but it has waited for the rescuers to be seated.
+            None => current.state.partitions().find_map(Backlog::of).map_or(Holdup::Working, Holdup::Rescue),
+            Some(_) => Holdup::Working,
         };
         join_all(short).await.into_iter().flatten().next().unwrap_or(otherwise)
     }
