@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Rules(pub u16);
 
-static CURRENT: AtomicU16 = AtomicU16::new(2);
+static CURRENT: AtomicU16 = AtomicU16::new(3);
 
 impl Rules {
     /// Those of the first release, which wrote the number nowhere.
