@@ -18,9 +18,16 @@
 | A second file, synced | Not built. Every receipt would wait for two syncs. |
 | A second file, left to the kernel | **Chosen.** It gives the block back, after a flipped bit, a blank stretch or an emptied file. |
 
-**What is left.** The same block damaged in both files, or in the first before the copy is on disk: after a power cut within about half a minute, or at the first start on a folder of bc11aa1.
-A sound block after it is enough for the node to refuse the decree.
+That left the same block damaged in both files, or in the first before the copy is on disk.
 
-**Test.** `node/src/log/tests/starts.rs`, with an expected failure for what is left.
+**Second fix.** The objections to a mark fall if it has a file of its own, and is written only when it matters. Before a node vouches for a position, it writes that to `vouched`, and syncs it. After a restart it pledges itself to no decree
+that starts below. Detecting is enough: any node that has the block can give it back, and if none has, the groups must decree with `--unpledged`, so that every later answer declares the loss.
 
-**Cost.** Blocks take twice the writes and the space until the next snapshot, which takes two more syncs. This was not timed.
+Two other ways were thought through, and not built. A mark of the last block's height could reach the disk before an empty block does, and a node would then refuse sound decrees after a plain power cut.
+Writing the copy only after the first file's sync would make any trace in it a proof, but misses files that are cut short, and the doubt would need a file anyway to outlast the next start.
+
+**What is left.** All three files lose the block, or both do before this program has vouched for anything. Such a disk is the same as one that never had the block, so no fix is possible.
+
+**Test.** `node/src/log/tests/starts.rs` has four harms to both files, with and without a vouch, and an expected failure for what is left. The earlier expected failure had empty blocks and no vouch. A decree may rightly drop those, so the blocks now have entries.
+
+**Cost.** Blocks take twice the writes and the space until the next snapshot, which takes two more syncs. A receipt waits for one more sync, of 48 bytes in place, which all receipts of that block share. Neither was timed.

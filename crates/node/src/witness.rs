@@ -65,7 +65,8 @@ pub async fn testify(
         Matter::Job { job } => {
             // A page takes the word of 2t+1 to show that no decree can drop what they say. An answer needs no such word.
             let found = self::job(node, JobId(Digest(job))).await?;
-            (found["stage"] == "done" || node.log.can_vouch_for(&node.replica().current().state)).then_some(found)?
+            (found["stage"] == "done" || node.log.can_vouch_for(&node.replica().current().state).await)
+                .then_some(found)?
         }
     };
     let account = Account(json!({"asked": asked, "found": found}).to_string());
@@ -80,7 +81,7 @@ async fn uploads(node: &Node, intake: &Intake, driver: PublicKey, from: u64) -> 
     let (mut places, current) = (intake.places_of(&driver)?, node.replica().current());
     let (partition, exclusions) = (current.state.partition_of(&driver).ok()?, current.state.exclusions());
     let is_kept = |batch, position| !partition.lost.contains(batch) && !exclusions.is_withdrawn(&driver, position);
-    node.log.can_vouch_for(&current.state).then_some(())?;
+    node.log.can_vouch_for(&current.state).await.then_some(())?;
     let uploads = recalled.filings.iter().map(|filing @ &Filing { position, .. }| {
         let papers = filing.papers.as_ref().filter(|_| is_kept(filing.record, position));
         let (nonce, tags) =

@@ -226,7 +226,7 @@ impl Keeper {
         let holds = holds && node.has_on_disk(History::Partition(partition.id), &current).await;
         let holds = holds && node.has_on_disk(History::Custody(partition.id, signers.tenure), &current).await;
         // A decree may drop the step itself, but not the blocks that its signers have on disk.
-        let holds = holds && node.log.can_vouch_for(&current.state);
+        let holds = holds && node.log.can_vouch_for(&current.state).await;
         holds.then(|| node.keys().signing.sign(&handover.digest(node.network())))
     }
 

@@ -60,6 +60,11 @@ pub(super) fn bind(log: &Log, replica: &Replica, decree: Decree) -> Option<()> {
         let keeps_saved = state.era() < decree.restart.ended
             || writer.saved.iter().all(|certified| certified.block.header.height <= decree.from.height);
         (is_latest && decree.keeps(state) && keeps_saved).then_some(())?;
+        let (era, vouched) = log.vouched.inherited;
+        if !decree.reaches(era, vouched) {
+            tracing::error!(%vouched, "no pledge: the decree drops blocks that this node has vouched for, and since lost");
+            return None;
+        }
         let (position, mut all) = (decree.restart.position, log.pledged.borrow().clone());
         all.push(decree);
         log.save_pledges(&all)?;
@@ -116,8 +121,10 @@ async fn has_failed(node: &Node, decree: &Decree) -> bool {
 
 impl Log {
     /// Whether the node can say, of a state that it has read from the replica, that it will never help a decree to drop it.
-    pub fn can_vouch_for(&self, state: &State) -> bool {
-        self.is_on_disk() && self.pledged.borrow().iter().all(|decree| decree.keeps(state))
+    pub async fn can_vouch_for(&self, state: &State) -> bool {
+        let is_free = self.is_on_disk() && self.pledged.borrow().iter().all(|decree| decree.keeps(state));
+        let noted = self.vouched.raise((state.era(), state.position()));
+        is_free && noted.await.inspect_err(|error| tracing::warn!(%error, "cannot write the log")).is_ok()
     }
 
     /// Whether its pledges let the node go to a state of a later era. They do if that is on the way to the last one's start.

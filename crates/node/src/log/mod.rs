@@ -26,6 +26,7 @@ mod tail;
 mod tests;
 mod upkeep;
 mod volumes;
+mod watermark;
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -48,6 +49,7 @@ use self::saved::{BlockFiles, SNAPSHOT, SavedBlocks};
 pub(crate) use self::serve::{serve_records, serve_secured, serve_unproved, serve_update};
 use self::snapshots::Candidates;
 use self::tail::Tail;
+use self::watermark::Watermark;
 use crate::{Folder, Node, NodeError, lock};
 
 /// How many callers' records are read at once. Anybody may ask, and must not get a thread for it.
@@ -65,6 +67,7 @@ pub(crate) struct Log {
     saving: Mutex<()>,
     /// Whether the disk has all that the replica has. After a failure it is false until the next snapshot is saved.
     is_on_disk: AtomicBool,
+    vouched: Watermark,
     tail: Mutex<Tail>,
     unsaved: Notify,
     /// The latest snapshot that is due for the council's endorsement.
@@ -98,6 +101,7 @@ impl Log {
             writer: Mutex::new(Writer { blocks, saved, candidates: Candidates::default() }),
             saving: Mutex::default(),
             is_on_disk: false.into(),
+            vouched: Watermark::open(&dir)?,
             tail: Mutex::default(),
             unsaved: Notify::new(),
             due: watch::Sender::default(),

@@ -20,7 +20,7 @@ pub async fn serve_secured(node: &Node, Secured { era, position }: Secured) -> b
     let reached = node.replica().until(|now| (now.state.position() >= position).then_some(()));
     node.replica().current().state.era() == era
         && tokio::time::timeout(Follow::WAIT, reached).await.is_ok()
-        && node.log.can_vouch_for(&node.replica().current().state)
+        && node.log.can_vouch_for(&node.replica().current().state).await
 }
 
 pub async fn serve_records(node: Arc<Node>, request: Records) -> Vec<Proved> {

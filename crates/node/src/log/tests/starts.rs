@@ -9,7 +9,7 @@ use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::{Block, CertifiedBlock, Header, Notary, Stage};
 use ledgerline_disk::faults::{self, Call};
 use ledgerline_disk::{Dir, Result};
-use ledgerline_ledger::{CertifiedSnapshot, Statement};
+use ledgerline_ledger::{CertifiedSnapshot, Entry, Item, Role, Signed, Statement, Vouch};
 use ledgerline_ledger::{Charter, CouncilSeat, Decree, Era, Network, Parameters, Position, Restart};
 use ledgerline_query::Schema;
 use ledgerline_sharing::{Digest, Seed};
@@ -62,11 +62,15 @@ struct Stopped {
 impl Stopped {
     fn new() -> Self {
         let (notary, mut parent) = (Notary::fresh(), Digest::default());
+        let network = network(&notary);
+        let group = SigningKey::new(&Seed([9; 32]));
         let next = |height| {
-            let (stage, entries) = (Stage::Within, Header::commit(&[]));
-            let header = Header { height, round: height, parent, time_ms: height, stage, entries };
+            let vouch = Vouch { key: key(20 + height as u8), role: Role::Analyst };
+            let entries = vec![wire::encode(&Item::Entry(Entry::Analyst(Signed::new(&network, &group, vouch))))];
+            let (stage, commitment) = (Stage::Within, Header::commit(&entries));
+            let header = Header { height, round: height, parent, time_ms: height, stage, entries: commitment };
             parent = header.digest();
-            notary.certify(Block { header, entries: Vec::new() })
+            notary.certify(Block { header, entries })
         };
         let node = Self { scratch: tempfile::tempdir().unwrap(), blocks: (1..=TIP).map(next).collect(), notary };
         node.folder().create().unwrap();
@@ -108,7 +112,7 @@ impl Stopped {
     }
 
     fn decree(&self) -> Decree {
-        let restart = Restart { era: Era(7), ended: Era(0), position: Position(5), unpledged: [].into() };
+        let restart = Restart { era: Era(7), ended: Era(0), position: Position(TIP), unpledged: [].into() };
         let (from, pedigree) = (self.snapshot(TIP).checkpoint(), Digest::default());
         Decree { from, restart, term: 1, members: Vec::new(), key: [3; 96], acceptors: Vec::new(), pedigree }
     }
@@ -177,16 +181,17 @@ fn blocks_behind_a_damaged_one_wait_on_disk_until_it_is_fetched() {
     }
 }
 
+const HARMS_TO_THE_END: [fn(&mut Vec<u8>); 4] = [
+    |bytes| *bytes.last_mut().unwrap() ^= 1,
+    |bytes| bytes.last_chunk_mut::<80>().unwrap().fill(0),
+    |bytes| bytes.truncate(bytes.len() - 1),
+    Vec::clear,
+];
+
 #[test]
 fn the_last_block_outlasts_any_damage_to_one_file() {
-    let harms: [fn(&mut Vec<u8>); 4] = [
-        |bytes| *bytes.last_mut().unwrap() ^= 1,
-        |bytes| bytes.last_chunk_mut::<80>().unwrap().fill(0),
-        |bytes| bytes.truncate(bytes.len() - 1),
-        Vec::clear,
-    ];
     let node = Stopped::new();
-    for (number, harm) in harms.into_iter().enumerate() {
+    for (number, harm) in HARMS_TO_THE_END.into_iter().enumerate() {
         for name in BLOCKS {
             edit(&node.file(name), harm);
             assert_eq!(node.height(), TIP, "harm {number} to {name}");
@@ -305,13 +310,51 @@ fn what_a_later_release_wrote_stops_the_node_and_stays_as_it_is() {
     }
 }
 
+/// Whether a node pledges itself to a decree that drops its last block, once some files are harmed and it has started twice.
+async fn drops_its_last_block(has_vouched: bool, names: &[&str], harm: fn(&mut Vec<u8>)) -> bool {
+    let node = Stopped::new();
+    let vouch = async || {
+        let (log, replica) = node.start().unwrap();
+        assert!(!has_vouched || log.can_vouch_for(&replica.current().state).await);
+    };
+    vouch().await;
+    names.iter().for_each(|name| edit(&node.file(name), harm));
+    vouch().await;
+    let ((log, replica), mut decree) = (node.start().unwrap(), node.decree());
+    (decree.from, decree.restart.position) = (node.snapshot(TIP - 1).checkpoint(), Position(TIP - 1));
+    let drops = bind(&log, &replica, decree).is_some();
+    assert!(drops || bind(&log, &replica, node.decree()).is_some(), "it refuses a decree that keeps everything");
+    drops
+}
+
+#[tokio::test]
+async fn a_decree_may_drop_a_last_block_that_is_damaged_in_both_files_only_if_the_node_has_not_vouched_for_it() {
+    for (number, harm) in HARMS_TO_THE_END.into_iter().enumerate() {
+        for has_vouched in [true, false] {
+            assert_eq!(drops_its_last_block(has_vouched, &BLOCKS, harm).await, !has_vouched, "harm {number}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_node_vouches_for_nothing_that_it_cannot_write_down() {
+    for call in [Call::Write, Call::Sync] {
+        let node = Stopped::new();
+        let ((log, replica), failing) = (node.start().unwrap(), faults::fail(&node.file("vouched"), call));
+        assert!(!log.can_vouch_for(&replica.current().state).await);
+        drop(failing);
+        assert!(log.can_vouch_for(&replica.current().state).await);
+    }
+}
+
 mod open_bugs {
     use super::*;
 
-    /// C27.
-    #[test]
+    /// C27. Nothing is left to tell its disk from an old one.
+    #[tokio::test]
     #[should_panic(expected = "it helps to drop a block that it had")]
-    fn a_node_pledges_itself_to_no_decree_that_drops_a_last_block_which_is_damaged_in_both_files() {
-        assert!(!pledges_itself(TIP - 1, TIP), "it helps to drop a block that it had");
+    async fn a_node_pledges_itself_to_no_decree_that_drops_a_block_of_which_all_three_files_have_lost_every_trace() {
+        let drops = drops_its_last_block(true, &["blocks", "blocks.copy", "vouched"], Vec::clear).await;
+        assert!(!drops, "it helps to drop a block that it had");
     }
 }
