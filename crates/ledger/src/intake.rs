@@ -30,6 +30,19 @@ impl DailyIntake {
         }
     }
 
+    /// Makes one run of all that begin before the switch from rules 1, on the day of that switch. The second release kept there
+    /// whichever batches a node had replayed since its last snapshot, so the outcome must depend on nothing else in those runs.
+    pub(crate) fn mend(&mut self, switch: Position, saved: Extent) {
+        let later = self.0.split_off(self.0.partition_point(|run| run.first < switch));
+        let earlier = self.0.last().map(|last| Run {
+            day: last.day,
+            first: Position(0),
+            rows: saved.rows.saturating_sub(later.iter().map(|run| run.rows).sum()),
+            logbooks: saved.logbooks.saturating_sub(later.iter().map(|run| run.logbooks).sum()),
+        });
+        self.0 = earlier.into_iter().chain(later).collect();
+    }
+
     /// Whether the batch at a position was saved on one of some days.
     pub fn has(&self, days: Days, batch: Position) -> bool {
         let begun = &self.0[..self.0.partition_point(|run| run.first <= batch)];

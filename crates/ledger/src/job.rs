@@ -278,7 +278,7 @@ pub(crate) struct JobsExtension {
     used_up: UsedUp,
     #[borsh(serialize_with = "crate::sparse::write", deserialize_with = "crate::sparse::read")]
     weeks: Weeks,
-    intake: crate::DailyIntake,
+    pub intake: crate::DailyIntake,
 }
 
 /// What admission needs to know of the rest of the state.
@@ -523,7 +523,9 @@ impl Jobs {
     }
 
     pub(crate) fn note_batch(&mut self, saved: Extent, drivers: &[Contributor], present: Present) {
-        self.extension.intake.note(present.unix_ms, present.version.position, saved);
+        if present.rules > Rules::FIRST {
+            self.extension.intake.note(present.unix_ms, present.version.position, saved);
+        }
         self.versions.note_contributors(drivers, &present.parameters, present.time_ms);
         self.extension.used_up.note_contributors(drivers, &present.parameters);
         self.admit_waiting(present);

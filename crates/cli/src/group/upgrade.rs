@@ -33,7 +33,7 @@ pub(super) async fn sign(
         return Err(Failure::BadInput("the nodes run the first release, so give the switch a time with --at".into()));
     }
     let current = if runs_first_release { client.replica().current() } else { client.ready().await };
-    let rules = begun.map_or(current.state.rules().next(), |(rules, _)| rules);
+    let rules = begun.map_or(current.state.rules().next().max(Rules::current()), |(rules, _)| rules);
     let upgrade = Resolution::Upgrade { rules, not_before_ms };
     let petition = add_signature(client.network(), &current.state, own, upgrade, path, output)?;
     output.say(format!("This is for rules {rules}, {}.", ledgerline_client::when_to_switch(not_before_ms)));

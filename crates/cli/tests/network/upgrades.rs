@@ -187,11 +187,11 @@ fn until_the_groups_sign_nothing_is_computed_or_raised_and_a_late_node_catches_u
 
     sign(2);
     assert_says_all(&last(network, &["result", job]), &old.told.running[0]);
-    assert_eq!(old.formats(), [6, 6, 6, 5]);
+    assert_eq!(old.formats(), [7, 7, 7, 5]);
     old.check_new_trips();
     start(&nodes[3..]);
     await_full_strength(network);
-    assert_eq!(old.formats(), [6; 4]);
+    assert_eq!(old.formats(), [7; 4]);
 
     network.local("upgrade", "").ok();
     old.check_old_versions();

@@ -16,9 +16,9 @@ use crate::follower::Turns;
 use crate::wire::{self, Follow, Update};
 use crate::{BadUpdate, Client, Refused, Replica};
 
-const FORMAT: [u8; 21] = *b"ledgerline exhibit 4\n";
-/// The same layout, with a log of rules 1 alone.
-const FIRST_FORMAT: [u8; 21] = *b"ledgerline exhibit 3\n";
+const FORMAT: [u8; 21] = *b"ledgerline exhibit 5\n";
+/// The same layout, with a log of earlier rules.
+const EARLIER_FORMATS: [[u8; 21]; 2] = [*b"ledgerline exhibit 3\n", *b"ledgerline exhibit 4\n"];
 const PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -75,8 +75,8 @@ impl Exhibit {
     /// Checks a file, trusting nothing but the charter and one council's key. A later key counts by its decree's
     /// [pedigree](ledgerline_ledger::Pedigree).
     pub fn verify(network: &Arc<Network>, trusted: GroupKey, bytes: &[u8]) -> Result<Shown, BadExhibit> {
-        let exhibit =
-            borsh::from_slice(bytes).ok().filter(|exhibit: &Self| [FIRST_FORMAT, FORMAT].contains(&exhibit.format));
+        let is_known = |exhibit: &Self| exhibit.format == FORMAT || EARLIER_FORMATS.contains(&exhibit.format);
+        let exhibit = borsh::from_slice(bytes).ok().filter(is_known);
         let Self { log, records, .. } = exhibit.ok_or(BadExhibit::Format)?;
         let decreed = log.snapshot.as_ref().and_then(|snapshot| snapshot.decreed.as_ref());
         let key = GroupKey(decreed.map_or(network.charter().council_key, |decreed| decreed.decree.key));

@@ -7,10 +7,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
 use super::extension::Extension;
+use super::third::Third;
 use crate::{Position, Rules};
 
 /// Stands where the position would, and says that an extension comes first.
 const EXTENDED: Position = Position(u64::MAX);
+
+impl State {
+    /// Whether its bytes hold all of it. If not, a node that starts from a snapshot parts from those that replay the blocks.
+    pub fn survives_encoding(&self) -> bool {
+        borsh::to_vec(self).and_then(|bytes| borsh::from_slice(&bytes)).is_ok_and(|decoded: Self| decoded == *self)
+    }
+}
 
 impl BorshSerialize for State {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -27,7 +35,12 @@ impl BorshSerialize for State {
             self.jobs.extension.serialize(writer)?;
         }
         let mut extended = self.partitions.iter().filter(|_| self.rules() > Rules::FIRST);
-        extended.try_for_each(|partition| partition.write_extension(writer))
+        extended.try_for_each(|partition| partition.write_extension(writer))?;
+        if self.rules() < Rules(3) {
+            debug_assert!(self.extension.third == Third::default(), "a snapshot would lose this");
+            return Ok(());
+        }
+        self.extension.third.serialize(writer)
     }
 }
 
@@ -60,6 +73,9 @@ impl BorshDeserialize for State {
         if state.rules() > Rules::FIRST {
             Arc::make_mut(&mut state.jobs).extension = read(reader)?;
             state.partitions.iter_mut().try_for_each(|partition| Arc::make_mut(partition).read_extension(reader))?;
+        }
+        if state.rules() >= Rules(3) {
+            state.extension.third = read(reader)?;
         }
         Ok(state)
     }

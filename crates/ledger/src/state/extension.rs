@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
 use super::records::Unconfirmed;
+use super::third::Third;
 use crate::muster::Opening;
 use crate::{JobId, Kind, Partition, PartitionId, Position, Proposal, Ranges, Routine, Rules};
 
@@ -44,6 +45,9 @@ pub(crate) struct Extension {
     pub short_muster: Option<Opening>,
     /// Recent times, each with the size of the [fullest](crate::State::filling) partition then.
     pub sizes: Vec<(u64, u64)>,
+    /// Every new field goes in here. Its bytes are the state's last.
+    #[borsh(skip)]
+    pub third: Third,
 }
 
 impl Extension {

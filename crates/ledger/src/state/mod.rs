@@ -13,6 +13,7 @@ mod packing;
 mod postponing;
 mod records;
 mod salvaging;
+mod third;
 mod upgrade;
 
 use std::sync::Arc;

@@ -85,13 +85,25 @@ impl State {
         if now.unix_ms() < not_before_ms {
             return Err(Rejection::NotDue);
         }
-        if self.rules() == Rules::FIRST {
+        let ended = self.rules();
+        if ended == Rules::FIRST {
             let saved = self.extent();
             Arc::make_mut(&mut self.jobs).extend(now, saved);
         }
-        self.extension.ended.push((self.rules(), self.next()));
+        self.extension.ended.push((ended, self.next()));
         (self.extension.rules, self.extension.proposal) = (rules, None);
+        if ended < Rules(3) && rules >= Rules(3) {
+            self.begin_rules_3();
+        }
         let opened = Arc::make_mut(&mut self.jobs).restart(now);
         Ok(self.publish(Event::Upgraded { rules, opened }))
+    }
+
+    /// Works out what earlier rules did not keep, and mends what they kept wrongly.
+    fn begin_rules_3(&mut self) {
+        if let Some(&(Rules::FIRST, first_switch)) = self.extension.ended.first() {
+            let saved = self.extent();
+            Arc::make_mut(&mut self.jobs).extension.intake.mend(first_switch, saved);
+        }
     }
 }

@@ -99,12 +99,13 @@ impl Log {
         log
     }
 
-    /// Applies an entry, and checks that a rejected one changes nothing.
+    /// Applies an entry, and checks that a rejected one changes nothing, and that a snapshot would keep all that another does.
     pub fn apply(&mut self, entry: &Entry) -> Result<Position, Rejection> {
         let before = self.state.clone();
         let outcome = self.state.apply(&self.network, &Plain, self.now, entry);
         let accepted = outcome.inspect_err(|_| assert_eq!(self.state, before))?;
         assert_eq!(accepted.position.0, before.position().0 + 1);
+        assert!(self.state.survives_encoding());
         self.filed.extend(accepted.filed);
         Ok(accepted.position)
     }

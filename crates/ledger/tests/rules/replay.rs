@@ -47,6 +47,7 @@ fn entries_of_every_kind_lead_to_the_states_that_the_first_release_reached() {
             }
         };
         assert_eq!(fingerprint(&state), expected, "the state differs after {what}");
+        assert!(state.survives_encoding(), "a snapshot would lose something after {what}");
     }
     assert_eq!(counted, BTreeSet::from_iter(0..26));
 }

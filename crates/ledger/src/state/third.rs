@@ -1,0 +1,7 @@
+//! The state's section for all that came with rules 3. Under earlier rules it takes no bytes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Under earlier rules every field must keep its default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Third {}
