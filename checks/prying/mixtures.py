@@ -124,7 +124,7 @@ def two_studies_around_one_upload(analyst: Analyst) -> bool:
 
 def a_study_just_after_an_edition(analyst: Analyst) -> bool:
     """Only the other platform has trips that are held out. On the first, a study would take all of an edition's."""
-    crowd = [[taken(analyst) for _ in range(20)] for _ in range(12)]
+    crowd = [[taken(analyst) for _ in range(20)] for _ in range(40)]
     analyst.pool.contribute(crowd + regulars(analyst, platform=SMALL))
     sums = figures(analyst.ask("query", f"{TOTAL} WHERE {ON_BIG}"))
     lone = plant(analyst)

@@ -32,6 +32,8 @@ def hourly_pay(*trips):
 class Drivers:
     def __init__(self, network, seed):
         self.network, self.rng, self.drivers = network, random.Random(seed), 0
+        # The sums test hashes pseudonyms into buckets, so the seed decides its verdict only if it decides the drivers' keys too.
+        (network.home / "keys/drivers.key").write_text(random.Random(f"keys {seed}").randbytes(32).hex())
         # How many times anybody has contributed, which the log tells everybody.
         self.waves = 0
 

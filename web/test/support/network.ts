@@ -30,6 +30,8 @@ export async function startNetwork(options: string) {
 
   try {
     await run("local", "up", dir, "--gateways", "2", ...options.split(" "));
+    // Their keys decide which half of a split drivers fall in, and which buckets of the sums test.
+    write("keys/drivers.key", "01".repeat(32));
     janitor.stdin.write("\n");
     const [line] = await once(createInterface(janitor.stdout), "line", { signal: AbortSignal.timeout(180_000) });
     const url: string = JSON.parse(line).url;

@@ -62,6 +62,8 @@ impl Cooperative {
         let cooperative = Self::empty();
         let unreviewed = if options.contains("--reviewers") { "" } else { "--reviewers 0" };
         cooperative.local("up", &format!("{options} {unreviewed}")).ok();
+        // Their keys decide which half of a split drivers fall in, and which buckets of the sums test.
+        std::fs::write(cooperative.dir.join("keys/drivers.key"), "01".repeat(32)).unwrap();
         cooperative
     }
 
