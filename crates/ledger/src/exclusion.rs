@@ -11,7 +11,7 @@ use ledgerline_committee::PublicKey;
 
 use crate::{
     Abort, Batch, Enrolment, Event, Job, Moment, Network, Outage, PartitionId, Position, Proved, Ranges, Rejection,
-    Resolved, Signed, Span, State, Statement,
+    Resolved, Rules, Signed, Span, State, Statement,
 };
 
 /// How long an exclusion waits for others to take effect with.
@@ -67,7 +67,7 @@ impl Signed<Withdrawal> {
             return Err(Rejection::NotEnrolled);
         } else if made_ms.abs_diff(now.unix_ms()) > WITHDRAWAL_LIFE_MS {
             return Err(Rejection::Expired);
-        } else if state.exclusions().withdrawals(&driver).any(|it| receipt.record.position <= *it.saved.end()) {
+        } else if !state.exclusions().may_withdraw(state.rules(), &driver, receipt.record.position) {
             return Err(Rejection::Repeated);
         } else if *through > state.position() {
             return Err(Rejection::Premature);
@@ -147,12 +147,38 @@ struct Removal {
 const FOR_GOOD: Position = Position(u64::MAX);
 
 impl Removal {
-    /// What a version leaves out for its sake.
-    fn in_version(&self, version: Position) -> Option<(RangeInclusive<Position>, Ground)> {
-        if self.effective.is_some_and(|effective| effective <= version) {
-            return Some((*self.saved.start()..=version.min(*self.saved.end()), self.ground));
+    fn is_in_effect(&self, at: Position) -> bool {
+        self.effective.is_some_and(|effective| effective <= at)
+    }
+
+    /// The positions of the uploads that are left out for its sake, as of some position. Versions, summaries and erasure all go by this.
+    ///
+    /// They may lie beyond that position: a summary counts later batches too, and must not count an upload that will be erased.
+    fn leaves_out(&self, at: Position) -> Option<(RangeInclusive<Position>, Ground)> {
+        if self.is_in_effect(at) {
+            return Some((self.saved.clone(), self.ground));
         }
-        self.replaced.filter(|&first| first <= version).map(|first| (first..=version, Ground::Replacement))
+        self.replaced.filter(|&first| first <= at).map(|first| (first..=at, Ground::Replacement))
+    }
+
+    /// What it has erased, which is just what it left out when it took effect, and the first tenure that is given zeros.
+    fn erasure(&self) -> Option<(RangeInclusive<Position>, u64)> {
+        Some((self.leaves_out(self.effective?)?.0, self.erased?))
+    }
+
+    /// Once it is in effect, the versions that hold its uploads. Another of `all` its driver's may have left them out sooner.
+    fn held_by(&self, all: &[Self], rules: Rules) -> Option<Ranges> {
+        let others = all.iter().filter(|other| rules >= Rules(3) && other.has_all(&self.saved));
+        let end = others.filter_map(|other| other.effective).fold(self.effective?, Position::min);
+        Some((self.saved.start().0.min(end.0)..end.0).into())
+    }
+
+    fn has_all(&self, saved: &RangeInclusive<Position>) -> bool {
+        self.saved.contains(saved.start()) && self.saved.contains(saved.end())
+    }
+
+    fn is_for_good(&self) -> bool {
+        *self.saved.end() == FOR_GOOD
     }
 }
 
@@ -176,17 +202,17 @@ pub struct Exclusions {
 impl Exclusions {
     /// All that a version leaves out.
     pub fn of(&self, version: Position) -> Vec<Excluded> {
-        let uploads = self.drivers.iter().flat_map(|(&driver, removals)| {
-            let ranges = removals.iter().filter_map(move |removal| removal.in_version(version));
-            ranges.map(move |(saved, ground)| Excluded::Uploads { driver, saved, ground })
+        let uploads = self.all().filter_map(|(driver, removal)| {
+            let (saved, ground) = removal.leaves_out(version)?;
+            Some(Excluded::Uploads { driver, saved: *saved.start()..=version.min(*saved.end()), ground })
         });
         let losses = self.losses.iter().take_while(|loss| loss.0 <= version);
         uploads.chain(losses.map(|(_, partition, batches)| Excluded::Lost(*partition, batches.clone()))).collect()
     }
 
-    /// Whether a version leaves out the upload of a driver's that was saved at some position.
-    pub fn excludes(&self, version: Position, driver: &PublicKey, saved: Position) -> bool {
-        self.removals(driver).filter_map(|removal| removal.in_version(version)).any(|it| it.0.contains(&saved))
+    /// Whether a version at some position leaves out the upload of a driver's that was saved at another, or would if it came so late.
+    pub fn excludes(&self, at: Position, driver: &PublicKey, saved: Position) -> bool {
+        self.removals(driver).filter_map(|removal| removal.leaves_out(at)).any(|it| it.0.contains(&saved))
     }
 
     /// Whether its driver has withdrawn an upload, and so may send its trips again.
@@ -196,37 +222,40 @@ impl Exclusions {
 
     /// Whether a version leaves out anything that a driver has withdrawn. Its later trips may be those very ones, sent again.
     pub fn has_withdrawn(&self, version: Position, driver: &PublicKey) -> bool {
-        self.withdrawals(driver).any(|removal| removal.effective.is_some_and(|effective| effective <= version))
+        self.withdrawals(driver).any(|removal| removal.is_in_effect(version))
     }
 
     /// Whether the committee of some tenure is given zeros in place of an upload. This is fixed when it is drawn.
     pub fn is_erased(&self, tenure: u64, driver: &PublicKey, saved: Position) -> bool {
-        self.removals(driver).any(|it| it.erased.is_some_and(|first| first <= tenure) && it.saved.contains(&saved))
+        self.removals(driver).filter_map(Removal::erasure).any(|(all, first)| first <= tenure && all.contains(&saved))
     }
 
     /// The uploads that are erased, by their drivers and positions, each with the first tenure that is given zeros.
-    pub(crate) fn erasures(&self) -> impl Iterator<Item = (PublicKey, &RangeInclusive<Position>, u64)> {
-        let all = self.drivers.iter().flat_map(|(&driver, removals)| removals.iter().map(move |it| (driver, it)));
-        all.filter_map(|(driver, removal)| Some((driver, &removal.saved, removal.erased?)))
+    pub(crate) fn erasures(&self) -> impl Iterator<Item = (PublicKey, RangeInclusive<Position>, u64)> {
+        self.all().filter_map(|(driver, removal)| removal.erasure().map(|(saved, first)| (driver, saved, first)))
     }
 
     /// The drivers in a range who have an exclusion that took effect after some position, each with when it did.
     pub fn since(&self, after: Position, range: Span) -> impl Iterator<Item = (PublicKey, Position)> {
-        let all = self.drivers.iter().flat_map(|(&driver, removals)| removals.iter().map(move |it| (driver, it)));
-        let in_effect = all.filter_map(|(driver, removal)| Some((driver, removal.effective?)));
+        let in_effect = self.all().filter_map(|(driver, removal)| Some((driver, removal.effective?)));
         in_effect.filter(move |(driver, effective)| *effective > after && range.covers(driver))
     }
 
-    /// The first version that holds none of the erased uploads of the drivers in a range.
+    /// A position as of which every erased upload of the drivers in a range is [left out](Self::excludes).
     pub(crate) fn last_erased(&self, range: Span) -> Position {
-        let removals =
-            self.drivers.iter().filter(|(driver, _)| range.covers(driver)).flat_map(|(_, removals)| removals);
-        removals.filter(|it| it.erased.is_some()).filter_map(|it| it.effective).max().unwrap_or_default()
+        let erased = self.all().filter(|(driver, removal)| removal.erased.is_some() && range.covers(driver));
+        erased.filter_map(|(_, removal)| removal.effective).max().unwrap_or_default()
+    }
+
+    /// The first position as of which some driver in a range has even its later uploads left out.
+    pub(crate) fn first_for_good(&self, range: Span) -> Option<Position> {
+        let for_good = self.all().filter(|(driver, removal)| removal.is_for_good() && range.covers(driver));
+        for_good.filter_map(|(_, removal)| removal.effective).min()
     }
 
     /// Whether a driver may save no more.
     pub fn is_revoked(&self, driver: &PublicKey) -> bool {
-        self.removals(driver).any(|removal| *removal.saved.end() == FOR_GOOD)
+        self.removals(driver).any(Removal::is_for_good)
     }
 
     /// The drivers whose exclusions wait for others.
@@ -249,12 +278,24 @@ impl Exclusions {
         self.changed
     }
 
+    fn all(&self) -> impl Iterator<Item = (PublicKey, &Removal)> {
+        self.drivers.iter().flat_map(|(&driver, removals)| removals.iter().map(move |it| (driver, it)))
+    }
+
     fn removals(&self, driver: &PublicKey) -> impl Iterator<Item = &Removal> {
         self.drivers.get(driver).into_iter().flatten()
     }
 
     fn withdrawals(&self, driver: &PublicKey) -> impl Iterator<Item = &Removal> {
         self.removals(driver).filter(|removal| removal.ground == Ground::Withdrawn)
+    }
+
+    /// Whether a withdrawal may begin at some upload. One may follow even the [last](Withdrawal::LAST), for what that began too late for.
+    fn may_withdraw(&self, rules: Rules, driver: &PublicKey, first: Position) -> bool {
+        if rules < Rules(3) {
+            return self.withdrawals(driver).all(|it| *it.saved.end() < first);
+        }
+        !self.is_withdrawn(driver, first) && self.withdrawals(driver).count() <= Withdrawal::LAST
     }
 
     pub(crate) fn withdraw(&mut self, now: Moment, driver: PublicKey, withdrawal: &Withdrawal) {
@@ -281,18 +322,22 @@ impl Exclusions {
     }
 
     /// Has uploads that were erased in dropped blocks be so here too, from some tenure on. That cannot wait for others.
-    pub(crate) fn take_over(&mut self, at: Position, driver: PublicKey, saved: RangeInclusive<Position>, tenure: u64) {
+    pub(crate) fn take_over(
+        &mut self,
+        (at, rules): (Position, Rules),
+        driver: PublicKey,
+        saved: RangeInclusive<Position>,
+        tenure: u64,
+    ) {
         let (removals, ground) = (self.drivers.entry(driver).or_default(), Ground::Withdrawn);
-        let has_them = |it: &Removal| it.saved.contains(saved.start()) && it.saved.contains(saved.end());
-        let known = removals.iter().position(|it| it.ground == ground && has_them(it));
+        let known = removals.iter().position(|it| it.ground == ground && it.has_all(&saved));
+        let index = known.unwrap_or(removals.len());
         if known.is_none() {
             removals.push(Removal { ground, saved, effective: None, replaced: None, erased: None });
         }
-        let last = removals.len() - 1;
-        let removal = &mut removals[known.unwrap_or(last)];
-        removal.erased.get_or_insert(tenure);
-        let effective = *removal.effective.get_or_insert(at);
-        self.need_erased.add(&(removal.saved.start().0..effective.0).into());
+        removals[index].erased.get_or_insert(tenure);
+        let effective = *removals[index].effective.get_or_insert(at);
+        self.need_erased.add(&removals[index].held_by(removals, rules).unwrap_or_default());
         self.changed = self.changed.max(effective);
         if removals.iter().all(|it| it.effective.is_some()) {
             self.pending.remove(&driver);
@@ -330,6 +375,7 @@ impl Exclusions {
     /// One of those that is being opened may need its sums again. It puts the erasure off once, and its version is barred at once.
     pub(crate) fn erase(
         &mut self,
+        rules: Rules,
         open: &[Job],
         was_postponed: impl Fn(&Job) -> bool,
         drawn: impl Fn(&PublicKey) -> Option<u64>,
@@ -340,14 +386,24 @@ impl Exclusions {
         let in_use = versions_of(&|job| job.request.version.is_none() && !was_postponed(job));
         let being_opened = versions_of(&|job| job.is_being_opened());
         for (driver, removals) in &mut self.drivers {
-            for removal in removals.iter_mut().filter(|it| it.ground == Ground::Withdrawn && it.erased.is_none()) {
-                let Some((effective, tenure)) = removal.effective.zip(drawn(driver)) else { continue };
-                let versions = Ranges::from(removal.saved.start().0..effective.0);
-                if !versions.meets(&in_use) {
-                    removal.erased = (!versions.meets(&being_opened)).then_some(tenure);
+            for index in 0..removals.len() {
+                let due = Some(&removals[index]).filter(|it| it.ground == Ground::Withdrawn && it.erased.is_none());
+                let Some(versions) = due.and_then(|it| it.held_by(removals, rules)) else { continue };
+                if let Some(tenure) = drawn(driver).filter(|_| !versions.meets(&in_use)) {
+                    removals[index].erased = (!versions.meets(&being_opened)).then_some(tenure);
                     self.need_erased.add(&versions);
                 }
             }
         }
+    }
+
+    /// Frees the versions that earlier rules barred, though they hold no withdrawn upload.
+    pub(crate) fn free_versions(&mut self, rules: Rules) {
+        let mut needless = self.need_erased.clone();
+        for (driver, removal) in self.all().filter(|(_, removal)| removal.ground == Ground::Withdrawn) {
+            let versions = removal.held_by(&self.drivers[&driver], rules).unwrap_or_default();
+            versions.as_slice().iter().for_each(|range| needless.remove(range.clone()));
+        }
+        self.need_erased = self.need_erased.without(&needless);
     }
 }

@@ -28,7 +28,7 @@ pub struct Summary {
     pub generation: u32,
     /// The saved batches: all up to some number, but for those that are lost.
     pub batches: Ranges,
-    /// Of their uploads, it leaves out those that a version at this position would.
+    /// Of their uploads, it leaves out those that are [excluded](Exclusions::excludes) as of this position.
     pub exclusions: Position,
     /// How many of its pages have been made.
     pub pages: usize,

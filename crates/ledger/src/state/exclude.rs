@@ -6,7 +6,7 @@ use ledgerline_committee::PublicKey;
 
 use super::State;
 use crate::version::Contributor;
-use crate::{Batch, Exclusion, Exclusions, Moment, Network, Partition, Position, Rejection, Target};
+use crate::{Batch, Exclusion, Exclusions, Moment, Network, Partition, Position, Rejection, Rules, Target};
 
 /// An edition waits for drivers who will be new in it. Made for any others, it would have every cell withheld.
 fn counts(network: &Network, exclusions: &Exclusions, at: Position, driver: &PublicKey) -> bool {
@@ -80,12 +80,23 @@ impl State {
             before.get(partition.id.0 as usize).is_none_or(|it| it.custody(tenure).is_none()).then_some(tenure)
         };
         exclusions.settle(at, now, network.parameters().version_gap as usize);
-        exclusions.erase(self.jobs.open(), |job| self.extension.postponed.contains_key(&job.id), drawn);
+        exclusions.erase(self.rules(), self.jobs.open(), |job| self.extension.postponed.contains_key(&job.id), drawn);
         self.exclusions = exclusions.into();
         crate::summary::confine(&mut self.partitions, &self.exclusions);
         self.recount_contributors(network);
         self.stop_barred_jobs();
         Arc::make_mut(&mut self.jobs).hasten(now, |version| self.exclusions.bars(version.position, true).is_some());
+    }
+
+    /// Follows the switch to rules 3. Until then a summary counted an upload that was saved after its driver's exclusion for good, and
+    /// went on counting it once it was erased. Nothing says whether there was one, so every summary that could have is made again.
+    pub(super) fn mend_exclusions(&mut self) {
+        for partition in &mut self.partitions {
+            if let Some(first) = self.exclusions.first_for_good(partition.range) {
+                Arc::make_mut(partition).drop_summaries(|summary| first <= summary.exclusions);
+            }
+        }
+        Arc::make_mut(&mut self.exclusions).free_versions(Rules(3));
     }
 
     pub(super) fn stop_barred_jobs(&mut self) {

@@ -191,9 +191,10 @@ impl State {
         kept: Position,
     ) -> Result<(), Rejection> {
         let (at, tenure) = (self.next(), self.partition(partition)?.succession.drawn + 1);
+        let rules = self.rules();
         for (driver, saved) in deed.erased.iter().filter(|it| *it.1.start() <= kept) {
             let saved = *saved.start()..=kept.min(*saved.end());
-            Arc::make_mut(&mut self.exclusions).take_over(at, *driver, saved, tenure);
+            Arc::make_mut(&mut self.exclusions).take_over((at, rules), *driver, saved, tenure);
         }
         crate::summary::confine(&mut self.partitions, &self.exclusions);
         self.recount_contributors(network);

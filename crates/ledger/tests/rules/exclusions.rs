@@ -3,6 +3,7 @@ use ledgerline_ledger::*;
 
 use crate::fixture::*;
 use crate::jobs::{outcome, weighing};
+use crate::resolutions::resolve;
 use crate::schedule::{abort_all, open, reach};
 
 const ALL: &[u8] = &[0, 1, 2, 3];
@@ -185,6 +186,55 @@ fn only_a_withdrawal_erases_and_only_the_versions_that_need_it_are_then_refused(
     assert_eq!(abort_all(&mut log), [(pinned, Abort::Erased)]);
     assert_eq!(ask(&mut log, Some(needing), false), Err(Rejection::Barred(Abort::Erased)));
     [earlier, later].into_iter().for_each(|version| _ = ask(&mut log, Some(version), false).unwrap());
+}
+
+/// An empty log of rules 2, in which everybody signs as those did.
+pub fn under_rules_2(charter: Charter) -> Log {
+    let network = Network::founded_under(charter, Rules(2)).unwrap().under(Rules(2));
+    Log { state: State::founding(&network), network, ..Log::empty(4, 0) }.filled()
+}
+
+pub fn switch_to_rules_3(log: &mut Log) {
+    resolve(log, Resolution::Upgrade { rules: Rules(3), not_before_ms: 0 }, &[0, 1, 2]).unwrap();
+    log.network = log.network.clone().under(Rules(3));
+}
+
+/// Revokes a driver, who then withdraws and is erased. Gives the versions before and after the revocation.
+fn erase_a_revoked_driver(log: &mut Log) -> [Position; 2] {
+    let (saved, before) = (log.save(0..2, ALL), version(log));
+    exclude(log, Target::Driver(driver(0)), 3).unwrap();
+    let after = version(log);
+    withdraw(log, 0, saved);
+    log.epoch(0..4);
+    assert!(log.state.exclusions().is_erased(log.first().tenure + 1, &driver(0), saved));
+    [before, after]
+}
+
+#[test]
+fn an_erasure_refuses_no_version_that_a_revocation_had_left_the_trips_out_of() {
+    let bars = |log: &Log, versions: [Position; 2]| versions.map(|it| log.state.exclusions().bars(it, false));
+    let mut log = Log::founded(4, 0);
+    let versions = erase_a_revoked_driver(&mut log);
+    assert_eq!(bars(&log, versions), [Some(Abort::Erased), None]);
+
+    let mut log = under_rules_2(charter(4, 0));
+    let versions = erase_a_revoked_driver(&mut log);
+    assert_eq!(bars(&log, versions), [Some(Abort::Erased); 2]);
+    switch_to_rules_3(&mut log);
+    assert_eq!(bars(&log, versions), [Some(Abort::Erased), None]);
+}
+
+#[test]
+fn a_withdrawal_reaches_an_upload_from_before_an_earlier_one_but_only_once_after_the_last() {
+    let mut log = Log::founded(4, 0);
+    let mut saved = Vec::from_iter((0..Withdrawal::LAST + 2).map(|_| log.save(0..1, ALL)));
+    for at in saved.split_off(1).into_iter().rev() {
+        assert!(!is_excluded(&log, 0, at));
+        withdraw(&mut log, 0, at);
+        assert!(is_excluded(&log, 0, at));
+        assert_eq!(log.apply(&withdrawal(&log, 0, 0, at)), Err(Rejection::Repeated));
+    }
+    assert_eq!(log.apply(&withdrawal(&log, 0, 0, saved[0])), Err(Rejection::Repeated));
 }
 
 #[test]

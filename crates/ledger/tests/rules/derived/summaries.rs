@@ -1,7 +1,7 @@
 //! The log's rules for summaries.
 
 use super::*;
-use crate::exclusions::withdraw;
+use crate::exclusions::{driver, switch_to_rules_3, under_rules_2, withdraw};
 
 const PAGES: usize = 21;
 
@@ -31,9 +31,13 @@ impl Log {
 
 /// Three batches of fifty drivers, with a summary of two. Also gives the position of the first.
 fn summarised() -> (Log, Position) {
+    summarised_in(Log::founded_on)
+}
+
+fn summarised_in(found: fn(Charter) -> Log) -> (Log, Position) {
     let mut charter = charter(4, 0);
     charter.parameters.partition_rows = 4096;
-    let mut log = Log::founded_on(charter);
+    let mut log = found(charter);
     let [saved, ..] = [0, 50, 100].map(|first| log.save(first..first + 50, ALL));
     assert!(log.state.summary_due(&log.network, log.first()).is_none());
     let demand = Demand { kind: Kind::Summary, made_ms: log.now.time_ms };
@@ -81,6 +85,45 @@ fn a_committee_that_gets_zeros_for_an_upload_gets_only_a_summary_that_leaves_it_
     log.apply(&log.resharing_of(FIRST, [0, 1], fresh.numbers(), ALL)).unwrap();
     log.stride(Stride::Seat).unwrap();
     assert_eq!(log.summary(), Some(fresh));
+}
+
+/// A driver's last withdrawal overtakes its upload, which a summary then takes in. Gives that upload's position.
+fn summarise_an_overtaken_upload(log: &mut Log, leaver: u32) -> Position {
+    for _ in 0..Withdrawal::LAST {
+        let saved = log.save(leaver..leaver + 1, ALL);
+        withdraw(log, leaver, saved);
+    }
+    let (withdrawn, late) = (log.state.position(), log.save(leaver..leaver + 1, ALL));
+    log.summarise(PAGES, 0..log.first().extent.batches, withdrawn);
+    late
+}
+
+#[test]
+fn a_summary_that_is_handed_over_leaves_out_an_erased_upload_that_was_saved_after_its_withdrawal() {
+    let (mut log, _) = summarised();
+    let late = summarise_an_overtaken_upload(&mut log, 200);
+    log.epoch(0..4);
+    let (exclusions, summary) = (log.state.exclusions(), log.summary().unwrap());
+    assert!(exclusions.is_erased(1, &driver(200), late));
+    assert!(exclusions.excludes(summary.exclusions, &driver(200), late));
+}
+
+#[test]
+fn the_switch_to_rules_3_drops_only_the_summaries_that_may_count_such_an_upload() {
+    let (mut log, _) = summarised_in(under_rules_2);
+    summarise_an_overtaken_upload(&mut log, 200);
+    let spoilt = log.summary().unwrap();
+    log.summarise(3, 0..spoilt.batches.count(), spoilt.exclusions);
+    switch_to_rules_3(&mut log);
+    let due = log.state.summary_due(&log.network, log.first()).unwrap();
+    assert_eq!((due.from, due.draft, log.pages_held()), (None, None, 0));
+
+    let (mut log, saved) = summarised_in(under_rules_2);
+    let withdrawn = withdraw(&mut log, 0, saved);
+    log.summarise(PAGES, 0..3, withdrawn);
+    let sound = log.summary().unwrap();
+    switch_to_rules_3(&mut log);
+    assert_eq!(log.summary(), Some(sound));
 }
 
 #[test]
