@@ -91,6 +91,7 @@ impl Engine {
                 .map(|id| mesh.open(id));
         let [endorsements, greetings, shown] =
             [Channel::Endorsements, Channel::Greetings, Channel::Ballots].map(|id| mesh.open(id));
+        let _pieces = mesh.open(Channel::Pieces);
         let ballots = Ballots::new(config, *group, self.caught.clone(), shown.0);
         let oracle = mesh.oracle.clone();
         let inquirer = Inquirer::new(questions.0, seats);

@@ -20,7 +20,14 @@ use crate::{Config, Convened, GroupKey, Member, Opening, found};
 
 /// The engine shuts a peer out at its first malformed message on some channels, so each of those has a run of its own.
 const RUNS: [&[Channel]; 5] = [
-    &[Channel::Entries, Channel::Questions, Channel::Endorsements, Channel::Ballots, Channel::Greetings],
+    &[
+        Channel::Entries,
+        Channel::Questions,
+        Channel::Endorsements,
+        Channel::Ballots,
+        Channel::Greetings,
+        Channel::Pieces,
+    ],
     &[Channel::Votes],
     &[Channel::Certificates],
     &[Channel::Blocks],
@@ -85,6 +92,7 @@ async fn misbehave(context: Context, config: Config, group: GroupKey, run: usize
         Channel::MissingCertificates,
         Channel::Blocks,
         Channel::MissingBlocks,
+        Channel::Pieces,
     ];
     rest.extend([Channel::Entries, Channel::Questions, Channel::Endorsements, Channel::Greetings, Channel::Ballots]);
     let (answers, _unread) = mesh.open(Channel::Answers);

@@ -39,6 +39,7 @@ pub enum Channel {
     Endorsements,
     Greetings,
     Ballots,
+    Pieces,
 }
 
 impl Channel {
