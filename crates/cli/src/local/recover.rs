@@ -35,7 +35,7 @@ pub async fn recover(program: &Path, home: &Home, unpledged: Vec<u32>, output: O
     upgrade::switch(home, &members).await
 }
 
-/// The first running nodes that are on the roster and stand for the council, each with its seat.
+/// The first running nodes that are on the roster and stand for the council, each with its seat. One that is leaving may only keep the seat that it has.
 fn choose(home: &Home, from: &Snapshot) -> anyhow::Result<Vec<(Folder, Councillor)>> {
     let (size, mut chosen) = (home.network().council_size(), Vec::new());
     for folder in folders(home.path())?.into_iter().filter(is_running) {
@@ -43,10 +43,13 @@ fn choose(home: &Home, from: &Snapshot) -> anyhow::Result<Vec<(Folder, Councillo
         if let Some(address) = config.council_address()?
             && chosen.len() < size
             && from.state.roster().node(&id).is_some()
+            && (!from.state.roster().is_leaving(&id) || from.state.council().has(home.network(), &id))
         {
             chosen.push((folder, Councillor { id, address }));
         }
     }
-    let too_few = || Failure::Refused(format!("a new council needs {size} running nodes that are on the roster"));
+    let too_few = || {
+        Failure::Refused(format!("a new council needs {size} running nodes that are on the roster and have not left"))
+    };
     Ok((chosen.len() == size).then_some(chosen).ok_or_else(too_few)?)
 }

@@ -9,7 +9,7 @@ use ledgerline_sharing::Digest;
 
 use super::{Council, Councillor};
 use crate::census::Census;
-use crate::{Draw, Network, Node, Position, State};
+use crate::{Draw, Network, Node, Position, Rules, State};
 
 /// What ranks the nodes for empty seats: the beacon's value in the epoch's draw, which nobody could steer. The draws
 /// between are passed over, since a member can call for one whenever it dislikes the ranks.
@@ -82,7 +82,7 @@ impl Nomination<'_> {
             let is_eligible =
                 |node: &&Node| !sitting.contains(&node.id) && !next.contains(node) && fellows(&next, node) < cap;
             let rank = |node: &&Node| self.rank(&sitting, &next, node);
-            let best = present().filter(is_eligible).min_by_key(rank);
+            let best = present().filter(is_eligible).filter(|node| self.may_replace(node, worst)).min_by_key(rank);
             let Some(best) = best.filter(|best| worst.is_none_or(|worst| rank(best) < rank(&worst))) else { break };
             next.push(best);
             seated = next;
@@ -90,6 +90,15 @@ impl Nomination<'_> {
         seated.sort_by_key(|node| self.claim(&sitting, node));
         let councillor = |node: &&Node| Councillor { id: node.id, address: self.present[&node.id] };
         (seated.len() == size).then(|| seated.iter().map(councillor).collect())
+    }
+
+    /// Whether an outsider may have a member's seat, or an empty one. One that is leaving may have been told that it can be switched
+    /// off. Any other that is unfit is no gain over a member that is no worse.
+    fn may_replace(&self, outsider: &Node, member: Option<&Node>) -> bool {
+        let roster = self.state.roster();
+        let is_a_gain = self.council.is_fit(roster, &outsider.id)
+            || member.is_none_or(|member| self.blemishes(outsider) < self.blemishes(member));
+        self.state.rules() < Rules(3) || (is_a_gain && !roster.is_leaving(&outsider.id))
     }
 
     /// The sitting members who have answered.

@@ -63,6 +63,17 @@ impl Log {
         self.all_say(nodes, Speech::Present(([127, 0, 0, 1], 9).into()));
     }
 
+    /// Lets a term pass, and seats those who are nominated when these answer.
+    fn next_council(&mut self, present: Range<u32>) -> Vec<u32> {
+        self.tick(TERM_MS);
+        self.attend(present);
+        self.tick(3_000);
+        let nominees = self.nominees();
+        nominees.iter().for_each(|&node| self.all_say(node..node + 1, ready(1, &[])));
+        self.state.end_block(&self.network, self.now, Some(LastBlock { time_ms: self.now.time_ms, ..LAST }));
+        nominees
+    }
+
     pub fn nominees(&self) -> Vec<u32> {
         let nominees: BTreeSet<_> = self.rotation().nominees().iter().map(|nominee| nominee.id).collect();
         (0..400).filter(|&index| nominees.contains(&id(index))).collect()
@@ -159,8 +170,7 @@ fn a_motion_counts_once_at_its_step_and_from_those_whom_it_concerns() {
 fn a_member_that_asks_to_leave_ends_the_term_early_and_again_only_when_somebody_joins() {
     let mut log = Log::founded(4, 0);
     log.tick(0);
-    let contact = Signed::new(&log.network, &key("node", 0), Contact { leaving: true, ..log.contact(0, 1).statement });
-    log.apply(&log.announce(log.vouch(0, id(0), Role::Node), contact)).unwrap();
+    log.ask_to_leave(0);
     log.tick(1);
     log.attend(0..4);
     log.tick(3_000);
@@ -182,17 +192,40 @@ fn members_that_never_leave_retire_in_turn_one_every_half_hour() {
     let (mut log, mut councils) = (Log::founded(12, 0), Vec::new());
     log.tick(0);
     for _ in 0..25 {
-        log.tick(TERM_MS);
-        log.attend(0..12);
-        log.tick(3_000);
-        let nominees = log.nominees();
-        nominees.iter().for_each(|&node| log.all_say(node..node + 1, ready(1, &[])));
-        log.state.end_block(&log.network, log.now, Some(LastBlock { time_ms: log.now.time_ms, ..LAST }));
-        councils.push(nominees.into_iter().filter(|&node| node < 4).collect::<Vec<_>>());
+        councils.push(log.next_council(0..12).into_iter().filter(|&node| node < 4).collect::<Vec<_>>());
     }
     assert_eq!(councils[4], [0, 1, 2, 3]);
     councils.dedup();
     assert_eq!(councils, [&[0, 1, 2, 3][..], &[1, 2, 3], &[2, 3], &[3], &[]]);
+}
+
+#[test]
+fn a_node_that_has_left_takes_neither_a_later_leavers_seat_nor_a_retirees_nor_an_empty_one() {
+    let mut log = Log::founded(6, 0);
+    log.tick(0);
+    for leaver in [2, 3] {
+        log.ask_to_leave(leaver);
+        assert!(!log.next_council(0..6).contains(&leaver));
+    }
+    (0..2).for_each(|leaver| log.ask_to_leave(leaver));
+    for _ in 0..8 {
+        assert_eq!(log.next_council(0..6), [0, 1, 4, 5]);
+    }
+    assert_eq!(log.next_council(1..6), []);
+}
+
+#[test]
+fn a_node_that_was_unseated_for_voting_twice_comes_back_only_to_a_seat_that_would_be_empty() {
+    let mut log = Log::founded(5, 0);
+    log.tick(0);
+    let both = cast_by(1, [ballot(1, Choice::Nullify), ballot(1, Choice::Finalize(Digest([1; 32])))]);
+    log.apply(&both.into()).unwrap();
+    assert_eq!(log.next_council(0..5), [0, 2, 3, 4]);
+    log.ask_to_leave(0);
+    for _ in 0..8 {
+        assert_eq!(log.next_council(0..5), [0, 2, 3, 4]);
+    }
+    assert_eq!(log.next_council(1..5), [1, 2, 3, 4]);
 }
 
 fn ballot(incarnation: u8, choice: Choice) -> Ballot {

@@ -85,6 +85,10 @@ impl Duty {
         let (node, config) = (&self.node, &self.node.config);
         if !self.council().has(node.network(), &node.id()) {
             sleep(OUTSIDERS_WAIT).await;
+            // A log under earlier rules would seat it.
+            if node.replica().current().state.roster().is_leaving(&node.id()) {
+                return Ok(None);
+            }
         }
         let listed = node.replica().until(|current| current.state.roster().node(&node.id()).copied()).await;
         let members = sitting_members(&node.folder, self.council())?;
