@@ -19,6 +19,8 @@ pub struct Errand {
     pub batches: Ranges,
     /// The name of the sharing that the senders are to send of each. If there are none, it is the current one.
     pub sharings: Vec<Digest>,
+    /// What it brings of them.
+    pub content: Content,
     /// Whether it is a rescue, and not a transfer.
     pub rescue: bool,
     /// Whether the leader has had no cause to doubt anybody. Then a rescue calls on t+1 senders, and goes through kings.
@@ -27,6 +29,31 @@ pub struct Errand {
     pub lane: u8,
     /// Tells it from the leader's earlier tries. Its parts' crews follow each other round the committee, from this number on.
     pub nonce: u64,
+}
+
+/// What an errand brings. Batches that are left only in packs take several, one after another in the same lane: a key, and then
+/// for each range of drivers its rows, and those sealed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Content {
+    /// The batches as they are stored.
+    #[default]
+    Stored,
+    /// A new seal key.
+    Key,
+    /// Their rows, under seals that will not be kept.
+    Rows {
+        /// Whether they come out of packs. The errand then names the sharings of those.
+        is_packed: bool,
+    },
+    /// The stored form of the last rows, under that key.
+    Sealed,
+}
+
+impl Content {
+    /// Otherwise the receivers work it out among themselves.
+    pub fn is_sent(self) -> bool {
+        matches!(self, Self::Stored | Self::Rows { .. })
+    }
 }
 
 impl Errand {
@@ -58,6 +85,8 @@ pub struct Rummage {
     pub tenure: u64,
     /// No more than one errand may carry.
     pub batches: Ranges,
+    /// Whether it asks instead for the packs that have them, whose retirement a decree may have dropped.
+    pub is_packed: bool,
 }
 
 /// Asks a member to take its place in one part of the caller's errand. It answers whether it is able to.

@@ -192,6 +192,11 @@ impl PackLimit {
 
     /// Roughly how many bytes an attempt holds for some runs.
     pub fn memory(self, runs: &[Run]) -> usize {
-        runs.iter().map(|run| run.rows * self.0.row.held + self.0.run.held).sum::<usize>() * size_of::<u64>()
+        self.memory_of(runs.iter().map(|run| run.rows).sum(), runs.len())
+    }
+
+    /// The same for so many rows and headers.
+    pub fn memory_of(self, rows: usize, headers: usize) -> usize {
+        (rows * self.0.row.held + headers * self.0.run.held) * size_of::<u64>()
     }
 }

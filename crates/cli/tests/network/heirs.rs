@@ -19,7 +19,8 @@ use crate::decrees::{FOUNDERS, all_hold, back_up_logs, lag, pass, recover, start
 use crate::handoffs::{await_no_handoff, names_in};
 use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
 use crate::log::connect;
-use crate::packs::{PACKING, await_packs};
+use crate::lost_records::batches_for;
+use crate::packs::{PACKING, await_packs, pack_all, pack_all_but};
 use crate::trips::{Row, UNGUARDED, totals};
 
 /// Saves some trips with the founders. Returns what puts their logs back to how they are then.
@@ -56,6 +57,10 @@ fn tenures(network: &Cooperative) -> Vec<u64> {
 /// Every answer is exact, and in the end nothing is left of the dropped blocks.
 fn all_count(network: &Cooperative, rows: &[Row]) {
     assert_eq!(network.totals(), totals(rows));
+    await_erasure(network);
+}
+
+fn await_erasure(network: &Cooperative) {
     eventually("no share from before the decree is left", || {
         tenures(network).iter().all(|&it| it > u64::from(u32::MAX))
     });
@@ -73,16 +78,69 @@ async fn trips_that_were_handed_on_twice_in_dropped_blocks_still_count_though_no
 
 #[tokio::test(flavor = "multi_thread")]
 async fn trips_that_were_split_between_two_committees_in_dropped_blocks_still_count() {
-    split_in_dropped_blocks("").await;
+    split_in_dropped_blocks("", |_| {}).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn packs_that_were_split_between_two_committees_in_dropped_blocks_still_count() {
-    split_in_dropped_blocks(PACKING).await;
+    split_in_dropped_blocks(PACKING, |_| {}).await;
 }
 
-async fn split_in_dropped_blocks(options: &str) {
+#[tokio::test(flavor = "multi_thread")]
+async fn trips_that_were_packed_and_then_split_in_dropped_blocks_still_count() {
+    split_in_dropped_blocks("--partition-rows 256", pack_all).await;
+}
+
+/// Their pack also has batches that the decree drops. The last rescue is from two members, so it succeeds only if the new seals are true.
+#[tokio::test(flavor = "multi_thread")]
+async fn trips_that_were_packed_and_handed_on_in_dropped_blocks_still_count_unless_they_were_withdrawn() {
+    let (network, _, mut rows, put_back) = found("--partition-rows 32768").await;
+    network.load(&of_one_driver(&network, 600, 2)).ok();
+    pack_all(&network);
+    let leaver = rows[0].0.clone();
+    network.run(&["withdraw", "--driver-id", &leaver, "--timeout", "180s"]).ok();
+    rows.retain(|row| row.0 != leaver);
+    network.local("add", "4 --no-council").ok();
+    network.local("leave", "0 1 2 3 --shares-only --timeout 180s").ok();
+    eventually("the sources are erased", || !tenures(&network).contains(&0));
+    decree_from_long_ago(&network, put_back);
+    // A job that was admitted before the heirs had shown their zeros would be refused.
+    await_erasure(&network);
+    assert_eq!((network.totals(), batches_for(&network, &rows)), (totals(&rows), 0));
+
+    await_no_handoff(&network);
+    let emptied = &network.members(0)[..2];
+    network.kill(emptied);
+    emptied.iter().for_each(|&index| fs::remove_dir_all(network.data(index).join("seats")).unwrap());
+    start(&network, emptied);
+    assert_eq!(network.totals(), totals(&rows));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn trips_that_were_split_in_dropped_blocks_and_then_packed_by_one_half_still_count() {
+    let (network, client, rows, put_back) = found("--grace 4s --epoch 8s --partition-rows 2048").await;
+    network.local("add", "7 --no-council").ok();
+    in_time("it has split", client.replica().until(|now| now.state.partitions().nth(1).map(drop))).await;
+    // The first upload ends a row group in its half, and the second makes that old. The other half has too few rows to pack any.
+    [(32, 2), (500, 3)]
+        .into_iter()
+        .for_each(|(trips, seed)| _ = network.load(&of_one_driver(&network, trips, seed)).ok());
+    pack_all_but(&network, "1000");
+    let drawn = tenures(&network).into_iter().max();
+    eventually("each half has been handed over", || tenures(&network).into_iter().min() > drawn);
+    decree_from_long_ago(&network, put_back);
+    all_count(&network, &rows);
+}
+
+fn of_one_driver(network: &Cooperative, trips: u64, seed: u64) -> Vec<Row> {
+    let mut rows = network.synthesize(trips, seed);
+    rows.iter_mut().for_each(|row| row.0 = "latecomer".into());
+    rows
+}
+
+async fn split_in_dropped_blocks(options: &str, first: fn(&Cooperative)) {
     let (network, client, rows, put_back) = found(&format!("--grace 4s --epoch 8s {options}")).await;
+    first(&network);
     network.local("add", "7 --no-council").ok();
     let has_split = |now: &Arc<Snapshot>| now.state.partitions().nth(1).map(|upper| upper.tenure);
     let first = in_time("it has split", client.replica().until(has_split)).await;
@@ -91,10 +149,20 @@ async fn split_in_dropped_blocks(options: &str) {
     all_count(&network, &rows);
 }
 
-/// Just two members are left with the upper half. One has erased the whole, and the other has nothing else.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_member_that_missed_a_split_in_dropped_blocks_still_counts_as_a_holder() {
-    let (network, client, rows, put_back) = found("--grace 4s --epoch 8s").await;
+    miss_a_split_in_dropped_blocks("", |_| {}).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_missed_a_split_in_dropped_blocks_still_counts_as_a_holder_of_their_packs() {
+    miss_a_split_in_dropped_blocks("--partition-rows 256", pack_all).await;
+}
+
+/// Just two members are left with the upper half. One has erased the whole, and the other has nothing else.
+async fn miss_a_split_in_dropped_blocks(options: &str, first: fn(&Cooperative)) {
+    let (network, client, rows, put_back) = found(&format!("--grace 4s --epoch 8s {options}")).await;
+    first(&network);
     network.local("add", "7 --no-council").ok();
     let (all, upper) = (folders(network.dir()).unwrap(), |tenure: u64| format!("seats/partition-1-tenure-{tenure}"));
     // Without the upper half's deeds, neither the whole nor that half is erased.
@@ -228,6 +296,7 @@ fn no_member_sends_its_zeros_to_an_earlier_committee() {
             previous: Position(0),
             batches: (batch..batch + 1).into(),
             sharings: Vec::new(),
+            content: Default::default(),
             rescue: false,
             is_hopeful: false,
             lane: 0,

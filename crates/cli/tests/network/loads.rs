@@ -54,7 +54,7 @@ async fn signed(liar: &mut Misleader, batches: Ranges, passed_over: Seats) -> At
 
 /// Waits until the log takes every honest member for a holder, so that no top-up is to come, and the victim has some sharings of the first two batches in its store.
 async fn holds(liar: &Misleader, seat: usize, wanted: &[(u64, Digest)]) {
-    let (node, call) = (liar.node(), Rummage { partition: FIRST, tenure: 0, batches: (0..2).into() });
+    let (node, call) = (liar.node(), Rummage { partition: FIRST, tenure: 0, batches: (0..2).into(), is_packed: false });
     loop {
         let partition = node.replica().current().state.partition(FIRST).unwrap().clone();
         let holders = partition.holders().with(partition.committee.seat_of(&node.id()).unwrap());

@@ -185,6 +185,7 @@ fn transfer_of_the_first_batch() -> Errand {
         previous: Default::default(),
         batches: Ranges::from(0..1),
         sharings: Vec::new(),
+        content: Default::default(),
         rescue: false,
         is_hopeful: true,
         lane: 0,
@@ -566,8 +567,10 @@ fn a_leader_can_salvage_a_batch_from_its_own_sharings_alone() {
     let fellow = ledgerline_cli::local::folders(network.dir()).unwrap()[1].id().unwrap();
     let rummage = async {
         loop {
-            let (follower, call) =
-                (node.follower(), Rummage { partition: PartitionId(0), tenure: 0, batches: (0..2).into() });
+            let (follower, call) = (
+                node.follower(),
+                Rummage { partition: PartitionId(0), tenure: 0, batches: (0..2).into(), is_packed: false },
+            );
             match wire::call(follower.endpoint(), follower.peer(&fellow).unwrap(), call, DEADLINE).await {
                 Ok(all) if all.len() >= 4 => return all,
                 _ => tokio::time::sleep(Duration::from_millis(100)).await,

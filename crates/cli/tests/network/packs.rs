@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::decrees::FOUNDERS;
-use crate::harness::{Cooperative, eventually};
+use crate::harness::{Cooperative, Ran, eventually};
 use crate::lost_records::{batches_for, destroy_record};
 use crate::trips::{UNGUARDED, totals};
 
@@ -15,6 +15,26 @@ pub fn await_packs(network: &Cooperative) {
         let partition = &network.status()["partitions"][0];
         partition["packed_rows"] == partition["padded_rows"]
     });
+}
+
+/// Has one group sign for so many indexed rows.
+fn sign(network: &Cooperative, group: usize, rows: &str) -> Ran {
+    let [key, petition] = [format!("keys/group-{group}.key"), rows.into()].map(|it| network.dir().join(it));
+    let [key, petition] = [&key, &petition].map(|it| it.to_str().unwrap());
+    network.run(&["group", "--timeout", "180s", "--key", key, "indexed-rows", rows, petition])
+}
+
+/// Returns once some rows are packed.
+pub fn pack_all_but(network: &Cooperative, rows: &str) {
+    (0..4).for_each(|group| _ = sign(network, group, rows).ok());
+    eventually("some are packed", || {
+        network.status()["partitions"].as_array().unwrap().iter().any(|it| it["packed_rows"] != 0)
+    });
+}
+
+pub fn pack_all(network: &Cooperative) {
+    pack_all_but(network, "0");
+    await_packs(network);
 }
 
 #[test]
@@ -36,11 +56,7 @@ fn packed_trips_outlast_their_record_and_are_known_when_sent_again_and_the_group
     network.restart();
     assert_eq!((network.totals(), batches_for(&network, &rows)), (totals(&rows), 0));
 
-    let sign = |group: usize, rows: &str| {
-        let [key, petition] = [format!("keys/group-{group}.key"), rows.into()].map(|it| network.dir().join(it));
-        let [key, petition] = [&key, &petition].map(|it| it.to_str().unwrap());
-        network.run(&["group", "--timeout", "180s", "--key", key, "indexed-rows", rows, petition])
-    };
+    let sign = |group, rows| sign(&network, group, rows);
     sign(0, "5").ok();
     (0..4).for_each(|group| _ = sign(group, "all").ok());
     sign(1, "5").fails(3, "begin another");

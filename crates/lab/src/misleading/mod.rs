@@ -86,6 +86,7 @@ impl Misleader {
             previous: partition.custody(to)?.reshared,
             batches,
             sharings: Vec::new(),
+            content: Default::default(),
             rescue,
             is_hopeful: false,
             lane: Errand::LANES as u8 - 1,

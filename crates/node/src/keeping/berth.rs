@@ -113,19 +113,20 @@ impl Parts {
         self.results[part] = Some((name, shares));
     }
 
-    /// Gives up the parts, as the stored elements and the parts' names. This blocks.
+    pub fn names(&self) -> Vec<Digest> {
+        self.results.iter().flatten().map(|result| result.0).collect()
+    }
+
+    /// The stored elements, and the parts' names. This blocks.
     ///
     /// They are put in place by their numbers, and not as they came. The parts of a rescue each have another sharing of a batch's
     /// key, and all members must be left with the same one.
-    pub fn assemble(self) -> Option<(Shares, Vec<Digest>)> {
+    pub fn assemble(&self) -> Option<(Shares, Vec<Digest>)> {
         let mut elements = Shares::zeros(self.elements());
-        let mut names = Vec::new();
-        for (part, result) in self.results.into_iter().enumerate() {
-            let (name, shares) = result?;
-            self.cargo.paste(part, &shares.fetch()?, &mut elements)?;
-            names.push(name);
+        for (part, result) in self.results.iter().enumerate() {
+            self.cargo.paste(part, &result.as_ref()?.1.fetch()?, &mut elements)?;
         }
-        Some((elements, names))
+        Some((elements, self.names()))
     }
 }
 

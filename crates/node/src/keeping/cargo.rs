@@ -29,16 +29,33 @@ pub struct Cargo {
 /// Some sealed rows of the batch at some index. They travel with its key, so they can be rescued alone.
 type Slice = (usize, Range<usize>);
 
+/// One of those rows. Trips and runs are counted through all the batches.
+#[derive(Clone, Copy)]
+pub enum SealedRow {
+    Trip(usize),
+    Strip { run: usize, strip: usize },
+}
+
 impl Cargo {
     /// `None` unless batches of these shapes may travel together.
     pub fn new(shapes: Vec<Shape>, rescue: bool) -> Option<Self> {
+        Self::cut_at(shapes, rescue.then_some(PART))
+    }
+
+    /// One whose parts are laid out as a rescue's, and have at most so many sealed rows.
+    pub fn in_tables(shapes: Vec<Shape>, rows: usize) -> Option<Self> {
+        let part = SealedTable::flat_len(shapes.first()?.width, rows);
+        Self::cut_at(shapes, Some(part))
+    }
+
+    fn cut_at(shapes: Vec<Shape>, part: Option<usize>) -> Option<Self> {
         // Each column runs through all of them.
         shapes.iter().all(|shape| shape.width == shapes[0].width).then_some(())?;
         let ends = shapes.iter().scan((0, 0), |end, shape| {
             *end = (end.0 + shape.rows, end.1 + shape.logbooks);
             Some(*end)
         });
-        let (starts, rescued) = ([(0, 0)].into_iter().chain(ends).collect(), rescue.then(|| slices(&shapes)));
+        let (starts, rescued) = ([(0, 0)].into_iter().chain(ends).collect(), part.map(|part| slices(&shapes, part)));
         let cargo = Self { shapes, starts, rescued };
         (cargo.shapes.len() == 1 || (1..=LOAD).contains(&cargo.elements())).then_some(cargo)
     }
@@ -62,10 +79,7 @@ impl Cargo {
     /// Takes one part out of the stored elements.
     #[cfg(test)]
     pub fn cut(&self, part: usize, stored: &[Fp]) -> Shares {
-        Shares::concat(self.stretches(part).into_iter().map(|stretch| match stretch {
-            Stretch::Stored(range) => stored[range].into(),
-            Stretch::Zeros(len) => Shares::zeros(len),
-        }))
+        crate::seat::stretches::cut(stored, &self.stretches(part))
     }
 
     /// Puts one part in its place. Each slice of a batch has another sharing of its key, and every member keeps the last.
@@ -94,6 +108,19 @@ impl Cargo {
         }
     }
 
+    /// The rows of each of a part's tables.
+    pub fn sealed_rows(&self, part: usize) -> Vec<Vec<SealedRow>> {
+        let table = |(batch, wanted): &Slice| {
+            let (Shape { rows, logbooks, .. }, (first_row, first_run)) = (self.shapes[*batch], self.starts[*batch]);
+            let row = |row: usize| match row.checked_sub(rows) {
+                None => SealedRow::Trip(first_row + row),
+                Some(later) => SealedRow::Strip { run: first_run + later % logbooks, strip: later / logbooks },
+            };
+            wanted.clone().map(row).collect()
+        };
+        self.rescued.iter().flat_map(|parts| &parts[part]).map(table).collect()
+    }
+
     /// A batch's sealed rows are its trips, then the first strip of every header, and so on. Zeros fill the last.
     fn sealed_table(&self, (batch, wanted): &Slice) -> Vec<Stretch> {
         let (shape @ Shape { width, cities, rows, logbooks }, (first_row, first_run)) =
@@ -119,14 +146,14 @@ impl Cargo {
 }
 
 /// Fills part after part with the batches' sealed rows.
-fn slices(shapes: &[Shape]) -> Vec<Vec<Slice>> {
+fn slices(shapes: &[Shape], part: usize) -> Vec<Vec<Slice>> {
     let (mut parts, mut room) = (Vec::<Vec<Slice>>::new(), 0);
     for (batch, shape) in shapes.iter().enumerate() {
         let (mut next, len) = (0, |rows| SealedTable::flat_len(shape.width, rows));
         loop {
             if room < len(1) {
                 parts.push(Vec::new());
-                room = PART.max(len(1));
+                room = part.max(len(1));
             }
             let rows = (shape.sealed_rows() - next).min((room - len(0)) / (shape.width + 1));
             parts.last_mut().expect("there is one by now").push((batch, next..next + rows));

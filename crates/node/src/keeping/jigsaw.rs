@@ -2,13 +2,18 @@
 //!
 //! The leader takes them in the order of their ranges, by one salvage after another in the same lane. Every row has its own seal,
 //! and every part comes with a sharing of the same key. So the rows of all, with the key of one that has any, are a sharing of the whole.
+//!
+//! If any heir has only packs, that key is gone. A new one then comes first, and every range is [sealed again](super::unpacking).
 
-use ledgerline_client::errands::Errand;
+use std::sync::Arc;
+
+use ledgerline_client::errands::{Content, Errand};
 use ledgerline_ledger::{Ranges, Span};
 use ledgerline_sharing::{Digest, Shares};
 
 use super::berth::Parts;
 use super::cargo::Cargo;
+use super::unpacking::Unsealed;
 use crate::seat::{Saved, Seat};
 
 /// What a receiver has so far.
@@ -21,48 +26,67 @@ pub struct Jigsaw {
     pieces: Vec<(Span, Parts)>,
     /// The tenure that each range is from.
     pub heirs: Vec<u64>,
-    /// The range that is on its way, or has just come.
-    range: Span,
-    /// Where the next must begin, once that has come.
+    /// Those of every part that has come.
+    names: Vec<Digest>,
+    /// What is on its way.
+    awaited: Option<(Span, Content)>,
+    /// Where the first range that is lacking begins.
     next: Option<u64>,
+    key: Option<Arc<Parts>>,
+    /// That range's rows, from when they have come until they are sealed.
+    pub unsealed: Option<Arc<Unsealed>>,
 }
 
 impl Jigsaw {
-    /// `None` unless the range is the first, and the whole batches could have travelled together.
+    /// `None` unless the errand may come first, and the whole batches could have travelled together.
     pub fn new(seat: &Seat, errand: &Errand, range: Span) -> Option<Self> {
-        let batches = seat
-            .load(&errand.batches)
-            .filter(|_| range.first == seat.range.first && !seat.can_remake(&errand.batches))?;
+        let batches = seat.load(&errand.batches).filter(|_| !seat.can_remake(&errand.batches))?;
         let elements = Cargo::new(batches.iter().map(|it| seat.shape(it)).collect(), false)?.elements();
-        let (numbers, heirs) = (errand.batches.clone(), vec![errand.from]);
-        Some(Self { numbers, batches, elements, pieces: Vec::new(), heirs, range, next: None })
+        let (numbers, next) = (errand.batches.clone(), Some(seat.range.first));
+        let (pieces, heirs, names, awaited, key, unsealed) = Default::default();
+        Self { numbers, batches, elements, pieces, heirs, names, awaited, next, key, unsealed }.go_on(errand, range)
     }
 
-    /// `None` unless an errand brings the next range of the same batches.
+    /// `None` unless an errand brings what is next of the same batches. So no leader can mix seals under different keys.
     pub fn go_on(mut self, errand: &Errand, range: Span) -> Option<Self> {
-        self.heirs.push(errand.from);
-        (self.next == Some(range.first) && self.numbers == errand.batches).then_some(Self { range, next: None, ..self })
+        let is_due = match errand.content {
+            Content::Stored => self.key.is_none(),
+            Content::Key => self.is_empty(),
+            Content::Rows { .. } => self.key.is_some() && self.unsealed.is_none(),
+            Content::Sealed => self.unsealed.is_some() && self.heirs.last() == Some(&errand.from),
+        };
+        self.heirs.extend(errand.content.is_sent().then_some(errand.from));
+        let is_free = self.awaited.replace((range, errand.content)).is_none();
+        (is_due && is_free && self.next == Some(range.first) && self.numbers == errand.batches).then_some(self)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.pieces.is_empty()
+        self.names.is_empty()
     }
 
-    /// Takes the range that has come, and says whether it was the last.
+    /// Takes what has come, and says whether it was the last.
     pub fn add(&mut self, seat: &Seat, parts: Parts) -> bool {
-        self.pieces.push((self.range, parts));
-        self.next = seat.range.after(self.range);
+        let Some((range, content)) = self.awaited.take() else { return false };
+        self.names.extend(parts.names());
+        match content {
+            Content::Key => self.key = Some(parts.into()),
+            Content::Rows { is_packed } => {
+                self.unsealed = self.key.clone().map(|key| Unsealed { key, rows: parts, is_packed }.into());
+            }
+            Content::Stored | Content::Sealed => {
+                self.pieces.push((range, parts));
+                (self.next, self.unsealed) = (seat.range.after(range), None);
+            }
+        }
         self.next.is_none()
     }
 
     /// The elements of the whole batches, and all the parts' names. This blocks.
     pub fn assemble(self, seat: &Seat) -> Option<(Shares, Vec<Digest>)> {
-        let (mut whole, mut all_names) = (Shares::zeros(self.elements), Vec::new());
+        let mut whole = Shares::zeros(self.elements);
         for (range, parts) in self.pieces {
-            let (elements, names) = parts.assemble()?;
-            seat.scatter(&self.batches, range, &elements, &mut whole);
-            all_names.extend(names);
+            seat.scatter(&self.batches, range, &parts.assemble()?.0, &mut whole);
         }
-        Some((whole, all_names))
+        Some((whole, self.names))
     }
 }

@@ -123,6 +123,7 @@ mod tests {
             previous: Position(0),
             batches: (batch..batch + 1).into(),
             sharings: Vec::new(),
+            content: Default::default(),
             rescue: false,
             is_hopeful: false,
             lane: (batch % Errand::LANES as u64) as u8,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::future::join_all;
-use ledgerline_client::errands::Errand;
+use ledgerline_client::errands::{Content, Errand};
 use ledgerline_ledger::{Custody, Derived, Load, Ranges, Seats, Snapshot};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
@@ -30,13 +30,14 @@ pub struct Leg {
     pub from: u64,
     pub senders: Seats,
     pub sharings: BTreeMap<u64, Digest>,
+    pub content: Content,
 }
 
 impl Leg {
     /// The errand that gets their part of another's batches.
     pub fn continues(&self, errand: &Errand) -> Errand {
         let sharings = errand.batches.iter().filter_map(|batch| self.sharings.get(&batch).copied()).collect();
-        Errand { from: self.from, sharings, ..errand.clone() }
+        Errand { from: self.from, sharings, content: self.content, ..errand.clone() }
     }
 }
 
@@ -115,6 +116,7 @@ impl Keeper {
             previous: own.reshared_like(&batches),
             batches,
             sharings: Vec::new(),
+            content: Content::Stored,
             rescue,
             is_hopeful: !lock(&self.leading).doubts_senders,
             lane: 0,

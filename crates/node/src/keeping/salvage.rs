@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use ledgerline_client::errands::{Errand, Rummage};
+use ledgerline_client::errands::{Content, Errand, Rummage};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Custody, Load, Partition, Ranges, Resharing, Seats, Snapshot};
 use ledgerline_sharing::{Digest, Prg, Seed};
@@ -22,14 +22,29 @@ const MOST_NAMED: usize = 128 * Load::MAX_BATCHES as usize;
 /// A sharing, with its batch's number.
 type Sharing = (u64, Digest);
 
+/// What enough of one committee's members say they have, either as batches or in packs, and those members.
+struct Found<'a> {
+    source: &'a Custody,
+    is_packed: bool,
+    holders: BTreeMap<Sharing, Seats>,
+}
+
 impl Keeper {
     /// Tells a member of one of the partition's committees what this one has.
-    pub(super) async fn rummage(&self, caller: PublicKey, batches: Ranges) -> Option<Vec<Sharing>> {
+    pub(super) async fn rummage(
+        &self,
+        caller: PublicKey,
+        Rummage { batches, is_packed, .. }: Rummage,
+    ) -> Option<Vec<Sharing>> {
         let (seat, current) = (self.seat.clone(), self.seat.node.replica().current());
         custody_of(&seat, &current)?.0.custodies().find_map(|custody| custody.committee.seat_of(&caller))?;
         seat.reach(&current).await;
         let last = Load::may_cover(&batches).then(|| seat.batch(batches.iter().last()?))??.number;
         seat.inherited(last + 1).await;
+        if is_packed {
+            let batches = seat.index().borrow().load(&batches)?;
+            return Some(blocking(move || seat.packed_sharings(&batches)).await);
+        }
         let ids = blocking(move || seat.all_sharings(&batches)).await.ok()?;
         Some(ids.into_iter().map(|id| (id.sequence, id.name)).collect())
     }
@@ -40,9 +55,11 @@ impl Keeper {
         let receivers = self.tasks.detector.of(&own.committee).await;
         (receivers.count() >= own.committee.quorum()).then_some(())?;
         let batches = window(wanted, coins.below(wanted.count().max(1)));
-        let found = join_all(partition.custodies().map(async |it| (it, self.holders(it, &batches).await))).await;
+        let asked =
+            partition.custodies().flat_map(|it| [false, true].map(|is_packed| self.find(it, &batches, is_packed)));
+        let found = join_all(asked).await;
         let mut onward = choose(partition, &found, &mut coins)?;
-        let Leg { from, senders, sharings: mut theirs } = onward.remove(0);
+        let Leg { from, senders, sharings: mut theirs, content } = onward.remove(0);
         theirs.retain(|batch, _| onward.iter().all(|leg| leg.sharings.contains_key(batch)));
         let source = partition.custody(from)?;
 
@@ -51,7 +68,7 @@ impl Keeper {
             let size = self.seat.shape(&self.seat.batch(batch)?).stored_len();
             let is_full = |load: &Ranges| load.as_slice().len() == Load::MAX_RANGES || has_a_pack(load, batch);
             if errands.last().is_none_or(|it| elements + size > LOAD || is_full(&it.batches)) {
-                errands.push(self.errand(source, own, Ranges::default(), true));
+                errands.push(Errand { content, ..self.errand(source, own, Ranges::default(), true) });
                 elements = 0;
             }
             let errand = errands.last_mut().expect("there is one by now");
@@ -63,9 +80,18 @@ impl Keeper {
         Some(Route { errands, senders, receivers, onward })
     }
 
-    /// The sharings of some batches that enough of a committee's members say they have, and those members.
-    async fn holders(&self, source: &Custody, batches: &Ranges) -> BTreeMap<Sharing, Seats> {
-        let call = Rummage { partition: self.seat.tenure.partition, tenure: source.tenure, batches: batches.clone() };
+    /// Only a committee from before a decree can have packs that the log has forgotten.
+    async fn find<'a>(&self, source: &'a Custody, batches: &Ranges, is_packed: bool) -> Found<'a> {
+        let batches = batches.below(if is_packed { source.decreed_after } else { u64::MAX });
+        if batches.is_empty() {
+            return Found { source, is_packed, holders: BTreeMap::new() };
+        }
+        let call = Rummage {
+            partition: self.seat.tenure.partition,
+            tenure: source.tenure,
+            batches: batches.clone(),
+            is_packed,
+        };
         let ask = async |seat: usize| {
             let answer = self.seat.node.ask(&source.committee.members[seat].id, call.clone());
             (seat, self.timing.timeout(READYING, answer).await.flatten())
@@ -78,23 +104,27 @@ impl Keeper {
             }
         }
         holders.retain(|_, seats| seats.count() >= fewest_senders(&source.committee, true));
-        holders
+        Found { source, is_packed, holders }
     }
 }
 
 /// Senders whose ranges make up the partition's, and who have some batch in common. But for heirs, one committee has it all.
-fn choose(partition: &Partition, found: &[(&Custody, BTreeMap<Sharing, Seats>)], coins: &mut Prg) -> Option<Vec<Leg>> {
+fn choose(partition: &Partition, found: &[Found], coins: &mut Prg) -> Option<Vec<Leg>> {
     let (mut legs, mut next, mut common) = (Vec::new(), Some(partition.range.first), None);
     while let Some(first) = next {
-        let sources = found.iter().filter(|it| partition.range_of(it.0).first == first);
-        let choices =
-            sources.flat_map(|(source, all)| all.iter().map(move |(it, senders)| (source, all, it.0, *senders)));
-        let choices = Vec::from_iter(choices.filter(|it| common.is_none_or(|batch| batch == it.2)));
-        let &(source, all, batch, senders) = choices.get(coins.below(choices.len().max(1) as u64) as usize)?;
+        let sources = found.iter().filter(|it| partition.range_of(it.source).first == first);
+        let choices = sources.flat_map(|found| found.holders.iter().map(move |(it, senders)| (found, it.0, *senders)));
+        let choices = Vec::from_iter(choices.filter(|it| common.is_none_or(|batch| batch == it.1)));
+        let &(found, batch, senders) = choices.get(coins.below(choices.len().max(1) as u64) as usize)?;
         // The honest among these senders are the same for each, so the rescues all succeed if one does.
-        let sharings = all.iter().filter(|it| *it.1 == senders).map(|it| *it.0).collect();
-        legs.push(Leg { from: source.tenure, senders, sharings });
-        (next, common) = (partition.range.after(partition.range_of(source)), Some(batch));
+        let sharings = found.holders.iter().filter(|it| *it.1 == senders).map(|it| *it.0).collect();
+        let content = Content::Rows { is_packed: found.is_packed };
+        legs.push(Leg { from: found.source.tenure, senders, sharings, content });
+        (next, common) = (partition.range.after(partition.range_of(found.source)), Some(batch));
+    }
+    // Their seals can stay, unless some rows have none.
+    if legs.iter().all(|leg| leg.content == Content::Rows { is_packed: false }) {
+        legs.iter_mut().for_each(|leg| leg.content = Content::Stored);
     }
     Some(legs)
 }

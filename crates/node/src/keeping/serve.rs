@@ -5,7 +5,7 @@ use std::mem::take;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use ledgerline_client::errands::{Adopt, Countersign, Errand, Join};
+use ledgerline_client::errands::{Adopt, Content, Countersign, Errand, Join};
 use ledgerline_client::saving::Papers;
 use ledgerline_committee::budget::Use;
 use ledgerline_committee::{Class, Committee, Place, PublicKey, Signature, Task};
@@ -21,9 +21,10 @@ use super::dock::Dock;
 use super::jigsaw::Jigsaw;
 use super::lead::Plea;
 use super::rate_limit::RateLimit;
+use super::unpacking::{NewKey, Reseal};
 use super::{Keeper, READYING, custody_of};
 use crate::jobs::attic::Stowed;
-use crate::seat::{Bid, Saved};
+use crate::seat::{Bid, Saved, Shape};
 use crate::tasks::Running;
 use crate::{blocking, lock};
 
@@ -136,8 +137,9 @@ impl Keeper {
         let ((batches, cargo), part) = (self.cargo(&errand)?, part as usize);
         let seat = receivers.seat_of(&leader).filter(|_| part < cargo.parts())?;
         let (key, now_ms) = ((errand.to, seat, sending), current.tip.moment.time_ms);
-        // A jigsaw's later ranges belong to its start. Their senders count them.
-        if self.senders_range(&errand)?.first == self.seat.range.first {
+        // A jigsaw's later errands belong to its start. Their senders count them.
+        let may_start = sending || matches!(errand.content, Content::Stored | Content::Key);
+        if may_start && self.senders_range(&errand)?.first == self.seat.range.first {
             lock(&self.serving.limits).entry(key).or_default().admit(&errand, part as u32, now_ms).then_some(())?;
         }
         if !sending && seat != self.seat.place {
@@ -155,9 +157,10 @@ impl Keeper {
             network: self.seat.node.network().id_with_rules(),
             work: Digest::of("errand", &(leader, &errand, part as u64)),
             committee: receivers.clone(),
-            senders: Some(senders.clone()),
+            senders: errand.content.is_sent().then(|| senders.clone()),
         });
         match sending {
+            true if task.senders.is_none() => None,
             true => self.send(errand, (batches, cargo), part, task, carry).await,
             false => self.receive(errand, (batches, cargo), part, task, carry).await,
         }
@@ -176,7 +179,17 @@ impl Keeper {
         if range != self.seat.range {
             batches.iter_mut().for_each(|saved| *saved = saved.within(range));
         }
-        let cargo = Cargo::new(batches.iter().map(|saved| self.seat.shape(saved)).collect(), errand.rescue)?;
+        let current = self.seat.node.replica().current();
+        let decreed = custody_of(&self.seat, &current)?.0.custody(errand.from)?.decreed_after;
+        let shapes = Vec::from_iter(batches.iter().map(|saved| self.seat.shape(saved)));
+        let cargo = match errand.content {
+            Content::Stored => Cargo::new(shapes, errand.rescue),
+            _ if errand.sharings.is_empty() || !errand.batches.is_tidy_below(decreed) => None,
+            Content::Key => Cargo::new(vec![Shape { rows: 0, logbooks: 0, ..shapes[0] }], false),
+            Content::Rows { is_packed: false } => Cargo::new(shapes, true),
+            Content::Rows { .. } => Cargo::new(batches.iter().map(|it| self.seat.packed_shape(it)).collect(), true),
+            Content::Sealed => Reseal::cargo(&self.seat.format, shapes),
+        }?;
         let is_sound = errand.sharings.is_empty() || errand.rescue && errand.sharings.len() == batches.len();
         (is_sound && usize::from(errand.lane) < Errand::LANES).then_some((batches, cargo))
     }
@@ -206,11 +219,15 @@ impl Keeper {
         let attic = self.attic.clone();
         batches.iter_mut().zip(&errand.sharings).for_each(|(saved, name)| saved.sharing = *name);
         let (numbers, is_salvage) = (errand.batches.clone(), !errand.sharings.is_empty());
+        let is_packed = errand.content == Content::Rows { is_packed: true };
         // The read goes on if the request is given up, and so must the lock.
         let (mut lane, piece) = blocking(move || {
             let names = Digest::of("sharings", &Vec::from_iter(batches.iter().map(|saved| saved.sharing)));
             let are_offered = |all: Vec<_>| batches.iter().all(|saved| all.contains(&saved.id()));
             let read = || {
+                if is_packed {
+                    return Some((names, seat.packed_for(key.0, &batches, &cargo.stretches(part)).ok()?));
+                }
                 (!is_salvage || seat.all_sharings(&numbers).is_ok_and(are_offered)).then_some(())?;
                 Some((names, seat.elements_for(key.0, &batches, &cargo.stretches(part)).ok()?))
             };
@@ -243,13 +260,16 @@ impl Keeper {
         let desk = &self.serving.desks[carry.leader];
         _ = desk.dock.subscribe().wait_for(|dock| dock.has_room(&errand.batches)).await;
         let berth = self.serving.berth(carry.leader, &errand)?;
+        let tables = (errand.content == Content::Sealed).then(|| (batches.clone(), cargo.sealed_rows(part)));
         let mut worker = berth.worker(part).lock().await;
         let mut arrival = berth.arrival.lock().await;
         if arrival.as_ref().is_none_or(|it| it.errand != errand) {
             berth.end_workers();
             let range = self.senders_range(&errand)?;
+            // So the errands of one jigsaw fetch it once.
+            let _papers = self.serving.papers(&errand.batches);
             let mut jigsaw = arrival.take().and_then(|earlier| earlier.jigsaw?.go_on(&errand, range));
-            if jigsaw.is_none() && range != self.seat.range {
+            if jigsaw.is_none() && (range != self.seat.range || errand.content != Content::Stored) {
                 jigsaw = Some(Jigsaw::new(&self.seat, &errand, range)?);
             }
             let papers = self.send_for_papers(batches.clone()).await?;
@@ -266,7 +286,15 @@ impl Keeper {
         }
         arrival.as_mut().filter(|it| it.awaits(&errand, part))?.joined = Instant::now();
         worker.take().into_iter().for_each(|earlier| earlier.running.end());
-        let running = self.tasks.stand_by(task, self.seat.place, carry);
+        let (leader, attic, format) = (carry.leader, self.attic.clone(), self.seat.format.clone());
+        let running = if let Some((batches, tables)) = tables {
+            let unsealed = arrival.as_ref()?.jigsaw.as_ref()?.unsealed.clone()?;
+            self.tasks.stand_by(task, self.seat.place, Reseal::new((leader, attic), format, unsealed, &batches, tables))
+        } else if errand.content == Content::Key {
+            self.tasks.stand_by(task, self.seat.place, NewKey { leader, attic, width: format.trips().stored_width() })
+        } else {
+            self.tasks.stand_by(task, self.seat.place, carry)
+        };
         *worker = Some(Receiving { errand, part, running, result: None });
         Some(())
     }
@@ -304,7 +332,7 @@ impl Keeper {
         let Some(parts) = parts.take_if(|parts| parts.is_whole()) else { return Some(()) };
         let (len, seat) = (parts.elements(), self.seat.clone());
         let (batches, from, len, assemble): (_, _, _, Box<dyn FnOnce() -> _ + Send>) = match jigsaw {
-            None => (take(batches), vec![errand.from], len, Box::new(|| parts.assemble())),
+            None => (take(batches), vec![errand.from], len, Box::new(move || parts.assemble())),
             Some(_) => {
                 let Some(whole) = jigsaw.take_if(|it| it.add(&seat, parts)) else { return Some(()) };
                 (

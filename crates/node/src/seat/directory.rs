@@ -62,11 +62,22 @@ impl<'a> Directory<'a> {
         Ok((self.table[line].position, decode(self.id, &bytes)?))
     }
 
+    /// Whether it has the very batch that the log has. A decree may have given the number to another, but never the position.
+    pub fn has(&self, saved: &Saved) -> bool {
+        let line = self.table.binary_search_by_key(&saved.number, |it| it.number);
+        line.is_ok_and(|line| self.table[line].position == saved.position)
+    }
+
+    /// The number and the papers of each source, in order.
+    pub fn sources(&self) -> Result<Vec<(u64, Vec<Papers>)>, Error> {
+        let mut body = &self.snapshot.some_metadata(self.at, table_bytes(self.table.len())..usize::MAX)?[..];
+        let next = |line: &Line| Ok((line.number, Vec::deserialize(&mut body).map_err(|_| Error::Damaged(self.id))?));
+        self.table.iter().map(next).collect()
+    }
+
     /// The papers of all, in order.
     pub fn papers(&self) -> Result<Vec<Papers>, Error> {
-        let mut body = &self.snapshot.some_metadata(self.at, table_bytes(self.table.len())..usize::MAX)?[..];
-        let each: Result<Vec<_>, _> = self.table.iter().map(|_| Vec::<Papers>::deserialize(&mut body)).collect();
-        Ok(each.map_err(|_| Error::Damaged(self.id))?.into_iter().flatten().collect())
+        Ok(self.sources()?.into_iter().flat_map(|(_, papers)| papers).collect())
     }
 }
 

@@ -81,6 +81,7 @@ impl Seating {
                 _ = seats.changed().await;
                 continue;
             };
+            lock(&half.wholes).push(whole.store.clone());
             half.reach(&self.node.replica().current()).await;
             let all = Ranges::from(0..half.index.borrow().batches.len() as u64);
             half.inherit_in_the_end(whole.store.clone(), half.retired().stored_for(&all)).await;

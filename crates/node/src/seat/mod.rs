@@ -10,6 +10,7 @@ mod contents;
 mod deeds;
 mod derived;
 mod directory;
+mod dropped_packs;
 mod erasure;
 mod fitness;
 mod formers;
@@ -19,7 +20,7 @@ mod packs;
 mod papers;
 mod seating;
 mod securing;
-mod stretches;
+pub(crate) mod stretches;
 mod summary;
 
 use std::ops::Range;
@@ -146,6 +147,8 @@ pub struct Seat {
     inherited: watch::Sender<u64>,
     /// That store, once it can be read and until all has been.
     estate: watch::Sender<Option<Store>>,
+    /// The stores that it was to be copied from, if a decree has dropped its split.
+    wholes: Mutex<Vec<Store>>,
     /// The log's position when the seat was opened, which is at or after its draw, or its split.
     pub(crate) opened_at: Position,
     /// The last position that it has [secured](Self::secure) since.
@@ -194,6 +197,7 @@ impl Seat {
             settling,
             inherited,
             estate,
+            wholes: Mutex::default(),
             opened_at,
             secured,
             has_deed,
@@ -367,6 +371,15 @@ impl Seat {
     ///
     /// Zero is its own share, and a row of zeros is padding whose seal is zero. So no batch changes its shape.
     pub fn elements_for(&self, tenure: u64, batches: &[Saved], wanted: &[Stretch]) -> Result<Shares, Error> {
+        let (runs, mut elements) = (self.staying(tenure, batches)?, self.elements(batches, wanted)?);
+        if runs.iter().any(|&(_, stays)| !stays) {
+            stretches::blank(&mut elements, wanted, self.shape(&batches[0]).mark(&runs));
+        }
+        Ok(elements)
+    }
+
+    /// The length of each run of some batches, and whether the committee of some tenure is to get more than zeros for it.
+    fn staying(&self, tenure: u64, batches: &[Saved]) -> Result<Vec<(usize, bool)>, Error> {
         let current = self.node.replica().current();
         let stays = |saved: &Saved, driver| !current.state.exclusions().is_erased(tenure, &driver, saved.position);
         let sources = self.index.borrow().sources(batches);
@@ -378,15 +391,12 @@ impl Seat {
         {
             return Err(Error::Missing(saved.id()));
         }
-        let (runs, mut elements) = (Vec::from_iter(runs), self.elements(batches, wanted)?);
+        let runs = Vec::from_iter(runs);
         // A row group that has just been dissolved no longer says whose its rows are.
         if runs.len() < batches.iter().map(|saved| saved.runs.len()).sum() {
             return Err(Error::Missing(batches[0].id()));
         }
-        if runs.iter().any(|&(_, stays)| !stays) {
-            stretches::blank(&mut elements, wanted, self.shape(&batches[0]).mark(&runs));
-        }
-        Ok(elements)
+        Ok(runs)
     }
 
     /// Puts the elements that some batches have in a range, and their keys, in their places among those of the `whole`.

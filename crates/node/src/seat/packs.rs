@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_client::saving::{MAX_ROWS, Papers};
 use ledgerline_ledger::{Derived, Load, Ranges, Retired};
-use ledgerline_store::{Error, Store};
+use ledgerline_store::Store;
 
 use super::{Directory, Saved, Seat};
 
@@ -33,26 +33,25 @@ impl Seat {
         let current = self.node.replica().current();
         let (partition, mut all) = (current.state.partition(self.tenure.partition).ok()?, Vec::new());
         for alike in batches.chunk_by(|a, b| partition.pack_of(a.number) == partition.pack_of(b.number)) {
-            let pack = partition.pack_of(alike[0].number)?;
+            let in_store = |store: Store| {
+                let pack = partition.pack_of(alike[0].number)?;
+                store.batches(pack..=pack).ok()?.into_iter().find_map(|held| {
+                    let snapshot = store.snapshot(&[held.id]).ok()?;
+                    let directory = Directory::open(&snapshot, 0, held.id).ok()?;
+                    alike.iter().map(|saved| self.papers_in(&directory, saved)).collect()
+                })
+            };
             let mut stores = [self.store.clone()].into_iter().chain(self.estate());
-            all.extend(stores.find_map(|store| self.papers_in(&store, pack, alike))?);
+            all.extend(stores.find_map(in_store).or_else(|| self.dropped_papers(alike))?);
         }
         Some(all)
     }
 
-    /// A pack from blocks that a decree dropped may have other batches under these numbers, which their positions give away.
-    fn papers_in(&self, store: &Store, pack: u64, batches: &[Saved]) -> Option<Vec<Vec<Papers>>> {
-        let read = |id| -> Result<_, Error> {
-            let snapshot = store.snapshot(&[id])?;
-            let directory = Directory::open(&snapshot, 0, id)?;
-            let own = |saved: &Saved| {
-                let (position, mut papers) = directory.get(saved.number)?;
-                papers.retain(|it| self.range.covers(&it.manifest.driver));
-                (position == saved.position).then_some(papers).ok_or(Error::Missing(id))
-            };
-            batches.iter().map(own).collect()
-        };
-        store.batches(pack..=pack).ok()?.into_iter().find_map(|held| read(held.id).ok())
+    /// What a directory has of a batch's papers, in the seat's range. This blocks.
+    pub(super) fn papers_in(&self, directory: &Directory, saved: &Saved) -> Option<Vec<Papers>> {
+        let (_, mut papers) = directory.get(saved.number).ok().filter(|_| directory.has(saved))?;
+        papers.retain(|it| self.range.covers(&it.manifest.driver));
+        Some(papers)
     }
 
     /// The papers of all a pack's sources, as many at a time as a fellow will send.

@@ -110,6 +110,14 @@ pub(super) fn read(snapshot: &Snapshot, views: &[View], stretches: &[Stretch]) -
     Ok(elements)
 }
 
+/// Takes stretches out of elements that are in memory.
+pub(crate) fn cut(stored: &[Fp], stretches: &[Stretch]) -> Shares {
+    Shares::concat(stretches.iter().map(|stretch| match stretch {
+        Stretch::Stored(range) => stored[range.clone()].into(),
+        Stretch::Zeros(len) => Shares::zeros(*len),
+    }))
+}
+
 /// Makes zeros of the `elements` that were read and do not stay. `stays` speaks of every stored one in turn.
 pub(super) fn blank(elements: &mut [Fp], stretches: &[Stretch], mut stays: impl Iterator<Item = bool>) {
     let mut passed = 0;
