@@ -114,6 +114,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
         tracing::warn!(%error, "cannot turn crash dumps off");
     }
     let (vouch, dispatch) = (patiently(async || folder.checked_vouch()).await?, Arc::<Dispatch>::default());
+    patiently(async || folder.claim_data()).await?;
     let node = patiently(async || open(folder.clone(), dispatch.clone(), tap.clone(), took_over_ms)).await?;
     node.tap.started(&node);
     let address = node.config.listens_on();

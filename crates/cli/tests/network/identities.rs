@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::decrees::{FOUNDERS, answer};
-use crate::harness::Cooperative;
+use crate::harness::{Cooperative, eventually};
 use crate::trips::{UNGUARDED, totals};
 use crate::volunteering::contents;
 
@@ -27,4 +27,43 @@ fn a_node_with_one_wrong_bit_in_its_key_or_its_charter_does_not_start_and_change
     }
     network.restart();
     assert_eq!(answer(&network)["rows"], totals(&rows));
+}
+
+fn swap([first, second]: &[std::path::PathBuf; 2]) {
+    let between = first.with_extension("between");
+    for (from, to) in [(first, &between), (second, first), (&between, second)] {
+        fs::rename(from, to).unwrap();
+    }
+}
+
+/// With the first and third shares swapped, three of four lie on one wrong line.
+#[test]
+fn members_that_have_each_others_data_or_seats_compute_with_neither() {
+    let network = Cooperative::up(&format!("{UNGUARDED} --nodes 4 --committee 4"));
+    let rows = network.synthesize(100, 1);
+    network.load(&rows).ok();
+    eventually("all hold the trips", || network.status()["partitions"][0]["holders"].as_array().unwrap().len() == 4);
+    let [first, _, third, _] = network.members(0)[..] else { panic!("there are not four seats") };
+    let data = [first, third].map(|index| network.data(index));
+    let have_said =
+        |words: &str| [first, third].iter().all(|&it| fs::read_to_string(network.log(it)).unwrap().contains(words));
+
+    network.kill(&[first, third]);
+    swap(&data);
+    for folder in &data {
+        network.run(&["node", "run", folder.parent().unwrap().to_str().unwrap()]).fails(1, "it is another node's");
+    }
+    swap(&data);
+
+    let seats = data.map(|it| it.join("seats/partition-0-tenure-0"));
+    swap(&seats);
+    network.restart();
+    eventually("they refuse those seats", || have_said("it is another node's"));
+    let meanwhile = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "5s"]);
+    assert!(meanwhile.code != Some(0) || meanwhile.ok().pop().unwrap()["rows"][0][0] == rows.len());
+    network.kill(&[first, third]);
+    seats.iter().filter(|it| it.exists()).for_each(|it| fs::remove_dir_all(it).unwrap());
+    network.restart();
+    assert_eq!(network.totals(), totals(&rows));
+    assert!(network.run(&["verdicts"]).ok().is_empty());
 }

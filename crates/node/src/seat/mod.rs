@@ -56,6 +56,7 @@ pub use self::seating::Seating;
 pub use self::stretches::Stretch;
 use self::stretches::View;
 pub use self::summary::{Difference, NextPage};
+use crate::owner::Owner;
 use crate::{Node, blocking, lock};
 
 /// The folder in `data` that has one for each seat, and the folder in each of those that has its store.
@@ -173,6 +174,7 @@ impl Seat {
         let keys = node.keys().behind(&committee.members[place].epoch_key);
         let seats = node.folder().data_dir()?.make_folder(SEATS)?;
         let folder = seats.make_folder(origin.map_or(tenure, Tenure::from).folder_name())?;
+        Owner::new(node.id(), node.network()).claim(&folder)?;
         let (bids, store) = (Bids::open(folder.clone())?, erasure::open_store(&folder)?);
         let forgotten = node.replica().current().state.partition(tenure.partition).map_or(0, |it| it.forgotten.count());
         let index = watch::Sender::new(Index::after(forgotten));
