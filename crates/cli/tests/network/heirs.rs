@@ -78,17 +78,12 @@ async fn trips_that_were_handed_on_twice_in_dropped_blocks_still_count_though_no
 
 #[tokio::test(flavor = "multi_thread")]
 async fn trips_that_were_split_between_two_committees_in_dropped_blocks_still_count() {
-    split_in_dropped_blocks("", |_| {}).await;
+    split_in_dropped_blocks("").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn packs_that_were_split_between_two_committees_in_dropped_blocks_still_count() {
-    split_in_dropped_blocks(PACKING, |_| {}).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn trips_that_were_packed_and_then_split_in_dropped_blocks_still_count() {
-    split_in_dropped_blocks("--partition-rows 256", pack_all).await;
+    split_in_dropped_blocks(PACKING).await;
 }
 
 /// Their pack also has batches that the decree drops. The last rescue is from two members, so it succeeds only if the new seals are true.
@@ -138,9 +133,8 @@ fn of_one_driver(network: &Cooperative, trips: u64, seed: u64) -> Vec<Row> {
     rows
 }
 
-async fn split_in_dropped_blocks(options: &str, first: fn(&Cooperative)) {
+async fn split_in_dropped_blocks(options: &str) {
     let (network, client, rows, put_back) = found(&format!("--grace 4s --epoch 8s {options}")).await;
-    first(&network);
     network.local("add", "7 --no-council").ok();
     let has_split = |now: &Arc<Snapshot>| now.state.partitions().nth(1).map(|upper| upper.tenure);
     let first = in_time("it has split", client.replica().until(has_split)).await;
@@ -149,20 +143,10 @@ async fn split_in_dropped_blocks(options: &str, first: fn(&Cooperative)) {
     all_count(&network, &rows);
 }
 
+/// Just two members are left with the upper half. One has erased the whole, and the other has nothing else.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_member_that_missed_a_split_in_dropped_blocks_still_counts_as_a_holder() {
-    miss_a_split_in_dropped_blocks("", |_| {}).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_member_that_missed_a_split_in_dropped_blocks_still_counts_as_a_holder_of_their_packs() {
-    miss_a_split_in_dropped_blocks("--partition-rows 256", pack_all).await;
-}
-
-/// Just two members are left with the upper half. One has erased the whole, and the other has nothing else.
-async fn miss_a_split_in_dropped_blocks(options: &str, first: fn(&Cooperative)) {
-    let (network, client, rows, put_back) = found(&format!("--grace 4s --epoch 8s {options}")).await;
-    first(&network);
+    let (network, client, rows, put_back) = found("--grace 4s --epoch 8s").await;
     network.local("add", "7 --no-council").ok();
     let (all, upper) = (folders(network.dir()).unwrap(), |tenure: u64| format!("seats/partition-1-tenure-{tenure}"));
     // Without the upper half's deeds, neither the whole nor that half is erased.

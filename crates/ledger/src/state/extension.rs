@@ -33,8 +33,8 @@ pub(crate) struct Extension {
     pub demands: BTreeMap<Kind, u64>,
     /// How many rows the groups want [indexed](crate::State::indexed_rows), and how often they have said so.
     // All by default, so that nothing is packed. Packing makes an old trip about a twentieth of its size on disk, and shortens
-    // handoffs likewise. It is off since it destroys drivers' original shares, nobody but its author has yet tried to break that, and a
-    // decree with `--unpledged` can lose packed trips. Turn it on for made-up trips, or for real ones once those two are settled.
+    // handoffs likewise. It is off since a job on packed rows costs up to a hundred times as much. Turn it on once handoffs
+    // take too long, and old trips are seldom asked about.
     // See journal/packs.md.
     pub indexed_rows: Option<(Option<u64>, u64)>,
     /// The members who have raised the alarm for the open muster.
