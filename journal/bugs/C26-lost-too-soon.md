@@ -1,6 +1,6 @@
 # C26. After a decree, an analyst whose time ran out was told that trips could be given up
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by.** Somebody who attacked the later fixes to decrees, with lying leaders.
 
@@ -25,3 +25,21 @@ No test has a decree arrive during a count.
 A client that follows an old council which is still running knows of no decree, and speaks for that log alone.
 
 **Second reading.** By reading, it found no test or promise that needs the old refusal. It found that a client which had not yet heard of the decree could still give it, which led to the second fix.
+
+## The log itself still called them lost
+
+The words were mended, but `group exclude --lost` went on listing such batches, and the log took the petition. The test showed more than the reading had: that was so even after an heir had been taken back,
+since the log counts no holder of an heir's sharings until they are salvaged.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse for as long as heirs are sought | The search ends with a handoff, which needs those very batches. The partition would be stuck for good |
+| Refuse for a day | An heir may be away for two, and a true loss would stop every job for that day |
+| Have the command ask the nodes whether they hold dropped shares | Liars could say yes for ever, and a node that is off says nothing |
+| Treat them as batches that await a salvage | **Chosen.** They take `--unrescued`, and the refusal says what to try first |
+
+A petition with `--unrescued` is void for those batches if an heir has shown its deed since it was begun. Both rules hold from rules 3 on.
+
+**What is left.** Groups that insist can give up batches whose heirs are switched off, or wait for `accept-term`. To the log that is the same as there being no heir, in which case it must let them. So no fix is possible.
+
+**Tests.** `rules/heirs.rs` has `batches_that_heirs_may_bring_are_not_lost_while_later_ones_are`, which failed without each of the two rules, and an expected failure for what is left.

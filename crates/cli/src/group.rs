@@ -311,6 +311,9 @@ impl Uploads {
             let in_doubt = partition.in_doubt(current.state.roster());
             let advice = if !unrescued && current.state.salvaging(id).meets(&in_doubt) {
                 ": some have only lost their records, and wait to be salvaged"
+            } else if !unrescued && current.state.awaiting_heirs(partition).meets(&in_doubt) {
+                ": committees that the decree dropped may still hold them. Start every node that can be started, and look for \
+                 `accept-term` in their logs. Only if none has them, begin a petition with --unrescued"
             } else if petition.exists() {
                 " since this petition was begun; begin another if they are now"
             } else {

@@ -13,8 +13,8 @@ use ledgerline_sharing::Digest;
 use super::State;
 use crate::deed::Seated;
 use crate::{
-    Beacon, Bequest, Deed, Descent, Era, Moment, Network, Partition, PartitionId, Position, Rejection, Restart,
-    Statement,
+    Beacon, Bequest, Deed, Descent, Era, Moment, Network, Partition, PartitionId, Position, Ranges, Rejection, Restart,
+    Rules, Statement,
 };
 
 /// What the state keeps of a decree that did without some committees. It lasts while any from before it is left.
@@ -94,6 +94,14 @@ impl State {
         self.searches().next().is_some()
     }
 
+    /// The batches that a committee may hold of which the log knows nothing yet. Earlier rules counted those as lost like any others.
+    pub fn awaiting_heirs(&self, partition: &Partition) -> Ranges {
+        let searches = self.searches().filter(|_| self.rules() >= Rules(3) && partition.decreed_after().is_some());
+        let kept =
+            searches.filter_map(|it| it.batches.get(partition.id.0 as usize).copied().or(partition.decreed_after()));
+        (0..kept.max().unwrap_or(0)).into()
+    }
+
     /// Whether a decree has dropped a committee whose shares may yet be needed.
     pub fn is_orphan(&self, partition: PartitionId, tenure: u64) -> bool {
         self.searches().any(|search| search.has_dropped(partition, tenure))
@@ -170,6 +178,9 @@ impl State {
         let (id, kept) = (partition.id, search.restart.position);
         let batches = search.batches.get(id.0 as usize).copied();
         Arc::make_mut(&mut self.searches)[index].shown.insert(page);
+        if self.rules() >= Rules(3) {
+            self.extension.third.last_bequest = self.next();
+        }
         self.take_over_erasures(network, id, deed, kept)?;
         if deed.is_last {
             let exclusions = self.exclusions.clone();

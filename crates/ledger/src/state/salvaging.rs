@@ -13,11 +13,17 @@ impl State {
         self.extension.salvaging.get(&id).cloned().unwrap_or_default()
     }
 
-    /// The batches that the groups may give up for an outage. For those that await a salvage, they must say that rescues keep failing.
+    /// The batches that the groups may give up for an outage. For those that await a salvage or an heir, they must say that rescues keep failing.
     pub fn lost_throughout(&self, partition: &Partition, outage: Outage) -> Ranges {
         let scarce = partition.scarce_throughout(outage, &self.roster);
-        let is_unrescued = outage.needed as usize >= partition.committee.quorum();
-        if is_unrescued { scarce } else { scarce.without(&self.salvaging(partition.id)) }
+        if (outage.needed as usize) < partition.committee.quorum() {
+            scarce.without(&self.salvaging(partition.id)).without(&self.awaiting_heirs(partition))
+        } else if outage.position < self.extension.third.last_bequest {
+            // Its signers did not know of that heir.
+            scarce.without(&self.awaiting_heirs(partition))
+        } else {
+            scarce
+        }
     }
 
     /// Follows an amendment that bears on some batches. Those that were beyond rescue already stay so.

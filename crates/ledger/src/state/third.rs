@@ -4,4 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Under earlier rules every field must keep its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Third {}
+pub(crate) struct Third {
+    /// When an heir last showed its deed.
+    pub last_bequest: crate::Position,
+}

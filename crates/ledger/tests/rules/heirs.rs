@@ -2,9 +2,10 @@
 
 use ledgerline_ledger::*;
 
-use crate::exclusions::{ask, driver, is_excluded, version, withdraw};
+use crate::exclusions::{ask, driver, exclude, is_excluded, lost, version, withdraw};
 use crate::fixture::*;
 use crate::resolutions::resolve;
+use crate::salvaging::{LOST, UNRESCUED, give_up, listed};
 use crate::snapshots::{MAJORITY, draft, endorsed, signed, tip, verify};
 
 const ALL: &[u8] = &[0, 1, 2, 3];
@@ -296,8 +297,45 @@ fn the_log_takes_no_load_that_is_put_together_from_heirs_once_the_first_is_relea
     }
 }
 
+#[test]
+fn batches_that_heirs_may_bring_are_not_lost_while_later_ones_are() {
+    let (mut log, kept) = with_a_batch();
+    log.epochs([0..6, 0..6]);
+    let heir = deed(&log, FIRST, 0, None);
+    restart(&mut log, &kept, 1);
+    log.save(9..10, ALL);
+    own_up_to_empty_disks(&mut log);
+    assert_eq!((give_up(&mut log, LOST, 0..2), listed(&log)), (Err(Rejection::NotLost), vec![1]));
+    give_up(&mut log, LOST, 1..2).unwrap();
+
+    let petition = lost(&log, UNRESCUED, 0..1);
+    log.apply(&heir[0]).unwrap();
+    assert_eq!(exclude(&mut log, petition, 3), Err(Rejection::NotLost), "a petition outlasts the heir's return");
+}
+
+#[test]
+fn after_a_pledged_decree_no_heir_is_waited_for() {
+    let (mut log, kept) = with_a_batch();
+    crate::snapshots::restart_from(&mut log, kept);
+    own_up_to_empty_disks(&mut log);
+    give_up(&mut log, LOST, 0..1).unwrap();
+}
+
 mod open_bugs {
     use super::*;
+
+    /// C26. Heirs that are switched off look like none, and the partition is stuck until the groups give its batches up.
+    #[test]
+    #[should_panic(expected = "the heir has come too late")]
+    fn an_heir_is_taken_back_though_the_groups_have_given_up_on_it() {
+        let (mut log, kept) = with_a_batch();
+        log.epochs([0..6, 0..6]);
+        let heir = deed(&log, FIRST, 0, None);
+        restart(&mut log, &kept, 1);
+        own_up_to_empty_disks(&mut log);
+        give_up(&mut log, UNRESCUED, 0..1).unwrap();
+        assert!(log.apply(&heir[0]).is_ok(), "the heir has come too late");
+    }
 
     /// K46. The committee that did not pledge would obey this council still, so its word cannot be done without.
     #[test]

@@ -9,8 +9,8 @@ use crate::records::other_history;
 const ALL: &[u8] = &[0, 1, 2, 3];
 const BATCHES: History = History::Partition(FIRST);
 /// The holders that a petition asks for, without `--unrescued` and with it.
-const LOST: usize = 2;
-const UNRESCUED: usize = 3;
+pub const LOST: usize = 2;
+pub const UNRESCUED: usize = 3;
 
 fn amend(log: &mut Log, history: History, replaced: Range<u64>) {
     let (tenure, before) = (log.first().tenure, log.state.history(history).unwrap().clone());
@@ -19,11 +19,11 @@ fn amend(log: &mut Log, history: History, replaced: Range<u64>) {
     log.apply(&Entry::Amendment(log.signed(FIRST, tenure, ALL, amendment))).unwrap();
 }
 
-fn give_up(log: &mut Log, needed: usize, batches: Range<u64>) -> Result<Position, Rejection> {
+pub fn give_up(log: &mut Log, needed: usize, batches: Range<u64>) -> Result<Position, Rejection> {
     exclude(log, lost(log, needed, batches), 3)
 }
 
-fn listed(log: &Log) -> Vec<u64> {
+pub fn listed(log: &Log) -> Vec<u64> {
     log.state.lost_throughout(log.first(), Outage::in_state(&log.state, LOST)).iter().collect()
 }
 
