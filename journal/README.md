@@ -79,6 +79,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [One sender for all links](one-sender.md)
 - [Overlapping cells, and the audit](overlapping-cells.md)
 - [Packs, and retiring the shares that they replace](packs.md)
+- [A hostile review of packs and `saved_at`](review-of-packs.md)
 - [Products through kings](kings.md)
 - [Quantiles above $100 an hour](high-quantiles.md)
 - [Quotients, logarithms and their quantiles](ratios.md)

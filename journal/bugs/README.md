@@ -10,6 +10,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 
 ## Partly fixed
 
+- [C26. After a decree, an analyst whose time ran out was told that trips could be given up](C26-lost-too-soon.md)
 - [D7, D11, D12. An odd trip among regular ones, a large upload's average pay, and the city of a city's tenth driver](D11-D12-what-editions-leave.md)
 - [C27. A damaged last block looks torn](C27-damaged-last-block.md)
 - [D13. Trips that were lost and sent again counted as new](D13-lost-trips-count-as-new.md)
@@ -35,6 +36,13 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 
 ## Fixed
 
+- [C28: packs whose retirement a decree drops](C28-packs-in-dropped-blocks.md)
+- [KP1. A summary went on counting an upload that was erased](KP1-summary-counts-erased-trips.md)
+- [KP5. A wiped member reported only part of its loss](KP5-half-a-loss.md)
+- [N33. A test failed by chance, one time in sixteen](N33-a-test-that-failed-by-chance.md)
+- [OP2. A node that was told that it could be switched off was put back on the council](OP2-leaver-seated-again.md)
+- [OP9. A node computed with another's shares](OP9-another-nodes-data.md)
+- [PR2. An erasure refused versions that held none of its trips](PR2-erasure-refuses-too-much.md)
 - [C1, C2, C3, K1. A decree dropped acknowledged trips, stranded a committee, and left two logs](C1-C2-C3-K1-decree-drops-trips.md)
 - [C4. One relay, with no key, could fork a node or a client for good](C4-relay-forks-a-follower.md)
 - [C5, K47. Council members with old disks voted at once, and the log forked](C5-K47-old-council-disks.md)
@@ -58,7 +66,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [C23. Two rival decrees from one block gave out the same positions](C23-rival-decrees-share-positions.md)
 - [C24. A decree could not be proclaimed once the state was longer than a frame](C24-decree-in-one-frame.md)
 - [C25. An heir from a rival decree's log could give a batch another's seal key](C25-empty-half-gives-a-wrong-key.md)
-- [C26. After a decree, an analyst whose time ran out was told that trips could be given up](C26-lost-too-soon.md)
 - [D1. Answers could be subtracted down to one trip (with D2, D3, D5, D6, D7, D9, D10 and K41 to K45)](D1-editions.md)
 - [D4. The reviewers' brief said that a question published a count, and it published a trip](D4-brief-omits.md)
 - [D8, PB3. A question about sums was admitted on a version that lacked acknowledged trips](D8-PB3-admitted-late.md)
