@@ -96,7 +96,7 @@ test("it is promised to go on only once the device has stored it, and another op
 });
 
 /** Sends 5 trips over a link that delays every member's share, and returns what lets them arrive. */
-async function sendDelayed(page: Page): Promise<() => Promise<unknown>> {
+async function sendDelayed(page: Page, begin = () => send(page, 5)): Promise<() => Promise<Response[]>> {
   const offers = new Map<string, { url: string; body: Uint8Array<ArrayBuffer> }>();
   let haveLeft = () => {};
   const leaving = new Promise<void>((wake) => (haveLeft = wake));
@@ -105,7 +105,7 @@ async function sendDelayed(page: Page): Promise<() => Promise<unknown>> {
     offers.set(new URL(url).pathname, { url, body: new Uint8Array(request.postDataBuffer()!) });
     if (offers.size === 4) haveLeft();
   });
-  await send(page, 5);
+  await begin();
   await leaving;
   return () => Promise.all([...offers.values()].map(({ url, body }) => fetch(url, { method: "POST", body })));
 }
@@ -156,3 +156,55 @@ test("a driver who stops and sends again has one receipt, and no warning", async
   await see(page, "Still saved");
   assert.equal(await page.locator("article").count(), 1);
 });
+
+async function takeBack(page: Page, trips: number) {
+  await press(page, "Receipts");
+  await page.getByText("Take back or correct my trips").click();
+  await press(page, `Take back ${trips} trips`);
+  await press(page, "Yes, take them back");
+  await see(page, "Your trips have been taken back");
+}
+
+test("shares that arrive after a withdrawal are not saved", async () => {
+  const page = await joined();
+  await send(page, 2);
+  await see(page, "2 trips saved");
+  await pick(page, stage.network.write("5.zip", uberExport("Miami", 5).zip));
+  const arrive = await sendDelayed(page, () => press(page, "Contribute 3 new trips"));
+  await takeBack(await reopened(page), 2);
+  const fates = await Promise.all((await arrive()).map(async (reply) => (await reply.json()).fate));
+  assert.ok(fates.filter((fate) => fate === "spent").length >= 3, `the members say ${fates}`);
+});
+
+test("a withdrawal puts the old file away", async () => {
+  const page = await joined();
+  await send(page, 5);
+  await see(page, "5 trips saved");
+  await takeBack(page, 5);
+  await press(page, "Add trips");
+  await see(page, "Your export");
+  assert.equal(await page.getByText("5.zip").count(), 0);
+  assert.equal(await page.getByRole("button", { name: "Contribute" }).count(), 0);
+});
+
+for (const [trips, button] of [
+  [5, "Check that they are saved"],
+  [6, "Contribute 1 new trip"],
+] as const) {
+  test(`"${button}" sends no trip that was withdrawn on another device`, async () => {
+    const [page, { network }] = [await joined(), stage];
+    await send(page, 5);
+    await see(page, "5 trips saved");
+    await pick(page, network.write("again.zip", uberExport("Miami", trips).zip));
+    await see(page, button);
+    await press(page, "My key");
+    const key = network.write("driver.key", await download(page, "Download the key file"));
+    await network.run("withdraw", "--key", key);
+    await press(page, "Add trips");
+    await press(page, button);
+    await see(page, /Nothing was sent|\d trips saved/);
+    assert.equal((await network.run("withdraw", "--key", key))[0].event, "unchanged");
+    await press(page, `Contribute ${trips} trips`);
+    await see(page, `${trips} trips saved`);
+  });
+}

@@ -4,9 +4,9 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use ledgerline_client::Client;
-use ledgerline_client::saving::{ContributeError, Courier, Driver, Overlaps, Receipt};
+use ledgerline_client::saving::{ContributeError, Courier, Driver, Overlaps, Receipt, WithdrawError, Withdrawn};
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
-use ledgerline_ledger::{Enrolment, Rejection};
+use ledgerline_ledger::Enrolment;
 use ledgerline_sharing::Seed;
 use ledgerline_trips::{ReadError, Run};
 use tokio::sync::mpsc;
@@ -130,8 +130,8 @@ impl Loader {
         move |driver_id| SigningKey::new(&shared.keys.of(driver_id)).public()
     }
 
-    /// Withdraws all that a driver has saved, and says whether there was anything.
-    pub async fn withdraw(&self, driver_id: &str) -> Result<bool, Rejection> {
+    /// Withdraws all that a driver has sent.
+    pub async fn withdraw(&self, driver_id: &str) -> Result<Withdrawn, WithdrawError> {
         let Shared { courier, enrol, keys } = &*self.shared;
         self.client.ready().await;
         courier.withdraw(&mut Driver::new(&keys.of(driver_id), enrol)).await

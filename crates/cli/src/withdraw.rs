@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Args;
+use ledgerline_client::saving::Withdrawn;
 use ledgerline_ledger::State;
 use serde_json::json;
 
@@ -30,10 +31,10 @@ impl Command {
         let driver_id = self.driver_id.unwrap_or_default();
         let withdrawn = options.within(PATIENCE, AWAITED, loader.withdraw(&driver_id)).await?;
         home.remember(loader.client());
-        let had_any = withdrawn.map_err(|rejection| Failure::Refused(rejection.to_string()))?;
+        let Withdrawn { had_any, secured } = withdrawn.map_err(|error| Failure::Refused(error.to_string()))?;
 
-        let (pseudonym, current) = (loader.pseudonyms()(&driver_id), loader.client().replica().current());
-        let (exclusions, position) = (current.state.exclusions(), current.state.position());
+        let pseudonym = loader.pseudonyms()(&driver_id);
+        let (exclusions, position) = (secured.state.exclusions(), secured.state.position());
         let is_pending = exclusions.pending().contains(&pseudonym);
         let event = if had_any { "withdrawn" } else { "unchanged" };
         output.record(
@@ -41,7 +42,7 @@ impl Command {
         );
         output.say(if had_any { "All your trips are withdrawn." } else { "You have no trips left to withdraw." });
         if is_pending {
-            output.say(waiting(&current.state, home.network().parameters().version_gap));
+            output.say(waiting(&secured.state, home.network().parameters().version_gap));
         } else if had_any {
             output.say("No new version counts them. Their shares are erased at your committee's next handoff.");
         }

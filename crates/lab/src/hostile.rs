@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ledgerline_client::saving::{MAX_ROWS, Manifest, Offer, PIECE, TAG_BYTES};
 use ledgerline_committee::{Committee, SigningKey, Upload};
-use ledgerline_ledger::{Enrolment, Network};
+use ledgerline_ledger::{Enrolment, Network, Position};
 use ledgerline_query::{Format, PRESENT, Trip};
 use ledgerline_sharing::dealing::{self, Commitment, Dealing};
 use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, Seed};
@@ -82,7 +82,8 @@ impl Hostile<'_> {
             let values = &values[elements][usize::from(cheat == Cheat::Short)..];
             let (dealing, parcels) = self.deal(&manifest, piece, values, cheat, &mut coins);
             let (manifest, tags) = (manifest.clone(), if piece == 0 { tags.clone() } else { Bytes::new() });
-            let blank = Offer { enrolment, manifest, piece, tags, dealing, parcel: Bytes::new() };
+            let blank =
+                Offer { enrolment, manifest, piece, tags, dealing, parcel: Bytes::new(), seen: Position(u64::MAX) };
             parcels.into_iter().map(|parcel| Offer { parcel, ..blank.clone() }).collect()
         };
         (0..).zip(pieces).map(offers).collect()

@@ -258,6 +258,11 @@ impl Exclusions {
         self.removals(driver).any(Removal::is_for_good)
     }
 
+    /// Whether a driver's next withdrawal would end its enrolment.
+    pub fn is_at_last_withdrawal(&self, driver: &PublicKey) -> bool {
+        self.withdrawals(driver).count() + 1 >= Withdrawal::LAST
+    }
+
     /// The drivers whose exclusions wait for others.
     pub fn pending(&self) -> &BTreeSet<PublicKey> {
         &self.pending
@@ -299,8 +304,7 @@ impl Exclusions {
     }
 
     pub(crate) fn withdraw(&mut self, now: Moment, driver: PublicKey, withdrawal: &Withdrawal) {
-        let is_last = self.withdrawals(&driver).count() + 1 >= Withdrawal::LAST;
-        let through = if is_last { FOR_GOOD } else { withdrawal.through };
+        let through = if self.is_at_last_withdrawal(&driver) { FOR_GOOD } else { withdrawal.through };
         self.add(now, driver, Ground::Withdrawn, withdrawal.first_saved()..=through);
     }
 

@@ -36,8 +36,8 @@ async function read(files: File[]): Promise<Chosen["sheets"]> {
 export function Add(own: Own) {
   const [[chosen, setChosen], reading] = [useState<Chosen>(), useWork()];
   const [sending, setSending] = useState(false);
-  const [hasChosen, setHasChosen] = useState(false);
-  const recalled = useRecalled(own, hasChosen);
+  const [choices, setChoices] = useState(0);
+  const recalled = useRecalled(own, choices);
   // The council's signature takes a slow phone a moment to check, which is best spent while its owner finds the file.
   useEffect(() => void own.pool.bulletin().catch(() => {}), []);
   const pick = (input: HTMLInputElement) => {
@@ -46,7 +46,7 @@ export function Add(own: Own) {
     input.value = "";
     if (files.length === 0) return;
     setChosen(undefined);
-    setHasChosen(true);
+    setChoices(choices + 1);
     const names = files.map(({ name }) => name);
     reading.start(async ({ signal }) => {
       const sheets = await read(files).catch((why) => {
@@ -104,12 +104,12 @@ export function Add(own: Own) {
 }
 
 /** The driver with what they have saved, only to say beforehand how many trips are new. Sending asks again. */
-function useRecalled({ pool, wallet }: Own, isWanted: boolean) {
+function useRecalled({ pool, wallet }: Own, choices: number) {
   const [driver] = useLoaded(async (watch) => {
-    if (!isWanted) return undefined;
+    if (choices === 0) return undefined;
     const driver = driverOf(wallet);
     await new Courier(pool, driver, watch, false).recall();
     return driver;
-  }, `${isWanted} ${wallet.resets} ${wallet.receipts?.length}`);
+  }, `${choices} ${wallet.resets} ${wallet.receipts?.length}`);
   return driver;
 }

@@ -1,7 +1,7 @@
 // Sending trips, and showing how that is going.
 
 import { useEffect, useMemo, useState } from "preact/hooks";
-import { Courier, InDoubt, PART, type Progress, type Receipt } from "../saving/courier.ts";
+import { Courier, InDoubt, Lapsed, PART, type Progress, type Receipt } from "../saving/courier.ts";
 import type { Driver } from "../saving/driver.ts";
 import { paddedRows } from "../saving/row.ts";
 import { sift } from "../saving/sifting.ts";
@@ -39,13 +39,17 @@ interface Sending {
 }
 
 /** Those that the driver has yet to be asked about count as new. */
-function countNew({ charter }: Own["pool"], driver: Driver, trips: Trip[]): number {
-  const { fresh, doubtful } = sift(driver.saved, new Map(trips.map((it) => [driver.tag(charter, it), it])), new Set());
-  return fresh.length + doubtful.length;
+function newAmong({ charter }: Own["pool"], driver: Driver, trips: Trip[]): Trip[] {
+  const tagged = new Map(trips.map((it) => [driver.tag(charter, it), it]));
+  const { fresh, doubtful } = sift(driver.saved, tagged, new Set());
+  return [...fresh, ...doubtful].map((tag) => tagged.get(tag)!);
 }
 
 export function Contribute({ pool, wallet, amend, trips, recalled, onSending, withAnswers }: Own & Sending) {
-  const fresh = useMemo(() => (recalled ? countNew(pool, recalled, trips) : trips.length), [recalled, trips]);
+  const [corrected, setCorrected] = useState<Driver>();
+  const known = corrected ?? recalled;
+  const offered = useMemo(() => (known ? newAmong(pool, known, trips) : trips), [known, trips]);
+  const fresh = offered.length;
   const [[progress, setProgress], [receipt, setReceipt], work] = [useState<Progress>(), useState<Receipt>(), useWork()];
   const [isKept, setKept] = useState(true);
   // Saving in parts is off by default. It gets receipts over a link that cannot carry the whole file within one tenure;
@@ -60,7 +64,9 @@ export function Contribute({ pool, wallet, amend, trips, recalled, onSending, wi
     work.start(async (watch) => {
       setInDoubt(undefined);
       setReceipt(undefined);
-      const courier = new Courier(pool, driverOf(wallet), watch);
+      const driver = driverOf(wallet);
+      const courier = new Courier(pool, driver, watch);
+      courier.offered = offered;
       courier.others = others;
       let end = () => {};
       const ended = new Promise<void>((wake) => (end = wake));
@@ -73,6 +79,7 @@ export function Contribute({ pool, wallet, amend, trips, recalled, onSending, wi
         setLeftOut(courier.leftOut);
         setReceipt(got);
       } catch (error) {
+        if (error instanceof Lapsed) setCorrected(driver);
         if (!(error instanceof InDoubt)) throw error;
         setInDoubt(error.trips);
       } finally {

@@ -50,9 +50,9 @@ function Sections(own: Own) {
       <h1>{names[tab]}</h1>
       <Withdrawing {...own} withdrawal={withdrawal} />
       {wallet.withdrawing === undefined && <Unconfirmed {...own} />}
-      {/* It stays, so that trips go on being sent while the driver looks around. */}
+      {/* It stays, so that trips go on being sent while the driver looks around. A withdrawal empties it. */}
       <div class="stack" hidden={tab !== "add"}>
-        <Add {...own} />
+        <Add key={wallet.resets} {...own} />
       </div>
       {tab === "receipts" && <Receipts {...own} withdrawal={withdrawal} />}
       {tab === "findings" && <Findings pool={pool} />}

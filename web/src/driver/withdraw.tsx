@@ -29,11 +29,11 @@ export function useWithdrawal({ pool, wallet, amend }: Own) {
     );
   useEffect(() => {
     if (wallet.withdrawing === undefined) return;
-    const through = isAskedHere.current ? Infinity : wallet.withdrawing;
+    const meant = isAskedHere.current ? undefined : { through: wallet.withdrawing, stopped: wallet.unconfirmed ?? [] };
     isAskedHere.current = false;
     work.start(async (watch) => {
       setDone(false);
-      await withdraw(pool, watch, driverOf(wallet), through).finally(() => watch.signal.aborted || mark(undefined));
+      await withdraw(pool, watch, driverOf(wallet), meant).finally(() => watch.signal.aborted || mark(undefined));
       setDone(true);
     });
   }, [wallet.withdrawing]);

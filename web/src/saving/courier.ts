@@ -18,6 +18,8 @@ const WATCH_MS = 8000;
 const POLL_MS = 150;
 /** About 2 MB for 13 members. */
 export const PART = 64;
+/** Members save no upload with this sequence number. */
+const DRIVERS_UPLOADS = 1 << 15;
 
 export interface Receipt {
   network: string;
@@ -68,7 +70,23 @@ export class InDoubt extends Error {
   }
 }
 
+/** Uploads that the work rested on have been withdrawn or lost while it went on. */
+export class Overtaken extends Refusal {
+  constructor() {
+    super(t("Some of your trips were taken back or lost meanwhile. Try again."));
+  }
+}
+
+/** Nothing is sent, since trips that the driver was shown as saved have been withdrawn or lost. */
+export class Lapsed extends Refusal {
+  constructor() {
+    super(t("Some of these trips have been taken back or lost. Nothing was sent. You can contribute them again."));
+  }
+}
+
 export class Courier {
+  /** The trips that the driver has been told are new. No others are sent unasked. */
+  offered?: Trip[];
   /** The driver's answer to `InDoubt`. */
   others?: Set<Trip>;
   /** The trips that the last receipt is not for, because the driver had sent that work in another form. */
@@ -95,8 +113,10 @@ export class Courier {
     const tagged = new Map(trips.map((trip) => [driver.tag(pool.charter, trip), trip]));
     const others = new Set([...(this.others ?? [])].map((trip) => driver.tag(pool.charter, trip)));
     const sifted = () => sift(driver.saved, tagged, others);
+    const offered = new Set(this.offered?.map((trip) => driver.tag(pool.charter, trip)) ?? tagged.keys());
     const unsaved = () => {
       const { fresh, doubtful } = sifted();
+      if (fresh.some((tag) => !offered.has(tag) && !others.has(tag))) throw new Lapsed();
       if (doubtful.length > 0 && !this.others) throw new InDoubt(doubtful.map((tag) => tagged.get(tag)!));
       return fresh.map((tag) => tagged.get(tag)!);
     };
@@ -126,7 +146,7 @@ export class Courier {
   async receiptOf(sequence: number): Promise<Receipt> {
     await this.recall();
     const saved = new Map([...this.driver.saved].filter(([, it]) => it === sequence));
-    if (saved.size === 0) throw new Refusal(t("Some of your trips were taken back or lost meanwhile. Try again."));
+    if (saved.size === 0) throw new Overtaken();
     const receipt = await this.pool.persist(this.watch, () => this.receipt({ saved, rivals: new Map() }));
     return { ...receipt, new_trips: saved.size };
   }
@@ -138,6 +158,12 @@ export class Courier {
       await this.learn(partition.members);
       return partition;
     });
+  }
+
+  /** Has a sequence number taken, if need be by an empty upload. No upload that was stopped can be saved under it afterwards. */
+  async spend(sequence: number) {
+    const { found } = await this.pool.persist(this.watch, async () => this.learn((await this.partition()).members));
+    if (found.count === sequence && sequence < DRIVERS_UPLOADS && !found.revoked) await this.upload([], () => {});
   }
 
   /** Goes on until the log gives the next sequence number to an upload: this one, or one from another device. */
@@ -211,16 +237,18 @@ export class Courier {
     return partitionOf(await this.pool.sitting(), this.driver.pseudonym);
   }
 
-  /** Learns the driver's latest uploads, and stops if any that it knew of has gone since. Returns the last account. */
+  /** Learns the driver's latest uploads, and stops if any that it knew of has gone since, or come back. Returns the last account. */
   private async learn(members: Member[]) {
     const { pseudonym, uploads } = this.driver;
     for (;;) {
       const matter = { about: "uploads", driver: hex(pseudonym), from: uploads.length } as const;
+      const { position } = await this.pool.bulletin();
       const { found, testimony } = await this.pool.ask<Account>(members, matter, this.quorum);
       const kept = new Set(found.kept);
-      if (found.count < uploads.length || uploads.some((upload) => !isGone(upload) && !kept.has(upload.position))) {
-        throw new Refusal(t("Some of your trips were taken back or lost meanwhile. Try again."));
+      if (found.count < uploads.length || uploads.some((upload) => isGone(upload) === kept.has(upload.position))) {
+        throw new Overtaken();
       }
+      this.driver.seen = position;
       found.uploads.forEach((upload) => this.driver.learn(upload));
       if (uploads.length >= found.count) return { found, testimony };
       if (found.uploads.length === 0) throw new Trouble("waiting");

@@ -25,7 +25,7 @@ export interface Draft {
   /** Encoded, as an inquiry has it. */
   manifest: Bytes;
   pieces: number;
-  /** One piece's offers, encoded, by seat. They are the same each time. */
+  /** One piece's offers, encoded, by seat. Their shares are the same each time. */
   deal(piece: number): Promise<Bytes[]>;
 }
 
@@ -60,11 +60,13 @@ export function draft(terms: Terms, members: Member[], driver: Driver, trips: Tr
     const dealing = join(driver.pseudonym, piece, commitment, signature);
     const own = join(u32(index), blob(index === 0 ? tags : new Uint8Array()), dealing);
     const head = join(driver.pseudonym, driver.enrolment, manifest, own);
-    const offer = async ({ epochKey }: Member, seat: number) =>
-      join(head, blob(await encrypt(unhex(epochKey), label(context, seat), parcels[seat], dealer.bytes(32))));
+    const offer = async ({ epochKey }: Member, seat: number) => {
+      const parcel = await encrypt(unhex(epochKey), label(context, seat), parcels[seat], dealer.bytes(32));
+      return join(head, blob(parcel), u64(driver.seen));
+    };
     return Promise.all(members.map(offer));
   };
-  return { nonce: hex(nonce), manifest, pieces: Math.ceil(elements / PIECE), deal: dealPiece };
+  return { nonce: hex(nonce), manifest, pieces: Math.max(1, Math.ceil(elements / PIECE)), deal: dealPiece };
 }
 
 function byCity(trips: Trip[]): Trip[][] {

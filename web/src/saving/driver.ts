@@ -23,12 +23,17 @@ export interface Saved {
 /** Whether it has been withdrawn, or lost. */
 export const isGone = (upload: Saved) => upload.nonce === "";
 
+/** Whether it has trips that count. An upload that only spent its sequence number never had any. */
+export const hasTrips = (upload: Saved) => upload.tags !== "";
+
 export class Driver {
   readonly pseudonym: Bytes;
   /** The uploads that it has learnt of, by sequence number. */
   readonly uploads: Saved[] = [];
   /** The sequence number of the upload that saved each tag. */
   readonly saved = new Map<string, number>();
+  /** A position of the era in which members last bore all that out. */
+  seen = 0;
   private readonly tagging: Bytes;
 
   constructor(

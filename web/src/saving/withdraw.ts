@@ -3,12 +3,12 @@
 import { partitionOf } from "../pool/bulletin.ts";
 import { json } from "../pool/gateways.ts";
 import type { Pool } from "../pool/pool.ts";
-import { Trouble, type Watch } from "../pool/trouble.ts";
+import { Refusal, Trouble, type Watch } from "../pool/trouble.ts";
 import { join, u32, u64, unhex } from "../sharing/borsh.ts";
 import { digest } from "../sharing/digest.ts";
 import { sign } from "../sharing/keys.ts";
-import { Courier } from "./courier.ts";
-import { Driver, type Saved, isGone } from "./driver.ts";
+import { Courier, type Drafted, Overtaken } from "./courier.ts";
+import { Driver, type Saved, hasTrips } from "./driver.ts";
 
 /** The page signs the receipt unread. It names the batch itself, and the log takes no receipt but that batch's. */
 async function post(pool: Pool, { pseudonym, enrolment, secret }: Driver, { batch }: Saved, last: Saved) {
@@ -19,27 +19,44 @@ async function post(pool: Pool, { pseudonym, enrolment, secret }: Driver, { batc
   await pool.gateways.call("withdrawals", join(withdrawal, pseudonym, signature), json);
 }
 
+/** The uploads that a driver meant, if that was some time ago: those up to a position, and those that this device had begun. */
+export interface Meant {
+  through: number;
+  stopped: Drafted[];
+}
+
 /**
  * Ends only on the committee's testimony that they are gone, since a gateway could drop the entry and say that it had not.
- * It takes all that was saved when it began, up to position `through`. Any upload that another device saves meanwhile may stay.
+ * It takes all that was sent when it began: crates/client/src/saving/withdrawing.rs. What another device sends meanwhile may stay.
  */
-export async function withdraw(pool: Pool, watch: Watch, driver: Driver, through = Infinity): Promise<void> {
+export async function withdraw(pool: Pool, watch: Watch, driver: Driver, meant?: Meant): Promise<void> {
+  const afresh = () => new Driver(driver.secret, driver.enrolment);
   // That the committee answers does not mean that the trouble is over.
   const recalling: Watch = { signal: watch.signal, heldUp: (trouble) => trouble && watch.heldUp(trouble) };
   const recall = async (): Promise<Saved[]> => {
-    const fresh = new Driver(driver.secret, driver.enrolment);
+    const fresh = afresh();
     await new Courier(pool, fresh, recalling).recall();
     return fresh.uploads;
   };
+  const isMeant = ({ position, nonce }: Saved) =>
+    !meant || position <= meant.through || meant.stopped.some((it) => it.nonce === nonce);
+  const next = (await recall()).length;
+  // What is saved is taken back even if the committee will save nothing more.
+  const spend = (): Promise<Refusal | void> =>
+    new Courier(pool, afresh(), watch).spend(next).catch((error) => {
+      if (!(error instanceof Refusal)) throw error;
+      return error instanceof Overtaken ? spend() : error;
+    });
+  const refusal = await spend();
   let uploads = await recall();
-  const last = uploads.findLast(({ position }) => position <= through);
-  if (!last) return;
-  const firstKept = () => uploads.find((upload) => !isGone(upload) && upload.position <= last.position);
-  return pool.persist(watch, async () => {
+  const last = uploads.slice(0, next + 1).findLast((upload) => hasTrips(upload) && isMeant(upload));
+  const firstKept = () => last && uploads.find((upload) => hasTrips(upload) && upload.position <= last.position);
+  await pool.persist(watch, async () => {
     const first = firstKept();
     if (!first) return;
-    await post(pool, driver, first, last);
+    await post(pool, driver, first, last!);
     uploads = await recall();
     if (firstKept()) throw new Trouble("waiting");
   });
+  if (refusal) throw refusal;
 }

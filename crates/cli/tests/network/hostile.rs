@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_cli::local::folders;
 use ledgerline_client::Client;
-use ledgerline_client::saving::{Fate, Inquire, Introduce, MAX_ROWS, Offer, Papers, Refusal};
+use ledgerline_client::saving::{Courier, Driver, Fate, Inquire, Introduce, MAX_ROWS, Offer, Papers, Refusal};
 use ledgerline_client::wire::{self, Call};
 use ledgerline_committee::{Committee, SigningKey};
 use ledgerline_lab::hostile::{Cheat, Hostile};
@@ -16,6 +16,7 @@ use ledgerline_sharing::Seed;
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
 
+use crate::decrees::{FOUNDERS, OTHERS, apart, lose_council, recover, start};
 use crate::handoffs::apart_from_the_council;
 use crate::harness::{Cooperative, DEADLINE, in_time};
 use crate::trips::{UNGUARDED, totals};
@@ -26,6 +27,7 @@ const N: usize = 4;
 struct Gateway<'a> {
     network: &'a Cooperative,
     client: Client,
+    key: SigningKey,
     committee: Committee,
 }
 
@@ -35,7 +37,7 @@ impl<'a> Gateway<'a> {
         let client = Client::start(network.home().network().clone(), &key, None, Vec::new());
         let current = in_time("a client is ready", client.ready()).await;
         let committee = current.state.partition(PartitionId(0)).unwrap().committee.clone();
-        let gateway = Self { network, client, committee };
+        let gateway = Self { network, client, key: key.clone(), committee };
         for seat in 0..N {
             assert!(!gateway.call(seat, Introduce(gateway.enrol(&SigningKey::new(&Seed::fresh())))).await);
             assert!(gateway.call(seat, Introduce(gateway.enrol(&key))).await);
@@ -139,6 +141,46 @@ async fn every_cheat_is_refused_with_its_reason_while_honest_drivers_are_saved()
     assert!(load.wait_with_output().unwrap().status.success());
     assert_eq!(network.totals(), totals(&honest));
     assert_eq!(network.run(&["verdicts"]).ok().len(), 0);
+}
+
+/// Its driver may have seen a withdrawal of the same trips, in the blocks that were dropped.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_member_takes_an_upload_that_was_drafted_before_a_decree() {
+    let network = apart();
+    let before = Gateway::new(&network).await.client.replica().current().state.position();
+    lose_council(&network);
+    start(&network, &[FOUNDERS, OTHERS].concat());
+    recover(&network, "");
+
+    let gateway = Gateway::new(&network).await;
+    let drafted_at = |seen| {
+        let mut upload = gateway.upload(&trips(&network, 5), Cheat::None);
+        upload.iter_mut().flatten().for_each(|offer| offer.seen = seen);
+        upload
+    };
+    assert_eq!(gateway.offer(&drafted_at(before), N).await, [Fate::Unknown; N]);
+    let after = gateway.client.replica().current().state.position();
+    assert_eq!(gateway.verdict(&drafted_at(after), N).await, Fate::Spent { record: 0 });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_upload_that_was_on_its_way_counts_after_a_withdrawal() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 --grace 1h {UNGUARDED}"));
+    let (gateway, others) = (Gateway::new(&network).await, network.synthesize(5, 1));
+    let courier = Courier::new(gateway.client.clone(), gateway.enrol(&gateway.key));
+    // So many members have it when its driver stops. The others get it only after the withdrawal.
+    for reached in [0, 2, N] {
+        let secret = Seed::fresh();
+        let key = SigningKey::new(&secret);
+        let stopped = gateway.upload_of(&key, &trips(&network, 5), Cheat::None);
+        gateway.offer(&stopped, reached).await;
+        let mut driver = Driver::new(&secret, |_| gateway.enrol(&key));
+        in_time("it has withdrawn", courier.withdraw(&mut driver)).await.unwrap();
+        assert!(matches!(gateway.verdict(&stopped, N).await, Fate::Spent { .. }));
+        assert_eq!(network.totals(), serde_json::json!([]), "{reached} members had it");
+    }
+    network.load(&others).ok();
+    assert_eq!(network.totals(), totals(&others));
 }
 
 /// An attempt on an invalid upload has a result, and a result sends the others to the back of the line.

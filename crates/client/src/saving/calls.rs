@@ -27,6 +27,9 @@ pub struct Offer {
     pub dealing: Upload,
     /// Encrypted to the member.
     pub parcel: Bytes,
+    /// A position of the era in which the driver chose its trips. That choice rests on which uploads were saved, withdrawn or
+    /// lost, so members take no upload that was chosen before the last decree.
+    pub seen: Position,
 }
 
 /// Asks what has become of an upload.

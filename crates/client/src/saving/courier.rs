@@ -9,10 +9,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
-use ledgerline_ledger::{
-    Enrolment, Entry, Era, Exclusion, History, Partition, PartitionId, Position, Ranges, Rejection, Signed, Snapshot,
-    State, Withdrawal,
-};
+use ledgerline_ledger::{Enrolment, Era, Partition, PartitionId, Position, Ranges, Snapshot, State};
 use ledgerline_query::{Origin, Trip, TripError};
 use ledgerline_sharing::Seed;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -26,17 +23,18 @@ use super::receipts::{Receipts, Slot};
 use super::securing::Securing;
 use super::sifting::{Overlaps, Sent, Standing};
 use super::tag::Tag;
+use super::withdrawing::{WithdrawError, Withdrawing, Withdrawn};
 use super::{AwaitSaved, Driver, Filing, MAX_ROWS, Recall, Refusal};
 use crate::wire::Secured;
-use crate::{Backoff, Client, lock, now_ms};
+use crate::{Backoff, Client, lock};
 
 /// The trips that may be on their way to one committee: enough to fill its next batch while it works on the last.
 const WINDOW: usize = 12_288;
 /// A contribution counts as at least this many trips, which keeps the calls to a member within its limits.
 const LEAST_WEIGHT: usize = 16;
 /// How long a member may take to recall a driver's uploads. It doubles each time that no member does.
-const PATIENCE: Backoff = Backoff::from_millis(2000, 60_000);
-const PAUSE: Duration = Duration::from_millis(200);
+pub(super) const PATIENCE: Backoff = Backoff::from_millis(2000, 60_000);
+pub(super) const PAUSE: Duration = Duration::from_millis(200);
 /// How many things are done early at once. A bulk load gains nothing by them.
 const AHEAD: usize = 4;
 
@@ -71,8 +69,8 @@ pub enum ContributeError {
 
 /// Carries contributions to their committees, for one driver or for many at once, in bounded memory.
 pub struct Courier {
-    client: Client,
-    depot: Arc<Depot>,
+    pub(super) client: Client,
+    pub(super) depot: Arc<Depot>,
     windows: Mutex<HashMap<PartitionId, Arc<Semaphore>>>,
     securing: Arc<Securing>,
     /// What is done early, to save round trips. Nothing depends on it.
@@ -143,14 +141,17 @@ impl Courier {
         }
     }
 
-    /// Withdraws all that the driver has saved, and says whether there was anything. It may then send those trips again.
-    pub async fn withdraw(&self, driver: &mut Driver) -> Result<bool, Rejection> {
+    /// Withdraws all that the driver has sent, whether it is saved or still on its way. It may then send those trips again.
+    pub async fn withdraw(&self, driver: &mut Driver) -> Result<Withdrawn, WithdrawError> {
+        let mut withdrawing = Withdrawing { courier: self, had_any: false };
         loop {
             let era = self.enter(driver);
             let attempt = async {
-                let had_any = self.have_withdrawn(driver).await?;
-                self.secure(driver, Secured { era, position: self.client.replica().current().state.position() }).await;
-                Ok(had_any)
+                let refusal = withdrawing.run(driver).await?;
+                let secured = self.client.replica().current();
+                self.secure(driver, Secured { era, position: secured.state.position() }).await;
+                let withdrawn = Withdrawn { had_any: withdrawing.had_any, secured };
+                refusal.map_or(Ok(withdrawn), |refusal| Err(WithdrawError::Unfinished(refusal)))
             };
             if let Some(outcome) = self.within(era, attempt).await {
                 return outcome;
@@ -159,9 +160,9 @@ impl Courier {
     }
 
     fn enter(&self, driver: &mut Driver) -> Era {
-        let era = self.client.replica().current().state.era();
-        driver.enter(era);
-        era
+        let current = self.client.replica().current();
+        driver.enter(&current.state);
+        current.state.era()
     }
 
     /// Gives work up if a decree ends its era, and so may have dropped what it has done.
@@ -218,77 +219,6 @@ impl Courier {
         }
     }
 
-    async fn have_withdrawn(&self, driver: &mut Driver) -> Result<bool, Rejection> {
-        let (pseudonym, replica, mut had_any) = (driver.pseudonym(), self.client.replica(), false);
-        self.client.catch_up().await;
-        let outcome = loop {
-            let partition = replica.until(|current| current.state.partition_of(&pseudonym).ok().cloned()).await;
-            let attempt = async {
-                let uploads = self.count_uploads(&partition.committee, pseudonym).await;
-                self.recall(partition.id, &partition.committee, driver, uploads).await;
-                loop {
-                    self.forget(driver);
-                    let Some(span) = driver.span() else { return Ok(()) };
-                    had_any = true;
-                    self.withdraw_span(&partition, driver, span).await?;
-                }
-            };
-            let reseated = |current: &Arc<Snapshot>| {
-                (current.state.partition_of(&pseudonym).ok()?.tenure > partition.tenure).then_some(())
-            };
-            tokio::select! {
-                outcome = attempt => if outcome != Err(Rejection::Outdated) { break outcome },
-                () = replica.until(reseated) => {}
-            }
-        };
-        outcome.map(|()| had_any)
-    }
-
-    /// Withdraws the driver's uploads between two positions. An earlier withdrawal may get in first, and take only some.
-    async fn withdraw_span(
-        &self,
-        partition: &Partition,
-        driver: &Driver,
-        (from, through): (Position, Position),
-    ) -> Result<(), Rejection> {
-        let batch = driver.batch_at(from);
-        let (follower, replica, history) =
-            (self.client.follower(), self.client.replica(), History::Partition(partition.id));
-        let against = || replica.until(|current| current.state.history(history).ok().cloned());
-        let receipt = follower.proofs(history, batch, 1, against).await.swap_remove(0);
-        let withdrawal = Withdrawal { enrolment: driver.enrolment, batch, receipt, through, made_ms: now_ms() };
-        let pseudonym = driver.pseudonym();
-        let entry = Entry::Exclusion(Exclusion::ByDriver(Signed::new(self.client.network(), &driver.key, withdrawal)));
-        let post = |again| {
-            follower.post(&entry, again);
-            // A full batch's record is more than nodes take from a stranger, and only these have seen an enrolment.
-            let members = self.depot.links.likeliest(&partition.committee);
-            follower.post_to(members.iter().take(2).filter_map(|member| follower.peer(member)), &entry);
-        };
-        match follower.settle(&entry, post).await {
-            Ok(_) | Err(Rejection::Repeated) => {}
-            Err(rejection) => return Err(rejection),
-        }
-        replica.until(|current| current.state.exclusions().is_withdrawn(&pseudonym, from).then_some(())).await;
-        Ok(())
-    }
-
-    /// A count of a driver's uploads that lies between two honest members' counts, each made after reading as far as
-    /// this client has. No upload follows a withdrawal to show that one member hid the earlier ones.
-    async fn count_uploads(&self, committee: &Committee, driver: PublicKey) -> u64 {
-        let seen = Some(self.client.replica().current().state.position());
-        let ask = async |member| loop {
-            match self.depot.links.call(member, Recall { driver, from: u64::MAX, seen }, PATIENCE.longest()).await {
-                Some(Some(recalled)) => return recalled.uploads,
-                _ => sleep(PAUSE).await,
-            }
-        };
-        let answers = FuturesUnordered::from_iter(committee.members.iter().map(|member| ask(member.id)));
-        let mut counts: Vec<_> = answers.take(committee.quorum()).collect().await;
-        counts.sort();
-        counts[committee.t()]
-    }
-
     /// Whether an upload is on its way for the first time. On a slow line that can take hours, and nothing is wrong.
     pub fn is_sending(&self) -> bool {
         Arc::strong_count(&self.depot.sending) > 1
@@ -316,6 +246,7 @@ impl Courier {
         loop {
             let current = self.forget(driver);
             if current.state.exclusions().is_revoked(&driver.pseudonym()) {
+                self.secure(driver, Secured { era: current.state.era(), position: current.state.position() }).await;
                 return Err(ContributeError::Refused(Refusal::Revoked));
             }
             let standings = driver.sift(file, overlaps);
@@ -344,33 +275,46 @@ impl Courier {
                 }
                 continue;
             }
-            // Always the latest list of cities, whichever these trips need, since the manifest says how long it is.
-            let (network, format) = (self.client.network().id(), self.client.replica().format(None));
-            // A decree may have dropped one of them this moment.
-            new.iter().try_for_each(|(_, trip)| format.schema().check(trip)).map_err(ContributeError::Trip)?;
-            let draft = Draft::new(network, format, committee.clone(), driver, &new, &Seed::fresh());
-            if draft.manifest.rows() > MAX_ROWS {
-                return Err(ContributeError::TooLarge(new.len()));
-            }
-            let (depot, securing, asked) = (self.depot.clone(), self.securing.clone(), committee.clone());
-            let upload = AwaitSaved { driver: driver.pseudonym(), sequence: draft.manifest.sequence };
-            let whose = (current.state.era(), partition);
-            self.do_ahead(async move { securing.ask_ahead(&depot.links, whose, &asked, upload).await });
-            let delivery = Delivery { depot: &self.depot, partition, draft: Arc::new(draft) };
-            let taken = delivery.run().await.map_err(ContributeError::Refused)?;
-            if let Some(papers) = delivery.draft.papers().filter(|papers| papers.digest() == taken.digest) {
-                driver.learn(&Filing { record: taken.record, position: taken.position, papers: Some(papers) });
-                (new_trips, own, is_current) = (new.len(), Some(taken.position), true);
-                replica.until(|current| (current.state.position() >= taken.position).then_some(())).await;
-            } else {
-                // Another device, or this one before a crash, got there first.
-                self.recall(partition, committee, driver, delivery.draft.manifest.sequence + 1).await;
+            if let Some(position) = self.upload((current.state.era(), partition), committee, driver, &new).await? {
+                (new_trips, own, is_current) = (new.len(), Some(position), true);
             }
         }
     }
 
+    /// Has the driver's next sequence number spent. Gives the position of these trips, unless a rival upload has taken it.
+    pub(super) async fn upload(
+        &self,
+        whose @ (_, partition): (Era, PartitionId),
+        committee: &Committee,
+        driver: &mut Driver,
+        trips: &[&(Tag, Trip)],
+    ) -> Result<Option<Position>, ContributeError> {
+        let replica = self.client.replica();
+        // Always the latest list of cities, whichever these trips need, since the manifest says how long it is.
+        let (network, format) = (self.client.network().id(), replica.format(None));
+        // A decree may have dropped one of them this moment.
+        trips.iter().try_for_each(|(_, trip)| format.schema().check(trip)).map_err(ContributeError::Trip)?;
+        let draft = Draft::new(network, format, committee.clone(), driver, trips, &Seed::fresh());
+        if draft.manifest.rows() > MAX_ROWS {
+            return Err(ContributeError::TooLarge(trips.len()));
+        }
+        let (depot, securing, asked) = (self.depot.clone(), self.securing.clone(), committee.clone());
+        let upload = AwaitSaved { driver: driver.pseudonym(), sequence: draft.manifest.sequence };
+        self.do_ahead(async move { securing.ask_ahead(&depot.links, whose, &asked, upload).await });
+        let delivery = Delivery { depot: &self.depot, partition, draft: Arc::new(draft) };
+        let taken = delivery.run().await.map_err(ContributeError::Refused)?;
+        let Some(papers) = delivery.draft.papers().filter(|papers| papers.digest() == taken.digest) else {
+            // Another device, or this one before a crash, got there first.
+            self.recall(partition, committee, driver, delivery.draft.manifest.sequence + 1).await;
+            return Ok(None);
+        };
+        driver.learn(&Filing { record: taken.record, position: taken.position, papers: Some(papers) });
+        replica.until(|current| (current.state.position() >= taken.position).then_some(())).await;
+        Ok(Some(taken.position))
+    }
+
     /// Has a driver forget what the present state no longer keeps, and returns that state.
-    fn forget(&self, driver: &mut Driver) -> Arc<Snapshot> {
+    pub(super) fn forget(&self, driver: &mut Driver) -> Arc<Snapshot> {
         let current = self.client.replica().current();
         if let Ok(partition) = current.state.partition_of(&driver.pseudonym()) {
             driver.forget(partition, current.state.exclusions());
@@ -385,7 +329,13 @@ impl Courier {
 
     /// Learns the driver's uploads, of which there are known to be `at_least` so many, from any one member. If that member
     /// hides the latest, the next upload has a spent sequence number, and the committee says so.
-    async fn recall(&self, partition: PartitionId, committee: &Committee, driver: &mut Driver, at_least: u64) {
+    pub(super) async fn recall(
+        &self,
+        partition: PartitionId,
+        committee: &Committee,
+        driver: &mut Driver,
+        at_least: u64,
+    ) {
         let mut backoff = PATIENCE;
         loop {
             let patience = backoff.advance();

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use ledgerline_committee::{Committee, SigningKey, Upload};
-use ledgerline_ledger::Enrolment;
+use ledgerline_ledger::{Enrolment, Position};
 use ledgerline_query::{Format, Trip, padded_rows};
 use ledgerline_sharing::{Digest, Field, Fp, Prg, Seed};
 
@@ -23,6 +23,7 @@ pub(super) struct Draft {
     format: Arc<Format>,
     key: SigningKey,
     enrolment: Enrolment,
+    seen: Position,
     runs: Vec<Vec<Trip>>,
     tags: Bytes,
     seed: Seed,
@@ -62,8 +63,8 @@ impl Draft {
             has_short_pieces: false,
         };
         let dealings = manifest.pieces(&format).map(|_| OnceLock::new()).collect();
-        let (key, enrolment) = (driver.key.clone(), driver.enrolment);
-        Self { manifest, committee, network, format, key, enrolment, runs, tags, seed: coins.seed(), dealings }
+        let (key, enrolment, seen) = (driver.key.clone(), driver.enrolment, driver.seen);
+        Self { manifest, committee, network, format, key, enrolment, seen, runs, tags, seed: coins.seed(), dealings }
     }
 
     /// The same as a page would make it.
@@ -91,6 +92,7 @@ impl Draft {
             tags: if piece == 0 { self.tags.clone() } else { Bytes::new() },
             dealing: dealing.clone(),
             parcel,
+            seen: self.seen,
         };
         parcels.into_iter().map(offer).collect()
     }

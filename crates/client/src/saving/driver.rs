@@ -8,7 +8,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Enrolment, Era, Exclusions, Partition, Position};
+use ledgerline_ledger::{Enrolment, Era, Exclusions, Partition, Position, State};
 use ledgerline_query::{Origin, Schema, Trip};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
@@ -23,14 +23,17 @@ pub struct Driver {
     pub(super) key: SigningKey,
     pub(super) enrolment: Enrolment,
     tagging: Seed,
-    /// The era in which it has learnt what follows.
+    /// The era in which it has learnt what follows, and a position of that era.
     era: Era,
+    pub(super) seen: Position,
     /// How many of its uploads it has learnt of.
     uploads: u64,
     /// The link of the last. The chain begins with its pseudonym.
     pub(super) previous: Digest,
     /// The position that saved each of their trips.
     saved: HashMap<Tag, Position>,
+    /// The earlier copies of any that the log has twice.
+    copies: Vec<(Tag, Position)>,
     /// The number of the batch at the position of each upload.
     batches: HashMap<Position, u64>,
 }
@@ -45,9 +48,11 @@ impl Driver {
             key,
             tagging,
             era: Era::default(),
+            seen: Position(0),
             uploads: 0,
             previous,
             saved: HashMap::new(),
+            copies: Vec::new(),
             batches: HashMap::new(),
         }
     }
@@ -58,11 +63,16 @@ impl Driver {
     }
 
     /// Forgets what it has learnt in another era, since a decree may have dropped that.
-    pub(super) fn enter(&mut self, era: Era) {
-        if std::mem::replace(&mut self.era, era) != era {
-            (self.uploads, self.previous) = (0, Digest(self.pseudonym().0));
-            (self.saved, self.batches) = Default::default();
+    pub(super) fn enter(&mut self, state: &State) {
+        self.seen = state.position();
+        if std::mem::replace(&mut self.era, state.era()) != state.era() {
+            self.forget_all();
         }
+    }
+
+    fn forget_all(&mut self) {
+        (self.uploads, self.previous) = (0, Digest(self.pseudonym().0));
+        (self.saved, self.copies, self.batches) = Default::default();
     }
 
     pub(super) fn next_sequence(&self) -> u64 {
@@ -87,7 +97,9 @@ impl Driver {
     pub(super) fn learn(&mut self, filing: &Filing) {
         if let Some(papers) = &filing.papers {
             let tags = self.cipher(papers.manifest.nonce, papers.tags.as_chunks().0.iter());
-            self.saved.extend(tags.filter(|tag| *tag != PADDING).map(|tag| (tag, filing.position)));
+            for tag in tags.filter(|tag| *tag != PADDING) {
+                self.copies.extend(self.saved.insert(tag, filing.position).map(|earlier| (tag, earlier)));
+            }
         }
         self.batches.insert(filing.position, filing.record);
         self.uploads += 1;
@@ -98,12 +110,18 @@ impl Driver {
     /// has forgotten the chain too.
     pub(super) fn forget(&mut self, partition: &Partition, exclusions: &Exclusions) {
         let pseudonym = self.pseudonym();
-        self.saved
-            .retain(|_, at| !exclusions.is_withdrawn(&pseudonym, *at) && !partition.lost.contains(self.batches[at]));
+        self.retain(|at, batch| !exclusions.is_withdrawn(&pseudonym, at) && !partition.lost.contains(batch));
         if self.batches.values().any(|&batch| batch < partition.forgotten.count()) {
-            (self.uploads, self.previous) = (0, Digest(pseudonym.0));
-            self.saved.clear();
-            self.batches.clear();
+            self.forget_all();
+        }
+    }
+
+    /// A trip stays for as long as any copy of it is kept.
+    fn retain(&mut self, is_kept: impl Fn(Position, u64) -> bool) {
+        self.saved.retain(|_, at| is_kept(*at, self.batches[at]));
+        self.copies.retain(|(_, at)| is_kept(*at, self.batches[at]));
+        for &(tag, at) in &self.copies {
+            self.saved.entry(tag).or_insert(at);
         }
     }
 
@@ -112,9 +130,10 @@ impl Driver {
         self.batches[&position]
     }
 
-    /// The positions of the first and the last upload that have a trip of its own.
+    /// The positions of the first and the last upload whose trips are neither withdrawn nor lost.
     pub(super) fn span(&self) -> Option<(Position, Position)> {
-        Some((*self.saved.values().min()?, *self.batches.keys().max()?))
+        let positions = self.saved.values().chain(self.copies.iter().map(|copy| &copy.1));
+        Some((*positions.clone().min()?, *positions.max()?))
     }
 
     /// AES in counter mode, under a key for this upload alone. The log vouches for the ciphertext.
@@ -125,5 +144,39 @@ impl Driver {
     ) -> impl Iterator<Item = Tag> + use<'a, I> {
         let mut stream = Prg::new(&self.tagging.derive(&nonce));
         tags.map(move |tag| (u128::from_le_bytes(*tag) ^ u128::from_le_bytes(stream.bytes())).to_le_bytes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_committee::Signature;
+
+    use super::*;
+    use crate::saving::{Manifest, Papers};
+
+    #[test]
+    fn the_first_copy_of_a_trip_is_withdrawn_too_and_is_not_sent_again_while_it_counts() {
+        let mut driver = Driver::new(&Seed([1; 32]), |driver| Enrolment { driver, signature: Signature([0; 64]) });
+        let trip = [7; TAG_BYTES];
+        for (record, position) in [(0, Position(10)), (1, Position(20))] {
+            let manifest = Manifest {
+                driver: driver.pseudonym(),
+                sequence: record,
+                previous: driver.previous,
+                nonce: [record as u8; 16],
+                cities: 1,
+                names: Digest::default(),
+                runs: vec![4],
+                tags: Digest::default(),
+                has_short_pieces: false,
+            };
+            let papers = Papers { tags: driver.hide(manifest.nonce, &[trip], 4), manifest, dealings: Vec::new() };
+            driver.learn(&Filing { record, position, papers: Some(papers) });
+        }
+        assert_eq!(driver.span(), Some((Position(10), Position(20))));
+        driver.retain(|at, _| at != Position(20));
+        assert_eq!((driver.span(), driver.saved[&trip]), (Some((Position(10), Position(10))), Position(10)));
+        driver.retain(|_, _| false);
+        assert_eq!((driver.span(), driver.saved.len()), (None, 0));
     }
 }

@@ -13,9 +13,11 @@ mod sifting;
 mod tag;
 #[cfg(test)]
 mod vectors;
+mod withdrawing;
 
 pub use self::calls::{AwaitSaved, Fate, FetchPapers, Filing, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
 pub use self::courier::{ContributeError, Courier, Receipt};
 pub use self::driver::Driver;
 pub use self::papers::{DRIVERS_ROWS, DRIVERS_UPLOADS, MAX_ROWS, Manifest, PIECE, Papers, TAG_BYTES};
 pub use self::sifting::Overlaps;
+pub use self::withdrawing::{WithdrawError, Withdrawn};

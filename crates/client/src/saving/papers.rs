@@ -68,10 +68,15 @@ impl Manifest {
         format.schema().cities().get(..self.cities as usize).is_some_and(|known| Self::hash_names(known) == self.names)
     }
 
-    /// Whether it has from one run to one for each city, all of padded lengths.
+    /// Whether it has no runs. Such an upload only spends its sequence number, so that no other can be saved under it.
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// Whether it has at most a run for each city, all of padded lengths.
     pub fn is_well_formed(&self, format: &Format) -> bool {
-        self.cities as usize <= format.schema().places()
-            && (1..=self.cities as usize).contains(&self.runs.len())
+        (1..=format.schema().places()).contains(&(self.cities as usize))
+            && self.runs.len() <= self.cities as usize
             && self.runs.iter().all(|&rows| padded_rows(rows as usize) == rows as usize)
     }
 
@@ -95,10 +100,10 @@ impl Manifest {
         if self.has_short_pieces { SHORT_PIECE } else { PIECE }
     }
 
-    /// The elements of each piece.
+    /// The elements of each piece. Even an empty upload has one, which bears its driver's signature.
     pub fn pieces(&self, format: &Format) -> impl ExactSizeIterator<Item = Range<usize>> + use<> {
         let (elements, piece) = (self.elements(format), self.piece_elements());
-        (0..elements).step_by(piece).map(move |start| start..elements.min(start + piece))
+        (0..elements.max(1)).step_by(piece).map(move |start| start..elements.min(start + piece))
     }
 
     /// What the dealing of one piece names as its manifest.

@@ -53,7 +53,9 @@ impl State {
 
     /// Holds back the uploads that replace withdrawn ones. Returns the drivers of those that a new version would count.
     pub(super) fn note_uploads(&mut self, network: &Network, batch: &Batch) -> Vec<Contributor> {
-        let (at, drivers) = (self.next(), batch.uploads.iter().map(|upload| upload.driver));
+        // An upload without runs only spends a sequence number, and changes no version.
+        let (at, takes_empty) = (self.next(), self.rules() >= Rules(3));
+        let drivers = batch.uploads.iter().filter(|it| !(takes_empty && it.runs.is_empty())).map(|it| it.driver);
         for driver in drivers.clone() {
             if self.exclusions.pending().contains(&driver) {
                 Arc::make_mut(&mut self.exclusions).replace(at, &driver);

@@ -425,6 +425,23 @@ fn drivers_who_have_withdrawn_bring_no_edition_nearer_and_their_trips_end_the_re
 }
 
 #[test]
+fn empty_uploads_replace_nothing_and_neither_end_the_reprints_nor_bring_an_edition_nearer() {
+    let mut log = Log::founded(4, 3);
+    let (saved, _) = (log.save(0..9, ALL), version(&mut log));
+    withdraw(&mut log, 0, saved);
+    let mut empty = log.batch(0..9);
+    empty.uploads.iter_mut().for_each(|upload| upload.runs.clear());
+    log.apply(&Entry::Batch(log.date(FIRST, ALL, empty))).unwrap();
+    let reprint = version(&mut log);
+    assert_eq!(log.state.jobs().last_version().unwrap().since, Some(Position(0)));
+    assert_eq!(log.state.exclusions().of(reprint), []);
+
+    log.save(9..10, ALL);
+    let (job, _) = ask(&mut log, None, false).unwrap();
+    assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting);
+}
+
+#[test]
 fn an_edition_is_not_reprinted_after_a_loss() {
     let mut log = Log::founded(4, 3);
     log.save(0..1, ALL);

@@ -127,21 +127,26 @@ impl Desk {
     }
 
     /// Waits until a piece can be taken.
-    async fn get_ready_for(&self, Offer { manifest, piece, .. }: &Offer) -> Result<(), Fate> {
+    async fn get_ready_for(&self, Offer { manifest, piece, seen, .. }: &Offer) -> Result<(), Fate> {
         timeout(WAIT, self.catch_up_with(manifest)).await.map_err(|_| Fate::Unknown)?;
         if let fate @ (Fate::Spent { .. } | Fate::Refused(_)) = self.inquire(manifest) {
             return Err(fate);
-        } else if !manifest.has_cities_of(&self.seat.node.replica().format(None)) {
+        } else if self.is_of_an_earlier_era(*seen) || !manifest.has_cities_of(&self.seat.node.replica().format(None)) {
             // The driver or this member has yet to hear of a decree.
             return Err(Fate::Unknown);
         }
         let is_new = *piece == 0 && self.pool.borrow().pieces(manifest) == 0;
         if is_new && is_over_quota(&self.index.borrow(), manifest) {
             return Err(Fate::Refused(Refusal::OverQuota));
-        } else if is_new && self.is_full(manifest) {
+        } else if is_new && !manifest.is_empty() && self.is_full(manifest) {
             return Err(Fate::Refused(Refusal::PartitionFull));
         }
         self.find_room(manifest, *piece as usize).await
+    }
+
+    /// A decree empties the pool too, since the node starts again.
+    fn is_of_an_earlier_era(&self, seen: Position) -> bool {
+        self.seat.node.replica().current().state.council().restarts().last().is_some_and(|it| seen < it.resumed())
     }
 
     /// Waits until the log has all that an upload takes it to have: the driver's earlier uploads, and so many cities.
@@ -155,7 +160,7 @@ impl Desk {
 
     /// Makes every check that needs only the offer, and opens its parcel.
     fn open(&self, offer: Offer) -> Result<Piece, Refusal> {
-        let Offer { enrolment, manifest, piece, tags, dealing, parcel } = offer;
+        let Offer { enrolment, manifest, piece, tags, dealing, parcel, .. } = offer;
         let (seat, network) = (&self.seat, self.seat.node.network());
         if enrolment.driver != manifest.driver || enrolment.verify(network).is_err() {
             return Err(Refusal::NotEnrolled);

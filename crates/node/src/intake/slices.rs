@@ -59,6 +59,11 @@ pub(super) async fn test_and_seal(
     };
     let mut key = SealKey::draw(cx, format.trips().stored_width()).await?;
     let (mut parts, mut verdicts, mut sealed) = (parts(format, uploads), vec![true; uploads.len()], Vec::new());
+    if parts.is_empty() {
+        // A rescue tests the key's own row even in a batch of empty uploads.
+        let seals = cx.product(key.sealing(vec![key.own_row()])).await?;
+        key.set_own_seal(seals[0]);
+    }
     while !parts.is_empty() {
         let slice = next_slice(&mut parts);
         let shares = slice.iter().map(|part| part.read(uploads)).collect::<Result<Vec<_>, _>>()?;

@@ -1,0 +1,139 @@
+//! Taking back all that a driver has sent.
+//!
+//! The log takes a withdrawal of what is saved. An upload that was stopped may still be saved later, under the driver's next sequence
+//! number. So first an empty upload spends that number. If the stopped one gets it instead, that is withdrawn with the rest.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_committee::{Committee, PublicKey};
+use ledgerline_ledger::{Entry, Exclusion, History, Partition, Position, Rejection, Signed, Snapshot, Withdrawal};
+use tokio::time::sleep;
+
+use super::courier::{PATIENCE, PAUSE};
+use super::{ContributeError, Courier, Driver, Recall, Refusal};
+use crate::now_ms;
+
+/// How a withdrawal has ended.
+pub struct Withdrawn {
+    /// Whether there was anything to withdraw.
+    pub had_any: bool,
+    /// A state that has it, and that no decree can drop.
+    pub secured: Arc<Snapshot>,
+}
+
+/// Why some of a driver's trips may still count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WithdrawError {
+    /// The log does not take the withdrawal.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// t+1 members refuse the empty upload.
+    #[error("your saved trips are withdrawn, but any that are still on their way could not be stopped: {0}. Try again")]
+    Unfinished(Refusal),
+}
+
+pub(super) struct Withdrawing<'a> {
+    pub courier: &'a Courier,
+    pub had_any: bool,
+}
+
+impl Withdrawing<'_> {
+    /// Gives the committee's reason, if it will not spend the driver's next sequence number.
+    pub async fn run(&mut self, driver: &mut Driver) -> Result<Option<Refusal>, Rejection> {
+        let (pseudonym, replica) = (driver.pseudonym(), self.courier.client.replica());
+        self.courier.client.catch_up().await;
+        loop {
+            let partition = replica.until(|current| current.state.partition_of(&pseudonym).ok().cloned()).await;
+            let reseated = |current: &Arc<Snapshot>| {
+                (current.state.partition_of(&pseudonym).ok()?.tenure > partition.tenure).then_some(())
+            };
+            tokio::select! {
+                outcome = self.run_with(&partition, driver) => if outcome != Err(Rejection::Outdated) { return outcome },
+                () = replica.until(reseated) => {}
+            }
+        }
+    }
+
+    async fn run_with(&mut self, partition: &Partition, driver: &mut Driver) -> Result<Option<Refusal>, Rejection> {
+        let uploads = self.count_uploads(&partition.committee, driver.pseudonym()).await;
+        self.courier.recall(partition.id, &partition.committee, driver, uploads).await;
+        let refusal = self.spend_next_number(partition, driver).await.err();
+        loop {
+            self.courier.forget(driver);
+            let Some(span) = driver.span() else { return Ok(refusal) };
+            self.had_any = true;
+            self.withdraw_span(partition, driver, span).await?;
+        }
+    }
+
+    async fn spend_next_number(&self, partition: &Partition, driver: &mut Driver) -> Result<(), Refusal> {
+        let current = self.courier.forget(driver);
+        let (exclusions, pseudonym) = (current.state.exclusions(), driver.pseudonym());
+        // Either covers all uploads to come.
+        if exclusions.is_revoked(&pseudonym)
+            || (exclusions.is_at_last_withdrawal(&pseudonym) && driver.span().is_some())
+        {
+            return Ok(());
+        }
+        match self.courier.upload((current.state.era(), partition.id), &partition.committee, driver, &[]).await {
+            // No other upload of that number can count either.
+            Err(ContributeError::Refused(Refusal::Revoked | Refusal::OverQuota)) => Ok(()),
+            Err(ContributeError::Refused(refusal)) => Err(refusal),
+            _ => Ok(()),
+        }
+    }
+
+    /// Withdraws the driver's uploads between two positions. An earlier withdrawal may get in first, and take only some.
+    async fn withdraw_span(
+        &self,
+        partition: &Partition,
+        driver: &Driver,
+        (from, through): (Position, Position),
+    ) -> Result<(), Rejection> {
+        let batch = driver.batch_at(from);
+        let (follower, replica, history) =
+            (self.courier.client.follower(), self.courier.client.replica(), History::Partition(partition.id));
+        let against = || replica.until(|current| current.state.history(history).ok().cloned());
+        let receipt = follower.proofs(history, batch, 1, against).await.swap_remove(0);
+        let withdrawal = Withdrawal { enrolment: driver.enrolment, batch, receipt, through, made_ms: now_ms() };
+        let pseudonym = driver.pseudonym();
+        let entry =
+            Entry::Exclusion(Exclusion::ByDriver(Signed::new(self.courier.client.network(), &driver.key, withdrawal)));
+        let post = |again| {
+            follower.post(&entry, again);
+            // A full batch's record is more than nodes take from a stranger, and only these have seen an enrolment.
+            let members = self.courier.depot.links.likeliest(&partition.committee);
+            follower.post_to(members.iter().take(2).filter_map(|member| follower.peer(member)), &entry);
+        };
+        match follower.settle(&entry, post).await {
+            Ok(_) | Err(Rejection::Repeated) => {}
+            Err(rejection) => return Err(rejection),
+        }
+        replica.until(|current| current.state.exclusions().is_withdrawn(&pseudonym, from).then_some(())).await;
+        Ok(())
+    }
+
+    /// A count of a driver's uploads that lies between two honest members' counts, each made after reading as far as
+    /// this client has. No upload follows a withdrawal to show that one member hid the earlier ones.
+    async fn count_uploads(&self, committee: &Committee, driver: PublicKey) -> u64 {
+        let seen = Some(self.courier.client.replica().current().state.position());
+        let ask = async |member| loop {
+            match self
+                .courier
+                .depot
+                .links
+                .call(member, Recall { driver, from: u64::MAX, seen }, PATIENCE.longest())
+                .await
+            {
+                Some(Some(recalled)) => return recalled.uploads,
+                _ => sleep(PAUSE).await,
+            }
+        };
+        let answers = FuturesUnordered::from_iter(committee.members.iter().map(|member| ask(member.id)));
+        let mut counts: Vec<_> = answers.take(committee.quorum()).collect().await;
+        counts.sort();
+        counts[committee.t()]
+    }
+}
