@@ -2,7 +2,7 @@
 //!
 //! One of them drafts; the new members make a key; a majority sign; the nodes pledge; the new members restart with the decree.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use ledgerline_ledger::{
     CertifiedBulletin, CertifiedSnapshot, Councillor, Decree, Decreed, Era, Groups, PartitionId, Pedigree, Restart,
     Snapshot, Statement,
 };
-use ledgerline_net::Endpoint;
+use ledgerline_net::{Endpoint, Peer};
 use serde_json::json;
 
 use crate::home::anonymous;
@@ -80,6 +80,7 @@ impl Command {
             Self::Sign { draft, decree, council_key, key } => {
                 let (draft, key) = (Draft::read(&draft)?, files::read_key(&key).map_err(Failure::bad_input)?);
                 let from = last_state(&home, &draft.unpledged, output).await?;
+                let answered = from.answered.clone();
                 let own = Draft::new(&home, from, draft.members.clone(), draft.unpledged.clone())?;
                 if draft != (Draft { era: draft.era, pedigree: draft.pedigree.clone(), ..own }) {
                     return Err(Failure::Refused("the draft does not start from the log's last block".into()).into());
@@ -96,7 +97,7 @@ impl Command {
                 output.record(&json!({"signatures": signatures, "needed": needed}));
                 output.say(format!("{signatures} member groups have signed, and {needed} must."));
                 if signatures >= needed {
-                    draft.summon(&home, &decree).await?;
+                    draft.summon(&home, &answered, &decree).await?;
                     output.say("The committees have pledged themselves to the decree. Give it to the new members.");
                 }
             }
@@ -227,13 +228,13 @@ impl Draft {
     }
 
     /// Adds the nodes' pledges to the decree in the file at `path`, which a majority has signed.
-    pub async fn summon(&self, home: &Home, path: &Path) -> anyhow::Result<()> {
+    pub async fn summon(&self, home: &Home, answered: &HashSet<Peer>, path: &Path) -> anyhow::Result<()> {
         let mut file: CertifiedSnapshot = files::read(path)?;
         let decreed =
             file.decreed.as_mut().ok_or_else(|| Failure::BadInput(format!("{} holds no decree", path.display())))?;
         let (network, state, mut lacking) = (home.network(), &self.from.state, None);
         for _ in 0..SUMMONSES {
-            gather_pledges(network, Endpoint::client(&anonymous()), state, decreed).await;
+            gather_pledges(network, Endpoint::client(&anonymous()), state, answered, decreed).await;
             let short = decreed.lacks(network, state).pop_first().map(|it| format!("partition {it}"));
             lacking = short.or_else(|| (!decreed.bears_out_pedigree(network)).then(|| "an earlier committee".into()));
             if lacking.is_none() {

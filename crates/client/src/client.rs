@@ -127,5 +127,9 @@ pub fn recall(network: &Network, cache: &Path) -> Option<Snapshot> {
 
 /// Both of the follower's listeners run in this one task, so the replica has one writer.
 async fn follow(follower: Arc<Follower>) {
-    follower.run(|_| follower.everybody(), |update| std::future::ready(follower.replica().take(update)), true).await;
+    let take = |update| std::future::ready(follower.replica().take(update));
+    tokio::select! {
+        () = follower.run(|_| follower.everybody(), take, true) => {}
+        never = follower.track_moves() => match never {},
+    }
 }

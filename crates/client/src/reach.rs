@@ -1,20 +1,26 @@
 //! Finding out whether others can reach a node, by asking them to dial it.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Dialled, Reached, Signed, Statement, Vouch};
 use ledgerline_net::Peer;
 
 use crate::follower::shuffled;
 use crate::{Follower, wire};
 
-/// So many of the nodes that are present are asked at most, and so many at once.
-const ASKED: usize = 12;
+/// So many of the nodes that are present are asked at most.
+pub const ASKED: usize = 12;
 const AT_ONCE: usize = 3;
+/// So many are asked to [`Knock`], all at once, since a roll call is waiting.
+const KNOCKERS: usize = 5;
+
+/// Asks a node whether it can connect to this port of the caller's, at the roster's address.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Knock(pub u16);
 
 /// Asks a node to dial the caller, and to sign if it is answered. Otherwise it says where the call came from.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -54,36 +60,108 @@ pub async fn check(follower: &Follower, vouch: &Signed<Vouch>, address: SocketAd
 }
 
 async fn check_at(follower: &Follower, vouch: &Signed<Vouch>, address: SocketAddr) -> Reachability {
-    let (current, node) = (follower.replica().current(), vouch.statement.key);
-    let dialled = Dialled { node, address, made_ms: current.tip.moment.time_ms };
-    let (roster, digest) = (current.state.roster(), dialled.digest(follower.replica().network()));
-    let may_sign = |key: &PublicKey| roster.node(key).is_some() || follower.replica().network().is_founder(key);
-    let mut peers = shuffled(follower.everybody());
-    peers.retain(|peer| peer.key != node && may_sign(&peer.key));
-    let [present, absent] = Reached::whom_to_ask(roster, &Vec::from_iter(peers.iter().map(|peer| peer.key)), ASKED);
-    let peer = |key: &PublicKey| peers.iter().find(|peer| peer.key == *key).copied();
-    let peers = Vec::from_iter(present.iter().chain(&absent).filter_map(peer));
-
-    let ask = |peer: Peer| {
-        let call = DialBack { vouch: vouch.clone(), dialled };
-        async move { (peer.key, wire::call(follower.endpoint(), peer, call, 2 * DialBack::PATIENCE).await) }
-    };
-    let mut replies = stream::iter(peers).map(ask).buffer_unordered(AT_ONCE);
-    let (mut reached, mut failed) = (Reached { made_ms: dialled.made_ms, ..Reached::default() }, Vec::new());
-    while let Some((signer, reply)) = replies.next().await {
-        match reply {
-            Ok(Ok(signature)) if signer.signed(&digest, &signature) => _ = reached.signatures.insert(signer, signature),
-            Ok(reply) if present.contains(&signer) => failed.push(reply.err().flatten()),
-            _ => {}
-        }
-        if reached.signatures.len() == Reached::SIGNERS {
-            return Reachability::Reached(address, reached);
-        }
-    }
-    let is_agreed = |source: &&Option<IpAddr>| 2 * failed.iter().filter(|it| it == source).count() > present.len();
-    if 2 * failed.len() > present.len() {
-        Reachability::Unreachable(failed.iter().find(is_agreed).copied().flatten())
+    let [present, absent] = whom_to_ask(follower);
+    let poll = Poll::take(follower, vouch, address, &present, &absent).await;
+    if poll.is_complete() {
+        Reachability::Reached(address, poll.reached)
+    } else if 2 * poll.failed.len() > present.len() {
+        Reachability::Unreachable(poll.source(present.len()))
     } else {
         Reachability::Unknown
+    }
+}
+
+/// As [`check`], for a log that stands still. Most nodes may have moved too, so it goes by the few `witnesses` that have been found.
+pub async fn sight(
+    follower: &Follower,
+    vouch: &Signed<Vouch>,
+    address: SocketAddr,
+    witnesses: &[Peer],
+) -> Option<SocketAddr> {
+    let poll = Poll::take(follower, vouch, address, witnesses, &[]).await;
+    if poll.is_carried() {
+        return Some(address);
+    }
+    let source = poll.source(poll.reached.signatures.len() + poll.failed.len()).filter(|&it| it != address.ip())?;
+    let address = SocketAddr::new(source, address.port());
+    Poll::take(follower, vouch, address, witnesses, &[]).await.is_carried().then_some(address)
+}
+
+/// Whether others can connect to another port of the follower's node, unless too few say. It listens there meanwhile, if nothing does.
+pub async fn is_open(follower: &Follower, listen: SocketAddr) -> Option<bool> {
+    let (listener, [present, _]) = (TcpListener::bind(listen), whom_to_ask(follower));
+    let ask = |peer| wire::call(follower.endpoint(), peer, Knock(listen.port()), 2 * DialBack::PATIENCE);
+    let mut replies = FuturesUnordered::from_iter(present.into_iter().take(KNOCKERS).map(ask));
+    let (asked, mut closed) = (replies.len(), 0);
+    while 2 * closed <= asked {
+        match replies.next().await? {
+            Ok(Some(true)) => return Some(true),
+            Ok(Some(false)) => closed += 1,
+            Ok(None) | Err(_) => {}
+        }
+    }
+    // Whatever had the port may have let go of it since.
+    (listener.is_ok() || TcpListener::bind(listen).is_err()).then_some(false)
+}
+
+/// Other nodes at random: some of those who are present, and some of the absent.
+fn whom_to_ask(follower: &Follower) -> [Vec<Peer>; 2] {
+    let is_listed = |peer: &Peer| peer.key != follower.endpoint().key() && follower.locate(&peer.key) == Some(*peer);
+    let keys = Vec::from_iter(shuffled(follower.everybody()).into_iter().filter(is_listed).map(|peer| peer.key));
+    let asked = Reached::whom_to_ask(follower.replica().current().state.roster(), &keys, ASKED);
+    asked.map(|keys| keys.iter().filter_map(|key| follower.locate(key)).collect())
+}
+
+/// What those who were asked to dial one address have said.
+struct Poll {
+    reached: Reached,
+    /// For each that could not, where it was called from.
+    failed: Vec<Option<IpAddr>>,
+}
+
+impl Poll {
+    /// Asks until enough have signed. The failures of the `spares` do not count.
+    async fn take(
+        follower: &Follower,
+        vouch: &Signed<Vouch>,
+        address: SocketAddr,
+        voters: &[Peer],
+        spares: &[Peer],
+    ) -> Self {
+        let made_ms = follower.replica().current().tip.moment.time_ms;
+        let dialled = Dialled { node: vouch.statement.key, address, made_ms };
+        let digest = dialled.digest(follower.replica().network());
+        let ask = |peer: Peer| {
+            let call = DialBack { vouch: vouch.clone(), dialled };
+            async move { (peer, wire::call(follower.endpoint(), peer, call, 2 * DialBack::PATIENCE).await) }
+        };
+        let mut replies = stream::iter([voters, spares].concat()).map(ask).buffer_unordered(AT_ONCE);
+        let mut poll = Self { reached: Reached { made_ms, ..Reached::default() }, failed: Vec::new() };
+        while !poll.is_complete()
+            && let Some((peer, reply)) = replies.next().await
+        {
+            match reply {
+                Ok(Ok(signature)) if peer.key.signed(&digest, &signature) => {
+                    poll.reached.signatures.insert(peer.key, signature);
+                }
+                Ok(reply) if voters.contains(&peer) => poll.failed.push(reply.err().flatten()),
+                _ => {}
+            }
+        }
+        poll
+    }
+
+    fn is_complete(&self) -> bool {
+        self.reached.signatures.len() == Reached::SIGNERS
+    }
+
+    fn is_carried(&self) -> bool {
+        self.is_complete() || self.reached.signatures.len() > self.failed.len()
+    }
+
+    /// Where most of so many say that this node's calls come from.
+    fn source(&self, of: usize) -> Option<IpAddr> {
+        let is_agreed = |source: &&Option<IpAddr>| 2 * self.failed.iter().filter(|it| it == source).count() > of;
+        self.failed.iter().find(is_agreed).copied().flatten()
     }
 }

@@ -145,6 +145,9 @@ async fn search(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>, kno
         } else if !has_grown || is_fresh(highest.tip) {
             return Survey { highest, answered, keepers, certified, passed_over: None };
         }
+        if has_grown {
+            join_all(answered.iter().map(|&peer| follower.swap_notices(peer))).await;
+        }
         follow = Follow::beyond(&highest, true);
     }
 }
@@ -170,12 +173,21 @@ async fn is_reached(follower: &Follower, ceiling: u64) -> bool {
 }
 
 /// Asks every node that has not yet pledged itself to a decree, which a majority of the groups has signed, to do so.
-pub async fn gather_pledges(network: &Network, endpoint: Endpoint, from: &State, decreed: &mut Decreed) {
+/// Each is asked at the roster's address, and wherever it has `answered` a survey.
+pub async fn gather_pledges(
+    network: &Network,
+    endpoint: Endpoint,
+    from: &State,
+    answered: &HashSet<Peer>,
+    decreed: &mut Decreed,
+) {
     let (summon, mut calls) =
         (Summon { decree: decreed.decree.clone(), signatures: decreed.signatures.clone() }, JoinSet::new());
-    for node in from.roster().nodes().filter(|node| !decreed.pledges.contains_key(&node.id)) {
-        let (endpoint, summon, peer) =
-            (endpoint.clone(), summon.clone(), Peer { key: node.id, address: node.contact.address });
+    let mut peers = answered.clone();
+    peers.extend(from.roster().nodes().map(|node| Peer { key: node.id, address: node.contact.address }));
+    peers.retain(|peer| from.roster().node(&peer.key).is_some() && !decreed.pledges.contains_key(&peer.key));
+    for peer in peers {
+        let (endpoint, summon) = (endpoint.clone(), summon.clone());
         calls.spawn(async move { Some((peer.key, wire::call(&endpoint, peer, summon, PATIENCE).await.ok()??)) });
     }
     let digest = Pledge(&summon.decree).digest(network);

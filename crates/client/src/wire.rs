@@ -12,14 +12,15 @@ use ledgerline_committee::{Class, PublicKey, Signature, Verdict};
 use ledgerline_council::{CertifiedBlock, Letter};
 use ledgerline_ledger::{
     CertifiedSnapshot, DatedSignature, Decree, Entry, Era, History, Item, PartitionId, Position, Proved, Ranges,
-    Record, Snapshot, Tip, Trail,
+    Record, Signed, Snapshot, Tip, Trail,
 };
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
 use crate::amending::{Amend, Gaps, StandIns};
 use crate::errands::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Rummage};
-use crate::reach::DialBack;
+use crate::follower::{Locate, Notice};
+use crate::reach::{DialBack, Knock};
 use crate::rounds::{News, Order, Ready, Vote, Watch};
 use crate::saving::{AwaitSaved, Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
 use crate::testimony::{Testify, Testimony};
@@ -123,6 +124,8 @@ calls! {
     Certify => Option<Signature>,
     Claim => bool,
     Confirm => Option<Signature>,
+    Locate => Vec<Signed<Notice>>,
+    Knock => Option<bool>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.

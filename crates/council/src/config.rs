@@ -1,7 +1,7 @@
 //! What a member is told, and what can go wrong with it.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use commonware_codec::{Copying, DecodeExt, EncodeFixed};
 use commonware_cryptography::{Signer, ed25519};
-use commonware_p2p::Address;
+use commonware_p2p::{Address, Ingress};
 use commonware_utils::ordered::{Map, Quorum, Set};
-use commonware_utils::{N3f1, NZU64, Participant};
+use commonware_utils::{Hostname, N3f1, NZU64, Participant};
 use ledgerline_committee::PublicKey;
+use ledgerline_disk::{Dir, FileError};
 use ledgerline_sharing::Seed;
 use tokio::sync::watch;
 
@@ -38,6 +39,8 @@ pub enum Outside {
     Reaches(Option<Arc<CertifiedBlock>>),
 }
 
+type Locate = Arc<dyn Fn(&PublicKey) -> Option<IpAddr> + Send + Sync>;
+
 /// One member's settings.
 #[derive(Clone)]
 pub struct Config {
@@ -45,12 +48,16 @@ pub struct Config {
     pub term: u32,
     /// Holds this member's share, its votes and every block, of this term alone.
     pub folder: PathBuf,
+    /// An open folder above that one. Once it is out of its place, as after an unmount, nothing is made at the path.
+    pub within: Option<Dir>,
     /// The seed of this node's [`SigningKey`](ledgerline_committee::SigningKey).
     pub identity: Seed,
     /// Where to accept the other members' connections.
     pub listen: SocketAddr,
     /// The whole council, this member included, in any order.
     pub members: Vec<Member>,
+    /// Where a member's node was last heard to be. It keeps its port when it moves.
+    pub locate: Locate,
     /// The time between the empty blocks of an idle council. It must be the same at every member.
     pub heartbeat: Duration,
     /// The least time that this member leaves between a block and its own proposal. A block costs every member the
@@ -82,9 +89,11 @@ impl Config {
         Self {
             term: 0,
             folder,
+            within: None,
             identity,
             listen,
             members,
+            locate: Arc::new(|_| None),
             heartbeat: Duration::from_secs(1),
             spacing,
             patience: Duration::from_secs(4),
@@ -95,6 +104,14 @@ impl Config {
             referee: Arc::new(Lenient),
             conduct: Arc::new(Faithful),
         }
+    }
+
+    /// Opens the member's folder. Nothing else may make it.
+    pub(crate) fn make_folder(&self) -> Result<Dir, FileError> {
+        let Some(within) = &self.within else { return Dir::make(&self.folder) };
+        let path = std::path::absolute(&self.folder).map_err(FileError::at(&self.folder))?;
+        let below = path.strip_prefix(within.path()).map_err(io::Error::other).map_err(FileError::at(&path))?;
+        below.iter().try_fold(within.clone(), |above, name| above.make_folder(name))
     }
 }
 
@@ -127,7 +144,7 @@ pub enum Error {
     Io(#[from] io::Error),
     /// One of its files cannot be used just now.
     #[error(transparent)]
-    File(#[from] ledgerline_disk::FileError),
+    File(#[from] FileError),
     /// The engine's thread panicked, and said why as it did.
     #[error("the council's engine stopped")]
     Crashed,
@@ -149,22 +166,55 @@ pub(crate) fn peers(keys: &[PublicKey]) -> Result<Set<Peer>, Error> {
     peers.try_into().map_err(|_| Error::BadMembers)
 }
 
+/// Where the members are, by their places in the [`Config`].
+#[derive(Clone)]
+pub(crate) struct Whereabouts {
+    members: Arc<[Member]>,
+    locate: Locate,
+}
+
+impl Whereabouts {
+    const NAME: &str = "member-";
+
+    pub fn of(config: &Config) -> Self {
+        Self { members: config.members.clone().into(), locate: config.locate.clone() }
+    }
+
+    /// Where a member began the term, and where it is now.
+    pub fn at(&self, place: usize) -> Vec<IpAddr> {
+        let both = |member: &Member| [Some(member.address.ip()), (self.locate)(&member.key)];
+        self.members.get(place).into_iter().flat_map(both).flatten().collect()
+    }
+
+    /// The same, by the name under which the engine dials it.
+    pub fn named(&self, name: &str) -> Vec<IpAddr> {
+        name.strip_prefix(Self::NAME).and_then(|place| place.parse().ok()).map_or_else(Vec::new, |place| self.at(place))
+    }
+
+    fn address(place: usize, member: &Member) -> Address {
+        let host = Hostname::new(format!("{}{place}", Self::NAME)).expect("that is a host's name");
+        Address::Asymmetric { ingress: Ingress::Dns { host, port: member.address.port() }, egress: member.address }
+    }
+}
+
 /// A checked [`Config`]'s account of who is who.
 #[derive(Clone)]
 pub(crate) struct Seats {
     pub signer: ed25519::PrivateKey,
     pub mine: Participant,
     pub addresses: Map<Peer, Address>,
+    pub whereabouts: Whereabouts,
 }
 
 impl Seats {
     pub fn new(config: &Config) -> Result<Self, Error> {
         let signer = ed25519::PrivateKey::decode(Copying(&config.identity.0)).expect("any 32 bytes are a private key");
-        let seat = |member: &Member| Some((peer(&member.key)?, member.address.into()));
-        let seats: Vec<_> = config.members.iter().map(seat).collect::<Option<_>>().ok_or(Error::BadMembers)?;
+        let seat = |(place, member): (_, &Member)| Some((peer(&member.key)?, Whereabouts::address(place, member)));
+        let seats: Vec<_> =
+            config.members.iter().enumerate().map(seat).collect::<Option<_>>().ok_or(Error::BadMembers)?;
         let addresses: Map<Peer, Address> = seats.try_into().map_err(|_| Error::BadMembers)?;
         let mine = addresses.keys().index(&signer.public_key()).ok_or(Error::NotAMember)?;
-        Ok(Self { signer, mine, addresses })
+        Ok(Self { signer, mine, addresses, whereabouts: Whereabouts::of(config) })
     }
 
     pub fn me(&self) -> Peer {

@@ -58,13 +58,13 @@ impl Convened {
     ///
     /// The folder may be old, or empty: the other members then supply the blocks and the share that it lacks.
     pub fn resume(config: Config, group: GroupKey) -> Result<Self, Error> {
-        let stored = Keyring::load(&config.folder, &Seats::new(&config)?)?;
+        let stored = Keyring::load(config.make_folder()?.path(), &Seats::new(&config)?)?;
         Self::new(config, group, stored.map(|keys| (keys, Journal::Kept)))
     }
 
     /// Starts a member of a term that has not opened. Its share is on disk when this returns.
     pub fn inherit(config: Config, group: GroupKey, Inheritance(keys): Inheritance) -> Result<Self, Error> {
-        keys.save(&config.folder)?;
+        keys.save(config.make_folder()?.path())?;
         Self::new(config, group, Some((keys, Journal::New)))
     }
 

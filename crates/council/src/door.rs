@@ -9,6 +9,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 
+use ledgerline_disk::Dir;
 use ledgerline_sharing::{Digest, Seed};
 
 pub const FILES: &str = "log";
@@ -24,8 +25,9 @@ pub struct Door {
 
 impl Door {
     /// Waits until no earlier run uses the files in `folder`, and all that it wrote is on the disk.
-    pub fn new(folder: &Path) -> io::Result<Self> {
-        fs::create_dir_all(folder.join(FILES))?;
+    pub fn new(folder: &Dir) -> io::Result<Self> {
+        folder.make_folder(FILES)?;
+        let folder = folder.path();
         let lock = File::create(folder.join("lock"))?;
         lock.lock()?;
         flush(&folder.join(FILES))?;

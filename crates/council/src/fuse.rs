@@ -3,12 +3,15 @@
 //! The engine panics on either. It is made to survive a crash at any moment, though. So a failed call never returns to it,
 //! but blows a fuse, and whoever holds the other end stops the engine there and then.
 
+mod dialling;
+
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::future::pending;
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use commonware_runtime::signal::Signal;
@@ -19,8 +22,10 @@ use commonware_runtime::{
     Spawner, Storage, StreamOf, Supervisor, WriteOptions,
 };
 use futures::FutureExt;
+use ledgerline_disk::Dir;
 use tokio::sync::mpsc;
 
+use self::dialling::Dialler;
 use crate::cache::Checked;
 use crate::porter::{Porter, Rations};
 use crate::rest::Rest;
@@ -28,8 +33,12 @@ use crate::rest::Rest;
 #[derive(Clone)]
 pub struct Fuse {
     blow: mpsc::Sender<String>,
+    /// The term's folder.
+    folder: Arc<Dir>,
     /// For whoever listens behind this fuse.
     pub rations: Rations,
+    /// For whoever dials.
+    pub dialler: Dialler,
     /// Whether the caller is told of bytes that were read and are wrong.
     reports_damage: bool,
     /// What stops the clock, if anything does.
@@ -41,6 +50,15 @@ impl Fuse {
         let Err(error) = outcome else { return outcome };
         _ = self.blow.try_send(error.to_string());
         pending().await
+    }
+
+    /// The runtime finds files by their paths, and makes any folder that is missing. That counts only if the path led to the term's
+    /// folder both before and after.
+    async fn in_place<T>(&self, work: impl Future<Output = T>) -> T {
+        _ = self.guard(self.folder.check_place()).await;
+        let done = work.await;
+        _ = self.guard(self.folder.check_place()).await;
+        done
     }
 
     async fn guard_read<T>(&self, outcome: Result<T, Error>) -> Result<T, Error> {
@@ -61,9 +79,22 @@ pub struct Fused<T> {
 
 impl Fused<Bare> {
     /// Returns the context, and where the failure that blows its fuse arrives.
-    pub fn new(inner: Bare) -> (Self, mpsc::Receiver<String>) {
+    pub fn new(inner: Bare, folder: Dir) -> (Self, mpsc::Receiver<String>) {
         let (blow, blown) = mpsc::channel(1);
-        (Self { inner, fuse: Fuse { blow, rations: Rations::default(), reports_damage: false, rest: None } }, blown)
+        (
+            Self {
+                inner,
+                fuse: Fuse {
+                    blow,
+                    folder: folder.into(),
+                    rations: Rations::default(),
+                    dialler: Dialler::default(),
+                    reports_damage: false,
+                    rest: None,
+                },
+            },
+            blown,
+        )
     }
 
     /// Puts something else behind the same fuse.
@@ -95,20 +126,20 @@ impl Storage for Fused<Bare> {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        let (inner, len, version) =
-            self.fuse.guard_read(self.inner.open_versioned(partition, name, versions).await).await?;
+        let opened = self.fuse.in_place(self.inner.open_versioned(partition, name, versions)).await;
+        let (inner, len, version) = self.fuse.guard_read(opened).await?;
         Ok((self.fused(self.fuse.guard(Checked::new(inner, partition, len).await).await?), len, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        match self.inner.remove(partition, name).await {
+        match self.fuse.in_place(self.inner.remove(partition, name)).await {
             expected @ Err(Error::PartitionMissing(_) | Error::BlobMissing(..)) => expected,
             outcome => self.fuse.guard(outcome).await,
         }
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        match self.inner.scan(partition).await {
+        match self.fuse.in_place(self.inner.scan(partition)).await {
             expected @ Err(Error::PartitionMissing(_)) => expected,
             outcome => self.fuse.guard_read(outcome).await,
         }
@@ -157,7 +188,13 @@ impl Network for Fused<Bare> {
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        self.inner.dial(socket).await
+        self.fuse.dialler.dial(socket, self.inner.dial(socket)).await
+    }
+}
+
+impl Resolver for Fused<Bare> {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        Ok(self.fuse.dialler.resolve(host))
     }
 }
 
@@ -243,12 +280,6 @@ impl governor::clock::Clock for Fused<Bare> {
 }
 
 impl governor::clock::ReasonablyRealtime for Fused<Bare> {}
-
-impl Resolver for Fused<Bare> {
-    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        self.inner.resolve(host).await
-    }
-}
 
 impl engine_rand::TryRng for Fused<Bare> {
     type Error = Infallible;

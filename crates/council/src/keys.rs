@@ -92,7 +92,7 @@ impl Keyring {
         let [lasting, term] = self.both().map(|keys| (keys.outcome.clone(), keys.share.clone()));
         let body = Zeroizing::new(Vec::from((lasting, term).encode()));
         let file = Zeroizing::new([&checksum(&body)[..], &body].concat());
-        Ok(copies::write(&Dir::make(folder)?, FILE, &file)?)
+        Ok(copies::write(&Dir::open(folder)?, FILE, &file)?)
     }
 }
 

@@ -4,7 +4,6 @@
 //! other addresses share one, and the room is more than all the rations together can keep stalled. A member that dials from elsewhere
 //! is among the strangers, but the others dial it too.
 
-use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::sync::{Arc, OnceLock};
@@ -13,31 +12,40 @@ use commonware_runtime::{Error, Listener, Quota};
 use commonware_utils::NZU32;
 use governor::{DefaultDirectRateLimiter, RateLimiter};
 
-use crate::config::Seats;
+use crate::config::{Seats, Whereabouts};
 
 /// Handshakes a second for each member at an address. The strangers get as many as all the members together.
 const RATE: NonZeroU32 = NZU32!(4);
 
-/// By address, or `None` for the strangers'.
 #[derive(Clone, Default)]
-pub struct Rations(Arc<OnceLock<HashMap<Option<IpAddr>, DefaultDirectRateLimiter>>>);
+pub struct Rations(Arc<OnceLock<Shares>>);
+
+struct Shares {
+    whereabouts: Whereabouts,
+    members: Vec<DefaultDirectRateLimiter>,
+    strangers: DefaultDirectRateLimiter,
+}
 
 impl Rations {
     /// Returns how many handshakes they allow in a second.
     pub fn share_among(&self, seats: &Seats) -> NonZeroU32 {
-        let mut members = HashMap::from([(None, seats.count())]);
-        for address in seats.addresses.values() {
-            let count = members.entry(Some(address.egress_ip().to_canonical()));
-            count.and_modify(|count| *count = count.saturating_add(1)).or_insert(NonZeroU32::MIN);
-        }
-        let ration = |count: NonZeroU32| RateLimiter::direct(Quota::per_second(count.saturating_mul(RATE)));
-        _ = self.0.set(members.into_iter().map(|(address, count)| (address, ration(count))).collect());
-        seats.count().saturating_mul(RATE).saturating_mul(NZU32!(2))
+        let (ration, together) =
+            (|rate| RateLimiter::direct(Quota::per_second(rate)), seats.count().saturating_mul(RATE));
+        let members = seats.all().iter().map(|_| ration(RATE)).collect();
+        _ = self.0.set(Shares { whereabouts: seats.whereabouts.clone(), members, strangers: ration(together) });
+        together.saturating_mul(NZU32!(2))
     }
 
     fn allow(&self, address: IpAddr) -> bool {
-        let ration = self.0.get().and_then(|all| all.get(&Some(address.to_canonical())).or(all.get(&None)));
-        ration.is_some_and(|ration| ration.check().is_ok())
+        let Some(Shares { whereabouts, members, strangers }) = self.0.get() else { return false };
+        let is_there =
+            |&place: &usize| whereabouts.at(place).iter().any(|it| it.to_canonical() == address.to_canonical());
+        let there = Vec::from_iter((0..members.len()).filter(is_there));
+        if there.is_empty() {
+            strangers.check().is_ok()
+        } else {
+            there.iter().any(|&place| members[place].check().is_ok())
+        }
     }
 }
 

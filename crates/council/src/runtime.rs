@@ -1,14 +1,15 @@
 //! Runs Commonware's runtime on a thread of its own, so that the caller's can be any tokio runtime.
 
 use std::net::TcpListener;
-use std::path::Path;
 use std::time::Duration;
 use std::{io, thread};
 
 use commonware_runtime::Runner as _;
 use commonware_runtime::tokio::{self as commonware, Runner};
+use ledgerline_disk::{Dir, FileError};
 use tokio::sync::oneshot;
 
+use crate::config::Whereabouts;
 use crate::door::Door;
 use crate::fuse::Fused;
 use crate::{Config, Error};
@@ -33,11 +34,13 @@ impl<T: Send + 'static> Running<T> {
     {
         // This says why, which the fuse would not. If the port is taken a moment later, the fuse blows.
         TcpListener::bind(config.listen).map_err(|error| Error::Listen(config.listen, error))?;
-        let folder = config.folder.clone();
+        let folder = config.make_folder()?;
+        let members = Whereabouts::of(config);
         let (stop, stopped) = oneshot::channel();
         let (report, outcome) = oneshot::channel();
         thread::Builder::new().name("council".into()).spawn(move || {
-            let output = run(&folder, async |context| {
+            let output = run_in(folder, async |context| {
+                context.fuse.dialler.introduce(members);
                 tokio::select! {
                     output = work(context) => Some(output),
                     _ = stopped => None,
@@ -62,16 +65,21 @@ impl<T: Send + 'static> Running<T> {
     }
 }
 
-pub fn run<T>(folder: &Path, work: impl AsyncFnOnce(Context) -> T) -> io::Result<T> {
-    let door = Door::new(folder)?;
+#[cfg(test)]
+pub fn run<T>(folder: &std::path::Path, work: impl AsyncFnOnce(Context) -> T) -> io::Result<T> {
+    run_in(Dir::open(folder)?, work)
+}
+
+fn run_in<T>(folder: Dir, work: impl AsyncFnOnce(Context) -> T) -> io::Result<T> {
+    let door = folder.in_place(|| Door::new(&folder).map_err(FileError::at(folder.path())))?;
     let settings = commonware::Config::new()
         .with_worker_threads(WORKERS)
         .with_storage_directory(door.path())
         .with_tcp_nodelay(Some(true))
         .with_read_write_timeout(SILENCE);
     Runner::new(settings).start(async |context| {
-        door.open()?;
-        let (context, mut blown) = Fused::new(context);
+        folder.in_place(|| door.open().map_err(FileError::at(door.path())))?;
+        let (context, mut blown) = Fused::new(context, folder);
         tokio::select! {
             output = work(context) => Ok(output),
             Some(failure) = blown.recv() => Err(io::Error::other(failure)),
@@ -82,6 +90,7 @@ pub fn run<T>(folder: &Path, work: impl AsyncFnOnce(Context) -> T) -> io::Result
 #[cfg(test)]
 mod tests {
     use commonware_runtime::{Blob, Network, ReadOptions, Storage};
+    use ledgerline_sharing::Seed;
 
     use super::*;
 
@@ -96,6 +105,29 @@ mod tests {
         assert!(run(folder.path(), open).is_err());
         std::fs::remove_file(folder.path().join("log/votes")).unwrap();
         assert!(run(folder.path(), open).unwrap());
+    }
+
+    #[test]
+    fn a_folder_that_leaves_its_place_ends_the_run_and_nothing_is_made_or_missed_there() {
+        for call in 0..3 {
+            let scratch = tempfile::tempdir().unwrap();
+            let data = Dir::make(&scratch.path().join("data")).unwrap();
+            let outcome = run(data.path(), async |context: Context| {
+                context.open("votes", b"0").await.unwrap();
+                std::fs::rename(data.path(), scratch.path().join("away")).unwrap();
+                match call {
+                    0 => context.open("votes", b"1").await.is_ok(),
+                    1 => context.remove("votes", Some(b"0")).await.is_ok(),
+                    _ => context.scan("votes").await.is_ok(),
+                }
+            });
+            assert!(outcome.is_err() && !data.path().exists(), "call {call}: {outcome:?}");
+
+            let usual =
+                Config::new(data.path().join("council/0"), Seed([1; 32]), ([127, 0, 0, 1], 0).into(), Vec::new());
+            let config = Config { within: Some(data.clone()), ..usual };
+            assert!(Running::start(&config, async |_| ()).is_err() && !data.path().exists());
+        }
     }
 
     #[test]

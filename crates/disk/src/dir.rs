@@ -73,6 +73,12 @@ impl Dir {
         Ok(found.is_some_and(|found| identity(&found) == self.identity))
     }
 
+    /// Fails unless it does.
+    pub fn check_place(&self) -> Result<()> {
+        let moved = || FileError::at(&self.path)(io::Error::other("it was moved, deleted, unmounted or mounted over"));
+        self.is_in_place()?.then_some(()).ok_or_else(moved)
+    }
+
     /// Whether both are reached through one mount of one file system.
     pub fn shares_mount_with(&self, other: &Self) -> bool {
         self.identity.0 == other.identity.0 && self.mount() == other.mount()
@@ -291,12 +297,10 @@ impl Dir {
     }
 
     /// Work that goes by the path counts only if that led here both before it and after it.
-    fn in_place<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        let moved = || FileError::at(&self.path)(io::Error::other("it was moved, deleted, unmounted or mounted over"));
-        let check = || self.is_in_place()?.then_some(()).ok_or_else(moved);
-        check()?;
+    pub fn in_place<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.check_place()?;
         let done = work();
-        check().and(done)
+        self.check_place().and(done)
     }
 }
 

@@ -195,6 +195,7 @@ impl Entry {
             Self::Job(request) if matches!(request.statement.declaration, crate::Declaration::ReviewSince(_)) => {
                 Rules(2)
             }
+            Self::Council(motion) if matches!(motion.statement.speech, Speech::ShutIn(_)) => Rules(3),
             _ => Rules::FIRST,
         }
     }

@@ -65,8 +65,8 @@ impl Config {
         self.council_ports.map(|[port, _]| Ok(SocketAddr::new(self.address.resolve()?.ip(), port))).transpose()
     }
 
-    /// The interface on which it listens for what is sent to `reached`.
-    pub(crate) fn interface(&self, reached: IpAddr) -> IpAddr {
-        if let (None, Address::Ip(_)) = (self.listen, &self.address) { reached } else { self.listens_on().ip() }
+    /// Where it listens for the council's other members, in one term or the next.
+    pub fn council_listens_on(&self) -> impl Iterator<Item = SocketAddr> {
+        self.council_ports.into_iter().flatten().map(|port| SocketAddr::new(self.listens_on().ip(), port))
     }
 }

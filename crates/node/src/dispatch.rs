@@ -91,6 +91,10 @@ impl Parts {
             Request::Probe(call) => answer(call, |Probe| async { self.health() }).await,
             Request::Mark(call) => answer(call, |call| self.node.log.marks.take(&self.node, call)).await,
             Request::DialBack(call) => answer(call, |call| reach::dial_back(&self.node, from, call)).await,
+            Request::Knock(call) => answer(call, |call| reach::knock(&self.node, from, call)).await,
+            Request::Locate(call) => {
+                answer(call, |call| async move { self.node.follower.share_notices(from, call) }).await
+            }
             Request::Inventory(call) => answer(call, |call| self.jobs.inventory(call)).await,
             Request::Watch(call) => answer(call, |call| self.jobs.news(call)).await,
             Request::Judge(call) => answer(call, |call| self.tasks.court.judge(from, call)).await,
@@ -142,7 +146,7 @@ impl Host for Dispatch {
                 .state
                 .roster()
                 .nodes()
-                .any(|node| node.contact.address.ip().to_canonical() == address.to_canonical())
+                .any(|node| parts.node.follower.find(node).address.ip().to_canonical() == address.to_canonical())
         };
         self.0.get().is_some_and(is_there)
     }

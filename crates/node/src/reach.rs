@@ -1,31 +1,47 @@
 //! Whether others can reach this node, and telling them whether it can reach them.
 
-use std::net::IpAddr;
+use std::convert::Infallible;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::Backoff;
-use ledgerline_client::now_ms;
-use ledgerline_client::reach::{self, DialBack, Reachability};
+use ledgerline_client::reach::{self, DialBack, Knock, Reachability};
 use ledgerline_client::wire::{self, Probe};
+use ledgerline_client::{Backoff, Follower, files, now_ms};
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{Reached, Role, Signed, Statement, Vouch};
 use ledgerline_net::Peer;
-use tokio::time::sleep;
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 
 use crate::{Address, Node, NodeError, blocking};
 
 /// How often a node that has been reached asks again. Several tries may fail before the last signatures are too old.
 const RENEWAL: Duration = Duration::from_millis(Reached::LIFE_MS / 5);
+/// The same while the log stands still.
+const SIGHTING: Duration = Duration::from_secs(30);
 /// The pause after a try that has failed.
 const RETRY: Backoff = Backoff::from_millis(250, 8000);
 
-/// Keeps [`Node::reachability`] true. Others' silence changes nothing, since it may be this node that is slow.
+/// Keeps track of where others can reach this node.
 pub(crate) async fn watch(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), NodeError> {
+    let doubt = Notify::new();
+    tokio::select! {
+        never = renew(&node, &vouch, &doubt) => match never {},
+        never = regroup(&node, &vouch, &doubt) => match never {},
+    }
+}
+
+/// Keeps [`Node::reachability`] true while the log grows. Others' silence changes nothing, since it may be this node that is slow.
+async fn renew(node: &Node, vouch: &Signed<Vouch>, doubt: &Notify) -> Infallible {
     let mut failures = 0;
     loop {
         node.caught_up().await;
-        let found = search(&node, &vouch).await;
+        let found = match configured(node).await {
+            Some(address) => reach::check(&node.follower, vouch, address).await,
+            None => Reachability::Unknown,
+        };
         failures = if matches!(found, Reachability::Reached(..)) { 0 } else { failures + 1 };
         if matches!(found, Reachability::Unreachable(_)) && *node.reachability.borrow() != found {
             let address = &node.config.address;
@@ -34,20 +50,72 @@ pub(crate) async fn watch(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), N
         if found != Reachability::Unknown {
             node.reachability.send_replace(found);
         }
-        sleep(if failures == 0 { RENEWAL } else { RETRY.after(failures - 1) }).await;
+        _ = timeout(if failures == 0 { RENEWAL } else { RETRY.after(failures - 1) }, doubt.notified()).await;
+    }
+}
+
+/// While the log stands still, or seems to, tells others where this node is and learns where they are.
+async fn regroup(node: &Node, vouch: &Signed<Vouch>, doubt: &Notify) -> Infallible {
+    let (follower, mut due, mut noted) = (&node.follower, Instant::now(), Vec::new());
+    loop {
+        follower.await_standstill().await;
+        let witnesses = follower.ask_around(Follower::FEW).await;
+        if due <= Instant::now() {
+            let sighted = sight(node, vouch, &witnesses).await;
+            if !matches!(*node.reachability.borrow(), Reachability::Reached(at, _) if Some(at) == sighted) {
+                doubt.notify_one();
+            }
+            if let Some(address) = sighted {
+                follower.give_notice(&node.keys.signing, address);
+                due = Instant::now() + SIGHTING;
+            }
+        }
+        let moved = follower.moved();
+        if moved != noted && !moved.is_empty() {
+            noted.clone_from(&moved);
+            note_moves(node, moved).await;
+        }
+    }
+}
+
+/// A few witnesses can confirm the address that this node is known by, or its volunteer's. For another it asks as many as it can find, since they may lie.
+async fn sight(node: &Node, vouch: &Signed<Vouch>, few: &[Peer]) -> Option<SocketAddr> {
+    let (follower, address) = (&node.follower, configured(node).await?);
+    let sighted = reach::sight(follower, vouch, address, few).await?;
+    if sighted == address || follower.locate(&node.id())?.address == sighted {
+        return Some(sighted);
+    }
+    reach::sight(follower, vouch, address, &follower.ask_around(reach::ASKED).await).await
+}
+
+/// Adds to the hints on disk. Or nodes that moved and restarted in turn would in the end know nobody.
+async fn note_moves(node: &Node, mut moved: Vec<Peer>) {
+    let path = node.folder.hints();
+    moved.retain(|peer| peer.key != node.id());
+    let write = move || {
+        let mut hints = files::read_hints(&path);
+        hints.retain(|hint| moved.iter().all(|peer| peer.key != hint.key));
+        files::write_hints(&path, &[hints, moved].concat())
+    };
+    if let Err(error) = blocking(write).await {
+        tracing::warn!(%error, "cannot note where other nodes have moved");
     }
 }
 
 /// A name is looked up each time. While that fails, the roster's address stands in for it.
-async fn search(node: &Node, vouch: &Signed<Vouch>) -> Reachability {
+async fn configured(node: &Node) -> Option<SocketAddr> {
     let configured = match node.config.address.clone() {
         Address::Ip(address) => Some(address),
         name => blocking(move || name.resolve()).await.inspect_err(|error| tracing::warn!(%error)).ok(),
     };
-    let Some(address) = configured.or_else(|| Some(node.follower.peer(&node.id())?.address)) else {
-        return Reachability::Unknown;
-    };
-    reach::check(&node.follower, vouch, address).await
+    configured.or_else(|| Some(node.follower.peer(&node.id())?.address))
+}
+
+/// Connects to a caller's port. It goes by the roster's address alone, where others have signed that the caller is.
+pub(crate) async fn knock(node: &Node, from: PublicKey, Knock(port): Knock) -> Option<bool> {
+    let listed = node.replica().current().state.roster().node(&from)?.contact.address;
+    (node.follower.peer(&from)?.address == listed).then_some(())?;
+    Some(matches!(timeout(DialBack::PATIENCE, TcpStream::connect((listed.ip(), port))).await, Ok(Ok(_))))
 }
 
 /// Dials a caller where it says, or else says where it has called from.

@@ -268,14 +268,20 @@ pub async fn add(program: &Path, home: &Home, count: usize, for_council: bool) -
     let (first, site) = (last_index + 1, Site::of(last_index, &last.config()?)?);
     Site::check(first.saturating_add(count))?;
     let last_group = last.vouch()?.signer;
-    let turn = home.network().charter().groups.iter().position(|group| *group == last_group).map_or(0, |at| at + 1);
+    let (founders, client) = (&home.network().charter().groups, home.client(&anonymous()));
+    _ = tokio::time::timeout(Duration::from_secs(5), client.ready()).await;
+    let members = client.replica().current().state.roster().groups().members(home.network());
+    let mut turns = Vec::from_iter(0..founders.len());
+    turns.rotate_left(founders.iter().position(|group| *group == last_group).map_or(0, |at| at + 1));
+    turns.retain(|&turn| members.contains(&founders[turn]));
+    anyhow::ensure!(!turns.is_empty(), "every group whose key is here has been expelled, so none can vouch for a node");
     let (mut added, mut ids) = (Vec::new(), Vec::new());
     for index in first..first + count {
         let folder = folder(home.path(), index);
         ids.push(folder.create()?);
         let config = site.config(index);
         folder.configure(&Config { council_ports: config.council_ports.filter(|_| for_council), ..config })?;
-        found::enlist(home, &folder, turn + index - first)?;
+        found::enlist(home, &folder, turns[(index - first) % turns.len()])?;
         added.push(folder);
     }
     leave_hints(home, &added)?;

@@ -13,6 +13,7 @@ pub async fn recover(program: &Path, home: &Home, unpledged: Vec<u32>, output: O
     let unpledged = unpledged.into_iter().map(PartitionId).collect();
     let from = last_state(home, &unpledged, output).await?;
     let (members, seats): (Vec<_>, Vec<_>) = choose(home, &from.highest)?.into_iter().unzip();
+    let answered = from.answered.clone();
     let (draft, desk) = (Draft::new(home, from, seats, unpledged)?, tempfile::tempdir_in(home.path())?);
     let (draft_path, decree_path) = (desk.path().join("draft"), desk.path().join("decree"));
     draft.write(&draft_path)?;
@@ -26,7 +27,7 @@ pub async fn recover(program: &Path, home: &Home, unpledged: Vec<u32>, output: O
     }
     leave_hints(home, &members)?;
     process::start(program, &members).await?;
-    draft.summon(home, &decree_path).await?;
+    draft.summon(home, &answered, &decree_path).await?;
     process::stop(&members).await;
     members.iter().try_for_each(|member| std::fs::copy(&decree_path, member.decree()).map(drop))?;
     process::start(program, &members).await?;

@@ -1,17 +1,17 @@
 //! `ledgerline node doctor`: what could keep a node from doing its part, and what to do about it. It changes nothing.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, Ipv6Addr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use ledgerline_client::reach::{self, Reachability};
-use ledgerline_client::wire::{self, Probe};
+use ledgerline_client::wire::{self, Health, Probe};
 use ledgerline_client::{Client, files, now_ms};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Network, Role, Snapshot};
-use ledgerline_net::Endpoint;
+use ledgerline_net::{Endpoint, Peer};
 use ledgerline_node::{Config, Folder};
 use serde_json::json;
 use tokio::time::timeout;
@@ -52,17 +52,24 @@ pub async fn examine(folder: &Folder, patience: Duration, output: Output) -> Res
     let mut chart = Chart { output, failed: 0 };
     chart.say("key", key(folder));
     let (config, network) = (chart.note("settings", settings(folder)), chart.note("charter", charter(folder)));
+    let mut health = None;
     if let Some(config) = &config {
         chart.say("disk", disk(folder));
-        chart.say("ports", if folder.is_locked() { answers(folder, patience).await } else { ports(config) });
+        match folder.is_locked() {
+            true => health = chart.note("ports", answers(folder, config, patience).await),
+            false => chart.say("ports", ports(config)),
+        }
     }
     if let Some(network) = network {
         let key = folder.identity().map_or_else(|_| anonymous(), |seed| SigningKey::new(&seed));
         let client = Client::start(Arc::new(network), &key, None, files::read_hints(&folder.hints()));
         if let Some(current) = chart.note("network", reach(&client, patience).await) {
             chart.say("clock", clock(&current));
-            if config.is_some() && folder.is_locked() {
+            if let Some(config) = config.filter(|_| folder.is_locked()) {
                 chart.say("reached", reached(folder, &client).await);
+                if config.council_ports.is_some() {
+                    chart.say("council", council(&config, &client, health).await);
+                }
             }
             chart.say("roster", standing(folder, client.network(), &current));
         }
@@ -106,20 +113,34 @@ fn disk(folder: &Folder) -> anyhow::Result<String> {
 }
 
 fn ports(config: &Config) -> anyhow::Result<String> {
-    let listen = config.listens_on();
-    let council = config.council_ports.into_iter().flatten().map(|port| SocketAddr::new(listen.ip(), port));
+    let (listen, council) = (config.listens_on(), config.council_listens_on());
     for address in [listen].into_iter().chain(council).chain(config.gateway).chain(config.status) {
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     }
     Ok("free; the node is not running".into())
 }
 
-/// Dials the node as others would. Some routers do not let that through from inside.
-async fn answers(folder: &Folder, patience: Duration) -> anyhow::Result<String> {
-    let peer = folder.peer()?;
-    let advice = || format!("it runs, but not at {}; check the address, the firewall and the router", peer.address);
+/// Dials the node where it listens. Its public address may have changed, and some routers let nothing through to that from inside.
+async fn answers(folder: &Folder, config: &Config, patience: Duration) -> anyhow::Result<(Health, String)> {
+    let mut address = config.listens_on();
+    if address.ip().is_unspecified() {
+        address.set_ip(if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
+    }
+    let (peer, advice) =
+        (Peer { key: folder.id()?, address }, || format!("it runs, but does not answer at {address}; see its log"));
     let health = wire::call(&Endpoint::client(&anonymous()), peer, Probe, patience).await.with_context(advice)?;
-    Ok(format!("it answers at {}, and has reached position {}", peer.address, health.position))
+    Ok((health, format!("it answers at {address}, and has reached position {}", health.position)))
+}
+
+async fn council(config: &Config, client: &Client, health: Option<Health>) -> anyhow::Result<String> {
+    let mut is_known = true;
+    for listen in config.council_listens_on() {
+        let (port, is_open) = (listen.port(), reach::is_open(client.follower(), listen).await);
+        ensure!(is_open != Some(false), "other nodes cannot reach its port {port}; check the firewall and the router");
+        is_known &= is_open.is_some();
+    }
+    ensure!(health.is_none_or(|it| !it.rejoining), "it has a seat, and does not vote yet; if that lasts, see its log");
+    Ok(if is_known { "other nodes reach its ports" } else { "too few other nodes could try its ports" }.into())
 }
 
 /// Has other nodes dial it, which is what counts.

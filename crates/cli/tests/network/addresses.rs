@@ -1,13 +1,21 @@
-//! A node is found again when its address changes, and may go by a name.
+//! A node is found again when its address changes, even if the log stands still, and may go by a name.
 
+use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_cli::local::{self, folders};
-use ledgerline_node::{Address, Config};
+use ledgerline_client::wire::{self, Probe};
+use ledgerline_ledger::Snapshot;
+use ledgerline_node::{Address, Config, Folder};
+use tokio::io::copy_bidirectional;
+use tokio::net::TcpStream;
 
-use crate::harness::{Cooperative, PROGRAM, in_time};
+use crate::decrees::{FOUNDERS, OTHERS, apart, lose_council, recover, start};
+use crate::harness::{Cooperative, DEADLINE, PROGRAM, eventually, in_time};
 use crate::log::connect;
-use crate::trips::{UNGUARDED, totals};
+use crate::trips::{Row, UNGUARDED, totals};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_has_moved_learns_its_address_from_others_or_from_its_name() {
@@ -26,9 +34,7 @@ async fn a_node_that_has_moved_learns_its_address_from_others_or_from_its_name()
             .configure(&Config { address: address(new.port()), listen: Some(new), ..folder.config().unwrap() })
             .unwrap();
         local::spawn(PROGRAM.as_ref(), &folder).unwrap();
-        let is_there = |now: &std::sync::Arc<ledgerline_ledger::Snapshot>| {
-            (now.state.roster().node(&id)?.contact.address == new).then_some(())
-        };
+        let is_there = |now: &Arc<Snapshot>| (now.state.roster().node(&id)?.contact.address == new).then_some(());
         in_time("the roster has its new address", client.replica().until(is_there)).await;
     }
     let rows = network.synthesize(100, 1);
@@ -36,4 +42,132 @@ async fn a_node_that_has_moved_learns_its_address_from_others_or_from_its_name()
     network.local("leave", "0 --shares-only --timeout 180s").ok();
     assert!(network.members(0).contains(&4));
     assert_eq!(network.totals(), totals(&rows));
+}
+
+/// Gives a stopped node the next address on the loopback, and returns its line for `hints`.
+fn renumber(network: &Cooperative, index: usize) -> String {
+    let folder = folders(network.dir()).unwrap().swap_remove(index);
+    let SocketAddr::V4(old) = folder.peer().unwrap().address else { panic!("local networks use IPv4") };
+    let [a, b, c, d] = old.ip().octets();
+    let new = SocketAddr::from(([a, b, c, d % 254 + 1], old.port()));
+    folder.configure(&Config { address: Address::Ip(new), listen: None, ..folder.config().unwrap() }).unwrap();
+    format!("{}@{new}\n", folder.id().unwrap())
+}
+
+/// A network with some trips.
+fn with_trips(network: Cooperative) -> (Cooperative, Vec<Row>) {
+    let rows = network.synthesize(40, 1);
+    network.load(&rows[..20]).ok();
+    (network, rows)
+}
+
+fn founders_with_trips() -> (Cooperative, Vec<Row>) {
+    with_trips(Cooperative::up(&format!("{UNGUARDED} --nodes 4 --committee 4")))
+}
+
+fn saves_and_counts(network: &Cooperative, rows: &[Row]) {
+    network.load(&rows[20..]).ok();
+    assert_eq!(network.totals(), totals(rows));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_resumes_after_an_outage_in_which_all_the_council_but_one_have_moved() {
+    let (network, rows) = founders_with_trips();
+    network.kill(&FOUNDERS);
+    (1..4).for_each(|index| _ = renumber(&network, index));
+    start(&network, &FOUNDERS);
+    saves_and_counts(&network, &rows);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_hint_will_do_after_an_outage_in_which_every_node_has_moved() {
+    let (network, rows) = founders_with_trips();
+    network.kill(&FOUNDERS);
+    let [hint, ..] = FOUNDERS.map(|index| renumber(&network, index));
+    for path in folders(network.dir()).unwrap().iter().map(Folder::hints).chain([network.home().hints()]) {
+        fs::write(path, &hint).unwrap();
+    }
+    start(&network, &FOUNDERS);
+    saves_and_counts(&network, &rows);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_goes_on_when_all_the_council_move_in_turn_within_a_term() {
+    let (network, rows) = founders_with_trips();
+    let client = connect(&network).await;
+    for (index, folder) in folders(network.dir()).unwrap().iter().enumerate() {
+        network.kill(&[index]);
+        fs::write(network.home().hints(), renumber(&network, index)).unwrap();
+        start(&network, &[index]);
+        let peer = folder.peer().unwrap();
+        let is_listed =
+            |now: &Arc<Snapshot>| (now.state.roster().node(&peer.key)?.contact.address == peer.address).then_some(());
+        in_time("the roster has its new address", client.replica().until(is_listed)).await;
+    }
+    saves_and_counts(&network, &rows);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_decree_gets_the_pledges_of_members_who_have_moved_since_the_log_stopped() {
+    let (network, rows) = with_trips(apart());
+    lose_council(&network);
+    OTHERS[..2].iter().for_each(|&index| _ = renumber(&network, index));
+    start(&network, &[FOUNDERS, OTHERS].concat());
+    recover(&network, "");
+    saves_and_counts(&network, &rows);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_founder_that_is_restored_from_its_key_votes_again_in_the_first_term() {
+    let (network, rows) = founders_with_trips();
+    let (client, folder) = (connect(&network).await, folders(network.dir()).unwrap().swap_remove(0));
+    network.kill(&[0]);
+    network.wipe(0);
+    fs::remove_file(folder.path().join("founders")).unwrap();
+    start(&network, &[0]);
+    let probe = || wire::call(client.follower().endpoint(), folder.peer().unwrap(), Probe, DEADLINE);
+    let votes = async {
+        while !probe().await.is_ok_and(|it| !it.rejoining && it.keeps_council_key) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    in_time("it votes", votes).await;
+    network.kill(&[1]);
+    in_time("the log grows with its vote", client.catch_up()).await;
+    network.restart();
+    saves_and_counts(&network, &rows);
+}
+
+/// Puts a stopped node behind a router that forwards its own port, and not the council's.
+async fn shut_in(network: &Cooperative, index: usize) {
+    let folder = folders(network.dir()).unwrap().swap_remove(index);
+    let outside = folder.peer().unwrap().address;
+    renumber(network, index);
+    let inside = folder.peer().unwrap().address;
+    folder
+        .configure(&Config { address: Address::Ip(outside), listen: Some(inside), ..folder.config().unwrap() })
+        .unwrap();
+    let router = tokio::net::TcpListener::bind(outside).await.unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = router.accept().await {
+            tokio::spawn(async move { copy_bidirectional(&mut caller, &mut TcpStream::connect(inside).await?).await });
+        }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn councillors_whose_council_ports_are_closed_are_told_so_and_make_way() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --epoch 30s");
+    network.local("add", "2").ok();
+    let (client, folders) = (connect(&network).await, folders(network.dir()).unwrap());
+    for index in [2, 3] {
+        network.kill(&[index]);
+        shut_in(&network, index).await;
+        start(&network, &[index]);
+    }
+    let sits = |now: &Snapshot, folder: &Folder| now.state.council().has(client.network(), &folder.id().unwrap());
+    let are_out = |now: &Arc<Snapshot>| (!folders[2..4].iter().any(|folder| sits(now, folder))).then_some(());
+    in_time("both have made way", client.replica().until(are_out)).await;
+    let doctor = || network.run(&["node", "doctor", folders[2].path().to_str().unwrap(), "--timeout", "180s"]).lines;
+    eventually("it is told", || doctor().iter().any(|it| it["detail"].to_string().contains("cannot reach its port")));
 }

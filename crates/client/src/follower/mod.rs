@@ -5,13 +5,14 @@
 //! way, since those are known to be alive.
 
 mod marking;
+mod moves;
 mod pieces;
 mod posting;
 mod records;
 mod turns;
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ledgerline_committee::PublicKey;
@@ -22,6 +23,8 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use self::marking::Gatherer;
+use self::moves::Notices;
+pub use self::moves::{Locate, Notice};
 pub(crate) use self::turns::Turns;
 use crate::wire::{Follow, NoReply, Update};
 use crate::{Backoff, BadUpdate, Replica, Step, is_current};
@@ -45,6 +48,7 @@ pub struct Follower {
     endpoint: Endpoint,
     /// Nodes to try while the state is old, since all that it names may be gone.
     hints: Vec<Peer>,
+    notices: Mutex<Notices>,
     /// The nodes whose last answers were good.
     upstreams: watch::Sender<[Option<Peer>; 2]>,
     /// Whether any answer has been good.
@@ -59,6 +63,7 @@ impl Follower {
             replica,
             endpoint,
             hints,
+            notices: Mutex::default(),
             upstreams: watch::Sender::default(),
             heard: watch::Sender::default(),
             marks: Gatherer::default(),
@@ -77,23 +82,21 @@ impl Follower {
 
     /// The sitting council's members.
     pub fn council(&self) -> Vec<Peer> {
-        let network = self.replica.network();
-        let founder = |id| network.charter().council.iter().find(|seat| seat.id == id);
-        let find = |id| self.peer(&id).or_else(|| founder(id).map(|seat| Peer { key: id, address: seat.address }));
-        self.replica.current().state.council().members(network).into_iter().filter_map(find).collect()
+        let members = self.replica.current().state.council().members(self.replica.network());
+        members.iter().filter_map(|id| self.locate(id)).collect()
     }
 
     /// Every node that has been heard of: the council, the rest of the roster, and the hints.
     pub fn everybody(&self) -> Vec<Peer> {
         let current = self.replica.current();
-        let roster = current.state.roster().nodes().map(|node| Peer { key: node.id, address: node.contact.address });
+        let roster = current.state.roster().nodes().map(|node| self.find(node));
         let hints = self.hints.iter().copied().filter(|_| !is_current(&current));
         self.council().into_iter().chain(roster).chain(hints).collect::<HashSet<_>>().into_iter().collect()
     }
 
     /// Where a node on the roster is to be found.
     pub fn peer(&self, id: &PublicKey) -> Option<Peer> {
-        self.replica.current().state.roster().node(id).map(|node| Peer { key: node.id, address: node.contact.address })
+        self.replica.current().state.roster().node(id).map(|node| self.find(node))
     }
 
     /// Follows for ever, through upstreams picked from `candidates`. `take` verifies and applies what they send.

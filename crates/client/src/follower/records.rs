@@ -55,7 +55,7 @@ impl Follower {
 
     /// The nodes that may have the records of a state which this follower has yet to reach, the likeliest first.
     pub fn sources(&self, state: &State) -> Vec<Peer> {
-        let roster = state.roster().nodes().map(|node| Peer { key: node.id, address: node.contact.address });
+        let roster = state.roster().nodes().map(|node| self.find(node));
         let all = roster.chain(self.everybody()).filter(|peer| peer.key != self.endpoint.key());
         let mut sources = shuffled(all.collect::<HashSet<_>>().into_iter().collect());
         let council = state.council().members(self.replica.network());

@@ -84,6 +84,7 @@ impl Traitor {
         }
         // Nobody can dial either face, so each has just the links that it makes. Neither waits to hear that it may vote.
         (config.listen, config.patience) = (SocketAddr::new(config.listen.ip(), 0), Duration::ZERO);
+        config.locate = Arc::new(|_| None);
         let mut double = Config { folder: config.folder.join("double"), ..config.clone() };
         let (me, few) = (self.node.id(), (config.members.len() - 1) / 3);
         let mut others = Vec::from_iter((0..config.members.len()).filter(|&seat| config.members[seat].key != me));

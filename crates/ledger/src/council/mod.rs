@@ -81,7 +81,8 @@ pub struct Council {
     rotation: Rotation,
     /// How many resharings in a row have run out of time.
     overruns: u32,
-    /// Nominees that have held up a resharing during this term, and how often. They are nominated again only for want of others.
+    /// Nominees that have held up a resharing during this term, and how often, or with 0 those that are [shut in](Speech::ShutIn).
+    /// They are nominated again only for want of others.
     benched: BTreeMap<PublicKey, u32>,
     /// Nodes that have voted twice, and may not have meant to. On the council they fare as if they were named.
     suspects: BTreeSet<PublicKey>,

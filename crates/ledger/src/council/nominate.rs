@@ -125,7 +125,8 @@ impl Nomination<'_> {
     /// A group's second benched node benches all its newcomers, or one with many could spoil every attempt.
     fn blemishes(&self, node: &Node) -> (bool, bool) {
         let (roster, benched) = (self.state.roster(), &self.council.benched);
-        let of_its_group = benched.keys().filter_map(|id| roster.node(id)).filter(|other| other.group == node.group);
+        let spoilers = benched.iter().filter(|&(_, &spoilt)| spoilt > 0).filter_map(|(id, _)| roster.node(id));
+        let of_its_group = spoilers.filter(|other| other.group == node.group);
         let is_shunned = of_its_group.count() >= 2 && !self.council.has(self.network, &node.id);
         (!self.council.is_fit(roster, &node.id), benched.contains_key(&node.id) || is_shunned)
     }

@@ -83,6 +83,8 @@ pub enum Speech {
     Ready(Readiness),
     /// A sitting member has its term's signature on the [`Succession`].
     Succeeded([u8; 48]),
+    /// A node answers the roll call, but others cannot dial it there. It is seated only for want of others.
+    ShutIn(SocketAddr),
 }
 
 /// A node's part in one attempt at a rotation.
@@ -140,9 +142,12 @@ impl Council {
             _ => Ok(()),
         };
         match (&mut self.rotation, &motion.statement.speech) {
-            (Rotation::RollCall(present), Speech::Present(address)) => {
+            (Rotation::RollCall(present), speech @ (Speech::Present(address) | Speech::ShutIn(address))) => {
                 check(true, present.contains_key(&speaker), true)?;
                 present.insert(speaker, *address);
+                if let Speech::ShutIn(_) = speech {
+                    self.benched.entry(speaker).or_default();
+                }
             }
             (Rotation::Resharing { records, .. }, Speech::Dealt(record)) => {
                 let spoke = records.iter().any(|(dealer, _)| *dealer == speaker);

@@ -228,6 +228,20 @@ fn a_node_that_was_unseated_for_voting_twice_comes_back_only_to_a_seat_that_woul
     assert_eq!(log.next_council(1..5), [1, 2, 3, 4]);
 }
 
+#[test]
+fn a_node_that_nobody_can_dial_sits_only_for_want_of_others() {
+    let nominees = |shut_in: &[u32], present: &[u32]| {
+        let mut log = Log::calling_the_roll(12);
+        shut_in.iter().for_each(|&node| _ = log.say(node, Speech::ShutIn(([127, 0, 0, 1], 9).into())).unwrap());
+        present.iter().for_each(|&node| log.attend(node..node + 1));
+        log.tick(60_000);
+        log.nominees()
+    };
+    assert_eq!(nominees(&[3, 7], &[0, 1, 2, 11]), [0, 1, 2, 11], "its group is not to blame");
+    assert_eq!(nominees(&[2, 3, 7], &[0, 1]), [0, 1, 2, 3]);
+    assert_eq!(nominees(&[7], &[0, 1, 2]), [0, 1, 2, 7]);
+}
+
 fn ballot(incarnation: u8, choice: Choice) -> Ballot {
     Ballot { council: [0; 96], round: 9, incarnation: Digest([incarnation; 32]), choice }
 }

@@ -5,19 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::Backoff;
+use ledgerline_client::reach::DialBack;
 use ledgerline_client::wire::{self, Bequeath};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::{Convened, Inheritance, Predecessor, Successor};
-use ledgerline_ledger::{Council, Entry, Motion, Readiness, Rotation, Signed, Snapshot, Speech, Statement};
+use ledgerline_ledger::{Council, Entry, Motion, Readiness, Rotation, Rules, Signed, Snapshot, Speech, Statement};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::referee::referee;
-use super::{settings, sitting_members};
+use super::{attach, settings, sitting_members};
 use crate::{Node, NodeError, blocking, lock};
 
 /// Most roll calls are over by then, with every sitting member present, and the rest of the roster need say nothing.
 const OUTSIDERS_WAIT: Duration = Duration::from_secs(1);
+/// How long a nominee waits to hear whether its port is open.
+const KNOCKING: Duration = DialBack::PATIENCE.saturating_add(Duration::from_secs(1));
 /// The pause before a letter is sent again.
 const RESEND: Backoff = Backoff::from_millis(25, 1000);
 
@@ -83,24 +85,29 @@ impl Duty {
     /// Offers the council port that the sitting term does not use.
     async fn answer(self) -> Done {
         let (node, config) = (&self.node, &self.node.config);
-        if !self.council().has(node.network(), &node.id()) {
-            sleep(OUTSIDERS_WAIT).await;
+        let ports = &node.chamber.ports;
+        if self.council().has(node.network(), &node.id()) {
+            _ = timeout(OUTSIDERS_WAIT, ports.check(node, |_, was_open| was_open == Some(false))).await;
+        } else {
+            tokio::join!(sleep(OUTSIDERS_WAIT), ports.check(node, |_, was_open| was_open != Some(true)));
             // A log under earlier rules would seat it.
             if node.replica().current().state.roster().is_leaving(&node.id()) {
                 return Ok(None);
             }
         }
         let listed = node.replica().until(|current| current.state.roster().node(&node.id()).copied()).await;
-        let members = sitting_members(&node.folder, self.council())?;
+        let members = sitting_members(node, self.council())?;
         let in_use = members.iter().find(|member| member.id == node.id()).map(|member| member.address.port());
         let port = config.council_ports.into_iter().flatten().find(|&port| Some(port) != in_use);
-        Ok(port.map(|port| Speech::Present(SocketAddr::new(listed.contact.address.ip(), port))))
+        let is_shut_in = ports.any_is_closed() && self.current.state.rules() >= Rules(3);
+        let speech = if is_shut_in { Speech::ShutIn } else { Speech::Present };
+        Ok(port.map(|port| speech(SocketAddr::new(listed.contact.address.ip(), port))))
     }
 
     async fn deal(self) -> Done {
         let (node, council) = (&self.node, self.council());
         let era = node.replica().current().state.era();
-        let sitting = settings(&node.folder, era, council.term(), &sitting_members(&node.folder, council)?)?;
+        let sitting = settings(&node.folder, era, council.term(), &sitting_members(node, council)?)?;
         let (term, nominees) = (council.issued(), council.rotation().nominees().iter());
         let nominees: Vec<_> = nominees.map(|nominee| nominee.id).collect();
         let (mut predecessor, letters) = blocking(move || Predecessor::deal(&sitting, term, &nominees)).await?;
@@ -123,12 +130,18 @@ impl Duty {
             settings(&node.folder, node.replica().current().state.era(), term, council.rotation().nominees())?;
         *chamber.successor.lock().await = Some((term, Successor::new(&next, key, &council.members(node.network()))?));
 
+        // A nominee that finds its port closed only now lets this attempt fail, and says so at the next roll call.
+        if !chamber.ports.any_is_closed() {
+            _ = timeout(KNOCKING, chamber.ports.check(node, |port, _| port == next.listen.port())).await;
+            if chamber.ports.any_is_closed() {
+                return Ok(None);
+            }
+        }
         let inheritance = self.inheritance().await;
         let readiness =
             Readiness { sharing: inheritance.sharing(), key: inheritance.key().0, exposed: inheritance.exposed() };
         if readiness.exposed.is_empty() {
-            next.referee = referee(node, &self.current.state);
-            node.tap.convening(&mut next);
+            attach(node, &self.current.state, &mut next);
             let mut convened = blocking(move || Convened::inherit(next, key, inheritance)).await?;
             convened.linked().await;
             *lock(&chamber.incoming) = Some((term, convened));

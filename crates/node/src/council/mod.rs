@@ -6,21 +6,23 @@
 mod bearings;
 mod duties;
 mod engine;
+mod ports;
 mod referee;
 mod seats;
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use ledgerline_council::{Config, Convened, Council, Member, Successor};
 use ledgerline_disk::FileError;
-use ledgerline_ledger::{Councillor, Decree, Era};
+use ledgerline_ledger::{Councillor, Decree, Era, State};
 use tokio::sync::watch;
 
 pub(crate) use self::duties::read_letter;
 pub use self::engine::Engine;
 pub(crate) use self::seats::run;
-use crate::{Folder, NodeError, lock};
+use crate::{Folder, Node, NodeError, lock};
 
 /// See [`Config::backlog`]. A busy log makes so many blocks in a second or two.
 const BACKLOG: u64 = 24;
@@ -34,6 +36,7 @@ pub(crate) struct Chamber {
     successor: Arc<tokio::sync::Mutex<Option<(u32, Successor)>>>,
     incoming: Mutex<Option<(u32, Convened)>>,
     breaches: referee::Breaches,
+    ports: ports::Ports,
     /// Beats when the seat delivers a fresh block, and when the council's members change.
     pub pulse: watch::Sender<()>,
 }
@@ -91,13 +94,35 @@ pub(crate) fn settings(folder: &Folder, era: Era, term: u32, members: &[Councill
     let id = folder.id()?;
     let mut listen =
         members.iter().find(|member| member.id == id).ok_or(ledgerline_council::Error::NotAMember)?.address;
-    listen.set_ip(folder.config()?.interface(listen.ip()));
+    listen.set_ip(folder.config()?.listens_on().ip());
     let members = members.iter().map(|member| Member { key: member.id, address: member.address }).collect();
     let usual = Config::new(folder.data().join(TERMS).join(term_name(era, term)), folder.identity()?, listen, members);
-    Ok(Config { term, weigh: ledgerline_client::wire::weight, backlog: BACKLOG, ..usual })
+    Ok(Config {
+        term,
+        within: Some(folder.data_dir()?.clone()),
+        weigh: ledgerline_client::wire::weight,
+        backlog: BACKLOG,
+        ..usual
+    })
+}
+
+/// Gives a member's engine what it needs of its running node.
+fn attach(node: &Arc<Node>, state: &State, config: &mut Config) {
+    let own = Arc::downgrade(node);
+    config.locate = Arc::new(move |id| Some(own.upgrade()?.follower.locate(id)?.address.ip()));
+    config.referee = referee::referee(node, state);
+    node.tap.convening(config);
 }
 
 /// The sitting members. Where the founders listen is in their own folders alone.
-fn sitting_members(folder: &Folder, council: &ledgerline_ledger::Council) -> Result<Vec<Councillor>, NodeError> {
-    Ok(council.sitting().map_or_else(|| folder.founders(), |term| Ok(term.members.clone()))?)
+///
+/// One that was restored from its key has lost that, and tries the usual port. If that is wrong, the others still dial it.
+fn sitting_members(node: &Node, council: &ledgerline_ledger::Council) -> Result<Vec<Councillor>, NodeError> {
+    let known = council.sitting().map_or_else(|| node.folder.founders(), |term| Ok(term.members.clone()))?;
+    let guessed = node.network().charter().council.iter().map(|seat| {
+        let own = node.config.council_ports.filter(|_| seat.id == node.id());
+        let port = own.map_or(seat.address.port().saturating_add(1), |[first, _]| first);
+        Councillor { id: seat.id, address: SocketAddr::new(seat.address.ip(), port) }
+    });
+    Ok(if known.is_empty() { guessed.collect() } else { known })
 }

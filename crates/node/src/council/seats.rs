@@ -14,9 +14,9 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::referee::referee;
 use super::{
-    TERMS, bearings, draft_name, draft_path, duties, era_of, settings, sitting_members, term_name, terms_on_disk,
+    TERMS, attach, bearings, draft_name, draft_path, duties, era_of, settings, sitting_members, term_name,
+    terms_on_disk,
 };
 use crate::{Folder, Node, NodeError, blocking, lock};
 
@@ -132,7 +132,7 @@ impl Usher {
         }
         // After a jump over several terms the two seats may have the same port.
         self.dismiss().await;
-        let members = sitting_members(&node.folder, council)?;
+        let members = sitting_members(node, council)?;
         let mut config = settings(&node.folder, current.state.era(), council.term(), &members)?;
         if let Some(decree) = council.decree().filter(|decree| decree.term == council.term()) {
             // The members may have founded the draft once more since, with another key.
@@ -146,8 +146,7 @@ impl Usher {
         config.outside = outside;
         self.bearings.shutdown().await;
         self.bearings.spawn(bearings::take(node.clone(), tell));
-        config.referee = referee(node, &current.state);
-        node.tap.convening(&mut config);
+        attach(node, &current.state, &mut config);
         Ok(Convened::resume(config, GroupKey(council.key(node.network())))?)
     }
 

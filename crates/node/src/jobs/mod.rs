@@ -18,6 +18,7 @@ mod derived;
 mod excuses;
 mod home;
 mod masks;
+mod memo;
 mod packs;
 mod partition;
 mod pieces;
@@ -123,8 +124,8 @@ impl Jobs {
     pub async fn run(self: Arc<Self>, intake: Arc<Intake>) -> Result<(), NodeError> {
         let (mut states, mut playing) = (self.node.replica().watch(), JoinSet::new());
         let mut current = self.node.caught_up().await;
-        let mut wariness = Wariness::recall(self.node.folder.data().join("jobs")).await;
-        let suspects = Suspects::recall(self.node.folder.data().join("suspects")).await;
+        let mut wariness = Wariness::recall(self.node.folder.data_dir()?).await;
+        let suspects = Suspects::recall(self.node.folder.data_dir()?).await;
         let mut fatal = suspects.jobs();
         playing.spawn(pressure::watch(self.clone(), intake, suspects));
         // The first jobs may be far along by now.

@@ -4,15 +4,15 @@
 //! looks. One step may outrun that, and so it first writes down what it is running: if it dies then, it does not take those up again.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::{files, wire};
+use ledgerline_disk::Dir;
 use ledgerline_ledger::{Hindrance, JobId};
 use tokio::time::{Instant, sleep};
 
 use super::Jobs;
+use super::memo::Memo;
 use crate::intake::Intake;
 use crate::{blocking, lock, memory};
 
@@ -22,25 +22,23 @@ const SETTLING: Duration = Duration::from_secs(8);
 
 /// The jobs that the node gives up at once if it starts again.
 pub(super) struct Suspects {
-    path: PathBuf,
+    memo: Memo,
     jobs: BTreeSet<JobId>,
 }
 
 impl Suspects {
-    pub async fn recall(path: PathBuf) -> Self {
-        let file = path.clone();
-        Self { path, jobs: blocking(move || files::read(&file).unwrap_or_default()).await }
+    pub async fn recall(data: &Dir) -> Self {
+        let memo = Memo::new(data, "suspects");
+        Self { jobs: memo.read().await, memo }
     }
 
     pub fn jobs(&self) -> BTreeSet<JobId> {
         self.jobs.clone()
     }
 
-    /// It is the process that dies, so the disk is not waited for.
     async fn note(&mut self, jobs: BTreeSet<JobId>) {
         if jobs != self.jobs {
-            let (path, bytes) = (self.path.clone(), wire::encode(&jobs));
-            _ = blocking(move || files::replace(&path, &bytes)).await;
+            self.memo.write(&jobs).await;
             self.jobs = jobs;
         }
     }

@@ -5,14 +5,13 @@
 //! time on it first stays out of that job for a while, which doubles.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::time::Duration;
 
-use ledgerline_client::{files, wire};
+use ledgerline_disk::Dir;
 use ledgerline_ledger::JobId;
 use tokio::time::{Instant, sleep_until};
 
-use crate::blocking;
+use super::memo::Memo;
 
 /// Short, since a node may as well have been restarted by chance.
 const FIRST_PAUSE: Duration = Duration::from_secs(2);
@@ -23,7 +22,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 type Stage = (JobId, usize);
 
 pub(super) struct Wariness {
-    path: PathBuf,
+    memo: Memo,
     started: Instant,
     /// How many of the node's earlier lives have ended in each.
     deaths: BTreeMap<Stage, u32>,
@@ -34,13 +33,13 @@ pub(super) struct Wariness {
 
 impl Wariness {
     /// A file that is lost or damaged only makes the node less wary.
-    pub async fn recall(path: PathBuf) -> Self {
-        let file = path.clone();
-        let deaths = blocking(move || files::read(&file).unwrap_or_default()).await;
-        Self { path, started: Instant::now(), deaths, noted: None, looked: Instant::now() }
+    pub async fn recall(data: &Dir) -> Self {
+        let memo = Memo::new(data, "jobs");
+        let deaths = memo.read().await;
+        Self { memo, started: Instant::now(), deaths, noted: None, looked: Instant::now() }
     }
 
-    /// Notes what the node works on. It is the process that dies, so the disk is not waited for.
+    /// Notes what the node works on.
     pub async fn note(&mut self, stages: Vec<Stage>) {
         self.looked = Instant::now();
         // A death while it stays out of a job is not that job's doing.
@@ -50,9 +49,7 @@ impl Wariness {
         if self.noted.as_ref() == Some(&lives) {
             return;
         }
-        let (path, bytes) = (self.path.clone(), wire::encode(&lives));
-        self.noted = Some(lives);
-        _ = blocking(move || files::replace(&path, &bytes)).await;
+        self.memo.write(self.noted.insert(lives)).await;
     }
 
     /// Waits until the node takes up a job that it has stayed out of, which may be never.
@@ -86,7 +83,7 @@ mod tests {
         let (folder, job) = (tempfile::tempdir().unwrap(), JobId(Digest::default()));
         let mut pauses = Vec::new();
         for &(round, outlasts) in lives {
-            let mut wariness = Wariness::recall(folder.path().join("jobs")).await;
+            let mut wariness = Wariness::recall(&Dir::open(folder.path()).unwrap()).await;
             pauses.push(wariness.stays_out(&(job, round)).map_or(0, |until| (until - wariness.started).as_secs()));
             assert_eq!(wariness.stays_out(&(JobId(Digest([1; 32])), round)), None);
             let hour = Duration::from_secs(3600);

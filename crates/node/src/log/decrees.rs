@@ -100,8 +100,9 @@ pub async fn await_failure(node: &Arc<Node>) {
 ///
 /// They must vouch for where they are: one that has given its pledge may have gone on to the start of a later decree.
 async fn has_failed(node: &Node, decree: &Decree) -> bool {
+    let (endpoint, moved) = (node.follower.endpoint(), node.follower.moved());
     let is_beyond = async |(key, address)| {
-        let (endpoint, peer) = (node.follower.endpoint(), Peer { key, address });
+        let peer = moved.iter().copied().find(|peer| peer.key == key).unwrap_or(Peer { key, address });
         let Ok(Health { era, position, .. }) = wire::call(endpoint, peer, Probe, PROCLAIMING).await else {
             return false;
         };

@@ -92,7 +92,7 @@ fn relays(node: &Node, current: &Snapshot) -> Vec<Peer> {
             .collect();
         earlier.sort_by_key(|other| other.joined);
         let beyond_council = ((relays.len() + earlier.len()) / FAN_OUT).saturating_sub(relays.len());
-        relays.extend(earlier[..beyond_council].iter().map(|it| Peer { key: it.id, address: it.contact.address }));
+        relays.extend(earlier[..beyond_council].iter().map(|it| node.follower.find(it)));
     }
     relays.retain(|relay| relay.key != node.id());
     relays
