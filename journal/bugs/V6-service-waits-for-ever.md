@@ -1,0 +1,15 @@
+# V6. The systemd unit could keep a node down until somebody came
+
+**Status:** fixed
+
+**Found by.** The review of the design at 49f3c0c, by reading. It was not run, before or after, for want of a machine with systemd.
+
+**How it showed.** With no NTP daemon, or UDP 123 blocked, `systemctl enable --now` would hang. With a disk over 90 s late, the node would be gone after a reboot.
+
+**Cause.** The unit pulled in `systemd-time-wait-sync.service`, which has no time limit. `RequiresMountsFor` made the disk a dependency, whose failure `Restart=always` does not cover.
+
+**Fix.** Both are gone. The node waits for its disk by itself, and goes on when its clock is put right.
+
+**Test.** `checks/tests/test_packaging.py` reads the unit. It failed before.
+
+**Cost.** A machine with no clock of its own may run the node for some seconds with an old date.
