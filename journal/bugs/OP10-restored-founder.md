@@ -1,4 +1,4 @@
-# OP9. A founder that was restored from its key in the first term never voted again
+# OP10. A founder that was restored from its key in the first term never voted again
 
 **Status:** fixed
 
