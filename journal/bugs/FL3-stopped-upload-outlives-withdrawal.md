@@ -19,8 +19,9 @@ An empty upload is no contribution: it replaces nothing, ends no reprints and br
 | Withdraw, spend the number, and withdraw again | This was written first. A page that slept between the steps could take back a corrected file from another device |
 
 At first a batch of empty uploads left its key's own row unsealed, so that no load with it could be rescued. `withdrawals_take_effect_together_and_the_next_handoff_erases_them` caught that.
+Empty uploads also counted in a partition's size, and so in `status`. The simulator's check of uploads against receipts caught that, in `every_promise_is_kept_through_two_splits_with_withdrawals_and_faults`.
 
 **Tests.** `no_upload_that_was_on_its_way_counts_after_a_withdrawal` in `network/hostile.rs`; "shares that arrive after a withdrawal are not saved" in `web/test/interrupted.test.ts`; and
 `empty_uploads_replace_nothing_and_neither_end_the_reprints_nor_bring_an_edition_nearer` in the ledger's `exclusions.rs`.
 
-**Cost.** Every `withdraw` waits for one batch, and so for a committee that can save. It leaves an upload in the log even if there was nothing to withdraw, and `status` counts that.
+**Cost.** Every `withdraw` waits for one batch, and so for a committee that can save. It leaves an upload in the log even if there was nothing to withdraw.

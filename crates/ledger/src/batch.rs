@@ -54,9 +54,9 @@ impl Batch {
         self.extent_in(Span::part(0, 1))
     }
 
-    /// How much it adds of the drivers in a range.
+    /// How much it adds of the drivers in a range. An upload without runs only spends a sequence number, and adds nothing.
     pub(crate) fn extent_in(&self, range: Span) -> Extent {
-        let uploads = Vec::from_iter(self.uploads.iter().filter(|upload| range.covers(&upload.driver)));
+        let uploads = Vec::from_iter(self.uploads.iter().filter(|it| range.covers(&it.driver) && !it.runs.is_empty()));
         let runs = uploads.iter().flat_map(|upload| &upload.runs);
         Extent {
             batches: 1,

@@ -91,6 +91,8 @@ pub struct Index {
     /// It has every record from before this time.
     pub(super) complete_ms: u64,
     drivers: HashMap<PublicKey, Vec<u64>>,
+    /// The uploads that have no runs, by their drivers and batches.
+    empty: HashSet<(PublicKey, u64)>,
     /// Each of this committee's batches and loads, by the name that it is staged under.
     files: HashMap<Digest, Taken>,
     /// The names of this committee's former sharings.
@@ -138,6 +140,7 @@ impl Index {
         let runs = self.batches.iter().take(batches as usize).flat_map(|saved| saved.runs.iter());
         let rows = Vec::from_iter(runs.filter(|run| range.covers(&run.0)).map(|run| run.1 as u64));
         let uploads = self.drivers.iter().flat_map(|(driver, numbers)| numbers.iter().map(move |it| (driver, *it)));
+        let uploads = uploads.filter(|&(driver, number)| !self.empty.contains(&(*driver, number)));
         let uploads = uploads.filter(|(driver, number)| *number < batches && range.covers(driver)).count() as u64;
         Extent { batches, uploads, logbooks: rows.len() as u64, rows: rows.iter().sum() }
     }
@@ -201,6 +204,7 @@ impl Index {
                         numbers.resize(numbers.len().max(upload.sequence as usize), blank);
                     }
                     numbers.push(batch.number);
+                    self.empty.extend(upload.runs.is_empty().then_some((upload.driver, batch.number)));
                     runs.extend(upload.runs.iter().map(|&rows| (upload.driver, rows as usize)));
                 }
                 self.rows += runs.iter().map(|run| run.1 as u64).sum::<u64>();
