@@ -10,6 +10,6 @@
 
 **Fix.** Both are gone. The node waits for its disk by itself, and goes on when its clock is put right.
 
-**Test.** `checks/tests/test_packaging.py` reads the unit. It failed before.
+**Test.** `checks/tests/test_packaging.py` reads the unit.
 
 **Cost.** A machine with no clock of its own may run the node for some seconds with an old date.
