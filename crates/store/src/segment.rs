@@ -23,6 +23,7 @@ pub(crate) struct Segment {
     /// Its file is to be deleted, once nobody reads it.
     pub retired: AtomicBool,
     vault: Arc<Vault>,
+    file: FileName,
 }
 
 /// A batch, and where it is.
@@ -42,7 +43,12 @@ impl Stored {
 
 impl Segment {
     pub fn new(vault: Arc<Vault>, name: SegmentName, length: u64) -> Self {
-        Self { name, length, overlapped: false.into(), stuck: false.into(), retired: false.into(), vault }
+        Self::in_file(FileName::Committed(name), vault, name, length)
+    }
+
+    /// One whose file may have yet to get its name.
+    pub fn in_file(file: FileName, vault: Arc<Vault>, name: SegmentName, length: u64) -> Self {
+        Self { name, length, overlapped: false.into(), stuck: false.into(), retired: false.into(), vault, file }
     }
 
     pub fn overlaps(&self, sequences: &RangeInclusive<u64>) -> bool {
@@ -56,7 +62,7 @@ impl Segment {
     }
 
     pub fn file(&self) -> Result<Box<dyn DiskFile>, Fault> {
-        self.vault.disk.open(&FileName::Committed(self.name).to_string())?.ok_or(Fault::Rot)
+        self.vault.disk.open(&self.file.to_string())?.ok_or(Fault::Rot)
     }
 
     /// Every batch in the file, whether or not a newer segment has taken it over.
@@ -80,7 +86,7 @@ impl Drop for Segment {
     fn drop(&mut self) {
         if self.retired.load(SeqCst) {
             // A file that survives this holds nothing that counts, and is retired again after the next start.
-            let _ = self.vault.disk.remove(&FileName::Committed(self.name).to_string());
+            let _ = self.vault.disk.remove(&self.file.to_string());
         }
     }
 }

@@ -131,12 +131,12 @@ impl Store {
 
         let contents = Contents::Merged { first: first.id.sequence, last: last.id.sequence };
         let name = SegmentName { generation, contents };
-        self.naming().and_then(|_naming| partial.rename(FileName::Committed(name)))?;
-        let written = Arc::new(Segment::new(self.vault.clone(), name, length));
+        // Once it has its name, a restart takes it for the successor of its inputs.
+        let written = Arc::new(Segment::in_file(partial.name, self.vault.clone(), name, length));
         if !reads_back(&written) {
-            written.retired.store(true, SeqCst);
             return self.vault.check_alive().and(Err(io::Error::other("a merged segment does not read back").into()));
         }
+        self.naming().and_then(|_naming| partial.rename(FileName::Committed(name)))?;
         lock(&self.catalogue).insert(Segment::new(self.vault.clone(), name, length));
         Ok(())
     }

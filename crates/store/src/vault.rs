@@ -83,30 +83,29 @@ fn nonce(offset: u64) -> Nonce {
 pub(crate) struct Partial {
     pub file: Box<dyn DiskFile>,
     disk: Arc<dyn Disk>,
-    name: Option<String>,
+    pub name: FileName,
+    is_renamed: bool,
 }
 
 impl Partial {
     pub fn create(disk: &Arc<dyn Disk>) -> Result<Self, Error> {
-        let name = FileName::fresh_partial().to_string();
-        Ok(Self { file: disk.create(&name)?, disk: disk.clone(), name: Some(name) })
+        let name = FileName::fresh_partial();
+        Ok(Self { file: disk.create(&name.to_string())?, disk: disk.clone(), name, is_renamed: false })
     }
 
     /// The new name is durable only once the folder has been synced.
     pub fn rename(mut self, to: FileName) -> Result<(), Error> {
-        if let Some(name) = &self.name {
-            self.disk.rename(name, &to.to_string())?;
-        }
-        self.name = None;
+        self.disk.rename(&self.name.to_string(), &to.to_string())?;
+        self.is_renamed = true;
         Ok(())
     }
 }
 
 impl Drop for Partial {
     fn drop(&mut self) {
-        if let Some(name) = &self.name {
+        if !self.is_renamed {
             // If this fails too, the next opening of the store deletes it.
-            let _ = self.disk.remove(name);
+            let _ = self.disk.remove(&self.name.to_string());
         }
     }
 }

@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use ledgerline_disk::faults::{self, Call};
 
-use super::faulty_disk::FaultyDisk;
+use super::faulty_disk::{Fault, FaultyDisk};
 use super::*;
 
 const EIO: i32 = 5;
@@ -134,6 +134,26 @@ fn a_merge_deletes_nothing_unless_its_result_reads_back() {
     disk.at_next_file_sync(move || lying.edit(&lying.names(".partial")[0], |bytes| *bytes.last_mut().unwrap() ^= 1));
     assert!(store.tidy().is_err());
     read_back(&disk.store().unwrap(), &samples).unwrap();
+}
+
+#[test]
+fn a_merge_that_was_written_wrongly_costs_nothing_wherever_the_process_dies() {
+    for steps in 0..8 {
+        let disk = FaultyDisk::default();
+        let store = disk.store().unwrap();
+        let samples = fill(&store, [5; 8]);
+        let lying = disk.clone();
+        disk.at_next_file_sync(move || {
+            lying.edit(&lying.names(".partial")[0], |bytes| *bytes.last_mut().unwrap() ^= 1);
+            lying.fail_after(steps, Fault::Halt);
+        });
+        assert!(store.tidy().is_err());
+        drop(store);
+        disk.heal();
+        let store = disk.store().unwrap();
+        store.tidy().unwrap();
+        read_back(&store, &samples).unwrap_or_else(|error| panic!("after {steps} steps: {error}"));
+    }
 }
 
 #[test]
