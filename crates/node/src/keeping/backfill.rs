@@ -4,24 +4,25 @@
 //! that were left out are then [topped up](super::derived). Nothing of an unfinished batch outlives the process.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::select_all;
 use ledgerline_client::errands::Certify;
 use ledgerline_committee::{Place, PublicKey, Signature, Task};
-use ledgerline_ledger::{Derivation, Entry, History, Kind, Resharing, Snapshot, Statement};
+use ledgerline_ledger::{Derivation, Entry, History, Kind, Snapshot, Statement};
 use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::deriving::{Deriving, Step};
+use super::dock::Dock;
 use super::recipe::Due;
 use super::serve::ABANDONED;
 use super::{Keeper, custody_of};
-use crate::blocking;
 use crate::seat::{Bid, Saved};
 use crate::tasks::{Report, Running};
+use crate::{blocking, lock};
 
 /// A batch that t+1 members are said to hold is made again only if they have failed for this long to rescue it.
 const FOR_A_RESCUE: Duration = Duration::from_secs(120);
@@ -29,16 +30,22 @@ const FOR_A_RESCUE: Duration = Duration::from_secs(120);
 const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(3600);
 
-/// The last batch that each conductor has had sealed.
-pub(super) type Sealings = watch::Sender<BTreeMap<Place, Arc<Sealed>>>;
+/// What each conductor has had sealed.
+#[derive(Default)]
+pub(super) struct Sealings {
+    /// Its last batch, in memory.
+    last: watch::Sender<BTreeMap<Place, Arc<Sealed>>>,
+    /// Those on disk.
+    docks: Mutex<BTreeMap<Place, Dock>>,
+}
 
-pub(super) struct Sealed {
+struct Sealed {
     /// But for its time.
     derivation: Derivation,
     batch: Saved,
     elements: Shares,
-    /// Once it is on disk, until when it stays there.
-    staged_until_ms: OnceCell<u64>,
+    /// Set once it is on disk.
+    staged: OnceCell<()>,
 }
 
 impl Keeper {
@@ -51,7 +58,7 @@ impl Keeper {
                 () = replica.until(|current| (self.next_due(current).as_ref() != Some(&due)).then_some(())) => {}
                 () = self.make(due.clone()) => {}
             }
-            self.sealings.send_replace(BTreeMap::new());
+            self.sealings.last.send_replace(BTreeMap::new());
         }
     }
 
@@ -150,23 +157,32 @@ impl Keeper {
                 deriving.keep(step, conductor, name, output);
                 continue;
             }
-            let derivation = self.keep_sealed(deriving, conductor, name, output).await;
+            let derivation = self.keep_sealed(deriving, conductor, name, output);
             if conductor == self.seat.place {
                 self.submit(derivation).await;
             }
         }
     }
 
-    /// A conductor has room for one, in memory and on disk.
-    async fn keep_sealed(&self, deriving: &Deriving, conductor: Place, name: Digest, elements: Shares) -> Derivation {
+    /// A conductor has room for one in memory.
+    fn keep_sealed(&self, deriving: &Deriving, conductor: Place, name: Digest, elements: Shares) -> Derivation {
         let (derivation, batch) = deriving.result(name);
-        let sealed = Sealed { derivation: derivation.clone(), batch, elements, staged_until_ms: OnceCell::new() };
-        let (seat, mut earlier) = (self.seat.clone(), None);
-        self.sealings.send_modify(|all| earlier = all.insert(conductor, sealed.into()));
-        if let Some(earlier) = earlier {
-            _ = blocking(move || seat.discard_loads(&[earlier.batch.sharing])).await;
-        }
+        let sealed = Sealed { derivation: derivation.clone(), batch, elements, staged: OnceCell::new() };
+        self.sealings.last.send_modify(|all| _ = all.insert(conductor, sealed.into()));
         derivation
+    }
+
+    /// Gives a conductor's last sealing its place on disk, unless a signature on an earlier one of that batch still counts.
+    /// Returns those to discard for it. The seat must have reached the log's time `now_ms`.
+    fn admit_sealed(&self, conductor: Place, sealed: &Arc<Sealed>, now_ms: u64, until_ms: u64) -> Option<Vec<Digest>> {
+        // One that was pushed out must not come back, since its file may be about to go.
+        let mut docks = lock(&self.sealings.docks);
+        self.sealings.last.borrow().get(&conductor).filter(|last| Arc::ptr_eq(last, sealed))?;
+        let (dock, id) = (docks.entry(conductor).or_default(), sealed.batch.id());
+        dock.follow(now_ms, |name| self.seat.index().borrow().has_load(name));
+        let mut ousted = dock.admit(id.name, [id.sequence].into_iter().collect(), until_ms)?;
+        ousted.retain(|name| *name != id.name);
+        Some(ousted)
     }
 
     async fn submit(&self, derivation: Derivation) {
@@ -187,23 +203,27 @@ impl Keeper {
         let (node, conductor) = (&self.seat.node, self.seat.committee.seat_of(&caller)?);
         let undated = Derivation { made_ms: 0, ..derivation.clone() };
         let has_it = |all: &BTreeMap<_, Arc<Sealed>>| all.get(&conductor).is_some_and(|it| it.derivation == undated);
-        let sealed = self.sealings.subscribe().wait_for(has_it).await.ok()?[&conductor].clone();
+        let sealed = self.sealings.last.subscribe().wait_for(has_it).await.ok()?[&conductor].clone();
         // Waiting for the log's clock keeps a signature from being dated ahead.
         let reached = |now: &Arc<Snapshot>| (now.tip.moment.time_ms >= derivation.made_ms).then(|| now.clone());
         let current = node.replica().until(reached).await;
         self.seat.reach(&current).await;
 
         let (seat, it) = (self.seat.clone(), sealed.clone());
-        let until_ms = current.tip.moment.time_ms + ABANDONED.as_millis() as u64;
+        let now_ms = current.tip.moment.time_ms;
+        let until_ms = now_ms + ABANDONED.as_millis() as u64;
         let stage = async move {
+            let ousted = self.admit_sealed(conductor, &it, now_ms, until_ms).ok_or(())?;
+            let owner = seat.clone();
+            _ = blocking(move || owner.discard_loads(&ousted)).await;
             let batches = [it.batch.clone()];
             let papers = seat.fetch_all_papers(&batches).await.ok_or(())?;
             let stage = move || seat.stage_together(Bid::Load { until_ms }, &batches, &papers, &it.elements);
-            blocking(stage).await.map(|()| until_ms).map_err(drop)
+            blocking(stage).await.map_err(drop)
         };
-        let until_ms = *sealed.staged_until_ms.get_or_try_init(|| stage).await.ok()?;
-        let is_kept = derivation.made_ms + Resharing::LIFE_MS <= until_ms
-            && node.has_on_disk(History::Custody(derivation.partition, derivation.tenure), &current).await;
+        sealed.staged.get_or_try_init(|| stage).await.ok()?;
+        lock(&self.sealings.docks).get_mut(&conductor)?.pledge(&[sealed.batch.sharing], derivation.made_ms)?;
+        let is_kept = node.has_on_disk(History::Custody(derivation.partition, derivation.tenure), &current).await;
         is_kept.then(|| node.keys().signing.sign(&derivation.digest(node.network())))
     }
 }
