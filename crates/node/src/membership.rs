@@ -7,10 +7,14 @@ use ledgerline_client::reach::Reachability;
 use ledgerline_ledger::{Contact, Entry, Reached, Rejection, Signed, Snapshot, Vouch};
 use tokio::time::{sleep, timeout};
 
+use crate::seat::Duty;
 use crate::{Node, NodeError, blocking};
 
 /// How often the folder is looked at for a wish to leave, and how soon a failure is tried again.
 const PAUSE: Duration = Duration::from_secs(1);
+
+/// With less room a node refuses uploads, to spare the log, and so no write fails that would show its disk to be full.
+const LEAST_ROOM: u64 = 16 << 20;
 
 /// Sees to it that the roster has this node: at its present address, and with a key for the latest muster. A
 /// node that others cannot reach says nothing, and so is absent from the next muster on.
@@ -18,6 +22,9 @@ pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), 
     let (mut farewell, mut wants_to_go) = (false, false);
     loop {
         let current = node.caught_up().await;
+        if let Ok(free) = node.free_bytes() {
+            node.ailments.note(Duty::Room, free >= LEAST_ROOM);
+        }
         let is_unfit = node.pressing_limit().is_some() || node.ailments.disk_fails();
         let must_go = is_unfit || current.state.roster().is_revoked(&node.id());
         wants_to_go = node.folder().is_leaving().unwrap_or(wants_to_go);

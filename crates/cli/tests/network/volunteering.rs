@@ -58,6 +58,19 @@ fn a_node_near_its_limit_hands_over_its_seat_and_its_page_says_why() {
 }
 
 #[test]
+fn a_node_without_room_for_uploads_hands_over_its_seat_though_no_write_fails() {
+    let network = Cooperative::up("--nodes 5 --committee 4 --grace 2s");
+    let index = network.members(0)[0];
+    let (folder, id) = (folders(network.dir()).unwrap().swap_remove(index), network.nodes()[index]["id"].clone());
+    network.kill(&[index]);
+    let limits = Limits { disk_gb: Some(0.008), ..Limits::default() };
+    folder.configure(&Config { limits, ..folder.config().unwrap() }).unwrap();
+    network.restart();
+    eventually("it has no seat", || !is_seated(&network, &id));
+    assert!(logged(&network, [index], "near one of its limits").is_empty());
+}
+
+#[test]
 fn a_node_that_is_short_of_traffic_hands_over_and_then_uses_no_more() {
     let (network, _) = loaded("--nodes 5 --council 4 --grace 2s", 50);
     let folder = folders(network.dir()).unwrap().swap_remove(4);

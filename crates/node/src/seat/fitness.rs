@@ -30,6 +30,8 @@ pub(crate) enum Duty {
     Read(History),
     /// To write the records that it has got.
     File,
+    /// To have room for uploads.
+    Room,
     /// To copy one half of an estate.
     Inherit(Tenure),
     Scrub(Tenure),
@@ -42,7 +44,7 @@ impl Duty {
     fn shuts(self) -> Option<Tenure> {
         match self {
             Self::Open(tenure) | Self::Inherit(tenure) | Self::Scrub(tenure) => Some(tenure),
-            Self::Read(_) | Self::File | Self::Stage(_) | Self::Commit(_) => None,
+            Self::Read(_) | Self::File | Self::Room | Self::Stage(_) | Self::Commit(_) => None,
         }
     }
 }
