@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::wire;
-use ledgerline_disk::{Dir, Result};
+use ledgerline_disk::{Dir, FileError, Result};
 use ledgerline_sharing::Digest;
 
 use super::frames::{Unknown, checksum, is_checksum_of};
@@ -26,7 +26,27 @@ fn second(name: &str) -> String {
 
 /// Fails if either file is there and cannot be read, or is sound and cannot be decoded.
 pub fn read<T: BorshDeserialize>(dir: &Dir, name: &str) -> Result<Copies<T>> {
-    let (plain, copy) = (dir.read(name)?, dir.read(second(name))?);
+    decode(dir, name, dir.read(name)?, dir.read(second(name))?)
+}
+
+/// The same, but a file that cannot be read counts as absent, and its error comes with the rest.
+pub fn read_either<T: BorshDeserialize>(dir: &Dir, name: &str) -> Result<(Copies<T>, Option<FileError>)> {
+    let mut failure = None;
+    let [plain, copy] = [name, &second(name)].map(|name| {
+        dir.read(name).unwrap_or_else(|error| {
+            failure = Some(error);
+            None
+        })
+    });
+    Ok((decode(dir, name, plain, copy)?, failure))
+}
+
+fn decode<T: BorshDeserialize>(
+    dir: &Dir,
+    name: &str,
+    plain: Option<Vec<u8>>,
+    copy: Option<Vec<u8>>,
+) -> Result<Copies<T>> {
     let is_absent = plain.is_none();
     let checked = copy.and_then(|copy| sound_part(&copy, plain.as_deref().unwrap_or_default()));
     let checked =

@@ -16,12 +16,19 @@ pub const SNAPSHOT: &str = "snapshot";
 const BLOCKS: [&str; 2] = ["blocks", "blocks.copy"];
 
 /// The later of the snapshot's two copies, of those that are genuine.
+///
+/// One will do if the other cannot be read: no block is let go of until both have been written.
 pub fn snapshot(dir: &Dir, replica: &Replica) -> Result<Option<Verified>> {
-    let Copies::<CertifiedSnapshot> { plain, checked, is_absent } = copies::read(dir, SNAPSHOT)?;
+    let (Copies::<CertifiedSnapshot> { plain, checked, is_absent }, failure) = copies::read_either(dir, SNAPSHOT)?;
     let path = &dir.path().join(SNAPSHOT);
     let mut copies = Vec::from_iter(plain.into_iter().chain(checked));
     copies.sort_by_key(|copy| (copy.era(), copy.height));
     let genuine = copies.into_iter().rev().find_map(|copy| verify(copy, path, replica).transpose()).transpose()?;
+    match failure {
+        Some(error) if genuine.is_none() => return Err(error),
+        Some(error) => tracing::warn!(%error, "starting from the snapshot's other copy"),
+        None => {}
+    }
     if genuine.is_none() && !is_absent {
         tracing::warn!(path = %path.display(), "the snapshot on disk is damaged, and will be fetched again");
     }
