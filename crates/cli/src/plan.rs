@@ -250,6 +250,17 @@ mod tests {
     }
 
     #[test]
+    fn uploads_of_any_length_are_refused_before_the_risk_is_too_great() {
+        let usual = Command { committee: safe_committee(0).unwrap(), ..Command::parse_from(["plan"]) };
+        for trips_each in [1.0, 2.0, 4.0, 8.0, 12.0, 200.0] {
+            let with = |trips| Command { trips, trips_each, ..usual };
+            let fits = |trips| with(trips).scenario().forecast().unwrap().cost.partition_size <= PARTITION_ROWS as f64;
+            let most = (20..28).rev().fold(0, |most, bit| most + (u64::from(fits(most + (1 << bit))) << bit));
+            assert!(most > 10_000_000 && with(most).is_safe(), "{most} trips, {trips_each} an upload");
+        }
+    }
+
+    #[test]
     fn a_network_that_packs_its_rows_refuses_uploads_before_its_risk_is_too_great() {
         let packing = Command::parse_from("plan --committee 22 --trips-each 12 --indexed-rows 48000000".split(' '));
         let full = packing.days_until(|it| it.cost.partition_size > PARTITION_ROWS as f64).unwrap();

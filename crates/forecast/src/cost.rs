@@ -1,6 +1,6 @@
 //! Disk and traffic. `docs/sizing.md` says where each constant comes from.
 
-use ledgerline_ledger::Partition;
+use ledgerline_ledger::{Extent, Partition};
 use serde::Serialize;
 
 use crate::Scenario;
@@ -37,7 +37,7 @@ const MEDIAN_BYTES: f64 = 1_500.0 / 22.4;
 pub struct Cost {
     /// The trips that the network holds.
     pub trips: f64,
-    /// What counts against a partition's bound: its rows, of which packed ones count for a fortieth.
+    /// What counts against a partition's bound: its rows, of which packed ones count for a fortieth, and those of short uploads for more.
     pub partition_size: f64,
     /// How many seats fall vacant before it is repaired.
     pub vacancies_to_repair: u32,
@@ -82,9 +82,12 @@ impl Cost {
         let elements = mean(rows * ROW + HEADER + SEAL_KEY, rows * PACKED_ROW);
         let papers_bytes = contributions * (rows * TAG_BYTES + mean(PAPERS_BYTES, DIRECTORY_BYTES));
         let disk_bytes = contributions * elements * ELEMENT_BYTES + papers_bytes;
-        let partition_size = contributions * rows * mean(1.0, 1.0 / PACKED_FOR_ONE);
+        let extent =
+            Extent { rows: (contributions * rows) as u64, logbooks: contributions as u64, ..Extent::default() };
+        let [partition_rows, partition_size] =
+            [extent.rows, extent.bulk()].map(|it| it as f64 * mean(1.0, 1.0 / PACKED_FOR_ONE));
         let is_lazy =
-            partition_size > Partition::LAZY_SIZE as f64 && scenario.committee as usize >= Partition::LAZY_SEATS;
+            partition_rows > Partition::LAZY_SIZE as f64 && scenario.committee as usize >= Partition::LAZY_SEATS;
         let vacancies_to_repair = 1 + u32::from(is_lazy);
 
         let (parcels, parts) = (sent_for_each(scenario), contributions * elements / PART);

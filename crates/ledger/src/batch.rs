@@ -79,6 +79,20 @@ pub struct Extent {
 }
 
 impl Extent {
+    /// What it counts for against a partition's bound: its rows, or more if their runs are short. The risk of loss goes by the time
+    /// that a handoff takes, and each run adds a header and a key to that.
+    pub fn bulk(self) -> u64 {
+        /// Those take as long to hand over as so many rows.
+        const ROWS_OF_A_RUN: u128 = 5;
+        /// The rows of two uploads of twelve trips, for which the default bound was worked out.
+        const TWO_USUAL_RUNS: u128 = 27;
+        /// So many are too few to matter.
+        const FREE_RUNS: u64 = 1 << 12;
+        let all = u128::from(self.rows) + ROWS_OF_A_RUN * u128::from(self.logbooks.saturating_sub(FREE_RUNS));
+        let in_usual_runs = all * TWO_USUAL_RUNS / (TWO_USUAL_RUNS + 2 * ROWS_OF_A_RUN);
+        self.rows.max(in_usual_runs.try_into().unwrap_or(u64::MAX))
+    }
+
     /// Picks each count from two.
     #[must_use]
     pub fn each(self, other: Self, pick: fn(u64, u64) -> u64) -> Self {

@@ -51,7 +51,8 @@ impl State {
     }
 
     fn largest_size(&self) -> u64 {
-        self.partitions().map(|it| it.extent.rows).max().unwrap_or(0)
+        let size = |extent: crate::Extent| if self.rules() >= Rules(3) { extent.bulk() } else { extent.rows };
+        self.partitions().map(|it| size(it.extent)).max().unwrap_or(0)
     }
 }
 

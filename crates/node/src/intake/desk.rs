@@ -10,7 +10,7 @@ use ledgerline_client::saving::{
     TAG_BYTES,
 };
 use ledgerline_committee::{PublicKey, UploadError};
-use ledgerline_ledger::{Position, State};
+use ledgerline_ledger::{Extent, Position, State};
 use ledgerline_sharing::Fp;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
@@ -189,7 +189,9 @@ impl Desk {
     fn is_full(&self, manifest: &Manifest) -> bool {
         let node = &self.seat.node;
         let bound = node.replica().current().state.roster().groups().partition_rows(node.network());
-        self.index.borrow().rows + manifest.rows() as u64 > bound
+        let index = self.index.borrow();
+        let (rows, logbooks) = (index.rows + manifest.rows() as u64, index.runs + manifest.runs.len() as u64);
+        Extent { rows, logbooks, ..Extent::default() }.bulk() > bound
     }
 
     /// Refuses while the disk still has room for the log, without which a node could not even say why it stopped.

@@ -84,6 +84,8 @@ pub struct Index {
     pub(super) derived: DerivedIndex,
     /// How many rows they have in this partition's range.
     pub rows: u64,
+    /// And how many runs.
+    pub runs: u64,
     /// Whether it has read a stand-in for some record, and so may not know every sharing that the log has named.
     pub(super) is_amended: bool,
     /// The last batch whose record is a blank.
@@ -203,6 +205,7 @@ impl Index {
                     numbers.push(batch.number);
                     runs.extend(upload.runs.iter().map(|&rows| (upload.driver, rows as usize)));
                 }
+                self.runs += runs.len() as u64;
                 self.rows += runs.iter().map(|run| run.1 as u64).sum::<u64>();
                 let sharing = if is_own(batch.tenure) { batch.sharing } else { Digest::default() };
                 let (number, position) = (batch.number, record.position);
