@@ -3,8 +3,6 @@
 //! A wiped node must start afresh by itself. One that started under a late disk would save trips where the mount then hides them.
 //! So while `data` is on a disk of its own, an empty file says so both in it and beside it.
 
-mod spared;
-
 use std::time::Duration;
 
 use ledgerline_disk::{Dir, FileError};
@@ -69,14 +67,13 @@ fn has_run(node: &Dir) -> Result<bool, FileError> {
 /// Waits for the disk that `data` may be on, and opens it.
 pub(crate) async fn await_data(folder: &Folder) -> Result<(), FileError> {
     let (node, mut told) = (folder.dir()?, None);
-    let mut spared = Box::pin(spared::until_spared(folder));
     loop {
         let data = examine(node)?;
         match data {
             Data::Ready => break,
             _ if told.replace(data) == Some(data) => {}
             Data::Empty => tracing::error!(
-                "waiting for a disk to be mounted at {}, until the network is seen to be whole without it; if it was emptied on purpose, delete that folder",
+                "waiting for a disk to be mounted at {}; if it was emptied on purpose, delete that folder",
                 folder.data().display()
             ),
             Data::Unmounted => tracing::error!(
@@ -84,10 +81,7 @@ pub(crate) async fn await_data(folder: &Folder) -> Result<(), FileError> {
                 node.path().join(MARK).display()
             ),
         }
-        tokio::select! {
-            () = sleep(LOOK) => {}
-            () = &mut spared, if data == Data::Empty => break,
-        }
+        sleep(LOOK).await;
     }
     // Or a start that fails after this would leave an empty folder for the next to wait at.
     folder.data_dir()?.make_folder("log")?;
@@ -153,6 +147,18 @@ mod tests {
         assert_eq!(examine(node).unwrap(), Data::Unmounted);
         folder.accept_data().unwrap();
         assert_eq!(examine(node).unwrap(), Data::Ready);
+    }
+
+    mod open_bugs {
+        use super::*;
+
+        /// P50. It looks just like a folder whose disk is late.
+        #[tokio::test]
+        #[should_panic(expected = "it waits for a person")]
+        async fn a_node_whose_data_was_emptied_starts_by_itself() {
+            let (_scratch, folder) = node_that_has_run();
+            assert!(tokio::time::timeout(LOOK * 35, await_data(&folder)).await.is_ok(), "it waits for a person");
+        }
     }
 
     #[tokio::test]

@@ -255,21 +255,3 @@ fn restart_after_an_offer(network: &Cooperative) {
     }
     network.restart();
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_whose_data_was_emptied_starts_by_itself_but_not_while_its_committee_lacks_a_quorum() {
-    let network = crate::decrees::apart();
-    let folder = folders(network.dir()).unwrap().swap_remove(4);
-    network.kill(&[4, 5]);
-    network.wipe(4);
-    fs::create_dir(folder.data()).unwrap();
-    drop(
-        network.command().args(["node", "run"]).arg(folder.path()).stderr(std::process::Stdio::null()).spawn().unwrap(),
-    );
-    let has_started = || folder.data().join("log").exists();
-    std::thread::sleep(std::time::Duration::from_secs(36));
-    assert!(!has_started(), "the other's disk may be late too");
-
-    crate::decrees::start(&network, &[5]);
-    eventually("it has started", has_started);
-}
