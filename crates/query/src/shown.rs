@@ -1,12 +1,11 @@
 //! The columns of an answer, as the analyst's machine works them out from what was opened.
 
-use dashu_base::SquareRoot;
-use dashu_ratio::RBig;
+mod real;
 
+use self::real::Real;
 use crate::answer::Float;
 use crate::budget::spend;
 use crate::expr::COPY;
-use crate::least_squares::times;
 use crate::ratio::Ratio;
 use crate::tree::Sign;
 use crate::{Fraction, Refusal, Type, Value};
@@ -76,7 +75,7 @@ impl Shown {
         Ok(match self {
             Self::Exact(value) => leaf(value)?,
             Self::List(items) => Value::List(items.iter().map(|item| item.value(leaf)).collect::<Result<_, _>>()?),
-            _ => match (self.number(leaf)?, self.kind()) {
+            _ => match (self.number(leaf)?.map(Real::value), self.kind()) {
                 (None, _) => Value::Null,
                 (Some(whole), Type::Integer) => Value::Integer(whole.trunc().try_into().map_err(|_| Refusal::TooWide)?),
                 // This is the one rounding that shows.
@@ -89,39 +88,18 @@ impl Shown {
     }
 
     /// `None` for NULL.
-    fn number(&self, leaf: &impl Fn(&Ratio) -> Result<Value, Refusal>) -> Result<Option<RBig>, Refusal> {
+    fn number(&self, leaf: &impl Fn(&Ratio) -> Result<Value, Refusal>) -> Result<Option<Real>, Refusal> {
         Ok(match self {
             Self::Exact(_) | Self::List(_) => match self.value(leaf)? {
-                Value::Integer(whole) => Some(whole.into()),
-                Value::Fraction(Fraction(exact)) => Some(exact),
+                Value::Integer(whole) => Some(Real::exact(whole.into())),
+                Value::Fraction(Fraction(exact)) => Some(Real::exact(exact)),
                 _ => None,
             },
             Self::Arithmetic(sign, sides) => {
-                sides[0].number(leaf)?.zip(sides[1].number(leaf)?).and_then(|(a, b)| arithmetic(*sign, a, b))
+                sides[0].number(leaf)?.zip(sides[1].number(leaf)?).and_then(|(a, b)| a.with(*sign, &b))
             }
-            Self::Round(of, digits) => of.number(leaf)?.map(|of| {
-                let unit = RBig::from(10).pow(*digits as isize);
-                RBig::from((of * &unit).round()) / unit
-            }),
-            Self::Sqrt(of) => of.number(leaf)?.and_then(|of| root(&of)),
+            Self::Round(of, digits) => of.number(leaf)?.map(|of| of.rounded(*digits)),
+            Self::Sqrt(of) => of.number(leaf)?.and_then(|of| of.root()),
         })
-    }
-}
-
-/// A square root: exact if it is a fraction, and otherwise to one part in 2^256. `None` for a negative number.
-fn root(of: &RBig) -> Option<RBig> {
-    let below = RBig::from(of.denominator().clone() << 256);
-    let square = times(of, &below.sqr()).trunc();
-    (*of >= RBig::ZERO).then(|| RBig::from(square.sqrt()) / below)
-}
-
-fn arithmetic(sign: Sign, a: RBig, b: RBig) -> Option<RBig> {
-    // Whatever the sign, this pays for the length of the two.
-    let product = times(&a, &b);
-    match sign {
-        Sign::Plus => Some(a + b),
-        Sign::Minus => Some(a - b),
-        Sign::Times => Some(product),
-        _ => (!b.is_zero()).then(|| a / b),
     }
 }

@@ -143,6 +143,24 @@ fn a_root_is_the_nearest_float() {
     }
 }
 
+#[test]
+fn roots_that_cancel_give_just_a_half_or_just_zero() {
+    let value = |select: &str, whole| {
+        let select = select.replace('R', "sqrt(S)").replace('S', "sum(wait_s)");
+        finished(&format!("SELECT {select} FROM trips"), vec![Some(vec![whole])])["rows"][0][0].clone()
+    };
+    for whole in (1..200).step_by(2).chain([999_999_999_999]) {
+        assert_eq!(value("round(R * R / 2)", whole), (whole / 2 + 1) as f64, "{whole}");
+        assert_eq!(value("round((0 - R) * R / 2)", whole), (-whole / 2 - 1) as f64, "{whole}");
+        assert_eq!(value("round(R * R / 20, 1)", whole), (whole / 2 + 1) as f64 / 10.0, "{whole}");
+        assert_eq!(value("R * R - S", whole), 0.0, "{whole}");
+        assert_eq!(value("sqrt(R * R - S)", whole), 0.0, "{whole}");
+        assert!(value("1 / (sqrt(S * 4) - 2 * R)", whole).is_null(), "{whole}");
+        let apart = value("1 / (sqrt(S + 1) - R)", whole).as_f64().unwrap();
+        assert!((apart / (((whole + 1) as f64).sqrt() + (whole as f64).sqrt()) - 1.0).abs() < 1e-15, "{whole}");
+    }
+}
+
 /// The types and the units of a query's columns.
 fn described(query: &str) -> [serde_json::Value; 2] {
     let Analysis::Table(table) = sql(query).unwrap().analysis().clone() else { panic!("no table") };
