@@ -185,7 +185,10 @@ impl Replica {
 
     /// The same after other entries: it is applied to the caller's copy of the state.
     pub fn rehearse_on(&self, Snapshot { tip, state }: &mut Snapshot, entry: &Entry) -> Result<(), Rejection> {
-        state.apply(&self.network, &CouncilBeacon(self.term_key(state)), tip.moment, entry).map(drop)
+        let beacon = CouncilBeacon(self.term_key(state));
+        let (after, mut outcomes) = state.after(&self.network, &beacon, tip.moment, std::slice::from_ref(entry));
+        *state = after;
+        outcomes.remove(0).map(drop)
     }
 
     /// Checks what is new in `update`, with every certificate, so that the blocks may be kept and passed on.
@@ -275,18 +278,18 @@ impl Replica {
     /// The same from any state.
     pub fn step_from(&self, before: &Snapshot, block: &Block) -> Step {
         let moment = before.tip.moment.next(block.header.round, block.header.time_ms);
-        let (mut state, beacon) = (before.state.clone(), CouncilBeacon(self.term_key(&before.state)));
-        let (mut applied, mut endorsements, mut marks) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut entries, mut endorsements, mut marks) = (Vec::new(), Vec::new(), Vec::new());
         for item in block.entries.iter().filter_map(|bytes| borsh::from_slice(bytes).ok()) {
             match item {
-                Item::Entry(entry) => {
-                    let outcome = state.apply(&self.network, &beacon, moment, &entry);
-                    applied.push(Applied { entry: Applied::name(&entry), outcome });
-                }
+                Item::Entry(entry) => entries.push(entry),
                 Item::Endorsement(endorsement) => endorsements.push(endorsement),
                 Item::Mark(mark) => marks.push(mark),
             }
         }
+        let beacon = CouncilBeacon(self.term_key(&before.state));
+        let (mut state, outcomes) = before.state.after(&self.network, &beacon, moment, &entries);
+        let applied = entries.iter().zip(outcomes).map(|(it, outcome)| Applied { entry: Applied::name(it), outcome });
+        let applied = applied.collect();
         state.mark(moment, &mut marks);
         let Header { height, time_ms, stage, .. } = block.header;
         let digest = block.header.digest();

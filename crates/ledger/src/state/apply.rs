@@ -1,5 +1,6 @@
 //! The state as a pure function of the log: what each entry does to it.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
@@ -27,6 +28,28 @@ pub struct Accepted {
 pub(super) type Filing = Option<(History, Event)>;
 
 impl State {
+    /// The state after a block's entries, and how each fared. One that causes a panic, as by an overflow, does so at every node
+    /// and after every restart. So it counts as malformed.
+    pub fn after(
+        &self,
+        network: &Network,
+        beacon: &impl Beacon,
+        now: Moment,
+        entries: &[Entry],
+    ) -> (Self, Vec<Result<Accepted, Rejection>>) {
+        let mut state = self.clone();
+        let apply_all = || Vec::from_iter(entries.iter().map(|entry| state.apply(network, beacon, now, entry)));
+        match catch_unwind(AssertUnwindSafe(apply_all)) {
+            Ok(outcomes) => (state, outcomes),
+            Err(_) if entries.len() == 1 => (self.clone(), vec![Err(Rejection::Malformed)]),
+            Err(_) => entries.chunks(1).fold((self.clone(), Vec::new()), |(state, mut outcomes), entry| {
+                let (state, outcome) = state.after(network, beacon, now, entry);
+                outcomes.extend(outcome);
+                (state, outcomes)
+            }),
+        }
+    }
+
     /// Applies the next entry of the log. After an error the state is exactly as it was: each step below makes all of
     /// its checks before its first change.
     pub fn apply(

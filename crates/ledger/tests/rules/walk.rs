@@ -246,3 +246,29 @@ fn no_entry_panics_or_leaves_a_state_that_cannot_travel() {
     }
     assert!(counted.len() >= 20, "only these kinds of entry ever counted: {counted:?}");
 }
+
+#[test]
+fn an_entry_that_causes_a_panic_changes_nothing_and_those_around_it_count() {
+    struct Buggy;
+    impl Beacon for Buggy {
+        fn value(&self, _: u64, _: &[u8]) -> Option<Digest> {
+            panic!("an overflow")
+        }
+
+        fn endorsed(&self, _: [u8; 96], _: &Digest, _: &[u8; 48]) -> bool {
+            false
+        }
+
+        fn fits(&self, _: &[u8]) -> bool {
+            false
+        }
+    }
+    let mut log = Log::empty(4, 0);
+    (0..4).for_each(|index| _ = log.apply(&log.join(index, 0)).unwrap());
+    let [first, last] = [1, 2].map(|it| Entry::Analyst(log.vouch(0, key("analyst", it).public(), Role::Analyst)));
+    let entries = [first.clone(), reveal(log.state.draw().awaited_round().unwrap()), last.clone()];
+    let (state, outcomes) = log.state.after(&log.network, &Buggy, log.now, &entries);
+    let positions = Vec::from_iter(outcomes.into_iter().map(|outcome| outcome.map(|it| it.position)));
+    assert_eq!(positions, [log.apply(&first), Err(Rejection::Malformed), log.apply(&last)]);
+    assert!(positions[2].is_ok() && state == log.state);
+}
