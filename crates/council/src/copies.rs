@@ -10,14 +10,14 @@ fn second(name: &str) -> String {
 /// Reads the first copy that `is_sound`, and mends the other from it.
 pub fn read(folder: &Dir, name: &str, is_sound: fn(&[u8]) -> bool) -> Result<Found<Zeroizing<Vec<u8>>>> {
     let read = |name: &str| folder.read(name).map(|found| found.map(Zeroizing::new));
-    let (bytes, to_mend) = match (read(name)?, read(&second(name))) {
-        (Some(first), copy) if is_sound(&first) => {
+    let (bytes, to_mend) = match (read(name), read(&second(name))) {
+        (Ok(Some(first)), copy) if is_sound(&first) => {
             let differs = copy.is_ok_and(|copy| copy.as_ref() != Some(&first));
             (first, differs.then(|| second(name)))
         }
         (first, copy) => match copy?.filter(|copy| is_sound(copy)) {
             Some(copy) => (copy, Some(name.to_owned())),
-            None => return Ok(first.map_or(Found::Absent, |_| Found::Damaged)),
+            None => return Ok(first?.map_or(Found::Absent, |_| Found::Damaged)),
         },
     };
     if let Some(Err(error)) = to_mend.map(|name| folder.overwrite(name, &bytes)) {

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use crate::bystanders::await_snapshots;
 use crate::decrees::{FOUNDERS, answer, recover, start};
-use crate::handoffs::names_in;
+use crate::handoffs::{apart_from_the_council, await_no_handoff, names_in};
 use crate::harness::{Cooperative, eventually};
 use crate::trips::{Row, UNGUARDED, totals};
 
@@ -77,4 +77,33 @@ async fn a_node_that_has_lost_its_snapshot_does_not_cut_its_books_for_an_old_dec
     assert!(fs::read(file("history-partition-0")).unwrap() == book, "it has cut its book");
     network.restart();
     assert_eq!(answer(&network)["rows"], totals(&rows));
+}
+
+#[test]
+fn members_that_can_write_down_nothing_of_the_log_neither_answer_nor_erase_until_they_can() {
+    let (network, books) = apart_from_the_council(4..8, 20);
+    await_no_handoff(&network);
+    let members = network.members(0);
+    let file = |node: usize, name: &str| network.data(node).join("log").join(name);
+    network.kill(&members);
+    for &node in &members {
+        _ = fs::remove_file(file(node, "blocks.draft"));
+        fs::create_dir(file(node, "blocks.draft")).unwrap();
+        fs::remove_file(file(node, "vouched")).unwrap();
+        std::os::unix::fs::symlink("/dev/full", file(node, "vouched")).unwrap();
+    }
+    network.restart();
+    network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "8s"]).fails(4, "");
+    assert_eq!(network.status()["open_jobs"], 1, "it was answered");
+
+    network.local("add", "4 --no-council").ok();
+    network.local("leave", "4 5 6 7 --shares-only --timeout 1s");
+    eventually("others sit", || network.members(0).iter().all(|node| *node >= 8));
+    await_no_handoff(&network);
+    books.check(&network);
+    let has_shares = |node: &usize| !names_in(&network.data(*node).join("seats")).is_empty();
+    assert!(members.iter().all(has_shares));
+
+    members.iter().for_each(|&node| fs::remove_dir(file(node, "blocks.draft")).unwrap());
+    eventually("they erase", || !members.iter().any(has_shares));
 }

@@ -34,11 +34,17 @@ use crate::tasks::Pace;
 
 /// How long each member leaves it to the one before it to post to the log.
 const POSTING_TURN: Duration = Duration::from_millis(500);
+/// How soon a member looks again whether its disk takes the log.
+const FOR_THE_DISK: Duration = Duration::from_secs(1);
 /// What a log entry has room for, beside its signatures.
 const MOST_OUTPUT_BYTES: usize = ledgerline_council::MAX_ENTRY_BYTES - (16 << 10);
 
 pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>, stock: Arc<Stock>, pace: Pace) {
     let behind = (pace == Pace::Behind).then(|| work.last_logged());
+    // Clients take an answer for the home's word that no decree can drop the job.
+    while !work.node.log.remembers(&work.node.replica().current().state).await {
+        sleep(FOR_THE_DISK).await;
+    }
     // Planning is the same at every member, and so is a panic in it.
     let vetted = AssertUnwindSafe(vet(&work)).catch_unwind().await.unwrap_or_else(|_| Err("planning it failed".into()));
     let (refusal, home) = (vetted.err(), &Arc::new(Home { work, ballot, stock, behind }));

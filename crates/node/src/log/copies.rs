@@ -18,40 +18,24 @@ pub struct Copies<T> {
     pub checked: Option<T>,
     /// Whether the first is missing.
     pub is_absent: bool,
+    /// Why one of them cannot be read, if so. It may yet be sound.
+    pub failure: Option<FileError>,
 }
 
 fn second(name: &str) -> String {
     format!("{name}.copy")
 }
 
-/// Fails if either file is there and cannot be read, or is sound and cannot be decoded.
+/// Fails if the second is sound and cannot be decoded.
 pub fn read<T: BorshDeserialize>(dir: &Dir, name: &str) -> Result<Copies<T>> {
-    decode(dir, name, dir.read(name)?, dir.read(second(name))?)
-}
-
-/// The same, but a file that cannot be read counts as absent, and its error comes with the rest.
-pub fn read_either<T: BorshDeserialize>(dir: &Dir, name: &str) -> Result<(Copies<T>, Option<FileError>)> {
+    let files = [dir.read(name), dir.read(second(name))];
+    let is_absent = matches!(files[0], Ok(None));
     let mut failure = None;
-    let [plain, copy] = [name, &second(name)].map(|name| {
-        dir.read(name).unwrap_or_else(|error| {
-            failure = Some(error);
-            None
-        })
-    });
-    Ok((decode(dir, name, plain, copy)?, failure))
-}
-
-fn decode<T: BorshDeserialize>(
-    dir: &Dir,
-    name: &str,
-    plain: Option<Vec<u8>>,
-    copy: Option<Vec<u8>>,
-) -> Result<Copies<T>> {
-    let is_absent = plain.is_none();
+    let [plain, copy] = files.map(|file| file.map_err(|error| failure = Some(error)).ok().flatten());
     let checked = copy.and_then(|copy| sound_part(&copy, plain.as_deref().unwrap_or_default()));
     let checked =
         checked.map(|bytes| borsh::from_slice(&bytes).map_err(|_| Unknown::at(&dir.path().join(name)))).transpose()?;
-    Ok(Copies { plain: plain.and_then(|bytes| borsh::from_slice(&bytes).ok()), checked, is_absent })
+    Ok(Copies { plain: plain.and_then(|bytes| borsh::from_slice(&bytes).ok()), checked, is_absent, failure })
 }
 
 /// The bytes that have the second copy's checksum: either copy's, or the second's with one byte of the first's.

@@ -220,6 +220,7 @@ pub(super) fn read_pledges(home: &Dir) -> Result<Vec<Decree>, FileError> {
         {
             Ok(all)
         }
+        Copies { failure: Some(error), .. } => Err(error),
         _ => Err(FileError::at(&home.path().join(PLEDGE))(io::Error::other(
             "it is damaged, so this node cannot tell which decree it has promised to wait for; once the member groups \
              say that none is under way, put their last `decree` in this folder, and delete `pledge`",

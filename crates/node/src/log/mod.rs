@@ -93,15 +93,16 @@ impl Log {
     /// Brings `replica` as far as the disk allows.
     pub fn open(node: &Folder, me: PublicKey, replica: &Replica) -> Result<Self, FileError> {
         let dir = node.data_dir()?.make_folder("log")?;
-        let (blocks, saved) = SavedBlocks::read(&dir)?;
+        let mut saved = SavedBlocks::read(&dir)?;
+        let unread = saved.failure.take();
         let log = Self {
             me,
             folder: node.clone(),
             dir: dir.clone(),
-            writer: Mutex::new(Writer { blocks, saved, candidates: Candidates::default() }),
+            writer: Mutex::new(Writer { blocks: BlockFiles::default(), saved, candidates: Candidates::default() }),
             saving: Mutex::default(),
-            is_on_disk: false.into(),
-            vouched: Watermark::open(&dir)?,
+            is_on_disk: true.into(),
+            vouched: Watermark::open(&dir, unread.is_some())?,
             tail: Mutex::default(),
             unsaved: Notify::new(),
             due: watch::Sender::default(),
@@ -120,6 +121,14 @@ impl Log {
         replay()?;
         decrees::obey(&log, replica)?;
         replay()?;
+        if let Some(error) = unread {
+            // The other file may be short after a power cut, and both are about to be replaced.
+            let state = &replica.current().state;
+            if (state.era(), state.position()) < log.vouched.inherited {
+                return Err(error);
+            }
+            tracing::warn!(%error, "starting from the blocks' other copy");
+        }
         log.note(log.write_snapshot().and_then(|()| log.rewrite_blocks(&mut lock(&log.writer))));
         Ok(log)
     }
@@ -151,6 +160,11 @@ impl Log {
     /// Whether every state that has been read from the replica would survive a power cut.
     fn is_on_disk(&self) -> bool {
         self.is_on_disk.load(Ordering::SeqCst)
+    }
+
+    /// Whether the node would still know after a power cut that the log had reached a state that was read from the replica.
+    pub async fn remembers(&self, state: &State) -> bool {
+        self.is_on_disk() || self.vouched.raise((state.era(), state.position())).await.is_ok()
     }
 
     /// Verifies what another node sent, and applies what is new in it.
@@ -233,6 +247,10 @@ impl Log {
         // Time alone can admit a job, in a block that has no entry and so has not been waited for.
         if step.applied.is_empty() && step.reached.state.position() > previous.state.position() && self.is_on_disk() {
             self.note(writer.blocks.sync());
+        }
+        if !self.is_on_disk() {
+            // If this fails too, whatever cannot be undone waits for `remembers`.
+            _ = self.vouched.raise_here((step.reached.state.era(), step.reached.state.position()));
         }
         self.file(replica, &step);
         lock(&self.tail).push(block);

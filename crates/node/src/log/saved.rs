@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use ledgerline_client::wire::Update;
 use ledgerline_client::{BadUpdate, Replica, Verified, now_ms};
 use ledgerline_council::CertifiedBlock;
-use ledgerline_disk::{Dir, Result};
+use ledgerline_disk::{Dir, FileError, Result};
 use ledgerline_ledger::{CertifiedSnapshot, SnapshotError};
 
 use super::copies::{self, Copies};
@@ -19,7 +19,7 @@ const BLOCKS: [&str; 2] = ["blocks", "blocks.copy"];
 ///
 /// One will do if the other cannot be read: no block is let go of until both have been written.
 pub fn snapshot(dir: &Dir, replica: &Replica) -> Result<Option<Verified>> {
-    let (Copies::<CertifiedSnapshot> { plain, checked, is_absent }, failure) = copies::read_either(dir, SNAPSHOT)?;
+    let Copies::<CertifiedSnapshot> { plain, checked, is_absent, failure } = copies::read(dir, SNAPSHOT)?;
     let path = &dir.path().join(SNAPSHOT);
     let mut copies = Vec::from_iter(plain.into_iter().chain(checked));
     copies.sort_by_key(|copy| (copy.era(), copy.height));
@@ -48,7 +48,9 @@ pub fn verify(snapshot: CertifiedSnapshot, path: &Path, replica: &Replica) -> Re
 }
 
 /// The blocks since the snapshot on disk. They are written twice, since a damaged last one looks like one that a power cut tore.
-pub struct BlockFiles([Frames; 2]);
+/// It has no files before they are first replaced, as they are at each start.
+#[derive(Default)]
+pub struct BlockFiles(Vec<Frames>);
 
 impl BlockFiles {
     pub fn append(&mut self, block: &CertifiedBlock) -> Result<()> {
@@ -57,14 +59,12 @@ impl BlockFiles {
 
     /// Waits for the first file, which is enough for a power cut. The kernel writes the copy in its own time.
     pub fn sync(&self) -> Result<()> {
-        self.0[0].sync()
+        self.0.first().map_or(Ok(()), Frames::sync)
     }
 
     pub fn replace(&mut self, dir: &Dir, blocks: &[CertifiedBlock]) -> Result<()> {
-        self.0
-            .iter_mut()
-            .zip(BLOCKS)
-            .try_for_each(|(file, name)| Frames::replace(dir, name, blocks).map(|it| *file = it))
+        self.0 = BLOCKS.into_iter().map(|name| Frames::replace(dir, name, blocks)).collect::<Result<_>>()?;
+        Ok(())
     }
 }
 
@@ -73,19 +73,25 @@ pub struct SavedBlocks {
     path: PathBuf,
     blocks: VecDeque<CertifiedBlock>,
     read_ms: u64,
+    /// Why one of the two files could not be read, if so.
+    pub failure: Option<FileError>,
 }
 
 impl SavedBlocks {
-    pub fn read(dir: &Dir) -> Result<(BlockFiles, Self)> {
-        let mut files = [Frames::open(dir, BLOCKS[0])?, Frames::open(dir, BLOCKS[1])?];
+    pub fn read(dir: &Dir) -> Result<Self> {
         let mut blocks: Vec<CertifiedBlock> = Vec::new();
-        for file in &mut files {
-            blocks.extend(file.read_on()?);
-            blocks.extend(file.search()?);
+        let mut failure = None;
+        for name in BLOCKS {
+            match Frames::open(dir, name).and_then(|mut file| Ok([file.read_on::<CertifiedBlock>()?, file.search()?])) {
+                Ok(found) => blocks.extend(found.into_iter().flatten()),
+                Err(error) if failure.is_some() || Unknown::is_cause_of(&error) => return Err(error),
+                Err(error) => failure = Some(error),
+            }
         }
         blocks.sort_by_key(|certified| certified.block.header.height);
         blocks.dedup();
-        Ok((BlockFiles(files), Self { path: dir.path().join(BLOCKS[0]), blocks: blocks.into(), read_ms: now_ms() }))
+        let path = dir.path().join(BLOCKS[0]);
+        Ok(Self { path, blocks: blocks.into(), read_ms: now_ms(), failure })
     }
 
     /// Takes the block that the replica needs next, if that is here.

@@ -1,53 +1,73 @@
 //! How far the node has vouched for the log.
 //!
 //! Blocks that are damaged at the end of their files look like ones that a power cut tore. This file tells them apart, so that the
-//! node helps no decree to drop what it has vouched for.
+//! node helps no decree to drop what it has vouched for. It is written in place, so it also stands in for blocks that a full disk refuses.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use ledgerline_client::wire;
 use ledgerline_disk::{Dir, File, Result};
 use ledgerline_ledger::{Era, Position};
 use ledgerline_sharing::Digest;
-use tokio::sync::Mutex;
 
 use super::frames::{checksum, is_checksum_of};
-use crate::blocking;
+use crate::{blocking, lock};
 
 type Level = (Era, Position);
 
 pub struct Watermark {
     /// What earlier runs of the node vouched for. This run's state is never behind what it has vouched for itself.
     pub inherited: Level,
-    /// The file, and what is known to have reached its disk.
-    file: Arc<Mutex<(File, Level)>>,
+    mark: Arc<Mark>,
+    /// Those who wait for the disk do so here, and not each on a thread.
+    turn: tokio::sync::Mutex<()>,
+}
+
+struct Mark {
+    file: Mutex<File>,
+    /// What is known to have reached its disk.
+    on_disk: Mutex<Level>,
+}
+
+impl Mark {
+    fn raise(&self, level: Level) -> Result<()> {
+        let file = lock(&self.file);
+        if level > *lock(&self.on_disk) {
+            write(&file, level).and_then(|()| file.sync())?;
+            *lock(&self.on_disk) = level;
+        }
+        Ok(())
+    }
 }
 
 impl Watermark {
-    /// The caller syncs the folder.
-    pub fn open(dir: &Dir) -> Result<Self> {
+    /// The caller syncs the folder. Unless it `is_needed`, the two files of blocks stand in for one that cannot be read.
+    pub fn open(dir: &Dir, is_needed: bool) -> Result<Self> {
         let file = dir.file_to_write("vouched")?;
-        let bytes = file.read()?;
+        let bytes = file.read().or_else(|error| if is_needed { Err(error) } else { Ok(Vec::new()) })?;
         let sound = bytes.split_first_chunk().filter(|(sum, level)| is_checksum_of(&Digest(**sum), level));
         let inherited = sound.and_then(|(_, level)| borsh::from_slice(level).ok());
         if inherited.is_none() {
             // This takes its room before the disk is full. If it fails, the next write is no worse off.
             _ = file.set_length(0).and_then(|()| write(&file, Level::default()));
         }
-        Ok(Self { inherited: inherited.unwrap_or_default(), file: Arc::new(Mutex::new((file, Level::default()))) })
+        let mark = Arc::new(Mark { file: Mutex::new(file), on_disk: Mutex::default() });
+        Ok(Self { inherited: inherited.unwrap_or_default(), mark, turn: tokio::sync::Mutex::default() })
     }
 
     /// Waits until the disk has this level, or a higher one.
     pub async fn raise(&self, level: Level) -> Result<()> {
-        let (level, mut held) = (level.max(self.inherited), self.file.clone().lock_owned().await);
-        if level <= held.1 {
+        let _turn = self.turn.lock().await;
+        let (level, mark) = (level.max(self.inherited), self.mark.clone());
+        if level <= *lock(&mark.on_disk) {
             return Ok(());
         }
-        blocking(move || {
-            let (file, on_disk) = &mut *held;
-            write(file, level).and_then(|()| file.sync()).map(|()| *on_disk = level)
-        })
-        .await
+        blocking(move || mark.raise(level)).await
+    }
+
+    /// The same, on a thread that may block.
+    pub fn raise_here(&self, level: Level) -> Result<()> {
+        self.mark.raise(level.max(self.inherited))
     }
 }
 

@@ -21,6 +21,14 @@ impl Seating {
         loop {
             let changing = self.changing.lock().await;
             let current = self.node.replica().current();
+            if !self.node.log.remembers(&current.state).await {
+                // After a restart it would pledge itself to a decree, as a holder of what it has erased. No handoff needs its keys.
+                drop(changing);
+                let node = self.node.clone();
+                _ = blocking(move || erase_keys(&node, &current.state)).await;
+                tokio::time::sleep(RETRY).await;
+                continue;
+            }
             let (mut ended, estates) = (Vec::new(), self.estates(&current.state));
             self.seats.send_if_modified(|seats| {
                 ended.extend(seats.extract_if(.., |tenure, _| is_spent(&current.state, &estates, *tenure)));
@@ -71,12 +79,16 @@ fn is_spent(state: &State, estates: &[Tenure], tenure: Tenure) -> bool {
     is_released(state, tenure) && !estates.contains(&tenure) && !state.is_orphan(tenure.partition, tenure.number)
 }
 
-fn erase(node: &Node, state: &State, estates: &[Tenure]) -> Result<(), Error> {
+fn erase_keys(node: &Node, state: &State) -> Result<(), Error> {
     let needed: Vec<_> =
         state.custodies_of(node.id()).map(|(_, it, seat)| it.committee.members[seat].epoch_key).collect();
     let spent = node.keys().spent(state.muster(), &needed).into_iter();
+    spent.map(|muster| Ok(node.keys().erase(muster)?)).fold(Ok(()), Result::and)
+}
+
+fn erase(node: &Node, state: &State, estates: &[Tenure]) -> Result<(), Error> {
     // What cannot be erased yet must not keep the rest on the disk.
-    let keys = spent.map(|muster| Ok(node.keys().erase(muster)?)).fold(Ok(()), Result::and);
+    let keys = erase_keys(node, state);
     let Some(seats) = node.folder().data_dir()?.folder(SEATS)? else { return keys };
     let spent = Tenure::on_disk(node)?.into_iter().filter(|&tenure| is_spent(state, estates, tenure));
     spent.map(|tenure| erase_seat(&seats, tenure)).fold(keys, Result::and)

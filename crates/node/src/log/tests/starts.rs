@@ -148,6 +148,39 @@ fn a_snapshot_outlasts_a_flipped_bit_in_either_copy_and_in_both() {
 }
 
 #[test]
+fn a_node_starts_whole_though_any_one_file_never_reads() {
+    let node = Stopped::new();
+    copies::write(node.folder().dir().unwrap(), "pledge", &vec![node.decree()]).unwrap();
+    let of_log = ["snapshot", "snapshot.copy", "blocks", "blocks.copy", "vouched"].map(|name| node.file(name));
+    for path in of_log.into_iter().chain(["pledge", "pledge.copy"].map(|name| node.scratch.path().join(name))) {
+        let _failing = faults::fail(&path, Call::Read);
+        let (log, replica) = node.start().unwrap();
+        assert_eq!((replica.current().tip.height, log.pledged.borrow().len()), (TIP, 1), "{path:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_cannot_be_read_is_left_alone_unless_another_stands_in_for_it() {
+    let cases: [(&[&str], Option<&str>); 5] = [
+        (&["blocks"], Some("blocks.copy")),
+        (&["blocks", "vouched"], Some("blocks.copy")),
+        (&["snapshot"], Some("snapshot.copy")),
+        (&BLOCKS, None),
+        (&["snapshot", "snapshot.copy"], None),
+    ];
+    for (unreadable, short) in cases {
+        let node = Stopped::new();
+        let (log, replica) = node.start().unwrap();
+        assert!(log.can_vouch_for(&replica.current().state).await);
+        short.into_iter().for_each(|name| edit(&node.file(name), |bytes| bytes.truncate(bytes.len() / 2)));
+        let failing = Vec::from_iter(unreadable.iter().map(|name| faults::fail(&node.file(name), Call::Read)));
+        assert!(node.start().is_err(), "{unreadable:?}");
+        drop(failing);
+        assert_eq!(node.height(), TIP, "{unreadable:?}");
+    }
+}
+
+#[test]
 fn a_snapshot_needs_no_second_copy_and_is_not_held_back_by_an_old_one() {
     let node = Stopped::new();
     fs::remove_file(node.file("snapshot.copy")).unwrap();
@@ -347,6 +380,20 @@ async fn a_node_vouches_for_nothing_that_it_cannot_write_down() {
     }
 }
 
+#[test]
+fn a_node_helps_no_decree_to_drop_blocks_that_it_has_acted_on_though_its_full_disk_refused_them() {
+    let node = Stopped::new();
+    BLOCKS.into_iter().for_each(|name| fs::write(node.file(name), []).unwrap());
+    let (failing, (log, replica)) = (faults::fail(&node.file("blocks.draft"), Call::Write), node.start().unwrap());
+    log.take(&replica, node.update(SNAPSHOT + 1..=TIP)).unwrap();
+    assert_eq!(replica.current().tip.height, TIP);
+    drop(failing);
+    let ((log, replica), mut decree) = (node.start().unwrap(), node.decree());
+    assert_eq!(replica.current().tip.height, SNAPSHOT);
+    (decree.from, decree.restart.position) = (node.snapshot(SNAPSHOT).checkpoint(), Position(SNAPSHOT));
+    assert!(bind(&log, &replica, decree).is_none() && bind(&log, &replica, node.decree()).is_some());
+}
+
 mod open_bugs {
     use super::*;
 
@@ -356,5 +403,17 @@ mod open_bugs {
     async fn a_node_pledges_itself_to_no_decree_that_drops_a_block_of_which_all_three_files_have_lost_every_trace() {
         let drops = drops_its_last_block(true, &["blocks", "blocks.copy", "vouched"], Vec::clear).await;
         assert!(!drops, "it helps to drop a block that it had");
+    }
+
+    /// N13. A read that always fails looks like one that fails for now.
+    #[test]
+    #[should_panic(expected = "its blocks pile up")]
+    fn a_node_lets_go_of_its_blocks_though_a_book_never_reads() {
+        let node = Stopped::new();
+        node.start().unwrap().0.histories.append(TITLE, 0, &record(0));
+        let ((log, _), _failing) = (node.start().unwrap(), faults::fail(&node.file(NAME), Call::Read));
+        log.histories.append(TITLE, 1, &record(1));
+        log.rest_on(node.snapshot(TIP));
+        assert!(log.save_snapshot().is_ok(), "its blocks pile up");
     }
 }
