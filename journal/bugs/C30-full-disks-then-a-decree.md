@@ -18,3 +18,4 @@ If that write fails too, as on a failing disk or one that copies on write, it er
 
 **Cost.** Nothing on a sound disk. Jobs wait while over t members of their home can write nothing at all. If those blocks are then lost everywhere, the decree needs `--unpledged`.
 Members that could write nothing still know nothing of their successors after a restart, so a decree can drop the receipts that those gave: that is C1.
+The first case, run again with every write to the log's folder failing, kept the 24 earlier trips and lost the successors' 16. With disks that were really full it kept all 40, but the members had by then left for want of room, so no decree was made.
