@@ -22,6 +22,9 @@ for (const { about, picked, zipped, name, fields = {}, ignored, renames, lacks, 
     if (opened instanceof Unusable) return assert.equal(opened.message, refused);
     const recipe = { ...told(opened, fields, ignored), renames } as Recipe;
     const { trips, skipped, payments, refusal, ...open } = importTrips(opened, recipe, schema);
+    const doubts = open.doubts.map(({ row, reason }) => [row, reason]);
+    if (outcome.doubts) return assert.deepEqual([open.lacks, doubts, trips], [["real_trips"], outcome.doubts, []]);
+    if (outcome.lost) return assert.deepEqual([open.lost.map(({ row }) => row), trips], [outcome.lost, []]);
     assert.deepEqual([recipe.name, open.lacks], [name ?? recipe.name, lacks?.[0] ?? []]);
     if (lacks) return;
     if (!refused)

@@ -1,44 +1,13 @@
 // The page's importer against the command's. `SEED=2 FILES=100000` draws others.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { dirname } from "node:path";
 import { test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
 import { strToU8, zipSync } from "fflate";
-import { type Picked, openExport } from "../src/trips/export.ts";
-import { importTrips } from "../src/trips/import.ts";
+import { openExport } from "../src/trips/export.ts";
 import { Unusable, attempt, parseTable } from "../src/trips/table.ts";
-import { added, ignoring } from "../src/trips/telling.ts";
-import { questions } from "../src/trips/unused.ts";
-import { PROGRAM } from "./support/network.ts";
+import { byCommand, byPage } from "./support/importers.ts";
 import { Odd } from "./support/odd.ts";
-import { schema, told } from "./support/reading.ts";
-
-type Case = { files: Picked[]; fields: object; answer?: string };
-
-function byPage({ files, fields, answer }: Case) {
-  const opened = attempt(() => openExport(files));
-  if (opened instanceof Unusable) return { refused: opened.message };
-  let recipe = told(opened, fields);
-  for (const { column, field } of answer ? questions(opened.table, recipe) : []) {
-    const isAdded = answer === "add" && /_(cents|s)$/.test(field);
-    recipe = isAdded ? added(recipe, opened.table, field, { column }) : ignoring(recipe, column);
-  }
-  const { trips, skipped, payments, refusal, lacks, questions: asks } = importTrips(opened, recipe, schema);
-  if (lacks.length > 0) return { asks: true };
-  if (asks.length > 0 && !refusal) return { asks };
-  return refusal ? { refused: refusal } : JSON.parse(JSON.stringify({ trips, skipped, payments }));
-}
-
-function byCommand(cases: Case[]) {
-  const { cities, platforms } = schema;
-  const line = ({ files, fields, answer }: Case) =>
-    JSON.stringify({ cities, platforms, fields, answer, files: files.map(({ name, bytes }) => [name, [...bytes]]) });
-  const options = { input: cases.map(line).join("\n"), encoding: "utf8", maxBuffer: Infinity } as const;
-  const lines = execFileSync(`${dirname(PROGRAM)}/examples/import_exports`, options).trimEnd();
-  return lines.split("\n").map((it) => JSON.parse(it));
-}
 
 test("the page and the command give the same trips and reasons, or the same refusal, for random odd files", () => {
   const odd = new Odd(Number(process.env.SEED ?? 1));

@@ -1,5 +1,7 @@
 //! How `ledgerline contribute` reads a file that some app wrote.
 
+mod asking;
+
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
@@ -8,18 +10,15 @@ use std::time::UNIX_EPOCH;
 use clap::Args;
 use ledgerline_query::{Schema, Trip};
 use ledgerline_trips::import::{
-    Export, File, ImportError, Imported, Payments, Question, Skipped, Source, dollars, import, is_workbook, oddity,
+    Export, File, ImportError, Imported, Payments, Skipped, Source, dollars, import, is_workbook, oddity,
 };
 use ledgerline_trips::{ReadError, Reader};
 use serde_json::json;
 
+pub use self::asking::quoted;
+use self::asking::{MOST_LISTED, advice, columns, open_statuses};
 use crate::output::plain;
 use crate::{Failure, Output};
-
-const CLOCK: &str = "Its times have no AM or PM. Give --set clock=pm, clock=am or clock=24-hour. If they run past noon or \
-                     midnight, give the first of twelve hours that hold them all, as in --set clock=from-10am.";
-/// So many words of a column of statuses are spelt out.
-const MOST_STATUSES: usize = 20;
 
 /// What the driver knows of the file that the file does not say.
 #[derive(Args, Default, PartialEq)]
@@ -67,8 +66,8 @@ impl Mapping {
         let given: Vec<File> =
             files.iter().map(read).collect::<std::io::Result<_>>().map_err(|why| unusable(&why, &[]))?;
         let is_plain = *self == Self::default() && files.len() == 1 && !is_workbook(&given[0].0, &given[0].1);
-        if given[0].1.starts_with(b"PAR1") {
-            let why = "a Parquet file is read by itself and as it is, with no options that change it";
+        if given.iter().any(|(_, bytes)| bytes.starts_with(b"PAR1")) {
+            let why = "Parquet files are read one at a time and as they are, with no options that change them";
             let only_ignores = *self == Self { ignored: self.ignored.clone(), ..Self::default() };
             return if only_ignores && files.len() == 1 { Ok(None) } else { Err(unusable(&why, &[])) };
         }
@@ -102,10 +101,12 @@ impl Mapping {
         let header = Vec::from_iter(export.table.header().iter().map(|it| it.to_lowercase()));
         let mut named = BTreeMap::from_iter(self.ignored.iter().map(|it| (it.to_lowercase(), "--ignore".to_owned())));
         let mut source = |field: &String, place: &String| {
-            let (column, unit) = match place.rsplit_once(':') {
-                Some((column, unit)) if !header.contains(&place.to_lowercase()) => (column, Some(unit.into())),
-                _ => (&place[..], None),
-            };
+            // A heading may have colons in it, and so may a unit.
+            let mut splits = place.rmatch_indices(':').map(|(at, _)| (&place[..at], Some(place[at + 1..].to_owned())));
+            let whole = (&place[..], None);
+            let known =
+                [whole.clone()].into_iter().chain(splits.clone()).find(|it| header.contains(&it.0.to_lowercase()));
+            let (column, unit) = known.or(splits.next()).unwrap_or(whole);
             if let Some(other) = named.insert(column.to_lowercase(), field.clone()).filter(|other| other != field) {
                 anyhow::bail!("the column {column} is mapped to both {other} and {field}");
             }
@@ -142,15 +143,19 @@ fn explain(Export { recipe, table, .. }: &Export, output: Output) {
         return;
     }
     let mut guesses = BTreeMap::new();
-    for (field, source) in
-        recipe.fields.iter().filter(|(field, it)| it.column.is_some() && !recipe.is_outranked(table, field))
+    for (field, source) in recipe
+        .fields
+        .iter()
+        .filter(|(field, it)| it.parts().any(|it| it.column.is_some()) && !recipe.is_outranked(table, field))
     {
         let described = |it: &Source| json!({"column": it.column, "unit": it.unit});
         let guess = guesses.entry(field).or_insert(described(source));
         if !source.plus.is_empty() {
             guess["plus"] = source.plus.iter().map(described).collect();
         }
-        for (at, Source { column, unit, is_subtracted, .. }) in source.parts().enumerate() {
+        for (at, Source { column, unit, is_subtracted, .. }) in
+            source.parts().enumerate().filter(|(_, it)| it.column.is_some())
+        {
             let option = match (at, is_subtracted) {
                 (0, _) => "map",
                 (_, false) => "add",
@@ -166,67 +171,6 @@ fn explain(Export { recipe, table, .. }: &Export, output: Output) {
     output.record(&json!({"event": "guessed", "fields": guesses}));
 }
 
-/// A word that can be pasted into a shell, whatever a file's headings have in them.
-fn quoted(word: &str) -> String {
-    format!("'{}'", plain(word).replace('\'', r"'\''"))
-}
-
-fn columns(Export { table, recipe, .. }: &Export) -> Vec<String> {
-    Vec::from_iter(recipe.guessed.then(|| format!("Its columns are {}.", table.header().join(", "))))
-}
-
-/// How to answer. All that is open is asked at once.
-fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String> {
-    let ask = |question: &Question| {
-        let Question { column, field, sample } = question;
-        output.record(&json!({"event": "question", "column": column, "field": field, "sample": sample}));
-        if *field == "status" {
-            return format!(
-                "{column} (such as {sample:.40}) is not used. If it tells the trips that you completed from others, give \
-                 --map {}, and otherwise --ignore {}",
-                quoted(&format!("status={column}")),
-                quoted(column)
-            );
-        }
-        let option = if field.ends_with("_cents") || field.ends_with("_s") { "add" } else { "map" };
-        let answer = quoted(&format!("{field}={column}"));
-        format!(
-            "{column} (such as {sample:.40}) is not used. Give --ignore {} if it does not count or is counted already, \
-             or say where it belongs, as in --{option} {answer}",
-            quoted(column)
-        )
-    };
-    match why {
-        ImportError::Unused(questions) => questions.iter().map(ask).collect(),
-        ImportError::Unmapped(_) | ImportError::MissingColumn(_) | ImportError::UnknownField(_) => {
-            let options = "Give each by --map FIELD=COLUMN[:UNIT], --set FIELD=VALUE or --timezone ZONE.".to_owned();
-            let clock = Vec::from_iter(export.lacks_clock().then(|| CLOCK.to_owned()));
-            [vec![options], clock, columns(export), export.questions().iter().map(ask).collect()].concat()
-        }
-        ImportError::Total { column, .. } => {
-            vec![format!(
-                "Correct the file or the options. If that column is not what a trip earned, give --ignore {}",
-                quoted(column)
-            )]
-        }
-        ImportError::MayBeShifts => vec!["If each row is one trip after all, give --set rows_are_trips=yes".into()],
-        _ => Vec::new(),
-    }
-}
-
-/// How to say what each status means, of those that are not known.
-fn open_statuses(export: &Export) -> impl Iterator<Item = String> {
-    let unknown = export.statuses().into_iter().filter(|(_, meaning)| meaning.is_none());
-    unknown.take(MOST_STATUSES).map(|(word, _)| match word {
-        "" => "If an empty status means a trip that you completed, give --set status=completed".into(),
-        _ => format!(
-            "If {} means a trip that you completed, give --rename {}",
-            quoted(word),
-            quoted(&format!("{word}=completed"))
-        ),
-    })
-}
-
 fn report(export: &Export, Imported { trips, skipped, payments, .. }: &Imported, output: Output) {
     let unused = Vec::from_iter(export.unused().into_iter().map(|it| plain(it)));
     if export.recipe.guessed && !unused.is_empty() {
@@ -237,7 +181,7 @@ fn report(export: &Export, Imported { trips, skipped, payments, .. }: &Imported,
         output.say(plain(&format!("Left out row {} of {}: {reason}", place.row, place.file)));
     }
     let completed = export.statuses().into_iter().filter(|(_, meaning)| *meaning == Some(true));
-    let completed = Vec::from_iter(completed.take(MOST_STATUSES).map(|(word, _)| quoted(word)));
+    let completed = Vec::from_iter(completed.take(MOST_LISTED).map(|(word, _)| quoted(word)));
     if !completed.is_empty() {
         output.say(format!("Taken to mean a completed trip: {}.", completed.join(", ")));
     }

@@ -1,4 +1,4 @@
-//! Reads exports as `ledgerline contribute` does, for `web/test/odd-files.test.ts`: a case a line in, an outcome a line out.
+//! Reads exports as `ledgerline contribute` does, for `web/test/support/importers.ts`: a case a line in, an outcome a line out.
 
 use std::collections::BTreeMap;
 
@@ -14,12 +14,18 @@ struct Case {
     files: Vec<File>,
     /// What the driver says.
     fields: BTreeMap<String, Source>,
+    #[serde(default)]
+    ignored: Vec<String>,
+    #[serde(default)]
+    renames: BTreeMap<String, String>,
     /// Whether they ignore each column that they are asked about, or add it to the likeliest field where that is a sum.
     answer: Option<String>,
 }
 
 fn outcome(case: Case) -> Result<Value, ImportError> {
     let mut export = Export::open(case.files)?;
+    export.recipe.renames = case.renames;
+    case.ignored.iter().try_for_each(|column| export.ignore(column))?;
     case.fields.into_iter().try_for_each(|(field, said)| export.tell(field, said))?;
     for Question { column, field, .. } in export.questions().into_iter().filter(|_| case.answer.is_some()) {
         if case.answer.as_deref() == Some("add") && (field.ends_with("_cents") || field.ends_with("_s")) {
@@ -46,6 +52,8 @@ fn main() -> std::io::Result<()> {
         let outcome = outcome(serde_json::from_str(&line?)?).unwrap_or_else(|why| match why {
             ImportError::Unmapped(_) | ImportError::MissingColumn(_) => json!({"asks": true}),
             ImportError::Unused(questions) => json!({"asks": questions}),
+            ImportError::Doubts(doubts) => json!({"doubts": doubts}),
+            ImportError::LeftOut(lost) => json!({"lost": lost}),
             why => json!({"refused": why.to_string()}),
         });
         println!("{outcome}");

@@ -45,7 +45,8 @@ impl<R: Read> CsvSource<R> {
         if header.as_slice().trim_ascii_end().windows(2).any(|pair| pair[0] == b'\r' && pair[1] != b'\n') {
             return Err(ReadError::BareReturn);
         }
-        let header: Vec<_> = header.iter().map(|name| String::from_utf8_lossy(name).trim().to_owned()).collect();
+        let header = header.iter().map(|name| Some(str::from_utf8(name).ok()?.trim().to_owned()));
+        let header: Vec<_> = header.collect::<Option<_>>().ok_or(ReadError::NotText)?;
         let positions = columns::find(&header, needs_driver)?;
         Ok(Self { positions, extras: Extra::all(&header, &positions), reader, record: ByteRecord::new(), header })
     }

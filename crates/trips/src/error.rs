@@ -38,6 +38,10 @@ pub enum ReadError {
     BareReturn,
     #[error("it is not UTF-8 text; save it as CSV in UTF-8")]
     NotText,
+    #[error("it is a gzip file; unpack it first")]
+    Gzip,
+    #[error("{place}, column {column:?}: it is not UTF-8 text; save it as CSV in UTF-8")]
+    ExtraNotText { place: Place, column: String },
     #[error("there is no column {0}; a file of trips has the columns {all}", all = COLUMNS.join(", "))]
     MissingColumn(&'static str),
     #[error("there are two columns named {0}")]
@@ -54,8 +58,8 @@ pub enum ReadError {
     #[error("{place}, column {column}: the header names no such column; put quotes round a value that has a comma")]
     LongLine { place: Place, column: usize },
     #[error(
-        "{place}, column {column:?}: {value:?} looks like money or a status, but no such column is read; bring it into \
-         the other columns or delete the trips that fell through, or else give --ignore and the column's name"
+        "{place}, column {column:?}: {value:?} looks like money, a currency or a status, but no such column is read; \
+         bring it into the other columns or delete the trips that fell through, or else give --ignore and the column's name"
     )]
     Extra { place: Place, column: String, value: String },
     #[error("{place}, column {column}: {problem}")]

@@ -1,18 +1,30 @@
 //! The columns that a file has beside Ledgerline's own. Most do no harm, but money or a status would be lost unnoticed.
 
-use crate::columns::{Positions, Record};
-use crate::import::{is_completed, is_rate, looks, says};
+use std::collections::HashSet;
 
-/// A column that is not read, and whose heading names money or a status.
-#[derive(Clone)]
+use crate::columns::{Positions, Record};
+use crate::import::{
+    answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, time_of_day,
+};
+
+/// So many harmless values of a column are remembered. Patterns are slow beside reading a row.
+const MOST_REMEMBERED: usize = 4096;
+
+/// A column that is not read.
+#[derive(Clone, Default)]
 pub(crate) struct Extra {
     pub position: usize,
     pub heading: String,
+    /// Whether it says which trips were completed, by its heading or its first value.
     is_status: bool,
+    /// Whether it marks those that were not.
+    is_undone: bool,
     is_money: bool,
     is_total: bool,
-    /// The last value that was found harmless. Patterns are slow beside reading a row.
-    harmless: String,
+    /// Whether its first value was a currency.
+    is_currency: bool,
+    has_gaps: bool,
+    harmless: HashSet<String>,
 }
 
 impl Extra {
@@ -20,29 +32,52 @@ impl Extra {
         let extra = |(position, heading): (usize, &String)| {
             let is_any = |sayings: &[&str]| sayings.iter().any(|it| says(heading, it));
             let is_total = says(heading, "total") && !is_any(&["length", "harmless", "count", "numbering"]);
-            let is_money = (is_total || says(heading, "money")) && !is_rate(heading) && !is_any(&["label", "kind"]);
-            let is_status = says(heading, "status");
-            Self { position, heading: heading.clone(), is_status, is_money, is_total, harmless: String::new() }
+            let is_money =
+                (is_total || says(heading, "money")) && !is_bare_rate(heading) && !is_any(&["label", "kind"]);
+            let (is_status, is_undone) = (says(heading, "status"), heads_undone(heading));
+            Self { position, heading: heading.clone(), is_status, is_undone, is_money, is_total, ..Self::default() }
         };
-        let unread = header.iter().enumerate().filter(|&(position, _)| !read.contains(&Some(position)));
-        unread.map(extra).filter(|it| it.is_money || it.is_status).collect()
+        header.iter().enumerate().filter(|&(position, _)| !read.contains(&Some(position))).map(extra).collect()
     }
 
-    /// Whether its value in a row could change that trip.
+    /// Whether its value in the next row could change that trip, or shows that an earlier gap could.
     pub fn matters(&mut self, value: &str, record: &Record) -> bool {
-        if value.is_empty() || value == self.harmless || self.is_total && is_sum(value, record) {
-            return false;
+        let is_headed = self.is_status || self.is_undone || self.is_money;
+        let is_known = self.harmless.contains(value);
+        if value.is_empty() || is_headed && !is_known && looks(value, "nothing") {
+            self.has_gaps = true;
+        } else if !is_known && (is_headed || !is_figures(value)) && !(self.is_total && is_sum(value, record)) {
+            if self.harmless.is_empty() {
+                self.is_currency = is_a_currency(value);
+                self.is_status |= value.eq_ignore_ascii_case("completed");
+            }
+            if self.tells(value) {
+                return true;
+            }
+            if self.harmless.len() < MOST_REMEMBERED {
+                self.harmless.insert(value.into());
+            }
         }
-        // A time of completion says no more than the row does. A time of cancellation does.
-        let is_time = || looks(value, "digit") && !says(&self.heading, "undone");
-        let matters = !looks(value, "nothing")
-            && (self.is_status && !is_completed(&self.heading, value).unwrap_or_else(is_time)
-                || self.is_money && !looks(value, "zero") && (looks(value, "number") || looks(value, "dollars")));
-        if !matters {
-            value.clone_into(&mut self.harmless);
-        }
-        matters
+        self.is_status && !self.is_undone && self.has_gaps && !self.harmless.is_empty()
     }
+
+    fn tells(&self, value: &str) -> bool {
+        // A time of completion says no more than the row does.
+        let is_time =
+            || time_of_day(value).is_some() || looks(value, "date") || value.parse::<f64>().is_ok_and(|it| it > 1e9);
+        let is_done = || answers_heading(&self.heading, value).or_else(|| is_completed(&self.heading, value));
+        is_undone(value)
+            || self.is_undone && !looks(value, "no") && !looks(value, "zero")
+            || self.is_status && !self.is_undone && !is_done().unwrap_or_else(is_time)
+            || self.is_currency && !value.eq_ignore_ascii_case("usd")
+            || self.is_money && !looks(value, "zero") && (looks(value, "number") || looks(value, "dollars"))
+    }
+}
+
+/// Whether it is a number, a time or an id in hexadecimal, and so no word.
+fn is_figures(value: &str) -> bool {
+    value.bytes().any(|it| it.is_ascii_digit())
+        && value.bytes().all(|it| it.is_ascii_hexdigit() || b"TZ+-.:/ ".contains(&it))
 }
 
 /// Whether it is what the trip earned, in cents or in dollars.

@@ -3,7 +3,7 @@
 /// How many lines are searched.
 const REACH: usize = 30;
 /// A trip takes at least a start, a length and its pay.
-const FEWEST_COLUMNS: usize = 3;
+pub(crate) const FEWEST_COLUMNS: usize = 3;
 
 /// Where a table begins.
 #[derive(Clone, Default)]
@@ -17,7 +17,7 @@ pub(crate) struct Header {
     pub separator: u8,
 }
 
-/// The line with the most cells of plain words, before the figures begin.
+/// The line with the most cells of plain words. Once figures have begun, as under a summary, it must have none itself.
 pub(crate) fn find(text: &[u8]) -> Header {
     let mut is_quoted = false;
     let unquoted = text.iter().map(|&byte| {
@@ -26,15 +26,14 @@ pub(crate) fn find(text: &[u8]) -> Header {
     });
     let (mut best, mut most_words) = (Header { separator: b',', ..Header::default() }, 0);
     let mut here = Header::default();
+    let mut has_begun = false;
     for line in Vec::from_iter(unquoted).split(|&byte| byte == b'\n').take(REACH) {
         let count = |separator: &u8| line.iter().filter(|&byte| byte == separator).count();
         here.separator = b"|\t;,".iter().copied().max_by_key(count).unwrap_or(b',');
         let cells = line.split(|&byte| byte == here.separator).filter(|cell| !cell.trim_ascii().is_empty());
         let (figures, words): (Vec<_>, Vec<_>) = cells.partition(|cell| cell.iter().any(u8::is_ascii_digit));
-        if figures.len() >= FEWEST_COLUMNS && most_words >= FEWEST_COLUMNS {
-            break;
-        }
-        if words.len() > most_words {
+        has_begun |= figures.len() >= FEWEST_COLUMNS && most_words >= FEWEST_COLUMNS;
+        if words.len() > most_words && (!has_begun || figures.is_empty()) {
             (best, most_words) = (here.clone(), words.len());
         }
         here.offset += line.len() + 1;

@@ -42,7 +42,7 @@ impl ParquetSource {
             leaves.iter().map(|leaf| leaf.path().parts().first().cloned().unwrap_or_default()).collect();
         let positions = columns::find(&header, needs_driver)?;
         let mut extras = Extra::all(&header, &positions);
-        // A time or a list is no amount, and no status.
+        // A list or a blob is no amount, and no status.
         extras.retain(|it| Meaning::of(&leaves[it.position], READ.len()).is_ok());
         Ok(Self {
             file,
@@ -151,21 +151,26 @@ impl Meaning {
     fn of(column: &ColumnDescriptor, index: usize) -> Result<Self, ReadError> {
         use ConvertedType as Type;
         let unreadable = Err(ReadError::ColumnType(READ.get(index).copied().unwrap_or_default()));
+        let is_extra = index >= READ.len();
         let has_text = match column.physical_type() {
-            Physical::INT96 => false,
-            Physical::BOOLEAN => index >= READ.len(),
+            Physical::INT96 | Physical::BOOLEAN => is_extra,
+            Physical::BYTE_ARRAY | Physical::FIXED_LEN_BYTE_ARRAY => !is_extra || column.converted_type() != Type::NONE,
             _ => true,
         };
         if !has_text || column.max_rep_level() > 0 || column.path().parts().len() > 1 {
             return unreadable;
         }
         Ok(match (column.logical_type_ref(), column.converted_type()) {
-            (Some(LogicalType::Timestamp(time)), _) if index == STARTED_AT => match time.unit {
-                _ if time.is_adjusted_to_u_t_c => return Err(ReadError::NoLocalTime),
+            (Some(LogicalType::Timestamp(time)), _) if index == STARTED_AT || is_extra => match time.unit {
+                _ if time.is_adjusted_to_u_t_c && !is_extra => return Err(ReadError::NoLocalTime),
                 TimeUnit::MILLIS => Self::LocalTime { nanoseconds: 1_000_000 },
                 TimeUnit::MICROS => Self::LocalTime { nanoseconds: 1000 },
                 TimeUnit::NANOS => Self::LocalTime { nanoseconds: 1 },
             },
+            _ if column.physical_type() == Physical::INT96 => Self::LocalTime { nanoseconds: 1 },
+            (_, Type::DATE) if is_extra => Self::LocalTime { nanoseconds: 86_400_000_000_000 },
+            (_, Type::TIMESTAMP_MILLIS) if is_extra => Self::LocalTime { nanoseconds: 1_000_000 },
+            (_, Type::TIMESTAMP_MICROS) if is_extra => Self::LocalTime { nanoseconds: 1000 },
             (Some(LogicalType::Uuid), _) => Self::Uuid,
             (_, Type::DECIMAL) if (0..=38).contains(&column.type_scale()) => {
                 Self::Decimal { scale: column.type_scale() as usize }
@@ -236,7 +241,7 @@ impl Column {
             ColumnReader::ByteArrayColumnReader(r) => cells(r, rows, |v| meaning.bytes(v.data())),
             ColumnReader::FixedLenByteArrayColumnReader(r) => cells(r, rows, |v| meaning.bytes(v.data())),
             ColumnReader::BoolColumnReader(r) => cells(r, rows, |v| v.to_string().into_bytes()),
-            ColumnReader::Int96ColumnReader(_) => unreachable!("such a column has no meaning"),
+            ColumnReader::Int96ColumnReader(r) => cells(r, rows, |v| meaning.integer(v.to_nanos(), 0)),
         }
     }
 }

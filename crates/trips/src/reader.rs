@@ -6,11 +6,14 @@ use std::path::Path;
 
 use ledgerline_query::{Origin, Schema, Trip};
 
-use crate::ReadError;
 use crate::columns::{DRIVER_ID, Source};
 use crate::csv_file::CsvSource;
 use crate::extra::Extra;
 use crate::parquet_file::ParquetSource;
+use crate::{Problem, ReadError};
+
+/// How a gzip file begins.
+pub(crate) const GZIP: &[u8] = b"\x1f\x8b";
 
 /// Consecutive rows with one `driver_id`: one contribution.
 #[derive(Debug)]
@@ -42,6 +45,7 @@ pub struct Reader {
     source: Option<Box<dyn Source>>,
     /// The source's, less those that are to be ignored.
     extras: Vec<Option<Extra>>,
+    needs_driver: bool,
     schema: Schema,
     origin: Origin,
     current: Option<Run>,
@@ -64,11 +68,20 @@ impl Reader {
         (&file).take(4).read_to_end(&mut magic)?;
         let source: Box<dyn Source> = match magic.as_slice() {
             b"PAR1" => Box::new(ParquetSource::new(file, needs_driver)?),
+            start if start.starts_with(GZIP) => return Err(ReadError::Gzip),
             _ => Box::new(CsvSource::new(Cursor::new(magic).chain(file), needs_driver)?),
         };
         let origin = if source.is_zoneless() { Origin::Zoneless } else { Origin::Columns };
         let extras = source.extras().iter().cloned().map(Some).collect();
-        Ok(Self { source: Some(source), extras, schema: schema.clone(), origin, current: None, rows_read: 0 })
+        Ok(Self {
+            source: Some(source),
+            extras,
+            needs_driver,
+            schema: schema.clone(),
+            origin,
+            current: None,
+            rows_read: 0,
+        })
     }
 
     /// Passes over these columns, though they look like money or a status.
@@ -90,15 +103,20 @@ impl Reader {
         let Some(source) = &mut self.source else { return Ok(None) };
         while let Some(record) = source.next()? {
             for (extra, value) in self.extras.iter_mut().zip(&record.extras) {
-                let value = String::from_utf8_lossy(value.trim_ascii());
-                if let Some(extra) = extra
-                    && extra.matters(&value, &record)
-                {
+                let Some(extra) = extra else { continue };
+                let Ok(value) = str::from_utf8(value.trim_ascii()) else {
+                    return Err(ReadError::ExtraNotText { place: record.place, column: extra.heading.clone() });
+                };
+                if extra.matters(value, &record) {
                     let value = value.chars().take(40).collect();
                     return Err(ReadError::Extra { place: record.place, column: extra.heading.clone(), value });
                 }
             }
             let driver_id = String::from_utf8_lossy(record.cells[DRIVER_ID]);
+            // It may be the last driver's row, whose run would then not be whole.
+            if self.needs_driver && driver_id.trim().is_empty() {
+                return Err(ReadError::Value { place: record.place, column: "driver_id", problem: Problem::Empty });
+            }
             let ended = self.current.take_if(|run| run.driver_id != driver_id);
             let run = self.current.get_or_insert_with(|| Run {
                 driver_id: driver_id.into_owned(),

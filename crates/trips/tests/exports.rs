@@ -89,6 +89,16 @@ fn each_export_gives_its_trips_and_the_reason_for_every_other_row_or_is_refused_
                     "{about}"
                 );
             }
+            Err(ImportError::Doubts(doubts)) => {
+                assert_eq!(
+                    Value::from_iter(doubts.iter().map(|it| json!([it.row, it.reason]))),
+                    case["doubts"],
+                    "{about}"
+                );
+            }
+            Err(ImportError::LeftOut(lost)) => {
+                assert_eq!(Value::from_iter(lost.iter().map(|it| it.place.row)), case["lost"], "{about}");
+            }
             Err(why) => assert_eq!(why.to_string(), case["refused"], "{about}"),
         }
     }

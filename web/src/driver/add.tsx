@@ -30,7 +30,7 @@ async function read(files: File[]): Promise<Chosen["sheets"]> {
     throw new Refusal(t("The reader of workbooks did not load. Check your connection, and reload the page."));
   });
   const sheets = [...(await sheetsOf(picked[0].bytes))];
-  return new Map(sheets.map(([sheet, bytes]) => [sheet, [{ name: picked[0].name, bytes }]]));
+  return new Map(sheets.map(([sheet, held]) => [sheet, [{ name: picked[0].name, ...held }]]));
 }
 
 export function Add(own: Own) {

@@ -28,6 +28,10 @@ const uses = () => [
     ["map started_on", t("It is the trip's date")],
   ],
   [
+    ["add distance_m", t("Add it to the distance")],
+    ["map distance_m", t("It is the trip's whole distance")],
+  ],
+  [
     ["map status", t("It says which trips I completed")],
     ["map service", t("It is the kind of work")],
     ["map platform", t("It is the app")],
@@ -51,7 +55,15 @@ export function Columns({ asked, ...rest }: Editing & { table: Table; asked: Que
   );
 }
 
-function Use({ recipe, onChange, table, column, field: likely, sample }: Editing & Question & { table: Table }) {
+function Use({
+  recipe,
+  onChange,
+  table,
+  column,
+  field: likely,
+  sample,
+  differs_in,
+}: Editing & Question & { table: Table }) {
   const [field, part] = useOf(recipe, column) ?? [];
   const isFor =
     (wanted?: Field) =>
@@ -59,8 +71,9 @@ function Use({ recipe, onChange, table, column, field: likely, sample }: Editing
       option.endsWith(` ${wanted}`);
   // The likeliest kind comes first. A column of bare numbers may be of any.
   const kinds = uses().sort((a, b) => Number(b.some(isFor(likely))) - Number(a.some(isFor(likely))));
-  const inUse =
-    field && (part?.is_subtracted ? `subtract ${field}` : (kinds.flat().find(isFor(field))?.[0] ?? "above"));
+  const fitting = kinds.flat().filter(isFor(field));
+  const [chosen = "above"] = (part === recipe.fields[field!] ? fitting.at(-1) : fitting[0]) ?? [];
+  const inUse = field && (part?.is_subtracted ? `subtract ${field}` : chosen.replace("subtract", "add"));
   const options = [
     inUse === "above" ? [inUse, t("It is used above")] : ["", t("Choose…")],
     ["ignore", t("Ignore it")],
@@ -81,7 +94,12 @@ function Use({ recipe, onChange, table, column, field: likely, sample }: Editing
         options={options}
         onChoose={choose}
       />
-      {field && unitsOf(field).length > 0 && <Unit name={column} {...{ recipe, onChange, field }} part={part!} />}
+      {field && unitsOf(field).length > 0 && (
+        <Unit name={column} {...{ recipe, onChange, table, field }} part={part!} />
+      )}
+      {differs_in && (
+        <p class="faint">{t("In row {0} it is not the time from the start to the end.", String(differs_in))}</p>
+      )}
     </div>
   );
 }

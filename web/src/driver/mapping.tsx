@@ -1,14 +1,16 @@
 // Asking the driver what a file does not say.
 
 import type { Charter } from "../pool/charter.ts";
-import { unitsOf } from "../trips/amount.ts";
+import { eitherLength, unitsOf } from "../trips/amount.ts";
 import { ORDERS } from "../trips/clock.ts";
 import type { Imported } from "../trips/import.ts";
 import { type Field, NEEDED, OTHER, type Recipe, isOutranked, withSource } from "../trips/recipe.ts";
 import { choicesOf } from "../trips/row.ts";
-import { type Source, partsOf } from "../trips/source.ts";
+import { type Source, lacksUnit, partsOf } from "../trips/source.ts";
+import { swappedExample } from "../trips/swapped-dates.ts";
 import { type Table, filled } from "../trips/table.ts";
 import { mapped } from "../trips/telling.ts";
+import { clockExample } from "../trips/twelve-hours.ts";
 import { t } from "../ui/language.ts";
 import { Choice } from "../ui/parts.tsx";
 import { named } from "../ui/words.ts";
@@ -17,6 +19,7 @@ const names = (): Record<Field, string> => ({
   started_at: t("Start time"),
   clock: t("Whether the times are AM or PM"),
   started_on: t("Date, if it is apart"),
+  dates_swapped: t("Whether your spreadsheet swapped days and months"),
   ended_at: t("End time"),
   duration_s: t("Length of the trip"),
   added_s: t("Time to add, such as the drive to the pickup"),
@@ -36,7 +39,11 @@ const names = (): Record<Field, string> => ({
   wait_s: t("Unpaid wait before it"),
   surge_pct: t("Surge"),
   rows_are_trips: t("What a row is"),
+  real_trips: t("Which rows are trips"),
+  leave_out: t("Whether to leave rows out"),
 });
+/** These have cards of their own. */
+export const OF_ROWS: Field[] = ["real_trips", "leave_out"];
 const HOURS = Array.from({ length: 11 }, (_, at) => at + 1);
 const OWN_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 const ZONES = [...new Set([OWN_ZONE, ...Intl.supportedValuesOf("timeZone")])];
@@ -63,7 +70,7 @@ interface Asking {
 
 /** Asks for what the `known` recipe lacks. If it was guessed, the guesses are shown too, and the rest is offered. */
 export function Mapping({ table, known, lacks, asked, ...editing }: Editing & Asking) {
-  const fields = Object.keys(names()) as Field[];
+  const fields = (Object.keys(names()) as Field[]).filter((it) => !OF_ROWS.includes(it));
   const isGuessed = (field: Field) =>
     known.guessed && known.fields[field]?.column && !isOutranked(editing.recipe, table, field);
   const shown = fields.filter((field) => asked.includes(field) || isGuessed(field));
@@ -108,6 +115,11 @@ function answers(field: Field, schema: Charter): string[][] {
       ["no", t("A shift or a day")],
       ["yes", t("One trip")],
     ];
+  if (field === "dates_swapped")
+    return [
+      ["no", t("No, the month is in the middle")],
+      ["yes", t("Yes, the day is in the middle")],
+    ];
   if (field === "clock")
     return [
       ["am", t("All are AM")],
@@ -145,9 +157,12 @@ function Origin({
   const choose = (option: string) => {
     const name = option.slice(option.indexOf(" ") + 1);
     if (option.startsWith("column")) onChange(mapped(recipe, table, field, name));
-    else set(option ? { value: name } : OTHER.fields[field]);
+    else if (option) set({ value: name });
+    else set(OTHER.fields[field] && { ...OTHER.fields[field], plus: source.plus?.filter((it) => it.is_told) });
   };
   const value = choices.length > 0 && source.value ? `value ${source.value}` : isInDoubt ? "?" : "";
+  const example =
+    field === "clock" ? clockExample(table, recipe) : field === "dates_swapped" && swappedExample(table, recipe);
   const guessedParts = source.plus?.filter((it) => !it.is_told).map((it) => it.column) ?? [];
   return (
     <div class="origin">
@@ -159,7 +174,10 @@ function Origin({
           onChoose={choose}
         />
       )}
-      {source.unit !== undefined && <Unit name={names()[field]} {...{ recipe, onChange, field }} part={source} />}
+      {example && <p class="faint">{t("Such as {0}.", example)}</p>}
+      {source.unit !== undefined && (
+        <Unit name={names()[field]} {...{ recipe, onChange, table, field }} part={source} />
+      )}
       {guessedParts.length > 0 && <p class="faint">{t("Added to it: {0}.", guessedParts.join(", "))}</p>}
       {field === "started_on" && !source.column && (
         <label>
@@ -188,16 +206,31 @@ export function Unit({
   name,
   recipe,
   onChange,
+  table,
   field,
   part,
-}: Omit<Editing, "schema"> & { name: string; field: Field; part: Source }) {
-  const units = unitsOf(field).length > 0 ? unitsOf(field).map(({ name }) => name) : ORDERS;
+}: Omit<Editing, "schema"> & { name: string; table: Table; field: Field; part: Source }) {
+  const isDate = unitsOf(field).length === 0;
+  const cells = filled(table, part.column ?? "");
+  const settles = (unit: string) => !lacksUnit({ ...part, unit }, table, field);
+  const isApt = (unit: string) => !unit.includes(":") || unit === part.unit || cells.some((it) => it.includes(":"));
+  const units = (isDate ? [...ORDERS] : unitsOf(field).map(({ name }) => name)).filter(settles).filter(isApt);
   const choose = (unit: string) => {
     const [first, ...plus] = partsOf(recipe.fields[field]).map((it) => (it === part ? { ...it, unit } : it));
     onChange(withSource(recipe, field, { ...first, plus }));
   };
-  const options = [["", t("Choose its unit…")], ...units.map((unit) => [unit, named(unit)])];
-  return <Choice label={t("{0}: its unit", name)} unseen value={part.unit} options={options} onChoose={choose} />;
+  const sample = (eitherLength(cells) ?? cells[0] ?? "").slice(0, 24);
+  const options = [["", t("Choose how to read {0}…", sample)], ...units.map((unit) => [unit, named(unit)])];
+  const label = isDate ? t("{0}: its order", name) : t("{0}: its unit", name);
+  return (
+    <Choice
+      label={label}
+      unseen
+      value={settles(part.unit ?? "") ? part.unit : ""}
+      options={options}
+      onChoose={choose}
+    />
+  );
 }
 
 const MOST_RENAMED = 20;

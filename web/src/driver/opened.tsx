@@ -5,7 +5,7 @@ import type { Driver } from "../saving/driver.ts";
 import type { Export } from "../trips/export.ts";
 import { type Imported, importTrips } from "../trips/import.ts";
 import { oddity } from "../trips/plausible.ts";
-import { type Field, type Recipe, answerTo, lacking } from "../trips/recipe.ts";
+import { type Field, type Recipe, answerTo, lacking, withSource } from "../trips/recipe.ts";
 import { remembered, remembering } from "../trips/remembering.ts";
 import type { Skipped } from "../trips/table.ts";
 import { ignoring } from "../trips/telling.ts";
@@ -18,8 +18,9 @@ import { AskForCity } from "./city.tsx";
 import { Columns } from "./columns.tsx";
 import { Compare } from "./compare.tsx";
 import { Contribute } from "./contribute.tsx";
-import { Mapping, Renames, zoned } from "./mapping.tsx";
+import { Mapping, OF_ROWS, Renames, zoned } from "./mapping.tsx";
 import { Pay } from "./pay.tsx";
+import { Agreement, Doubts } from "./rows.tsx";
 import { Statuses } from "./statuses.tsx";
 import type { Wallet } from "./store.ts";
 import type { Own } from "./wallet.ts";
@@ -42,14 +43,19 @@ export function Opened({
   const imported = useMemo(() => importTrips(opened, recipe, schema), [recipe, schema.cities.length, locale]);
   const trips = useMemo(() => distinct(imported.trips), [imported]);
   const isRowOpen = imported.mayBeShifts && answerTo(recipe, "rows_are_trips") === undefined;
-  const lacks: Field[] = isRowOpen ? ["rows_are_trips"] : imported.lacks;
+  const lacks: Field[] = isRowOpen
+    ? ["rows_are_trips"]
+    : imported.lacks.filter((it) => known.guessed || !OF_ROWS.includes(it));
   // The device's zone is only offered, so the driver must see it.
   const offered: Field[] = known.fields.started_at?.zone === "" ? ["started_at"] : [];
   const fields = useAllSoFar([...offered, ...answered.fields, ...lacks], (field) => field);
   const columns = useAllSoFar([...answered.columns, ...imported.questions], ({ column }) => column);
   const stranger = [...imported.strangers].find(([name, field]) => field === "city" && !recipe.renames?.[name]);
   const unlisted = stranger?.[0] ?? (lacks.includes("city") ? "" : undefined);
-  const editing = { schema, recipe, onChange: (next: Recipe) => setRecipe(zoned(next)) };
+  // Another reading puts other rows in doubt.
+  const reread = (next: Recipe) => setRecipe(zoned(OF_ROWS.reduce((rest, it) => withSource(rest, it), next)));
+  const editing = { schema, recipe, onChange: reread };
+  const ofRows = { ...editing, onChange: setRecipe };
   const startAfresh = () => {
     editing.onChange(known);
     setFilledIn(false);
@@ -79,6 +85,7 @@ export function Opened({
           </>
         )}
         {unlisted !== undefined && <AskForCity key={unlisted} pool={own.pool} name={unlisted} />}
+        {imported.doubts.length > 0 && !imported.refusal && <Doubts {...ofRows} doubts={imported.doubts} />}
       </div>
       <div role="alert">
         {imported.refusal && <p class="notice bad">{t("This cannot be sent: {0}.", imported.refusal)}</p>}
@@ -89,6 +96,7 @@ export function Opened({
         </button>
       )}
       {imported.skipped.length > 0 && <LeftOut {...imported} />}
+      {imported.lost.length > 0 && <Agreement {...ofRows} lost={imported.lost.length} />}
       <Oddities trips={trips} />
       {trips.length > 0 && <Pay trips={trips} payments={imported.payments} />}
       {trips.length > 0 && <Compare pool={own.pool} trips={trips} />}

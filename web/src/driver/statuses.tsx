@@ -1,7 +1,8 @@
 // Asking which words of a column of statuses mean a trip that was completed.
 
+import { statusesOf } from "../trips/left-out.ts";
 import { withSource } from "../trips/recipe.ts";
-import { type Table, cellAt } from "../trips/table.ts";
+import type { Table } from "../trips/table.ts";
 import { isCompleted } from "../trips/words.ts";
 import { t } from "../ui/language.ts";
 import { Choice } from "../ui/parts.tsx";
@@ -11,13 +12,13 @@ const MOST_STATUSES = 20;
 
 /** It is shown if the driver named the column, or if it has a word that no list has. */
 export function Statuses({ table, recipe, onChange }: Editing & { table: Table }) {
-  const { column, value, is_told } = recipe.fields.status ?? {};
+  const { column, is_told } = recipe.fields.status ?? {};
   if (column === undefined) return null;
-  const words = [...new Set(table.rows.map((row) => cellAt(table, row, column)))];
+  const meanings = statusesOf(table, recipe);
+  const words = [...meanings.keys()];
   if (!is_told && words.every((word) => isCompleted(column, word) !== undefined)) return null;
-  const renames = new Map(Object.entries(recipe.renames ?? {}));
   const ask = (word: string) => {
-    const isDone = isCompleted(column, word ? (renames.get(word) ?? word) : (value ?? ""));
+    const isDone = meanings.get(word);
     const choose = (meaning: string) =>
       onChange(
         word

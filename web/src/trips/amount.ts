@@ -3,6 +3,7 @@
 import UNITS from "../../../crates/trips/recipes/units.json";
 import { t } from "../ui/language.ts";
 import { type Table, Unusable, doubts } from "./table.ts";
+import { looks } from "./words.ts";
 
 const DECIMAL = /^([1-9]\d{0,2}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$/;
 const WITH_UNITS = /^([$\d.,]+ ?[a-z]+ ?)+$/;
@@ -33,6 +34,8 @@ export function amount(text: string, field: string, unit?: string): number {
 export function amountIn(table: Table, text: string, field: string, unit?: string): number {
   const mark = EITHER_MARK.exec(text)?.[1];
   if (mark && doubts(table, mark)) throw new Unusable(t('"{0}" could be thousands, or a fraction', text));
+  if (unit === "miles" && ownParts(text, field, unit)?.[0][1] === "m")
+    throw new Unusable(t('"{0}" could be miles, or metres', text));
   const isContinental = table.decimalComma && DECIMAL_COMMA.test(text);
   return amount(isContinental ? text.replaceAll(".", "").replace(",", ".") : text, field, unit);
 }
@@ -49,13 +52,21 @@ export function standIn(text: string, field: string): number {
   return amount(text, field, unit);
 }
 
+/** A cell such as 1:05 in a column of minutes, unless another has a first number too large for a trip's hours. */
+export function eitherLength(cells: string[]): string | undefined {
+  const pairs = cells.filter((it) => STOPWATCH.test(it) && it.split(":").length === 2);
+  return pairs.some((it) => parseInt(it) >= 10) ? undefined : pairs.find((it) => looks(it, "something"));
+}
+
 /** The numbers of a text that names its own units, each with its unit. 16:55 needs `unit` to say what the 16 is. */
 export function ownParts(text: string, field: string, unit?: string): [string, string][] | undefined {
   const length = text.replace(AFTER_MIDNIGHT, "0$1$2");
   if (field.endsWith("_s") && STOPWATCH.test(length)) {
     const numbers = length.split(":");
-    const units = numbers.length === 3 || unit === "hours" ? ["hours", "minutes", "seconds"] : ["minutes", "seconds"];
-    return numbers.length === 3 || unit === units[0] ? numbers.map((it, at) => [it, units[at]]) : undefined;
+    const hasHours = numbers.length === 3 || ["hours", "h:mm", "hh:mm"].includes(unit!);
+    if (!hasHours && !["minutes", "m:ss", "mm:ss"].includes(unit!)) return undefined;
+    const units = hasHours ? ["hours", "minutes", "seconds"] : ["minutes", "seconds"];
+    return numbers.map((it, at) => [it, units[at]]);
   }
   const lower = text.toLowerCase();
   if (!WITH_UNITS.test(lower)) return undefined;

@@ -52,6 +52,10 @@ export function ownOffset(text: string): number | undefined {
 /** What the clock showed, in seconds, whatever zone the text claims. */
 export const wallSeconds = (text: string) => read(text).wall / 1000;
 
+/** Whether it is a time that lacks its seconds, or is not written with its year first. */
+export const isLoose = (text: string) =>
+  text !== "" && !TIME.exec(text)?.[3] && !(attempt(() => read(text)) instanceof Unusable);
+
 export const wallText = (wallSeconds: number) => seconds(wallSeconds * 1000);
 
 /** Whether a span on the clock touches 1:00 to 3:00 on a night when the United States changes its clocks. */

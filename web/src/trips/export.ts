@@ -3,6 +3,8 @@
 import FILES from "../../../crates/trips/recipes/uber-files.json";
 import { t } from "../ui/language.ts";
 import { recipeOf } from "./known.ts";
+import { sortRows } from "./layout.ts";
+import { type Marks, noteMarks } from "./marks.ts";
 import type { Recipe } from "./recipe.ts";
 import { type Place, type Skipped, type Table, Unusable, parseTable, skippedOf } from "./table.ts";
 import { isUbers, joinUbers } from "./uber/join.ts";
@@ -14,6 +16,8 @@ const MOST_MEGABYTES = 100;
 export interface Picked {
   name: string;
   bytes: Uint8Array;
+  /** If it is a workbook's sheet. */
+  marks?: Marks;
 }
 
 export interface Export {
@@ -38,22 +42,60 @@ export interface Span {
 
 /** A workbook comes as one of its `sheetsOf`. */
 export function openExport(picked: Picked[]): Export {
-  const texts = new Map<string, string>();
-  const noTable = new Unusable(t("it holds no table of trips. Save a spreadsheet as CSV first, in UTF-8"));
-  for (const { name, bytes } of picked.flatMap(unzipped)) {
-    const text = new TextDecoder().decode(bytes);
-    if (text.includes("\0") && /\.csv$/i.test(name)) throw noTable;
-    // A file that is picked twice must not pay twice.
-    if (!texts.has(text)) texts.set(text, name.split("/").at(-1)!);
+  const texts = new Map<string, { name: string; wasZipped: boolean }>();
+  for (const file of picked) {
+    for (const { name: path, bytes } of unzipped(file)) {
+      const name = baseName(path);
+      const text = decoded(name, bytes);
+      // A file that is picked twice must not pay twice.
+      if (!texts.has(text)) texts.set(text, { name, wasZipped: isZip(file.bytes) });
+    }
   }
-  const tables = [...texts].filter(([text]) => !text.includes("\0")).map(([text, name]) => parseTable(name, text));
-  if (tables.some(isUbers)) return joinUbers(tables);
-  if (tables.length > 1) throw new Unusable(t("it has several tables, and is not Uber's. Choose one at a time"));
-  if (!tables[0]?.rows.length) throw noTable;
-  return { table: tables[0], recipe: recipeOf(tables[0]), skipped: skippedOf(tables[0]) };
+  const tables = [...texts].map(([text, { name }]) => parseTable(name, text));
+  if (tables.some(isUbers)) {
+    const other = [...texts.values()].find(({ wasZipped }, at) => !wasZipped && !isUbers(tables[at]));
+    if (other) throw new Unusable(t("{0} is not one of Uber's files. Choose one at a time", other.name));
+    return joinUbers(tables);
+  }
+  const zipped = picked.flatMap(({ bytes }) => (isZip(bytes) ? namesIn(bytes) : []));
+  const unread = zipped.filter((path) => !isWanted(path) && /^[^.]/.test(baseName(path)));
+  if (tables.length + unread.length > 1)
+    throw new Unusable(t("it has several tables, and is not Uber's. Choose one at a time"));
+  const [table] = tables;
+  if (!table?.rows.length)
+    throw new Unusable(t("it holds no table of trips. Save a spreadsheet as CSV first, in UTF-8"));
+  const first = recipeOf(table);
+  if (first.guessed) sortRows(table, first);
+  if (picked[0].marks) noteMarks(table, picked[0].marks);
+  return { table, recipe: first.guessed ? recipeOf(table) : first, skipped: skippedOf(table) };
 }
 
-/** Most of a zip is places and devices, which are never unpacked. */
+const baseName = (path: string) => path.split("/").at(-1)!;
+
+const isWanted = (path: string) => RegExp(FILES.wanted, "i").test(path) && !RegExp(FILES.unwanted, "i").test(path);
+
+function strictly(bytes: Uint8Array): string | undefined {
+  try {
+    // UTF-16 can pass for UTF-8 with zeros in it.
+    return bytes.includes(0) ? undefined : new TextDecoder("utf-8", { fatal: true }).decode(bytes);
+  } catch {
+    return undefined;
+  }
+}
+
+function decoded(file: string, bytes: Uint8Array): string {
+  const text = strictly(bytes);
+  if (text !== undefined) return text;
+  if (startsWith(bytes, "\x1f\x8b")) throw new Unusable(t("{0} is a gzip file. Unpack it first", file));
+  let line = 1;
+  for (let from = 0, to; (to = bytes.indexOf(10, from) + 1) > 0 && strictly(bytes.subarray(from, to)); from = to)
+    line++;
+  throw new Unusable(
+    t("line {0} of {1} is not UTF-8 text. In your spreadsheet, save it as CSV UTF-8, or as .xlsx", String(line), file),
+  );
+}
+
+/** Most of Uber's zip is places and devices, which are never unpacked. */
 function unzipped(file: Picked): Picked[] {
   if (startsWith(file.bytes, "\xd0\xcf\x11\xe0"))
     throw new Unusable(t("it is in Excel's old format, or has a password. Save it as .xlsx, with no password"));
@@ -63,7 +105,6 @@ function unzipped(file: Picked): Picked[] {
     return true;
   };
   if (!isZip(file.bytes)) return (spend(file.bytes.length), [file]);
-  const isWanted = (name: string) => RegExp(FILES.wanted, "i").test(name) && !RegExp(FILES.unwanted, "i").test(name);
   try {
     return entries(file.bytes, (it) => isWanted(it.name) && spend(it.originalSize));
   } catch (error) {

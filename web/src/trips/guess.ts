@@ -1,13 +1,13 @@
 // What a table's headings and cells say of themselves: crates/trips/src/import/guess.rs.
 
 import HEADINGS from "../../../crates/trips/recipes/headings.json";
-import { amountIn, ownParts, unitCalled, unitsOf } from "./amount.ts";
+import { ownParts, unitCalled, unitsOf } from "./amount.ts";
 import { respelt, timeOfDay } from "./clock.ts";
 import { type Field, type Recipe, withPart } from "./recipe.ts";
 import type { Source } from "./source.ts";
-import { type Table, Unusable, attempt, filled } from "./table.ts";
+import { type Table, filled } from "./table.ts";
 import { allAddUp } from "./totals.ts";
-import { isCompleted, isRate, looks, most, namesOtherMoney, says, usualName, words } from "./words.ts";
+import { isACurrency, isCompleted, isRate, looks, most, namesOtherMoney, says, usualName, words } from "./words.ts";
 
 const SHORT_YEAR_FIRST = /^[1-9]\d[/.-]\d\d?[/.-]\d\d?(\D|$)/;
 
@@ -20,31 +20,24 @@ export function guess(table: Table, recipe: Recipe): Recipe {
     const byPattern = patterns.map((it) => fitting(table, field, it, free));
     if (field === "started_at") other_starts = byPattern.flat();
     let columns = byPattern.find((it) => it.length > 0) ?? [];
-    if (columns.length === 1 && !(field === "added_s" && hasMostlyMinutes(table, columns[0], () => true))) {
+    if (columns.length === 1) {
       fields[field] = { value: fields[field]?.value, ...sourceOf(table, field, columns[0]) };
       free = free.filter((it) => it !== columns[0]);
       continue;
     }
     if (columns.length === 0 && (field === "tip_cents" || field === "bonus_cents"))
-      columns = free.filter((it) => says(it, field));
+      columns = free.filter((it) => says(it, field) && filled(table, it).length > 0);
     // No value for one of these answers for its columns, so each is asked about by itself.
     if (columns.length > 0 && !["status", "total_cents", "city", "platform", "service"].includes(field))
       fields[field] = { candidates: columns };
   }
   if (/ usd$/.test(words(fields.base_pay_cents?.column ?? ""))) fields.currency ??= { value: "usd" };
-  const zone_column = free.find((it) => says(it, "zone") && most(filled(table, it), (cell) => cell.includes("/")));
+  const zone_column = free.find(
+    (it) => says(it, "zone") && most(filled(table, it), (cell) => cell.includes("/") && !cell.startsWith("Etc/")),
+  );
   fields.started_at &&= { ...fields.started_at, zone_column };
-  const guessed = withHours(table, { ...recipe, fields, other_starts, checks: currencyChecks(table) }, free);
+  const guessed = { ...recipe, fields, other_starts, checks: currencyChecks(table) };
   return withPartsOfTotal(table, guessed, free) ?? guessed;
-}
-
-/** Whole hours beside fewer than 60 minutes are one length. */
-function withHours(table: Table, recipe: Recipe, free: string[]): Recipe {
-  const areBelow = (column: string, limit: number) =>
-    filled(table, column).every((it) => /^\+?\d+$/.test(it) && +it < limit);
-  const { column, unit } = recipe.fields.duration_s ?? {};
-  const hours = unit === "minutes" && areBelow(column!, 60) && free.find((it) => says(it, "hours") && areBelow(it, 24));
-  return hours ? withPart(recipe, "duration_s", sourceOf(table, "duration_s", hours)) : recipe;
 }
 
 /** The recipe with every other column of tips or incentives, if the table's own totals bear that out. */
@@ -59,17 +52,10 @@ function withPartsOfTotal(table: Table, recipe: Recipe, free: string[]): Recipe 
 /** These stay, whatever the driver then says of the currency. */
 export function currencyChecks(table: Table): Recipe["checks"] {
   const [, [pattern]] = HEADINGS.fields.find(([field]) => field === "currency")!;
-  const columns = fitting(table, "currency", pattern, table.header);
+  const named = fitting(table, "currency", pattern, table.header);
+  const areCurrencies = (cells: string[]) => cells.length > 0 && cells.every(isACurrency);
+  const columns = table.header.filter((it) => named.includes(it) || areCurrencies(filled(table, it)));
   return columns.map((column) => ({ column, allowed: ["usd", ""], otherwise: "the pay is not in US dollars" }));
-}
-
-/** Whether a column of bare seconds has too many to be those beyond the minutes. */
-function hasMostlyMinutes(table: Table, column: string, ifUnread: (cell: string) => boolean): boolean {
-  const isUnfit = (cell: string) => {
-    const seconds = attempt(() => amountIn(table, cell, "added_s", "seconds"));
-    return seconds instanceof Unusable ? ifUnread(cell) : seconds >= 60;
-  };
-  return says(column, "bare_seconds") && most(filled(table, column), isUnfit);
 }
 
 /** The columns that fit one of a field's patterns. One in another currency gives way to any that is not. */
@@ -96,8 +82,6 @@ function couldGive(table: Table, field: Field, column: string): boolean {
       return cells.length > 0 && cells.every((it) => isCompleted(column, it) !== undefined);
     case "service":
       return cells.length > 0 && cells.every((it) => usualName(field, it));
-    case "added_s":
-      return !hasMostlyMinutes(table, column, (cell) => !looks(cell, "digit"));
     default:
       return !column.includes("?") || !cells.every((it) => looks(it, "yes") || looks(it, "no"));
   }
@@ -111,16 +95,17 @@ export function sourceOf(table: Table, field: Field, column: string): Source {
     const zone = /:\d\d(\.\d+)? ?[+-](0[1-9]|1\d):?\d\d$/.test(cells[0] ?? "") ? undefined : "";
     return { column, unit: dateOrder(cells), zone, has_half_days: cells.some((it) => looks(it, "half_day")) };
   }
-  // Some mark only the trips that fell through.
-  if (field === "status" && (says(column, "undone") || cells.every((it) => isCompleted(column, it) === false)))
-    return { column, value: "completed" };
   return unitsOf(field).length === 0 ? { column } : { column, unit: unitOf(field, column, cells) };
 }
 
 /** The unit of a column's bare numbers, or nothing if that is open. */
 function unitOf(field: Field, heading: string, cells: string[]): string {
   const called = (word: string) => unitCalled(field, word)?.name ?? [];
-  const inHeading = words(heading).split(" ").flatMap(called).at(-1);
+  const patterns = heading
+    .toLowerCase()
+    .split(/[ ()]/)
+    .filter((it) => it.includes(":"));
+  const [inHeading] = [...patterns, ...words(heading).split(" ").reverse()].flatMap(called);
   if (inHeading) return inHeading;
   if (field.endsWith("_cents")) return says(heading, "no_money") || isRate(heading) ? "" : "dollars";
   const parts = cells.filter((it) => looks(it, "digit")).map((it) => ownParts(it, field));

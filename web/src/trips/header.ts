@@ -1,20 +1,21 @@
 // Finding the headings of a CSV file, which may come under a title: crates/trips/src/header.rs.
 
 const REACH = 30;
-const FEWEST_COLUMNS = 3;
+export const FEWEST_COLUMNS = 3;
 
-/** The line with the most cells of plain words, before the figures begin. `strays` are rows of figures above it. */
+/** The line with the most cells of plain words, and with no figures once those have begun. `strays` are rows of figures above it. */
 export function findHeader(text: string) {
   const unquoted = text.replace(/"[^"]*"?/g, (quoted) => quoted.replace(/["|\t;,\n]/g, " "));
   let here = { offset: 0, rowsAbove: 0, strays: [] as number[] };
   let best = { ...here, separator: ",", words: 0 };
+  let hasBegun = false;
   for (const line of unquoted.split("\n", REACH)) {
     const separator = [...",;\t|"].reduce((most, it) => (line.split(it).length > line.split(most).length ? it : most));
     const cells = line.split(separator).filter((cell) => /[^ \t\f]/.test(cell));
     const words = cells.filter((cell) => !/\d/.test(cell)).length;
     const hasFigures = cells.length - words >= FEWEST_COLUMNS;
-    if (hasFigures && best.words >= FEWEST_COLUMNS) break;
-    if (words > best.words) best = { ...here, separator, words };
+    hasBegun ||= hasFigures && best.words >= FEWEST_COLUMNS;
+    if (words > best.words && (!hasBegun || words === cells.length)) best = { ...here, separator, words };
     const row = here.rowsAbove + 1;
     here = {
       offset: here.offset + line.length + 1,

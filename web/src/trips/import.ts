@@ -1,7 +1,9 @@
 // An export as trips, and the reason for every other row: crates/trips/src/import/mod.rs.
 
 import { t } from "../ui/language.ts";
+import { type Doubt, doubtsOf, isReal } from "./doubts.ts";
 import type { Export } from "./export.ts";
+import { unagreed } from "./left-out.ts";
 import { countsShifts, doubt, mayBeShifts } from "./plausible.ts";
 import { type Field, type Recipe, lacking, sourcesOf } from "./recipe.ts";
 import { Reader, type Schema } from "./row.ts";
@@ -18,6 +20,10 @@ export interface Imported {
   /** What the driver has yet to say of fields, and of columns. While there is any, there are no trips. */
   lacks: Field[];
   questions: Question[];
+  /** The rows that the driver is asked about, or has been. */
+  doubts: Doubt[];
+  /** The rows that they have yet to agree to leave out. */
+  lost: Skipped[];
   /** Why none of it may be sent. There are then no trips. */
   refusal?: string;
   /** The column on whose word it is refused, which the driver may say is something else. */
@@ -32,7 +38,15 @@ export interface Imported {
 
 export function importTrips(opened: Export, recipe: Recipe, schema: Schema): Imported {
   const { table } = opened;
-  const none: Imported = { trips: [], skipped: [], lacks: [], questions: [], strangers: new Map() };
+  const none: Imported = {
+    trips: [],
+    skipped: [],
+    lacks: [],
+    questions: [],
+    doubts: [],
+    lost: [],
+    strangers: new Map(),
+  };
   const refusal = countsShifts(table, recipe);
   if (refusal) return { ...none, refusal };
   const open = { ...none, lacks: lacking(recipe, table), questions: questions(table, recipe) };
@@ -47,8 +61,16 @@ export function importTrips(opened: Export, recipe: Recipe, schema: Schema): Imp
   const refused = (refusal: string) => ({ ...imported, trips: [], payments: undefined, refusal });
   const why = doubt(imported.trips);
   if (why) return refused(why);
-  if (!mayBeShifts(table, recipe, imported.trips)) return imported;
-  return { ...refused(t("its rows look like shifts or days. The pool takes a row for each trip")), mayBeShifts: true };
+  if (mayBeShifts(table, recipe, imported.trips))
+    return {
+      ...refused(t("its rows look like shifts or days. The pool takes a row for each trip")),
+      mayBeShifts: true,
+    };
+  const waiting = { ...imported, trips: [], payments: undefined };
+  if (imported.doubts.length > 0 && isReal(recipe, imported.doubts[0].row) === undefined)
+    return { ...waiting, lacks: ["real_trips"] };
+  const lost = unagreed(table, recipe, imported.trips.length, imported.skipped);
+  return lost.length > 0 ? { ...waiting, lost, lacks: ["leave_out"] } : imported;
 }
 
 function readRows(opened: Export, recipe: Recipe, schema: Schema) {
@@ -57,8 +79,12 @@ function readRows(opened: Export, recipe: Recipe, schema: Schema) {
   const strangers: Imported["strangers"] = new Map();
   const skipped = [...opened.skipped];
   const used = new Map<string, { at: number; trip: Trip }>();
+  const all = table.rows.map((row) => attempt(() => new Reader(table, row, recipe, schema, strangers).trip()));
+  const readable = all.flatMap((trip, at) => (trip instanceof Unusable ? [] : [{ row: table.rows[at], trip }]));
+  const doubts = doubtsOf(table, recipe, readable);
+  const disowned = new Set(doubts.map(({ row }) => row).filter((row) => isReal(recipe, row) === false));
   table.rows.forEach((row, at) => {
-    const trip = attempt(() => new Reader(table, row, recipe, schema, strangers).trip());
+    const trip = disowned.has(row.place.row) ? new Unusable(t("you have said that it is no trip")) : all[at];
     const key = JSON.stringify(trip);
     if (trip instanceof Unusable || used.has(key)) {
       const reason = trip instanceof Unusable ? trip.message : t("it repeats another row");
@@ -73,6 +99,7 @@ function readRows(opened: Export, recipe: Recipe, schema: Schema) {
   return {
     trips: read.map(({ at, trip }) => withTraits(opened, recipe, schema, at, trip)),
     skipped,
+    doubts,
     strangers,
     payments: payments && { all: payments.all, imported: total(read.map(({ at }) => payments.byRow[at])) },
   };

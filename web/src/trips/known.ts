@@ -10,7 +10,7 @@ import { says } from "./words.ts";
 /** The recipe for a table, which may yet lack some fields. */
 export function recipeOf(table: Table): Recipe {
   const known = [canonical, argyle].find(({ marks }) => marks.every((it) => find(table, it) >= 0));
-  const count_column = table.header.find((it) => says(it, "count"));
+  const count_column = table.header.find((it) => it === (known as Recipe)?.count_column || says(it, "count"));
   const recipe = { ...(known ? fitted(known, table) : guess(table, OTHER)), count_column };
   const start = recipe.fields.started_at;
   if (!start?.zone_column) return recipe;

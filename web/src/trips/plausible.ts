@@ -14,7 +14,7 @@ const FEWEST_DAYS = 3;
 
 /** The refusal of a table that itself counts several trips in its usual row. */
 export function countsShifts(table: Table, recipe: Recipe): string | undefined {
-  if (!recipe.guessed || !most(counts(table, recipe), (it) => it > 2)) return undefined;
+  if (!canHaveShifts(recipe) || !most(counts(table, recipe), (it) => it > 2)) return undefined;
   return t(
     "its rows are shifts or days, since {0} counts several trips in each. The pool takes a row for each trip",
     recipe.count_column!,
@@ -24,16 +24,27 @@ export function countsShifts(table: Table, recipe: Recipe): string | undefined {
 const counts = (table: Table, { count_column = "" }: Recipe) =>
   filled(table, count_column).map((cell) => orNaN(() => amount(cell, "count")) || 0);
 
-/** Whether a driver's own rows look like shifts, and the driver has not said that they are trips. */
+/** Whether the rows look like shifts, and the driver has not said that they are trips. */
 export function mayBeShifts(table: Table, recipe: Recipe, trips: Trip[]): boolean {
   const { started_at, ended_at, duration_s } = recipe.fields;
   const isCalledSo = [started_at, ended_at, duration_s].some((it) => says(it?.column, "shift"));
   const kept = counts(table, recipe).filter((it) => it <= MOST_AT_ONCE);
   const areSeveral = most(kept, (it) => it > 1);
   const days = new Set(trips.map((trip) => trip.started_at.slice(0, 10))).size;
-  const shift = days === trips.length && days >= FEWEST_DAYS ? SHORT_SHIFT_S : SHIFT_S;
-  const looksSo = !!recipe.guessed && (isCalledSo || areSeveral || most(trips, (trip) => trip.duration_s >= shift));
+  const isDaily = days === trips.length && days >= FEWEST_DAYS;
+  const shift = isDaily || isTimedRoughly(recipe, trips) ? SHORT_SHIFT_S : SHIFT_S;
+  const looksSo =
+    canHaveShifts(recipe) && (isCalledSo || areSeveral || most(trips, (trip) => trip.duration_s >= shift));
   return !(answerTo(recipe, "rows_are_trips") ?? !looksSo);
+}
+
+const canHaveShifts = ({ guessed, shift_columns }: Recipe) => !!(guessed || shift_columns);
+
+/** Whether lengths are given in hours, or differ but are all whole quarters of one. Trips are timed to the minute. */
+function isTimedRoughly({ fields }: Recipe, trips: Trip[]): boolean {
+  const lengths = [...new Set(trips.map((trip) => trip.duration_s))];
+  const areRound = trips.length >= FEWEST_DAYS && lengths.length > 1 && lengths.every((it) => it % (15 * 60) === 0);
+  return fields.duration_s?.unit === "hours" || areRound;
 }
 
 /** Why the driver should look at a trip again, though it is just as the file has it. */

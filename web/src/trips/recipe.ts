@@ -2,8 +2,9 @@
 
 import canonical from "../../../crates/trips/recipes/canonical.json";
 import other from "../../../crates/trips/recipes/other.json";
-import { ORDERS, isDateless } from "./clock.ts";
-import { type Source, cellOf, columnsOf, partsOf } from "./source.ts";
+import { isDateless } from "./clock.ts";
+import { type Source, cellOf, lacksUnit, partsOf } from "./source.ts";
+import { swappedExample } from "./swapped-dates.ts";
 import { type Row, type Table, filled, find } from "./table.ts";
 import { allAddUp } from "./totals.ts";
 import { isClockOpen } from "./twelve-hours.ts";
@@ -11,13 +12,12 @@ import { looks, most, says } from "./words.ts";
 
 const OPTIONAL = ["started_on", "ended_at", "added_s", "status", "total_cents"] as const;
 
-type Answer = "pay_has_tips" | "pay_has_bonus" | "rows_are_trips" | "clock";
+type Answer =
+  "pay_has_tips" | "pay_has_bonus" | "rows_are_trips" | "clock" | "dates_swapped" | "real_trips" | "leave_out";
 
 export type Field = keyof typeof canonical.fields | (typeof OPTIONAL)[number] | Answer;
 
 export const NEEDED = Object.keys(canonical.fields) as Field[];
-
-const DATES: Field[] = ["started_at", "started_on", "ended_at"];
 
 /** A trip's own. */
 export const FIELDS = NEEDED.filter((field) => field !== "currency");
@@ -49,48 +49,56 @@ export const withSource = (recipe: Recipe, field: Field, source?: Source): Recip
   fields: { ...recipe.fields, [field]: source },
 });
 
-/** Adds a column to a field, which may have had none. */
+/** Adds a column to a field, which may have had none. It never becomes the tip or the bonus that the pay may include. */
 export function withPart(recipe: Recipe, field: Field, part: Source): Recipe {
-  const { plus = [], ...source } = recipe.fields[field] ?? {};
-  if (source.column || part.is_subtracted) return withSource(recipe, field, { ...source, plus: [...plus, part] });
-  return withSource(recipe, field, { ...part, plus, value: source.value ?? OTHER.fields[field]?.value });
+  const { plus = [], candidates, ...source } = recipe.fields[field] ?? {};
+  const value = source.value ?? (source.column ? undefined : OTHER.fields[field]?.value);
+  const isApart = source.column || part.is_subtracted || field === "tip_cents" || field === "bonus_cents";
+  return withSource(recipe, field, isApart ? { ...source, value, plus: [...plus, part] } : { ...part, plus, value });
 }
 
 export const has = ({ fields }: Recipe, field: Field) => (fields[field]?.column ?? fields[field]?.value) !== undefined;
 
-export function answerTo({ fields }: Recipe, question: Answer): boolean | undefined {
-  const said = fields[question]?.value;
+/** The driver's answer to one of the questions about the whole table, in lower case. */
+export const saidOf = ({ fields }: Recipe, question: Answer) => fields[question]?.value?.toLowerCase();
+
+export function answerTo(recipe: Recipe, question: Answer): boolean | undefined {
+  const said = saidOf(recipe, question);
   return said === "yes" || said === "no" ? said === "yes" : undefined;
 }
 
 /** Whether a field is a length that no row needs, since an end gives all of it. */
 export function isOutranked({ fields }: Recipe, table: Table, field: Field): boolean {
-  if ((field !== "duration_s" && field !== "added_s") || fields[field]?.is_told || fields.duration_s?.is_told)
-    return false;
+  if (field !== "duration_s" || fields.duration_s?.is_told) return false;
   const isFilled = (field: Field, row: Row) => partsOf(fields[field]).some((it) => cellOf(it, table, row));
   return !!fields.ended_at?.column && table.rows.every((row) => isFilled("ended_at", row) || !isFilled(field, row));
 }
 
-/** Those of `pay_has_tips` and `pay_has_bonus` that matter, and that neither the table nor the driver has settled. */
+/** The questions of yes or no that matter and are not settled, or whose answer is neither. */
 function openAnswers(recipe: Recipe, table: Table): Field[] {
   const pay = recipe.fields.base_pay_cents?.column;
-  if (!recipe.guessed || (says(pay, "base") && !says(pay, "inclusive")) || allAddUp(table, recipe)) return [];
-  const hasAny = (field: Field) =>
-    columnsOf(recipe.fields[field]).some((it) => filled(table, it).some((cell) => !looks(cell, "zero")));
-  const mayBeTotal = answerTo(recipe, "pay_has_tips") !== false || says(pay, "total");
-  const matters = { pay_has_tips: hasAny("tip_cents"), pay_has_bonus: mayBeTotal && hasAny("bonus_cents") };
-  return (["pay_has_tips", "pay_has_bonus"] as const).filter((it) => matters[it] && answerTo(recipe, it) === undefined);
+  const isBare = !recipe.guessed || (says(pay, "base") && !says(pay, "inclusive")) || allAddUp(table, recipe);
+  const mayInclude = (field: Field) =>
+    !isBare && filled(table, recipe.fields[field]?.column ?? "").some((cell) => !looks(cell, "zero"));
+  const asked: [Answer, boolean][] = [
+    ["pay_has_tips", mayInclude("tip_cents")],
+    ["pay_has_bonus", mayInclude("bonus_cents")],
+    ["dates_swapped", swappedExample(table, recipe) !== undefined],
+    ["rows_are_trips", false],
+  ];
+  const open = asked.filter(([it, matters]) => (matters || has(recipe, it)) && answerTo(recipe, it) === undefined);
+  return open.map(([it]) => it);
 }
 
 /** The fields that have neither a column in this table nor a value, or whose unit or zone is not known. */
 export function lacking(recipe: Recipe, table: Table): Field[] {
   const { fields } = recipe;
   const lacksDates = most(filled(table, fields.started_at?.column ?? ""), isDateless);
-  const isOpen = (field: Field, { column, value, unit, zone, is_told }: Source) => {
+  const isOpen = (field: Field, source: Source) => {
+    const { column, value, zone, is_told } = source;
     if (column === undefined) return false;
     if (find(table, column) < 0) return is_told || value === undefined;
-    const isOrderOpen = DATES.includes(field) && unit !== undefined && !ORDERS.some((order) => order === unit);
-    return unit === "" || isOrderOpen || zone === "";
+    return lacksUnit(source, table, field) || zone === "";
   };
   const isLacking = (field: Field) => {
     if (isOutranked(recipe, table, field)) return false;

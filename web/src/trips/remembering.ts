@@ -4,7 +4,9 @@ import { hex, text } from "../sharing/borsh.ts";
 import { digest } from "../sharing/digest.ts";
 import type { Export } from "./export.ts";
 import { sourceOf } from "./guess.ts";
-import { type Recipe, sourcesOf, withSource } from "./recipe.ts";
+import { OTHER, type Recipe, sourcesOf, withSource } from "./recipe.ts";
+import { filled } from "./table.ts";
+import { isUndone, looks, most } from "./words.ts";
 
 /** Each is a layout and the recipe that it was last sent by. The latest comes first. */
 export type Answers = [string, Recipe][];
@@ -21,9 +23,9 @@ function layoutOf({ table, recipe }: Export): string {
   return hex(digest("layout", text(JSON.stringify([table.header, guesses]))));
 }
 
-/** What was said of one file's hours, its day or its long rows may be wrong for the next, and is not kept. */
+/** What was said of one file's hours, its days or its rows may be wrong for the next, and is not kept. */
 export function remembering(answers: Answers = [], opened: Export, recipe: Recipe): Answers {
-  const { clock, rows_are_trips, started_on, ...rest } = recipe.fields;
+  const { clock, rows_are_trips, dates_swapped, real_trips, leave_out, started_on, ...rest } = recipe.fields;
   const fields = started_on?.column ? { ...rest, started_on: { ...started_on, value: undefined } } : rest;
   const layout = layoutOf(opened);
   const latest: Answers = [[layout, { ...recipe, fields }]];
@@ -33,7 +35,9 @@ export function remembering(answers: Answers = [], opened: Export, recipe: Recip
 export function remembered(answers: Answers = [], opened: Export): Recipe | undefined {
   const earlier = new Map(answers).get(layoutOf(opened));
   if (!earlier) return undefined;
-  const { fields, ignored, renames, count_column } = earlier;
+  const { renames, count_column } = earlier;
+  const fields = lasting(earlier.fields);
+  const ignored = earlier.ignored?.filter((column) => !earlier.guessed || !hasNews(filled(opened.table, column)));
   let recipe: Recipe = { ...opened.recipe, fields, ignored, renames, count_column };
   for (const field of DATES) {
     const said = fields[field];
@@ -42,4 +46,23 @@ export function remembered(answers: Answers = [], opened: Export): Recipe | unde
     recipe = withSource(recipe, field, { ...said, has_half_days, unit: unit === "" ? (said.unit ?? "") : unit });
   }
   return recipe;
+}
+
+/** Whether notes speak of money or of a trip that fell through, as those that were ignored may not have. */
+const hasNews = (cells: string[]) =>
+  !most(cells, (it) => looks(it, "number") || /^\W*\$[\d\W]*$/.test(it)) &&
+  cells.some((it) => isUndone(it) || looks(it, "dollars"));
+
+/** An empty status may mean something else next time. An earlier release kept a tip that was added as if it were the app's. */
+function lasting({ ...fields }: Recipe["fields"]): Recipe["fields"] {
+  if (fields.status?.column) fields.status = { ...fields.status, value: undefined };
+  for (const [field, answer] of [
+    ["tip_cents", "pay_has_tips"],
+    ["bonus_cents", "pay_has_bonus"],
+  ] as const) {
+    if (!fields[field]?.is_told) continue;
+    fields[field] = { ...fields[field], value: fields[field].value ?? OTHER.fields[field]!.value };
+    if (fields[answer]?.value === "yes" && fields[field].plus) delete fields[answer];
+  }
+  return fields;
 }

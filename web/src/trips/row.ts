@@ -8,6 +8,7 @@ import { dateOrder } from "./guess.ts";
 import { MOST_AT_ONCE } from "./plausible.ts";
 import { type Field, type Recipe, answerTo, has } from "./recipe.ts";
 import { type Source, cellOf, columnIn, partsOf, term } from "./source.ts";
+import { asMeant } from "./swapped-dates.ts";
 import { type Row, type Table, Unusable, attempt, checkWidth, find, orNaN } from "./table.ts";
 import { addsUp } from "./totals.ts";
 import { SERVICES, type Trip } from "./trip.ts";
@@ -144,13 +145,25 @@ export class Reader {
       if (source.has_half_days && firstHour(this.recipe) === undefined && looks(text, "no_half_day"))
         throw new Unusable(t('"{0}" has no AM or PM, though other times have', text));
       const time = this.moment(text, source);
+      this.checkDate(text, time);
       this.within(Number(time.slice(0, 4)), "year", text);
       return time;
     });
   }
 
+  /** A start that has a date of its own must be on the row's, or in the night that follows. */
+  private checkDate(text: string, start: string) {
+    const date = cellOf(this.recipe.fields.started_on, this.table, this.row);
+    if (!date || isDateless(text)) return;
+    // A time with an offset may have been dated in another zone.
+    const [from, until] = ownOffset(text) === undefined ? [-12, 18] : [-36, 36];
+    const hours = (wallSeconds(start) - orNaN(() => wallSeconds(this.moment("12:00 PM", {})))) / 3600;
+    if (hours < from || hours >= until) throw new Unusable(t('"{0}" is not on the date of its row, {1}', text, date));
+  }
+
   /** A time, on the row's date unless it has its own. */
-  private moment(written: string, source: Source): string {
+  private moment(cell: string, source: Source): string {
+    const written = asMeant(this.recipe, cell);
     const first = firstHour(this.recipe);
     const text = first === undefined ? written : fromHour(written, first);
     const utc = this.cell(source.utc_column) || undefined;
@@ -158,7 +171,7 @@ export class Reader {
     const whole = this.field("started_on", (date, dates) => {
       if (!cellOf(dates, this.table, this.row) && dateOrder([date]) === "")
         throw new Unusable(t('"{0}" could be two dates. Write it as 2024-03-01', date));
-      return `${date.split(MIDNIGHT)[0]} ${text}`;
+      return `${asMeant(this.recipe, date).split(MIDNIGHT)[0]} ${text}`;
     });
     return this.time(whole, source, utc);
   }
@@ -178,7 +191,7 @@ export class Reader {
 
   private duration(start: string): number {
     const { duration_s, added_s, ended_at } = this.recipe.fields;
-    // An end gives all of the length, so it outranks a guessed duration and what was guessed as to be added to that.
+    // An end gives all of the length, so it outranks a guessed duration.
     const isGiven = duration_s?.is_told || (has(this.recipe, "duration_s") && !cellOf(ended_at, this.table, this.row));
     const added = added_s && (isGiven || added_s.is_told) ? this.added(added_s) : 0;
     return this.field(isGiven ? "duration_s" : "ended_at", (text, source) => {
@@ -193,7 +206,8 @@ export class Reader {
   }
 
   /** An end without a date is the next time that the clock shows it. */
-  private until(start: string, written: string, source: Source): number {
+  private until(start: string, cell: string, source: Source): number {
+    const written = asMeant(this.recipe, cell);
     const end = firstHour(this.recipe) === undefined ? written : fromHour(written, Number(start.slice(11, 13)));
     const seconds = (time: string) => Math.floor(Date.parse(time) / 1000);
     const since = (text: string) => seconds(this.time(text, source)) - seconds(start);

@@ -1,7 +1,8 @@
 // Where one field of a trip comes from: crates/trips/src/import/source.rs, which explains each setting.
 
-import { signedIn } from "./amount.ts";
-import { type Row, type Table, cellAt, orNaN } from "./table.ts";
+import { eitherLength, signedIn } from "./amount.ts";
+import { ORDERS } from "./clock.ts";
+import { type Row, type Table, cellAt, filled, orNaN } from "./table.ts";
 
 export interface Source {
   column?: string;
@@ -31,6 +32,13 @@ export function columnsOf(source: Source = {}): string[] {
   return [...partsOf(source).map((it) => it.column), ...or, unit_column, zone_column, utc_column].filter(
     (it) => it !== undefined,
   );
+}
+
+/** Whether its column's cells can still be read in two ways. */
+export function lacksUnit({ column, unit }: Source, table: Table, field: string): boolean {
+  if (column === undefined || unit === undefined) return false;
+  if (["started_at", "started_on", "ended_at"].includes(field)) return !ORDERS.some((order) => order === unit);
+  return unit === "" || (unit === "minutes" && eitherLength(filled(table, column)) !== undefined);
 }
 
 /** The column that gives it in a row. */

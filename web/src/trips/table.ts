@@ -2,7 +2,8 @@
 
 import Papa from "papaparse";
 import { t } from "../ui/language.ts";
-import { findHeader } from "./header.ts";
+import { timeOfDay } from "./clock.ts";
+import { FEWEST_COLUMNS, findHeader } from "./header.ts";
 import { strayQuote } from "./quoting.ts";
 import { looks } from "./words.ts";
 
@@ -19,6 +20,10 @@ export interface Table {
   rows: Row[];
   /** The rows that add up others. */
   totals: Row[];
+  /** The rows that hold no trip, such as a template's unused ones. */
+  blanks: number[];
+  /** What sets some rows apart, beside their cells. The driver is asked whether those are trips. */
+  signs: Map<number, string>;
   /** The rows above the header that may be more than a title. */
   strays: number[];
   /** Where semicolons part the cells, a comma is a decimal point. */
@@ -65,7 +70,18 @@ export function newTable(file: string, headings: string[]): Table {
   const header = headings.map((name, at) => name || `column ${at + 1}`);
   const positions = new Map<string, number[]>(header.map((name) => [name.toLowerCase(), []]));
   header.forEach((name, at) => positions.get(name.toLowerCase())!.push(at));
-  return { file, header, positions, rows: [], totals: [], strays: [], decimalComma: false, marks: "" };
+  return {
+    file,
+    header,
+    positions,
+    rows: [],
+    totals: [],
+    blanks: [],
+    signs: new Map(),
+    strays: [],
+    decimalComma: false,
+    marks: "",
+  };
 }
 
 export function parseTable(file: string, whole: string): Table {
@@ -81,9 +97,10 @@ export const find = (table: Table, column: string) => positionsOf(table, column)
 export const cellAt = (table: Table, row: Row, column = "") => row.cells[find(table, column)] ?? "";
 
 /** The rows that have figures, and are not among `rows`. */
-export const skippedOf = ({ file, strays, totals }: Table): Skipped[] => [
+export const skippedOf = ({ file, strays, totals, blanks }: Table): Skipped[] => [
   ...strays.map((row) => ({ file, row, reason: t("it is above the headings") })),
   ...totals.map(({ place }) => ({ ...place, reason: t("it is a row of totals") })),
+  ...blanks.map((row) => ({ file, row, reason: t("it holds no trip") })),
 ];
 
 export function checkSingle(table: Table, column: string) {
@@ -122,13 +139,27 @@ function fromCsv(file: string, whole: string): Table {
   rows.forEach((cells, index) => {
     const row = rowsAbove + 2 + index;
     if (cells.length === header.length && cells.every((cell, at) => cell === header[at])) return;
-    const headings = new Set(cells.map((cell) => find(table, cell)).filter((at) => at >= 0));
-    if (headings.size >= 3 && !cells.some((cell) => looks(cell, "digit")))
-      throw new Unusable(t("row {0} has other headings. Put each table in a file of its own", String(row)));
     cells.forEach((cell) => marks.add(FRACTION.exec(cell)?.[1]));
     push(table, row, cells);
   });
+  const other = otherHeadings(table);
+  if (other) throw new Unusable(t("row {0} has other headings. Put each table in a file of its own", String(other)));
   return { ...table, marks: [...marks].join("") };
+}
+
+/** The first row with no time in it that has several of the headings, or several words where other rows have figures. */
+function otherHeadings(table: Table): number | undefined {
+  const hasFigures = table.header.map((column) => {
+    const cells = filled(table, column);
+    return 2 * cells.filter((it) => /\d/.test(it)).length >= Math.max(1, cells.length);
+  });
+  const isHeadings = ({ cells }: Row) => {
+    const misplaced = new Set(cells.filter((cell, at) => hasFigures[at] && /^[^\d#]\D*$/.test(cell)));
+    const shared = new Set(cells.map((cell) => find(table, cell)).filter((at) => at >= 0));
+    return Math.max(shared.size, misplaced.size) >= FEWEST_COLUMNS && cells.every((cell) => isNaN(timeOfDay(cell)));
+  };
+  const found = [...table.rows, ...table.totals].filter(isHeadings).map(({ place }) => place.row);
+  return found.sort((a, b) => a - b)[0];
 }
 
 function push(table: Table, row: number, written: string[]) {
@@ -177,7 +208,7 @@ function byName(values: [string, string][]): Map<string, string> {
 
 /** Each value within an object, under a name such as `income.pay`. */
 function flatten(name: string, value: unknown): [string, string][] {
-  if (value === null || Array.isArray(value)) return [[name, ""]];
+  if (value === null || Array.isArray(value)) return [[name, value?.length ? "[…]" : ""]];
   if (typeof value !== "object") return [[name, String(value).trim()]];
   return Object.entries(value).flatMap(([key, inner]) => flatten(name ? `${name}.${key}` : key, inner));
 }

@@ -2,7 +2,7 @@
 
 import { sourceOf } from "./guess.ts";
 import { type Field, OTHER, type Recipe, sourcesOf, withPart, withSource } from "./recipe.ts";
-import { type Source, columnsOf } from "./source.ts";
+import type { Source } from "./source.ts";
 import type { Table } from "./table.ts";
 
 /** Takes back whatever was guessed or said of a column, unless it is the one of `field`. */
@@ -20,31 +20,21 @@ export function freed(recipe: Recipe, column: string, field?: Field): Recipe {
 
 /** The recipe with a column as a field's source. */
 export function mapped(before: Recipe, table: Table, field: Field, column: string): Recipe {
-  let recipe = freed(before, column, field);
-  const { added_s, [field]: was = {} } = recipe.fields;
-  // Another duration may or may not include the time that was guessed as to be added, so that is asked.
-  if (
-    field === "duration_s" &&
-    column.toLowerCase() !== was.column?.toLowerCase() &&
-    added_s?.column &&
-    !added_s.is_told
-  )
-    recipe = withSource(recipe, "added_s", { value: added_s.value, candidates: columnsOf(added_s) });
+  const recipe = freed(before, column, field);
+  const was = recipe.fields[field] ?? {};
   const source = sourceOf(table, field, column);
   const zone = was.zone_column ? was.zone : source.zone;
   // What an empty status means depends on its column.
-  const value = field === "status" ? source.value : was.value;
+  const value =
+    field === "status" ? undefined : (was.value ?? (recipe.guessed ? OTHER.fields[field]?.value : undefined));
   return withSource(recipe, field, { ...source, value, zone, zone_column: was.zone_column, is_told: true });
 }
 
 /** The recipe with a column added to a field, or taken off it. */
 export function added(before: Recipe, table: Table, field: Field, said: Source): Recipe {
-  let recipe = freed(before, said.column!);
+  const recipe = freed(before, said.column!);
   // Time is added to a trip's length however that is known, and an end is not asked to give way to it.
-  if ((field === "duration_s" || field === "added_s") && recipe.fields.ended_at?.column) {
-    field = "added_s";
-    if (!recipe.fields.added_s?.is_told) recipe = withSource(recipe, field, undefined);
-  }
+  if (field === "duration_s" && recipe.fields.ended_at?.column) field = "added_s";
   return withPart(recipe, field, { ...sourceOf(table, field, said.column!), ...said, is_told: true });
 }
 

@@ -9,7 +9,7 @@ import { type Row, type Table, Unusable, cellAt, orNaN } from "./table.ts";
 const EARNED = ["base_pay_cents", "tip_cents", "bonus_cents"] as const;
 /** Each part may have been rounded by itself. */
 const SLACKS = [-2, -1, 0, 1, 2];
-const MOST_IGNORED = 6;
+const MOST_IGNORED = 10;
 
 /** A column of totals differs from what was read. The driver may say that it is something else. */
 export class Mismatch extends Unusable {}
@@ -33,12 +33,13 @@ export function allAddUp(table: Table, recipe: Recipe): boolean {
   return found.includes(true) && !found.includes(false);
 }
 
-/** A row's total must be what its trip earned, give or take what the driver has said is not pay, such as tolls. */
+/** A row's total must be what its trip earned, give or take what the driver has said is not pay, or has added. */
 export function checkRow(table: Table, recipe: Recipe, row: Row, earned: number) {
   const total = totalOf(table, recipe, row);
   if (isNaN(total)) return;
   const { column, unit } = recipe.fields.total_cents!;
-  const ignored = (recipe.ignored ?? []).map((it) =>
+  const added = EARNED.flatMap((field) => recipe.fields[field]?.plus ?? []).filter((it) => it.is_told);
+  const ignored = [...(recipe.ignored ?? []), ...added.map((it) => it.column)].map((it) =>
     orNaN(() => signedIn(table, cellAt(table, row, it) || "0", "cents", unit)),
   );
   let gaps = [total - earned];

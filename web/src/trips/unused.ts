@@ -4,9 +4,24 @@ import { amountIn, ownParts, unitCalled } from "./amount.ts";
 import { respelt, timeOfDay } from "./clock.ts";
 import { sourceOf } from "./guess.ts";
 import { type Field, type Recipe, isOutranked, sourcesOf } from "./recipe.ts";
-import { cellOf, columnsOf, sumOf } from "./source.ts";
+import { cellOf, columnsOf, lacksUnit, sumOf } from "./source.ts";
 import { type Row, type Table, cellAt, filled, orNaN } from "./table.ts";
-import { type Look, type Saying, isCompleted, isRate, looks, most, namesOtherMoney, says, usualName } from "./words.ts";
+import {
+  type Look,
+  type Saying,
+  answersHeading,
+  headsUndone,
+  isBareRate,
+  isCompleted,
+  isRate,
+  isUndone,
+  looks,
+  most,
+  namesOtherMoney,
+  says,
+  usualName,
+  words,
+} from "./words.ts";
 
 const DAY_S = 86_400;
 const SLACK_S = 90;
@@ -17,6 +32,8 @@ export interface Question {
   column: string;
   field: Field;
   sample: string;
+  /** If it seems to be the trip's length, the first row whose start and end disagree with it. */
+  differs_in?: number;
 }
 
 export function questions(table: Table, recipe: Recipe): Question[] {
@@ -28,12 +45,16 @@ export function questions(table: Table, recipe: Recipe): Question[] {
   const asked = new RegExp(recipe.asked ?? "");
   return unused
     .filter((it) => asked.test(it))
-    .flatMap((heading) => {
+    .flatMap((heading): Question[] => {
       const cells = filled(table, heading);
       const column = new Column(table, recipe, heading, cells);
-      const field = column.choice() ?? column.figure() ?? (column.sortsRows() ? "status" : undefined);
-      const telling = cells.find((it) => looks(it, "undone") || (looks(it, "digit") && !looks(it, "zero")));
-      return field && cells.length > 0 ? [{ column: heading, field, sample: telling ?? cells[0] }] : [];
+      const field = cells.length > 0 && (column.choice() ?? (column.hasFigures() ? column.figure() : column.text()));
+      if (!field) return [];
+      const differing = recipe.fields.duration_s?.column === heading && column.uncountedLength();
+      if (differing)
+        return [{ column: heading, field, sample: cellAt(table, differing, heading), differs_in: differing.place.row }];
+      const telling = cells.find((it) => looks(it, "undone")) ?? cells.find((it) => looks(it, "something"));
+      return [{ column: heading, field, sample: telling ?? cells[0] }];
     });
 }
 
@@ -48,15 +69,13 @@ class Column {
   /** The field, if it looks like a status, a service, a platform or a city. */
   choice(): Field | undefined {
     const { heading, cells } = this;
-    const isFlag = (cell: string) => !looks(cell, "digit") || isCompleted(heading, cell) !== undefined;
-    const isFull = cells.length === this.table.rows.length || this.says("undone");
-    const areCompleted = () => isFull && cells.every((it) => isCompleted(heading, it));
-    if (
-      (this.says("status") && most(cells, isFlag) && !areCompleted()) ||
-      (this.any("undone") && !this.columnOf("status")) ||
-      cells.some((it) => usualName("status", it) === "not-completed")
-    )
-      return "status";
+    const isMarked = headsUndone(heading);
+    const isDone = (cell: string) =>
+      (this.recipe.guessed ? undefined : answersHeading(heading, cell)) ?? isCompleted(heading, cell);
+    const isFlag = (cell: string) => !looks(cell, "digit") || looks(cell, "yes") || looks(cell, "no");
+    const isStatus = isMarked || (this.says("status") && (most(cells, isFlag) || !this.isFull()));
+    const areDone = () => (this.isFull() || isMarked) && cells.every(isDone);
+    if ((isStatus && !areDone()) || [...new Set(cells)].some(isUndone)) return "status";
     const isNamed = (field: Field) =>
       field === "service" && this.says(field) && !most(cells, (it) => looks(it, "digit"));
     // A pickup may well be in another city than the market's.
@@ -67,38 +86,89 @@ class Column {
     return (["platform", "service", "city"] as const).find((field) => !this.columnOf(field) && fits(field));
   }
 
-  /** The field, if it looks like money or time, or has numbers that nothing explains. */
-  figure(): Field | undefined {
-    const { heading, cells } = this;
-    const isLabel = (this.says("label") || heading.endsWith("#")) && !this.any("dollars");
-    const isForeign = namesOtherMoney(heading) && (this.says("money") || this.says("total"));
-    if (isLabel || isForeign || isRate(heading) || cells.every((it) => looks(it, "zero"))) return undefined;
-    const money = this.says("tip_cents") ? "tip_cents" : this.says("incentive") ? "bonus_cents" : "base_pay_cents";
-    if (this.any("dollars")) return money;
-    if (this.says("zone") || most(cells, (it) => looks(it, "of_a_time"))) return "started_at";
-    if (most(cells, (it) => looks(respelt(it), "date"))) return this.repeatsTheDate() ? undefined : "started_on";
-    if (most(cells, (it) => !isNaN(timeOfDay(it)))) {
-      if (this.isGuessedFor("duration_s") || this.isGuessedFor("added_s"))
-        return this.isLengthCounted() ? undefined : "added_s";
-      if (this.isTimeWithinTrips()) return undefined;
-      return this.columnOf("ended_at") ? "started_at" : "ended_at";
-    }
-    if (this.says("money") && this.any("digit")) return money;
-    if ((this.says("length") && this.any("digit")) || (this.hasUnitsOf("added_s") && !this.says("harmless")))
-      return this.isLengthCounted() ? undefined : "added_s";
-    const isWhole = (this.says("numbering") || this.says("count")) && !this.any("fraction");
-    const isKnown = isWhole || this.says("harmless") || this.hasUnitsOf("distance_m");
-    const hasNumbers = !most(cells, (it) => !looks(it, "number"));
-    return hasNumbers && !isKnown && !this.countsRows() ? money : undefined;
+  hasFigures(): boolean {
+    const isTime = (cell: string) => looks(respelt(cell), "date") || !isNaN(timeOfDay(cell));
+    return (
+      this.any("dollars") ||
+      this.any("number") ||
+      most(this.cells, isTime) ||
+      ((this.says("money") || this.says("length")) && this.any("digit"))
+    );
   }
 
-  /** Whether it sorts a driver's own rows by a few words, which may be their way to mark an offer that they did not take. */
-  sortsRows(): boolean {
-    const isExplained = (["describes", "label", "numbering", "harmless", "money"] as const).some(this.says);
-    if (!this.recipe.guessed || this.columnOf("status") || isExplained) return false;
-    const { size } = new Set(this.table.rows.map((row) => cellAt(this.table, row, this.heading).toLowerCase()));
-    return !most(this.cells, (it) => looks(it, "digit")) && size >= 2 && size <= MOST_STATUSES;
+  /** The field that its figures most likely belong to, unless they are accounted for. */
+  figure(): Field | undefined {
+    const { heading, cells } = this;
+    // A zero in some rows only may be a mark.
+    const isNothing = cells.every((it) => looks(it, "zero")) && (this.isFull() || this.says("money"));
+    if (isNothing || this.countsRows() || this.countsTrips() || (!this.recipe.guessed && this.isProgramsOwn()))
+      return undefined;
+    const money = this.says("tip_cents") ? "tip_cents" : this.says("incentive") ? "bonus_cents" : "base_pay_cents";
+    const length = () => this.uncountedLength() && ("added_s" as const);
+    if (this.any("dollars")) return money;
+    if (this.columnOf("duration_s") === heading) return length();
+    if (most(cells, (it) => looks(respelt(it), "date"))) return this.repeatsTheDate() ? undefined : "started_on";
+    if (most(cells, (it) => !isNaN(timeOfDay(it)))) {
+      if (this.isTimeWithinTrips() || !length()) return undefined;
+      return this.columnOf("ended_at") ? "started_at" : "ended_at";
+    }
+    if (this.says("money")) return money;
+    if (this.says("length") || (this.hasUnitsOf("added_s") && !this.says("harmless"))) return length();
+    const hasUnit = words(heading)
+      .split(" ")
+      .some((it) => unitCalled("distance_m", it));
+    return (hasUnit && !isRate(heading)) || this.hasUnitsOf("distance_m") ? "distance_m" : money;
   }
+
+  /** The field that its words may bear on, unless every row has the same, or every row has a name that few others share. */
+  text(): Field | undefined {
+    const { cells } = this;
+    if (this.says("zone") || most(cells, (it) => looks(it, "of_a_time"))) return "started_at";
+    const different = [...new Set(cells.map((it) => it.toLowerCase()))];
+    const isUnit = (word: string) => ["distance_m", "duration_s", "tip_cents"].some((field) => unitCalled(field, word));
+    const isUniform = different.length === 1 && !namesOtherMoney(cells[0]);
+    const isVaried = different.length === cells.length || different.length > MOST_STATUSES;
+    const areNames = isVaried && (this.says("describes") || this.isLabel());
+    const isHarmless = this.isFull() && (isUniform || areNames) && !different.every(isUnit);
+    return this.recipe.guessed && !isHarmless ? "status" : undefined;
+  }
+
+  /** The first row in which it is not the trip's length over again. Any length may lie between accepting and the end. */
+  uncountedLength(): Row | undefined {
+    const { table, recipe, heading } = this;
+    const source = sourceOf(table, "added_s", heading);
+    const units = lacksUnit(source, table, "added_s") ? ["h:mm", "m:ss", "seconds"] : [source.unit];
+    const isFromAccepting = says(this.columnOf("started_at"), "accepted");
+    const mayBePart = isFromAccepting && (this.says("pickup") || this.columnOf("duration_s") === heading);
+    const mayBeWhole = !this.says("pickup");
+    const isCounted = (row: Row, cell: string) => {
+      const sum = (field: Field) => sumOf(recipe.fields[field], table, row, field);
+      const span = this.span(row);
+      const [whole, slack] = isNaN(span) ? [sum("duration_s") + sum("added_s"), 59] : [span, SLACK_S];
+      const readings = units
+        .map((unit) => orNaN(() => amountIn(table, cell, "added_s", unit)))
+        .filter((it) => !isNaN(it));
+      const fits = mayBePart && readings.length > 0 && Math.max(...readings) <= span + SLACK_S;
+      return fits || (mayBeWhole && readings.some((it) => Math.abs(it - whole) <= slack));
+    };
+    return table.rows.find((row) => {
+      const cell = cellAt(table, row, heading);
+      return looks(cell, "something") && !isCounted(row, cell);
+    });
+  }
+
+  /** Beside Ledgerline's own columns, which state a trip whole, a program may write ids, rates and the like. */
+  private isProgramsOwn(): boolean {
+    const isForeign = namesOtherMoney(this.heading) && (this.says("money") || this.says("total"));
+    const isWhole = (this.says("numbering") || this.says("count")) && !this.any("fraction");
+    const isKnown =
+      (isWhole || this.says("harmless") || !most(this.cells, (it) => looks(it, "digit"))) && !this.says("money");
+    return !this.any("dollars") && (this.isLabel() || isForeign || isBareRate(this.heading) || isKnown);
+  }
+
+  private isFull = () => this.cells.length >= this.table.rows.length;
+
+  private isLabel = () => this.says("label") || this.heading.endsWith("#");
 
   private says = (what: Saying) => says(this.heading, what);
 
@@ -108,65 +178,38 @@ class Column {
 
   private cellOf = (field: Field, row: Row) => cellOf(this.recipe.fields[field], this.table, row);
 
-  private isGuessedFor = (field: Field) => columnsOf(this.recipe.fields[field]).includes(this.heading);
-
   private hasUnitsOf = (field: Field) =>
     most(this.cells, (cell) => unitCalled(field, ownParts(cell, field)?.[0][1] ?? ""));
 
-  /** Whether it numbers the rows, under no heading, as pandas and R do. */
-  private countsRows = () =>
-    this.heading === "column 1" && [0, 1].some((first) => this.cells.every((cell, at) => cell === String(first + at)));
+  /** Whether it numbers the rows. */
+  private countsRows(): boolean {
+    const may = this.heading === "column 1" || (this.cells.length > 2 && this.isLabel() && !this.says("count"));
+    return may && this.isFull() && [0, 1].some((first) => this.cells.every((cell, at) => cell === String(first + at)));
+  }
 
-  /** Whether over half of the rows that fill it pass. */
-  private mostly(passes: (row: Row, cell: string) => boolean): boolean {
-    const own = (row: Row) => cellAt(this.table, row, this.heading);
-    return most(this.table.rows.filter(own), (row) => passes(row, own(row)));
+  /** Whether it says how many trips each row stands for, by which shifts are found. */
+  private countsTrips = () =>
+    this.recipe.count_column === this.heading && this.always((_, cell) => looks(cell, "count"));
+
+  /** Whether every row fills it, and passes. A time that only some rows have sets those apart. */
+  private always(passes: (row: Row, cell: string) => boolean): boolean {
+    return this.isFull() && this.table.rows.every((row) => passes(row, cellAt(this.table, row, this.heading)));
   }
 
   private repeatsTheDate(): boolean {
-    const field = this.recipe.fields.started_on ? "started_on" : "started_at";
-    return this.mostly((row, cell) => this.cellOf(field, row).startsWith(cell));
+    const field = this.columnOf("started_on") ? "started_on" : "started_at";
+    return this.always((row, cell) => this.cellOf(field, row).startsWith(cell));
   }
 
   /** The seconds from a row's start until the clock next shows a time, or NaN. */
   private sinceStart(row: Row, time: string): number {
-    return (((timeOfDay(time) - timeOfDay(this.cellOf("started_at", row))) % DAY_S) + DAY_S) % DAY_S;
+    const start = this.cellOf("started_at", row);
+    const turn = [start, time].every((it) => looks(it, "no_half_day")) ? DAY_S / 2 : DAY_S;
+    return (((timeOfDay(time) - timeOfDay(start)) % turn) + turn) % turn;
   }
 
   private span = (row: Row) => this.sinceStart(row, this.cellOf("ended_at", row));
 
-  /** Whether it lies between the start and the end, as the pickup does, or is the time from one to the other. */
-  private isTimeWithinTrips = () =>
-    this.mostly(
-      (row, cell) =>
-        this.sinceStart(row, cell) <= this.span(row) ||
-        (!this.says("pickup") && Math.abs(timeOfDay(cell) - this.span(row)) < 60),
-    );
-
-  /** A length whose unit may be open. That is good enough to choose a question by, and nothing is saved by it. */
-  private roughLength(column = ""): (row: Row) => number {
-    const { unit } = sourceOf(this.table, "added_s", column);
-    return (row) => {
-      const read = (unit: string) =>
-        orNaN(() => amountIn(this.table, cellAt(this.table, row, column), "added_s", unit));
-      return read(unit || (read("minutes") < 3 * 3600 ? "minutes" : "seconds"));
-    };
-  }
-
-  /** Whether it is the trip's length over again, or fits between its start and its end. */
-  private isLengthCounted(): boolean {
-    const length = this.roughLength(this.heading);
-    const duration = this.roughLength(this.columnOf("duration_s"));
-    const isAfterAccepting = this.says("pickup") && says(this.columnOf("started_at"), "accepted");
-    // A start may be the pickup's. Other time is within the trip only if there is room for it beside the ride.
-    const isApart = !this.isGuessedFor("duration_s") && !isAfterAccepting;
-    const mayBeWhole = !this.says("pickup");
-    return this.mostly((row) => {
-      const sum = (field: Field) => sumOf(this.recipe.fields[field], this.table, row, field);
-      const span = this.span(row);
-      const whole = isNaN(span) ? sum("duration_s") + sum("added_s") : span;
-      if (mayBeWhole && Math.abs(length(row) - whole) < 60) return true;
-      return length(row) + (isApart ? duration(row) : 0) <= span + SLACK_S;
-    });
-  }
+  /** Whether it lies between the start and the end, as the pickup does. */
+  private isTimeWithinTrips = () => this.always((row, cell) => this.sinceStart(row, cell) <= this.span(row));
 }

@@ -16,6 +16,7 @@ const USUAL = Object.entries(NAMES).flatMap(([field, names]) =>
   names.map(([name, text]) => ({ field, name, fits: new RegExp(`^(${text})$`) })),
 );
 const OTHER_MONEY = new RegExp(`(^| )(${HEADINGS.other_money})( |$)`);
+const CURRENCY = new RegExp(`^(usd|${HEADINGS.other_money})$`);
 
 /** A heading as lower-case words: "TripDistance (km)" is "trip distance km". */
 export function words(heading: string): string {
@@ -32,6 +33,9 @@ export const looks = (cell: string, what: Look) => LOOKS[what].test(cell.toLower
 /** Whether a heading is that of a share or a rate, such as $/mile. */
 export const isRate = (heading: string) => says(heading.replaceAll("/", " per "), "rate");
 
+/** Whether its cells are the rates, too. Under "Commission (25%)" they are amounts. */
+export const isBareRate = (heading: string) => isRate(heading) && !looks(heading, "digit");
+
 export const namesOtherMoney = (text: string) => OTHER_MONEY.test(words(text));
 
 /** The usual name of a city, a platform, a service or a status: "Chicago, IL" is chicago. */
@@ -40,9 +44,30 @@ export function usualName(field: string, text: string): string | undefined {
   return USUAL.find((it) => it.field === field && it.fits.test(spelt))?.name;
 }
 
-/** Whether a status says that its trip was completed. A yes or a no answers the heading. */
+/** Whether a cell is a currency and nothing else. Bob is a name, and BOB is Bolivia's money. */
+export function isACurrency(cell: string): boolean {
+  const isName = /^[ -~]{1,3}$/.test(cell) && cell !== cell.toUpperCase() && cell !== cell.toLowerCase();
+  return !isName && CURRENCY.test(words(cell));
+}
+
+/** Whether a heading or a cell speaks of a trip that fell through. */
+export const isUndone = (text: string) =>
+  looks(text, "undone") || looks(words(text), "undone") || usualName("status", text) === "not-completed";
+
+/** Whether a heading is for marking the trips that fell through. */
+export const headsUndone = (heading: string) => says(heading, "undone") || isUndone(heading);
+
+/** Whether a trip was completed, by a yes or a no under a heading that is itself a status, such as "Was cancelled?". */
+export function answersHeading(heading: string, cell: string): boolean | undefined {
+  if (!looks(cell, "yes") && !looks(cell, "no")) return undefined;
+  const status = usualName("status", words(heading).replace(/^(is )*(was )*/, ""));
+  return status === undefined ? undefined : looks(cell, "yes") === (status === "completed");
+}
+
+/** Whether a status says that its trip was completed. Only the driver can say that a yes or a mark does. */
 export function isCompleted(heading: string | undefined, status: string): boolean | undefined {
-  if (looks(status, "yes") || looks(status, "no")) return looks(status, "yes") !== says(heading, "undone");
+  const answer = answersHeading(heading ?? "", status);
+  if (answer === false || (answer && looks(status, "no"))) return answer;
   const name = usualName("status", status);
   return name === undefined ? undefined : name === "completed";
 }

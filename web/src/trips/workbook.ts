@@ -1,10 +1,14 @@
 // The sheets of an Excel workbook as CSV: crates/trips/src/import/workbook.rs. The page fetches this only for a workbook.
 
-import { dateToSerial } from "hucre";
+import { type Color, dateToSerial } from "hucre";
 import { type Cell, type CellValue, type Sheet, readXlsx } from "hucre/xlsx";
 import CELLS from "../../../crates/trips/recipes/cells.json";
 import { t } from "../ui/language.ts";
+import { respelt, timeOfDay } from "./clock.ts";
+import { FEWEST_COLUMNS } from "./header.ts";
+import { type Marks, STRUCK } from "./marks.ts";
 import { Unusable } from "./table.ts";
+import { looks } from "./words.ts";
 import { entries } from "./zip.ts";
 
 const MOST_MEGABYTES = 32;
@@ -13,6 +17,10 @@ const RANGE = "A1:CZ99999";
 /** A cell outside of that, with something in it. */
 const BEYOND =
   /<(?:\w+:)?c\s[^<>]{0,200}?\br=["'](?:(?:[D-Z][A-Z]|[A-Z]{3,})\d+|[A-Z]+\d{6,})["'][^<>/]{0,200}>\s*<[^/]/;
+/** The program that wrote it left its formulas for a spreadsheet to work out. */
+const UNCALCULATED = /\sfullCalcOnLoad=["'](1|true)["']/;
+const BLACK = { rgb: "000000", theme: 1, indices: [0, 8, 64] };
+const WHITE = { rgb: "FFFFFF", theme: 0, indices: [1, 9, 65] };
 const DAY_S = 86_400;
 const DATELESS_DAYS = 60;
 const LITERALS = new RegExp(CELLS.formats.literals, "g");
@@ -35,40 +43,98 @@ function allowance() {
   };
 }
 
-/** Those that show anything, by their names. */
-export async function sheetsOf(bytes: Uint8Array): Promise<Map<string, Uint8Array>> {
+interface Settings {
+  is1904: boolean;
+  isUncalculated: boolean;
+}
+
+/** Those that may have trips, by their names. */
+export async function sheetsOf(bytes: Uint8Array): Promise<Map<string, { bytes: Uint8Array; marks: Marks }>> {
   try {
     const [unpack, write] = [allowance(), allowance()];
     const parts = entries(bytes, (it) => !it.name.startsWith("xl/media/") && unpack(it.originalSize));
     if (parts.some((part) => BEYOND.test(new TextDecoder().decode(part.bytes)))) throw tooLarge();
     const { sheets, dateSystem } = await readXlsx(bytes, { readStyles: true, range: RANGE });
-    const shown = sheets.filter((it) => !it.hidden && !it.veryHidden);
-    const texts = shown.map((it) => [it.name, csv(it, dateSystem === "1904", write)]).filter(([, text]) => text);
-    if (texts.length === 0) throw new Unusable(t("the workbook is empty"));
-    return new Map(texts.map(([name, text]) => [name, new TextEncoder().encode(text)]));
+    const main = new TextDecoder().decode(parts.find(({ name }) => name === "xl/workbook.xml")!.bytes);
+    const settings = { is1904: dateSystem === "1904", isUncalculated: UNCALCULATED.test(main) };
+    const offered = sheets.flatMap((sheet) => {
+      const texts = textsOf(sheet, settings, write);
+      const hasFigures = (row: string[]) => row.filter((it) => looks(it, "digit")).length >= FEWEST_COLUMNS;
+      if (sheet.hidden || sheet.veryHidden ? !texts.some(hasFigures) : texts.length === 0) return [];
+      const marks = { ...marksOf(sheet), merged: unmerge(sheet, texts, write) };
+      return [[sheet.name, { bytes: new TextEncoder().encode(csv(texts)), marks }] as const];
+    });
+    if (offered.length === 0) throw new Unusable(t("the workbook is empty"));
+    return new Map(offered);
   } catch (error) {
     if (error instanceof Unusable) throw error;
     throw new Unusable(t("the workbook is damaged. Open it in your spreadsheet, and save it again"));
   }
 }
 
-function csv({ rows, cells }: Sheet, is1904: boolean, write: (bytes: number) => boolean): string {
-  const quoted = (text: string) =>
-    text.trim() && write(text.length) ? `"${text.replaceAll('"', '""').replace(/[\0-\x1f]/g, " ")}"` : "";
+/** Down to the last row that has any. */
+function textsOf({ rows, cells }: Sheet, settings: Settings, write: (bytes: number) => boolean): string[][] {
+  const counted = (text: string) => (text.trim() && write(text.length) ? text : "");
   const texts = rows.map((row, down) =>
-    row.map((value, at) => quoted(text(value, cells?.get(`${down},${at}`), is1904))),
+    row.map((value, at) => counted(text(value, cells?.get(`${down},${at}`), settings))),
   );
-  const width = texts.reduce((most, row) => Math.max(most, row.findLastIndex(Boolean) + 1), 0);
-  const lines = texts.map((row) => (row.some(Boolean) ? row.slice(0, width).join() : ""));
-  return lines.join("\n").trimEnd();
+  return texts.slice(0, texts.findLastIndex((row) => row.some(Boolean)) + 1);
 }
 
-function text(value: CellValue, cell: Cell | undefined, is1904: boolean): string {
+/** Words and dates hold for each row that they are merged over. An amount or a time does not, so its rows are returned. */
+function unmerge({ merges = [] }: Sheet, texts: string[][], write: (bytes: number) => boolean): Set<number> {
+  const merged = new Set<number>();
+  for (const { startRow, startCol, endRow } of merges) {
+    const [text, last] = [texts[startRow]?.[startCol], Math.min(endRow, texts.length - 1)];
+    if (!text || last <= startRow) continue;
+    const isFigure = !looks(respelt(text), "date") && (looks(text, "number") || !isNaN(timeOfDay(text)));
+    for (let row = startRow; row <= last && write(text.length); row++) {
+      if (isFigure) merged.add(row + 1);
+      else texts[row][startCol] = text;
+    }
+  }
+  return merged;
+}
+
+function marksOf(sheet: Sheet): Omit<Marks, "merged"> {
+  const cells: Marks["cells"] = new Map();
+  for (const [place, { style: { font, fill } = {} }] of sheet.cells ?? []) {
+    const [row, column] = place.split(",").map(Number);
+    const ground = fill?.type === "pattern" && fill.pattern !== "none" ? fill.fgColor : undefined;
+    const colours = [unless(BLACK, font?.color), unless(WHITE, ground)];
+    const mark = font?.strikethrough ? STRUCK : colours.some(Boolean) && JSON.stringify(colours);
+    if (mark) cells.set(column, (cells.get(column) ?? new Map()).set(row + 1, mark));
+  }
+  const hidden = new Set([...(sheet.rowDefs ?? [])].filter(([, it]) => it.hidden).map(([row]) => row + 1));
+  // A scale shades every cell by its size, and so marks none.
+  const rules =
+    sheet.conditionalRules?.filter(({ type }) => !["colorScale", "dataBar", "iconSet"].includes(type)) ?? [];
+  const ranges = rules
+    .flatMap(({ range }) => range.split(" "))
+    .map((it) => it.match(/\d+/g)?.map(Number) ?? [1, Infinity]);
+  return { cells, hidden, ruled: ranges.map(([first, last = first]) => [first, last]) };
+}
+
+function unless(plain: typeof BLACK, colour: Color = {}) {
+  const { rgb, theme, tint, indexed } = colour;
+  const isPlain = rgb?.toUpperCase().endsWith(plain.rgb) || theme === plain.theme || plain.indices.includes(indexed!);
+  return (rgb ?? theme ?? indexed) === undefined || (isPlain && !tint) ? undefined : colour;
+}
+
+function csv(texts: string[][]): string {
+  const quoted = (text: string) => text && `"${text.replaceAll('"', '""').replace(/[\0-\x1f]/g, " ")}"`;
+  const width = texts.reduce((most, row) => Math.max(most, row.findLastIndex(Boolean) + 1), 0);
+  return texts.map((row) => (row.some(Boolean) ? row.slice(0, width).map(quoted).join() : "")).join("\n");
+}
+
+function text(value: CellValue, cell: Cell | undefined, { is1904, isUncalculated }: Settings): string {
   const format = cell?.style?.numFmt ?? "General";
+  // A formula that no spreadsheet has worked out must not pass for an empty cell, nor for the zero that stands in for it.
+  const isZero = value === 0 || (value instanceof Date && dateToSerial(value, is1904) === 0);
+  if (cell?.formula !== undefined && (value === null || (isUncalculated && isZero))) return "#FORMULA!";
   if (typeof value === "number") return number(value, format);
   if (value instanceof Date) return moment(dateToSerial(value, is1904), format, is1904);
-  // A formula that no spreadsheet has worked out must not pass for an empty cell.
-  return String(value ?? (cell?.formula === undefined ? "" : "#FORMULA!"));
+  return String(value ?? "");
 }
 
 /** A format in lower case, without the text that it shows as it is. */
@@ -89,12 +155,12 @@ function moment(serial: number, format: string, is1904: boolean): string {
   const [whole, codes] = [Math.round(serial * DAY_S), codesOf(format)];
   const [days, seconds] = codes.includes("[") ? [0, whole] : [Math.floor(whole / DAY_S), whole % DAY_S];
   const [hour, minute, second] = [Math.floor(seconds / 3600), Math.floor(seconds / 60) % 60, seconds % 60];
-  const parts = codes.includes("s") || second > 0 ? [minute, second] : [minute];
+  const parts = /[s[]/.test(codes) || second > 0 ? [minute, second] : [minute];
   const rest = parts.map((it) => String(it).padStart(2, "0")).join(":");
   const time = codes.includes("/p")
     ? `${((hour + 11) % 12) + 1}:${rest} ${hour < 12 ? "AM" : "PM"}`
     : `${hour}:${rest}`;
-  if (days < DATELESS_DAYS) return time;
+  if (days < DATELESS_DAYS || (codes.includes("h") && !/[dy]/.test(codes))) return time;
   const midnight = is1904 ? Date.UTC(1904, 0, 1 + days) : Date.UTC(1899, 11, 30 + days);
   const date = new Date(midnight).toISOString().slice(0, 10).replaceAll("-", "/");
   return seconds > 0 || codes.includes("h") ? `${date} ${time}` : date;

@@ -22,6 +22,8 @@ export function named(slug: string): string {
     ["minutes", t("minutes")],
     ["seconds", t("seconds")],
     ["hours", t("hours")],
+    ["h:mm", t("hours:minutes, or plain minutes")],
+    ["m:ss", t("minutes:seconds, or plain minutes")],
     ["miles", t("miles")],
     ["km", t("kilometres")],
     ["metres", t("metres")],

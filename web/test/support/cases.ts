@@ -30,7 +30,7 @@ async function withSheet(it: Record<string, any>): Promise<Record<string, any>> 
   const names = [...sheets.keys()];
   if (names.length > 1 && !it.sheet)
     return { ...it, unread: `it is not known which sheet has the trips: ${names.join(", ")}` };
-  return { ...it, picked: [{ name, bytes: sheets.get(it.sheet ?? names[0]) }] };
+  return { ...it, picked: [{ name, ...sheets.get(it.sheet ?? names[0]) }] };
 }
 
 export const cases = await Promise.all(all.map(withSheet));

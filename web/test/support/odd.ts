@@ -64,6 +64,11 @@ export class Odd {
       service: { value: "ride" },
       currency: { value: "usd" },
       pay_has_tips: { value: this.pick(["yes", "no"]) },
+      ...(this.chance(0.8) && {
+        leave_out: { value: "9" },
+        real_trips: { value: this.pick(["all", "none", "2,4-6"]) },
+      }),
+      ...(this.chance(0.5) && { clock: { value: "24-hour" }, dates_swapped: { value: this.pick(["yes", "no"]) } }),
     };
     return {
       files: this.chance(0.15) ? [this.zip(files)] : files,

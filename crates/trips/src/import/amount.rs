@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use regex_lite::Regex;
 use serde::Deserialize;
 
+use super::words::looks;
 use super::{Table, embedded, pattern};
 
 #[derive(Deserialize)]
@@ -66,6 +67,9 @@ pub fn amount_in(table: &Table, text: &str, field: &str, unit: Option<&str>) -> 
     if mark.is_some_and(|mark| table.doubts(&mark)) {
         return Err(format!("\"{text}\" could be thousands, or a fraction"));
     }
+    if unit == Some("miles") && own_parts(text, field, unit).is_some_and(|parts| parts[0].1 == "m") {
+        return Err(format!("\"{text}\" could be miles, or metres"));
+    }
     if table.decimal_comma && DECIMAL_COMMA.is_match(text) {
         return amount(&text.replace('.', "").replacen(',', ".", 1), field, unit);
     }
@@ -78,6 +82,13 @@ pub fn signed_in(table: &Table, text: &str, field: &str, unit: Option<&str>) -> 
     Ok(sign * amount_in(table, &NEGATIVE.replace(text, "$1$2$3"), field, unit)? as i128)
 }
 
+/// A cell such as 1:05 in a column of minutes, unless another has a first number too large for a trip's hours.
+pub fn either_length<'a>(cells: &[&'a str]) -> Option<&'a str> {
+    let mut pairs = cells.iter().copied().filter(|it| STOPWATCH.is_match(it) && it.split(':').count() == 2);
+    let is_minutes = |cell: &str| cell.trim_start_matches('0').find(':') > Some(1);
+    if pairs.clone().any(is_minutes) { None } else { pairs.find(|it| looks(it, "something")) }
+}
+
 /// The numbers of a text that names its own units, each with its unit. 16:55 needs `unit` to say what the 16 is.
 pub fn own_parts(text: &str, field: &str, unit: Option<&str>) -> Option<Vec<(String, String)>> {
     if field.ends_with("_s")
@@ -85,8 +96,8 @@ pub fn own_parts(text: &str, field: &str, unit: Option<&str>) -> Option<Vec<(Str
         && STOPWATCH.is_match(&text)
     {
         let units: &[&str] = match (text.split(':').count(), unit) {
-            (3, _) | (_, Some("hours")) => &["hours", "minutes", "seconds"],
-            (_, Some("minutes")) => &["minutes", "seconds"],
+            (3, _) | (_, Some("hours" | "h:mm" | "hh:mm")) => &["hours", "minutes", "seconds"],
+            (_, Some("minutes" | "m:ss" | "mm:ss")) => &["minutes", "seconds"],
             _ => return None,
         };
         return Some(text.split(':').zip(units).map(|(number, &unit)| (number.into(), unit.into())).collect());

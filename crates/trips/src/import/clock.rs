@@ -96,6 +96,11 @@ pub fn wall_seconds(text: &str) -> Result<i64, String> {
     Ok(read(text, Order::Month)?.0.and_utc().timestamp())
 }
 
+/// Whether it is a time that lacks its seconds, or is not written with its year first.
+pub fn is_loose(text: &str) -> bool {
+    !text.is_empty() && TIME.captures(text).is_none_or(|it| it.get(3).is_none()) && read(text, Order::Month).is_ok()
+}
+
 pub fn wall_text(wall_seconds: i64) -> String {
     format!("{:?}", DateTime::from_timestamp(wall_seconds, 0).unwrap_or_default().naive_utc())
 }

@@ -1,18 +1,14 @@
 //! The files that a driver gives, as one table.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{Cursor, Read};
 
-use zip::ZipArchive;
-use zip::result::ZipResult;
-
-use super::amount::units_of;
+use super::amount::{either_length, units_of};
 use super::uber::{self, Sums};
+use super::unpacking::Unpacked;
 use super::words::is_completed;
-use super::workbook::{is_workbook, sheet_as_csv};
-use super::{ImportError, Place, Question, Recipe, Skipped, Source, Table, twelve_hours, unused};
-
-pub const MOST_MEGABYTES: u64 = 100;
+use super::{
+    ImportError, Place, Question, Recipe, Skipped, Source, Table, layout, marks, swapped_dates, twelve_hours, unused,
+};
 
 /// A file's name, and what it holds.
 pub type File = (String, Vec<u8>);
@@ -33,6 +29,17 @@ pub struct Export {
     pub(super) untold: Recipe,
 }
 
+/// Something that can be read in two ways, with a cell that shows it.
+#[expect(missing_docs, reason = "the fields' names say it")]
+pub enum Ambiguity<'a> {
+    /// A column's unit, or the order of its dates.
+    Unit { field: &'a str, column: &'a str, sample: &'a str },
+    /// AM or PM.
+    Clock(Option<&'a str>),
+    /// Whether a spreadsheet has taken days for months.
+    Swapped(&'a str),
+}
+
 /// The rides or deliveries that make one row.
 pub(super) struct Span {
     /// From its start to its end, which may be more than it was worked on.
@@ -50,29 +57,24 @@ impl Export {
 
     /// The same, where a workbook may have several sheets.
     pub fn open_sheet(given: Vec<File>, sheet: Option<&str>) -> Result<Self, ImportError> {
-        let unpacked = given.into_iter().map(|file| unpacked(file, sheet)).collect::<Result<Vec<_>, _>>()?;
-        let mut files: Vec<(String, String)> = Vec::new();
-        for (name, bytes) in unpacked.into_iter().flatten() {
-            let (name, text) = (name.rsplit('/').next().unwrap_or(&name), String::from_utf8_lossy(&bytes));
-            let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
-            if text.contains('\0') && name.to_lowercase().ends_with(".csv") {
-                return Err(ImportError::NoTable);
-            }
-            // A file that is given twice must not pay twice.
-            if !text.contains('\0') && files.iter().all(|(_, earlier)| earlier != text) {
-                files.push((name.into(), text.into()));
-            }
-        }
-        let parse = |(name, text): &(String, String)| Table::parse(name, text);
-        let mut tables = files.iter().map(parse).collect::<Result<Vec<_>, _>>()?;
+        let mut unpacked = Unpacked::default();
+        given.into_iter().try_for_each(|file| unpacked.take(file, sheet))?;
+        let mut tables =
+            unpacked.texts.iter().map(|it| Table::parse(&it.name, &it.text)).collect::<Result<Vec<_>, _>>()?;
         if tables.iter().any(uber::is_ubers) {
-            return uber::join(&tables);
+            let other = unpacked.texts.iter().zip(&tables).find(|(it, table)| !it.was_zipped && !uber::is_ubers(table));
+            return other.map_or_else(|| uber::join(&tables), |(it, _)| Err(ImportError::NotUbers(it.name.clone())));
         }
-        if tables.len() > 1 {
+        if tables.len() + unpacked.unread > 1 {
             return Err(ImportError::Several);
         }
-        let table = tables.pop().filter(|table| !table.rows.is_empty()).ok_or(ImportError::NoTable)?;
-        let recipe = Recipe::of(&table);
+        let mut table = tables.pop().filter(|table| !table.rows.is_empty()).ok_or(ImportError::NoTable)?;
+        let mut recipe = Recipe::of(&table);
+        if recipe.guessed {
+            layout::sort_rows(&mut table, &recipe);
+            recipe = Recipe::of(&table);
+        }
+        marks::note(&mut table, &unpacked.marks);
         let skipped = table.skipped().collect();
         Ok(Self { untold: recipe.clone(), recipe, table, skipped, payments: None, spans: None })
     }
@@ -82,16 +84,16 @@ impl Export {
         if let Some(column) = &said.column {
             self.table.find(column).ok_or_else(|| ImportError::MissingColumn(column.clone()))?;
             self.recipe.free(column, Some(&field));
-            self.recipe.retract_length(column, &field);
         }
         let mapped = said.column.map(|column| Source::of(&self.table, &field, &column));
         // What an empty status means depends on its column.
         let is_status = field == "status";
+        let usual = Recipe::usual_value(&field).filter(|_| self.recipe.guessed);
         let source = self.recipe.fields.entry(field.clone()).or_default();
         if let Some(mapped) = mapped {
             let Source { value, zone, zone_column, .. } = std::mem::take(source);
             let zone = if zone_column.is_some() { zone } else { mapped.zone.clone() };
-            let value = if is_status { mapped.value.clone() } else { value };
+            let value = value.filter(|_| !is_status).or(usual);
             *source = Source { value, zone, zone_column, is_told: true, ..mapped };
         }
         source.value = said.value.or(source.value.take());
@@ -109,9 +111,6 @@ impl Export {
         self.recipe.free(&column, None);
         // Time is added to a trip's length however that is known, and an end is not asked to give way to it.
         let field = if field == "duration_s" && self.recipe.column("ended_at").is_some() { "added_s" } else { field };
-        if field == "added_s" && self.recipe.column("ended_at").is_some() {
-            self.recipe.fields.retain(|name, source| name != field || source.is_told);
-        }
         let part = Source::of(&self.table, field, &column);
         let unit = said.unit.or(part.unit.clone());
         self.recipe.add(field, Source { unit, is_subtracted: said.is_subtracted, is_told: true, ..part });
@@ -136,9 +135,23 @@ impl Export {
         unused::questions(&self.table, &self.recipe)
     }
 
-    /// Whether the driver has yet to say if its times are AM or PM.
-    pub fn lacks_clock(&self) -> bool {
-        twelve_hours::is_open(&self.table, &self.recipe)
+    /// What can be read in two ways, and the driver has yet to settle.
+    pub fn ambiguities(&self) -> Vec<Ambiguity<'_>> {
+        let Self { table, recipe, .. } = self;
+        let mut found = Vec::new();
+        for (field, source) in recipe.fields.iter().filter(|(field, _)| !recipe.is_outranked(table, field)) {
+            for column in source.parts().filter(|it| it.lacks_unit(table, field)).flat_map(|it| &it.column) {
+                let cells = table.filled(column);
+                let sample = either_length(&cells).or(cells.first().copied()).unwrap_or_default();
+                found.push(Ambiguity::Unit { field, column, sample });
+            }
+        }
+        if twelve_hours::is_open(table, recipe) {
+            found.push(Ambiguity::Clock(twelve_hours::example(table, recipe)));
+        }
+        let swapped = swapped_dates::example(table, recipe).filter(|_| recipe.answer("dates_swapped").is_none());
+        found.extend(swapped.map(Ambiguity::Swapped));
+        found
     }
 
     /// Each word of its column of statuses, the empty one too, and whether it is known to mean a completed trip or not to.
@@ -153,31 +166,4 @@ impl Export {
         let words = BTreeSet::from_iter(self.table.rows.iter().map(|row| self.table.cell(row, column)));
         words.into_iter().map(|word| (word, meaning(word))).collect()
     }
-}
-
-fn unpacked((name, bytes): File, sheet: Option<&str>) -> Result<Vec<File>, ImportError> {
-    let files = if bytes.starts_with(b"\xd0\xcf\x11\xe0") {
-        return Err(ImportError::OldWorkbook);
-    } else if is_workbook(&name, &bytes) {
-        vec![(name, sheet_as_csv(&bytes, sheet)?.into())]
-    } else if bytes.starts_with(b"PK\x03\x04") {
-        entries(&bytes).map_err(|_| ImportError::Zip)?
-    } else {
-        vec![(name, bytes)]
-    };
-    let size: u64 = files.iter().map(|(_, bytes)| bytes.len() as u64).sum();
-    if size > MOST_MEGABYTES << 20 { Err(ImportError::TooLarge) } else { Ok(files) }
-}
-
-/// Most of a zip is places and devices, which are never unpacked. It stops a byte past the limit.
-fn entries(zip: &[u8]) -> ZipResult<Vec<File>> {
-    let mut archive = ZipArchive::new(Cursor::new(zip))?;
-    let names: Vec<_> = archive.file_names().flatten().filter(|name| uber::is_wanted(name)).map(String::from).collect();
-    let mut left = (MOST_MEGABYTES << 20) + 1;
-    let read = |name: String| {
-        let mut bytes = Vec::new();
-        left -= archive.by_name(&name)?.take(left).read_to_end(&mut bytes)? as u64;
-        Ok((name, bytes))
-    };
-    names.into_iter().map(read).collect()
 }

@@ -6,10 +6,12 @@ use std::sync::LazyLock;
 
 use regex_lite::Regex;
 
-use super::amount::{amount_in, own_parts, unit_called, units_of};
+use super::amount::{own_parts, unit_called, units_of};
 use super::clock::{Order, respelt, time_of_day};
 use super::recipe::{Check, NOT_DOLLARS, Recipe};
-use super::words::{HEADINGS, is_completed, is_rate, looks, most, names_other_money, says, usual_name, words};
+use super::words::{
+    HEADINGS, is_a_currency, is_completed, is_rate, looks, most, names_other_money, says, usual_name, words,
+};
 use super::{Source, Table, pattern, totals};
 use crate::columns::is_currency;
 
@@ -26,9 +28,7 @@ pub fn guess(table: &Table, mut recipe: Recipe) -> Recipe {
             recipe.other_starts = by_pattern.concat();
         }
         let mut columns = by_pattern.into_iter().find(|it| !it.is_empty()).unwrap_or_default();
-        if let [column] = &columns[..]
-            && !(field == "added_s" && has_mostly_minutes(table, column, |_| true))
-        {
+        if let [column] = &columns[..] {
             let source = Source::of(table, field, column);
             let value = recipe.fields.remove(field).and_then(|it| it.value).or(source.value.clone());
             recipe.fields.insert(field.clone(), Source { value, ..source });
@@ -36,7 +36,11 @@ pub fn guess(table: &Table, mut recipe: Recipe) -> Recipe {
             continue;
         }
         if columns.is_empty() && matches!(field.as_str(), "tip_cents" | "bonus_cents") {
-            columns = free.iter().filter(|it| says(it, field)).map(|&it| it.clone()).collect();
+            columns = free
+                .iter()
+                .filter(|it| says(it, field) && !table.filled(it).is_empty())
+                .map(|&it| it.clone())
+                .collect();
         }
         // No value for one of these answers for its columns, so each is asked about by itself.
         if !columns.is_empty() && !matches!(field.as_str(), "status" | "total_cents" | "city" | "platform" | "service")
@@ -48,24 +52,13 @@ pub fn guess(table: &Table, mut recipe: Recipe) -> Recipe {
         recipe.fields.entry("currency".into()).or_insert(Source { value: Some("usd".into()), ..Source::default() });
     }
     if let Some(start) = recipe.fields.get_mut("started_at") {
-        let has_zones = |it: &&String| says(it, "zone") && most(&table.filled(it), |cell| cell.contains('/'));
+        let has_zones = |it: &&String| {
+            says(it, "zone") && most(&table.filled(it), |cell| cell.contains('/') && !cell.starts_with("Etc/"))
+        };
         start.zone_column = free.iter().copied().find(has_zones).cloned();
     }
     recipe.checks = currency_checks(table);
-    add_hours(table, &mut recipe, &free);
     with_parts_of_total(table, &recipe, &free).unwrap_or(recipe)
-}
-
-/// Whole hours beside fewer than 60 minutes are one length.
-fn add_hours(table: &Table, recipe: &mut Recipe, free: &[&String]) {
-    let are_below =
-        |column: &str, limit| table.filled(column).iter().all(|it| it.parse().is_ok_and(|it: u8| it < limit));
-    let minutes = recipe.fields.get("duration_s").filter(|it| it.unit.as_deref() == Some("minutes"));
-    if minutes.and_then(|it| it.column.as_ref()).is_some_and(|column| are_below(column, 60))
-        && let Some(hours) = free.iter().find(|it| says(it, "hours") && are_below(it, 24))
-    {
-        recipe.add("duration_s", Source::of(table, "duration_s", hours));
-    }
 }
 
 /// The recipe with every other column of tips or incentives, if the table's own totals bear that out.
@@ -87,14 +80,11 @@ pub(super) fn currency_checks(table: &Table) -> Vec<Check> {
         allowed: vec!["usd".into(), String::new()],
         otherwise: NOT_DOLLARS.into(),
     };
-    table.header.iter().filter(|it| is_currency(it)).map(check).collect()
-}
-
-/// Whether a column of bare seconds has too many to be those beyond the minutes.
-fn has_mostly_minutes(table: &Table, column: &str, if_unread: fn(&str) -> bool) -> bool {
-    let is_unfit =
-        |cell: &&str| amount_in(table, cell, "added_s", Some("seconds")).map_or(if_unread(cell), |it| it >= 60);
-    says(column, "bare_seconds") && most(&table.filled(column), is_unfit)
+    let has_currencies = |column| {
+        let cells = table.filled(column);
+        !cells.is_empty() && cells.iter().all(|it| is_a_currency(it))
+    };
+    table.header.iter().filter(|it| is_currency(it) || has_currencies(it)).map(check).collect()
 }
 
 /// The columns that fit one of a field's patterns. One in another currency gives way to any that is not.
@@ -118,8 +108,6 @@ fn could_give(table: &Table, field: &str, column: &str) -> bool {
         "started_on" | "total_cents" => cells.iter().any(|it| looks(it, "digit")),
         "status" => !cells.is_empty() && cells.iter().all(|it| is_completed(column, it).is_some()),
         "service" => !cells.is_empty() && cells.iter().all(|it| usual_name(field, it).is_some()),
-        // A number that cannot be read does not count against it: its row is then listed, and not saved short.
-        "added_s" => !has_mostly_minutes(table, column, |cell| !looks(cell, "digit")),
         // Under "Tip?" a 1 is a yes.
         _ => !column.contains('?') || !cells.iter().all(|it| looks(it, "yes") || looks(it, "no")),
     }
@@ -137,10 +125,6 @@ impl Source {
                 source.zone = (!cells.first().is_some_and(|it| LOCAL_TIME.is_match(it))).then(String::new);
                 source.has_half_days = cells.iter().any(|it| looks(it, "half_day"));
             }
-            // Some mark only the trips that fell through.
-            "status" if says(column, "undone") || cells.iter().all(|it| is_completed(column, it) == Some(false)) => {
-                source.value = Some("completed".into());
-            }
             _ if units_of(field).is_empty() => {}
             _ => source.unit = Some(unit(field, column, &cells).into()),
         }
@@ -150,7 +134,9 @@ impl Source {
 
 /// The unit of a column's bare numbers, or nothing if that is open.
 fn unit(field: &str, heading: &str, cells: &[&str]) -> &'static str {
-    if let Some(unit) = words(heading).rsplit(' ').find_map(|word| unit_called(field, word)) {
+    let (lower, plain) = (heading.to_lowercase(), words(heading));
+    let patterns = lower.split([' ', '(', ')']).filter(|it| it.contains(':'));
+    if let Some(unit) = patterns.chain(plain.rsplit(' ')).find_map(|word| unit_called(field, word)) {
         return &unit.name;
     }
     if field.ends_with("_cents") {

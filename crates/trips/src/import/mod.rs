@@ -6,19 +6,26 @@
 
 mod amount;
 mod clock;
+mod doubts;
 mod export;
 mod guess;
+mod layout;
+mod left_out;
+mod marks;
 mod plausible;
 mod recipe;
 mod row;
 mod source;
+mod swapped_dates;
 mod table;
 mod totals;
 mod twelve_hours;
 mod uber;
+mod unpacking;
 mod unused;
 mod words;
 mod workbook;
+mod workbook_xml;
 
 use std::collections::HashSet;
 
@@ -27,7 +34,9 @@ use regex_lite::Regex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::export::{Export, File};
+pub(crate) use self::clock::time_of_day;
+pub use self::doubts::Doubt;
+pub use self::export::{Ambiguity, Export, File};
 pub use self::plausible::oddity;
 pub use self::recipe::Recipe;
 use self::row::RowReader;
@@ -37,7 +46,9 @@ pub use self::totals::dollars;
 pub use self::uber::Sums;
 pub use self::unused::Question;
 pub use self::words::slug;
-pub(crate) use self::words::{is_completed, is_rate, looks, says, words};
+pub(crate) use self::words::{
+    answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, words,
+};
 pub use self::workbook::is_workbook;
 use crate::StrayQuote;
 
@@ -53,9 +64,17 @@ pub enum ImportError {
     RepeatedColumn(String),
     #[error("it is not a JSON list of activities")]
     Json,
+    #[error("line {line} of {file} is not UTF-8 text. In your spreadsheet, save it as CSV UTF-8, or as .xlsx")]
+    NotText { file: String, line: usize },
+    #[error("{0} is a gzip file. Unpack it first")]
+    Gzip(String),
+    #[error("{0} is not one of Uber's files. Choose one at a time")]
+    NotUbers(String),
+    #[error("a spreadsheet has rewritten its dates and times, such as \"{0}\". Give the export as it came")]
+    Resaved(String),
     #[error("the zip is damaged")]
     Zip,
-    #[error("its tables are over {} MB", export::MOST_MEGABYTES)]
+    #[error("its tables are over {} MB", unpacking::MOST_MEGABYTES)]
     TooLarge,
     #[error("the workbook is damaged. Open it in your spreadsheet, and save it again")]
     Workbook,
@@ -108,6 +127,10 @@ pub enum ImportError {
     Shifts(String),
     #[error("its rows look like shifts or days. The pool takes a row for each trip")]
     MayBeShifts,
+    #[error("it is not known whether some rows are trips, such as row {}: {}", .0[0].row, .0[0].reason)]
+    Doubts(Vec<Doubt>),
+    #[error("{} of its rows would be left out, and the rest may misstate your pay", .0.len())]
+    LeftOut(Vec<Skipped>),
 }
 
 /// What an export holds.
@@ -149,22 +172,45 @@ pub struct Skipped {
 
 /// Reads every row, unless something has yet to be said about them or the trips make no sense.
 pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError> {
-    let Export { table, recipe, skipped, payments, spans, .. } = export;
-    if recipe.guessed {
-        plausible::check_counts(table, recipe)?;
-    }
+    let Export { table, recipe, .. } = export;
+    plausible::check_counts(table, recipe)?;
     recipe.check(table)?;
     let questions = export.questions();
     if !questions.is_empty() {
         return Err(ImportError::Unused(questions));
     }
     totals::check_columns(table, recipe)?;
+    let (imported, doubts) = read_rows(export, schema)?;
+    if let Some(why) = plausible::doubt(&imported.trips) {
+        return Err(ImportError::Implausible(why));
+    }
+    if plausible::may_be_shifts(table, recipe, &imported.trips) {
+        return Err(ImportError::MayBeShifts);
+    }
+    if doubts.first().is_some_and(|it| doubts::is_real(recipe, it.row).is_none()) {
+        return Err(ImportError::Doubts(doubts));
+    }
+    let lost = left_out::unagreed(export, &imported);
+    if lost.is_empty() { Ok(imported) } else { Err(ImportError::LeftOut(lost)) }
+}
+
+/// The rows that are in doubt are among the trips, unless the driver has said otherwise.
+fn read_rows(export: &Export, schema: &Schema) -> Result<(Imported, Vec<Doubt>), ImportError> {
+    let Export { table, recipe, skipped, payments, spans, .. } = export;
+    let read = Vec::from_iter(table.rows.iter().map(|row| RowReader { table, row, recipe }.trip(schema)));
+    let readable = table.rows.iter().zip(&read).filter_map(|(row, trip)| Some((row, trip.as_ref().ok()?)));
+    let doubts = doubts::find(table, recipe, &Vec::from_iter(readable));
     let mut imported = Imported { skipped: skipped.clone(), ..Imported::default() };
     let (mut used, mut seen) = (Vec::new(), HashSet::new());
-    for (index, row) in table.rows.iter().enumerate() {
+    for (index, (row, trip)) in table.rows.iter().zip(read).enumerate() {
         let places = spans.as_ref().map_or_else(|| vec![row.place.clone()], |spans| spans[index].places.clone());
-        let once = |trip: Trip| if seen.insert(trip.clone()) { Ok(trip) } else { Err("it repeats another row".into()) };
-        match (RowReader { table, row, recipe }).trip(schema).and_then(once) {
+        let kept = |trip: Trip| {
+            if doubts.contains_key(&row.place.row) && doubts::is_real(recipe, row.place.row) == Some(false) {
+                return Err(left_out::DISOWNED.into());
+            }
+            if seen.insert(trip.clone()) { Ok(trip) } else { Err(left_out::REPEATED.into()) }
+        };
+        match trip.and_then(kept) {
             Ok(trip) => {
                 totals::check_row(
                     table,
@@ -187,10 +233,7 @@ pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError>
     imported.payments = payments
         .as_ref()
         .map(|(all, by_row)| Payments { all: *all, imported: used.iter().map(|&index| by_row[index]).sum() });
-    if let Some(why) = plausible::doubt(&imported.trips) {
-        return Err(ImportError::Implausible(why));
-    }
-    if plausible::may_be_shifts(table, recipe, &imported.trips) { Err(ImportError::MayBeShifts) } else { Ok(imported) }
+    Ok((imported, doubts.into_iter().map(|(row, reason)| Doubt { row, reason }).collect()))
 }
 
 /// A trip that rests on the driver's word may come again with another word, and so is known by its time, as an export's is.

@@ -13,13 +13,14 @@ use super::{ImportError, Recipe, Table};
 pub const MOST_AT_ONCE: u128 = 4;
 /// Few drivers' usual trip is as long, and few shifts are shorter.
 const SHIFT_S: u32 = 90 * 60;
-/// Shorter ones show by there being one a day, on at least so many days.
+/// Shorter ones show by there being one a day, on at least so many days, or by their round lengths.
 const SHORT_SHIFT_S: u32 = 45 * 60;
 const FEWEST_DAYS: usize = 3;
 
 /// Refuses a table that itself counts several trips in its usual row.
 pub fn check_counts(table: &Table, recipe: &Recipe) -> Result<(), ImportError> {
-    let column = recipe.count_column.clone().filter(|_| most(&counts(table, recipe), |&it| it > 2));
+    let column =
+        recipe.count_column.clone().filter(|_| can_have_shifts(recipe) && most(&counts(table, recipe), |&it| it > 2));
     column.map_or(Ok(()), |column| Err(ImportError::Shifts(column)))
 }
 
@@ -29,7 +30,7 @@ fn counts(table: &Table, recipe: &Recipe) -> Vec<u128> {
     cells.map(|cell| amount(cell, "count", None).unwrap_or(0)).collect()
 }
 
-/// Whether a driver's own rows are as long as shifts, are called so or mostly count several trips, and the driver has not
+/// Whether rows that may be shifts are as long as shifts, are called so or mostly count several trips, and the driver has not
 /// said that they are trips.
 pub fn may_be_shifts(table: &Table, recipe: &Recipe, trips: &[Trip]) -> bool {
     let is_called_so =
@@ -37,9 +38,22 @@ pub fn may_be_shifts(table: &Table, recipe: &Recipe, trips: &[Trip]) -> bool {
     let kept = Vec::from_iter(counts(table, recipe).into_iter().filter(|&it| it <= MOST_AT_ONCE));
     let are_several = most(&kept, |&it| it > 1);
     let days = HashSet::<_>::from_iter(trips.iter().map(|trip| trip.started_at.local().date())).len();
-    let shift_s = if days == trips.len() && days >= FEWEST_DAYS { SHORT_SHIFT_S } else { SHIFT_S };
-    let looks_so = recipe.guessed && (is_called_so || are_several || most(trips, |trip| trip.duration_s >= shift_s));
+    let is_daily = days == trips.len() && days >= FEWEST_DAYS;
+    let shift_s = if is_daily || is_timed_roughly(recipe, trips) { SHORT_SHIFT_S } else { SHIFT_S };
+    let looks_so =
+        can_have_shifts(recipe) && (is_called_so || are_several || most(trips, |trip| trip.duration_s >= shift_s));
     recipe.answer("rows_are_trips").map_or(looks_so, |are_trips| !are_trips)
+}
+
+fn can_have_shifts(recipe: &Recipe) -> bool {
+    recipe.guessed || recipe.shift_columns.is_some()
+}
+
+/// Whether lengths are given in hours, or differ but are all whole quarters of one. Trips are timed to the minute.
+fn is_timed_roughly(recipe: &Recipe, trips: &[Trip]) -> bool {
+    let lengths = HashSet::<_>::from_iter(trips.iter().map(|trip| trip.duration_s));
+    recipe.fields.get("duration_s").is_some_and(|it| it.unit.as_deref() == Some("hours"))
+        || trips.len() >= FEWEST_DAYS && lengths.len() > 1 && lengths.iter().all(|it| it % (15 * 60) == 0)
 }
 
 /// Why the driver should look at a trip again, though it is just as the file has it. `now_s` is the Unix time.

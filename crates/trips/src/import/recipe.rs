@@ -6,8 +6,9 @@ use serde::Deserialize;
 
 use super::clock::{Order, is_dateless};
 use super::guess::{currency_checks, date_order, guess};
+use super::table::Row;
 use super::words::{looks, most, says};
-use super::{ImportError, Source, Table, embedded, totals, twelve_hours};
+use super::{ImportError, Source, Table, embedded, swapped_dates, totals, twelve_hours};
 use crate::columns::{COLUMNS, STARTED_AT};
 
 /// The first whose marks a table has is taken.
@@ -18,7 +19,8 @@ const MARKED: [&str; 2] = [include_str!("../../recipes/canonical.json"), include
 /// was completed; and all that it earned, as a check.
 const OPTIONAL: [&str; 5] = ["started_on", "ended_at", "added_s", "status", "total_cents"];
 /// What a driver may have to answer of the whole table.
-const ANSWERS: [&str; 4] = ["pay_has_tips", "pay_has_bonus", "rows_are_trips", "clock"];
+const ANSWERS: [&str; 7] =
+    ["pay_has_tips", "pay_has_bonus", "rows_are_trips", "clock", "dates_swapped", "real_trips", "leave_out"];
 
 pub(super) const NOT_DOLLARS: &str = "the pay is not in US dollars";
 
@@ -50,7 +52,6 @@ pub struct Recipe {
     /// The start and the end of a row's shift. A row that lasts from one to the other is that shift.
     pub(super) shift_columns: Option<[String; 2]>,
     /// The column that says how many trips a row stands for.
-    #[serde(skip)]
     pub(super) count_column: Option<String>,
     /// The columns that another reading of the file may have taken for the start.
     #[serde(default)]
@@ -76,7 +77,8 @@ impl Recipe {
         let known =
             MARKED.into_iter().map(embedded::<Self>).find(|it| it.marks.iter().all(|mark| table.find(mark).is_some()));
         let mut recipe = known.map_or_else(|| guess(table, Self::other()), |known| known.fitted(table));
-        recipe.count_column = table.header.iter().find(|it| says(it, "count")).cloned();
+        let named = recipe.count_column.take();
+        recipe.count_column = table.header.iter().find(|&it| Some(it) == named.as_ref() || says(it, "count")).cloned();
         if let Some(start) = recipe.fields.get_mut("started_at")
             && let Some(zones) = &start.zone_column
         {
@@ -124,30 +126,22 @@ impl Recipe {
         });
     }
 
-    /// Adds a column to a field, which may have had none.
-    pub(super) fn add(&mut self, field: &str, part: Source) {
-        let source = self.fields.entry(field.into()).or_default();
-        if source.column.is_some() || part.is_subtracted {
-            source.plus.push(part);
-        } else {
-            let value = source.value.take().or_else(|| Self::other().fields.remove(field)?.value);
-            *source = Source { value, plus: std::mem::take(&mut source.plus), ..part };
-        }
+    /// What stands in for a field's empty cells, unless the driver says otherwise.
+    pub(super) fn usual_value(field: &str) -> Option<String> {
+        Self::other().fields.remove(field)?.value
     }
 
-    /// Another duration may or may not include the time that was guessed as to be added, so that is asked.
-    pub(super) fn retract_length(&mut self, column: &str, field: &str) {
-        let is_other = self.column(field).is_none_or(|it| it.to_lowercase() != column.to_lowercase());
-        if let Some(added) = self
-            .fields
-            .get_mut("added_s")
-            .filter(|it| !it.is_told && it.column.is_some() && is_other && field == "duration_s")
-        {
-            *added = Source {
-                value: added.value.take(),
-                candidates: added.columns().cloned().collect(),
-                ..Source::default()
-            };
+    /// Adds a column to a field, which may have had none. It never becomes the tip or the bonus that the pay may include.
+    pub(super) fn add(&mut self, field: &str, part: Source) {
+        let source = self.fields.entry(field.into()).or_default();
+        source.candidates.clear();
+        if source.column.is_none() {
+            source.value = source.value.take().or_else(|| Self::usual_value(field));
+        }
+        if source.column.is_some() || part.is_subtracted || matches!(field, "tip_cents" | "bonus_cents") {
+            source.plus.push(part);
+        } else {
+            *source = Source { value: source.value.take(), plus: std::mem::take(&mut source.plus), ..part };
         }
     }
 
@@ -159,9 +153,18 @@ impl Recipe {
         self.fields.get(field)?.column.as_deref()
     }
 
+    /// The driver's answer to one of the questions about the whole table, in lower case.
+    pub(super) fn said(&self, question: &str) -> Option<String> {
+        Some(self.fields.get(question)?.value.as_ref()?.to_lowercase())
+    }
+
     pub(super) fn answer(&self, question: &str) -> Option<bool> {
-        let said = self.fields.get(question)?.value.as_deref()?;
-        ["yes", "no"].contains(&said).then_some(said == "yes")
+        self.said(question).filter(|it| it == "yes" || it == "no").map(|it| it == "yes")
+    }
+
+    /// A field's own cell in a row.
+    pub(super) fn cell<'a>(&self, table: &Table, row: &'a Row, field: &str) -> &'a str {
+        self.fields.get(field).map_or("", |it| it.cell(table, row))
     }
 
     pub(super) fn has(&self, field: &str) -> bool {
@@ -170,8 +173,7 @@ impl Recipe {
 
     /// Whether a field is a length that no row needs, since an end gives all of it.
     pub fn is_outranked(&self, table: &Table, field: &str) -> bool {
-        let is_told = |field| self.fields.get(field).is_some_and(|it| it.is_told);
-        if !matches!(field, "duration_s" | "added_s") || is_told(field) || is_told("duration_s") {
+        if field != "duration_s" || self.fields.get(field).is_some_and(|it| it.is_told) {
             return false;
         }
         let is_filled =
@@ -180,19 +182,21 @@ impl Recipe {
             && table.rows.iter().all(|row| is_filled("ended_at", row) || !is_filled(field, row))
     }
 
-    /// Those of `pay_has_tips` and `pay_has_bonus` that matter, and that neither the table nor the driver has settled.
+    /// The questions of yes or no that matter and are not settled, or whose answer is neither.
     fn open_answers(&self, table: &Table) -> Vec<&'static str> {
         let pay_says = |what| self.column("base_pay_cents").is_some_and(|it| says(it, what));
-        if !self.guessed || pay_says("base") && !pay_says("inclusive") || totals::all_add_up(table, self) {
-            return Vec::new();
-        }
-        let has_any = |field| {
-            let columns = self.fields.get(field).into_iter().flat_map(Source::columns);
-            columns.flat_map(|it| table.filled(it)).any(|cell| !looks(cell, "zero"))
+        let is_bare = !self.guessed || pay_says("base") && !pay_says("inclusive") || totals::all_add_up(table, self);
+        let may_include = |field| {
+            !is_bare && self.column(field).is_some_and(|it| table.filled(it).iter().any(|cell| !looks(cell, "zero")))
         };
-        let may_be_total = self.answer("pay_has_tips") != Some(false) || pay_says("total");
-        let asked = [("pay_has_tips", has_any("tip_cents")), ("pay_has_bonus", may_be_total && has_any("bonus_cents"))];
-        asked.into_iter().filter(|&(name, matters)| matters && self.answer(name).is_none()).map(|it| it.0).collect()
+        let asked = [
+            ("pay_has_tips", may_include("tip_cents")),
+            ("pay_has_bonus", may_include("bonus_cents")),
+            ("dates_swapped", swapped_dates::example(table, self).is_some()),
+            ("rows_are_trips", false),
+        ];
+        let is_open = |&(name, matters): &(&str, bool)| (matters || self.has(name)) && self.answer(name).is_none();
+        asked.into_iter().filter(is_open).map(|it| it.0).collect()
     }
 
     /// Whether it has a source for every field, and the table has every column that it cannot do without.
@@ -216,8 +220,7 @@ impl Recipe {
             if table.find(column).is_none() && source.value.is_none() {
                 return Err(ImportError::MissingColumn(column.clone()));
             }
-            let is_date = matches!(field.as_str(), "started_at" | "started_on" | "ended_at");
-            if source.unit.as_ref().is_some_and(|unit| unit.is_empty() || is_date && Order::called(unit).is_none()) {
+            if source.lacks_unit(table, field) {
                 unsaid.push(format!("the unit of {field}"));
             }
             if source.zone.as_deref() == Some("") {

@@ -9,8 +9,10 @@ use regex_lite::Regex;
 use super::amount::{amount_in, stand_in};
 use super::clock::{Hint, is_dateless, nears_change_of_clocks, own_offset, timestamp};
 use super::guess::date_order;
+use super::left_out::NOT_COMPLETED;
 use super::plausible::MOST_AT_ONCE;
 use super::recipe::NOT_DOLLARS;
+use super::swapped_dates::as_meant;
 use super::table::Row;
 use super::twelve_hours::{first_hour, from_hour};
 use super::words::{is_completed, looks, names_other_money, says, slug, usual_name};
@@ -80,7 +82,7 @@ impl RowReader<'_> {
                 .ok_or_else(|| format!("it is not known whether \"{text}\" means completed"))
         };
         if self.recipe.has("status") && !self.field("status", status)? {
-            return Err("the trip was not completed".into());
+            return Err(NOT_COMPLETED.into());
         }
         let count = self.cell(self.recipe.count_column.as_ref()).and_then(|it| stand_in(it, "count").ok());
         let is_shifts = |(field, column)| {
@@ -148,12 +150,30 @@ impl RowReader<'_> {
                 return Err(format!("\"{text}\" has no AM or PM, though other times have"));
             }
             let time = self.moment(text, source)?;
+            self.check_date(text, time)?;
             within(time.local().year().unsigned_abs().into(), Attribute::Year, text).map(|_| time)
         })
     }
 
+    /// A start that has a date of its own must be on the row's, or in the night that follows.
+    fn check_date(&self, text: &str, start: Timestamp) -> Result<(), String> {
+        let date = self.recipe.cell(self.table, self.row, "started_on");
+        if date.is_empty() || is_dateless(text) {
+            return Ok(());
+        }
+        // A time with an offset may have been dated in another zone.
+        let hours = if own_offset(text).is_some() { -36..36 } else { -12..18 };
+        match self.moment("12:00 PM", &Source::default()) {
+            Ok(noon) if !hours.contains(&(start.local() - noon.local()).num_seconds().div_euclid(3600)) => {
+                Err(format!("\"{text}\" is not on the date of its row, {date}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// A time, on the row's date unless it has its own.
     fn moment(&self, text: &str, source: &Source) -> Result<Timestamp, String> {
+        let text = &as_meant(self.recipe, text);
         let text = &first_hour(self.recipe).map_or(text.into(), |first| from_hour(text, first));
         let utc = self.filled(source.utc_column.as_ref());
         if !self.recipe.has("started_on") || !is_dateless(text) {
@@ -163,6 +183,7 @@ impl RowReader<'_> {
             if dates.cell(self.table, self.row).is_empty() && date_order(&[date]) == Some("") {
                 return Err(format!("\"{date}\" could be two dates. Write it as 2024-03-01"));
             }
+            let date = &as_meant(self.recipe, date);
             Ok(format!("{} {text}", MIDNIGHT.split(date).next().unwrap_or(date)))
         })?;
         self.time(&whole, source, utc)
@@ -187,7 +208,7 @@ impl RowReader<'_> {
     fn duration(&self, start: Timestamp) -> Result<u32, String> {
         let fields = &self.recipe.fields;
         let has_end = fields.get("ended_at").is_some_and(|it| !it.cell(self.table, self.row).is_empty());
-        // An end gives all of the length, so it outranks a guessed duration and what was guessed as to be added to that.
+        // An end gives all of the length, so it outranks a guessed duration.
         let is_mapped = fields.get("duration_s").is_some_and(|it| it.is_told);
         let is_given = is_mapped || self.recipe.has("duration_s") && !has_end;
         let added = fields.get("added_s").filter(|it| is_given || it.is_told);
@@ -205,6 +226,7 @@ impl RowReader<'_> {
 
     /// An end without a date is the next time that the clock shows it.
     fn until(&self, start: Timestamp, end: &str, source: &Source) -> Result<u128, String> {
+        let end = &as_meant(self.recipe, end);
         let end = &first_hour(self.recipe).map_or(end.into(), |_| from_hour(end, start.local().hour()));
         let seconds = |time: Timestamp| DateTime::parse_from_rfc3339(&time.to_string()).map_or(0, |it| it.timestamp());
         let since =

@@ -3,7 +3,8 @@
 use serde::Deserialize;
 
 use super::Table;
-use super::amount::signed_in;
+use super::amount::{either_length, signed_in};
+use super::clock::Order;
 use super::table::Row;
 
 /// With neither a column nor a value, the driver has yet to say.
@@ -55,6 +56,15 @@ impl Source {
     pub(super) fn columns(&self) -> impl Iterator<Item = &String> {
         let others = [&self.unit_column, &self.zone_column, &self.utc_column].into_iter().flatten();
         self.parts().flat_map(|part| &part.column).chain(&self.or).chain(others)
+    }
+
+    /// Whether its column's cells can still be read in two ways.
+    pub(super) fn lacks_unit(&self, table: &Table, field: &str) -> bool {
+        let (Some(column), Some(unit)) = (&self.column, &self.unit) else { return false };
+        match field {
+            "started_at" | "started_on" | "ended_at" => Order::called(unit).is_none(),
+            _ => unit.is_empty() || unit == "minutes" && either_length(&table.filled(column)).is_some(),
+        }
     }
 
     /// The column that gives it in a row.

@@ -7,6 +7,8 @@ use regex_lite::{Captures, Regex};
 use serde::Serialize;
 use serde_json::Value;
 
+use super::clock::time_of_day;
+use super::left_out::{BLANK, TOTALS};
 use super::words::looks;
 use super::{ImportError, Skipped, pattern};
 use crate::columns::{COLUMNS, is_currency};
@@ -31,6 +33,12 @@ pub struct Table {
     pub(super) rows: Vec<Row>,
     /// The rows that add up others.
     pub(super) totals: Vec<Row>,
+    /// The rows that hold no trip, such as a template's unused ones.
+    pub(super) blanks: Vec<usize>,
+    /// What sets some rows apart, beside their cells. The driver is asked whether those are trips.
+    pub(super) signs: BTreeMap<usize, String>,
+    /// How many rows come before the header.
+    pub rows_above: usize,
     /// The rows above the header that may be more than a title.
     strays: Vec<usize>,
     /// Where semicolons part the cells, a comma is a decimal point.
@@ -102,9 +110,10 @@ impl Table {
     /// The rows that have figures, and are not among `rows`.
     pub(super) fn skipped(&self) -> impl Iterator<Item = Skipped> {
         let strays = self.strays.iter().map(|&row| (row, "it is above the headings"));
-        let totals = self.totals.iter().map(|it| (it.place.row, "it is a row of totals"));
+        let totals = self.totals.iter().map(|it| (it.place.row, TOTALS));
         strays
             .chain(totals)
+            .chain(self.blanks.iter().map(|&row| (row, BLANK)))
             .map(|(row, why)| Skipped { place: Place { file: self.file.clone(), row }, reason: why.into() })
     }
 
@@ -140,19 +149,34 @@ impl Table {
         let mut records = builder.from_reader(text.as_bytes()).into_records().map(|record| record.map(cells));
         let header = records.next().transpose()?.unwrap_or_default();
         check_columns(header.len())?;
-        let mut table = Self { strays, decimal_comma: separator == b';', ..Self::new(file, header.clone()) };
+        let mut table =
+            Self { strays, rows_above, decimal_comma: separator == b';', ..Self::new(file, header.clone()) };
         for (row, cells) in (rows_above + 2..).zip(records) {
             let cells = cells?;
-            let headings = BTreeSet::from_iter(cells.iter().filter_map(|cell| table.find(cell)));
             if cells == header {
                 continue;
-            } else if headings.len() >= 3 && !cells.iter().any(|cell| looks(cell, "digit")) {
-                return Err(ImportError::OtherHeadings(row));
             }
             table.marks.extend(cells.iter().filter_map(|cell| Some(FRACTION.captures(cell)?[1].to_owned())));
             table.push(row, cells);
         }
-        Ok(table)
+        table.other_headings().map_or(Ok(table), |row| Err(ImportError::OtherHeadings(row)))
+    }
+
+    /// The first row with no time in it that has several of the headings, or several words where other rows have figures.
+    fn other_headings(&self) -> Option<usize> {
+        let has_digit = |cell: &str| cell.bytes().any(|it| it.is_ascii_digit());
+        let has_figures = Vec::from_iter(self.header.iter().map(|it| {
+            let cells = self.filled(it);
+            2 * cells.iter().filter(|it| has_digit(it)).count() >= cells.len().max(1)
+        }));
+        let is_headings = |row: &&Row| {
+            let is_word = |cell: &&String| !cell.is_empty() && !has_digit(cell) && !cell.starts_with('#');
+            let misplaced = row.cells.iter().zip(&has_figures).filter(|it| *it.1).map(|it| it.0).filter(is_word);
+            let shared = BTreeSet::from_iter(row.cells.iter().filter_map(|cell| self.find(cell)));
+            shared.len().max(BTreeSet::from_iter(misplaced).len()) >= header::FEWEST_COLUMNS
+                && row.cells.iter().all(|cell| time_of_day(cell).is_none())
+        };
+        self.rows.iter().chain(&self.totals).filter(is_headings).map(|it| it.place.row).min()
     }
 
     fn push(&mut self, row: usize, cells: Vec<String>) {
@@ -215,6 +239,7 @@ fn flatten(name: &str, value: &Value) -> Vec<(String, String)> {
             return fields.iter().flat_map(|(key, value)| flatten(&format!("{prefix}{key}"), value)).collect();
         }
         Value::String(text) => trim(text).to_owned(),
+        Value::Array(items) if !items.is_empty() => "[…]".into(),
         Value::Null | Value::Array(_) => String::new(),
         other => other.to_string(),
     };

@@ -8,7 +8,7 @@ const EARNED: [&str; 3] = ["base_pay_cents", "tip_cents", "bonus_cents"];
 /// Each part may have been rounded by itself.
 const SLACK_CENTS: i128 = 2;
 /// So many amounts that are not pay may account for a total, in any combination.
-const MOST_IGNORED: usize = 6;
+const MOST_IGNORED: usize = 10;
 
 /// Cents as people write them.
 pub fn dollars(cents: i128) -> String {
@@ -32,10 +32,13 @@ pub fn all_add_up(table: &Table, recipe: &Recipe) -> bool {
 }
 
 /// A row's total must be what its trip earned, give or take what the driver has said is not pay, such as tolls.
+/// It need not have what they have added, such as a tip in cash.
 pub fn check_row(table: &Table, recipe: &Recipe, row: &Row, earned: i128) -> Result<(), ImportError> {
     let Some(total) = total(table, recipe, row) else { return Ok(()) };
     let unit = recipe.fields["total_cents"].unit.as_deref();
-    let ignored = recipe.ignored.iter().filter_map(|it| signed_in(table, table.cell(row, it), "cents", unit).ok());
+    let added = EARNED.iter().filter_map(|&it| recipe.fields.get(it)).flat_map(|it| &it.plus).filter(|it| it.is_told);
+    let apart = recipe.ignored.iter().chain(added.flat_map(|it| &it.column));
+    let ignored = apart.filter_map(|it| signed_in(table, table.cell(row, it), "cents", unit).ok());
     let mut gaps = vec![total - earned];
     for amount in ignored.filter(|&it| it != 0).take(MOST_IGNORED) {
         gaps = gaps.iter().flat_map(|gap| [*gap, gap - amount, gap + amount]).collect();

@@ -1,7 +1,7 @@
 //! The columns that a recipe does not read. Any that could change a trip is put to the driver.
 //!
-//! No list of headings is ever complete, so a column of numbers, of times or of a few words is asked about unless it is known
-//! not to matter.
+//! In a driver's own table no heading excuses figures, times or a few repeated words. Only the cells can: they say nothing,
+//! or in every row they say again what is read from other columns.
 
 use std::collections::HashSet;
 
@@ -10,7 +10,10 @@ use serde::Serialize;
 use super::amount::{amount_in, own_parts, unit_called};
 use super::clock::{respelt, time_of_day};
 use super::table::Row;
-use super::words::{is_completed, is_rate, looks, most, names_other_money, says, usual_name};
+use super::words::{
+    answers_heading, heads_undone, is_bare_rate, is_completed, is_rate, is_undone, looks, most, names_other_money,
+    says, usual_name, words,
+};
 use super::{Recipe, Source, Table, pattern};
 
 const DAY_S: i128 = 86_400;
@@ -28,6 +31,9 @@ pub struct Question {
     pub field: &'static str,
     /// One of its cells.
     pub sample: String,
+    /// If it seems to be the trip's length, the first row whose start and end disagree with it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub differs_in: Option<usize>,
 }
 
 /// Those that the recipe neither reads nor has been told to ignore.
@@ -44,9 +50,13 @@ pub fn questions(table: &Table, recipe: &Recipe) -> Vec<Question> {
     let asked = pattern(&recipe.asked);
     let question = |heading: &String| {
         let column = Column { table, recipe, heading, cells: table.filled(heading) };
-        let field = column.choice().or_else(|| column.figure()).or_else(|| column.sorts_rows().then_some("status"))?;
-        let telling = column.cells.iter().find(|it| looks(it, "undone") || looks(it, "digit") && !looks(it, "zero"));
-        Some(Question { column: heading.clone(), field, sample: telling.or(column.cells.first())?.to_string() })
+        let first = column.cells.first()?;
+        let field = column.choice().or_else(|| if column.has_figures() { column.figure() } else { column.text() })?;
+        let differing = if recipe.column("duration_s") == Some(heading) { column.uncounted_length() } else { None };
+        let undone = column.cells.iter().find(|it| looks(it, "undone"));
+        let telling = undone.or_else(|| column.cells.iter().find(|it| looks(it, "something"))).unwrap_or(first);
+        let sample = differing.map_or(*telling, |row| table.cell(row, heading)).into();
+        Some(Question { column: heading.clone(), field, sample, differs_in: differing.map(|row| row.place.row) })
     };
     unused(table, recipe).into_iter().filter(|it| asked.is_match(it)).filter_map(question).collect()
 }
@@ -58,7 +68,7 @@ struct Column<'a> {
     cells: Vec<&'a str>,
 }
 
-impl Column<'_> {
+impl<'a> Column<'a> {
     fn says(&self, what: &str) -> bool {
         says(self.heading, what)
     }
@@ -69,13 +79,15 @@ impl Column<'_> {
 
     /// The field, if it looks like a status, a service, a platform or a city.
     fn choice(&self) -> Option<&'static str> {
-        let is_flag = |cell: &&str| !looks(cell, "digit") || is_completed(self.heading, cell).is_some();
-        let is_full = self.cells.len() == self.table.rows.len() || self.says("undone");
-        let are_completed = || is_full && self.cells.iter().all(|it| is_completed(self.heading, it) == Some(true));
-        if self.says("status") && most(&self.cells, is_flag) && !are_completed()
-            || self.any("undone") && self.recipe.column("status").is_none()
-            || self.cells.iter().any(|it| usual_name("status", it) == Some("not-completed"))
-        {
+        let is_marked = heads_undone(self.heading);
+        let is_done = |cell: &&str| {
+            let answer = answers_heading(self.heading, cell).filter(|_| !self.recipe.guessed);
+            answer.or_else(|| is_completed(self.heading, cell)) == Some(true)
+        };
+        let is_flag = |cell: &&str| !looks(cell, "digit") || looks(cell, "yes") || looks(cell, "no");
+        let is_status = is_marked || self.says("status") && (most(&self.cells, is_flag) || !self.is_full());
+        let are_done = || (self.is_full() || is_marked) && self.cells.iter().all(is_done);
+        if is_status && !are_done() || HashSet::<&&str>::from_iter(&self.cells).iter().any(|it| is_undone(it)) {
             return Some("status");
         }
         let is_named = |field| field == "service" && self.says(field) && !most(&self.cells, |it| looks(it, "digit"));
@@ -88,11 +100,23 @@ impl Column<'_> {
         ["platform", "service", "city"].into_iter().find(|&field| self.recipe.column(field).is_none() && fits(field))
     }
 
-    /// The field, if it looks like money or time, or has numbers that nothing explains.
+    fn is_full(&self) -> bool {
+        self.cells.len() >= self.table.rows.len()
+    }
+
+    fn has_figures(&self) -> bool {
+        let is_time = |cell: &&str| looks(&respelt(cell), "date") || time_of_day(cell).is_some();
+        self.any("dollars")
+            || self.any("number")
+            || most(&self.cells, is_time)
+            || (self.says("money") || self.says("length")) && self.any("digit")
+    }
+
+    /// The field that its figures most likely belong to, unless they are accounted for.
     fn figure(&self) -> Option<&'static str> {
-        let is_label = (self.says("label") || self.heading.ends_with('#')) && !self.any("dollars");
-        let is_foreign = names_other_money(self.heading) && (self.says("money") || self.says("total"));
-        if is_label || is_foreign || is_rate(self.heading) || self.cells.iter().all(|it| looks(it, "zero")) {
+        // A zero in some rows only may be a mark.
+        let is_nothing = self.cells.iter().all(|it| looks(it, "zero")) && (self.is_full() || self.says("money"));
+        if is_nothing || self.counts_rows() || self.counts_trips() || !self.recipe.guessed && self.is_programs_own() {
             return None;
         }
         let money = match (self.says("tip_cents"), self.says("incentive")) {
@@ -100,42 +124,58 @@ impl Column<'_> {
             (_, true) => "bonus_cents",
             _ => "base_pay_cents",
         };
+        let length = || self.uncounted_length().map(|_| "added_s");
         if self.any("dollars") {
             Some(money)
-        } else if self.says("zone") || most(&self.cells, |it| looks(it, "of_a_time")) {
-            Some("started_at")
+        } else if self.recipe.column("duration_s") == Some(self.heading) {
+            length()
         } else if most(&self.cells, |it| looks(&respelt(it), "date")) {
             (!self.repeats_the_date()).then_some("started_on")
         } else if most(&self.cells, |it| time_of_day(it).is_some()) {
             let field = if self.recipe.column("ended_at").is_some() { "started_at" } else { "ended_at" };
-            let is_length = self.is_guessed_for("duration_s") || self.is_guessed_for("added_s");
-            let is_counted = if is_length { self.is_length_counted() } else { self.is_time_within_trips() };
-            (!is_counted).then_some(if is_length { "added_s" } else { field })
-        } else if self.says("money") && self.any("digit") {
+            (!self.is_time_within_trips() && length().is_some()).then_some(field)
+        } else if self.says("money") {
             Some(money)
-        } else if self.says("length") && self.any("digit") || self.has_units_of("added_s") && !self.says("harmless") {
-            (!self.is_length_counted()).then_some("added_s")
+        } else if self.says("length") || self.has_units_of("added_s") && !self.says("harmless") {
+            length()
         } else {
-            let is_whole = (self.says("numbering") || self.says("count")) && !self.any("fraction");
-            let is_known = is_whole || self.says("harmless") || self.has_units_of("distance_m");
-            let has_numbers = !most(&self.cells, |it| !looks(it, "number"));
-            (has_numbers && !is_known && !self.counts_rows()).then_some(money)
+            let has_unit = words(self.heading).split(' ').any(|it| unit_called("distance_m", it).is_some());
+            Some(if has_unit && !is_rate(self.heading) || self.has_units_of("distance_m") {
+                "distance_m"
+            } else {
+                money
+            })
         }
     }
 
-    /// Whether it sorts a driver's own rows by a few words, which may be their way to mark an offer that they did not take.
-    fn sorts_rows(&self) -> bool {
-        let cells = self.table.rows.iter().map(|row| self.table.cell(row, self.heading).to_lowercase());
-        let is_explained = ["describes", "label", "numbering", "harmless", "money"].iter().any(|it| self.says(it));
-        self.recipe.guessed
-            && self.recipe.column("status").is_none()
-            && !is_explained
-            && !most(&self.cells, |it| looks(it, "digit"))
-            && (2..=MOST_STATUSES).contains(&HashSet::<String>::from_iter(cells).len())
+    /// Beside Ledgerline's own columns, which state a trip whole, a program may write ids, rates and the like.
+    fn is_programs_own(&self) -> bool {
+        let is_foreign = names_other_money(self.heading) && (self.says("money") || self.says("total"));
+        let is_whole = (self.says("numbering") || self.says("count")) && !self.any("fraction");
+        let is_known =
+            (is_whole || self.says("harmless") || !most(&self.cells, |it| looks(it, "digit"))) && !self.says("money");
+        !self.any("dollars") && (self.is_label() || is_foreign || is_bare_rate(self.heading) || is_known)
     }
 
-    fn is_guessed_for(&self, field: &str) -> bool {
-        self.recipe.fields.get(field).is_some_and(|source| source.columns().any(|it| it == self.heading))
+    /// The field that its words may bear on. They may be a driver's way to mark an offer that they did not take, unless every
+    /// row has the same, or every row has a name that few others share.
+    fn text(&self) -> Option<&'static str> {
+        if self.says("zone") || most(&self.cells, |it| looks(it, "of_a_time")) {
+            return Some("started_at");
+        }
+        let different = HashSet::<String>::from_iter(self.cells.iter().map(|it| it.to_lowercase()));
+        let is_unit = |it: &String| {
+            ["distance_m", "duration_s", "tip_cents"].iter().any(|field| unit_called(field, it).is_some())
+        };
+        let is_uniform = different.len() == 1 && !names_other_money(self.cells[0]);
+        let is_varied = different.len() == self.cells.len() || different.len() > MOST_STATUSES;
+        let are_names = is_varied && (self.says("describes") || self.is_label());
+        let is_harmless = self.is_full() && (is_uniform || are_names) && !different.iter().all(is_unit);
+        (self.recipe.guessed && !is_harmless).then_some("status")
+    }
+
+    fn is_label(&self) -> bool {
+        self.says("label") || self.heading.ends_with('#')
     }
 
     fn has_units_of(&self, field: &str) -> bool {
@@ -144,75 +184,67 @@ impl Column<'_> {
         most(&self.cells, has_unit)
     }
 
-    /// Whether it numbers the rows, under no heading, as pandas and R do.
+    /// Whether it numbers the rows.
     fn counts_rows(&self) -> bool {
         let counts_from = |first: usize| (first..).zip(&self.cells).all(|(number, cell)| number.to_string() == *cell);
-        self.heading == "column 1" && (counts_from(0) || counts_from(1))
+        let may = self.heading == "column 1" || self.cells.len() > 2 && self.is_label() && !self.says("count");
+        may && self.is_full() && (counts_from(0) || counts_from(1))
     }
 
-    /// Whether over half of the rows that fill it pass.
-    fn mostly(&self, passes: impl Fn(&Row, &str) -> Option<bool>) -> bool {
-        let cells = self.table.rows.iter().map(|row| (row, self.table.cell(row, self.heading)));
-        most(&Vec::from_iter(cells.filter(|it| !it.1.is_empty())), |(row, cell)| passes(row, cell) == Some(true))
+    /// Whether it says how many trips each row stands for, by which shifts are found.
+    fn counts_trips(&self) -> bool {
+        self.recipe.count_column.as_deref() == Some(self.heading) && self.always(|_, cell| Some(looks(cell, "count")))
     }
 
-    fn cell_of<'r>(&self, field: &str, row: &'r Row) -> Option<&'r str> {
-        Some(self.recipe.fields.get(field)?.cell(self.table, row))
+    /// Whether every row fills it, and passes. A time that only some rows have sets those apart.
+    fn always(&self, passes: impl Fn(&Row, &str) -> Option<bool>) -> bool {
+        self.is_full()
+            && self.table.rows.iter().all(|row| passes(row, self.table.cell(row, self.heading)) == Some(true))
     }
 
     fn repeats_the_date(&self) -> bool {
-        self.mostly(|row, cell| {
-            Some(self.cell_of("started_on", row).or(self.cell_of("started_at", row))?.starts_with(cell))
-        })
+        let field = if self.recipe.column("started_on").is_some() { "started_on" } else { "started_at" };
+        self.always(|row, cell| Some(self.recipe.cell(self.table, row, field).starts_with(cell)))
     }
 
     /// The seconds from a row's start until the clock next shows a time.
     fn since_start(&self, row: &Row, time: &str) -> Option<i128> {
-        Some(i128::from(time_of_day(time)? - time_of_day(self.cell_of("started_at", row)?)?).rem_euclid(DAY_S))
+        let start = self.recipe.cell(self.table, row, "started_at");
+        let turn = if [start, time].iter().all(|it| looks(it, "no_half_day")) { DAY_S / 2 } else { DAY_S };
+        Some(i128::from(time_of_day(time)? - time_of_day(start)?).rem_euclid(turn))
     }
 
     fn span(&self, row: &Row) -> Option<i128> {
-        self.since_start(row, self.cell_of("ended_at", row)?)
+        self.since_start(row, self.recipe.cell(self.table, row, "ended_at"))
     }
 
-    /// Whether it lies between the start and the end, as the pickup does, or is the time from one to the other.
+    /// Whether it lies between the start and the end, as the pickup does.
     fn is_time_within_trips(&self) -> bool {
-        self.mostly(|row, cell| {
-            let span = self.span(row)?;
-            Some(
-                self.since_start(row, cell)? <= span
-                    || !self.says("pickup") && (i128::from(time_of_day(cell)?) - span).abs() < 60,
-            )
-        })
+        self.always(|row, cell| Some(self.since_start(row, cell)? <= self.span(row)?))
     }
 
-    /// A length whose unit may be open. That is good enough to choose a question by, and nothing is saved by it.
-    fn rough_length(&self, column: &str) -> impl Fn(&Row) -> Option<i128> {
-        let unit = Source::of(self.table, "added_s", column).unit.filter(|it| !it.is_empty());
-        move |row| {
-            let read = |unit| amount_in(self.table, self.table.cell(row, column), "added_s", Some(unit)).ok();
-            let likely = || read("minutes").filter(|&it| it < 3 * 3600).or_else(|| read("seconds"));
-            unit.as_deref().map_or_else(likely, read).map(|it| it as i128)
-        }
-    }
-
-    /// Whether it is the trip's length over again, or fits between its start and its end.
-    fn is_length_counted(&self) -> bool {
-        let length = self.rough_length(self.heading);
-        let duration = self.recipe.column("duration_s").map(|column| self.rough_length(column));
-        let is_after_accepting =
-            self.says("pickup") && self.recipe.column("started_at").is_some_and(|it| says(it, "accepted"));
-        // A start may be the pickup's. Other time is within the trip only if there is room for it beside the ride.
-        let is_apart = !self.is_guessed_for("duration_s") && !is_after_accepting;
+    /// The first row in which it is not the trip's length over again. Any length may lie between accepting and the end.
+    fn uncounted_length(&self) -> Option<&'a Row> {
+        let Self { table, recipe, heading, .. } = *self;
+        let source = Source::of(table, "added_s", heading);
+        let known = source.unit.as_deref().filter(|_| !source.lacks_unit(table, "added_s"));
+        let units = known.map_or(vec!["h:mm", "m:ss", "seconds"], |unit| vec![unit]);
+        let is_from_accepting = recipe.column("started_at").is_some_and(|it| says(it, "accepted"));
+        let may_be_part = is_from_accepting && (self.says("pickup") || recipe.column("duration_s") == Some(heading));
         let may_be_whole = !self.says("pickup");
-        self.mostly(|row, _| {
-            let sum = |field| self.recipe.fields.get(field).map_or(Some(0), |it| it.sum(self.table, row, field));
-            let whole = self.span(row).or_else(|| Some(sum("duration_s")? + sum("added_s")?))?;
-            if may_be_whole && (length(row)? - whole).abs() < 60 {
-                return Some(true);
-            }
-            let rest = if is_apart { duration.as_ref()?(row)? } else { 0 };
-            Some(length(row)? + rest <= self.span(row)? + SLACK_S)
+        let is_counted = |row: &Row, cell: &str| {
+            let sum = |field| recipe.fields.get(field).map_or(Some(0), |it| it.sum(table, row, field));
+            let span = self.span(row);
+            let whole = span.or_else(|| Some(sum("duration_s")? + sum("added_s")?))?;
+            let mut readings =
+                units.iter().filter_map(|unit| Some(amount_in(table, cell, "added_s", Some(unit)).ok()? as i128));
+            let fits = may_be_part && span.is_some() && readings.clone().max()? <= whole + SLACK_S;
+            let slack = if span.is_some() { SLACK_S } else { 59 };
+            Some(fits || may_be_whole && readings.any(|it| (it - whole).abs() <= slack))
+        };
+        table.rows.iter().find(|row| {
+            let cell = table.cell(row, heading);
+            looks(cell, "something") && is_counted(row, cell) != Some(true)
         })
     }
 }

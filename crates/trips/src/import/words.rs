@@ -50,6 +50,7 @@ static NAMES: LazyLock<HashMap<String, Vec<(String, Regex)>>> = LazyLock::new(||
     fields.into_iter().map(|(field, names)| (field, names.into_iter().map(whole).collect())).collect()
 });
 static OTHER_MONEY: LazyLock<Regex> = LazyLock::new(|| pattern(&format!("(^| )({})( |$)", HEADINGS.other_money)));
+static CURRENCY: LazyLock<Regex> = LazyLock::new(|| pattern(&format!("^(usd|{})$", HEADINGS.other_money)));
 static HUMP: LazyLock<Regex> = LazyLock::new(|| pattern("([a-z])([A-Z])"));
 static WORD: LazyLock<Regex> = LazyLock::new(|| pattern("[a-z0-9à-ž]+|[%$£¥฿₠-₿]"));
 
@@ -84,6 +85,11 @@ pub fn is_rate(heading: &str) -> bool {
     says(&heading.replace('/', " per "), "rate")
 }
 
+/// Whether its cells are the rates, too. Under "Commission (25%)" they are amounts.
+pub fn is_bare_rate(heading: &str) -> bool {
+    is_rate(heading) && !looks(heading, "digit")
+}
+
 pub fn names_other_money(text: &str) -> bool {
     OTHER_MONEY.is_match(&words(text))
 }
@@ -94,12 +100,35 @@ pub fn usual_name(field: &str, text: &str) -> Option<&'static str> {
     NAMES[field].iter().find(|(_, fits)| fits.is_match(&slug)).map(|(name, _)| name.as_str())
 }
 
-/// Whether a status says that its trip was completed. A yes or a no answers the heading.
+/// Whether a cell is a currency and nothing else. Bob is a name, and BOB is Bolivia's money.
+pub fn is_a_currency(cell: &str) -> bool {
+    let is_name = cell.len() <= 3 && cell != cell.to_uppercase() && cell != cell.to_lowercase();
+    !is_name && CURRENCY.is_match(&words(cell))
+}
+
+/// Whether a heading or a cell speaks of a trip that fell through.
+pub fn is_undone(text: &str) -> bool {
+    looks(text, "undone") || looks(&words(text), "undone") || usual_name("status", text) == Some("not-completed")
+}
+
+/// Whether a heading is for marking the trips that fell through.
+pub fn heads_undone(heading: &str) -> bool {
+    says(heading, "undone") || is_undone(heading)
+}
+
+/// Whether a trip was completed, by a yes or a no under a heading that is itself a status, such as "Was cancelled?".
+pub fn answers_heading(heading: &str, cell: &str) -> Option<bool> {
+    let is_yes = looks(cell, "yes");
+    (is_yes || looks(cell, "no")).then_some(())?;
+    let heading = words(heading);
+    let status = usual_name("status", heading.trim_start_matches("is ").trim_start_matches("was "))?;
+    Some(is_yes == (status == "completed"))
+}
+
+/// Whether a status says that its trip was completed. Only the driver can say that a yes or a mark does.
 pub fn is_completed(heading: &str, status: &str) -> Option<bool> {
-    if looks(status, "yes") || looks(status, "no") {
-        return Some(looks(status, "yes") != says(heading, "undone"));
-    }
-    usual_name("status", status).map(|it| it == "completed")
+    let answer = answers_heading(heading, status).filter(|&is_done| !is_done || looks(status, "no"));
+    answer.or_else(|| usual_name("status", status).map(|it| it == "completed"))
 }
 
 /// Whether over half pass.

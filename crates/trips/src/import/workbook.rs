@@ -6,13 +6,16 @@ use std::collections::BTreeMap;
 use std::io::{self, Cursor, Read};
 use std::sync::LazyLock;
 
-use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx};
+use calamine::{Color, DataRef, Dimensions, FillPattern, Reader, SheetType, SheetVisible, Style, Xlsx};
 use chrono::{Days, NaiveDate};
 use regex_lite::Regex;
 use zip::ZipArchive;
 
-use super::words::CELLS;
-use super::{ImportError, pattern};
+use super::clock::{respelt, time_of_day};
+use super::marks::{Mark, Marks};
+use super::words::{CELLS, looks};
+use super::{ImportError, pattern, workbook_xml};
+use crate::header::FEWEST_COLUMNS;
 
 /// Of its sheets and their text, unpacked. A phone must be able to hold them.
 pub const MOST_MEGABYTES: u64 = 32;
@@ -37,25 +40,60 @@ pub fn is_workbook(name: &str, bytes: &[u8]) -> bool {
     bytes.starts_with(b"PK\x03\x04") && (name.to_lowercase().ends_with(".xlsx") || has_part())
 }
 
-/// The sheet that is `wanted`, or else the only one that shows anything.
-pub fn sheet_as_csv(bytes: &[u8], wanted: Option<&str>) -> Result<String, ImportError> {
+/// The sheet that is `wanted`, or else the only one that may have trips.
+pub fn sheet_as_csv(bytes: &[u8], wanted: Option<&str>) -> Result<(String, Marks), ImportError> {
     if unpacked_size(bytes).map_err(damaged)? > MOST_MEGABYTES << 20 {
         return Err(ImportError::LargeWorkbook);
     }
     let mut workbook = Workbook::new(Cursor::new(bytes)).map_err(damaged)?;
     let (mut sheets, mut room) = (Vec::new(), (MOST_MEGABYTES << 20) as usize);
-    for sheet in workbook.sheets_metadata().to_vec() {
+    let is_uncalculated = workbook_xml::is_uncalculated(bytes).ok_or(ImportError::Workbook)?;
+    for (index, sheet) in workbook.sheets_metadata().to_vec().into_iter().enumerate() {
         if sheet.typ == SheetType::WorkSheet {
-            let cells = cells(&mut workbook, &sheet.name, &mut room)?;
-            sheets.extend((sheet.visible == SheetVisible::Visible && !cells.is_empty()).then_some((sheet.name, cells)));
+            let (cells, marks) = cells(&mut workbook, &sheet.name, is_uncalculated, &mut room)?;
+            let is_offered =
+                if sheet.visible == SheetVisible::Visible { !cells.is_empty() } else { has_figures(&cells) };
+            sheets.extend(is_offered.then_some((sheet.name, index, cells, marks)));
         }
     }
     let is_it = |name: &str| wanted.map_or(sheets.len() == 1, |it| it.to_lowercase() == name.to_lowercase());
-    match sheets.iter().find(|(name, _)| is_it(name)) {
-        Some((_, cells)) => Ok(csv(cells)),
-        None if sheets.is_empty() => Err(ImportError::EmptyWorkbook),
-        None => Err(ImportError::Sheets(sheets.into_iter().map(|(name, _)| name).collect())),
+    let (name, index, mut cells, mut marks) = match sheets.iter().position(|(name, ..)| is_it(name)) {
+        Some(at) => sheets.swap_remove(at),
+        None if sheets.is_empty() => return Err(ImportError::EmptyWorkbook),
+        None => return Err(ImportError::Sheets(sheets.into_iter().map(|(name, ..)| name).collect())),
+    };
+    for range in workbook.merge_cells_by_sheet_name(&name).map_err(damaged)? {
+        unmerge(range, &mut cells, &mut marks, &mut room)?;
     }
+    workbook_xml::add_marks(bytes, index, &mut marks).ok_or(ImportError::Workbook)?;
+    Ok((csv(&cells), marks))
+}
+
+/// Whether some row has enough to be a trip. A hidden sheet without any holds a template's lists.
+fn has_figures(cells: &Cells) -> bool {
+    let rows = Vec::from_iter(cells.iter().filter(|(_, text)| looks(text, "digit")).map(|(at, _)| at.0));
+    rows.windows(FEWEST_COLUMNS).any(|it| it.first() == it.last())
+}
+
+/// Words and dates hold for each row that they are merged over. An amount or a time does not, so its rows are marked.
+fn unmerge(
+    Dimensions { start, end }: Dimensions,
+    cells: &mut Cells,
+    marks: &mut Marks,
+    room: &mut usize,
+) -> Result<(), ImportError> {
+    let last = end.0.min(cells.last_key_value().map_or(0, |(at, _)| at.0));
+    let Some(text) = cells.get(&start).filter(|_| last > start.0).cloned() else { return Ok(()) };
+    let is_figure = !looks(&respelt(&text), "date") && (looks(&text, "number") || time_of_day(&text).is_some());
+    for row in start.0..=last {
+        *room = room.checked_sub(text.len()).ok_or(ImportError::LargeWorkbook)?;
+        if is_figure {
+            marks.merged.insert(row as usize + 1);
+        } else {
+            cells.insert((row, start.1), text.clone());
+        }
+    }
+    Ok(())
 }
 
 fn damaged<E>(_: E) -> ImportError {
@@ -73,10 +111,15 @@ fn unpacked_size(bytes: &[u8]) -> io::Result<u64> {
 }
 
 /// Their text comes out of `room`, since many cells can share one long string.
-fn cells(workbook: &mut Workbook, sheet: &str, room: &mut usize) -> Result<Cells, ImportError> {
+fn cells(
+    workbook: &mut Workbook,
+    sheet: &str,
+    is_uncalculated: bool,
+    room: &mut usize,
+) -> Result<(Cells, Marks), ImportError> {
     let (year, month, day) = if workbook.has_1904_epoch() { (1904, 1, 1) } else { (1899, 12, 30) };
     let epoch = NaiveDate::from_ymd_opt(year, month, day).unwrap_or_default();
-    let mut cells = Cells::new();
+    let (mut cells, mut marks) = (Cells::new(), Marks::default());
     let mut put = |(row, column): (u32, u32), text: String| {
         if !text.trim().is_empty() {
             let is_within = row < MOST_ROWS && column < MOST_COLUMNS;
@@ -87,18 +130,33 @@ fn cells(workbook: &mut Workbook, sheet: &str, room: &mut usize) -> Result<Cells
     };
     let mut reader = workbook.worksheet_cells_reader(sheet).map_err(damaged)?;
     while let Some((cell, style)) = reader.next_cell_with_style_id().map_err(damaged)? {
-        let format = reader.styles().get(style).and_then(|it| it.number_format.as_ref());
+        let ((row, column), style) = (cell.get_position(), reader.styles().get(style));
+        let mark = style.map(mark).filter(|it| *it != Mark::default() && row < MOST_ROWS && column < MOST_COLUMNS);
+        marks.cells.extend(mark.map(|it| ((row as usize + 1, column as usize), it)));
+        let format = style.and_then(|it| it.number_format.as_ref());
         put(cell.get_position(), text(cell.get_value(), format.map_or("General", |it| &it.format_code), epoch))?;
     }
     drop(reader);
-    // A formula that no spreadsheet has worked out must not pass for an empty cell.
+    // A formula that no spreadsheet has worked out must not pass for an empty cell, nor for the zero that stands in for it.
     let mut reader = workbook.worksheet_cells_reader(sheet).map_err(damaged)?;
     while let Some(cell) = reader.next_cell_with_formula_metadata().map_err(damaged)? {
-        if cell.formula.is_some() && cell.value == DataRef::Empty {
+        let is_stand_in = is_uncalculated && matches!(cell.value, DataRef::Int(0) | DataRef::Float(0.0))
+            || is_uncalculated && matches!(&cell.value, DataRef::DateTime(it) if it.as_f64() == 0.0);
+        if cell.formula.is_some() && (cell.value == DataRef::Empty || is_stand_in) {
             put(cell.pos, "#FORMULA!".into())?;
         }
     }
-    Ok(cells)
+    Ok((cells, marks))
+}
+
+fn mark(Style { font, fill, .. }: &Style) -> Mark {
+    let unless =
+        |plain, colour: Option<Color>| colour.map(|it| [it.red, it.green, it.blue]).filter(|it| *it != [plain; 3]);
+    let fill = fill.as_ref().filter(|it| it.pattern != FillPattern::None).and_then(|it| it.foreground_color);
+    Mark {
+        is_struck: font.as_ref().is_some_and(|it| it.strikethrough),
+        colours: [unless(0, font.as_ref().and_then(|it| it.color)), unless(255, fill)],
+    }
 }
 
 fn text(value: &DataRef, format: &str, epoch: NaiveDate) -> String {
@@ -129,18 +187,22 @@ fn number(value: f64, format: &str) -> String {
 }
 
 /// It has AM or PM only if the driver sees that, and no padding: 5:30 is stored as the morning, whatever they meant.
+/// Nor has it a date that they do not see, which may be the day on which they typed it. A length has its seconds.
 fn moment(serial: f64, format: &str, epoch: NaiveDate) -> Option<String> {
     let whole = (0.0..2e6).contains(&serial).then(|| (serial * DAY_S as f64).round() as u64)?;
     let codes = codes(format);
     let (days, seconds) = if codes.contains('[') { (0, whole) } else { (whole / DAY_S, whole % DAY_S) };
     let (hour, minute, second) = (seconds / 3600, seconds / 60 % 60, seconds % 60);
-    let rest =
-        if codes.contains('s') || second > 0 { format!("{minute:02}:{second:02}") } else { format!("{minute:02}") };
+    let rest = if codes.contains(['s', '[']) || second > 0 {
+        format!("{minute:02}:{second:02}")
+    } else {
+        format!("{minute:02}")
+    };
     let time = match codes.contains("/p") {
         true => format!("{}:{rest} {}", (hour + 11) % 12 + 1, if hour < 12 { "AM" } else { "PM" }),
         false => format!("{hour}:{rest}"),
     };
-    if days < DATELESS_DAYS {
+    if days < DATELESS_DAYS || codes.contains('h') && !codes.contains(['d', 'y']) {
         return Some(time);
     }
     let date = (epoch + Days::new(days)).to_string().replace('-', "/");

@@ -28,6 +28,11 @@ export const isUbers = (table: Table) => new Sheet(table).isTrips() || new Sheet
 
 export function joinUbers(tables: Table[]): Export {
   const sheets = tables.map((table) => new Sheet(table));
+  const rewritten = sheets.map((it) => isUbers(it.table) && it.rewrittenTime()).find(Boolean);
+  if (rewritten)
+    throw new Unusable(
+      t('a spreadsheet has rewritten its dates and times, such as "{0}". Give the export as it came', rewritten),
+    );
   const [trips, paying] = [sheets.filter((it) => it.isTrips()), sheets.filter((it) => it.isPayments())];
   if (paying.length === 0) {
     throw new Unusable(

@@ -2,9 +2,12 @@
 
 import FILES from "../../../../crates/trips/recipes/uber-files.json";
 import { amount } from "../amount.ts";
+import { isLoose } from "../clock.ts";
 import { type Row, type Table, find } from "../table.ts";
 
 type Column = keyof typeof FILES.columns;
+
+const TIMES: Column[] = ["requested", "requested_utc", "picked_up", "dropped_off", "paid"];
 
 export class Sheet {
   private readonly at = new Map<string, number | undefined>();
@@ -23,6 +26,9 @@ export class Sheet {
   isTrips = () => this.has("requested", "picked_up", "dropped_off");
 
   isPayments = () => this.has("paid", "amount", "classification", "currency");
+
+  /** A time that is not as Uber writes them. */
+  rewrittenTime = () => this.table.rows.flatMap((row) => TIMES.map((it) => this.cell(row, it))).find(isLoose);
 
   /** Empty if there is no such column. */
   cell = (row: Row, column: Column) => row.cells[this.at.get(column) ?? -1] ?? "";

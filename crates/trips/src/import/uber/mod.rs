@@ -16,6 +16,7 @@ use self::sheet::{FILES, Sheet, signed_cents};
 use super::amount::amount;
 use super::clock::{nears_change_of_clocks, wall_seconds, wall_text};
 use super::export::Span;
+use super::left_out::{NOT_COMPLETED, OTHER_FILE, REPEATED};
 use super::table::Row;
 use super::{Export, ImportError, Place, Recipe, Skipped, Table, embedded, pattern};
 
@@ -32,6 +33,9 @@ pub fn is_ubers(table: &Table) -> bool {
 }
 
 pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
+    if let Some(time) = tables.iter().filter(|it| is_ubers(it)).find_map(|it| Sheet::new(it).rewritten_time()) {
+        return Err(ImportError::Resaved(time.into()));
+    }
     let trips: Vec<_> = tables.iter().map(Sheet::new).filter(Sheet::is_trips).collect();
     let payments = match &tables.iter().map(Sheet::new).filter(Sheet::is_payments).collect::<Vec<_>>()[..] {
         [] => return Err(ImportError::NoPayments),
@@ -40,10 +44,8 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
         [sheet] => payments::read(sheet)?,
     };
     let all = payments.values().filter(|it| it.currency.eq_ignore_ascii_case("usd")).map(|it| it.sums).sum();
-    let other = |table: &Table| Skipped {
-        place: Place { file: table.file.clone(), row: 1 },
-        reason: "this whole file is left out, since it lists neither Uber's trips nor its payments".into(),
-    };
+    let other =
+        |table: &Table| Skipped { place: Place { file: table.file.clone(), row: 1 }, reason: OTHER_FILE.into() };
     let mut skipped = Vec::from_iter(tables.iter().filter(|it| !is_ubers(it) && !it.rows.is_empty()).map(other));
     skipped.extend(trips.iter().flat_map(|sheet| sheet.table.skipped()));
     let jobs = matching::jobs(read_legs(&trips, &mut skipped), payments);
@@ -85,7 +87,7 @@ fn read_legs<'a>(sheets: &[Sheet<'a>], skipped: &mut Vec<Skipped>) -> Vec<Leg<'a
             let mut skip = |reason| skipped.push(Skipped { place: row.place.clone(), reason });
             match leg(sheet, row) {
                 Ok(leg) if leg.is_delivery || rides.insert(leg.requested) => legs.push(leg),
-                Ok(_) => skip("it repeats another row".into()),
+                Ok(_) => skip(REPEATED.into()),
                 Err(reason) => skip(reason),
             }
         }
@@ -99,7 +101,7 @@ fn leg<'a>(sheet: &Sheet<'a>, row: &'a Row) -> Result<Leg<'a>, String> {
     let filled = |column| Some(cell(column)).filter(|it| !it.is_empty());
     sheet.table.check_width(row)?;
     if !FILES.completed.contains(&cell("status").to_lowercase()) {
-        return Err("the trip was not completed".into());
+        return Err(NOT_COMPLETED.into());
     }
     let requested = wall_seconds(cell("requested"))?;
     let picked_up = wall_seconds(cell("picked_up"))?;

@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use serde::Deserialize;
 
 use crate::import::amount::amount;
+use crate::import::clock::is_loose;
 use crate::import::embedded;
 use crate::import::table::{Row, Table};
 
@@ -49,6 +50,13 @@ impl<'a> Sheet<'a> {
 
     pub fn is_payments(&self) -> bool {
         self.has(&["paid", "amount", "classification", "currency"])
+    }
+
+    /// A time that is not as Uber writes them. Payments are matched by the second, and 03/12 may be in March or in December.
+    pub fn rewritten_time(&self) -> Option<&'a str> {
+        let times =
+            |row| ["requested", "requested_utc", "picked_up", "dropped_off", "paid"].map(|it| self.cell(row, it));
+        self.table.rows.iter().flat_map(times).find(|it| is_loose(it))
     }
 
     /// Empty if there is no such column.

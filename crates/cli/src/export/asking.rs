@@ -1,0 +1,141 @@
+//! What `ledgerline contribute` asks about a file, and the options that answer.
+
+use std::collections::BTreeMap;
+
+use ledgerline_trips::import::{Ambiguity, Doubt, Export, ImportError, Question};
+use serde_json::json;
+
+use crate::Output;
+use crate::output::plain;
+
+const CLOCK: &str = "Give --set clock=pm, clock=am or clock=24-hour. If such times run past noon or midnight, give the \
+                     first of twelve hours that hold them all, as in --set clock=from-10am.";
+/// So many words of a column of statuses, or rows that would be left out, are spelt out.
+pub const MOST_LISTED: usize = 20;
+
+/// A word that can be pasted into a shell, whatever a file's headings have in them.
+pub fn quoted(word: &str) -> String {
+    format!("'{}'", plain(word).replace('\'', r"'\''"))
+}
+
+pub fn columns(Export { table, recipe, .. }: &Export) -> Vec<String> {
+    Vec::from_iter(recipe.guessed.then(|| format!("Its columns are {}.", table.header().join(", "))))
+}
+
+/// How to answer. All that is open is asked at once.
+pub fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String> {
+    let ask = |question: &Question| {
+        let Question { column, field, sample, differs_in } = question;
+        output.record(&json!({"event": "question", "column": column, "field": field, "sample": sample}));
+        if let Some(row) = differs_in {
+            return format!(
+                "{column} is {sample:.40} in row {row}, which is not the time from its start to its end. Correct the file, or \
+                 give --map {} if that column is the whole trip, --add {} if it comes on top, or --ignore {}",
+                quoted(&format!("duration_s={column}")),
+                quoted(&format!("added_s={column}")),
+                quoted(column)
+            );
+        }
+        if *field == "status" {
+            return format!(
+                "{column} (such as {sample:.40}) is not used. If it tells the trips that you completed from others, give \
+                 --map {}, and otherwise --ignore {}",
+                quoted(&format!("status={column}")),
+                quoted(column)
+            );
+        }
+        let option = if ["_cents", "_s", "_m"].iter().any(|it| field.ends_with(it)) { "add" } else { "map" };
+        let answer = quoted(&format!("{field}={column}"));
+        format!(
+            "{column} (such as {sample:.40}) is not used. Give --ignore {} if it does not count or is counted already, \
+             or say where it belongs, as in --{option} {answer}",
+            quoted(column)
+        )
+    };
+    match why {
+        ImportError::Unused(questions) => questions.iter().map(ask).collect(),
+        ImportError::Unmapped(_) | ImportError::MissingColumn(_) | ImportError::UnknownField(_) => {
+            let options = "Give each by --map FIELD=COLUMN[:UNIT], --set FIELD=VALUE or --timezone ZONE.".to_owned();
+            let is_lost =
+                export.recipe.guessed && export.recipe.fields.get("started_at").is_none_or(|it| it.column.is_none());
+            let header = Vec::from_iter(
+                is_lost.then(|| format!("Row {} was taken for its headings.", export.table.rows_above + 1)),
+            );
+            let choices = export.ambiguities().iter().map(choice).collect();
+            [vec![options], choices, header, columns(export), export.questions().iter().map(ask).collect()].concat()
+        }
+        ImportError::Total { column, .. } => {
+            vec![format!(
+                "Correct the file or the options. If that column is not what a trip earned, give --ignore {}",
+                quoted(column)
+            )]
+        }
+        ImportError::MayBeShifts => vec!["If each row is one trip after all, give --set rows_are_trips=yes".into()],
+        ImportError::Doubts(doubts) => ask_about_rows(doubts, output),
+        ImportError::LeftOut(lost) => {
+            output.record(&json!({"event": "question", "field": "leave_out", "rows": lost}));
+            let rows = lost
+                .iter()
+                .take(MOST_LISTED)
+                .map(|it| format!("Row {} of {}: {}", it.place.row, it.place.file, it.reason));
+            let agree = format!("Correct them, or give --set leave_out={} to save the rest without them.", lost.len());
+            rows.chain(open_statuses(export)).chain([agree]).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// The readings to choose from.
+fn choice(ambiguity: &Ambiguity) -> String {
+    match *ambiguity {
+        Ambiguity::Clock(None) => CLOCK.into(),
+        Ambiguity::Clock(Some(sample)) => format!("Is {sample:.40} AM or PM? {CLOCK}"),
+        Ambiguity::Swapped(sample) => format!(
+            "Your spreadsheet has stored a date as {sample}, with the month in the middle. If it took the days that you typed \
+             for months, give --set dates_swapped=yes, and otherwise --set dates_swapped=no"
+        ),
+        Ambiguity::Unit { field, column, sample } => {
+            let (question, units): (_, &[&str]) = match field.rsplit('_').next() {
+                Some("at" | "on") => (
+                    "Does the date begin with its month, its day or its year",
+                    &["month-first", "day-first", "year-first"],
+                ),
+                Some("s") if sample.contains(':') => {
+                    ("Is that hours and minutes, or minutes and seconds", &["h:mm", "m:ss"])
+                }
+                Some("s") => ("What is its unit", &["minutes", "seconds", "hours"]),
+                Some("m") => ("What is its unit", &["miles", "km"]),
+                Some("pct") => ("What is its unit", &["times", "percent"]),
+                _ => ("What is its unit", &["dollars", "cents"]),
+            };
+            let options = Vec::from_iter(units.iter().map(|unit| quoted(&format!("{field}={column}:{unit}"))));
+            format!("{column} has {sample:.40}. {question}? Give --map (or --add) {}", options.join(" or "))
+        }
+    }
+}
+
+fn ask_about_rows(doubts: &[Doubt], output: Output) -> Vec<String> {
+    output.record(&json!({"event": "question", "field": "real_trips", "rows": doubts}));
+    let mut by_reason = BTreeMap::<_, Vec<_>>::new();
+    doubts.iter().for_each(|it| by_reason.entry(&it.reason).or_default().push(it.row.to_string()));
+    let answer = format!(
+        "Correct the file, or say which of these rows are trips that you completed: --set real_trips=all, \
+         --set real_trips=none, or a list such as --set real_trips={}. The others are left out.",
+        doubts[0].row
+    );
+    by_reason.into_iter().map(|(reason, rows)| format!("Row {}: {reason}", rows.join(","))).chain([answer]).collect()
+}
+
+/// How to say what each status means, of those that are not known.
+pub fn open_statuses(export: &Export) -> impl Iterator<Item = String> {
+    let unknown = export.statuses().into_iter().filter(|(_, meaning)| meaning.is_none());
+    unknown.take(MOST_LISTED).map(|(word, _)| match word {
+        "" => "If an empty status means a trip that you completed, give --set status=completed, and otherwise --set status=not-completed".into(),
+        _ => format!(
+            "If {} means a trip that you completed, give --rename {}, and otherwise --rename {}",
+            quoted(word),
+            quoted(&format!("{word}=completed")),
+            quoted(&format!("{word}=not-completed"))
+        ),
+    })
+}

@@ -1,0 +1,63 @@
+//! Rows of a workbook that are hidden, merged, coloured or struck through, as drivers mark the offers that they did not take.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::RangeInclusive;
+
+use super::Table;
+use super::table::Row;
+
+/// So many rows do not alternate in colour by chance.
+const FEWEST_BANDED: usize = 6;
+
+/// What sets a cell apart from black on white.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Mark {
+    pub is_struck: bool,
+    /// Those of its text and its fill.
+    pub colours: [Option<[u8; 3]>; 2],
+}
+
+/// All that a sheet shows beside its text. Rows count from 1, and columns from 0.
+#[derive(Default)]
+pub struct Marks {
+    pub cells: HashMap<(usize, usize), Mark>,
+    pub hidden: BTreeSet<usize>,
+    /// The rows that share a figure.
+    pub merged: BTreeSet<usize>,
+    /// The rows that a rule may colour or strike. No rule is worked out.
+    pub ruled: Vec<RangeInclusive<usize>>,
+}
+
+/// Adds to the table's signs.
+pub fn note(table: &mut Table, marks: &Marks) {
+    let mark = |row: &Row, at| marks.cells.get(&(row.place.row, at)).copied();
+    // A column that is all in one colour says nothing of any row.
+    let tells_apart = |&at: &usize| {
+        let has_text = |row: &Row| row.cells.get(at).is_some_and(|it| !it.is_empty());
+        let is_blank = !table.rows.iter().any(has_text);
+        let seen =
+            BTreeSet::from_iter(table.rows.iter().filter(|row| is_blank || has_text(row)).map(|row| mark(row, at)));
+        seen.len() > 1 || !is_blank && seen.iter().flatten().any(|it| it.is_struck)
+    };
+    let columns =
+        Vec::from_iter(BTreeSet::from_iter(marks.cells.keys().map(|it| it.1)).into_iter().filter(tells_apart));
+    let of_row = |row| BTreeSet::from_iter(columns.iter().filter_map(|&at| mark(row, at)));
+    let rows = Vec::from_iter(table.rows.iter().map(of_row));
+    let is_struck = |own: &BTreeSet<Mark>| own.iter().any(|it| it.is_struck);
+    let is_banded = rows.len() >= FEWEST_BANDED && rows.windows(3).all(|it| it[0] == it[2]);
+    // A colour may as well mark the trips that were taken, so then the plain rows are in doubt too.
+    let has_colours = !is_banded && rows.iter().any(|own| !own.is_empty() && !is_struck(own));
+    let mut firsts = HashMap::new();
+    for (row, own) in table.rows.iter().map(|it| it.place.row).zip(&rows) {
+        let sign = match own {
+            _ if marks.hidden.contains(&row) => "it is hidden".into(),
+            _ if is_struck(own) => "it is struck through".into(),
+            _ if marks.merged.contains(&row) => "it shares a merged cell with another row".into(),
+            _ if has_colours && own.is_empty() => "it has no colour, and other rows have".into(),
+            _ if has_colours => format!("it is coloured like row {}", firsts.entry(own).or_insert(row)),
+            _ if marks.ruled.iter().any(|it| it.contains(&row)) => "a conditional format may mark it".into(),
+            _ => continue,
+        };
+        table.signs.insert(row, sign);
+    }
+}

@@ -1,0 +1,68 @@
+// Asking which rows in doubt are trips, and whether those that cannot be read may be left out.
+
+import { useState } from "preact/hooks";
+import { type Doubt, isReal } from "../trips/doubts.ts";
+import { withSource } from "../trips/recipe.ts";
+import { pay } from "../trips/trip.ts";
+import { t } from "../ui/language.ts";
+import { money } from "../ui/words.ts";
+import type { Editing } from "./mapping.tsx";
+
+export function Doubts({ recipe, onChange, doubts }: Editing & { doubts: Doubt[] }) {
+  const [ticked, setTicked] = useState(new Set<number>());
+  const isAnswered = isReal(recipe, doubts[0].row) !== undefined;
+  const answer = (rows: Set<number>) =>
+    onChange(withSource(recipe, "real_trips", { value: [...rows].join() || "none" }));
+  const tick = (some: Doubt[], label: string) => {
+    const isTicked = some.every(({ row }) => ticked.has(row));
+    const toggle = () => {
+      const next = new Set(ticked);
+      some.forEach(({ row }) => (isTicked ? next.delete(row) : next.add(row)));
+      setTicked(next);
+      if (isAnswered) answer(next);
+    };
+    return (
+      <label class="tick">
+        <input type="checkbox" checked={isTicked} onChange={toggle} />
+        {label}
+      </label>
+    );
+  };
+  const line = ({ row, trip }: Doubt) =>
+    t("Row {0}: {1}", String(row), `${trip.started_at.slice(0, 16).replace("T", " ")}, ${money(pay(trip))}`);
+  const group = (reason: string) => {
+    const some = doubts.filter((it) => it.reason === reason);
+    return (
+      <>
+        <p class="faint">{t("Asked because {0}:", reason)}</p>
+        {some.length > 1 && tick(some, t("All {0} of these", some.length))}
+        {some.map((it) => tick([it], line(it)))}
+      </>
+    );
+  };
+  return (
+    <section class="card">
+      <h2>{t("Are these rows trips?")}</h2>
+      <p>{t("Tick each that is one trip which you completed. The rest are left out.")}</p>
+      {[...new Set(doubts.map(({ reason }) => reason))].map(group)}
+      {!isAnswered && (
+        <button class="main" onClick={() => answer(ticked)}>
+          {ticked.size > 0 ? t("The ticked rows are trips") : t("None of these is a trip")}
+        </button>
+      )}
+    </section>
+  );
+}
+
+export function Agreement({ recipe, onChange, lost }: Editing & { lost: number }) {
+  return (
+    <p class="notice warn" role="alert">
+      {t(
+        "Without the rows that cannot be used, your pay may be misstated. Correct the file or your answers if you can.",
+      )}{" "}
+      <button onClick={() => onChange(withSource(recipe, "leave_out", { value: String(lost) }))}>
+        {t("Go on without {0} {0|row|rows}", lost)}
+      </button>
+    </p>
+  );
+}
