@@ -36,10 +36,16 @@ function uber(legs: string, { times = RIDES, tipped = "" } = {}): Sent {
   return { texts: { "trips.csv": trips.join("\n"), "payments.csv": payments.join("\n") } };
 }
 
+const SAID = { clock: "24-hour", real_trips: "all" };
+
 /** Trips of twenty minutes, each a start and an app. */
 function notes(trips: string[], zone = "America/Chicago"): Sent {
   const rows = trips.map((trip) => `${trip.length < 15 ? "2024-06-02 " : ""}${trip},20,3,10.00,USD,chicago`);
-  return { texts: { "notes.csv": ["Start,App,Minutes,Miles,Pay,Currency,City", ...rows].join("\n") }, zone };
+  return {
+    texts: { "notes.csv": ["Start,App,Minutes,Miles,Pay,Currency,City", ...rows].join("\n") },
+    zone,
+    said: SAID,
+  };
 }
 
 function columns(...starts: string[]): Sent {
@@ -89,7 +95,13 @@ const CASES: [string, Sent, Sent, number, number][] = [
   ],
   ["notes repeat an export", uber(APART), notes(["09:03,uber", "09:31,uber", "11:00,uber"]), 4, 2],
   ["Ledgerline's columns repeat an export", uber(APART), columns("2024-06-02T09:00:00-05:00", FIRST), 4, 1],
-  ["another app had the driver at the same time", uber(APART), notes(["09:00,lyft", "09:30,lyft"]), 5, 0],
+  [
+    "another app had the driver at the same time",
+    uber(APART),
+    unnamed(notes(["09:00,lyft", "09:30,lyft"]), {}, "4"),
+    5,
+    0,
+  ],
   [
     "a routine has a day that is another's with day and month swapped",
     notes(["02-01", "02-02", "02-03"].map((day) => `2024-${day} 10:00,uber`)),
@@ -219,8 +231,35 @@ test("the command lists every row of a merged trip that it leaves out", async ()
   );
 });
 
+test("a row of one of several files is asked about, and answered for, by the name of its file", async () => {
+  const key = network.write("several.key", `${hex(randomBytes(32))}\n`);
+  const send = (files: string[], ...said: string[]) => network.run("contribute", ...files, "--key", key, ...said);
+  const [ride, delivery] = [uber("0 0 5 20", { tipped: "0" }).texts, uber("60 65 70 85", courier).texts];
+  await send(write(uber("0 0 5 20")));
+  await send(write(unnamed(TEN, {}, "4")), "--timezone=US/Central", "--set=service=ride", "--set=platform=uber");
+  const paid = `${ride["payments.csv"]}\n${delivery["payments.csv"].split("\n")[1]}`;
+  const files = write({
+    texts: { "rides.csv": ride["trips.csv"], "eats.csv": delivery["trips.csv"], "paid.csv": paid },
+  });
+  const [, asked] = /--other-trips '(\S+eats.csv:2)'/.exec(await send(files).catch((it) => it.stderr))!;
+  await assert.rejects(send(files, "--other-trips=2"), { code: 2, stderr: /which file/ });
+  const saved = await fares();
+  await send(files, "--other-trips", asked);
+  assert.equal(await fares(), saved + 1);
+});
+
 const on = (...starts: string[]) => notes(starts.map((start) => `${start},uber`));
 const DOUBTS: [string, Sent, Sent][] = [
+  ["the file's own app is corrected", uber(APART), notes(["09:00,lyft", "09:30,lyft"])],
+  ["AM is corrected to PM in trips that are alike", on("05:30", "06:30"), on("17:30", "18:30")],
+  ["noon is corrected to the next midnight", on("2024-06-15 12:10"), on("2024-06-16 00:10")],
+  ["a lone trip's minutes are corrected", on("17:03"), on("17:30")],
+  ["a lone trip's date moves by weeks", on("2024-06-03 10:00"), on("2024-06-30 10:00")],
+  [
+    "a routine's year is corrected",
+    on("2023-01-20 10:00", "2023-01-21 10:00"),
+    on("2024-01-20 10:00", "2024-01-21 10:00"),
+  ],
   ["day and month are swapped", on("2024-03-09 10:00"), on("2024-09-03 10:00")],
   [
     "they are swapped throughout a routine",

@@ -1,5 +1,6 @@
 //! `ledgerline contribute`
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 
 use clap::Args;
@@ -9,7 +10,7 @@ use ledgerline_trips::Run;
 use ledgerline_trips::import::{Imported, Place};
 
 use crate::export::{Mapping, sum_up};
-use crate::load::{Tally, deliver, learn_schema, own_loader, send, surveyed};
+use crate::load::{Tally, are_in_several_files, deliver, learn_schema, own_loader, send, surveyed};
 use crate::{Failure, Options, Output, home};
 
 #[derive(Args)]
@@ -25,17 +26,22 @@ pub struct Contribute {
     // See journal/unused-columns.md.
     #[arg(long)]
     dry_run: bool,
-    /// These rows are other trips than the saved ones that they resemble, such as 4,7. Give none if there are none
+    /// These rows are other trips than the saved ones that they resemble, such as 4,7, or rides.csv:4 among several files. Give none if there are none
     #[arg(long, value_name = "ROWS", value_parser = rows)]
     other_trips: Option<Rows>,
     #[command(flatten)]
     mapping: Mapping,
 }
 
-type Rows = std::collections::HashSet<usize>;
+/// Each with its file, if the driver names one.
+type Rows = HashSet<(Option<String>, usize)>;
 
 fn rows(text: &str) -> Result<Rows, std::num::ParseIntError> {
-    text.split(',').filter(|&it| it != "none").map(|it| it.trim().parse()).collect()
+    let row = |text: &str| match text.rsplit_once(':') {
+        Some((file, row)) => Ok((Some(file.into()), row.parse()?)),
+        None => Ok((None, text.parse()?)),
+    };
+    text.split(',').filter(|&it| it != "none").map(str::trim).map(row).collect()
 }
 
 impl Contribute {
@@ -50,10 +56,11 @@ impl Contribute {
         let (schema, options) = &learn_schema(&loader, options).await?;
         let Some(Imported { trips, places, origin, .. }) = self.mapping.read(&self.files, schema, options.output())?
         else {
-            let loader = loader.with_overlaps(self.other_trips.map_or(Overlaps::Ask, Overlaps::Others));
+            let indices = self.other_trips.map(|rows| rows.into_iter().map(|(_, row)| row).collect());
+            let loader = loader.with_overlaps(indices.map_or(Overlaps::Ask, Overlaps::Others));
             return send(options, &home, loader, &self.files[0], |path| self.mapping.open(path, schema)).await;
         };
-        let loader = loader.with_overlaps(self.overlaps(&places));
+        let loader = loader.with_overlaps(self.overlaps(&places)?);
         let rows = trips.len() as u64;
         let run = Run { driver_id: String::new(), first_row: 0, rows, trips: Ok(trips), origin };
         let tally = Tally::new(options.output(), rows, places);
@@ -62,9 +69,15 @@ impl Contribute {
     }
 
     /// What the driver has said of rows, as it applies to the trips that they make.
-    fn overlaps(&self, places: &[Vec<Place>]) -> Overlaps {
-        let Some(rows) = &self.other_trips else { return Overlaps::Ask };
-        Overlaps::Others((0..places.len()).filter(|&index| rows.contains(&places[index][0].row)).collect())
+    fn overlaps(&self, places: &[Vec<Place>]) -> Result<Overlaps, Failure> {
+        let Some(rows) = &self.other_trips else { return Ok(Overlaps::Ask) };
+        if let Some((_, row)) = rows.iter().find(|(file, _)| file.is_none()).filter(|_| are_in_several_files(places)) {
+            let why = format!("the trips are in several files, so say which file has row {row}, as FILE:{row}");
+            return Err(Failure::BadInput(format!("--other-trips: {why}. Nothing was sent")));
+        }
+        let is_named =
+            |Place { file, row }: &Place| [None, Some(file.clone())].into_iter().any(|it| rows.contains(&(it, *row)));
+        Ok(Overlaps::Others((0..places.len()).filter(|&index| is_named(&places[index][0])).collect()))
     }
 
     /// Reads as the real thing does, and fails where it would.

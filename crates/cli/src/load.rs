@@ -19,6 +19,7 @@ use serde_json::json;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use crate::export::quoted;
 use crate::home::{self, key_path};
 use crate::{Failure, Home, LoadError, Loaded, Loader, Options, Output, Progress};
 
@@ -158,6 +159,10 @@ fn survey(reader: Reader, output: Output) -> Result<u64, ReadError> {
     Ok(total)
 }
 
+pub(crate) fn are_in_several_files(places: &[Vec<Place>]) -> bool {
+    places.iter().any(|it| it[0].file != places[0][0].file)
+}
+
 /// What has been acknowledged, and what has not.
 pub(crate) struct Tally {
     output: Output,
@@ -226,12 +231,18 @@ impl Tally {
 
     /// Puts some trips to the driver, and returns the numbers of their rows.
     fn ask(&mut self, indices: impl Iterator<Item = usize>) -> Vec<usize> {
-        let rows = Vec::from_iter(indices.map(|index| self.places.get(index).map_or(index, |it| it[0].row)));
-        let list = Vec::from_iter(rows.iter().map(usize::to_string)).join(",");
+        let indices = Vec::from_iter(indices);
+        let rows = Vec::from_iter(indices.iter().map(|&index| self.places.get(index).map_or(index, |it| it[0].row)));
+        let list = if are_in_several_files(&self.places) {
+            let places = indices.iter().map(|&index| &self.places[index][0]);
+            quoted(&Vec::from_iter(places.map(|it| format!("{}:{}", it.file, it.row))).join(","))
+        } else {
+            Vec::from_iter(rows.iter().map(usize::to_string)).join(",")
+        };
         let counting = if self.places.is_empty() { ", counting from 0," } else { "" };
         let question = format!(
-            "row {list}{counting} may be work that you have sent before: a saved trip overlaps it, or differs only in when it \
-             began. To save it as another trip, give --other-trips {list}. To leave it out, give --other-trips none"
+            "row {list}{counting} may be work that you have sent before: a saved trip overlaps it, or differs only in its \
+             start or its app. To save it as another trip, give --other-trips {list}. To leave it out, give --other-trips none"
         );
         self.failure.get_or_insert((false, question));
         rows

@@ -174,6 +174,11 @@ fn an_extra_column_of_money_or_of_a_status_refuses_the_file_until_it_is_ignored(
         ("PeakPay", "", "$1.50"),
         ("total_cents", "1100", "1400"),
         ("status", "completed", "rider_canceled"),
+        ("state", "completed", "cancelled"),
+        ("status", "completed", "cancelled after 5 min"),
+        ("completed", "true", ""),
+        ("no_show", "0", "1"),
+        ("ccy", "USD", "MXN"),
         ("is_cancelled", "false", "true"),
         ("cancelled_at", "", "2024-03-01T17:31:00-05:00"),
     ] {
@@ -182,11 +187,25 @@ fn an_extra_column_of_money_or_of_a_status_refuses_the_file_until_it_is_ignored(
         assert!(complaint(file()).starts_with(&format!("line 3, column {column:?}: {value:?}")));
         assert_eq!(file().unwrap().ignoring(&[column.to_uppercase()]).check().unwrap().rows, 2);
         let parquet = parquet_of([&header, &format!("{ROW},{value}")], ("", "", "", 0.0));
-        assert!(complaint(parquet).starts_with(&format!("row 1, column {column:?}")));
+        assert!(value.is_empty() || complaint(parquet).starts_with(&format!("row 1, column {column:?}")));
     }
     let flag =
         |value| parquet_of([&format!("{HEADER},declined"), &format!("{ROW},")], ("declined", "boolean", "", value));
     assert!(complaint(flag(1.0)).contains("declined") && flag(0.0).unwrap().check().is_ok());
+}
+
+#[test]
+fn a_time_of_cancellation_refuses_a_parquet_file() {
+    let time = ("cancelled_at", "int64", "(TIMESTAMP(MICROS, true))", 1_709_314_200e6);
+    assert!(
+        complaint(parquet_of([&format!("{HEADER},cancelled_at"), &format!("{ROW},")], time)).contains("cancelled_at")
+    );
+}
+
+#[test]
+fn a_row_without_its_driver_refuses_the_file() {
+    let rows = [HEADER, ROW, &row_with("driver_id", " ")];
+    assert!(complaint(csv(rows.join("\n"))).starts_with("line 3, column driver_id: it is empty"));
 }
 
 #[test]

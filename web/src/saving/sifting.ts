@@ -52,10 +52,10 @@ export function sift(saved: Map<string, number>, file: Map<string, Trip>, others
 function against(a: Sent, b: Work): "rival" | "doubtful" | undefined {
   const hasSameAmounts = a.amounts === b.amounts;
   const startsTogether = a.instant === b.instant || a.start === b.start;
-  if (a.platform !== b.platform)
-    return hasSameAmounts && startsTogether && (a.isTold || b.isTold) ? "rival" : undefined;
+  const ifAlike = hasSameAmounts && startsAlike(a, b) ? "doubtful" : undefined;
+  if (a.platform !== b.platform) return hasSameAmounts && startsTogether && (a.isTold || b.isTold) ? "rival" : ifAlike;
   if (!a.isExport && !b.isExport) {
-    if (b.instant === undefined ? a.start !== b.start : a.instant !== b.instant) return undefined;
+    if (b.instant === undefined ? a.start !== b.start : a.instant !== b.instant) return ifAlike;
     return hasSameAmounts || a.span === b.span ? "rival" : "doubtful";
   }
   const mayBeStacked = a.trip.is_typed && !hasSameAmounts && a.span !== b.span;
@@ -71,18 +71,45 @@ function against(a: Sent, b: Work): "rival" | "doubtful" | undefined {
   return isAlike ? "rival" : "doubtful";
 }
 
-/** The trips that look like a saved one with its date or its hour corrected, each with that one. */
+/** Whether two starts differ in no more than their seconds or their offset. In November the clock shows 1:30 twice. */
+function startsAlike(a: Work, b: Work): boolean {
+  const [apart, clock] = [Math.abs(a.instant! - b.instant!), new Date(1000 * a.start)];
+  const isShownTwice = apart === 3600 && clock.getUTCMonth() === 10 && clock.getUTCHours() === 1;
+  return (Math.abs(a.start - b.start) < 60 && !isShownTwice) || apart < 60;
+}
+
+/** What a correction may leave of a start. */
+const KEPT: Record<string, (work: Work) => number | string> = {
+  nothing: () => 0,
+  date: (it) => dayOf(it),
+  timeOfDay: (it) => it.start % DAY_S,
+  dial: (it) => it.start % (DAY_S / 2),
+  allButTheYear: (it) => new Date(1000 * it.start).toISOString().slice(5),
+};
+
+/** The trips that look like a saved one with its start corrected, each with that one. */
 function moved(unsaved: Sent[], rest: Kept[], resent: Set<number>): Map<Sent, Kept[]> {
   const found = new Map<Sent, Kept[]>();
-  for (const isDateKept of [false, true]) {
-    const key = (it: Work) => [it.platform, it.amounts, it.span, isDateKept ? dayOf(it) : it.start % DAY_S].join();
+  for (const [kept, of] of Object.entries(KEPT)) {
+    const key = (it: Work) => [it.platform, it.amounts, it.span, of(it)].join();
     const alike = grouped(rest, key);
-    const pairs = [...grouped(unsaved, key)].filter(([name, all]) => all.length === 1 && alike.get(name)?.length === 1);
-    for (const [name, [work]] of pairs) {
-      const old = alike.get(name)!;
-      const isNear = !isDateKept && Math.abs(work.start - old[0].start) <= 7 * DAY_S;
-      if (resent.has(old[0].sequence) || (work.trip.is_typed && (isNear || pairs.length >= NO_CHANCE)))
-        found.set(work, old);
+    const groups = [...grouped(unsaved, key)].map(([name, fresh]) => ({ fresh, old: alike.get(name) ?? [] }));
+    const pairs = groups.filter(({ fresh, old }) => fresh.length === 1 && old.length === 1).length;
+    for (const { fresh, old } of groups.filter(({ old }) => old.length > 0)) {
+      const isPair = fresh.length === 1 && old.length === 1;
+      const byStart = new Map(old.map((it) => [it.start, it]));
+      for (const work of fresh) {
+        const { is_typed } = work.trip;
+        const isNotedWithin = (days: number) => is_typed && Math.abs(work.start - old[0].start) <= days * DAY_S;
+        const isNear =
+          kept === "nothing" ? isNotedWithin(1) : kept === "dial" ? isNotedWithin(7) : is_typed || pairs >= NO_CHANCE;
+        const isMoved =
+          (isPair && resent.has(old[0].sequence)) || (kept === "allButTheYear" ? is_typed : isPair && isNear);
+        const twin = isMoved
+          ? old[0]
+          : is_typed && (byStart.get(work.start - DAY_S / 2) ?? byStart.get(work.start + DAY_S / 2));
+        if (twin) found.set(work, [twin]);
+      }
     }
   }
   return found;

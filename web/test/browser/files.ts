@@ -172,6 +172,7 @@ export function files(stage: Stage) {
     await answer(/^Column “Tolls”/, "Ignore it");
     await answer(/^Column “How it went”/, "It says which trips I completed");
     await answer("How it went: “drove”", "It means completed");
+    await answer("How it went: “nah”", "Leave these trips out");
     assert.ok(!(await canSend()));
     await answer("AM or PM", "All are PM");
     await send(1);
@@ -183,6 +184,17 @@ export function files(stage: Stage) {
     await inspect(page, "phone-remembered");
     await send("1 new");
     await hasSaved(2, 50, 20);
+  });
+
+  it("keeps the trips that have no cash tip, and is asked about a row that adds up others", async () => {
+    const { page, notes, send, hasSaved } = await driverOf(2010);
+    await notes("Minutes,Miles,Base,Cash tip", "06-15 09:00,30,5,11,", "06-15 10:00,20,4,9,5", "06-15 09:00,80,9,20,5");
+    await page.getByRole("combobox", { name: "Tip", exact: true }).selectOption("column Cash tip");
+    await see(page, "it looks like a total of other rows");
+    await inspect(page, "phone-doubts");
+    await press(page, "None of these is a trip");
+    await send(2);
+    await hasSaved(2, 50, 25);
   });
 
   it("cannot send shifts or a total that is off, and is warned of a trip that is hard to believe", async () => {
@@ -198,6 +210,9 @@ export function files(stage: Stage) {
     await see(page, "in row 2, Total is $15.00");
     assert.ok(!(await canSend()));
     await press(page, "“Total” is something else");
+    await page.getByRole("checkbox", { name: "Row 3" }).check();
+    assert.ok(!(await canSend()));
+    await press(page, "The ticked rows are trips");
     await see(page, "2017-06-15 10:00: it pays over $300 an hour");
   });
 }

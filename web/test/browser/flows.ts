@@ -100,9 +100,11 @@ export function flows(stage: Stage, language: string, [city, otherCity]: string[
       [t("App"), "lyft"],
       [t("Kind of work"), "ride"],
       [t("Whether the pay includes the tip"), "no"],
+      [t("Whether the times are AM or PM"), "24-hour"],
     ]) {
       await page.getByRole("combobox", { name, exact: true }).selectOption(`value ${value}`);
     }
+    await page.getByRole("combobox", { name: /^\S+ .Time to pickup/ }).selectOption("add added_s");
     await see(page, "$18.25");
     await see(page, t("{0} {0|row|rows} cannot be used", 1));
     await see(page, t("the pay is not in US dollars"));

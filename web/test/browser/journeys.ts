@@ -84,11 +84,14 @@ export function journeys(stage: Stage) {
       page.title().then(() => keyboard(page, "Your export", "Space")),
     ]);
     const answers = {
-      "Start time: its unit": "month",
+      "Start time: its order": "month",
+      "Whether the times are AM or PM": "They are on a 24",
+      "Whether your spreadsheet swapped days and months": "No",
       Currency: "US dollars",
       City: "Always New York",
       "Kind of work": "Always Delivery",
       "Whether the pay includes the tip": "No",
+      "Column “Notes”": "Ignore it",
     };
     for (const [label, option] of Object.entries(answers)) {
       await keyboard(page, label);
@@ -98,6 +101,7 @@ export function journeys(stage: Stage) {
     await see(page, "5 rows cannot be used");
     await see(page, 'Row 8: Earned: "9,50" is not a number');
     await inspect(page, "desktop-mapping");
+    await keyboard(page, "Go on without 5 rows", "Enter");
     await keyboard(page, "Contribute 4 trips", "Enter");
     await page.locator(":focus", { hasText: "4 trips saved" }).waitFor();
 
@@ -107,7 +111,8 @@ export function journeys(stage: Stage) {
     const key = stage.network.write("own.key", await download(page, "Download the key file"));
     const told =
       "--timezone America/New_York --set city=new-york --set service=delivery --set currency=usd " +
-      "--map started_at=When:month-first --set pay_has_tips=no";
+      "--map started_at=When:month-first --set pay_has_tips=no --set clock=24-hour --set dates_swapped=no " +
+      "--ignore Notes --set leave_out=5";
     const lines = await stage.network.run("contribute", `${EXPORTS}/own.csv`, "--key", key, ...told.split(" "));
     assert.deepEqual(lines.slice(-2), [
       { event: "read", trips: 4, skipped: 5 },
@@ -125,6 +130,7 @@ export function journeys(stage: Stage) {
     for (const [name, value] of Object.entries(answers)) {
       await page.getByRole("combobox", { name, exact: true }).selectOption(`value ${value}`);
     }
+    await page.getByRole("combobox", { name: /^Column “Pago/ }).selectOption("ignore");
     await see(page, "pays 314 dollars an hour");
     assert.equal(await page.getByRole("button", { name: "Contribute" }).count(), 0);
     await inspect(page, "phone-pesos");

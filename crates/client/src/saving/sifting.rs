@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 
-use chrono::{DateTime, Datelike};
+use chrono::{DateTime, Datelike, Timelike};
 use ledgerline_query::Traits;
 
 use super::tag::{Tag, Work};
@@ -106,15 +106,17 @@ fn against<P>(sent: &Sent, other: Work, place: P, is_attended: bool) -> Option<S
     let work = Work(&sent.tag);
     let has_same_amounts = work.amounts() == other.amounts();
     let starts_together = work.instant() == other.instant() || work.start() == other.start();
-    let (may_be_it, is_it) = if !work.is_export() && !other.is_export() {
+    let is_alike_at_once = is_attended && has_same_amounts && starts_alike(work, other);
+    let (may_be_it, is_it) = if work.platform() != other.platform() {
+        // A driver can work for two at once. It is surely one trip only if its app was their word, and not the file's.
+        let is_retold = has_same_amounts && starts_together && (work.is_told() || other.is_told());
+        (is_retold || is_alike_at_once, is_retold)
+    } else if !work.is_export() && !other.is_export() {
         let instants = work.instant().zip(other.instant());
-        let is_at_once =
-            work.platform() == other.platform() && instants.map_or(work.start() == other.start(), |(a, b)| a == b);
+        let is_at_once = instants.map_or(work.start() == other.start(), |(a, b)| a == b);
         let is_equal = instants.is_none() && work.digest() == other.digest();
-        (is_at_once && (is_attended || is_equal), has_same_amounts || work.span() == other.span())
-    } else if work.platform() != other.platform() {
-        // A driver can work for two at once. It is one trip only if it may have been put under the wrong one.
-        (has_same_amounts && starts_together && (work.is_told() || other.is_told()), true)
+        let is_it = is_at_once && (has_same_amounts || work.span() == other.span());
+        (is_at_once && (is_attended || is_equal) || is_alike_at_once, is_it)
     } else {
         let shared = work.end().min(other.end()) - work.start().max(other.start());
         // Two merged trips can have a leg in common, though it is a small part of either. It ends within both, so the
@@ -138,27 +140,69 @@ fn against<P>(sent: &Sent, other: Work, place: P, is_attended: bool) -> Option<S
     may_be_it.then_some(if is_it { Standing::Rival(place) } else { Standing::Doubtful(place) })
 }
 
-/// The trips that look like a saved one with its date or its hour corrected, each with that one's place. It takes a second
-/// sign: the file has other trips of the same upload, or it is the driver's notes, and either the dates are within a week
-/// or several trips have moved.
-fn moved<P: Copy + Eq + Hash>(unsaved: &[&Sent], others: &[(Work, P)], resent: &HashSet<P>) -> HashMap<usize, P> {
+/// Whether two starts differ in no more than their seconds or their offset. In November the clock shows 1:30 twice.
+fn starts_alike(work: Work, other: Work) -> bool {
+    let apart = work.instant().zip(other.instant()).map(|(a, b)| (a - b).abs());
+    let clock = DateTime::from_timestamp(work.start(), 0).unwrap_or_default();
+    let is_shown_twice = apart == Some(3600) && (clock.month(), clock.hour()) == (11, 1);
+    (work.start() - other.start()).abs() < 60 && !is_shown_twice || apart.is_some_and(|it| it < 60)
+}
+
+/// What a correction may leave of a start.
+#[derive(Clone, Copy)]
+enum Kept {
+    /// The hour and the minute on a clock of twelve hours.
+    Dial,
+    TimeOfDay,
+    Date,
+    AllButTheYear,
+    Nothing,
+}
+
+impl Kept {
+    fn of(self, work: Work) -> i64 {
+        let date = DateTime::from_timestamp(work.start(), 0).unwrap_or_default();
+        match self {
+            Self::Dial => work.start() % (DAY_S / 2),
+            Self::TimeOfDay => work.start() % DAY_S,
+            Self::Date => work.start() / DAY_S,
+            Self::AllButTheYear => i64::from(32 * date.month() + date.day()) * DAY_S + work.start() % DAY_S,
+            Self::Nothing => 0,
+        }
+    }
+}
+
+/// The trips that look like a saved one with its start corrected, each with that one's place. The less of the start that is
+/// kept, the nearer a driver's note must be. Otherwise the file must have other trips of that upload, or several must have moved.
+fn moved<P: Copy + Ord + Hash>(unsaved: &[&Sent], others: &[(Work, P)], resent: &HashSet<P>) -> HashMap<usize, P> {
     let mut found = HashMap::new();
-    for is_date_kept in [false, true] {
-        let kept = |it: Work| if is_date_kept { it.start() / DAY_S } else { it.start() % DAY_S };
-        let key = |it: Work| (it.platform(), it.amounts(), it.span(), kept(it));
+    for kept in [Kept::Nothing, Kept::Date, Kept::TimeOfDay, Kept::Dial, Kept::AllButTheYear] {
+        let key = |it: Work| (it.platform(), it.amounts(), it.span(), kept.of(it));
         let mut alike = HashMap::<_, (Vec<_>, Vec<_>)>::new();
         unsaved.iter().for_each(|sent| alike.entry(key(Work(&sent.tag))).or_default().0.push(sent));
-        for other in others {
+        for other in others.iter().take_while(|_| !unsaved.is_empty()) {
             alike.entry(key(other.0)).and_modify(|it| it.1.push(other));
         }
-        // Several that are alike are a routine, and no correction.
-        alike.retain(|_, (new, old)| new.len() == 1 && old.len() == 1);
-        for (new, old) in alike.values() {
-            let (sent, (other, place)) = (new[0], old[0]);
-            let is_near = !is_date_kept && (Work(&sent.tag).start() - other.start()).abs() <= 7 * DAY_S;
-            if resent.contains(place) || sent.is_typed() && (is_near || alike.len() >= NO_CHANCE) {
-                found.insert(sent.index, *place);
-            }
+        let pairs = alike.values().filter(|(new, old)| new.len() == 1 && old.len() == 1).count();
+        for (sent, new, old) in alike.values().flat_map(|(new, old)| new.iter().map(move |it| (it, new, old))) {
+            let start = Work(&sent.tag).start();
+            let is_noted_within = |days: i64| sent.is_typed() && (start - old[0].0.start()).abs() <= days * DAY_S;
+            // Several that are alike are a routine, unless they have moved by years or by twelve hours.
+            let is_pair = new.len() == 1 && old.len() == 1;
+            let is_moved = is_pair && resent.contains(&old[0].1)
+                || match kept {
+                    Kept::Nothing => is_pair && is_noted_within(1),
+                    Kept::Date | Kept::TimeOfDay => is_pair && (sent.is_typed() || pairs >= NO_CHANCE),
+                    Kept::Dial => is_pair && is_noted_within(7),
+                    Kept::AllButTheYear => sent.is_typed(),
+                };
+            let at = |start| old.binary_search_by_key(&start, |it| it.0.start()).ok();
+            let twin = if is_moved {
+                Some(0)
+            } else {
+                at(start - DAY_S / 2).or(at(start + DAY_S / 2)).filter(|_| sent.is_typed())
+            };
+            found.extend(twin.and_then(|at| old.get(at)).map(|it| (sent.index, it.1)));
         }
     }
     found

@@ -55,3 +55,9 @@ fn an_equal_trip_counts_once_whatever_its_driver_says_and_whichever_kind_of_file
     let (exported, plain) = (tagged("-05:00", 0, Origin::Export { traits }), tagged("-05:00", 0, Origin::Columns));
     assert_eq!(standing(exported, plain, Overlaps::Others([0].into())), Standing::Saved(7));
 }
+
+#[test]
+fn a_driver_is_asked_about_a_trip_whose_offset_is_corrected() {
+    let [saved, corrected] = ["Z", "-05:00"].map(|offset| tagged(offset, 0, Origin::Columns));
+    assert_eq!(standing(saved, corrected, Overlaps::Ask), Standing::Doubtful(7));
+}

@@ -1,0 +1,15 @@
+# FL1, FL25, PG4, N7. A trip counted twice once its start or its app was corrected
+
+**Status:** partly fixed
+
+**Found by.** A test of drivers' files.
+
+**How it showed.** Notes sent as AM and then as PM made 4 trips of 2. So it went with a corrected offset, app or distant date.
+
+**Cause.** Each sign of a correction had its own exceptions: a kept date, look-alikes, two offsets, two named apps.
+
+**Fix.** A trip with a saved one's length, distance and pay is asked about, by how much of its start is kept. So is one that starts in the same minute with another offset or app. Asking about every look-alike was rejected, since a routine would be asked about each week. One or two trips in Ledgerline's own columns that move by themselves, and look-alikes that move by other than twelve hours or years, still count again.
+
+**Test.** `web/test/overlaps.test.ts`. Its case of two apps at once had equal trips, and is now among those that are asked about.
+
+**Cost.** More questions for a driver with equal trips.
