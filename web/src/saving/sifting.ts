@@ -101,8 +101,9 @@ function moved(unsaved: Sent[], rest: Kept[], resent: Set<number>): Map<Sent, Ke
       for (const work of fresh) {
         const { is_typed } = work.trip;
         const isNotedWithin = (days: number) => is_typed && Math.abs(work.start - old[0].start) <= days * DAY_S;
+        const areSeveral = pairs >= NO_CHANCE && (work.isExport || kept === "date");
         const isNear =
-          kept === "nothing" ? isNotedWithin(1) : kept === "dial" ? isNotedWithin(7) : is_typed || pairs >= NO_CHANCE;
+          kept === "nothing" ? isNotedWithin(1) : kept === "dial" ? isNotedWithin(7) : is_typed || areSeveral;
         const isMoved =
           (isPair && resent.has(old[0].sequence)) || (kept === "allButTheYear" ? is_typed : isPair && isNear);
         const twin = isMoved

@@ -192,6 +192,8 @@ fn moved<P: Copy + Ord + Hash>(unsaved: &[&Sent], others: &[(Work, P)], resent: 
             let is_moved = is_pair && resent.contains(&old[0].1)
                 || match kept {
                     Kept::Nothing => is_pair && is_noted_within(1),
+                    // A program that writes Ledgerline's columns may well repeat a day.
+                    Kept::TimeOfDay if sent.traits.is_none() => false,
                     Kept::Date | Kept::TimeOfDay => is_pair && (sent.is_typed() || pairs >= NO_CHANCE),
                     Kept::Dial => is_pair && is_noted_within(7),
                     Kept::AllButTheYear => sent.is_typed(),
