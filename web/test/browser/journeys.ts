@@ -86,7 +86,6 @@ export function journeys(stage: Stage) {
     const answers = {
       "Start time: its order": "month",
       "Whether the times are AM or PM": "They are on a 24",
-      "Whether your spreadsheet swapped days and months": "No",
       Currency: "US dollars",
       City: "Always New York",
       "Kind of work": "Always Delivery",
@@ -111,7 +110,7 @@ export function journeys(stage: Stage) {
     const key = stage.network.write("own.key", await download(page, "Download the key file"));
     const told =
       "--timezone America/New_York --set city=new-york --set service=delivery --set currency=usd " +
-      "--map started_at=When:month-first --set pay_has_tips=no --set clock=24-hour --set dates_swapped=no " +
+      "--map started_at=When:month-first --set pay_has_tips=no --set clock=24-hour " +
       "--ignore Notes --set leave_out=5";
     const lines = await stage.network.run("contribute", `${EXPORTS}/own.csv`, "--key", key, ...told.split(" "));
     assert.deepEqual(lines.slice(-2), [

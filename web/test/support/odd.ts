@@ -3,6 +3,7 @@
 import { readFileSync } from "node:fs";
 import { zipSync } from "fflate";
 import type { Picked } from "../../src/trips/export.ts";
+import { Dice } from "./dice.ts";
 
 const split = (text: string) => text.split("|");
 
@@ -45,35 +46,36 @@ const FIXTURES = [
   ["semicolons.csv"],
   ["start-and-end.csv"],
   ["uber-2021/02 - Driver Lifetime Trips.csv", "uber-2021/19a - Driver Payments.csv"],
-  ["uber-2025/Driver/driver_lifetime_trips-0.csv", "uber-2025/Driver/driver_payments-0.csv", "own.csv"],
+  ["uber-2025/Driver/driver_lifetime_trips-0.csv", "uber-2025/Driver/driver_payments-0.csv"],
   ["uber-courier/31 - Courier Lifetime Trip Data.csv", "uber-courier/23a - Driver Payments.csv"],
 ].map((names) => names.map((name) => [name, readFileSync(`../crates/trips/tests/exports/${name}`, "utf8")]));
 
-export class Odd {
-  constructor(private state: number) {}
-
+export class Odd extends Dice {
   /** Some files, and what their driver says of them. */
   next(): { files: Picked[]; fields: object; answer?: string } {
     const texts = this.chance(0.5) ? [["trips.csv", this.table()]] : this.pick(FIXTURES).map(this.swapCells);
     const files = texts.map(([name, text]) => ({ name, bytes: this.damage(Buffer.from(this.litter(text))) }));
-    const zone = this.chance(0.9) ? { zone: this.pick(["America/Chicago", "America/New_York"]) } : {};
+    const zone = this.chance(0.95) ? { zone: this.pick(["America/Chicago", "America/New_York"]) } : {};
     const fields = {
-      started_at: { ...zone, ...(this.chance(0.5) && { unit: this.pick(["day-first", "month-first"]) }) },
+      started_at: { ...zone, ...(this.chance(0.9) && { unit: this.pick(["day-first", "month-first"]) }) },
       city: { value: "chicago" },
       platform: { value: "lyft" },
       service: { value: "ride" },
       currency: { value: "usd" },
       pay_has_tips: { value: this.pick(["yes", "no"]) },
-      ...(this.chance(0.8) && {
-        leave_out: { value: "9" },
+      ...(this.chance(0.95) && {
+        leave_out: { value: "20" },
         real_trips: { value: this.pick(["all", "none", "2,4-6"]) },
       }),
-      ...(this.chance(0.5) && { clock: { value: "24-hour" }, dates_swapped: { value: this.pick(["yes", "no"]) } }),
+      ...(this.chance(0.9) && {
+        clock: { value: "24-hour" },
+        dates_swapped: { value: this.chance(0.05) ? "yes" : "no" },
+      }),
     };
     return {
       files: this.chance(0.15) ? [this.zip(files)] : files,
       fields,
-      answer: this.pick(["add", "add", "ignore", "ignore", undefined]),
+      answer: this.chance(0.9) ? this.pick(["add", "ignore"]) : undefined,
     };
   }
 
@@ -123,16 +125,5 @@ export class Odd {
     const size = Buffer.from(bytes).readUInt32LE(18);
     if (this.chance(1 / 3) && size > 8) bytes[30 + files[0].name.length + this.below(size - 8)] ^= 1 << this.below(8);
     return { name: "export.zip", bytes };
-  }
-
-  private below(bound: number): number {
-    this.state = (Math.imul(this.state, 1664525) + 1013904223) >>> 0;
-    return Math.floor((this.state / 2 ** 32) * bound);
-  }
-
-  private chance = (probability: number) => this.below(1000) < probability * 1000;
-
-  private pick<T>(items: readonly T[]): T {
-    return items[this.below(items.length)];
   }
 }
