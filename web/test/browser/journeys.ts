@@ -90,7 +90,7 @@ export function journeys(stage: Stage) {
       City: "Always New York",
       "Kind of work": "Always Delivery",
       "Whether the pay includes the tip": "No",
-      "Column “Notes”": "Ignore it",
+      "Column “Notes” (twice, that night)": "Ignore it",
     };
     for (const [label, option] of Object.entries(answers)) {
       await keyboard(page, label);

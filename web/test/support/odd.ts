@@ -56,8 +56,14 @@ export class Odd extends Dice {
     const texts = this.chance(0.5) ? [["trips.csv", this.table()]] : this.pick(FIXTURES).map(this.swapCells);
     const files = texts.map(([name, text]) => ({ name, bytes: this.damage(Buffer.from(this.litter(text))) }));
     const zone = this.chance(0.95) ? { zone: this.pick(["America/Chicago", "America/New_York"]) } : {};
+    const order = this.chance(0.9) && { unit: this.pick(["day-first", "month-first"]) };
+    const has = (heading: RegExp) => heading.test(texts[0][1]) && this.chance(0.9);
     const fields = {
-      started_at: { ...zone, ...(this.chance(0.9) && { unit: this.pick(["day-first", "month-first"]) }) },
+      started_at: { ...zone, ...order },
+      ...(has(/\b(Date|Fecha)\b/) && { started_on: { ...order } }),
+      ...(has(/Distancia[,;"\t|]/) && { distance_m: { unit: "km" } }),
+      ...(has(/Dura(tion|ción)[,;"\t|]/) && { duration_s: { unit: "m:ss" } }),
+      ...(has(/Bonus/) && { pay_has_bonus: { value: "no" } }),
       city: { value: "chicago" },
       platform: { value: "lyft" },
       service: { value: "ride" },

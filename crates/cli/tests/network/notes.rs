@@ -64,7 +64,7 @@ fn a_trip_that_resembles_a_saved_one_is_left_out_if_it_must_be_the_same_work_and
     assert_eq!(left_out(notes(&[redated], "--other-trips none")), json!([0]));
 
     // It is first read from its pickup and without some of its pay, and then rightly.
-    let table = ["Date,Accepted,Pickup,End,Miles,Pay,Extra", "2024-07-01,09:00,09:10,09:30,5,12,3"];
+    let table = ["Date,Accepted,Pickup,End,Miles,Pay,Extra", "2024-07-01,19:00,19:10,19:30,5,12,3"];
     send(&network, &table, &format!("{SAID} --map started_at=Pickup --ignore Accepted --ignore Extra")).ok();
     assert_eq!(left_out(send(&network, &table, &format!("{SAID} --add base_pay_cents=Extra"))), json!([0]));
     assert_eq!(network.totals()[0][0], 4);
