@@ -44,9 +44,10 @@ impl Extra {
     pub fn matters(&mut self, value: &str, record: &Record) -> bool {
         let is_headed = self.is_status || self.is_undone || self.is_money;
         let is_known = self.harmless.contains(value);
+        let is_own_sum = || self.is_total && is_sum(value, record);
         if value.is_empty() || is_headed && !is_known && looks(value, "nothing") {
             self.has_gaps = true;
-        } else if !is_known && (is_headed || !is_figures(value)) && !(self.is_total && is_sum(value, record)) {
+        } else if !is_known && (is_headed || !is_figures(value)) && !is_own_sum() {
             if self.harmless.is_empty() {
                 self.is_currency = is_a_currency(value);
                 self.is_status |= value.eq_ignore_ascii_case("completed");

@@ -140,9 +140,9 @@ fn cells(
     // A formula that no spreadsheet has worked out must not pass for an empty cell, nor for the zero that stands in for it.
     let mut reader = workbook.worksheet_cells_reader(sheet).map_err(damaged)?;
     while let Some(cell) = reader.next_cell_with_formula_metadata().map_err(damaged)? {
-        let is_stand_in = is_uncalculated && matches!(cell.value, DataRef::Int(0) | DataRef::Float(0.0))
-            || is_uncalculated && matches!(&cell.value, DataRef::DateTime(it) if it.as_f64() == 0.0);
-        if cell.formula.is_some() && (cell.value == DataRef::Empty || is_stand_in) {
+        let is_zero = matches!(cell.value, DataRef::Int(0) | DataRef::Float(0.0))
+            || matches!(&cell.value, DataRef::DateTime(it) if it.as_f64() == 0.0);
+        if cell.formula.is_some() && (cell.value == DataRef::Empty || is_uncalculated && is_zero) {
             put(cell.pos, "#FORMULA!".into())?;
         }
     }
