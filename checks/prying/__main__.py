@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import campaign, differences, mixtures, overlaps, remains
+from . import campaign, differences, mixtures, overlaps, remains, signatures
 
 parser = argparse.ArgumentParser(prog="prying", description=__doc__)
 parser.add_argument("--binary", type=Path, required=True, help="the ledgerline program")
@@ -43,7 +43,8 @@ def no_rules():
 
 def default_rules():
     attacks = differences.ATTACKS + differences.OF_VERDICTS + overlaps.ATTACKS + mixtures.ATTACKS
-    return not any(on_the_target(campaign.DEFAULT_RULES) + each_on_its_own(attacks, campaign.DEFAULT_RULES))
+    found = on_the_target(campaign.DEFAULT_RULES) + each_on_its_own(attacks, campaign.DEFAULT_RULES)
+    return not any(found + each_on_its_own(signatures.ATTACKS, signatures.RULES))
 
 
 def what_remains():

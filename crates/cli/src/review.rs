@@ -53,11 +53,7 @@ fn show(brief: &Brief, output: Output) {
     let Brief { job, analyst, needed, .. } = brief;
     let item = |line: &str| output.say(format!("  {}", plain(line)));
     output.record(&json!(brief));
-    let asked = match brief.question.named_questions().len() {
-        0 => words(&brief.question),
-        _ => "A study. --json has it in the analyst's own words.".into(),
-    };
-    output.say(format!("Job {job}\nAsked by {analyst}:\n  {asked}"));
+    output.say(format!("Job {job}\nAsked by {analyst}:\n  {}", words(&brief.question)));
     brief.version.iter().for_each(|version| output.say(format!("It names version {version}.")));
     brief.reason.iter().for_each(|reason| output.say(format!("It is held: {}.", plain(reason))));
     if !brief.is_truthful {

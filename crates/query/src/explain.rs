@@ -12,7 +12,7 @@ pub(crate) fn query(tree: &Tree) -> Vec<String> {
         crate::Days::ALL => "Takes every trip.".to_owned(),
         days => format!("Takes the trips that were saved {days}."),
     };
-    let (mut lines, mut is_grouped) = (vec![trips], false);
+    let (mut lines, mut is_grouped, mut takes_all) = (vec![trips], false, tree.days == crate::Days::ALL);
     for (operator, columns) in operators {
         let listed = |items: &[Named], joint| {
             Vec::from_iter(items.iter().map(|item| item.scalar.print(&columns, Style::Words))).join(joint)
@@ -21,7 +21,10 @@ pub(crate) fn query(tree: &Tree) -> Vec<String> {
             Operator::Filter(condition) => {
                 let condition = condition.print(&columns, Style::Words);
                 match is_grouped {
-                    false => lines[0] = format!("Takes the trips, chosen in secret, where {condition}."),
+                    false if std::mem::take(&mut takes_all) => {
+                        lines[0] = format!("Takes the trips, chosen in secret, where {condition}.");
+                    }
+                    false => lines.push(format!("Keeps those, chosen in secret, where {condition}.")),
                     true => lines.push(format!("Keeps the rows where {condition}.")),
                 }
             }

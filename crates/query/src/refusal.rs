@@ -80,6 +80,9 @@ pub enum Refusal {
     TooFewNewTrips(String),
     #[error("the outputs are not those of this question")]
     ForeignOutputs,
+    /// Reviewers may have signed for something other than what would run.
+    #[error("a city was added after it was asked, which changes what it computes, so no approval holds; ask it again")]
+    CityAdded,
     #[error("{0}")]
     Study(&'static str),
     #[error("in the question {name:?}: {why}")]

@@ -113,23 +113,26 @@ impl Brief {
         let (format, question) = (replica.format(job.request.version), job.request.question.clone());
         let others = others.ranked(jobs);
         let reviewers = network.parameters().reviewers;
-        let (plan, mut similar) = blocking(move || {
+        let as_asked = replica.format(Some(job.asked));
+        let (plan, lapse, mut similar) = blocking(move || {
+            let lapse = Plan::check_meaning(as_asked.schema(), format.schema(), &question).err();
             let plan = Plan::to_run(format.schema(), &question, reviewers);
             let others = others.into_iter().filter(|(_, other, _)| *other != id);
             let similar = plan.as_ref().map(|plan| similar(format.schema(), (&question, plan), others, compared));
             let similar = similar.unwrap_or_default();
-            (plan.ok(), similar)
+            (plan.ok(), lapse.map(|why| format!("Do not approve it. It would be refused: {why}.")), similar)
         })
         .await;
         let approvers = job.approvers(&current.state.roster().groups().members(network));
         let uses_up = plan.as_ref().and_then(|plan| UsesUp::of(network, &current.state, plan));
+        let description = lapse.into_iter().chain(plan.iter().flat_map(Plan::description));
         Some(Self {
             job: id.to_string(),
             analyst: job.analyst.to_string(),
             question: job.request.question.clone(),
             version: job.request.version.map(|version| version.0),
             reason: held_because(replica, current, job).await,
-            description: plan.iter().flat_map(Plan::description).chain(uses_up.map(|it| it.to_string())).collect(),
+            description: description.chain(uses_up.map(|it| it.to_string())).collect(),
             is_truthful: plan.is_some_and(|plan| Declaration::of(&plan) == job.request.declaration),
             approvers: approvers.iter().map(ToString::to_string).collect(),
             needed: network.parameters().reviewers,

@@ -15,7 +15,7 @@ use ledgerline_client::{weigh, wire};
 use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
 use ledgerline_engine::{Conclusion, Progress};
 use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Opening, Outcome, PartitionId, Rejection, Rules};
-use ledgerline_query::{Outputs, Refusal, Sums};
+use ledgerline_query::{Outputs, Plan, Refusal, Sums};
 use ledgerline_sharing::Shares;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -62,7 +62,7 @@ pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>, stock: Arc<Stock>
     home.work.whenever(|current| home.work.tree(current), answer).await;
 }
 
-/// Checks that the job has a plan, is of the class that the log was told, and is no heavier.
+/// Checks that the job has a plan, is of the class that the log was told, means what its reviewers read, and is no heavier.
 async fn vet(work: &Arc<Work>) -> Result<(), String> {
     let own = work.clone();
     let weighing = blocking(move || weigh(own.node.network(), own.format.clone(), &own.request.question));
@@ -72,6 +72,12 @@ async fn vet(work: &Arc<Work>) -> Result<(), String> {
         return Err("its request declares a class that is not its question's".into());
     }
     planned.map_err(ToString::to_string)?;
+    if work.node.network().parameters().reviewers > 0 && !weighed.declaration.is_standard() {
+        let (own, as_asked) = (work.clone(), work.node.replica().format(Some(work.asked)));
+        blocking(move || Plan::check_meaning(as_asked.schema(), own.format.schema(), &own.request.question))
+            .await
+            .map_err(|refusal| refusal.to_string())?;
+    }
     work.gauge.expect(weighed.rounds);
     if work.node.replica().current().state.rules_at(work.asked) < Rules::current() {
         // Its analyst could not know what it would weigh under these.

@@ -112,6 +112,29 @@ impl Plan {
         })
     }
 
+    /// Refuses a question that was put to reviewers with the cities of `asked`, if it means something else with those of `now`:
+    /// if it names an added city, or what it computes would be put in other words. One that treats all cities alike goes on doing so.
+    pub fn check_meaning(asked: &Schema, now: &Schema, question: &Question) -> Result<(), Refusal> {
+        let added = now.cities().get(asked.cities().len()..).unwrap_or_default();
+        if added.is_empty() {
+            return Ok(());
+        } else if let Question::Study(questions) = question {
+            return questions.iter().try_for_each(|it| Self::check_meaning(asked, now, &it.question));
+        }
+        let read = |schema| {
+            let plan = Self::new(schema, question)?;
+            let words = || {
+                let mut glossary = Glossary::new(schema);
+                let words = glossary.question(&plan.analysis);
+                Ok(Vec::from_iter(glossary.definitions().chain([words])))
+            };
+            stacker::grow(STACK, || metered(FOR_A_STUDY, words)).map(|words| (words, plan.asks.concat()))
+        };
+        let ((before, _), (after, asks)) = (read(asked)?, read(now)?);
+        let names_one = added.iter().any(|city| asks.contains(&format!("'{city}'")));
+        (before == after && !names_one).then_some(()).ok_or(Refusal::CityAdded)
+    }
+
     fn with(&self, analysis: Analysis) -> Self {
         Self { analysis, ..self.clone() }
     }
@@ -201,6 +224,7 @@ impl Study {
         let mut lines = Vec::from_iter(days.map(|days| format!("It takes only the trips that were saved {days}.")));
         for ((name, plan), number) in self.names.iter().zip(&self.plans).zip(1..) {
             lines.push(format!("Question {number}, named {name:?}. {}", glossary.question(&plan.analysis)));
+            lines.extend(glossary.is_abridged.then(|| format!("Question {number} in full: {}", plan.asks.join(" "))));
         }
         let audit = self.audit.as_ref().map(|audit| audit.description(&mut glossary));
         lines.into_iter().chain(glossary.definitions()).chain(audit.into_iter().flatten()).collect()

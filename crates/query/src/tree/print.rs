@@ -181,7 +181,9 @@ impl Function {
 
 impl Aggregate {
     pub fn print(&self, columns: &[String], style: Style) -> String {
-        let of = Vec::from_iter(self.arguments.iter().map(|argument| argument.print(columns, style)));
+        // Words have no brackets of their own to tell `sum(a + 1)` from `sum(a) + 1`.
+        let print = if style == Style::Words { Scalar::operand } else { Scalar::print };
+        let of = Vec::from_iter(self.arguments.iter().map(|argument| print(argument, columns, style)));
         let filter = self.filter.as_ref().map(|filter| filter.print(columns, style));
         if style == Style::Words {
             let filter = filter.map(|filter| format!(" (only where {filter})")).unwrap_or_default();
@@ -219,6 +221,9 @@ impl Statistic {
             Self::Mean => format!("average of {of}"),
             Self::Quantile(above, below) if 2 * above == below => format!("median of {of}"),
             Self::Quantile(above, below) => format!("{} quantile of {of}", Literal::Decimal(above, below).print()),
+            Self::Variance(Population::Whole) => format!("population variance of {of}"),
+            Self::Deviation(Population::Whole) => format!("population standard deviation of {of}"),
+            Self::Covariance(Population::Whole) => format!("population covariance of {of}"),
             Self::Variance(_) => format!("variance of {of}"),
             Self::Deviation(_) => format!("standard deviation of {of}"),
             Self::Covariance(_) => format!("covariance of {of}"),

@@ -18,11 +18,13 @@ const LISTED_LEVELS: usize = 6;
 pub(crate) struct Glossary<'a> {
     source: Source<'a>,
     amounts: Vec<String>,
+    /// Whether the words for the last question left out some of its classes, or its arithmetic.
+    pub is_abridged: bool,
 }
 
 impl<'a> Glossary<'a> {
     pub fn new(schema: &'a Schema) -> Self {
-        Self { source: Source { schema, subquery: None }, amounts: Vec::new() }
+        Self { source: Source { schema, subquery: None }, amounts: Vec::new(), is_abridged: false }
     }
 
     /// A sentence for each letter.
@@ -32,6 +34,7 @@ impl<'a> Glossary<'a> {
 
     /// What a question publishes.
     pub fn question(&mut self, analysis: &'a Analysis) -> String {
+        self.is_abridged = false;
         let text = match analysis {
             Analysis::Table(table) => self.table(table),
             Analysis::Regression(regression) => self.regression(regression),
@@ -52,6 +55,7 @@ impl<'a> Glossary<'a> {
         for (measure, name) in table.measures.iter().zip(&table.opened) {
             if name.is_some() { &mut opened } else { &mut secret }.extend(self.figure(measure, rows));
         }
+        self.is_abridged |= table.measures.iter().any(|measure| matches!(measure, Measure::Derived(_)));
         text.extend((!opened.is_empty()).then(|| format!(" It publishes {}.", opened.join("; "))));
         text.extend(
             (!secret.is_empty())
@@ -142,7 +146,10 @@ impl<'a> Glossary<'a> {
                 let levels = Vec::from_iter(key.levels.iter().map(|level| self.condition(&level.rows)));
                 format!("{count} classes ({})", levels.join("; "))
             }
-            count => format!("{read}, in {count} classes such as where {}", self.condition(&key.levels[1].rows)),
+            count => {
+                self.is_abridged = true;
+                format!("{read}, in {count} classes such as where {}", self.condition(&key.levels[1].rows))
+            }
         }
     }
 
