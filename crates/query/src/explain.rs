@@ -50,9 +50,10 @@ pub(crate) fn formula(formula: &Formula) -> Vec<String> {
     let print = |variable: &crate::formula::Variable| variable.of.scalar.print(&trip_columns(), Style::Words);
     let terms = formula.printed_terms(" times ", Style::Words);
     let fits = format!(
-        "Asks how {} depends on {}{}.",
+        "Asks how {} depends on {}{}{}.",
         print(&formula.variables[0]),
         if terms.is_empty() { "a constant".to_owned() } else { terms.join("; ") },
+        if formula.has_intercept { "" } else { ", with no intercept" },
         String::from_iter(
             formula.absorbed.iter().map(|key| format!(", with an intercept for {}", key.print(Style::Words)))
         ),

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use ledgerline_query::{Analysis, NamedQuestion, Plan, Question, Refusal, Schema, StandardErrors};
+use ledgerline_query::{NamedQuestion, Plan, Question, Refusal, Schema, StandardErrors};
 
 fn below(seed: &mut u64, bound: usize) -> usize {
     *seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
@@ -18,57 +18,112 @@ fn study(question: &Question) -> Question {
     Question::Study(vec![NamedQuestion { name: "q".into(), question: question.clone() }])
 }
 
-/// From few enough parts that many pairs differ in only one. No two choices of a part compute the same.
-fn random_question(seed: &mut u64) -> Question {
-    let mut pick = |choices: &[&'static str]| choices[below(seed, choices.len())];
-    let saved = pick(&["", "saved_at >= '2026-03-01' AND ", "saved_at < '2026-03-01' AND "]);
-    let filter = saved.to_owned() + pick(&["duration_s >= 60", "duration_s > 60", "city = 'akron'", "city <> 'boise'"]);
-    if pick(&["query", "query", "query", "regression"]) == "regression" {
-        let terms = pick(&["distance_m", "distance_m + platform", "distance_m * platform", "I(distance_m // 7)"]);
-        let formula = format!("{} ~ {terms}", pick(&["tip_cents", "bonus_cents"]));
-        return Question::Regression { formula, filter: Some(filter), errors: StandardErrors::Classical };
-    }
-    let figure = pick(&[
-        "sum(tip_cents)",
-        "sum(tip_cents // 7)",
-        "sum(tip_cents) // 7",
-        "sum(tip_cents) FILTER (WHERE platform = 'uber')",
-        "sum(CASE WHEN city = 'tulsa' THEN base_pay_cents ELSE tip_cents END)",
-        "sum(tip_cents) - sum(bonus_cents)",
-        "sum(tip_cents) + 1000000 * sum(bonus_cents)",
-        "median(tip_cents)",
-        "quantile_disc(tip_cents, 0.9)",
-    ]);
-    let key = pick(&[
-        "platform",
-        "hour(started_at)",
-        "least(distance_m // 1000, 7)",
-        "CASE WHEN distance_m = 123457 THEN 6 ELSE least(distance_m // 1000, 7) END",
-        "CASE WHEN distance_m = 123458 THEN 6 ELSE least(distance_m // 1000, 7) END",
-    ]);
-    Question::Sql(format!("SELECT {key} AS k, {figure} AS f FROM trips WHERE {filter} GROUP BY 1"))
+/// The parts of each kind of question. No two choices of a part compute the same.
+type Parts = &'static [&'static [&'static str]];
+
+const SAVED: &[&str] = &["", "saved_at >= '2026-03-01' AND", "saved_at < '2026-03-01' AND"];
+const FILTERS: &[&str] = &[
+    "duration_s >= 60",
+    "duration_s > 60",
+    "city <> 'boise'",
+    "(city < 'c' OR distance_m = 123457)",
+    "(wait_s > 5 OR surge_pct > 100) AND duration_s > 60",
+    "(wait_s > 5 OR surge_pct > 100 AND duration_s > 60)",
+];
+const TABLE: Parts = &[
+    &["SELECT"],
+    &[
+        "platform,",
+        "hour(started_at),",
+        "least(distance_m // 1000, 7),",
+        "CASE WHEN distance_m = 123457 THEN 6 ELSE least(distance_m // 1000, 7) END,",
+        "CASE WHEN distance_m = 123458 THEN 6 ELSE least(distance_m // 1000, 7) END,",
+    ],
+    &[
+        "sum(",
+        "avg(",
+        "median(",
+        "var_pop(",
+        "var_samp(",
+        "stddev_pop(",
+        "stddev(",
+        "covar_pop(wait_s,",
+        "covar_samp(wait_s,",
+    ],
+    &["tip_cents", "bonus_cents", "CASE WHEN city = 'tulsa' THEN base_pay_cents ELSE tip_cents END"],
+    &[")", "// 7)", ") // 7", "% 7)", ") % 7", ") / 7", ") FILTER (WHERE service = 'ride')"],
+    &["", "+ 1", "- sum(duration_s)", "+ 1000000 * sum(duration_s)"],
+    &["FROM trips WHERE"],
+    SAVED,
+    FILTERS,
+    &[
+        "GROUP BY 1",
+        "GROUP BY 1 HAVING count(*) > 50",
+        "GROUP BY 1 HAVING sum(wait_s) = 50",
+        "GROUP BY 1 HAVING sum(wait_s) = 51",
+    ],
+];
+const OVER_DRIVERS: Parts = &[
+    &[
+        "SELECT median(a)",
+        "SELECT median(a // 7)",
+        "SELECT quantile_disc(a, 0.9)",
+        "SELECT count(*) FILTER (WHERE a > 7)",
+    ],
+    &["FROM (SELECT"],
+    &["sum(tip_cents) AS a,", "sum(tip_cents // 3) AS a,", "sum(tip_cents) // 3 AS a,"],
+    &["if(distance_m = 123457,", "if(distance_m <> 123457,", "if(platform = 'uber',"],
+    &["'all', 'none') AS k FROM trips WHERE"],
+    SAVED,
+    FILTERS,
+    &["GROUP BY driver_id, k", "GROUP BY driver_id, k, city"],
+    &["", "HAVING count(*) > 5"],
+    &[") WHERE k = 'all'"],
+];
+/// The last two make its condition.
+const REGRESSION: Parts = &[
+    &["tip_cents ~", "log(tip_cents) ~", "I(tip_cents / 100) ~"],
+    &["distance_m", "I(distance_m // 7)", "I(distance_m / 7)", "I(distance_m + 1):duration_s", "distance_m * platform"],
+    &["", "+ 0", "+ service", "| service"],
+    SAVED,
+    FILTERS,
+];
+
+/// A random question, and all that differ from it in one part.
+fn neighbours(seed: &mut u64) -> impl Iterator<Item = Question> + use<> {
+    let parts = [TABLE, TABLE, OVER_DRIVERS, REGRESSION][below(seed, 4)];
+    let chosen = Vec::from_iter(parts.iter().map(|choices| choices[below(seed, choices.len())]));
+    let changes = parts.iter().enumerate().flat_map(|(at, choices)| choices.iter().map(move |choice| (at, choice)));
+    changes.map(move |(at, choice)| {
+        let mut words = chosen.clone();
+        words[at] = choice;
+        if parts != REGRESSION {
+            return Question::Sql(words.join(" "));
+        }
+        let filter = Some(words.split_off(words.len() - 2).join(" "));
+        Question::Regression { formula: words.join(" "), filter, errors: StandardErrors::Classical }
+    })
 }
 
 #[test]
 fn random_questions_that_compute_differently_are_never_described_alike() {
     let (mut seed, mut seen, now) = (1, HashMap::new(), schema(3));
-    let computed = |question: &Question| -> (_, Analysis) {
-        let plan = Plan::new(&now, question).unwrap();
-        (plan.days(), plan.analysis().clone())
-    };
-    for _ in 0..1500 {
-        let question = random_question(&mut seed);
+    for question in (0..100).flat_map(|_| neighbours(&mut seed)) {
         // It is read before or after the last city is added, and runs after.
-        let read = schema(2 + below(&mut seed, 2));
-        for asked in [study(&question), question.clone()] {
+        for (read, asked) in
+            [2, 3].into_iter().flat_map(|cities| [study(&question), question.clone()].map(|it| (schema(cities), it)))
+        {
             let Ok(plan) = Plan::new(&read, &asked) else { continue };
             if Plan::check_meaning(&read, &now, &asked).is_ok() {
                 let other = seen.entry(plan.description()).or_insert_with(|| question.clone());
-                assert!(computed(other) == computed(&question), "{other:?}\n{question:?}\n{:#?}", plan.description());
+                assert_eq!(*other, question, "{:#?}", plan.description());
             }
         }
     }
-    assert!(seen.len() > 800, "only {} descriptions", seen.len());
+    let described = format!("{:?}", Vec::from_iter(seen.values()));
+    for choice in [TABLE, OVER_DRIVERS, REGRESSION].concat().concat() {
+        assert!(described.contains(choice), "every question with {choice} was refused");
+    }
 }
 
 #[test]

@@ -113,10 +113,9 @@ impl Plan {
     }
 
     /// Refuses a question that was put to reviewers with the cities of `asked`, if it means something else with those of `now`:
-    /// if it names an added city, or what it computes would be put in other words. One that treats all cities alike goes on doing so.
+    /// if what it computes would be put in other words. One that treats all cities alike goes on doing so.
     pub fn check_meaning(asked: &Schema, now: &Schema, question: &Question) -> Result<(), Refusal> {
-        let added = now.cities().get(asked.cities().len()..).unwrap_or_default();
-        if added.is_empty() {
+        if asked.cities() == now.cities() {
             return Ok(());
         } else if let Question::Study(questions) = question {
             return questions.iter().try_for_each(|it| Self::check_meaning(asked, now, &it.question));
@@ -128,11 +127,9 @@ impl Plan {
                 let words = glossary.question(&plan.analysis);
                 Ok(Vec::from_iter(glossary.definitions().chain([words])))
             };
-            stacker::grow(STACK, || metered(FOR_A_STUDY, words)).map(|words| (words, plan.asks.concat()))
+            stacker::grow(STACK, || metered(FOR_A_STUDY, words))
         };
-        let ((before, _), (after, asks)) = (read(asked)?, read(now)?);
-        let names_one = added.iter().any(|city| asks.contains(&format!("'{city}'")));
-        (before == after && !names_one).then_some(()).ok_or(Refusal::CityAdded)
+        (read(asked)? == read(now)?).then_some(()).ok_or(Refusal::CityAdded)
     }
 
     fn with(&self, analysis: Analysis) -> Self {

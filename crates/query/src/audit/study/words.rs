@@ -6,9 +6,12 @@
 use crate::audit::keys::{NULL, Source, Subject, conditions};
 use crate::budget::spend;
 use crate::linear::Linear;
+use crate::ratio::Ratio;
+use crate::shown::Shown;
+use crate::tree::Sign;
 use crate::{
-    Analysis, Attribute, Expr, Filter, Key, Measure, Op, Ranges, Regression, Scale, Schema, StandardErrors, Subquery,
-    Table, Value,
+    Analysis, Attribute, Expr, Filter, Grouping, Key, Measure, Op, Ranges, Regression, Scale, Schema, StandardErrors,
+    Subquery, Table, Value,
 };
 
 /// A key with more levels than this is described by what it reads.
@@ -17,14 +20,16 @@ const LISTED_LEVELS: usize = 6;
 /// Puts things in words, and keeps the amounts that it has given letters.
 pub(crate) struct Glossary<'a> {
     source: Source<'a>,
+    /// The table whose groups are being spoken of, in place of its rows.
+    groups: Option<&'a Table>,
     amounts: Vec<String>,
-    /// Whether the words for the last question left out some of its classes, or its arithmetic.
+    /// Whether the words for the last question left out some of its classes.
     pub is_abridged: bool,
 }
 
 impl<'a> Glossary<'a> {
     pub fn new(schema: &'a Schema) -> Self {
-        Self { source: Source { schema, subquery: None }, amounts: Vec::new(), is_abridged: false }
+        Self { source: Source { schema, subquery: None }, groups: None, amounts: Vec::new(), is_abridged: false }
     }
 
     /// A sentence for each letter.
@@ -45,23 +50,66 @@ impl<'a> Glossary<'a> {
     }
 
     fn table(&mut self, table: &'a Table) -> String {
-        let (mut text, rows) = match &table.subquery {
-            None => (self.trips(&table.filter), "trips"),
-            Some(subquery) => (self.subquery(subquery, &table.filter), "rows"),
+        let mut text = match &table.subquery {
+            None => self.trips(&table.filter),
+            Some(subquery) => self.subquery(subquery, &table.filter),
         };
         let keys = Vec::from_iter(table.grouping.keys().iter().map(|key| format!("by {}", self.key(key))));
         text.extend((!keys.is_empty()).then(|| format!(" It groups them {}.", series(keys, "and"))));
         let (mut opened, mut secret) = (Vec::new(), Vec::new());
         for (measure, name) in table.measures.iter().zip(&table.opened) {
-            if name.is_some() { &mut opened } else { &mut secret }.extend(self.figure(measure, rows));
+            if name.is_some() { &mut opened } else { &mut secret }.extend(self.of_a_group(table, measure));
         }
-        self.is_abridged |= table.measures.iter().any(|measure| matches!(measure, Measure::Derived(_)));
         text.extend((!opened.is_empty()).then(|| format!(" It publishes {}.", opened.join("; "))));
         text.extend(
             (!secret.is_empty())
                 .then(|| format!(" It publishes arithmetic on, and so may give away, {}.", secret.join("; "))),
         );
+        text + &self.about(Some(table), |it| it.answer(table))
+    }
+
+    /// Speaks for a while of a table's groups, or else of rows.
+    fn about<T>(&mut self, groups: Option<&'a Table>, speak: impl FnOnce(&mut Self) -> T) -> T {
+        let before = std::mem::replace(&mut self.groups, groups);
+        let words = speak(self);
+        self.groups = before;
+        words
+    }
+
+    fn of_a_group(&mut self, table: &'a Table, measure: &Measure) -> Option<String> {
+        match measure {
+            Measure::Derived(of) => Some(self.about(Some(table), |it| it.amount(of))),
+            _ => self.about(None, |it| it.figure(measure, if table.subquery.is_some() { "rows" } else { "trips" })),
+        }
+    }
+
+    /// What the answer makes of the figures that are published, unless it only lists them.
+    fn answer(&mut self, table: &Table) -> String {
+        let columns = || table.columns.iter().map(|(_, column)| column).filter(|column| !column.measures.is_empty());
+        let mut text = String::new();
+        if !columns().all(|it| matches!(it.of, Shown::Exact(Ratio { above: Expr::Total(..), below: None }))) {
+            text = format!(" It shows {}.", series(columns().map(|column| self.shown(&column.of)).collect(), "and"));
+        }
+        if table.having.of != Filter::EVERYTHING {
+            text += &format!(" It shows only the groups{}.", self.only(&table.having.of));
+        }
         text
+    }
+
+    fn shown(&mut self, column: &Shown) -> String {
+        let meaning = match column {
+            Shown::Exact(Ratio { above, below: None }) => return self.amount(above),
+            Shown::Exact(Ratio { above, below: Some(below) }) => {
+                arithmetic(Sign::Over, [above, below].map(|side| self.amount(side)))
+            }
+            Shown::Arithmetic(sign, sides) => arithmetic(*sign, sides.each_ref().map(|side| self.shown(side))),
+            Shown::Round(of, digits) => format!("{}, rounded to {digits} decimals", self.shown(of)),
+            Shown::Sqrt(of) => format!("the square root of {}", self.shown(of)),
+            Shown::List(items) => {
+                format!("a list of {}", series(items.iter().map(|it| self.shown(it)).collect(), "and"))
+            }
+        };
+        self.define(meaning)
     }
 
     fn subquery(&mut self, subquery: &'a Subquery, kept: &Filter) -> String {
@@ -102,10 +150,21 @@ impl<'a> Glossary<'a> {
         let trips = self.trips(&regression.filter);
         // The rests of logarithms come last.
         let numbers = regression.unshifted().take(regression.numbers.len() - regression.rests.len());
-        let mut terms = Vec::from_iter(numbers.map(|of| self.amount(of)));
+        let mut terms = Vec::from_iter(numbers.enumerate().map(|(at, of)| {
+            let block = regression.blocks.iter().rfind(|block| block.first_number.is_some_and(|first| first <= at));
+            match block.map_or(regression.scale, |block| block.scale) {
+                1 => self.amount(of),
+                scale => format!("{} over {scale}", self.amount(of)),
+            }
+        }));
         terms.extend((0..regression.factors()).map(|factor| self.key(regression.factor(factor))));
         terms.extend(regression.absorbs_drivers.then(|| "the driver".into()));
         terms.extend((terms.len() == 1).then(|| "a constant".into()));
+        let intercept = match regression.absorbed {
+            Some(factor) => format!(", and shows no coefficients for {}", self.key(regression.factor(factor))),
+            None if regression.has_intercept => String::new(),
+            None => ", with no intercept".into(),
+        };
         let errors = match regression.errors {
             StandardErrors::Classical => "",
             StandardErrors::Hc1 => " For robust errors it does the same for each of them times the residual.",
@@ -114,7 +173,7 @@ impl<'a> Glossary<'a> {
             }
         };
         format!(
-            "{trips} It asks how {} depends on {}. It publishes the totals of those, and of their products.{errors}",
+            "{trips} It asks how {} depends on {}{intercept}. It publishes the totals of those, and of their products.{errors}",
             terms.remove(0),
             series(terms, "and"),
         )
@@ -157,6 +216,12 @@ impl<'a> Glossary<'a> {
         let (parts, joint) = match filter {
             Filter::All(parts) if parts.is_empty() => return "anything holds".into(),
             Filter::Any(parts) if parts.is_empty() => return "something impossible holds".into(),
+            // A key's labels are the analyst's own words, so its levels are given by their rows.
+            Filter::Within(Scale::Level(key), set) if let Some(grouping) = self.grouping() => {
+                let levels = grouping.keys()[*key].levels.iter().zip(0..).filter(|(_, at)| set.contains(*at));
+                let rows = Filter::any(levels.map(|(level, _)| level.rows.clone()));
+                return self.about(None, |it| it.part(&rows));
+            }
             Filter::All(parts) => (parts, " and "),
             Filter::Any(parts) => (parts, " or "),
             condition => {
@@ -164,11 +229,20 @@ impl<'a> Glossary<'a> {
                 return format!("{} is {}", self.subject(&subject), self.values(&subject, &set));
             }
         };
-        let part = |part: &Filter| match part {
+        Vec::from_iter(parts.iter().map(|part| self.part(part))).join(joint)
+    }
+
+    /// A condition that may stand beside others.
+    fn part(&mut self, part: &Filter) -> String {
+        match part {
             Filter::All(_) | Filter::Any(_) => format!("({})", self.condition(part)),
             _ => self.condition(part),
-        };
-        Vec::from_iter(parts.iter().map(part)).join(joint)
+        }
+    }
+
+    /// That of which the groups or the rows are cells.
+    fn grouping(&self) -> Option<&'a Grouping> {
+        self.groups.map(|table| &table.grouping).or(self.source.subquery.map(|subquery| &subquery.grouping))
     }
 
     fn values(&self, subject: &Subject, set: &Ranges) -> String {
@@ -212,23 +286,28 @@ impl<'a> Glossary<'a> {
     fn amount(&mut self, of: &Expr) -> String {
         let meaning = match (of, self.source.subquery) {
             (Expr::Constant(Value::Null), _) => return "unknown".into(),
+            (Expr::Constant(Value::Text(text)), _) => return format!("the label {text:?}"),
             (Expr::Constant(value), _) => return value.to_string(),
             (Expr::Column(attribute, _), _) => return noun(*attribute).into(),
             (Expr::Bounded(inner, _), _) => return self.amount(inner),
+            (Expr::Total(at, _), _) if let Some(table) = self.groups => match &table.measures[*at] {
+                Measure::Derived(of) => return self.amount(of),
+                measure => format!("for one group, {}", self.of_a_group(table, measure).unwrap_or_default()),
+            },
             (Expr::Total(sum, _), subquery) => {
                 let summed = subquery.and_then(|it| self.figure(&Measure::Sum(it.sums[*sum].clone()), "trips"));
                 format!("for one driver, {}", summed.unwrap_or_default())
             }
             _ if let Some(meaning) = rate(of).or_else(|| Linear::of(of).map(|sum| weighted(&sum))) => meaning,
             (Expr::Binary(op, sides), _) => {
-                let (first, second) = (self.amount(&sides[0]), self.amount(&sides[1]));
-                match op {
-                    Op::Add => format!("{first} plus {second}"),
-                    Op::Subtract => format!("{first} less {second}"),
-                    Op::Multiply => format!("{first} times {second}"),
-                    Op::Divide => format!("{first} divided by {second}, as a whole number"),
-                    Op::Remainder => format!("the remainder when {first} is divided by {second}"),
-                }
+                let sign = match op {
+                    Op::Add => Sign::Plus,
+                    Op::Subtract => Sign::Minus,
+                    Op::Multiply => Sign::Times,
+                    Op::Divide => Sign::Divide,
+                    Op::Remainder => Sign::Remainder,
+                };
+                arithmetic(sign, sides.each_ref().map(|side| self.amount(side)))
             }
             (Expr::Case(arms), _) => {
                 let arm = |(rows, arm): &(Filter, Expr)| format!("{}{}", self.amount(arm), self.only(rows));
@@ -236,10 +315,26 @@ impl<'a> Glossary<'a> {
             }
             (Expr::Log(inner) | Expr::LogRest(inner), _) => format!("the logarithm of {}", self.amount(inner)),
         };
+        self.define(meaning)
+    }
+
+    /// Gives an amount a letter, unless it has one.
+    fn define(&mut self, meaning: String) -> String {
         spend(self.amounts.len() + meaning.len());
         let at = self.amounts.iter().position(|known| *known == meaning).unwrap_or(self.amounts.len());
         self.amounts.extend((at == self.amounts.len()).then_some(meaning));
         format!("amount {}", letter(at))
+    }
+}
+
+fn arithmetic(sign: Sign, [first, second]: [String; 2]) -> String {
+    match sign {
+        Sign::Plus => format!("{first} plus {second}"),
+        Sign::Minus => format!("{first} less {second}"),
+        Sign::Times => format!("{first} times {second}"),
+        Sign::Over => format!("{first} over {second}"),
+        Sign::Divide => format!("{first} divided by {second}, as a whole number"),
+        Sign::Remainder => format!("the remainder when {first} is divided by {second}"),
     }
 }
 
