@@ -21,11 +21,13 @@ def a_branch_for_a_later_city(analyst: Analyst) -> bool:
     network, path = analyst.network, analyst.network.folder / "study.toml"
     analyst.pool.contribute(regulars(analyst))
     path.write_text(f'[[question]]\nname = "Tips"\nsql = {json.dumps(TIPS)}\n')
-    with subprocess.Popen(network.command(["study", path], None, PATIENCE), stdout=subprocess.PIPE, text=True) as client:
+    command = network.command(["study", path], None, PATIENCE)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as client:
         job = next(it["job"] for it in map(json.loads, client.stdout or []) if it["event"] == "held")
         client.kill()
-    for group in range(2):
-        network.lines("group", "--key", network.home / f"keys/group-{group}.key", "add-cities", LATER, network.folder / "petition")
+    for group in range(3):
+        key = network.home / f"keys/group-{group}.key"
+        network.lines("group", "--key", key, "add-cities", LATER, network.folder / "petition")
     analyst.pool.contribute(regulars(analyst, city=LATER))
     lone = plant(analyst, city=LATER, distance_m=DISTANCE)
     network.approve(job)
