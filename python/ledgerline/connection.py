@@ -112,12 +112,15 @@ class Connection:
         return self._session.cities(self._position(version), PATIENCE)
 
     def jobs(self, limit: int = 20) -> list[Job]:
-        """Your latest jobs, newest first. A job goes on if you stop waiting, and can be rejoined from here."""
-        listed = self._session.jobs(limit, PATIENCE)
-        return [Job(name, json.loads(question), is_open, self._session) for name, question, is_open in listed]
+        """Your latest jobs, newest first. A job goes on if you stop waiting, and can be rejoined from here.
+
+        Those that were asked only for another's interim answer are left out.
+        """
+        return [Job(**listed, _session=self._session) for listed in json.loads(self._session.jobs(limit, PATIENCE))]
 
     def _ask(self, question: dict[str, Any], version: Version, without_lost: bool) -> Job:
-        return Job(self._session.ask(json.dumps(question), self._position(version), without_lost, PATIENCE), question, True, self._session)
+        position = self._position(version)
+        return Job(self._session.ask(json.dumps(question), position, without_lost, PATIENCE), question, True, position, self._session)
 
     def _position(self, version: Version) -> int | None:
         if isinstance(version, str) and version != "last":
@@ -133,6 +136,8 @@ class Job:
     question: dict[str, Any]
     #: Whether it had yet to end, when this was made.
     is_open: bool
+    #: The earlier version that it was asked of, if any.
+    version: int | None
     _session: Session = field(repr=False, compare=False)
 
     def interim(self, *, timeout: float = ANSWER_PATIENCE) -> Table | Fit | None:
@@ -155,7 +160,11 @@ class Job:
             (interim or _print_interim)(self._read(text))
 
         with _bar() as bar:
-            return self._read(self._session.answer(self.id, progress or bar, held, meanwhile if interim or _is_watched() else None, timeout))
+            try:
+                found = self._session.answer(self.id, progress or bar, held, meanwhile if interim or _is_watched() else None, timeout)
+            except TimeoutError as late:
+                raise TimeoutError(f"{late}: job {self.id} goes on, and `jobs()` has it") from None
+        return self._read(found)
 
     def _read(self, text: str) -> Table | Fit | Study:
         found = json.loads(text)

@@ -4,15 +4,16 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from datetime import UTC, datetime
-from decimal import Decimal
 from fractions import Fraction
 from math import erfc, isnan, nan, sqrt
 from os import PathLike
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from textwrap import fill
+from typing import TYPE_CHECKING, Any, cast
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
+    from matplotlib.container import BarContainer
     from pandas import DataFrame
 
 Value = int | Fraction | float | str | bool | list[Any] | None
@@ -35,10 +36,16 @@ class Result:
         self.since: int | None = None
         #: For an interim answer, the time by which its trips were saved.
         self.saved_by: datetime | None = None
+        #: Whether it only stands in for a fresher answer.
+        self.interim = False
+        #: The trips that a study leaves out, as a condition in SQL. Without reviewers there are none.
+        self.held_out: str | None = None
+        #: For a table or a fit, what the command prints under it: what is withheld and why, and which trips are left out.
+        self.notes: list[str] = []
         self._exhibit = exhibit
 
     def _note(self, found: dict[str, Any]) -> None:
-        self.excluded, self.since = found["excluded"], found["since"]
+        self.excluded, self.since, self.interim = found["excluded"], found["since"], found["interim"]
         if "saved_by_ms" in found:
             self.saved_by = datetime.fromtimestamp(found["saved_by_ms"] / 1000, UTC)
 
@@ -57,6 +64,8 @@ class Table(Result):
         self.types: list[str] = answer["types"]
         #: For each column: cents, cents_per_hour, seconds, metres or None.
         self.units: list[str | None] = answer["units"]
+        #: The columns that say which cell a row is. The others are figures.
+        self.key_columns: list[int] = answer["key_columns"]
         self.rows: list[tuple[Value, ...]] = [tuple(map(_exact, row, self.types)) for row in answer["rows"]]
         self.withheld: list[tuple[Value, ...]] = [tuple(map(_exact, keys, answer["key_types"])) for keys in answer["withheld"]]
         #: The row and the column of each value that too few drivers feed. It is None, or a list with None in it.
@@ -67,14 +76,19 @@ class Table(Result):
         self.n: list[tuple[int | None, ...]] = list(map(tuple, answer.get("n", [])))
         #: For withheld cities, the last row that a recent answer to this question had, after its version.
         self.last_published: list[tuple[int, tuple[Value, ...]]] = []
-        #: If every cell is withheld, the last version on which a standard query had figures.
+        #: If every cell is withheld, the last version on which this question had figures.
         self.last_version_with_figures: int | None = None
+        #: If a small city is withheld, the last version that could show it.
+        self.weekly_version: int | None = None
+        self._printed: tuple[list[str], list[list[str]]] = [], []
 
     def _note(self, found: dict[str, Any]) -> None:
         super()._note(found)
+        self._printed, self.notes = found["printed"]["table"], found["printed"]["notes"]
         if earlier := found.get("earlier"):
             self.last_published = [(it["version"], tuple(map(_exact, it["row"], self.types))) for it in earlier["last_published"]]
             self.last_version_with_figures = earlier["last_version_with_figures"]
+            self.weekly_version = earlier.get("weekly_version")
 
     # `exact` is off by default. It keeps every digit: beside a NULL, pandas makes 9007199254740993 a float that ends in
     # 2. It is off since every column then has the type `object`; that cost was not measured. Turn it on when figures
@@ -89,22 +103,38 @@ class Table(Result):
         return pandas.DataFrame([[_rounded(value) for value in row] for row in self.rows], columns=self.columns)
 
     def plot(self, ax: Axes | None = None) -> Axes:
-        """Bars of the numeric columns, by the first column."""
-        frame = self.to_pandas()
-        frame = frame.set_index(self.columns[0]) if len(self.columns) > 1 else frame
-        axes: Axes = frame.plot.barh(ax=ax, title=self._caption(), figsize=(7, 1.5 + len(frame) / 4) if ax is None else None)
+        """Bars of the numeric figures, named by all their keys. One that is withheld or NULL has that word, and no bar."""
+        import pandas
+
+        figures = [at for at in range(len(self.columns)) if at not in self.key_columns and self._is_plain_number(at)]
+        if not self.rows or not figures:
+            raise ValueError(f"there is no figure to plot:\n{self!r}")
+        printed = self._printed[1]
+        frame = pandas.DataFrame(
+            [[_rounded(row[at]) for at in figures] for row in self.rows],
+            index=[", ".join(row[at] for at in self.key_columns) for row in printed],
+            columns=[self.columns[at] for at in figures],
+            dtype=float,
+        ).rename_axis(", ".join(self.columns[at] for at in self.key_columns))
+        title = "\n".join(fill(line, 70) for line in self._caption())
+        axes: Axes = frame.plot.barh(ax=ax, title=title, figsize=(7, 1.5 + len(frame) / 4) if ax is None else None)
+        for at, bars in zip(figures, axes.containers[-len(figures) :], strict=True):
+            words = [text[at] if row[at] is None else "" for row, text in zip(self.rows, printed, strict=True)]
+            axes.bar_label(cast("BarContainer", bars), words)
         axes.invert_yaxis()
         return axes
 
-    def __repr__(self) -> str:
-        rows = [list(map(_printed, row)) for row in self.rows]
-        return f"{_aligned([self.columns, *rows])}\n{self._caption()}"
+    def _is_plain_number(self, column: int) -> bool:
+        return self.types[column] in ("integer", "fraction", "float") and not any(isinstance(row[column], list) for row in self.rows)
 
-    def _caption(self) -> str:
-        drivers = f"new drivers since version {self.since}" if self.since else "drivers"
-        withheld = f"; {len(self.withheld)} withheld for too few {drivers}" if self.withheld else ""
+    def __repr__(self) -> str:
+        titles, rows = self._printed
+        return "\n".join([_aligned([titles, *rows]), *self._caption()])
+
+    def _caption(self) -> list[str]:
         last = f"; version {self.last_version_with_figures} was the last with figures" if self.last_version_with_figures else ""
-        return f"Version {self.version}{withheld}{last}"
+        weekly = f"; version {self.weekly_version} is the last weekly edition" if self.weekly_version else ""
+        return [f"Version {self.version}{last}{weekly}", *self.notes]
 
 
 class Fit(Result):
@@ -127,6 +157,10 @@ class Fit(Result):
         self.aliased: list[str] = answer["aliased"]
         #: If the formula ends with `, thin = drop`, the cells that it ran on, as conditions in SQL. It has no other trips.
         self.cells: list[str] = answer.get("cells", [])
+
+    def _note(self, found: dict[str, Any]) -> None:
+        super()._note(found)
+        self.notes = found["printed"]["notes"]
 
     def to_pandas(self) -> DataFrame:
         """The table of `summary`, a row for each term."""
@@ -154,7 +188,7 @@ class Fit(Result):
         table = _aligned([["", *next(iter(lines.values()), {})], *rows])
         rule = "=" * len(table.partition("\n")[0])
         head = [f"{name + ':':18}{fact}" for name, fact in facts.items() if fact is not None]
-        return Summary("\n".join(["OLS Regression Results", rule, *head, rule, table, rule]))
+        return Summary("\n".join(["OLS Regression Results", rule, *head, rule, table, rule, *self.notes]))
 
     def plot(self, ax: Axes | None = None) -> Axes:
         """Each coefficient but the intercept, with its 95% interval."""
@@ -164,7 +198,8 @@ class Fit(Result):
         axes = ax or pyplot.subplots(figsize=(7, 1.5 + len(terms) / 3))[1]
         axes.errorbar([float(self.params[t]) for t in terms], terms, xerr=[REACH * self.bse[t] for t in terms], fmt="o")
         axes.axvline(0, color="grey", linewidth=0.8)
-        axes.set_title(f"{self.nobs:,} trips, version {self.version}, {self.question['regression']['errors']} errors")
+        title = f"{self.nobs:,} trips, version {self.version}, {self.question['regression']['errors']} errors"
+        axes.set_title("\n".join([title, *(fill(note, 70) for note in self.notes)]))
         return axes
 
     def __repr__(self) -> str:
@@ -190,17 +225,6 @@ def _exact(value: Value, kind: str) -> Value:
     if not isinstance(value, str) or kind not in ("integer", "fraction"):
         return value
     return int(Fraction(value)) if kind == "integer" else Fraction(value)
-
-
-def _printed(value: Value) -> str:
-    """A number exactly if that is short, and otherwise to at least six digits."""
-    if isinstance(value, list):
-        return f"[{', '.join(map(_printed, value))}]"
-    if not isinstance(value, Fraction):
-        return str(value)
-    exact = [places for places in range(13) if (value * 10**places).denominator == 1]
-    enough = exact or [places for places in range(2, 10) if abs(value) * 10**places >= 10**5]
-    return f"{Decimal(f'{round(value * 10 ** enough[0])}e-{enough[0]}'):f}" if enough else f"{float(value):.5e}"
 
 
 def _rounded(value: Value) -> Value:

@@ -15,8 +15,7 @@ class Study(Result, Mapping[str, Table | Fit]):
         self, job: str, version: int, question: dict[str, Any], answer: Any, exhibit: Callable[[], bytes]
     ) -> None:
         super().__init__(job, version, question, exhibit)
-        #: The trips that every question leaves out, as a condition in SQL. Without reviewers there are none.
-        self.held_out: str | None = answer["held_out"]
+        self.held_out = answer["held_out"]
         #: The reason for each question that has no answer, by its name.
         self.refused: dict[str, str] = {}
         self._answers: dict[str, Table | Fit] = {}
@@ -29,8 +28,10 @@ class Study(Result, Mapping[str, Table | Fit]):
 
     def _note(self, found: dict[str, Any]) -> None:
         super()._note(found)
-        for answer in self.values():
-            answer._note(found)
+        for asked, printed in zip(self.question["study"], found["printed"], strict=True):
+            if answer := self._answers.get(asked["name"]):
+                answer._note(found | {"printed": printed})
+                answer.held_out = self.held_out
 
     def __getitem__(self, name: str) -> Table | Fit:
         if name in self.refused:

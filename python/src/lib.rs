@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledgerline_client::files::FileError;
 use ledgerline_client::home::Home;
-use ledgerline_client::{Client, Headway, Interim, Standing, lock};
+use ledgerline_client::{Caveats, Client, Headway, Interim, Listed, Standing, lock, printed_table};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position};
 use ledgerline_query::{Answer, Question};
@@ -123,7 +123,8 @@ impl Session {
         let (tell_hold, holds) = mpsc::channel();
         let (tell_postponed, mut postponed) = (tell_hold.clone(), Some(ledgerline_client::Holdup::Postponed));
         let answering = async {
-            let question: Question = client.question(job).await.ok_or_else(|| bad_input("no job has this name"))?;
+            let Listed { question, is_interim, .. } =
+                client.job(job).await.ok_or_else(|| bad_input("no job has this name"))?;
             let version = client.admission(job).await.map_err(refused)?;
             let note = |headway| {
                 if let Headway::Running { done, left } = headway {
@@ -133,7 +134,7 @@ impl Session {
                 }
             };
             let answer = client.answer_on(job, version, &question, note).await.map_err(refused)?;
-            let mut found = self.found(job, version, &answer);
+            let mut found = found(job, &client.caveats(job, version).interim(is_interim), &answer);
             found["earlier"] = json!(client.earlier(&question, version, &answer).await);
             Ok(found.to_string())
         };
@@ -169,13 +170,15 @@ impl Session {
         self.wait(py, seconds, self.client.cancel(&self.key, parse(job)?), || Ok(()))?.map_err(refused)
     }
 
-    /// The analyst's latest jobs: each one's name, its question, and whether it is open.
-    fn jobs(&self, py: Python<'_>, limit: usize, seconds: f64) -> PyResult<Vec<(String, String, bool)>> {
+    /// The analyst's latest jobs, but for those that were asked only for interim answers.
+    fn jobs(&self, py: Python<'_>, limit: usize, seconds: f64) -> PyResult<String> {
         let me = self.key.public();
-        let jobs = self.wait(py, seconds, self.client.jobs(limit, |job| job.analyst == me), || Ok(()))?.into_iter();
-        Ok(jobs
-            .map(|it| (it.id.to_string(), json!(it.question).to_string(), matches!(it.standing, Standing::Open(_))))
-            .collect())
+        let listing = self.client.jobs(limit, |job| job.analyst == me && !job.is_interim);
+        let jobs = self.wait(py, seconds, listing, || Ok(()))?.into_iter().map(|it| {
+            let (is_open, version) = (matches!(it.standing, Standing::Open(_)), it.named.map(|it| it.0));
+            json!({"id": it.id.to_string(), "question": it.question, "is_open": is_open, "version": version})
+        });
+        Ok(serde_json::Value::from_iter(jobs).to_string())
     }
 
     /// The file that `ledgerline verify` checks.
@@ -188,22 +191,10 @@ impl Session {
 impl Session {
     async fn interim_of(&self, job: JobId) -> Option<String> {
         let analyst = lock(&self.asked).contains(&job).then_some(&self.key);
-        let Interim { job, version, saved_by_ms, answer } = self.client.interim(analyst, job).await?;
-        let mut found = self.found(job, version.position, &answer);
+        let Interim { job, caveats, saved_by_ms, answer } = self.client.interim(analyst, job).await?;
+        let mut found = found(job, &caveats, &answer);
         found["saved_by_ms"] = saved_by_ms.into();
         Some(found.to_string())
-    }
-
-    /// An answer, and what it is of. It stays text, in which its terms keep their order and its integers every digit.
-    fn found(&self, job: JobId, version: Position, answer: &Answer) -> serde_json::Value {
-        let state = &self.client.replica().current().state;
-        json!({
-            "job": job.to_string(),
-            "version": version.0,
-            "since": state.jobs().since(&job).map(|since| since.0),
-            "excluded": ledgerline_client::excluded(state, version),
-            "answer": serde_json::to_string(answer).expect("an answer's keys are text"),
-        })
     }
 
     /// Runs `work` while other Python threads go on, and calls `between` a few times a second.
@@ -224,6 +215,27 @@ impl Session {
             between()?;
         }
         Err(PyTimeoutError::new_err(format!("gave up after {seconds} s")))
+    }
+}
+
+/// An answer, its caveats, and how to print it. It stays text, in which its terms keep their order and its integers every digit.
+fn found(job: JobId, caveats: &Caveats, answer: &Answer) -> serde_json::Value {
+    let mut found = json!(caveats);
+    found["job"] = job.to_string().into();
+    found["answer"] = serde_json::to_string(answer).expect("an answer's keys are text").into();
+    found["printed"] = printed(caveats, answer, None);
+    found
+}
+
+/// For a study it is a list, with null for each question that was refused.
+fn printed(caveats: &Caveats, answer: &Answer, held_out: Option<&str>) -> serde_json::Value {
+    match answer {
+        Answer::Rows(rows) => json!({"table": printed_table(rows), "notes": caveats.notes(answer, held_out)}),
+        Answer::Fit(_) => json!({"notes": caveats.notes(answer, held_out)}),
+        Answer::Study(study) => {
+            let answers = study.questions.iter().map(|it| it.answer.as_ref().ok());
+            answers.map(|own| own.map(|own| printed(caveats, own, study.held_out))).collect()
+        }
     }
 }
 

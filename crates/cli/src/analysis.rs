@@ -1,15 +1,17 @@
 //! `ledgerline query`, `regress` and `result`
 
 use std::cell::Cell;
-use std::collections::HashSet;
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
 use clap::{Args, ValueEnum};
-use ledgerline_client::{Client, Earlier, Holdup, Interim, LastPublished, Refused, Scope, excluded};
+use ledgerline_client::{
+    Caveats, Client, Earlier, Holdup, Interim, LastPublished, Listed, Refused, Scope, check_whole, printed_row,
+    printed_table,
+};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position, Rejection, Stage};
-use ledgerline_query::{Answer, Class, Fit, Plan, Question, Refusal, Rounded, Rows, StandardErrors, Value};
+use ledgerline_query::{Answer, Class, Fit, Plan, Question, Refusal, Rounded, Rows, StandardErrors};
 use ledgerline_sharing::Digest;
 use serde_json::json;
 use tokio::sync::Notify;
@@ -175,8 +177,9 @@ impl Rejoin {
         let work = async {
             client.ready().await;
             let unknown = || Failure::BadInput(format!("the log has no job {}", self.job));
-            let question = client.question(self.job).await.ok_or_else(unknown)?;
-            follow(&client, None, self.job, Some(&question), output).await.map_err(|why| refuse(why, &question, output))
+            let Listed { question, is_interim, .. } = client.job(self.job).await.ok_or_else(unknown)?;
+            let awaited = Awaited { question: &question, is_interim };
+            follow(&client, None, self.job, Some(awaited), output).await.map_err(|why| refuse(why, &question, output))
         };
         finish(options, &home, &client, Sent::Request(self.job), options.within(PATIENCE, "", work).await).await
     }
@@ -255,7 +258,8 @@ impl Asking {
         loop {
             let scope = Scope { version, without_lost: self.without_lost };
             let job = client.ask_telling(key, question.clone(), scope, |job| sent.set(Sent::Request(job))).await?;
-            let Err(why) = follow(client, Some(key), job, (!self.detach).then_some(&question), output).await else {
+            let awaited = (!self.detach).then_some(Awaited { question: &question, is_interim: false });
+            let Err(why) = follow(client, Some(key), job, awaited, output).await else {
                 return Ok(());
             };
             question = self.thin.and_then(|remedy| remedy.reworded(&why)).ok_or(why)?;
@@ -307,42 +311,49 @@ async fn give_up(client: &Client, key: &SigningKey, sent: &Cell<Sent>, why: &Hol
     Some(reason)
 }
 
-/// Reports a job's course. Given its question, that ends with its answer, and has an interim one if it must wait for an edition.
+/// A job whose answer is waited for.
+#[derive(Clone, Copy)]
+struct Awaited<'a> {
+    question: &'a Question,
+    is_interim: bool,
+}
+
+/// Reports a job's course. If it is awaited, that ends with its answer, and has an interim one if it must wait for an edition.
 async fn follow(
     client: &Client,
     analyst: Option<&SigningKey>,
     job: JobId,
-    question: Option<&Question>,
+    awaited: Option<Awaited<'_>>,
     output: Output,
 ) -> Result<(), Refused> {
     let told = Notify::new();
     let interim = async {
-        if let Some(question) = question
-            && let Some(Interim { job, version, saved_by_ms, answer }) = client.interim(analyst, job).await
+        if let Some(Awaited { question, .. }) = awaited
+            && let Some(Interim { job, caveats, saved_by_ms, answer }) = client.interim(analyst, job).await
         {
             // Scripts take their job's name from the first line.
             told.notified().await;
-            let (position, since, saved_by) = (version.position, version.since.map(|it| it.0), date(saved_by_ms));
-            let record = json!({"event": "interim", "job": job.to_string(), "version": position.0, "since": since, "saved_by": saved_by});
+            let (position, saved_by) = (caveats.version, date(saved_by_ms));
+            let record = json!({"event": "interim", "job": job.to_string(), "saved_by": saved_by});
             output.say(format!(
                 "\nMeanwhile, here is the answer on version {position}, with the trips saved by {saved_by}."
             ));
-            show(record, question, &answer, &excluded(&client.replica().current().state, position), output);
+            show(record, question, &answer, &caveats, output);
             output.say("\nThe fresh answer follows. Its job goes on if you stop waiting.");
         }
         std::future::pending().await
     };
     tokio::select! {
-        ended = follow_fresh(client, job, question, &told, output) => ended,
+        ended = follow_fresh(client, job, awaited, &told, output) => ended,
         never = interim => never,
     }
 }
 
-/// Reports why a job is held, its admission and then, given its question, its answer. `told` hears of each but the last.
+/// Reports why a job is held, its admission and then, if it is awaited, its answer. `told` hears of each but the last.
 async fn follow_fresh(
     client: &Client,
     job: JobId,
-    question: Option<&Question>,
+    awaited: Option<Awaited<'_>>,
     told: &Notify,
     output: Output,
 ) -> Result<(), Refused> {
@@ -358,10 +369,8 @@ async fn follow_fresh(
         admitted = client.admission(job) => admitted?,
         never = client.report_holds(job, held) => match never {},
     };
-    let current = client.replica().current();
-    let (excluded, since) = (excluded(&current.state, version), current.state.jobs().since(&job).map(|since| since.0));
-    let event = |event| json!({"event": event, "job": job.to_string(), "version": version.0, "since": since, "excluded": excluded});
-    output.record(&event("admitted"));
+    let Caveats { since, excluded, .. } = client.caveats(job, version);
+    output.record(&json!({"event": "admitted", "job": job.to_string(), "version": version.0, "since": since, "excluded": excluded}));
     output.say(format!("Job {job} is admitted at version {version}."));
     if let Some(since @ 1..) = since {
         output.say(format!(
@@ -369,24 +378,27 @@ async fn follow_fresh(
         ));
     }
     told.notify_one();
-    let Some(question) = question else { return Ok(()) };
+    let Some(Awaited { question, is_interim }) = awaited else { return Ok(()) };
     let mut waiting = Waiting::new(output, job);
     let answer = client.answer_on(job, version, question, move |headway| waiting.show(headway)).await?;
     let earlier = client.earlier(question, version, &answer).await;
-    if earlier.last_version_with_figures.is_some() || !earlier.last_published.is_empty() {
+    if earlier != Earlier::default() {
         let mut record = json!(earlier);
         record["event"] = "earlier".into();
         output.record(&record);
     }
-    show(event("done"), question, &answer, &excluded, output);
+    let caveats = client.caveats(job, version).interim(is_interim);
+    show(json!({"event": "done", "job": job.to_string()}), question, &answer, &caveats, output);
     if let Answer::Rows(rows) = &answer {
         show_earlier(rows, since, &earlier, output);
     }
-    study::check_whole(&answer)
+    check_whole(&answer)
 }
 
 fn show_earlier(rows: &Rows, since: Option<u64>, earlier: &Earlier, output: Output) {
-    if let Some(since @ 1..) = since.filter(|_| rows.rows.is_empty() && !rows.withheld.is_empty()) {
+    if let Some(since @ 1..) =
+        since.filter(|_| rows.rows.is_empty() && !rows.withheld.is_empty() && rows.withheld_small.is_empty())
+    {
         output.say(format!(
             "\nNo figure is shown. Only drivers who have saved a trip since version {since} are new: earlier answers have \
              used the others up, and a difference from those could give a newcomer's trips away."
@@ -395,49 +407,50 @@ fn show_earlier(rows: &Rows, since: Option<u64>, earlier: &Earlier, output: Outp
     if let Some(last) = earlier.last_version_with_figures {
         output.say(format!("Version {last} was the last with figures. A standard question can pass --version {last}."));
     }
+    if let Some(weekly) = earlier.weekly_version {
+        output.say(format!("The last weekly edition is version {weekly}. For small cities, pass --version {weekly}."));
+    }
     if !earlier.last_published.is_empty() {
-        let line = |it: &LastPublished| it.row.iter().map(Value::printed).chain([it.version.to_string()]).collect();
+        let line =
+            |it: &LastPublished| [printed_row(&it.row, &it.withheld_values), vec![it.version.to_string()]].concat();
         output.say("\nAs last published, on earlier trips:\n");
         let columns = Vec::from_iter(rows.columns.iter().map(String::as_str).chain(["version"]));
         output.table(&columns, &Vec::from_iter(earlier.last_published.iter().map(line)));
     }
 }
 
-/// Prints an answer, and what it leaves out. As JSON, their fields join those of `record`.
+/// Prints an answer, and its caveats. As JSON, their fields join those of `record`.
 pub(crate) fn show(
     mut record: serde_json::Value,
     question: &Question,
     answer: &Answer,
-    excluded: &[serde_json::Value],
+    caveats: &Caveats,
     output: Output,
 ) {
-    if let Answer::Study(answer) = answer {
-        return study::show(&record, question, answer, excluded, output);
+    join(&mut record, json!(caveats));
+    match answer {
+        Answer::Study(answer) => return study::show(&record, question, answer, caveats, output),
+        Answer::Fit(fit) => show_fit(fit, question, output),
+        Answer::Rows(rows) => {
+            let (titles, rows) = printed_table(rows);
+            output.say("");
+            output.table(&Vec::from_iter(titles.iter().map(String::as_str)), &rows);
+        }
     }
-    record["excluded"] = excluded.into();
-    if let (Some(record), serde_json::Value::Object(fields)) = (record.as_object_mut(), json!(answer)) {
-        record.extend(fields);
+    caveats.notes(answer, record["held_out"].as_str()).iter().for_each(|it| output.say(format!("\n{}", plain(it))));
+    if !caveats.excluded.is_empty() {
+        output.say("--json lists them.");
     }
+    join(&mut record, json!(answer));
     if let Question::Regression { errors, .. } = question {
         record["se_type"] = json!(errors);
     }
     output.record(&record);
-    match answer {
-        Answer::Rows(rows) => {
-            show_rows(rows, if record["since"].as_u64() > Some(0) { "new drivers" } else { "drivers" }, output)
-        }
-        Answer::Fit(fit) => show_fit(fit, question, output),
-        Answer::Study(_) => {}
-    }
-    let drivers = HashSet::<_>::from_iter(excluded.iter().filter_map(|it| it["pseudonym"].as_str())).len();
-    if drivers > 0 {
-        output.say(format!("\nDrivers with uploads that are excluded: {drivers}. --json lists them."));
-    }
-    if excluded.iter().any(|it| it["reason"] == "decree") {
-        output.say("\nA decree may have dropped some partitions' contributions. --json lists them.");
-    }
-    if excluded.iter().any(|it| it["reason"] == "lost") {
-        output.say("\nBatches that were lost are excluded. --json lists them.");
+}
+
+fn join(record: &mut serde_json::Value, more: serde_json::Value) {
+    if let (Some(record), serde_json::Value::Object(fields)) = (record.as_object_mut(), more) {
+        record.extend(fields);
     }
 }
 
@@ -490,39 +503,6 @@ fn is_a_mistake(refusal: &Refusal) -> bool {
         SinglesOut(_) | Extreme(_) | TooFewDrivers(_) | Uncertain(_) | ForeignOutputs => false,
         TooIntricate | TooLarge { .. } | Refusal::Grid { .. } | TooWide => false,
         _ => true,
-    }
-}
-
-fn show_rows(table: &Rows, drivers: &str, output: Output) {
-    let Rows { columns, rows, withheld, withheld_values, audited, .. } = table;
-    const MOST_LISTED: usize = 12;
-    let cells = |row: &Vec<Value>| Vec::from_iter(row.iter().map(Value::printed));
-    let mut shown = Vec::from_iter(rows.iter().map(cells));
-    withheld_values
-        .iter()
-        .for_each(|&[row, column]| shown[row][column] = shown[row][column].replace("NULL", "withheld"));
-    let sizes = study::sizes(table);
-    shown.iter_mut().enumerate().for_each(|(at, row)| row.extend(sizes.iter().map(|(_, counts)| counts[at].clone())));
-    output.say("");
-    output.table(&Vec::from_iter(columns.iter().chain(sizes.iter().map(|it| &it.0)).map(String::as_str)), &shown);
-    let names: Vec<_> = withheld.iter().take(MOST_LISTED).map(|keys| plain(&cells(keys).join("/"))).collect();
-    match withheld.len() {
-        0 => {}
-        1 if names[0].is_empty() => output.say(format!("\nThe answer is withheld: too few {drivers} have such trips.")),
-        count if count <= MOST_LISTED => {
-            output.say(format!("\nWithheld, for too few {drivers}: {}.", names.join(", ")))
-        }
-        count => output.say(format!(
-            "\nWithheld, for too few {drivers}: {} and {} more.",
-            names.join(", "),
-            count - MOST_LISTED
-        )),
-    }
-    if *audited && !(withheld.is_empty() && withheld_values.is_empty()) {
-        output.say(format!(
-            "\nA reviewed figure is also withheld if too few {drivers} are on one side of its conditions, or set it apart \
-             from another figure. Fewer conditions, or one WHERE for all the figures, may show more."
-        ));
     }
 }
 

@@ -2,15 +2,15 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use clap::Args;
-use ledgerline_client::{Exhibit, Shown, files};
+use ledgerline_client::{Exhibit, Refused, Shown, files};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::JobId;
 use serde_json::json;
 
-use crate::analysis::{parse_job, show};
+use crate::analysis::{date, parse_job, show};
 use crate::home::anonymous;
 use crate::jobs::words;
 use crate::output::plain;
@@ -48,7 +48,8 @@ impl Export {
             client.ready().await;
             let bytes = client.exhibit(job).await?;
             let listed = client.jobs(1, |listed| listed.id == job).await.pop()?;
-            Some(client.refusal(&listed, None).await.map_or(Ok(bytes), Err))
+            let refusal = client.refusal(&listed, None).await.filter(|why| !matches!(why, Refused::InPart(_)));
+            Some(refusal.map_or(Ok(bytes), Err))
         };
         let awaited = "the job has not ended, no node can be reached, or its answer takes longer to work out";
         let fetched = options.within(PATIENCE, awaited, fetching).await?;
@@ -74,18 +75,18 @@ impl Verify {
         let trusted = self.council_key.unwrap_or_else(known);
         let (output, name) = (options.output(), self.file.display());
         let bytes = std::fs::read(&self.file).map_err(|error| Failure::BadInput(format!("{name}: {error}")))?;
-        let Shown { key, job, analyst, question, answered_ms, version, excluded, answer } =
+        let Shown { key, job, analyst, question, answered_ms, caveats, answer } =
             Exhibit::verify(&network, trusted, &bytes)
                 .map_err(|why| Failure::Refused(format!("{name} shows no answer: {}", plain(&why.to_string()))))?;
-        let answered = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(answered_ms));
+        let (answered, version) = (date(answered_ms), caveats.version);
         output.say(format!("The council of network {} certifies this answer, under the key {key}.\n", network.id()));
         output.say(format!("Job {job}, asked by {analyst:?}, was answered at {answered} on version {version}:"));
         output.say(format!("  {}", words(&question)));
         let record = json!({
-            "event": "verified", "network": network.id().to_string(), "job": job.to_string(), "version": version.0,
-            "analyst": analyst.to_string(), "question": question, "answered": answered.to_string(),
+            "event": "verified", "network": network.id().to_string(), "job": job.to_string(),
+            "analyst": analyst.to_string(), "question": question, "answered": answered,
         });
-        show(record, &question, &answer, &excluded, output);
+        show(record, &question, &answer, &caveats, output);
         Ok(())
     }
 }

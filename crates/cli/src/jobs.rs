@@ -134,12 +134,14 @@ fn show(job: &Listed, refusal: Option<Refused>, as_of: Position, is_secured: boo
         "as_of": as_of.0,
         "secured": is_secured,
         "version": version.map(|version| version.0),
+        "interim": job.is_interim,
         "reason": reason,
     }));
     let version = version.map(|version| format!(" at version {version}")).unwrap_or_default();
+    let purpose = if job.is_interim { ", as another job's interim answer" } else { "" };
     let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
     output.say(format!(
-        "{}\n  {asked}, {by}: {state}{version}{}\n  {}\n",
+        "{}\n  {asked}, {by}: {state}{version}{purpose}{}\n  {}\n",
         job.id,
         plain(&reason),
         words(&job.question)
@@ -170,7 +172,7 @@ fn describe(standing: &Standing, refusal: Option<Refused>) -> (&'static str, Opt
         Standing::Answered { version, .. } => match refusal {
             None => ("done", Some(*version), None),
             Some(Refused::Planned(Refusal::TooIntricate)) => ("published", Some(*version), Some(UNSOLVED.into())),
-            Some(Refused::AtHome(reason)) => ("refused", Some(*version), Some(reason)),
+            Some(why @ Refused::InPart(_)) => ("done", Some(*version), Some(why.to_string())),
             Some(why) => ("refused", Some(*version), Some(why.to_string())),
         },
         Standing::Aborted(version, why) => ("refused", *version, Some(why.to_string())),

@@ -5,8 +5,8 @@ use std::io::Read;
 use std::path::PathBuf;
 
 use clap::Args;
-use ledgerline_client::{Client, Outlook, Refused};
-use ledgerline_query::{Analysis, Answer, NamedAnswer, Plan, Question, Rows, StudyAnswer};
+use ledgerline_client::{Caveats, Client, Outlook};
+use ledgerline_query::{Analysis, NamedAnswer, Plan, Question, StudyAnswer};
 use serde_json::{Value, json};
 
 use crate::analysis::{self, Asking};
@@ -40,12 +40,10 @@ impl Study {
 }
 
 /// Prints each question's answer or refusal. As JSON, each is a line with the fields of `record` too.
-pub(crate) fn show(record: &Value, study: &Question, answer: &StudyAnswer, excluded: &[Value], output: Output) {
-    if let Some(held_out) = answer.held_out {
-        output.say(format!(
-            "\nEvery figure is exact for fifteen sixteenths of the trips: all but those where {held_out}."
-        ));
-        output.say("A driver counts towards a figure only by a new upload that has trips of both kinds in it.");
+pub(crate) fn show(record: &Value, study: &Question, answer: &StudyAnswer, caveats: &Caveats, output: Output) {
+    if answer.held_out.is_some() {
+        output
+            .say("\nA driver counts towards a figure only by a new upload that has such trips both held out and not.");
     }
     for (asked, NamedAnswer { name, answer: own }) in study.named_questions().iter().zip(&answer.questions) {
         let mut record = record.clone();
@@ -53,7 +51,7 @@ pub(crate) fn show(record: &Value, study: &Question, answer: &StudyAnswer, exclu
         record.get_mut("question").into_iter().for_each(|question| *question = json!(asked.question));
         output.say(format!("\n== {}", plain(name)));
         match own {
-            Ok(own) => analysis::show(record, &asked.question, own, excluded, output),
+            Ok(own) => analysis::show(record, &asked.question, own, caveats, output),
             Err(reason) => {
                 (record["event"], record["reason"]) = (json!("refused"), json!(reason));
                 output.record(&record);
@@ -61,24 +59,6 @@ pub(crate) fn show(record: &Value, study: &Question, answer: &StudyAnswer, exclu
             }
         }
     }
-}
-
-/// Fails if an answer is a study's, and some of its questions were refused.
-pub(crate) fn check_whole(answer: &Answer) -> Result<(), Refused> {
-    let Answer::Study(study) = answer else { return Ok(()) };
-    let refused = Vec::from_iter(study.questions.iter().filter(|it| it.answer.is_err()).map(|it| it.name.clone()));
-    if refused.is_empty() { Ok(()) } else { Err(Refused::InPart(refused)) }
-}
-
-/// The titles and the values of the columns that give a table's N. Figures that share theirs share a column.
-pub(crate) fn sizes(Rows { columns, n, .. }: &Rows) -> Vec<(String, Vec<String>)> {
-    let of = |column: usize| Vec::from_iter(n.iter().flatten().map(|row| row[column]));
-    let mut counted = Vec::from_iter((0..columns.len()).filter(|&at| of(at).iter().any(Option::is_some)));
-    let is_shared = counted.iter().all(|&at| of(at) == of(counted[0]));
-    counted.truncate(if is_shared { 1 } else { usize::MAX });
-    let printed = |count: Option<u64>| count.map_or("withheld".into(), |it| it.to_string());
-    let title = |at: usize| if is_shared { "N".into() } else { format!("N of {}", columns[at]) };
-    counted.into_iter().map(|at| (title(at), of(at).into_iter().map(printed).collect())).collect()
 }
 
 /// The guess at what each question would show, if the plan is a study's.

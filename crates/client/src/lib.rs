@@ -23,9 +23,9 @@ mod upgrade;
 pub mod wire;
 
 pub use analyst::{
-    Backlog, BadExhibit, Brief, Earlier, Exhibit, Headway, Holdup, Interim, LastPublished, Listed, Listing, Outlook,
-    Precedents, Refused, Scope, Shown, Similar, Standing, UsesUp, Weighed, excluded, explanation, held_because,
-    offered_version, weigh,
+    Backlog, BadExhibit, Brief, Caveats, Earlier, Exhibit, Headway, Holdup, Interim, LastPublished, Listed, Listing,
+    Outlook, Precedents, Refused, Scope, Shown, Similar, Standing, UsesUp, Weighed, check_whole, explanation,
+    held_because, is_interim, offered_version, printed_row, printed_table, weigh,
 };
 pub use backoff::Backoff;
 pub use client::{Client, recall};

@@ -58,6 +58,12 @@ pub enum Matter {
     },
     /// The latest of the jobs that are open or finished recently, each with how far it has come.
     Jobs(Selection),
+    /// What earlier editions have shown, where a recent job's answer withholds cells.
+    Earlier {
+        /// Its name.
+        #[serde(with = "hex")]
+        job: [u8; 32],
+    },
 }
 
 /// Which jobs are to be listed. A page compares the account with what it asked, so what it left out stays out.

@@ -374,7 +374,9 @@ impl Jobs {
 
     /// Takes the next list, given how many cities there are.
     pub(crate) fn list_small_cities(&mut self, list: &SmallCityList, cities: usize) -> Result<(), Rejection> {
-        if list.serial - 1 > self.small_cities().serial {
+        if list.serial <= self.small_cities().serial {
+            return Err(Rejection::Outdated);
+        } else if list.serial - 1 > self.small_cities().serial {
             return Err(Rejection::Premature);
         } else if list.week_ms == 0 || list.cities.last().is_some_and(|&last| last as usize >= cities) {
             return Err(Rejection::Malformed);
@@ -391,6 +393,11 @@ impl Jobs {
             since.filter(|_| has_small_cities).and_then(|since| self.extension.weeks.of(since, job.is_standard()));
         let (small_cities, weekly) = found.unwrap_or_default();
         (weekly.or(since), small_cities)
+    }
+
+    /// The small cities of the edition that has this [`Version::since`].
+    pub fn small_cities_in(&self, since: Option<Position>, is_common: bool) -> SmallCities {
+        since.and_then(|since| self.extension.weeks.of(since, is_common)).unwrap_or_default().0
     }
 
     /// Whether any job has been admitted.

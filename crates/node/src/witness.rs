@@ -4,16 +4,18 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use ledgerline_client::saving::{Filing, Recall};
 use ledgerline_client::testimony::{Account, Matter, Selection, Testify, Testimony};
 use ledgerline_client::{
-    Brief, Precedents, Weighed, excluded, explanation, held_because, offered_version, weigh, wire,
+    Brief, Caveats, Earlier, Precedents, Refused, Weighed, explanation, held_because, is_interim, offered_version,
+    weigh, wire,
 };
 use ledgerline_committee::PublicKey;
 use ledgerline_gateway::Lanes;
-use ledgerline_ledger::{Answer, Event, JobId, Record, Snapshot, Stage, Statement, Volumes};
+use ledgerline_ledger::{Event, JobId, JobRequest, Position, Record, Snapshot, Stage, Statement, Volumes};
 use ledgerline_query::budget::metered;
-use ledgerline_query::{Plan, Question, Refusal, Schema};
+use ledgerline_query::{Answer, Plan, Question, Refusal};
 use ledgerline_sharing::Digest;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -62,6 +64,7 @@ pub async fn testify(
         Matter::Jobs(selection) => jobs(node, &selection).await?,
         Matter::Held => held(node),
         Matter::Brief { job } => brief(node, JobId(Digest(job))).await?,
+        Matter::Earlier { job } => earlier(node, JobId(Digest(job))).await?,
         Matter::Job { job } => {
             // A page takes the word of 2t+1 to show that no decree can drop what they say. An answer needs no such word.
             let found = self::job(node, JobId(Digest(job))).await?;
@@ -126,16 +129,20 @@ async fn questions(node: &Arc<Node>, wanted: impl Fn(&Question) -> bool) -> Opti
         if let Event::Asked(request) = event
             && wanted(&request.statement.question)
         {
-            let (job, analyst) = (request.id(node.network()).to_string(), request.signer.to_string());
-            found.push(
-                json!({"job": job, "analyst": analyst, "time_ms": time_ms, "question": request.statement.question}),
-            );
+            found.push(listed(request.id(node.network()), request.signer, time_ms, &request.statement));
         }
         if found.len() == LISTED {
             break;
         }
     }
     Some(found.into())
+}
+
+fn listed(job: JobId, analyst: PublicKey, time_ms: u64, request: &JobRequest) -> Value {
+    json!({
+        "job": job.to_string(), "analyst": analyst.to_string(), "time_ms": time_ms, "question": request.question,
+        "named": request.version.map(|it| it.0), "interim": is_interim(request),
+    })
 }
 
 /// Some of the selected jobs, the latest first, and how many earlier ones there are.
@@ -167,10 +174,9 @@ async fn jobs(node: &Arc<Node>, selection: &Selection) -> Option<Value> {
                 _ => continue,
             },
         };
-        found.push(json!({
-            "job": job.to_string(), "analyst": analyst.to_string(), "time_ms": request.made_ms,
-            "question": request.question, "stage": stage, "record": record,
-        }));
+        let mut one = listed(job, analyst, request.made_ms, &request);
+        (one["stage"], one["record"]) = (stage.into(), record.into());
+        found.push(one);
     }
     Some(json!({"jobs": found, "earlier": earlier}))
 }
@@ -218,44 +224,69 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
         });
     }
     let Some(finished) = jobs.finished(&id) else { return Some(json!({"stage": "unknown"})) };
-    let outcome = match anywhere(node, finished.record).await?.event {
-        Event::Answered(outcome) => outcome,
-        Event::Aborted { why, .. } => return Some(json!({"stage": "refused", "reason": why.to_string()})),
-        _ => return Some(json!({"stage": "refused", "reason": "its analyst cancelled it"})),
-    };
-    let Event::Asked(request) = anywhere(node, finished.request_record).await?.event else { return None };
-    let turn = TURN.acquire().await;
-    let (schema, version) = (current.state.cities().schema(node.network(), outcome.version), outcome.version.0);
-    let excluded = excluded(&current.state, outcome.version);
-    let finishing = move || (finish(&schema, &request.statement.question, outcome.answer), turn).0;
-    Some(match blocking(finishing).await {
-        Ok(answer) => {
-            json!({"stage": "done", "version": version, "since": finished.since.map(|since| since.0), "excluded": excluded, "answer": answer})
+    let refused = |reason: &str| json!({"stage": "refused", "reason": reason});
+    let (caveats, answer) = match ending(node, [finished.request_record, finished.record]).await? {
+        Ok((_, caveats, answer)) => (caveats, answer),
+        Err(Refused::Planned(Refusal::TooIntricate)) => {
+            return Some(refused("it takes too long to work out for a page; `ledgerline result` shows it"));
         }
-        Err(reason) => json!({"stage": "refused", "reason": reason}),
-    })
+        Err(why) => return Some(refused(&why.to_string())),
+    };
+    let Ok(mut shown) = serde_json::to_value(&answer) else {
+        return Some(refused("it has a number too long for a page; `ledgerline result` shows it"));
+    };
+    list_terms(&answer, &mut shown);
+    let mut found = json!(caveats);
+    (found["stage"], found["answer"]) = ("done".into(), shown);
+    Some(found)
 }
 
-fn finish(schema: &Schema, question: &Question, answer: Answer) -> Result<Value, String> {
-    let outputs = match answer {
-        Answer::Published(outputs) => borsh::from_slice(&outputs).map_err(|_| Refusal::ForeignOutputs),
-        Answer::Refused(reason) => return Err(reason),
+/// A job's question and answer, or why it has none, given where the public history has its request and its end.
+async fn ending(node: &Arc<Node>, [asked, ended]: [u64; 2]) -> Option<Result<(Question, Caveats, Answer), Refused>> {
+    let outcome = match anywhere(node, ended).await?.event {
+        Event::Answered(outcome) => outcome,
+        Event::Aborted { why, .. } => return Some(Err(Refused::Aborted(why))),
+        _ => return Some(Err(Refused::Cancelled)),
     };
-    let plan = Plan::new(schema, question).map_err(|refusal| refusal.to_string())?;
-    let answer =
-        outputs.and_then(|outputs| metered(FINISHING, || plan.finish(&outputs))).map_err(|refusal| match refusal {
-            Refusal::TooIntricate => {
-                "it takes too long to work out for a page; `ledgerline result` shows it".to_owned()
+    let Event::Asked(request) = anywhere(node, asked).await?.event else { return None };
+    let turn = TURN.acquire().await;
+    let state = &node.replica().current().state;
+    let schema = state.cities().schema(node.network(), outcome.version);
+    let caveats = Caveats::of(node.network(), state, outcome.job, outcome.version);
+    let finish = move || {
+        let caveats = caveats.interim(is_interim(&request.statement));
+        let plan = Plan::new(&schema, &request.statement.question)?;
+        let answer = metered(FINISHING, || Ok::<_, Refusal>(caveats.finish(plan, outcome.answer)))??;
+        Ok((request.statement.question, caveats, answer))
+    };
+    Some(blocking(move || (finish(), turn).0).await)
+}
+
+/// Gives each fit its `terms`, since the keys of an object lose their order.
+fn list_terms(answer: &Answer, shown: &mut Value) {
+    match answer {
+        Answer::Rows(_) => {}
+        Answer::Fit(fit) => shown["terms"] = fit.coef.iter().map(|(term, _)| term.as_str()).collect(),
+        Answer::Study(study) => {
+            for (at, named) in study.questions.iter().enumerate() {
+                named.answer.iter().for_each(|own| list_terms(own, &mut shown["questions"][at]));
             }
-            refusal => refusal.to_string(),
-        })?;
-    let mut shown = serde_json::to_value(&answer)
-        .map_err(|_| "it has a number too long for a page; `ledgerline result` shows it".to_owned())?;
-    if let ledgerline_query::Answer::Fit(fit) = &answer {
-        // The keys of an object lose their order.
-        shown["terms"] = fit.coef.iter().map(|(term, _)| term.as_str()).collect();
+        }
     }
-    Ok(shown)
+}
+
+/// A stranger gets only the recent history searched.
+async fn earlier(node: &Arc<Node>, id: JobId) -> Option<Value> {
+    let finished = node.replica().current().state.jobs().finished(&id).copied();
+    let mut earlier = Earlier::default();
+    if let Some(finished) = finished
+        && let Ok((question, caveats, answer)) = ending(node, [finished.request_record, finished.record]).await?
+    {
+        let _turn = TURN.acquire().await;
+        let fetch = |record| recent(node, record).boxed();
+        earlier = Earlier::find(node.replica(), &fetch, &question, Position(caveats.version), &answer).await;
+    }
+    serde_json::to_value(earlier).ok()
 }
 
 /// A record of the public history, unless its volume is old, or becomes so before the disk has it.

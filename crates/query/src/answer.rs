@@ -65,10 +65,15 @@ pub struct Rows {
     pub units: Vec<Option<Unit>>,
     /// The types of the keys, in the order of GROUP BY.
     pub key_types: Vec<Type>,
+    /// The columns that have no aggregate in them, and so say which cell a row is. The others are figures.
+    pub key_columns: Vec<usize>,
     /// A row for each published cell.
     pub rows: Vec<Vec<Value>>,
     /// The keys of each cell that has too few drivers, in the order of GROUP BY.
     pub withheld: Vec<Vec<Value>>,
+    /// Those of them that have only [small cities](crate::SmallCities), whose drivers did not count, however many they are.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub withheld_small: Vec<Vec<Value>>,
     /// The row and the column of each value that is withheld alone. It shows as NULL, or as a list with a NULL in it.
     pub withheld_values: Vec<[usize; 2]>,
     /// Whether a figure may also have been withheld because too few drivers set it apart from the others.

@@ -212,6 +212,17 @@ impl Filter {
         Self::all(parts.into_iter().map(Self::negated)).negated()
     }
 
+    /// At least the cities in which a row can meet it.
+    pub(crate) fn cities(&self) -> Ranges {
+        let (all, none) = (Ranges::from(0), Ranges::between(0, 0));
+        match self {
+            Self::All(parts) => parts.iter().fold(all, |so_far, it| so_far.combine(&it.cities(), |a, b| a && b)),
+            Self::Any(parts) => parts.iter().fold(none, |so_far, it| so_far.combine(&it.cities(), |a, b| a || b)),
+            Self::Within(Scale::City, set) => set.clone(),
+            Self::Within(..) | Self::Among(..) => all,
+        }
+    }
+
     pub(crate) fn negated(self) -> Self {
         spend(2);
         match self {

@@ -212,7 +212,7 @@ pub(crate) fn table(schema: &Schema, tree: &Tree, counts: Counts) -> Result<Tabl
         }
     }
     let outermost = groups.pop().expect("every query groups");
-    publish(groups.pop().map(Grouped::into_subquery), outermost, rows.filter, shown, counts)
+    publish(schema, groups.pop().map(Grouped::into_subquery), outermost, rows.filter, shown, counts)
 }
 
 /// An alias could mislead, so what it stands for goes with it.
@@ -223,6 +223,7 @@ fn described(name: &str, text: String) -> String {
 
 /// Decides what is opened, and what must first be tested.
 fn publish(
+    schema: &Schema,
     subquery: Option<Subquery>,
     grouped: Grouped,
     having: Filter,
@@ -257,6 +258,7 @@ fn publish(
         year,
         guard,
         small_cities: Default::default(),
+        cities: schema.cities().len(),
         audit: None,
         measures,
         needs,

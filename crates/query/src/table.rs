@@ -132,6 +132,8 @@ pub struct Table {
     pub guard: Filter,
     /// Those of its edition.
     pub small_cities: SmallCities,
+    /// How many cities there are in all.
+    pub(crate) cities: usize,
     /// If there is one, a cell is published instead if any figure passes it.
     pub audit: Option<TableAudit>,
     /// What is worked out for each. The tests come last.
@@ -198,6 +200,21 @@ impl Table {
         of_one_year.flat_map(in_other_years).collect()
     }
 
+    /// Whether a cell can have trips only in small cities, and their drivers do not count in this edition.
+    fn is_of_small_cities(&self, cell: usize) -> bool {
+        let SmallCities { cities, others_since } = &self.small_cities;
+        if cities.is_empty() || others_since.is_some() {
+            return false;
+        }
+        let levels = self.grouping.keys().iter().zip(self.grouping.coordinates(cell));
+        let filters = levels.map(|(key, level)| &key.levels[level].rows).chain([&self.filter]);
+        let filters = filters.chain(self.subquery.iter().map(|it| &it.filter));
+        let allowed =
+            filters.fold(Ranges::between(0, self.cities as u64), |all, it| all.combine(&it.cities(), |a, b| a && b));
+        let mut allowed = allowed.flips().chunks(2).flat_map(|it| it[0] as usize..it[1] as usize).peekable();
+        allowed.peek().is_some() && allowed.all(|city| cities.contains(&city))
+    }
+
     pub(crate) fn finish(&self, cells: &[Option<Vec<i128>>], units: &[Option<Unit>]) -> Result<Rows, Refusal> {
         if cells.iter().flatten().any(|cell| cell.len() != self.measures.len()) {
             return Err(Refusal::ForeignOutputs);
@@ -239,13 +256,19 @@ impl Table {
             let size = |count: &Option<usize>| cell.measures[(*count)?]?.try_into().ok();
             n.extend(self.sizes.iter().map(|sizes| sizes.of_columns.iter().map(size).collect()));
         }
+        let small = (0..cells.len()).filter(|&at| cells[at].is_none() && self.is_of_small_cities(at));
+        let mut small = Vec::from_iter(small.map(|at| self.grouping.labels(at)));
+        small.sort();
+        let keys = |cells: Vec<Vec<Value>>| cells.into_iter().map(|keys| keys.into_iter().map(written).collect());
         Ok(Rows {
             columns: self.columns.iter().map(|(name, _)| name.clone()).collect(),
             types: columns().map(|column| column.of.kind()).collect(),
             units: units.to_vec(),
             key_types: self.grouping.keys().iter().map(|key| key.levels[0].label.plain_type()).collect(),
+            key_columns: columns().enumerate().filter(|(_, it)| it.measures.is_empty()).map(|(at, _)| at).collect(),
             rows,
-            withheld: withheld.into_iter().map(|keys| keys.into_iter().map(written).collect()).collect(),
+            withheld: keys(withheld).collect(),
+            withheld_small: keys(small).collect(),
             withheld_values,
             audited: false,
             n: self.sizes.is_some().then_some(n),

@@ -178,6 +178,7 @@ fn rows_are_named_sorted_and_cut() {
         "types": ["text", "fraction", "integer"],
         "units": [null, "cents", null],
         "key_types": ["text"],
+        "key_columns": [0],
         "rows": [["lima", "4/1", 10], ["oslo", "3/2", 20]],
         "withheld": [["pune"]],
         "withheld_values": [],

@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::time::Duration;
 
-use ledgerline_client::Client;
-use ledgerline_ledger::{Resolution, SmallCityList};
+use ledgerline_client::{Client, files};
+use ledgerline_ledger::{Resolution, Resolved, SmallCityList};
 
 use super::is_carried;
 use crate::Failure;
@@ -28,6 +28,11 @@ pub(super) async fn listing(
         cities: places.collect::<Result<_, _>>().map_err(Failure::bad_input)?,
         week_ms,
     };
-    let is_old = is_carried(client, &Resolution::SmallCities(list.clone()), petition);
-    Ok(Resolution::SmallCities(SmallCityList { serial: latest + u64::from(!is_old), ..list }))
+    match files::read::<Resolved>(petition).map(|begun| begun.resolution) {
+        Ok(begun) if is_carried(client, &begun, petition) => Ok(Resolution::SmallCities(list)),
+        Ok(Resolution::SmallCities(begun)) if begun.serial <= latest => Err(Failure::Refused(
+            "another list of small cities has been carried since this petition was begun; begin another".into(),
+        )),
+        _ => Ok(Resolution::SmallCities(SmallCityList { serial: latest + 1, ..list })),
+    }
 }

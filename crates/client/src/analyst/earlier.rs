@@ -5,15 +5,17 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{Stream, StreamExt, stream};
+use futures::future::BoxFuture;
+use futures::{FutureExt, Stream, StreamExt, stream};
 use ledgerline_committee::SigningKey;
-use ledgerline_ledger::{Event, Finished, JobId, Position, Snapshot, Stage, Version};
-use ledgerline_query::{Answer, Class, Plan, Question, Value};
+use ledgerline_ledger::{Event, Finished, JobId, Position, Record, Snapshot, Stage, Version};
+use ledgerline_query::{Answer, Class, Plan, Question, Rows, Value};
 use serde::Serialize;
 use tokio::time::timeout;
 
-use super::{Scope, finish, offered_version};
-use crate::{Client, blocking};
+use super::caveats::INTERIM_MARK;
+use super::{Caveats, Scope, offered_version};
+use crate::{Client, Replica, blocking};
 
 /// An edition that is due as soon as this is not worth a second job.
 const IMMINENT_MS: u64 = 1_000;
@@ -30,7 +32,7 @@ pub struct Interim {
     /// The job that published it, which may have worded the question otherwise.
     pub job: JobId,
     /// What that ran on.
-    pub version: Version,
+    pub caveats: Caveats,
     /// It counts the trips that were saved by this Unix time.
     pub saved_by_ms: u64,
     /// In the waiting question's own terms.
@@ -38,28 +40,39 @@ pub struct Interim {
 }
 
 /// What earlier editions have shown, where an answer withholds cells.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Earlier {
-    /// If every cell is withheld: the last common edition on which a query had figures.
+    /// If every cell is withheld: the last common edition on which this question had figures, if it can still be named.
     pub last_version_with_figures: Option<u64>,
+    /// If a small city's rates are withheld: the last weekly edition, if it can still be named.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub weekly_version: Option<u64>,
     /// The last row that was published for each withheld city.
     pub last_published: Vec<LastPublished>,
 }
 
 /// A row of an earlier answer to the same question.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 #[allow(missing_docs)]
 pub struct LastPublished {
     pub version: u64,
     pub row: Vec<Value>,
+    /// The columns whose values were withheld alone.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub withheld_values: Vec<usize>,
 }
 
-/// A recent job's answer.
+/// A recent job's outputs, as the answer to a question that would open the same.
 struct Found {
     job: JobId,
-    version: Version,
+    caveats: Caveats,
     answer: Answer,
+    /// Whether the job's own answer, and so its exhibit, shows all of that.
+    is_in_exhibit: bool,
 }
+
+/// Fetches a record of the public history, unless it is out of reach.
+type Fetch<'a> = dyn Fn(u64) -> BoxFuture<'a, Option<Record>> + Send + Sync + 'a;
 
 impl Client {
     /// The interim answer for a job that waits for the next edition. It is taken from the log if that has it. Otherwise the
@@ -75,78 +88,126 @@ impl Client {
         let question = &open.request.question;
         // A reprint has its edition's trips, at another position.
         let alike = recent(&current).filter(|(_, version)| version.since == last.since);
-        if let Some(Found { job, version, answer }) = pin!(self.answers(alike.collect(), Some(question))).next().await {
-            return Some(Interim { job, version, saved_by_ms, answer });
+        let fetch = |record| self.public_record(record).map(Some).boxed();
+        let mut logged = pin!(answers(self.replica(), &fetch, alike.collect(), question));
+        while let Some(Found { job, caveats, answer, is_in_exhibit }) = logged.next().await {
+            if is_in_exhibit {
+                return Some(Interim { job, caveats: caveats.interim(true), saved_by_ms, answer });
+            }
         }
         let analyst = analyst.filter(|_| wait.lacking > 0 || wait.due_ms > now.time_ms + IMMINENT_MS)?;
         let scope = Scope { version: Some(last.position), without_lost: open.request.without_lost };
-        let job = self.ask(analyst, question.clone(), scope).await.ok()?;
+        let job = self.ask_marked(analyst, question.clone(), scope, &INTERIM_MARK, drop).await.ok()?;
         let answer = self.answer(job, question, drop).await.ok()?;
-        Some(Interim { job, version: last, saved_by_ms, answer })
+        Some(Interim { job, caveats: self.caveats(job, last.position).interim(true), saved_by_ms, answer })
     }
 
     /// Looks through recent jobs for what an answer on some version withholds.
     pub async fn earlier(&self, question: &Question, version: Position, answer: &Answer) -> Earlier {
-        timeout(LOOK_BACK, self.look_back(question, version, answer)).await.unwrap_or_default()
+        let fetch = |record| self.public_record(record).map(Some).boxed();
+        timeout(LOOK_BACK, Earlier::find(self.replica(), &fetch, question, version, answer)).await.unwrap_or_default()
     }
+}
 
-    async fn look_back(&self, question: &Question, version: Position, answer: &Answer) -> Earlier {
-        let mut earlier = Earlier::default();
+impl Earlier {
+    /// Looks through recent jobs for what an answer on some version withholds.
+    pub async fn find(
+        replica: &Replica,
+        fetch: &Fetch<'_>,
+        question: &Question,
+        version: Position,
+        answer: &Answer,
+    ) -> Self {
+        let mut earlier = Self::default();
         let Answer::Rows(rows) = answer else { return earlier };
-        if rows.withheld.is_empty() || !self.network().parameters().has_editions() {
+        let current = replica.current();
+        let since = current.state.jobs().version(version).and_then(|own| own.since);
+        if rows.withheld.is_empty() || since.is_none() {
             return earlier;
         }
-        let current = self.replica().current();
-        let since = current.state.jobs().version(version).and_then(|own| own.since);
+        let (format, asked) = (replica.format(Some(version)), question.clone());
+        let is_of_rates =
+            blocking(move || Plan::new(format.schema(), &asked).is_ok_and(|it| *it.class() == Class::Rates)).await;
+        let can_be_named = |version: &u64| current.state.exclusions().bars(Position(*version), true).is_none();
+        if is_of_rates && !rows.withheld_small.is_empty() {
+            earlier.weekly_version = current.state.jobs().last_weekly().map(|it| it.0).filter(can_be_named);
+        }
+        // A city's name tells its row from all others. No other key is sure to.
+        let mut cities =
+            Vec::from_iter(rows.withheld.iter().filter(|it| is_of_rates && matches!(it[..], [Value::Text(_)])));
+        let mut wants_a_version = rows.rows.is_empty();
         let mut before = Vec::from_iter(recent(&current).filter(|(_, it)| it.position < version && it.since != since));
         before.sort_by_key(|(_, it)| Reverse(it.position));
-        if rows.rows.is_empty() {
-            let has_figures = |found: &Found| matches!(&found.answer, Answer::Rows(it) if !it.rows.is_empty());
-            let found = self.answers(before.clone(), None).filter(|found| std::future::ready(has_figures(found)));
-            earlier.last_version_with_figures = pin!(found).next().await.map(|found| found.version.position.0);
-        }
-        let (format, asked) = (self.replica().format(Some(version)), question.clone());
-        if blocking(move || Plan::new(format.schema(), &asked).is_ok_and(|it| *it.class() == Class::Rates)).await {
-            before.truncate(SEARCHED);
-            // A city's name tells its row from all others. No other key is sure to.
-            let mut cities = Vec::from_iter(rows.withheld.iter().filter_map(|keys| match &keys[..] {
-                [city @ Value::Text(_)] => Some(city),
-                _ => None,
-            }));
-            let mut answers = pin!(self.answers(before, Some(question)));
-            while let Some(Found { version, answer: Answer::Rows(old), .. }) = answers.next().await {
-                cities.retain(|city| {
-                    let [row] = Vec::from_iter(old.rows.iter().filter(|row| row.contains(city)))[..] else {
-                        return true;
-                    };
-                    earlier.last_published.push(LastPublished { version: version.position.0, row: row.clone() });
-                    false
-                });
+        before.truncate(SEARCHED);
+        let mut answers = pin!(answers(replica, fetch, before, question));
+        while (wants_a_version || !cities.is_empty())
+            && let Some(Found { caveats, answer: Answer::Rows(old), .. }) = answers.next().await
+        {
+            if wants_a_version && !old.rows.is_empty() {
+                earlier.last_version_with_figures = Some(caveats.version).filter(can_be_named);
+                wants_a_version = false;
             }
+            // A city that was published has superseded its earlier figures, even if HAVING or LIMIT leaves its row out.
+            let published = cities.extract_if(.., |keys| !old.withheld.contains(keys));
+            earlier
+                .last_published
+                .extend(published.filter_map(|keys| LastPublished::of(&keys[0], &old, caveats.version)));
         }
         earlier
     }
+}
 
-    /// The answers of some jobs, in their order: to a `question` if they opened just what it would, or else each to its own.
-    fn answers(&self, jobs: Vec<(Finished, Version)>, question: Option<&Question>) -> impl Stream<Item = Found> {
-        let found =
-            Vec::from_iter(jobs.into_iter().map(|(job, version)| self.answer_of(job, version, question.cloned())));
-        stream::iter(found).buffered(AT_ONCE).filter_map(std::future::ready)
+impl LastPublished {
+    fn of(city: &Value, old: &Rows, version: u64) -> Option<Self> {
+        let [(at, row)] = Vec::from_iter(old.rows.iter().enumerate().filter(|(_, row)| row.contains(city)))[..] else {
+            return None;
+        };
+        let withheld_values = old.withheld_values.iter().filter(|it| it[0] == at).map(|it| it[1]).collect();
+        Some(Self { version, row: row.clone(), withheld_values })
     }
+}
 
-    async fn answer_of(&self, job: Finished, version: Version, question: Option<Question>) -> Option<Found> {
-        let Event::Asked(request) = self.public_record(job.request_record).await.event else { return None };
-        let format = self.replica().format(Some(version.position));
-        let plan = blocking(move || {
-            let theirs = Plan::new(format.schema(), &request.statement.question).ok()?;
-            let Some(question) = question else { return Some(theirs).filter(|it| !it.is_regression()) };
-            Plan::new(format.schema(), &question).ok().filter(|ours| ours.opens_the_same(&theirs))
-        });
-        let plan = plan.await?;
-        let Event::Answered(outcome) = self.public_record(job.record).await.event else { return None };
-        let answer = blocking(move || finish(&plan, outcome.answer)).await.ok()?;
-        Some(Found { job: job.id, version, answer })
-    }
+/// The answers to a question from those of some jobs that opened just what it would, in their order.
+fn answers(
+    replica: &Replica,
+    fetch: &Fetch<'_>,
+    jobs: Vec<(Finished, Version)>,
+    question: &Question,
+) -> impl Stream<Item = Found> {
+    let found =
+        jobs.into_iter().map(|(job, version)| answer_of(replica, fetch, job, version.position, question.clone()));
+    stream::iter(Vec::from_iter(found)).buffered(AT_ONCE).filter_map(std::future::ready)
+}
+
+async fn answer_of(
+    replica: &Replica,
+    fetch: &Fetch<'_>,
+    job: Finished,
+    version: Position,
+    question: Question,
+) -> Option<Found> {
+    let Event::Asked(request) = fetch(job.request_record).await?.event else { return None };
+    let request = Some(request.statement).filter(|it| it.declaration.is_standard())?;
+    let format = replica.format(Some(version));
+    let plans = blocking(move || {
+        let [ours, theirs] = [question, request.question].map(|it| Plan::new(format.schema(), &it).ok());
+        ours.zip(theirs).filter(|(ours, theirs)| ours.opens_the_same(theirs))
+    });
+    let (ours, theirs) = plans.await?;
+    let Event::Answered(outcome) = fetch(job.record).await?.event else { return None };
+    let caveats = Caveats::of(replica.network(), &replica.current().state, job.id, version);
+    let finishing = move || {
+        let answer = caveats.finish(ours, outcome.answer.clone()).ok()?;
+        let is_in_exhibit = caveats.finish(theirs, outcome.answer).is_ok_and(|own| shows_all(&own, &answer));
+        Some(Found { job: job.id, caveats, answer, is_in_exhibit })
+    };
+    blocking(finishing).await
+}
+
+/// Whether one answer has all the rows of another to the same outputs, with their columns in any order.
+fn shows_all(own: &Answer, other: &Answer) -> bool {
+    let (Answer::Rows(own), Answer::Rows(other)) = (own, other) else { return true };
+    other.rows.iter().all(|row| own.rows.iter().any(|own| row.iter().all(|value| own.contains(value))))
 }
 
 /// The finished jobs that the state remembers, and whose versions can be named.

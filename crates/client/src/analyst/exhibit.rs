@@ -7,11 +7,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::GroupKey;
-use ledgerline_ledger::{Event, JobId, Network, Position, Proved, Record, Snapshot, SnapshotError, Volumes};
+use ledgerline_ledger::{Event, JobId, Network, Proved, Record, Snapshot, SnapshotError, Volumes};
 use ledgerline_query::{Answer, Plan, Question};
 
 use super::backwards::Backwards;
-use super::{excluded, finish};
+use super::{Caveats, check_whole, is_interim};
 use crate::follower::Turns;
 use crate::wire::{self, Follow, Update};
 use crate::{BadUpdate, Client, Refused, Replica};
@@ -44,9 +44,7 @@ pub struct Shown {
     /// When the log took the answer, in Unix time.
     pub answered_ms: u64,
     /// What it ran on.
-    pub version: Position,
-    /// What that leaves out, as [`excluded`] lists it.
-    pub excluded: Vec<serde_json::Value>,
+    pub caveats: Caveats,
     /// What came out, worked out afresh from the published outputs.
     pub answer: Answer,
 }
@@ -103,11 +101,15 @@ impl Exhibit {
         if request.id(network) != outcome.job {
             return Err(BadExhibit::Records);
         }
+        let caveats = Caveats::of(network, &certified.state, outcome.job, outcome.version);
+        let caveats = caveats.interim(is_interim(&request.statement));
         let (analyst, question) = (request.signer, request.statement.question);
         let schema = certified.state.cities().schema(network, outcome.version);
-        let answer = finish(&Plan::new(&schema, &question).map_err(Refused::from)?, outcome.answer)?;
-        let (version, excluded) = (outcome.version, excluded(&certified.state, outcome.version));
-        Ok(Shown { key, job: outcome.job, analyst, question, answered_ms: time_ms, version, excluded, answer })
+        let answer = caveats.finish(Plan::new(&schema, &question).map_err(Refused::from)?, outcome.answer)?;
+        if let Err(why @ Refused::InFull(_)) = check_whole(&answer) {
+            return Err(why.into());
+        }
+        Ok(Shown { key, job: outcome.job, analyst, question, answered_ms: time_ms, caveats, answer })
     }
 }
 

@@ -4,12 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Abort, Answer, Era, Event, JobId, Outcome, Position, Record, Snapshot, Stage};
+use ledgerline_ledger::{Abort, Answer, Era, Event, JobId, JobRequest, Outcome, Position, Record, Snapshot, Stage};
 use ledgerline_query::budget::metered;
 use ledgerline_query::{Plan, Question, Refusal};
 
 use super::backwards::Backwards;
-use super::finish;
+use super::{check_whole, is_interim};
 use crate::{Client, Refused, blocking, lock};
 
 /// A job, as the log has it.
@@ -23,8 +23,19 @@ pub struct Listed {
     pub question: Question,
     /// When, in Unix time.
     pub asked_ms: u64,
+    /// The earlier version that it was asked of, if any.
+    pub named: Option<Position>,
+    /// Whether it was asked only to give another job its interim answer.
+    pub is_interim: bool,
     /// What has become of it.
     pub standing: Standing,
+}
+
+impl Listed {
+    fn new(id: JobId, analyst: PublicKey, request: JobRequest, asked_ms: u64, standing: Standing) -> Self {
+        let is_interim = is_interim(&request);
+        Self { id, analyst, question: request.question, asked_ms, named: request.version, is_interim, standing }
+    }
 }
 
 /// What has become of a job.
@@ -88,8 +99,8 @@ impl Client {
                     // A blank ends no job by name, and so stands for the end of any that has none.
                     let blank = standings.get(&JobId(Default::default())).cloned();
                     let Some(standing) = standings.remove(&id).or(blank) else { continue };
-                    let (question, asked_ms) = (request.statement.question, record.time_ms);
-                    listing.jobs.extend(Some(Listed { id, analyst, question, asked_ms, standing }).filter(&wanted));
+                    let listed = Listed::new(id, analyst, request.statement, record.time_ms, standing);
+                    listing.jobs.extend(Some(listed).filter(&wanted));
                 }
                 _ => standings.extend(end_in(record)),
             }
@@ -106,9 +117,10 @@ impl Client {
         };
         let (schema, question) =
             (self.replica().current().state.cities().schema(self.network(), version), job.question.clone());
+        let caveats = self.caveats(job.id, version);
         let work = move || {
             let plan = Plan::new(&schema, &question)?;
-            let solve = || Ok::<_, Refusal>(finish(&plan, answer).err());
+            let solve = || Ok::<_, Refusal>(caveats.finish(plan, answer).and_then(|it| check_whole(&it)).err());
             if let Some(steps) = steps { metered(steps, solve) } else { solve() }
         };
         blocking(work).await.unwrap_or_else(|refusal| Some(refusal.into()))
@@ -119,11 +131,16 @@ impl Client {
         knows(&self.replica().current(), job) || knows(&*self.catch_up().await, job)
     }
 
-    /// A job's question, however old.
-    pub async fn question(&self, job: JobId) -> Option<Question> {
+    /// One job, however old.
+    pub async fn job(&self, job: JobId) -> Option<Listed> {
         self.hear_of(job).await;
-        let open = self.replica().current().state.jobs().get(&job).map(|open| open.request.question.clone());
-        if open.is_some() { open } else { Some(self.look_back_for(job).await?.question) }
+        match self.replica().current().state.jobs().get(&job) {
+            Some(open) => {
+                let standing = Standing::Open(open.stage);
+                Some(Listed::new(job, open.analyst, open.request.clone(), open.request.made_ms, standing))
+            }
+            None => self.look_back_for(job).await,
+        }
     }
 
     /// Waits until a job has ended for good, and says how, however long ago that was. One whose answer a decree drops runs again on

@@ -1,6 +1,7 @@
 //! Asking a question, following its job, and reading what others have asked.
 
 mod backwards;
+mod caveats;
 mod earlier;
 mod excluded;
 mod exhibit;
@@ -8,6 +9,7 @@ mod headway;
 mod held;
 mod holdup;
 mod listing;
+mod printed;
 mod review;
 mod study;
 
@@ -22,13 +24,14 @@ use ledgerline_ledger::{
 use ledgerline_query::{Answer, Format, Plan, Question, Refusal};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
+pub use self::caveats::{Caveats, check_whole, is_interim};
 pub use self::earlier::{Earlier, Interim, LastPublished};
-pub use self::excluded::excluded;
 pub use self::exhibit::{BadExhibit, Exhibit, Shown};
 pub use self::headway::{Backlog, Headway};
 pub use self::held::{held_because, offered_version};
 pub use self::holdup::Holdup;
 pub use self::listing::{Listed, Listing, Standing};
+pub use self::printed::{printed_row, printed_table};
 pub use self::review::{Brief, Precedents, Similar, explanation};
 pub use self::study::{Outlook, UsesUp};
 use crate::{Client, blocking, now_ms};
@@ -65,6 +68,9 @@ pub enum Refused {
     /// It is a study, and the questions with these names were refused. Its answer says why, and has the others'.
     #[error("some questions of the study were refused: {0:?}")]
     InPart(Vec<String>),
+    /// It is a study, and all its questions were refused: the first for this reason.
+    #[error("every question of the study was refused, the first because {0}")]
+    InFull(String),
 }
 
 /// Which trips a question is about.
@@ -114,7 +120,19 @@ impl Client {
         &self,
         analyst: &SigningKey,
         question: Question,
+        scope: Scope,
+        sending: impl FnOnce(JobId),
+    ) -> Result<JobId, Refused> {
+        self.ask_marked(analyst, question, scope, &[], sending).await
+    }
+
+    /// The same, with a nonce that ends in a `mark`.
+    async fn ask_marked(
+        &self,
+        analyst: &SigningKey,
+        question: Question,
         Scope { version, without_lost }: Scope,
+        mark: &[u8],
         sending: impl FnOnce(JobId),
     ) -> Result<JobId, Refused> {
         let (network, format, asked) = (self.network().clone(), self.format(version).await, question.clone());
@@ -122,7 +140,9 @@ impl Client {
         let weighing = move || Plan::proofread(latest.schema(), &asked).and_then(|()| weigh(&network, format, &asked));
         let Weighed { weight, declaration, .. } = blocking(weighing).await?;
         self.ready().await;
-        let nonce = u64::from_le_bytes(Prg::new(&Seed::fresh()).bytes());
+        let mut nonce = Prg::new(&Seed::fresh()).bytes::<8>();
+        nonce[8 - mark.len()..].copy_from_slice(mark);
+        let nonce = u64::from_le_bytes(nonce);
         let (made_ms, seen) = (now_ms(), self.replica().current().state.position());
         let request = JobRequest { question, version, made_ms, seen, nonce, weight, declaration, without_lost };
         let request = Signed::new(self.network(), analyst, request);
@@ -303,11 +323,13 @@ impl Client {
             never = self.watch(job, report) => match never {},
         };
         // A large regression takes long to solve, and its caller may have a deadline.
-        let mut finished = blocking(move || finish(&plan, answer)).await;
-        if let Err(Refused::Planned(Refusal::TooFewDrivers(thin))) = &mut finished {
-            thin.counts_only_new = self.replica().current().state.jobs().since(&job) > Some(Position(0));
-        }
-        finished
+        let caveats = self.caveats(job, version);
+        blocking(move || caveats.finish(plan, answer)).await
+    }
+
+    /// Those of a job that is admitted at a version.
+    pub fn caveats(&self, job: JobId, version: Position) -> Caveats {
+        Caveats::of(self.network(), &self.replica().current().state, job, version)
     }
 }
 
@@ -316,14 +338,5 @@ fn answer_in(ended: Standing) -> Result<ledger::Answer, Refused> {
         Standing::Answered { answer, .. } => Ok(answer),
         Standing::Aborted(_, why) => Err(Refused::Aborted(why)),
         Standing::Cancelled(_) | Standing::Open(_) => Err(Refused::Cancelled),
-    }
-}
-
-fn finish(plan: &Plan, answer: ledger::Answer) -> Result<Answer, Refused> {
-    match answer {
-        ledger::Answer::Published(outputs) => {
-            Ok(plan.finish(&borsh::from_slice(&outputs).map_err(|_| Refusal::ForeignOutputs)?)?)
-        }
-        ledger::Answer::Refused(reason) => Err(Refused::AtHome(reason)),
     }
 }

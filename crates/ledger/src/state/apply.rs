@@ -165,7 +165,7 @@ impl State {
             Resolution::AcceptTurnout { after, nodes } => self.musters.quorum.is(*after, *nodes),
             Resolution::AcceptTerm { era, key } => self.has_accepted_term(*era, *key),
             Resolution::Upgrade { rules, .. } => *rules <= self.rules(),
-            Resolution::SmallCities(list) => list.serial <= self.jobs.small_cities().serial,
+            Resolution::SmallCities(list) => list == self.jobs.small_cities(),
             &Resolution::IndexRows { after, rows } => {
                 (self.indexed_rows_changes().checked_sub(1), self.indexed_rows()) == (Some(after), rows)
             }

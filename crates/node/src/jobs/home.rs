@@ -75,7 +75,7 @@ async fn vet(work: &Arc<Work>) -> Result<(), String> {
     let (planned, weighed) = tokio::join!(work.plan(), weighing);
     let weighed = weighed.map_err(|refusal| refusal.to_string())?;
     if weighed.declaration != work.request.declaration {
-        return Err("its request declares a class that is not its question's".into());
+        return Err(misdeclared(work).await.into());
     }
     planned.map_err(ToString::to_string)?;
     if work.node.network().parameters().reviewers > 0 && !weighed.declaration.is_standard() {
@@ -103,6 +103,18 @@ async fn vet(work: &Arc<Work>) -> Result<(), String> {
         }
         _ => Ok(()),
     }
+}
+
+/// Why a job's class is not the one that its request declares.
+async fn misdeclared(work: &Arc<Work>) -> &'static str {
+    for known in [work.asked, work.request.seen] {
+        let (own, format) = (work.clone(), work.node.replica().format(Some(known)));
+        let weighed = blocking(move || weigh(own.node.network(), format, &own.request.question)).await;
+        if weighed.is_ok_and(|it| it.declaration == work.request.declaration) {
+            return "a city was added after it was asked, which changes its class; name its cities, and ask again";
+        }
+    }
+    "its request declares a class that is not its question's"
 }
 
 struct Home {
