@@ -55,6 +55,13 @@ def test_a_query_is_exact_and_withholds_thin_cells(pool, trips):
     assert pool.query("SELECT count(*) FROM trips", version=table.version, **PATIENT).rows == [(len(trips),)]
 
 
+def test_bars_are_of_the_figures_and_named_by_all_their_keys(pool):
+    table = pool.query("SELECT count(*), service, isodow(started_at) AS day FROM trips GROUP BY service, day")
+    axes = table.plot()
+    assert [bar.get_width() for bar in axes.patches] == [count for count, _, _ in table.rows]
+    assert [label.get_text() for label in axes.get_yticklabels()] == [f"{service}, {day}" for _, service, day in table.rows]
+
+
 def test_a_regression_is_least_squares(pool, trips):
     fit = pool.regress("tip_cents ~ duration_s + distance_m", where="platform = 'uber'", **PATIENT)
     chosen = trips[trips.platform == "uber"]

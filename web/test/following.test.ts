@@ -21,3 +21,15 @@ test("that a job is held or refused is taken only from a quorum", async () => {
     assert.deepEqual(told, [lasting]);
   }
 });
+
+test("a job that the state has forgotten is not waited for without end", async ({ mock }) => {
+  mock.method(globalThis, "setTimeout", (wake: () => void) => wake());
+  let calls = 0;
+  const pool = {
+    persist: (_: Watch, work: () => Promise<Job>) => work(),
+    askAny: async () => (assert.ok(++calls < 100), { stage: "unknown" }),
+  };
+  const told: Job[] = [];
+  await follow(pool as unknown as Pool, patient, "", (job) => told.push(job));
+  assert.deepEqual(told.at(-1), { stage: "unknown" });
+});

@@ -125,3 +125,23 @@ test("a syntax error is pointed at, an empty answer says so, and terms keep the 
   const terms = cells(await answer(page, "base_pay_cents ~ factor(city) + distance_m")).map(([term]) => term);
   assert.equal(terms.at(-1), "distance_m");
 });
+
+test("bars are of the figure and named by all their keys, wherever those stand", async () => {
+  const page = await researcher(stage);
+  await answer(
+    page,
+    "-- pay, ~2025\nSELECT city, avg(base_pay_cents), isodow(started_at) AS day FROM trips GROUP BY city, day",
+  );
+  assert.match(
+    await page.locator(".bars").innerText(),
+    /^dallas, 7\s+\$5.00\s+miami, 7\s+\$8.00\s+seattle, 7\s+\$14.00$/,
+  );
+});
+
+test("a mistake is told within sight of the button, on a laptop's screen", async () => {
+  const page = await researcher(stage, { viewport: { width: 1366, height: 768 } });
+  await page.getByLabel("Your question").fill("SELECT avg(salary) FROM trips");
+  await press(page, "Run it");
+  const { y, height } = (await page.getByRole("alert").getByText("salary").boundingBox())!;
+  assert.ok(y >= 0 && y + height < 769, `${y} to ${y + height}`);
+});

@@ -8,8 +8,8 @@ use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use ledgerline_client::wire::{self, Inventory, Stocked};
-use ledgerline_client::{Backlog, Client, Holdup, Upgrade, age, is_current};
-use ledgerline_ledger::{Custody, Derived, Kind, Partition, Roster, Rules, Seats, Snapshot};
+use ledgerline_client::{Backlog, Client, Upgrade, age, alarms, has_left, is_current};
+use ledgerline_ledger::{Custody, Derived, Kind, Partition, Roster, Seats, Snapshot};
 use ledgerline_query::ColumnSet;
 use serde_json::{Value, json};
 
@@ -27,7 +27,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     let stocked = || current.state.partitions().zip(stocks.iter().copied());
     let (state, council) = (&current.state, current.state.council().members(home.network()));
     let schema = state.cities().schema(home.network(), state.position());
-    let absent = state.roster().nodes().filter(|node| state.roster().is_absent(&node.id));
+    let absent = || state.roster().nodes().filter(|node| state.roster().is_absent(&node.id));
     let small = Vec::from_iter(state.jobs().small_cities().cities.iter().map(|&at| &*schema.cities()[at as usize]));
     let turnout = state.turnout(home.network());
     let filling = state.filling(home.network(), current.tip.moment);
@@ -41,7 +41,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "height": current.tip.height,
         "age_ms": age(current.tip).as_millis() as u64,
         "nodes": state.roster().nodes().len(),
-        "absent": absent.map(|node| node.id.to_string()).collect::<Vec<_>>(),
+        "absent": absent().map(|node| node.id.to_string()).collect::<Vec<_>>(),
         "turnout": {"present": turnout.present, "needed": turnout.needed},
         "thin_draw": state.thin_draw().map(|it| json!({"present": it.present, "usual": it.usual()})),
         "filling": filling.map(|it| json!({"size": it.size, "bound": it.bound, "days_left": it.days_left})),
@@ -59,30 +59,17 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     output.say(format!("Network {:?}: epoch {}, position {}", home.network().id(), state.epoch(), state.position()));
     output.say(format!("{nodes} nodes, {} of them on the council; {jobs} jobs open", council.len()));
     state.partitions().filter_map(Backlog::of).for_each(|backlog| output.say(format!("Jobs wait: {backlog}")));
-    if state.rules() < Rules::current() {
-        output.say(format!("Saving and jobs wait: {}.", Holdup::Upgrade(state.rules())));
-    }
     if let Some((upgrade, proposal)) = Upgrade::of(state).zip(state.proposal()) {
         output.say(upgrade);
         let late = council.iter().filter(|id| !proposal.is_ready(id));
         late.for_each(|id| output.say(format!("Not ready, and on the council: {id}")));
     }
-    if !turnout.is_met() {
-        output.say(format!(
-            "No committee is drawn or repaired: {} nodes count as present, and it takes {}. Bring nodes back, add some, or see \
-             `ledgerline group accept-turnout`.",
-            turnout.present, turnout.needed
-        ));
+    let missed =
+        Vec::from_iter(absent().filter(|it| !has_left(home.network(), state, &it.id)).map(|it| format!("{:?}", it.id)));
+    if !missed.is_empty() {
+        output.say(format!("Absent: {}", missed.join(" ")));
     }
-    if let Some(thin) = state.thin_draw() {
-        output.say(format!(
-            "Alarm: a draw of this epoch had only {} nodes, where about {} are usual. If somebody silenced the rest, colluders \
-             have more seats than `ledgerline plan` forecasts. Ask the absent why they were.",
-            thin.present,
-            thin.usual()
-        ));
-    }
-    filling.iter().for_each(|filling| output.say(format!("Alarm: {filling}")));
+    alarms(home.network(), &current, |id| !state.roster().is_absent(id)).iter().for_each(|alarm| output.say(alarm));
     let added = Vec::from_iter(state.cities().added(state.position()));
     let added = if added.is_empty() { String::new() } else { format!(" (added: {})", added.join(" ")) };
     if !small.is_empty() {

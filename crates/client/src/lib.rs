@@ -3,6 +3,7 @@
 //! A [`Client`] keeps a [`Replica`] of the log's state, which a [`Follower`] feeds from whichever nodes answer. The
 //! worst that such a gateway can do is to say nothing. Nodes follow the log with these same two parts.
 
+mod alarms;
 pub mod amending;
 mod analyst;
 mod backoff;
@@ -22,6 +23,7 @@ pub mod testimony;
 mod upgrade;
 pub mod wire;
 
+pub use alarms::{alarms, has_left};
 pub use analyst::{
     Backlog, BadExhibit, Brief, Caveats, Earlier, Exhibit, Headway, Holdup, Interim, LastPublished, Listed, Listing,
     Outlook, Precedents, Refused, Scope, Shown, Similar, Standing, UsesUp, Weighed, check_whole, explanation,

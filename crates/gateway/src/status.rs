@@ -1,5 +1,6 @@
 //! What anybody may know of the network. Each answer is worked out once, however many ask for it.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -9,7 +10,7 @@ use axum::extract::State;
 use borsh::BorshDeserialize;
 use futures::future::join_all;
 use ledgerline_client::wire::{self, Inventory, Probe};
-use ledgerline_client::{Upgrade, age, lock};
+use ledgerline_client::{Upgrade, age, alarms, has_left, lock};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{CertifiedBulletin, Partition, Trail};
 use serde_json::{Value, json};
@@ -74,24 +75,36 @@ fn missed() -> Problem {
     Problem::unavailable("this gateway has missed some blocks")
 }
 
-/// Each node's own word on how it is doing, or null if it gave none, and one member's word on each partition's stock.
+/// Each node's own word on how it is doing, or null if it gave none, one member's word on each partition's stock, and the alarms.
 pub async fn health(gateway: State<Arc<Gateway>>) -> Json<Value> {
     let mut known = gateway.remembered.health.lock().await;
     if let Some((_, health)) = known.as_ref().filter(|(at, _)| at.elapsed() < SERVED) {
         return Json(health.clone());
     }
     let current = gateway.host.follower().replica().current();
+    let (network, state) = (gateway.host.follower().replica().network(), &current.state);
     let probe = async |node: PublicKey| {
         let health = gateway.call(&node, Probe, PATIENCE).await.ok();
-        (node.to_string(), json!(health.map(|health| json!({"behind_ms": age(health.tip).as_millis() as u64}))))
+        let word = json!(health.map(|health| json!({"behind_ms": age(health.tip).as_millis() as u64})));
+        (health.is_some() || !has_left(network, state, &node)).then(|| (node.to_string(), word))
     };
-    let nodes = Value::from_iter(join_all(current.state.roster().nodes().map(|node| probe(node.id))).await);
+    let nodes =
+        Value::from_iter(join_all(state.roster().nodes().map(|node| probe(node.id))).await.into_iter().flatten());
+    let answers = |node: &PublicKey| !nodes[node.to_string()].is_null();
     let count = async |partition: &Partition| {
-        let member = partition.committee.members.iter().find(|member| !nodes[member.id.to_string()].is_null())?;
+        let member = partition.committee.members.iter().find(|member| answers(&member.id))?;
         let stocked = gateway.call(&member.id, Inventory(partition.id), PATIENCE).await.ok()?;
         Some((partition.id.to_string(), stocked.masks))
     };
     let stock = Value::from_iter(join_all(current.state.partitions().map(count)).await.into_iter().flatten());
-    let health = json!({"nodes": nodes, "stock": stock, "upgrade": Upgrade::of(&current.state)});
+    let partitions = |node| json!(BTreeSet::from_iter(state.custodies_of(node).map(|(partition, ..)| partition.id.0)));
+    let silent = state.roster().nodes().filter(|node| !answers(&node.id));
+    let health = json!({
+        "nodes": nodes,
+        "stock": stock,
+        "upgrade": Upgrade::of(state),
+        "alarms": alarms(network, &current, answers),
+        "shares": Value::from_iter(silent.map(|node| (node.id.to_string(), partitions(node.id)))),
+    });
     Json(known.insert((Instant::now(), health)).1.clone())
 }

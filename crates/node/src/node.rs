@@ -173,7 +173,7 @@ impl Node {
     /// Whether it has asked to leave, and can now be switched off at no cost to the network. A disk that is switched off
     /// keeps what it has for ever, so its shares must be erased by then.
     pub(crate) fn is_relieved(&self, state: &State) -> bool {
-        let is_needed = !state.has_let_go(&self.id()) || state.council().needs(self.network(), &self.id());
+        let is_needed = !ledgerline_client::has_left(self.network(), state, &self.id());
         !(is_needed || self.keeps_volumes(state) || seat::is_on_disk(self) || council::is_on_disk(&self.folder))
     }
 

@@ -1,5 +1,6 @@
 // The driver's pay beside their city's. Every page fetches the same table of all cities, and finds its row on the device.
 
+import { routineAnalyst } from "../pool/interim.ts";
 import type { Job, Listed, Rows } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
 import { median } from "../trips/plausible.ts";
@@ -20,7 +21,10 @@ interface Published {
 /** The latest answer about pay by city. It is given no trip, so what it asks cannot depend on one. */
 export async function payByCity(pool: Pool): Promise<Published> {
   const all = await pool.askAny<Listed[]>({ about: "search", text: "median(hourly_pay)" });
-  for (const listed of all.filter(({ question }) => asksPayByCity(question))) {
+  // A routine question names the latest edition. Any other that names one may be about far older trips.
+  const mayBeOld = ({ named, analyst }: Listed) => Number(named !== null && analyst !== routineAnalyst());
+  const alike = all.filter(({ question }) => asksPayByCity(question));
+  for (const listed of alike.sort((one, other) => mayBeOld(one) - mayBeOld(other))) {
     const found = await pool.askAny<Job>({ about: "job", job: listed.job });
     if (found.stage === "done" && "rows" in found.answer) return { rows: found.answer.rows, listed };
   }

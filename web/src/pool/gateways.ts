@@ -7,14 +7,20 @@ import { Refusal, Trouble } from "./trouble.ts";
 /** How long a call may take, and a parcel on a poor link. */
 const PATIENCE_MS = 15_000;
 const PARCEL_PATIENCE_MS = 90_000;
+/** While a parcel is on its way, its gateway is asked for a sign of life so often, and at first has twice as long to give one. */
+const PROBE_MS = 5000;
 
 /** Makes one request, with no cookie and no referrer. */
-export async function request(url: string, body?: Bytes | object): Promise<Bytes> {
+export async function request(
+  url: string,
+  body?: Bytes | object,
+  signal = AbortSignal.timeout(PATIENCE_MS),
+): Promise<Bytes> {
   const binary = body instanceof Uint8Array;
   const init: RequestInit = {
     method: body ? "POST" : "GET",
     body: binary ? (body as Uint8Array<ArrayBuffer>) : JSON.stringify(body),
-    signal: AbortSignal.timeout(binary && body.length > 4096 ? PARCEL_PATIENCE_MS : PATIENCE_MS),
+    signal,
     credentials: "omit",
     referrerPolicy: "no-referrer",
     cache: "no-store",
@@ -39,7 +45,12 @@ export function json<T extends object>(reply: Bytes): T {
 export class Gateways {
   /** Those that have sent a forgery. They are asked only if there is no other. */
   private readonly liars = new Set<string>();
-  private turn = 0;
+  /** How many parcels each has taken, and the probes that are under way. */
+  private readonly taken = new Map<string, number>();
+  private readonly probes = new Map<string, Promise<boolean>>();
+  /** On a poor link a probe waits behind the parcels. So this doubles whenever it runs out, until they get through. */
+  private probePatienceMs = 2 * PROBE_MS;
+  turn = 0;
 
   constructor(
     private readonly urls: string[],
@@ -52,14 +63,53 @@ export class Gateways {
     return usable[this.turn % usable.length];
   }
 
-  moveOn() {
-    this.turn++;
+  /** Calls that fail together move on only once, or they could go all the way round. */
+  moveOnFrom(turn: number) {
+    if (turn === this.turn) this.turn++;
+  }
+
+  /** A parcel may take long, but not at a silent gateway if there is another. */
+  private async sendParcel(url: string, path: string, parcel: Bytes): Promise<Bytes> {
+    const sending = new AbortController();
+    const deadline = setTimeout(() => sending.abort(), PARCEL_PATIENCE_MS);
+    const probing = setInterval(
+      async () => this.urls.length > 1 && (await this.isSilent(url)) && sending.abort(),
+      PROBE_MS,
+    );
+    try {
+      const reply = await request(`${url}/v1/${path}`, parcel, sending.signal);
+      this.taken.set(url, (this.taken.get(url) ?? 0) + 1);
+      return reply;
+    } finally {
+      clearTimeout(deadline);
+      clearInterval(probing);
+    }
+  }
+
+  private isSilent(url: string): Promise<boolean> {
+    if (!this.probes.has(url))
+      this.probes.set(
+        url,
+        this.probe(url).finally(() => this.probes.delete(url)),
+      );
+    return this.probes.get(url)!;
+  }
+
+  private async probe(url: string): Promise<boolean> {
+    const before = this.taken.get(url);
+    const patience = AbortSignal.timeout(this.probePatienceMs);
+    await request(`${url}/v1/bulletin`, undefined, patience).catch(() => {});
+    const isSilent = patience.aborted && this.taken.get(url) === before;
+    if (isSilent) this.probePatienceMs *= 2;
+    return isSilent;
   }
 
   /** Calls the current gateway. `check` makes sense of its reply, or throws. */
   async call<T>(path: string, body: Bytes | object | undefined, check: (reply: Bytes) => T): Promise<T> {
     const url = this.current;
-    const reply = await request(`${url}/v1/${path}`, body).catch((error) => {
+    const isParcel = body instanceof Uint8Array && body.length > 4096;
+    const calling = isParcel ? this.sendParcel(url, path, body) : request(`${url}/v1/${path}`, body);
+    const reply = await calling.catch((error) => {
       if (!(error instanceof Refusal)) throw error;
       throw new Refusal(t("A gateway turned it down, in words that nobody has signed: “{0}”", error.message));
     });

@@ -1,5 +1,6 @@
 // Questions and their answers: crates/ledger/src/request.rs, and crates/node/src/witness.rs.
 
+import { equalBytes } from "@noble/curves/utils.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type Bytes, hex, join, list, option, text, u8, u32, u64, unhex } from "../sharing/borsh.ts";
 import { digest } from "../sharing/digest.ts";
@@ -27,8 +28,12 @@ export interface Rows {
   columns: string[];
   types: ("text" | "date" | "boolean" | "integer" | "fraction" | "float")[];
   units: ("cents" | "cents_per_hour" | "seconds" | "metres" | null)[];
+  /** The columns that say which cell a row is. The others are figures. */
+  key_columns: number[];
   rows: Value[][];
   withheld: Value[][];
+  /** Those of the withheld cells that have only small cities, which this edition does not show. */
+  withheld_small?: Value[][];
   /** The row and the column of each value that too few drivers feed. */
   withheld_values: [number, number][];
   /** Whether a figure may also have been withheld because too few drivers set it apart from the others. */
@@ -67,6 +72,22 @@ export type Excluded =
   | { reason: "lost"; partition: number; batches: [number, number][] }
   | { reason: "decree"; partition: number; after: number };
 
+/** Which trips an answer takes, and whose drivers count: crates/client/src/analyst/caveats.rs. */
+export interface Caveats {
+  version: number;
+  since: number | null;
+  counts_only_new: boolean;
+  interim: boolean;
+  excluded: Excluded[];
+}
+
+/** What earlier editions have shown of withheld cells: crates/client/src/analyst/earlier.rs. */
+export interface Earlier {
+  last_version_with_figures: number | null;
+  weekly_version?: number;
+  last_published: { version: number; row: Value[]; withheld_values?: number[] }[];
+}
+
 export type Job =
   | { stage: "unknown" }
   | { stage: "held"; reason: string }
@@ -75,13 +96,16 @@ export type Job =
   // Its version is left unread, since a decree can still change it.
   | { stage: "running"; rounds_done: number }
   | { stage: "refused"; reason: string }
-  | { stage: "done"; version: number; since: number | null; excluded: Excluded[]; answer: Rows | Fit | Study };
+  | ({ stage: "done"; answer: Rows | Fit | Study } & Caveats);
 
 export interface Listed {
   job: string;
   analyst: string;
   time_ms: number;
   question: Logged;
+  /** The earlier version that it was asked of, if any, and whether that was only for another job's interim answer. */
+  named: number | null;
+  interim: boolean;
   /** A search gives neither of these. */
   stage?: Selection["stage"];
   record?: number;
@@ -150,14 +174,17 @@ export const explain = (pool: Pool, watch: Watch, question: Logged) =>
 export const ask = async (pool: Pool, watch: Watch, key: Bytes, draft: Draft) =>
   send(pool, watch, await prepare(pool, watch, key, draft));
 
+/** The nonce of a job that is asked only for an interim answer ends so: crates/client/src/analyst/caveats.rs. */
+const INTERIM_MARK = new TextEncoder().encode("intm");
+
 /** Dates and signs a request. It is one job, however often it is sent. */
-export async function prepare(pool: Pool, watch: Watch, key: Bytes, draft: Draft) {
+export async function prepare(pool: Pool, watch: Watch, key: Bytes, draft: Draft, isInterim = false) {
   const { position } = await pool.persist(watch, () => pool.bulletin());
   return signRequest(pool.charter.network, key, {
     ...draft,
     madeMs: Date.now(),
     seen: position,
-    nonce: randomBytes(8),
+    nonce: isInterim ? join(randomBytes(4), INTERIM_MARK) : randomBytes(8),
   });
 }
 
@@ -186,12 +213,16 @@ async function standing(pool: Pool, job: string): Promise<Job> {
   return ["held", "waiting", "refused"].includes(found.stage) ? pool.askAny<Job>({ about: "job", job }, true) : found;
 }
 
-/** Reports each stage of a recent job, to its last. Members who are a moment behind do not know it yet. */
+/** Members who are a moment behind do not know a new job yet. If so many replies in a row do not, that is not why. */
+const MOST_UNKNOWN = 16;
+
+/** Reports each stage of a job, to its last, which is "unknown" if the state has forgotten it. */
 export async function follow(pool: Pool, watch: Watch, job: string, report: (job: Job) => void) {
-  for (let tries = 0; ; tries++) {
+  for (let tries = 0, unknown = 0; ; tries++) {
     const found = await pool.persist(watch, () => standing(pool, job));
     report(found);
-    if (found.stage === "done" || found.stage === "refused") return;
+    unknown = found.stage === "unknown" ? unknown + 1 : 0;
+    if (found.stage === "done" || found.stage === "refused" || unknown === MOST_UNKNOWN) return;
     await sleep(backoff(tries / 4, 150, 2000), watch.signal);
   }
 }
@@ -207,6 +238,17 @@ export async function latestJobs(
   const { jobs, earlier } = await latestJobs(pool, { ...selection, before: first.jobs.at(-1)!.record }, pages - 1);
   return { jobs: [...first.jobs, ...jobs], earlier };
 }
+
+/** An open job of the analyst's that asks just what a draft does. */
+export async function alreadyOpen(pool: Pool, key: Bytes, { question, version }: Draft): Promise<string | undefined> {
+  for (const stage of ["held", "waiting", "admitted"] as const) {
+    const { jobs } = await latestJobs(pool, { analyst: hex(publicKey(key)), stage }, Infinity);
+    const same = jobs.find((it) => it.named === version && isSame(it.question, question));
+    if (same) return same.job;
+  }
+}
+
+export const isSame = (one: Logged, other: Logged) => equalBytes(encode(one), encode(other));
 
 /** What a reviewer should know of a held job: crates/client/src/analyst/review.rs. */
 export interface Brief {

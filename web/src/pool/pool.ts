@@ -107,6 +107,7 @@ export class Pool {
   /** Tries `work` until it gets past all trouble, through one gateway after another. */
   async persist<T>(watch: Watch, work: () => Promise<T>): Promise<T> {
     for (let tries = 0; ; tries++) {
+      const { turn } = this.gateways;
       try {
         const done = await work();
         // Whoever stopped it may have asked for something else since.
@@ -115,7 +116,7 @@ export class Pool {
         return done;
       } catch (error) {
         // A refusal is unsigned, so the user's next try goes elsewhere too.
-        this.gateways.moveOn();
+        this.gateways.moveOnFrom(turn);
         if (!(error instanceof Trouble)) throw error;
         watch.heldUp(error);
         this.askedAt = -Infinity;

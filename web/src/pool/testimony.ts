@@ -19,7 +19,7 @@ export type Matter =
   | { about: "cost"; question: object }
   | ({ about: "jobs" } & Selection)
   | { about: "search"; text: string }
-  | { about: "job" | "brief"; job: string };
+  | { about: "job" | "brief" | "earlier"; job: string };
 
 export interface Asked {
   matter: Matter;

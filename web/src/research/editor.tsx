@@ -1,5 +1,6 @@
 // Writing a question.
 
+import type { ComponentChildren } from "preact";
 import { useEffect, useRef } from "preact/hooks";
 import type { Charter } from "../pool/charter.ts";
 import type { Errors, Question } from "../pool/jobs.ts";
@@ -23,7 +24,8 @@ const ERRORS: [Errors, string][] = [
 
 /** A regression is a formula, and perhaps WHERE and a condition. All else is SQL. */
 function questionOf(text: string, errors: Errors): Question {
-  const [, formula, filter = null] = /^(?!select\b|with\b)([^~]+~.*?)(?:\s+where\s+(.*))?$/is.exec(text.trim()) ?? [];
+  const isSql = /^[\s(]*(select|with|from)\b/i.test(text.replace(/--.*|\/\*[^]*?\*\//g, " "));
+  const [, formula, filter = null] = (!isSql && /^([^~]+~.*?)(?:\s+where\s+(.*))?$/is.exec(text.trim())) || [];
   return formula ? { regression: { formula, filter, errors } } : { sql: text.trim() };
 }
 
@@ -50,20 +52,29 @@ interface Props {
   shown?: Question;
   /** Why the last one was turned down, which may say where its mistake is. */
   failure?: string;
-  onSubmit(question: Question, run: boolean, version: number | null): void;
+  version: Version;
+  onSubmit(question: Question, run: boolean): void;
+  /** What goes under its buttons. */
+  children: ComponentChildren;
 }
 
-export function Editor({ charter, mayRun, busy, shown, failure, onSubmit }: Props) {
+type Version = ReturnType<typeof useVersion>;
+
+/** What is typed under Version, which holds for studies too. */
+export function useVersion() {
+  const [text, setText] = useStashed("ledgerline version", "");
+  const digits = text.replace(/[,\s]/g, "");
+  return { text, setText, isValid: /^\d{0,15}$/.test(digits), position: digits ? Number(digits) : null };
+}
+
+export function Editor({ charter, mayRun, busy, shown, failure, version, onSubmit, children }: Props) {
   const [text, setText] = useStashed("ledgerline question", EXAMPLES["Pay by city"]);
   const [errors, setErrors] = useStashed<Errors>("ledgerline errors", "classical");
-  const [version, setVersion] = useStashed("ledgerline version", "");
-  const digits = version.replace(/[,\s]/g, "");
-  const isVersion = /^\d{0,15}$/.test(digits);
   const field = useRef<HTMLTextAreaElement>(null);
   useEffect(() => selectMistake(field.current!, failure), [failure]);
   const question = questionOf(text, errors);
   // A second press while the first is on its way would put the question in the log twice.
-  const submit = (run: boolean) => busy || !isVersion || onSubmit(question, run, digits ? Number(digits) : null);
+  const submit = (run: boolean) => busy || onSubmit(question, run);
   const onKeyDown = ({ key, ctrlKey, metaKey }: KeyboardEvent) =>
     key === "Enter" && (ctrlKey || metaKey) && submit(mayRun);
   return (
@@ -95,12 +106,12 @@ export function Editor({ charter, mayRun, busy, shown, failure, onSubmit }: Prop
         <input
           inputMode="numeric"
           placeholder="The latest"
-          value={version}
-          aria-invalid={!isVersion}
-          onInput={(event) => setVersion(event.currentTarget.value)}
+          value={version.text}
+          aria-invalid={!version.isValid}
+          onInput={(event) => version.setText(event.currentTarget.value)}
         />
       </label>
-      {!isVersion && (
+      {!version.isValid && (
         <p class="notice bad" role="alert">
           A version is a number: the position that an answer names.
         </p>
@@ -113,6 +124,7 @@ export function Editor({ charter, mayRun, busy, shown, failure, onSubmit }: Prop
           See its cost first
         </button>
       </div>
+      {children}
       <details>
         <summary>What can be asked about</summary>
         <ul class="faint">

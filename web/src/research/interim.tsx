@@ -27,6 +27,8 @@ interface Props {
   job: string;
   state: Job;
   draft: Draft & { question: Question };
+  /** Gives the job up, to ask about a version that is known to have an answer. */
+  onInstead?(version: number): void;
 }
 
 export function Interim(props: Props) {
@@ -40,14 +42,15 @@ export function Interim(props: Props) {
     const logged = await pool.persist(watch, () => answeredOn(pool, props.draft.question, version));
     if (logged) return setSource({ job: logged });
     if (!signer) return;
-    const second = await prepare(pool, watch, signer, { ...props.draft, version });
+    const second = await prepare(pool, watch, signer, { ...props.draft, version }, true);
     setSource({ job: second.job, signed: hex(second.signed) });
   };
   useLoaded(choose, `${version} ${!!signer}`);
-  return source ? <InterimAnswer pool={pool} source={source} question={props.draft.question} /> : null;
+  const onInstead = version === null ? undefined : props.onInstead;
+  return source ? <InterimAnswer {...props} source={source} onInstead={onInstead} /> : null;
 }
 
-function InterimAnswer({ pool, source, question }: { pool: Pool; source: Source; question: Question }) {
+function InterimAnswer({ pool, source, draft: { question }, onInstead }: Props & { source: Source }) {
   const { job, signed } = source;
   const [state, setState] = useState<Job>();
   const [, work] = useLoaded(async (watch) => {
@@ -73,9 +76,10 @@ function InterimAnswer({ pool, source, question }: { pool: Pool; source: Source;
       <Answer
         answer={state.answer}
         errors={"regression" in question ? question.regression.errors : undefined}
-        interim_version={state.version}
+        source={{ ...state, job, interim: true }}
       />
       <Caveats {...state} />
+      {onInstead && <button onClick={() => onInstead(state.version)}>Ask about version {state.version} instead</button>}
       <p class="faint">
         These figures are from job <code>{job}</code>
       </p>

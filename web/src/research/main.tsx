@@ -1,7 +1,7 @@
 // The researcher's page.
 
 import { useState } from "preact/hooks";
-import { type Cost, type Draft, type Logged, ask, cancel, explain } from "../pool/jobs.ts";
+import { type Cost, type Draft, type Logged, alreadyOpen, ask, cancel, explain } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
 import type { Watch } from "../pool/trouble.ts";
 import type { Bytes } from "../sharing/borsh.ts";
@@ -13,7 +13,7 @@ import { useStashed } from "../ui/stash.ts";
 import { whole } from "../ui/words.ts";
 import { Doing, useTerms, useWork } from "../ui/work.tsx";
 import { Earlier } from "./earlier.tsx";
-import { Editor } from "./editor.tsx";
+import { Editor, useVersion } from "./editor.tsx";
 import { Interim } from "./interim.tsx";
 import { KeyHolder, KeyPicker, useKey } from "./key.tsx";
 import { Review } from "./review.tsx";
@@ -61,42 +61,61 @@ function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
   const [withoutLost, setWithoutLost] = useState(false);
   // A mistake in a study is not to be pointed at in the editor.
   const [isStudy, setIsStudy] = useState(false);
+  // A question that is only costed leaves the last job in view.
+  const [costed, setCosted] = useState<Plan>();
+  const [doing, setDoing] = useState("");
+  const typed = useVersion();
   const pose = async (watch: Watch, question: Logged, run: boolean, version: number | null) => {
-    setPlan(undefined);
+    setDoing("Planning it…");
+    setCosted(undefined);
+    if (run) setPlan(undefined);
     const planned = { question, version, withoutLost, cost: await explain(pool, watch, question) };
+    if (!run || !key) return setCosted(planned);
+    setDoing("Putting your question in the log…");
     setPlan(planned);
-    if (run && key) setPlan({ ...planned, job: await ask(pool, watch, key, draftOf(planned)) });
+    const draft = draftOf(planned);
+    // Of two studies alike, the first to be approved would use up the other's drivers.
+    const open = "study" in question ? await pool.persist(watch, () => alreadyOpen(pool, key, draft)) : undefined;
+    setPlan({ ...planned, job: open ?? (await ask(pool, watch, key, draft)) });
   };
-  const submit = (question: Logged, run: boolean, version: number | null) => {
+  const submit = (question: Logged, run: boolean) => {
+    if (!typed.isValid) return;
     setIsStudy("study" in question);
-    work.start((watch) => pose(watch, question, run, version));
+    work.start((watch) => pose(watch, question, run, typed.position));
   };
   // A job that was answered before it could be cancelled is not asked again, or both answers would be published.
   const giveUp = (version?: number) =>
     work.start(async (watch) => {
+      setDoing("Cancelling it…");
       const isUnanswered = await cancel(pool, watch, key!, plan!.job!);
       if (isUnanswered && version !== undefined) await pose(watch, plan!.question, true, version);
     });
-  const lone = plan && !("study" in plan.question) ? plan.question : undefined;
+  const loneIn = (it?: Plan) => (it && !("study" in it.question) ? it.question : undefined);
+  const lone = loneIn(plan);
+  const latest = costed ?? plan;
+  const idle = { ...work, busy: false, failure: undefined };
   return (
     <>
       <Editor
         charter={terms}
         mayRun={!!key}
         busy={work.busy}
-        shown={lone}
+        shown={loneIn(latest)}
         failure={isStudy ? undefined : work.failure}
+        version={typed}
         onSubmit={submit}
-      />
-      <StudyPicker mayRun={!!key} busy={work.busy} onSubmit={(study, run) => submit(study, run, null)} />
+      >
+        <Doing work={isStudy ? idle : work}>{doing}</Doing>
+      </Editor>
+      <StudyPicker mayRun={!!key && typed.isValid} busy={work.busy} onSubmit={submit}>
+        <Doing work={isStudy ? work : idle}>{doing}</Doing>
+      </StudyPicker>
       <p class="faint">
         <button class="quiet" aria-pressed={withoutLost} onClick={() => setWithoutLost(!withoutLost)}>
           If some trips are lost: {withoutLost ? "go on without them" : "refuse"}
         </button>
       </p>
-      <Doing work={work}>
-        {plan?.job ? "Cancelling it…" : plan ? "Putting your question in the log…" : "Planning it…"}
-      </Doing>
+      {costed && <Costs {...costed} />}
       {plan?.job && (
         <section class="card" key={plan.job}>
           <Arrival>The answer</Arrival>
@@ -115,6 +134,7 @@ function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
                   job={plan.job!}
                   state={state}
                   draft={{ ...draftOf(plan), question: lone }}
+                  onInstead={key && !work.busy ? giveUp : undefined}
                 />
               )
             }
@@ -124,7 +144,7 @@ function Asking({ pool, secret: key }: { pool: Pool; secret?: Bytes }) {
           </p>
         </section>
       )}
-      {plan && <Costs {...plan} />}
+      {plan && !costed && <Costs {...plan} />}
     </>
   );
 }

@@ -1,5 +1,6 @@
 // Choosing a study's file.
 
+import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import type { Logged, NamedQuestion } from "../pool/jobs.ts";
 import { Doing, useWork } from "../ui/work.tsx";
@@ -9,9 +10,11 @@ interface Props {
   mayRun: boolean;
   busy: boolean;
   onSubmit(study: Logged, run: boolean): void;
+  /** What goes under its buttons. */
+  children: ComponentChildren;
 }
 
-export function StudyPicker({ mayRun, busy, onSubmit }: Props) {
+export function StudyPicker({ mayRun, busy, onSubmit, children }: Props) {
   const work = useWork();
   const [chosen, setChosen] = useState<{ name: string; study: NamedQuestion[] }>();
   const read = (input: HTMLInputElement) => {
@@ -53,6 +56,7 @@ export function StudyPicker({ mayRun, busy, onSubmit }: Props) {
           </div>
         </>
       )}
+      {children}
     </section>
   );
 }

@@ -13,6 +13,10 @@ export interface Health {
   /** By partition, the masks that it has in stock. */
   stock?: Record<number, number>;
   upgrade?: Upgrading | null;
+  /** Those of `ledgerline status`: crates/client/src/alarms.rs. */
+  alarms?: unknown;
+  /** For each node that does not answer, the partitions of which it may hold shares, with a seat or without. */
+  shares?: Record<string, unknown>;
 }
 
 interface Seen {
@@ -33,39 +37,47 @@ const ready = (partition: Partition, health: Health) => seats(partition, health)
 
 const missing = ({ nodes }: Health) => Object.keys(nodes ?? {}).filter((id) => !nodes![id]);
 
-/** The whole network, in a sentence. */
+const texts = (list: unknown) => (Array.isArray(list) ? list.filter((it) => typeof it !== "object").map(String) : []);
+
+/** The whole network, in a sentence, or else all that is wrong with it. */
 export function Verdict({ bulletin: { partitions }, health }: Seen) {
   const weak = partitions.filter((it) => ready(it, health) <= 2 * tolerated(it.members.length)).length;
   const isMoving = Object.values(health.nodes ?? {}).some((node) => node && node.behind_ms < STALLED_MS);
   const silent = missing(health).length;
   const spare = Math.min(...partitions.map((it) => ready(it, health) - 2 * tolerated(it.members.length) - 1));
-  const worry = [
+  const worries = [
     !isMoving && "The shared log has stopped, so nothing can be saved or asked just now.",
     partitions.length === 0 && "No committee has been drawn yet.",
-    weak > 0 && `Too few members are ready in ${counted(weak, "committee")}. Answers wait until that is repaired.`,
-    silent > 0 &&
+    ...texts(health.alarms),
+    weak > 0 && `Too few members are ready in ${counted(weak, "committee")}, so answers wait.`,
+  ].filter(Boolean);
+  if (worries.length === 0 && silent > 0) {
+    worries.push(
       `${counted(silent, "node")} ${silent === 1 ? "does" : "do"} not answer. Trips are still saved and questions answered, and ` +
         (spare > 0
           ? `the weakest committee can lose ${counted(spare, "more member")}.`
           : "one more loss could hold that up."),
-  ].find(Boolean);
+    );
+  }
   return (
-    <p role="status" class={worry ? "notice warn" : "notice good"}>
-      {worry ?? "Every committee can save trips and answer questions."}
-    </p>
+    <div role="status" class="stack">
+      {worries.map((worry) => (
+        <p class="notice warn">{worry}</p>
+      ))}
+      {worries.length === 0 && <p class="notice good">Every committee can save trips and answer questions.</p>}
+    </div>
   );
 }
 
 /** Each node that does not answer, whether or not it still has a seat. */
-export function Missing({ bulletin: { partitions }, health }: Seen) {
-  const seatsOf = (node: string) =>
-    partitions.filter((it) => it.members.some(({ id }) => id === node)).map((it) => it.id);
-  const rows = missing(health).map((node) => [<code>{short(node)}</code>, seatsOf(node).join(", ") || "none"]);
+export function Missing({ health }: Seen) {
+  const sharesOf = (node: string) => texts(health.shares?.[node]).map((id) => `partition ${id}`);
+  const rows = missing(health).map((node) => [<code>{short(node)}</code>, sharesOf(node).join(", ") || "none"]);
   if (rows.length === 0) return null;
   return (
     <section class="card">
       <h2>Nodes that do not answer</h2>
-      <Table label="Missing nodes" columns={["Node", "Its committees"]} words={2} rows={rows} />
+      <Table label="Missing nodes" columns={["Node", "Its shares"]} words={2} rows={rows} />
     </section>
   );
 }

@@ -3,6 +3,7 @@
 import type { Bulletin } from "../pool/bulletin.ts";
 import { json } from "../pool/gateways.ts";
 import type { Pool } from "../pool/pool.ts";
+import { Refusal, Trouble } from "../pool/trouble.ts";
 import { Figures, Table } from "../ui/parts.tsx";
 import { start } from "../ui/shell.tsx";
 import { moment, short, whole } from "../ui/words.ts";
@@ -12,18 +13,21 @@ import { Upgrade } from "./upgrade.tsx";
 
 const REFRESH_MS = 5000;
 
+/** No honest gateway refuses this call, so a refusal is no reason to stop. */
+const askAgain = (error: unknown) => Promise.reject(error instanceof Refusal ? new Trouble("unreachable") : error);
+
 start("status.html", ({ pool }: { pool: Pool }) => {
   const [seen, work] = usePolled(pool, REFRESH_MS, async () => ({
     bulletin: await pool.bulletin(0),
-    health: await pool.gateways.call("health", undefined, json<Health>),
+    health: await pool.gateways.call("health", undefined, json<Health>).catch(askAgain),
   }));
   return (
     <>
       <h1>The network</h1>
       <Doing work={work}>{!seen && "Asking the volunteers…"}</Doing>
-      {seen && !work.trouble && <Verdict {...seen} />}
-      {seen && (
+      {seen && !work.trouble && (
         <>
+          <Verdict {...seen} />
           <Totals {...seen} />
           <Missing {...seen} />
           {seen.health.upgrade && <Upgrade {...seen.health.upgrade} />}

@@ -1,11 +1,12 @@
 // An answer as a chart, a table and a CSV file.
 
 import { useState } from "preact/hooks";
-import type { Errors, Fit, Rows, Value } from "../pool/jobs.ts";
-import { type Cell, csv } from "./csv.ts";
+import type { Earlier, Errors, Fit, Rows, Value } from "../pool/jobs.ts";
+import type { Cell } from "./csv.ts";
+import { type Lines, type Source, downloads } from "./downloads.tsx";
 import { t } from "./language.ts";
 import { approximate, decimal, digits } from "./numbers.ts";
-import { Bar, Choice, Download, Figures, Table } from "./parts.tsx";
+import { Bar, Choice, Figures, Table } from "./parts.tsx";
 import { type Meanings, columnName } from "./titles.ts";
 import { money, named, whole } from "./words.ts";
 
@@ -13,26 +14,22 @@ const MOST_BARS = 40;
 const MOST_ROWS = 1000;
 const MOST_WITHHELD = 40;
 
-interface Marked {
-  /** If it is an interim answer, its version, which its files then bear in their names and on every row. */
-  interim_version?: number;
-}
-
 /** `meanings` gives, for drivers, what each column's name stands for in the question. `errors` is for a fit. */
 export const Answer = ({
   answer,
   meanings,
   errors = "classical",
-  ...mark
-}: Marked & {
+  source,
+}: {
+  source?: Source;
   answer: Rows | Fit;
   meanings?: Meanings;
   errors?: Errors;
 }) =>
   "rows" in answer ? (
-    <Cells {...answer} {...mark} meanings={meanings} />
+    <Cells {...answer} source={source} meanings={meanings} />
   ) : (
-    <Terms {...answer} {...mark} se_type={errors} />
+    <Terms {...answer} source={source} se_type={errors} />
   );
 
 export const kindOf = (errors: Errors) =>
@@ -42,9 +39,9 @@ export const kindOf = (errors: Errors) =>
     cluster: t("standard errors clustered by driver"),
   })[errors];
 
-type Lines = [header: string[], ...rows: Cell[][]];
+type Shown = Rows & { meanings?: Meanings; source?: Source };
 
-type Shown = Rows & Marked & { meanings?: Meanings };
+const figuresOf = ({ columns, key_columns }: Rows) => [...columns.keys()].filter((at) => !key_columns.includes(at));
 
 const heading = ({ columns, meanings }: Shown, column: number) =>
   (meanings && columnName(meanings[column] ?? "")) ?? columns[column];
@@ -65,6 +62,10 @@ function shown(answer: Shown, value: Value, column: number): string {
   return cents === 0 || (cents >= 1 && cents < 1e14) ? money(approximate(value)) : `${digits(value)}¢`;
 }
 
+/** The same with a word for a value that is absent, since a blank reads as zero. */
+const worded = (answer: Shown, value: Value, column: number, isWithheld: boolean) =>
+  value === null ? (isWithheld ? t("withheld") : "NULL") : shown(answer, value, column);
+
 /** The lines of the CSV. A value that is withheld has a word, since an empty cell is a NULL. */
 function filed(answer: Rows): Lines {
   const cell = (value: Value, column: number, absent: Cell): Cell => {
@@ -75,61 +76,43 @@ function filed(answer: Rows): Lines {
   for (const [row, column] of answer.withheld_values)
     rows[row][column] = cell(answer.rows[row][column], column, "withheld");
   const { columns, n = [] } = answer;
-  const counted = [...columns.keys()].filter((column) => n.some((row) => row[column] !== null));
+  const counted = answer.n ? figuresOf(answer) : [];
   return [
     [...columns, ...counted.map((column) => `n(${columns[column]})`)],
     ...rows.map((row, at) => [...row, ...counted.map((column) => n[at][column] ?? "withheld")]),
   ];
 }
 
-/** The CSV is for spreadsheets. The JSON has the exact fractions and labels, as the command prints them. */
-function downloads(kind: string, lines: () => Lines, exact: Marked & Record<string, unknown>) {
-  const version = exact.interim_version;
-  const isInterim = version !== undefined;
-  const name = isInterim ? `interim-${kind}-version-${version}` : kind;
-  const table = () => {
-    const [header, ...rows] = lines();
-    if (!isInterim) return csv(header, rows);
-    const marked = rows.map((row) => [...row, version]);
-    return csv([...header, "interim_version"], marked);
-  };
-  return (
-    <div class="row">
-      <Download name={`${name}.csv`} text={table}>
-        {isInterim ? "Download the interim CSV" : t("Download as CSV")}
-      </Download>
-      <Download name={`${name}.json`} text={() => `${JSON.stringify(exact)}\n`}>
-        {isInterim ? "Download the interim JSON" : t("Download exactly, as JSON")}
-      </Download>
-    </div>
-  );
-}
-
-/** A figure, over its N if it has one. */
-function withN(figure: string, { n }: Rows, row: number, column: number) {
-  const trips = n?.[row][column];
-  return typeof trips === "number" ? [figure, <small class="count">N = {whole(trips)}</small>] : figure;
+/** A value, over its N if it is a study's figure. */
+function withN(figure: string, { n, key_columns }: Rows, row: number, column: number) {
+  if (!n || key_columns.includes(column)) return figure;
+  const trips = n[row][column];
+  return [figure, <small class="count">N = {trips === null ? t("withheld") : whole(trips)}</small>];
 }
 
 function Cells(answer: Shown) {
-  const { columns, rows, withheld } = answer;
-  const isWords = (column: number) => !isNumeric(answer, column) || rows.some((row) => Array.isArray(row[column]));
-  const texts = columns.findLastIndex((_, column) => isWords(column)) + 1;
-  const keys = Math.min(columns.length - 1, Math.max(texts, withheld[0]?.length ?? 0, rows.length > 1 ? 1 : 0));
-  const cells = rows.slice(0, MOST_ROWS).map((row) => row.map((value, column) => shown(answer, value, column)));
-  for (const [row, column] of answer.withheld_values) if (cells[row]) cells[row][column] ||= t("withheld");
+  const { columns, rows, withheld, withheld_small: small = [], key_columns, meanings, source } = answer;
+  const hidden = new Set(answer.withheld_values.map(String));
+  const cells = rows
+    .slice(0, MOST_ROWS)
+    .map((row, at) => row.map((value, column) => worded(answer, value, column, hidden.has(`${at},${column}`))));
   const table = (
     <Table
       label={t("The answer")}
       columns={columns.map((_, column) => heading(answer, column))}
-      words={keys}
+      words={figuresOf(answer)[0] ?? columns.length}
       rows={cells.map((row, at) => row.map((cell, column) => withN(cell, answer, at, column)))}
     />
   );
-  const isCharted = rows.length > 1 && keys > 0 && texts < columns.length;
+  const numbers = figuresOf(answer).filter(
+    (at) => isNumeric(answer, at) && !rows.some((row) => Array.isArray(row[at])),
+  );
+  const isCharted = rows.length > 1 && key_columns.length > 0 && numbers.length > 0;
+  const ofSmallCities = new Set(small.map((keys) => JSON.stringify(keys)));
+  const thin = withheld.filter((keys) => !ofSmallCities.has(JSON.stringify(keys)));
   return (
     <>
-      {isCharted && <Bars {...answer} keys={keys} />}
+      {isCharted && <Bars answer={answer} numbers={numbers} texts={cells} />}
       {isCharted ? (
         <details>
           <summary>{t("As a table")}</summary>
@@ -142,27 +125,30 @@ function Cells(answer: Shown) {
         <p class="faint">{t("The table ends after {0} rows. The file has them all.", MOST_ROWS)}</p>
       )}
       {rows.length === 0 && <p class="notice">{t("The answer has no rows.")}</p>}
-      {withheld.length > 0 && <Withheld cells={withheld} meanings={answer.meanings} />}
-      {answer.audited && withheld.length + answer.withheld_values.length > 0 && (
+      {thin.length > 0 && <Withheld cells={thin} meanings={meanings} why={source?.counts_only_new ? "old" : "few"} />}
+      {small.length > 0 && <Withheld cells={small} meanings={meanings} why="small" />}
+      {answer.audited && thin.length + answer.withheld_values.length > 0 && (
         <p class="faint">
           {t(
             "A reviewed figure is also withheld if too few drivers are on one side of its conditions, or set it apart from another figure. Fewer conditions may show more.",
           )}
         </p>
       )}
-      {rows.length > 0 && downloads("answer", () => filed(answer), { ...answer, meanings: undefined })}
+      {rows.length > 0 &&
+        downloads("answer", () => filed(answer), { ...answer, meanings: undefined, source: undefined }, source)}
     </>
   );
 }
 
-function Bars({ keys, ...answer }: Shown & { keys: number }) {
+/** A chart of any of the columns that are `numbers`. `texts` has each value as it is shown. */
+function Bars({ answer, numbers, texts }: { answer: Shown; numbers: number[]; texts: string[][] }) {
   const { rows } = answer;
   const columns = answer.columns.map((_, column) => heading(answer, column));
-  const [column, setColumn] = useState(columns.length - 1);
-  const options = columns.map((name, index) => [String(index), name]).slice(keys);
-  const bars = rows.slice(0, MOST_BARS).map((row) => ({ row, size: approximate(row[column]) }));
-  const sizes = bars.map(({ size }) => size);
-  const title = t("{0}, by {1}", columns[column], columns.slice(0, keys).join(", ").toLowerCase());
+  const [column, setColumn] = useState(numbers.at(-1)!);
+  const options = numbers.map((at) => [String(at), columns[at]]);
+  const sizes = rows.slice(0, MOST_BARS).map((row) => approximate(row[column]));
+  const keysOf = (line: string[]) => answer.key_columns.map((at) => line[at]).join(", ");
+  const title = t("{0}, by {1}", columns[column], keysOf(columns).toLowerCase());
   return (
     <>
       {options.length > 1 && (
@@ -175,16 +161,11 @@ function Bars({ keys, ...answer }: Shown & { keys: number }) {
         role="img"
         aria-label={t("A bar chart: {0}. The table that follows has the same numbers.", title)}
       >
-        {bars.map(({ row, size }, at) => (
+        {sizes.map((size, at) => (
           <>
-            <span>
-              {row
-                .slice(0, keys)
-                .map((value, key) => shown(answer, value, key))
-                .join(", ")}
-            </span>
+            <span>{keysOf(texts[at])}</span>
             <Bar size={size} among={sizes} />
-            <span class="number">{withN(shown(answer, row[column], column), answer, at, column)}</span>
+            <span class="number">{withN(texts[at][column], answer, at, column)}</span>
           </>
         ))}
       </div>
@@ -192,17 +173,38 @@ function Bars({ keys, ...answer }: Shown & { keys: number }) {
   );
 }
 
-function Withheld({ cells, meanings }: { cells: Value[][]; meanings?: Meanings }) {
-  const names = cells.map((keys) => keys.map((key) => label(String(key ?? "NULL"), meanings)).join("/")).join(", ");
-  const all = (
-    <p class="faint">{t("Withheld, because too few drivers have such trips: {0}.", names || t("the whole answer"))}</p>
-  );
+function Withheld({ cells, meanings, why }: { cells: Value[][]; meanings?: Meanings; why: "few" | "old" | "small" }) {
+  const keys = cells.map((keys) => keys.map((key) => label(String(key ?? "NULL"), meanings)).join("/"));
+  const names = keys.join(", ") || t("the whole answer");
+  const sentences = {
+    few: t("Withheld, because too few drivers have such trips: {0}.", names),
+    old: t("Withheld, because too few new drivers have such trips: {0}.", names),
+    small: t("Withheld, because a small city is shown only in weekly editions: {0}.", names),
+  };
+  const all = <p class="faint">{sentences[why]}</p>;
   if (cells.length <= MOST_WITHHELD) return all;
   return (
     <details>
-      <summary>{t("{0} rows are withheld, because they have too few drivers", cells.length)}</summary>
+      <summary>{t("{0} rows are withheld", cells.length)}</summary>
       {all}
     </details>
+  );
+}
+
+/** The last row that each withheld city had. */
+export function LastPublished({ answer, earlier }: { answer: Shown; earlier: Earlier }) {
+  const rows = earlier.last_published.map(({ version, row, withheld_values = [] }) => [
+    ...row.map((value, column) => worded(answer, value, column, withheld_values.includes(column))),
+    version,
+  ]);
+  if (rows.length === 0) return null;
+  const title = t("As last published, on earlier trips");
+  const columns = [...answer.columns.map((_, column) => heading(answer, column)), t("Position of the log")];
+  return (
+    <>
+      <h3>{title}</h3>
+      <Table label={title} columns={columns} words={figuresOf(answer)[0]} rows={rows} />
+    </>
   );
 }
 
@@ -211,7 +213,7 @@ const wrappable = (term: string) => (
   <span class="term">{term.match(/[^):]*[):]?/g)!.map((part) => [part, <wbr />])}</span>
 );
 
-function Terms(fit: Fit & Marked & { se_type: Errors }) {
+function Terms({ source, ...fit }: Fit & { se_type: Errors; source?: Source }) {
   const { n, r2, coef, se, se_type, aliased, rounded, coef_bound, se_bound, cells } = fit;
   const terms = (fit.terms ?? Object.keys(coef)).map((term) => [term, coef[term]] as const);
   const missing = (term: string) => (term in se_bound ? `< ${(1.01 * se_bound[term]).toPrecision(3)}` : t("none"));
@@ -250,7 +252,7 @@ function Terms(fit: Fit & Marked & { se_type: Errors }) {
       )}
       {!isExact && <p class="faint">{t("These coefficients rest on rounding. The file bounds the error of each.")}</p>}
       {rounded.includes("residuals") && <p class="faint">{t("The standard errors rest on rounding.")}</p>}
-      {downloads("coefficients", file, { ...fit, terms: undefined })}
+      {downloads("coefficients", file, { ...fit, terms: undefined }, source)}
     </>
   );
 }

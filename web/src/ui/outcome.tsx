@@ -2,9 +2,9 @@
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { type Excluded, type Job, type Logged, follow } from "../pool/jobs.ts";
+import { type Earlier, type Excluded, type Job, type Logged, type Rows, follow } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
-import { Answer } from "./answer.tsx";
+import { Answer, LastPublished } from "./answer.tsx";
 import { t } from "./language.ts";
 import { StudyAnswers } from "./study.tsx";
 import type { Meanings } from "./titles.ts";
@@ -65,7 +65,43 @@ export const Caveats = ({ since, excluded }: { since: number | null; excluded: E
   </>
 );
 
-/** Follows a job to its answer. `onCancel` lets its analyst give it up, perhaps to ask about an earlier version instead. */
+interface Withholding {
+  pool: Pool;
+  job: string;
+  answer: Rows & { meanings?: Meanings };
+  forDrivers?: boolean;
+}
+
+/** What earlier editions have shown of the cells that an answer withholds. */
+function Before({ pool, job, answer, forDrivers }: Withholding) {
+  const [earlier] = useLoaded(
+    (watch) => pool.persist(watch, () => pool.askAny<Earlier>({ about: "earlier", job })),
+    job,
+  );
+  if (!earlier) return null;
+  const { last_version_with_figures: last, weekly_version: weekly } = earlier;
+  return (
+    <>
+      {!forDrivers && last && <p class="faint">Version {last} was the last with figures.</p>}
+      {!forDrivers && weekly && <p class="faint">The last weekly edition is version {weekly}.</p>}
+      <LastPublished answer={answer} earlier={earlier} />
+    </>
+  );
+}
+
+function coverage({ version, excluded, answer }: Job & { stage: "done" }): string {
+  if ("questions" in answer && answer.held_out) {
+    return t(
+      "To protect drivers, a study leaves out one trip in sixteen. It takes the others that were saved up to position {0} of the log, but for any listed below.",
+      version,
+    );
+  }
+  return excluded.length > 0
+    ? t("Answered on every trip saved up to position {0} of the log, but for those listed below.", version)
+    : t("Answered on every trip saved up to position {0} of the log.", version);
+}
+
+/** Follows a job to its answer. `onCancel` lets its analyst give it up. */
 export function Outcome({
   pool,
   job,
@@ -81,13 +117,12 @@ export function Outcome({
   meanings?: Meanings;
   /** They are spared the reasons, which are advice to the analyst, and in English. */
   forDrivers?: boolean;
-  onCancel?(version?: number): void;
+  onCancel?(): void;
   /** What is shown until the job ends. */
   meanwhile?(state: Job): ComponentChildren;
 }) {
   const [state, setState] = useState<Job>();
   const [, work] = useLoaded((watch) => follow(pool, watch, job, setState), job);
-  const last = state?.stage === "waiting" ? state.last_version : null;
   return (
     <>
       <Doing work={work}>
@@ -95,11 +130,16 @@ export function Outcome({
       </Doing>
       {onCancel && state && work.busy && (
         <div class="row">
-          {last !== null && <button onClick={() => onCancel(last)}>Ask about version {last} instead</button>}
           <button onClick={() => onCancel()}>Cancel this question</button>
         </div>
       )}
-      {state && state.stage !== "done" && state.stage !== "refused" && meanwhile?.(state)}
+      {state && !["done", "refused", "unknown"].includes(state.stage) && meanwhile?.(state)}
+      {state?.stage === "unknown" && !work.busy && (
+        <p class="notice warn">
+          {t("It is not among the recent questions, which are all that this page can show.")}{" "}
+          {!forDrivers && <code>ledgerline result {job}</code>}
+        </p>
+      )}
       {state?.stage === "refused" && (
         <p class="notice warn">
           {forDrivers
@@ -110,25 +150,30 @@ export function Outcome({
       {state && "reason" in state && !forDrivers && <Options reason={state.reason} />}
       {state?.stage === "done" && (
         <>
+          {state.interim && (
+            <p class="notice warn">
+              {t("This is an interim answer, on older trips. The fresh one is listed apart, under the same question.")}
+            </p>
+          )}
           {"questions" in state.answer ? (
-            "study" in question && <StudyAnswers study={state.answer} asked={question.study} />
+            "study" in question && (
+              <StudyAnswers study={state.answer} asked={question.study} source={{ ...state, job }} />
+            )
           ) : (
             <Answer
               answer={state.answer}
+              source={{ ...state, job }}
               meanings={meanings}
               errors={"regression" in question ? question.regression.errors : undefined}
             />
           )}
           <p class="faint" role="status">
-            {state.excluded.length > 0
-              ? t(
-                  "Answered on every trip saved up to position {0} of the log, but for those listed below.",
-                  state.version,
-                )
-              : t("Answered on every trip saved up to position {0} of the log.", state.version)}{" "}
-            {t("This page has checked the volunteers' signatures on it.")}
+            {coverage(state)} {t("This page has checked the volunteers' signatures on it.")}
           </p>
           <Caveats {...state} />
+          {state.counts_only_new && "rows" in state.answer && state.answer.withheld.length > 0 && (
+            <Before {...{ pool, job, forDrivers }} answer={{ ...state.answer, meanings }} />
+          )}
         </>
       )}
     </>

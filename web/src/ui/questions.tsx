@@ -17,7 +17,7 @@ const STAGES = {
   held: "Held for review",
   waiting: "Waiting for new trips",
   admitted: "Under way",
-  finished: "Finished",
+  finished: "Ended",
 };
 
 interface Listing {
@@ -35,7 +35,7 @@ export function Jobs({ pool, selection = {}, none, children: card }: Listing) {
     <>
       <Doing work={work}>{!found && t("Fetching the latest questions…")}</Doing>
       {found?.jobs.length === 0 && <p class="card">{none}</p>}
-      {found?.jobs.map((listed, index) => card(listed, index === 0))}
+      {found?.jobs.map((listed) => card(listed, listed === found.jobs.find((it) => !it.interim)))}
       {!!found?.earlier && (
         <button onClick={() => setPages(pages + 1)}>{t("Show earlier questions ({0} more)", found.earlier)}</button>
       )}
@@ -67,6 +67,13 @@ export function Asked({ pool, listed, isOpen, forDrivers, onCancel }: Showing) {
       <div>
         <h2>{title(question)}</h2>
         <p class="faint">{t("{0}, by researcher {1}", moment(listed.time_ms), short(listed.analyst))}</p>
+        {listed.named !== null && (
+          <p class="faint">
+            {listed.interim
+              ? t("An interim answer, on the trips saved up to position {0}", listed.named)
+              : t("About the trips saved up to position {0}", listed.named)}
+          </p>
+        )}
       </div>
       {!forDrivers && (
         <>

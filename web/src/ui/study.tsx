@@ -2,9 +2,10 @@
 
 import type { NamedQuestion, Study } from "../pool/jobs.ts";
 import { Answer } from "./answer.tsx";
+import type { Source } from "./downloads.tsx";
 import { t } from "./language.ts";
 
-export const StudyAnswers = ({ study, asked }: { study: Study; asked: NamedQuestion[] }) => (
+export const StudyAnswers = ({ study, asked, source }: { study: Study; asked: NamedQuestion[]; source: Source }) => (
   <>
     {study.questions.map((answer, at) => (
       <>
@@ -12,10 +13,13 @@ export const StudyAnswers = ({ study, asked }: { study: Study; asked: NamedQuest
         {"refused" in answer ? (
           <p class="notice warn">{t("There is no answer: {0}.", answer.refused)}</p>
         ) : (
-          <Answer answer={answer} errors={"regression" in asked[at] ? asked[at].regression.errors : undefined} />
+          <Answer
+            answer={answer}
+            source={{ ...source, study: { name: answer.name, held_out: study.held_out } }}
+            errors={"regression" in asked[at] ? asked[at].regression.errors : undefined}
+          />
         )}
       </>
     ))}
-    {study.held_out && <p class="faint">{t("To protect drivers, a study leaves out one trip in sixteen.")}</p>}
   </>
 );

@@ -89,6 +89,8 @@ export function useTerms(pool: Pool): [Charter, Work] {
   return [terms ?? pool.charter, { ...work, busy: !terms }];
 }
 
+const reveal = (notice: HTMLElement | null) => void notice?.scrollIntoView({ block: "nearest" });
+
 /** What some work is doing, which are the children, or what holds it up, or why it failed. */
 export function Doing({ work, children }: { work: Work; children?: ComponentChildren }) {
   return (
@@ -97,7 +99,13 @@ export function Doing({ work, children }: { work: Work; children?: ComponentChil
         {work.busy &&
           (work.trouble ? <p class="notice warn">{work.trouble}</p> : children && <p class="busy">{children}</p>)}
       </div>
-      <div role="alert">{work.failure && <p class="notice bad">{work.failure}</p>}</div>
+      <div role="alert">
+        {work.failure && (
+          <p class="notice bad" ref={reveal}>
+            {work.failure}
+          </p>
+        )}
+      </div>
     </>
   );
 }

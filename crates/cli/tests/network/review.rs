@@ -180,14 +180,29 @@ fn an_answer_with_every_city_withheld_has_the_last_figures_beside_its_rows() {
         .zip(home.network().charter().schema.cities())
         .for_each(|(row, city)| row.1.city = city.clone());
     network.load(&scattered).ok();
-    let earlier = |sql| {
-        let mut asking = Asking::new(&network, &["query", sql]);
-        let [_, earlier, done] = ["admitted", "earlier", "done"].map(|event| asking.next(event));
-        assert_eq!((&done["rows"], &earlier["last_version_with_figures"]), (&json!([]), &first["version"]));
-        earlier["last_published"].clone()
-    };
-    assert_eq!(earlier(MAIN_JOB), json!([{"version": first["version"], "row": first["rows"][0]}]));
-    assert_eq!(earlier("SELECT city, quantile_disc(hourly_pay, 0.25) FROM trips GROUP BY city"), json!([]));
+    let mut asking = Asking::new(&network, &["query", MAIN_JOB]);
+    let [_, earlier, done] = ["admitted", "earlier", "done"].map(|event| asking.next(event));
+    assert_eq!((&done["rows"], &earlier["last_version_with_figures"]), (&json!([]), &first["version"]));
+    assert_eq!(earlier["last_published"], json!([{"version": first["version"], "row": first["rows"][0]}]));
+    // Nothing shows that this one would have a figure on that version.
+    let quartile = "SELECT city, quantile_disc(hourly_pay, 0.25) FROM trips GROUP BY city";
+    let lines = network.run(&["query", quartile]).ok();
+    assert!(lines.last().unwrap()["rows"] == json!([]) && lines.iter().all(|line| line["event"] != "earlier"));
+}
+
+#[test]
+fn a_question_whose_class_an_added_city_changes_is_told_that() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --spare-cities 1");
+    network.load(&network.waited(0..10, 1, "uber")).ok();
+    Asking::new(&network, &["query", MAIN_JOB]).done();
+    network.load(&network.waited(10..11, 1, "uber")).ok();
+    let others = network.home().network().charter().schema.cities()[1..].join("', '");
+    let of_one_city = format!("SELECT median(hourly_pay) FROM trips WHERE city NOT IN ('{others}')");
+    let mut waiting = Asking::new(&network, &["query", &of_one_city]);
+    waiting.held();
+    (0..3).for_each(|group| _ = crate::cities::sign(&network, group, "tulsa").ok());
+    network.load(&network.waited(11..21, 1, "uber")).ok();
+    assert!(waiting.refused().contains("a city was added"));
 }
 
 #[test]

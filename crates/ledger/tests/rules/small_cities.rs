@@ -73,6 +73,8 @@ fn a_list_is_not_replayed_and_has_only_cities_that_there_are() {
     list(&mut log, 1, &[0]).unwrap();
     assert_eq!(edition_after(&mut log, 0).1, (Some(Position(0)), Position(0)));
     list(&mut log, 2, &[]).unwrap();
-    assert_eq!(list(&mut log, 1, &[0]), Err(Rejection::Repeated));
+    assert_eq!(list(&mut log, 2, &[]), Err(Rejection::Repeated));
+    assert_eq!(list(&mut log, 1, &[0]), Err(Rejection::Outdated));
+    assert_eq!(list(&mut log, 2, &[0]), Err(Rejection::Outdated));
     assert_eq!(list(&mut log, 3, &[600]), Err(Rejection::Malformed));
 }

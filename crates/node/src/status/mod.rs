@@ -86,21 +86,39 @@ impl Status {
 fn condition(node: &Node, current @ Snapshot { state, .. }: &Snapshot) -> (&'static str, bool) {
     let (id, roster) = (node.id(), state.roster());
     let is_free = node.is_relieved(state);
+    let is_named = state.verdicts().iter().any(|named| named.node == id);
+    let has_a_successor = roster.candidates().any(|other| !state.council().has(node.network(), &other.id));
+    let stays_for_the_council = state.has_let_go(&id) && state.council().needs(node.network(), &id);
     match () {
+        () if is_free && is_named => ("Named in a verdict. It holds no shares, and can be switched off.", false),
+        () if is_free && roster.is_revoked(&id) => {
+            ("Its member group no longer vouches for it. It holds no shares, and can be switched off.", false)
+        }
+        () if is_free => ("It has handed over all its shares, and can be switched off.", true),
         () if lock(&node.used).is_resting => ("Near its limit on traffic, and resting until the month ends.", false),
         () if !is_current(current) => ("Cannot see the log's latest blocks. Run ledgerline node doctor.", false),
         () if matches!(*node.reachability.borrow(), Reachability::Unreachable(_)) => {
             ("Other nodes cannot reach it, so it gets no seats. Check its address, its firewall and its router.", false)
         }
         () if roster.node(&id).is_none() => ("Not on the roster yet.", false),
-        () if state.verdicts().iter().any(|named| named.node == id) => ("Named in a verdict.", false),
+        () if is_named => ("Named in a verdict.", false),
         () if roster.is_revoked(&id) => ("Its member group no longer vouches for it.", false),
         () if node.pressing_limit().is_some() => ("Near one of its limits, and standing aside.", false),
         () if node.ailments.disk_fails() => ("Its disk is full or failing, so it is standing aside.", false),
-        () if is_free => ("It has handed over all its shares, and can be switched off.", true),
         () if roster.is_absent(&id) => ("It has missed the last muster, and counts as absent.", false),
+        () if state.custodies_of(id).any(|(partition, ..)| !partition.in_doubt(roster).is_empty()) => {
+            ("Too few nodes hold its partition's shares. Keep it running, and run ledgerline status.", false)
+        }
+        () if stays_for_the_council && !has_a_successor => (
+            "It cannot leave, since no other node can take its seat on the council. Keep it running until one joins.",
+            false,
+        ),
+        () if stays_for_the_council => ("Handing over its seat on the council. Keep it running.", true),
         () if roster.is_leaving(&id) => ("Handing over its shares. Keep it running.", true),
         () if state.custodies_of(id).next().is_none() => ("In reserve, and ready for a seat.", true),
+        () if !state.custodies_of(id).any(|(_, custody, seat)| custody.holders().contains(seat)) => {
+            ("It has a seat, and is catching up on its shares.", true)
+        }
         () => ("Holding shares, and in step with the network.", true),
     }
 }

@@ -15,6 +15,7 @@ impl Status {
         let (mood, mark) = if *is_good { ("good", "All is well.") } else { ("bad", "Needs a look.") };
         format!(
             "<!doctype html><html lang=en><meta charset=utf-8><title>Ledgerline node</title>\
+             <meta http-equiv=refresh content=30>\
              <meta name=viewport content='width=device-width,initial-scale=1'><style>{STYLE}</style>\
              <main><h1>Your Ledgerline node</h1><p class={mood}><b>{mark}</b> {condition}</p>\
              <h2>Seats</h2>{seats}<h2>Figures</h2><dl>{figures}</dl></main>\

@@ -1,0 +1,87 @@
+// The network's page, and a node's own, say what is wrong and what is not.
+
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { type TestContext, after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import type { Browser } from "playwright-core";
+import { command, crowd, load, signAs } from "./support/analysts.ts";
+import { PHONE, device, inspect, launch, see } from "./support/browser.ts";
+import { type Network, startNetwork } from "./support/network.ts";
+
+/** The first so many nodes are the gateways. */
+const GATEWAYS = 2;
+
+let browser: Browser;
+before(async () => void (browser = await launch()));
+after(() => browser.close());
+
+async function watched(context: TestContext, options: string) {
+  const network = await startNetwork(options);
+  const page = await device(browser, PHONE);
+  context.after(() => Promise.all([page.context().close(), network.stop()]));
+  await page.goto(`${network.url}status.html`);
+  await see(page, "Every committee can save trips");
+  return { network, page, nodes: await network.run("local", "nodes", network.dir) };
+}
+
+async function eventually(holds: () => Promise<boolean>) {
+  const signal = AbortSignal.timeout(180_000);
+  while (!(await holds())) await setTimeout(300, null, { signal });
+}
+
+/** Restarts a node with a page of its own, on the port that it would have as a gateway. Returns a wait for words on that. */
+async function ownPage({ run, dir }: Network, index: number) {
+  const node = async () => (await run("local", "nodes", dir))[index];
+  const [{ pid, address }, settings] = [await node(), `${dir}/nodes/${index}/config.toml`];
+  const status = address.replace(/\d+$/, (port: string) => Number(port) + 3);
+  process.kill(pid, "SIGKILL");
+  await eventually(async () => !(await node()).running);
+  writeFileSync(settings, `status = "${status}"\n${readFileSync(settings, "utf8")}`);
+  await run("local", "start", dir, String(index));
+  const page = await device(browser, PHONE);
+  const text = () => page.goto(`http://${status}/`).then(() => page.locator("main > p").first().innerText());
+  return (words: string) => eventually(async () => (await text()).includes(words));
+}
+
+test("the page names the stopped nodes that a partition's shares are with, and outlasts a refusal", async (context) => {
+  const { network, page, nodes } = await watched(context, "--nodes 10 --council 10 --committee 4");
+  await page.route("**/v1/health", (route) => route.fulfill({ status: 422, json: { error: "no" } }), { times: 1 });
+  await load(network, crowd("miami", 3, 1000));
+  const holders = async (): Promise<string[]> => (await network.run("status"))[0].partitions[0].holders;
+  await eventually(async () => (await holders()).length === 4);
+  const members = await holders();
+  const stopped = nodes.filter(({ id }) => members.includes(id)).slice(GATEWAYS - 1);
+  for (const { pid } of stopped) process.kill(pid, "SIGKILL");
+  await eventually(async () => (await network.run("status"))[0].absent.length >= stopped.length);
+
+  await see(page, "The council lacks 3 of its 10 members. One more loss stops the log.");
+  const alarms = [await page.getByText("Keep the disks").innerText(), (await command(network, "status")).text];
+  for (const { id } of stopped) {
+    for (const alarm of alarms) assert.match(alarm, new RegExp(`Keep the disks.*${id}`));
+    await page.getByRole("row", { name: `${id.slice(0, 12)} partition 0` }).waitFor();
+  }
+  await inspect(page, "phone-alarms");
+});
+
+test("a full partition is an alarm, and a node that has left in good order is not", async (context) => {
+  const { network, page } = await watched(context, "--nodes 4 --committee 4 --partition-rows 2000");
+  const says = await ownPage(network, GATEWAYS);
+  await network.run("local", "add", network.dir, "1", "--no-council");
+  await network.run("local", "leave", network.dir, String(GATEWAYS), "--shares-only");
+  await says("no other node can take its seat on the council");
+
+  await network.run("local", "add", network.dir, "1");
+  await says("can be switched off");
+  const { id, pid } = (await network.run("local", "nodes", network.dir))[GATEWAYS];
+  await signAs(network, [GATEWAYS], "revoke", id);
+  await says("no longer vouches for it. It holds no shares, and can be switched off");
+  await see(page, "6 of 6");
+  process.kill(pid, "SIGKILL");
+  await see(page, "5 of 5");
+  await see(page, "Every committee can save trips");
+
+  await load(network, crowd("miami", 115, 1000));
+  await see(page, "refuses uploads beyond 2000");
+  assert.equal(await page.locator(".notice.good").count(), 0);
+});
