@@ -1,7 +1,5 @@
 //! The ways to fail that scripts tell apart.
 
-use std::io::Write;
-
 /// An error with an exit code of its own. It may be anywhere in an error's chain; an error without one exits with 1.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -29,8 +27,7 @@ impl Failure {
 /// first random bytes, as one that dials a node does.
 #[expect(unsafe_code, reason = "the standard library has no way out that skips the handlers")]
 pub fn exit(outcome: anyhow::Result<()>) -> ! {
-    let code = outcome.map_or_else(|error| report(&error), |()| 0);
-    _ = std::io::stdout().flush();
+    let code = outcome.and(crate::output::finish()).map_or_else(|error| report(&error), |()| 0);
     // SAFETY: it takes an integer, and does not return.
     unsafe { libc::_exit(code) }
 }

@@ -85,7 +85,11 @@ impl Loader {
             Some(signature) => Box::new(move |driver| Enrolment { driver, signature }),
             None => enrol_here(home)?,
         };
-        Ok(Self::new(home, &SigningKey::new(&secret), Keys::Own(secret), enrol))
+        let key = SigningKey::new(&secret);
+        if enrolment.is_some() && enrol(key.public()).verify(home.network()).is_err() {
+            return Err(Failure::BadInput("the driver's key file is damaged, or is another cooperative's".into()));
+        }
+        Ok(Self::new(home, &key, Keys::Own(secret), enrol))
     }
 
     fn new(home: &Home, link_key: &SigningKey, keys: Keys, enrol: Enrol) -> Self {

@@ -1,7 +1,10 @@
 //! Standard output: JSON lines for scripts, or text for people, and never both.
 
 use std::fmt::Display;
-use std::io::Write;
+use std::io::{self, Write};
+use std::sync::OnceLock;
+
+static UNWRITTEN: OnceLock<io::Error> = OnceLock::new();
 
 /// Prints what suits the reader, and drops the rest.
 #[derive(Clone, Copy, Debug)]
@@ -31,9 +34,24 @@ impl Output {
     }
 }
 
-/// A reader that has left, as `head` does, is no reason to panic.
-fn print(line: impl Display) {
-    _ = writeln!(std::io::stdout().lock(), "{line}");
+/// A failure stops no work half way, and is reported by [`finish`].
+pub(crate) fn print(line: impl Display) {
+    note(writeln!(io::stdout().lock(), "{line}"));
+}
+
+fn note(written: io::Result<()>) {
+    // A reader that has left, as `head` does, wants no more.
+    if let Some(error) = written.err().filter(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+        _ = UNWRITTEN.set(error);
+    }
+}
+
+/// Fails unless all that was printed has been written.
+pub(crate) fn finish() -> anyhow::Result<()> {
+    note(io::stdout().flush());
+    UNWRITTEN
+        .get()
+        .map_or(Ok(()), |error| Err(anyhow::anyhow!("the work is done, but its output is cut short: {error}")))
 }
 
 /// An analyst's words must not drive the reader's terminal, or turn its text round. The end of a line stays visible, since

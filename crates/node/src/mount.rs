@@ -3,12 +3,14 @@
 //! A wiped node must start afresh by itself. One that started under a late disk would save trips where the mount then hides them.
 //! So while `data` is on a disk of its own, an empty file says so both in it and beside it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_disk::{Dir, FileError};
 use tokio::time::sleep;
 
 use crate::keyring::EPOCH_KEYS;
+use crate::seat::SEATS;
 use crate::{Folder, NodeError, blocking};
 
 const MARK: &str = "data-is-mounted";
@@ -25,8 +27,9 @@ enum Data {
 }
 
 impl Folder {
-    /// Takes `data` for the node's own, whatever it holds, and notes whether it is on a disk of its own.
+    /// Takes `data` for the node's own, unless it is another's, and notes whether it is on a disk of its own.
     pub fn accept_data(&self) -> Result<(), FileError> {
+        self.check_owner()?;
         let node = Dir::open(self.path())?;
         mark(&node, &node.make_folder("data")?)
     }
@@ -83,21 +86,37 @@ pub(crate) async fn await_data(folder: &Folder) -> Result<(), FileError> {
         }
         sleep(LOOK).await;
     }
+    folder.check_owner()?;
     // Or a start that fails after this would leave an empty folder for the next to wait at.
     folder.data_dir()?.make_folder("log")?;
     mark(node, folder.data_dir()?)
 }
 
-/// Ends when `data` is no longer the folder that the node opened.
+/// Ends when `data`, or a folder in it that the node keeps open, is no longer the one that it opened.
 pub(crate) async fn watch(folder: Folder) -> Result<(), NodeError> {
+    let data = folder.data_dir()?;
+    let mut open = BTreeMap::from([("", data.clone())]);
     loop {
+        let (data, mut seen) = (data.clone(), open);
+        let look = move || {
+            for name in ["log", SEATS] {
+                if let Ok(Some(inner)) = data.folder(name) {
+                    seen.entry(name).or_insert(inner);
+                }
+            }
+            seen.values().all(|it| !matches!(it.is_in_place(), Ok(false))).then_some(seen)
+        };
+        let Some(seen) = blocking(look).await else { break };
+        open = seen;
         sleep(LOOK).await;
-        let data = folder.data_dir()?.clone();
-        if matches!(blocking(move || data.is_in_place()).await, Ok(false)) {
-            tracing::warn!("`data` was moved, deleted, unmounted or mounted over");
-            return Err(NodeError::Moved);
-        }
     }
+    tracing::warn!("`data` was emptied, moved, deleted, unmounted or mounted over");
+    if data.check_place().is_ok() {
+        // Whoever is deleting may be about to take `data` too. If not, the next start has no disk to wait for.
+        sleep(LOOK).await;
+        _ = data.make_folder("log");
+    }
+    Err(NodeError::Moved)
 }
 
 #[cfg(test)]

@@ -48,9 +48,12 @@ impl Owner {
 }
 
 impl Folder {
-    /// Fails if `data` is that of another node or network.
+    /// Fails if `data` is that of another node or network. A node that has no key or charter fails later, for that reason.
     pub fn check_owner(&self) -> Result<(), FileError> {
-        self.owner()?.check(&Dir::open(&self.data())?).map(drop)
+        match (self.owner(), Dir::open(self.path())?.folder("data")?) {
+            (Ok(owner), Some(data)) => owner.check(&data).map(drop),
+            _ => Ok(()),
+        }
     }
 
     /// The same, but it also marks `data` as this node's.

@@ -106,9 +106,7 @@ fn charter(folder: &Folder) -> anyhow::Result<(Network, String)> {
 }
 
 fn disk(folder: &Folder) -> anyhow::Result<String> {
-    if folder.network().is_ok() {
-        folder.check_owner()?;
-    }
+    folder.check_owner()?;
     tempfile::tempfile_in(folder.data()).and_then(|file| file.sync_all()).context("cannot write in its data folder")?;
     let free = folder.free_bytes()?;
     ensure!(free >= LEAST_FREE_BYTES, "only {} MB are free", free / 1_000_000);

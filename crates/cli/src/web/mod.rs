@@ -90,7 +90,7 @@ impl Command {
                 output.say(format!("Serving {url} until Ctrl-C."));
                 match http::serve(listener, routes).await {}
             }
-            Self::Charter { desk, gateways } => println!("{}", charter(&home, &desk, &gateways, options).await?),
+            Self::Charter { desk, gateways } => crate::output::print(charter(&home, &desk, &gateways, options).await?),
         }
         Ok(())
     }

@@ -54,6 +54,22 @@ fn the_data_outlives_a_new_disk_at_each_member_in_turn_with_no_node_to_spare() {
 }
 
 #[test]
+fn the_data_outlives_the_emptying_of_each_running_member_in_turn() {
+    let (network, books) = apart_from_the_council(4..8, 30);
+    for (index, lost) in [(4, ""), (5, "seats"), (6, "log")] {
+        let data = network.data(index);
+        for name in names_in(&data).into_iter().filter(|name| name.starts_with(lost)) {
+            _ = fs::rename(data.join(&name), network.dir().join(format!("lost-{index}-{name}")));
+        }
+        let has_shares = |seat: &String| names_in(&data.join("seats").join(seat).join("shares")).len() > 2;
+        eventually("it has the log", || data.join("log/blocks").exists());
+        eventually("it has shares", || names_in(&data.join("seats")).iter().any(has_shares));
+        await_no_handoff(&network);
+    }
+    books.check(&network);
+}
+
+#[test]
 fn members_that_have_all_lost_their_epoch_keys_still_hand_their_shares_over() {
     let (network, books) = apart_from_the_council(4..9, 300);
     repaired_after(&network, || lose_keys(&network, &network.members(0), true));

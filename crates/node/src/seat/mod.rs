@@ -60,7 +60,7 @@ use crate::owner::Owner;
 use crate::{Node, blocking, lock};
 
 /// The folder in `data` that has one for each seat, and the folder in each of those that has its store.
-const SEATS: &str = "seats";
+pub(crate) const SEATS: &str = "seats";
 const SHARES: &str = "shares";
 /// How soon a commit that failed is tried again.
 const RETRY: Duration = Duration::from_secs(1);
