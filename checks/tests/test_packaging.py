@@ -9,4 +9,5 @@ def test_the_service_depends_on_nothing_that_may_fail_or_never_end():
     settings = [line.split("=", 1) for line in UNIT.read_text().splitlines() if "=" in line and line[0] != "#"]
     assert ["Restart", "always"] in settings
     assert [name for name, _ in settings if name.startswith(("Requi", "BindsTo", "Condition", "Assert"))] == []
-    assert [value for _, value in settings if "time-wait-sync" in value or "time-sync" in value] == []
+    [(name, wait)] = [(name, value) for name, value in settings if "time-wait-sync" in value or "time-sync" in value]
+    assert name == "ExecStartPre" and wait.startswith("-+/usr/bin/timeout 60 ")

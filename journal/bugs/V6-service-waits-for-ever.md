@@ -8,8 +8,10 @@
 
 **Cause.** The unit pulled in `systemd-time-wait-sync.service`, which has no time limit. `RequiresMountsFor` made the disk a dependency, whose failure `Restart=always` does not cover.
 
-**Fix.** Both are gone. The node waits for its disk by itself, and goes on when its clock is put right.
+**Fix.** Both are gone. The node waits for its disk by itself, and the service waits a minute at most for the time.
+
+**What failed.** Not waiting for the time at all. A test with shifted clocks showed that a power cut at the council then misdates uploads (C29).
 
 **Test.** `checks/tests/test_packaging.py` reads the unit.
 
-**Cost.** A machine with no clock of its own may run the node for some seconds with an old date.
+**Cost.** A machine with no clock of its own runs the node with an old date if its time sync takes over a minute. One with no time sync starts it a minute late.
