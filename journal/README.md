@@ -7,6 +7,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [A home's address changes](moving-addresses.md)
 - [A hostile review of jobs](review-of-jobs.md)
 - [A hostile review of kings, batons, splitting and convoys](review-of-kings.md)
+- [A hostile review of packs and `saved_at`](review-of-packs.md)
 - [A hostile review of stripes, pieces, volumes, cities and pouches](review-of-stripes.md)
 - [A hostile review of the protocol core](review-of-the-core.md)
 - [A lost record costs one batch at most](lost-records.md)
@@ -17,6 +18,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [A regression's speed](regression-speed.md)
 - [A review of questions, pages and exhibits](review-of-questions.md)
 - [A saturated committee](saturation.md)
+- [A storm on home links](storms.md)
 - [A timeout does not cancel](timeouts-and-cancellations.md)
 - [A trip counts once](counting-once.md)
 - [A trip that resembles a saved one](resembling-trips.md)
@@ -25,13 +27,17 @@ One file for each decision: the problem, the options that were tried, their numb
 - [An idle council](idle-council.md)
 - [Answers at once](answers-at-once.md)
 - [Answers in spreadsheets](answers-in-spreadsheets.md)
+- [Asking where a file speaks against its own reading](signs-of-a-misreading.md)
+- [Attacking crews that open masks alone](attacking-crews.md)
+- [Attacking studies and small cities](attacking-studies.md)
+- [Blocks that fit a home line](blocks-on-home-lines.md)
 - [Bugs that the checker found](bugs-found-by-faults.md)
 - [CI side by side](ci-time.md)
 - [Carrying a job through handoffs](batons.md)
 - [Changes before the first release](changes-before-the-first-release.md)
 - [Changing programs with nobody at the keyboard](live-switch.md)
-- [Checking the promises after kings](checking-after-kings.md)
 - [Checking summaries, interim answers and the floor](checking-summaries.md)
+- [Checking the promises after kings](checking-after-kings.md)
 - [Commands that are given again](giving-commands-again.md)
 - [Convoys](convoys.md)
 - [Derived batches, and which columns pay](derived-batches.md)
@@ -45,10 +51,6 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Fewer steps, and cheaper ones](cheaper-steps.md)
 - [Files of trips, and synthetic ones](trip-files.md)
 - [Filling the links in a repair](repair-speed.md)
-- [Moving less in a repair](moving-less.md)
-- [The memory of errands](memory-of-errands.md)
-- [A storm on home links](storms.md)
-- [How much a partition may hold](safe-size.md)
 - [Finding quantiles](quantile-descent.md)
 - [Finding the honest survivors](rescue.md)
 - [Finishing a job on the pages](finishing-on-the-pages.md)
@@ -62,6 +64,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Handoffs](handoffs.md)
 - [Held jobs, and the sums test](held-jobs.md)
 - [How an attempt runs, and whom its conductor blames](attempts.md)
+- [How much a partition may hold](safe-size.md)
 - [Invitations](invitations.md)
 - [Keeping the rows in play between rounds](keeping-rows-in-play.md)
 - [Kings who deal again](kings-who-deal.md)
@@ -72,6 +75,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Masks of one-hot digits, shared by rows](one-hot-masks.md)
 - [Masks on disk](masks-on-disk.md)
 - [Measuring on home links](home-links.md)
+- [Moving less in a repair](moving-less.md)
 - [One checker, and disks whose calls fail](one-checker.md)
 - [One failure detector, and waits in true time](one-detector.md)
 - [One number for the rules](upgrades.md)
@@ -79,7 +83,6 @@ One file for each decision: the problem, the options that were tried, their numb
 - [One sender for all links](one-sender.md)
 - [Overlapping cells, and the audit](overlapping-cells.md)
 - [Packs, and retiring the shares that they replace](packs.md)
-- [A hostile review of packs and `saved_at`](review-of-packs.md)
 - [Products through kings](kings.md)
 - [Quantiles above $100 an hour](high-quantiles.md)
 - [Quotients, logarithms and their quantiles](ratios.md)
@@ -96,7 +99,6 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Splitting partitions](splitting.md)
 - [Stallers](stallers.md)
 - [Studies](studies.md)
-- [Attacking studies and small cities](attacking-studies.md)
 - [Summaries: a median that does not read old rows](summaries.md)
 - [Testing privacy](testing-privacy.md)
 - [The council](council.md)
@@ -104,8 +106,12 @@ One file for each decision: the problem, the options that were tried, their numb
 - [The general path](general-path.md)
 - [The home's steps](the-homes-steps.md)
 - [The hops of a round, and the size of a chunk](a-rounds-hops.md)
+- [The last attacks on the second release](last-attacks.md)
 - [The layout of a trip](layout.md)
 - [The log's files under faults that strike every node](log-files.md)
+- [The long checks of the first release](earlier-checks.md)
+- [The long checks of the second release](long-checks.md)
+- [The memory of errands](memory-of-errands.md)
 - [The planner's passes, and standard questions](planner-passes.md)
 - [The reference, measured](reference-runs.md)
 - [The shape of a dealer's proof](proofs.md)
@@ -118,7 +124,6 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Two leaders in one handoff](two-leaders-in-one-handoff.md)
 - [Uploads that come to nothing](wasted-uploads.md)
 - [Values that only the crew holds](crew-only.md)
-- [Attacking crews that open masks alone](attacking-crews.md)
 - [Verdicts carry their own evidence](verdicts.md)
 - [What a browser believes](what-a-browser-believes.md)
 - [What a browser keeps for a driver](a-browsers-store.md)

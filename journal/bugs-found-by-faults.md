@@ -1,6 +1,6 @@
 # Bugs that the checker found
 
-The checker is in `checks/`, and its runs are in [reliability.md](../docs/reliability.md). None of these lost data or gave a
+The checker is in `checks/`, and its runs are in [reliability.md](earlier-checks.md). None of these lost data or gave a
 wrong answer.
 
 | Fault | What happened | Cause | State |

@@ -1,7 +1,7 @@
 # Checking the promises after kings
 
 Somebody who wrote none of the nodes' code listed the promises again, from the README and the documents on exclusions, privacy, jobs and
-keeping, and ran the checker on the changes. [reliability.md](../docs/reliability.md#after-kings-exclusions-and-held-jobs) has the counts.
+keeping, and ran the checker on the changes. [reliability.md](earlier-checks.md#after-kings-exclusions-and-held-jobs) has the counts.
 
 ## Where the checker was lax
 

@@ -88,7 +88,7 @@ def parse():
     option("records", type=Path, nargs="+")
     option("--faults", type=Path, help="those that struck from outside; see `drive --help`")
     # Off by default, since it makes a clean record fail. Use it after a change to the judge, to show that it still can:
-    # it caught all four errors (docs/reliability.md). See journal/one-checker.md.
+    # it caught all four errors (journal/earlier-checks.md). See journal/one-checker.md.
     option("--plant", choices=PLANTS, help="first doctor an ordeal's record, in memory")
     return parser.parse_args()
 

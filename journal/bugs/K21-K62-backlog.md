@@ -14,7 +14,7 @@ A second reader compared its `--pace 4 4 inf` with the old `--pause 4`: the clie
 
 **Test.** `network/jobs.rs`: `the_threads_that_sum_chunks_give_way_to_those_of_the_log`. It shows the mechanism, and not the log's pace, which depends on the machine.
 
-**The first case again.** [Ten minutes of the hour](../../docs/reliability.md#an-hour-on-200-nodes) ran on 18 full cores, with 37 jobs open near its end. Two nodes warned that blocks came 2 s late, and every upload that was demanded had its receipts within 16 s.
+**The first case again.** [Ten minutes of the hour](../earlier-checks.md#an-hour-on-200-nodes) ran on 18 full cores, with 37 jobs open near its end. Two nodes warned that blocks came 2 s late, and every upload that was demanded had its receipts within 16 s.
 But jobs starved instead, and a census took over 180 s ([Q1](Q1-queues-outlast-the-bound.md)).
 
 **Cost.** Jobs also give way to the volunteer's other programs, with a third of their share. Only Linux does this.

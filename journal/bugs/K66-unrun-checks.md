@@ -9,7 +9,7 @@
 **Cause.** Together they take many hours, and the code changed meanwhile. Some parts also fail, for bugs that are open.
 
 **What was tried.** Parts were run after each set of fixes. [docs/reliability.md](../../docs/reliability.md#every-part-of-make-check) has each one's last run.
-The hour was started on 8aac65f, on 18 cores of a shared machine. It filled them, broke P17 once, and [was stopped after ten minutes](../../docs/reliability.md#an-hour-on-200-nodes). It needs a larger machine, and one to itself.
+The hour was started on 8aac65f, on 18 cores of a shared machine. It filled them, broke P17 once, and [was stopped after ten minutes](../earlier-checks.md#an-hour-on-200-nodes). It needs a larger machine, and one to itself.
 
 **Test.** `checks/tests/open_bugs/test_k66.py` reads that table, and is expected to fail.
 

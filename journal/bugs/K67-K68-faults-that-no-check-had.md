@@ -11,6 +11,6 @@
 **Fix.** The ordeal has the default rules, and `make check-cases` gives up lost batches under them, amid kills. The checkers now have wrong clocks, decrees with nodes away, two kinds of liar at once, committees of 22, links of 20 Mbit/s,
 a storm of 100 nodes, a bound on memory, and a handoff in every epoch. `power-cuts` drops unsynced writes, and `full-size` has a partition's 730,000 trips.
 
-**Tests.** Those. [docs/reliability.md](../../docs/reliability.md) says which were seen to catch a bug. `power-cuts` catches a store that never syncs.
+**Tests.** Those. [docs/reliability.md](../earlier-checks.md) says which were seen to catch a bug. `power-cuts` catches a store that never syncs.
 
 **Cost.** None to the system. Some need root.

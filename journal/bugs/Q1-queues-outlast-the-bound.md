@@ -24,6 +24,6 @@ and with a queue one always does. Two loads took 10 to 19 s before that moment, 
 
 **Why the rest cannot be fixed.** P17 gives every job 180 s. Twenty jobs of 10 s are 200 s of work in any order, and one job can have more bytes than its links carry in 180 s. The main job must be admitted, and asking within the budget must not be refused (P17, P44).
 `make check-queue` is the first case: its crowd asks heavy questions faster than three cores answer them, and waits grew steadily past 180 s. `make check-narrow` was the second: its quantile in 128 cells got through eleven rounds at 20 Mbit/s. Such jobs do end.
-`make check-hour` met the first case on 8aac65f: [200 nodes filled 18 cores](../../docs/reliability.md#an-hour-on-200-nodes), handoffs came before jobs, and a census waited 183 s behind seven of them.
+`make check-hour` met the first case on 8aac65f: [200 nodes filled 18 cores](../earlier-checks.md#an-hour-on-200-nodes), handoffs came before jobs, and a census waited 183 s behind seven of them.
 
 **Tests.** `two_jobs_that_outlast_their_charges_do_not_hold_up_their_lane` and `a_job_keeps_its_place_for_as_long_as_it_is_charged`, in `rules/schedule.rs`, failed before. `open_bugs` there, and in the engine's `sizes`, show the two cases that are left.

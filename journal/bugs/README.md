@@ -7,6 +7,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 
 - [K66. No one commit has passed every long check](K66-unrun-checks.md)
 - [K74. Stallers slow the first job by more than three times](K74-stallers-slow-a-first-job.md)
+- [P50. A node whose `data` had been emptied stays down until somebody came](P50-emptied-data.md)
 
 ## Partly fixed
 
@@ -33,6 +34,8 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
 - [X3. A decree started beyond a record that nobody had](X3-decree-beyond-the-records.md)
 - [X3b. Members pledged to a start whose records they lacked](X3b-pledges-without-records.md)
+- [FL1, FL25, PG4, N7. A trip counted twice once its start or its app was corrected](FL1-FL25-PG4-N7-corrected-trips.md)
+- [N13. One unreadable sector beside a sound copy kept a node down](N13-one-unreadable-copy.md)
 
 ## Fixed
 
@@ -201,4 +204,32 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [One wrong bit in a node's key, or in a council share](one-bit-in-a-key.md)
 - [Release did not wait for a top-up](release-amid-a-top-up.md)
 - [A transfer that never ended, beside slow members and a liar](slow-senders-beside-a-liar.md)
-- [A job that never ended, beside liars who claimed what a crew had kept](claiming-what-a-crew-kept.md)
+- [Liars who claim what a crew has kept](claiming-what-a-crew-kept.md)
+- [AN5. Square roots that cancel were rounded wrongly](AN5-roots-that-cancel.md)
+- [C30, C31. After full disks, a decree with all its pledges lost every trip, or dropped an answered job](C30-full-disks-then-a-decree.md)
+- [FL10, FL18. Files were dropped or garbled without a word](FL10-FL18-files-unread.md)
+- [FL12, PG1, PG8. Cash tips were taken off the pay, or their empty cells dropped trips](FL12-PG1-PG8-tips.md)
+- [FL14, FL21, N6, V8. What a workbook showed was not what was read](FL14-N6-V8-workbooks.md)
+- [FL16, FL17. `load` saved cancelled trips, pesos, and rows with no driver](FL16-FL17-load.md)
+- [FL2. `--other-trips 2` overruled row 2 of every file](FL2-other-trips-of-every-file.md)
+- [FL4, FL11, FL24, PG5. Columns and marks were understood by their headings](FL4-FL11-PG5-columns-excused.md)
+- [FL5, FL13, FL19, N4. Dates and hours that could be read in two ways were guessed](FL5-FL13-FL19-N4-dates-and-hours.md)
+- [FL6, FL7. Lengths were misread, or had other columns added](FL6-FL7-lengths.md)
+- [FL8, FL9, FL15, FL20, FL23, N5. Totals, headings, shifts and unused rows were taken for trips](FL8-FL9-FL15-rows-that-are-no-trips.md)
+- [K79. The log stops if most of the council change their addresses within a term](K79-most-of-the-council-moves.md)
+- [KP2. The council went on voting into a `data` that had been unmounted](KP2-council-votes-into-unmounted-data.md)
+- [KP6. Members with nearly full disks refused uploads, and kept their seats](KP6-nearly-full-members.md)
+- [KP7. A crash during a merge skipped its read-back](KP7-merge-named-before-it-is-read.md)
+- [KP8. A lying conductor made members delete a derived batch that they had signed for](KP8-signed-derived-batch-deleted.md)
+- [LG3, OP4, OP5, OP8, K79. New addresses needed the log, and the log needed the addresses](LG3-OP4-OP5-OP8-new-addresses.md)
+- [LG6. Councillors whose council ports were closed kept their seats, and one death then stopped every timer](LG6-closed-council-ports.md)
+- [N2. With short uploads, a full partition was likelier to be lost than promised](N2-short-uploads.md)
+- [OP1. After the first switch, `saved_at` left out old trips, and nodes' states differed](OP1-days-at-the-upgrade.md)
+- [OP10. A founder that was restored from its key in the first term never voted again](OP10-restored-founder.md)
+- [OP11. A node whose `data` was emptied while it ran never recovered](OP11-emptied-while-running.md)
+- [OP12. A start that was refused on another node's disk left the node waiting for that disk](OP12-refused-start-leaves-a-mark.md)
+- [RS1 and RS2. Reviewers signed something other than what ran](RS1-reviewers-sign-other-than-what-runs.md)
+- [U13, U14. A damaged key file withdrew nothing, and output was cut short, each with exit 0](U13-U14-key-files-and-cut-output.md)
+- [V6. The systemd unit could keep a node down until somebody came](V6-service-waits-for-ever.md)
+- [Replicas reached different states at the upgrade](fork-at-the-upgrade.md)
+- [Release builds wrapped on overflow, where tests panic](overflow-in-release-builds.md)
