@@ -12,7 +12,7 @@ use crate::harness::Cooperative;
 
 #[test]
 fn a_key_that_does_not_fit_its_enrolment_is_refused() {
-    let network = Cooperative::up("--nodes 4");
+    let network = Cooperative::up("--nodes 4 --committee 4");
     let (home, file) = (network.home(), network.dir().join("driver.key"));
     let driver = SigningKey::new(&Seed([1; 32])).public();
     let enrolment = Enrolment::new(home.network(), &home.key("enrolment").unwrap(), driver);
@@ -26,7 +26,7 @@ fn a_key_that_does_not_fit_its_enrolment_is_refused() {
 
 #[test]
 fn output_that_the_disk_refuses_is_a_failure() {
-    let network = Cooperative::up("--nodes 4");
+    let network = Cooperative::up("--nodes 4 --committee 4");
     let full = File::options().write(true).open("/dev/full").unwrap();
     let ran = network.command().args(["web", "invite"]).stdout(full).output().unwrap();
     assert!(ran.status.code() == Some(1) && String::from_utf8_lossy(&ran.stderr).contains("cut short"), "{ran:?}");
@@ -35,7 +35,7 @@ fn output_that_the_disk_refuses_is_a_failure() {
 #[cfg(target_os = "linux")]
 #[test]
 fn another_nodes_disk_is_refused_by_the_doctor_and_leaves_no_mark() {
-    let network = Cooperative::up("--nodes 4");
+    let network = Cooperative::up("--nodes 4 --committee 4");
     network.kill(&[0]);
     let (folder, data) = (folders(network.dir()).unwrap().remove(0), network.data(0));
     let elsewhere = if data.starts_with("/dev/shm") { env!("CARGO_TARGET_TMPDIR") } else { "/dev/shm" };
