@@ -305,7 +305,14 @@ impl Partition {
             return Err(Rejection::Outdated);
         }
         let is_new = known.is_none();
-        self.sitting.hold_derived(at, now, &attested.statement.resharing(), signers)?;
+        let resharing = attested.statement.resharing();
+        if self.retired.sources(batch.number()).is_some() {
+            // Its last holders are too few to be of use.
+            let resharing = Resharing { passed_over: (0..self.committee.n()).collect(), ..resharing };
+            self.sitting.reshare(at, now.time_ms, &resharing, signers)?;
+        } else {
+            self.sitting.hold_derived(at, now, &resharing, signers)?;
+        }
         self.row_groups.extend(is_new.then(|| sources.clone()));
         Ok(signers)
     }

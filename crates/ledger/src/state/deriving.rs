@@ -19,7 +19,7 @@ impl State {
 
     /// The derived batches that a partition's committee may make now, in order: the packs and the columns in demand that no
     /// quorum holds. Members pack only row groups that are [old enough](Self::indexed_rows_of). The last
-    /// of each kind would begin a row group, if there are the rows for one. None is due in a handoff.
+    /// of each kind would begin a row group, if there are the rows for one. None is due in a handoff, but for a lost pack.
     pub fn derived_due(&self, partition: &Partition) -> Vec<Derived> {
         let sets = self.extension.demands.keys().copied().filter(|kind| matches!(kind, Kind::Columns(_)));
         let kinds = self.wants_packs(partition).then_some(Kind::Pack).into_iter().chain(sets);
@@ -32,6 +32,7 @@ impl State {
             let held = partition.derived_held(partition.committee.quorum(), &self.roster);
             due.retain(|batch| !held.contains(batch.number()));
         }
+        due.splice(..0, self.lost_packs(partition));
         due
     }
 

@@ -1,7 +1,7 @@
 //! How many rows the groups want indexed, and which packs are due for that.
 
 use super::State;
-use crate::{Attested, Confirmation, Derived, Kind, Moment, Network, Partition, Rejection};
+use crate::{Attested, Confirmation, Derived, Kind, Moment, Network, Partition, Rejection, Rules};
 
 impl State {
     /// How many of the latest rows stay indexed, over all partitions. Older ones are packed. With `None`, none are.
@@ -35,6 +35,15 @@ impl State {
         let is_news =
             |group| !partition.packing.confirmed_ms.contains_key(&group) || partition.may_retire(group, oldest_job_ms);
         held.iter().filter_map(Derived::numbered).filter(|it| it.kind == Kind::Pack && is_news(it.index)).collect()
+    }
+
+    /// The packs of retired batches that no committee can rescue. The one that retired those still has them, and can pack them again.
+    pub(super) fn lost_packs(&self, partition: &Partition) -> Vec<Derived> {
+        if self.rules() < Rules(3) || partition.retired.batches().is_empty() {
+            return Vec::new();
+        }
+        let gone = partition.scarce(partition.committee.t() + 1, |committee| self.roster.serving(committee));
+        partition.retired.stored_for(&gone).without(&gone).iter().filter_map(Derived::numbered).collect()
     }
 
     fn oldest_job_ms(&self) -> Option<u64> {

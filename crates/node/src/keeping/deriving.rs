@@ -69,10 +69,12 @@ impl Deriving {
     /// The current sharings of what a part reads, if the log takes this member to hold them. No seal is checked, so no other will do.
     fn held(&self, part: usize) -> Option<(Input, Vec<BatchId>)> {
         let (seat, current, index) = (&self.seat, self.seat.node.replica().current(), self.seat.index());
-        let batches = &seat.retired().stored_for(self.recipe.reads(part));
+        let (retired, reads) = (seat.retired(), self.recipe.reads(part));
+        let is_lost_pack = retired.sources(self.due.batch().number()).is_some();
+        let batches = &if is_lost_pack { reads.clone() } else { retired.stored_for(reads) };
         let ids: Vec<_> = batches.iter().map(|it| index.borrow().get(it).map(Saved::id)).collect::<Option<_>>()?;
-        // The log lists no holders of a summary that may not be handed on.
-        let is_held = match seat.can_remake(batches) {
+        // The log lists no holders of a summary that may not be handed on, nor of retired batches themselves.
+        let is_held = match is_lost_pack || seat.can_remake(batches) {
             true => seat.sharings(batches).is_ok_and(|held| held == ids),
             false => custody_of(seat, &current)?.1.holders_of_all(batches).contains(seat.place),
         };

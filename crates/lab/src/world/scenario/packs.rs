@@ -45,22 +45,23 @@ impl Scenario {
         scenario
     }
 
-    /// Every member loses a pack before its sources are retired, or after, or loses those sources. Drivers then send all again.
+    /// Every member loses a pack before its sources are retired, or after, or after a handoff, or loses those sources. Drivers then send all again.
     pub(super) fn lost_packs(seed: u64) -> Self {
         let calm = Self::calm(4, vec![WIDE_LINE; 4], SECOND * 45);
         let mut scenario = Self { partition_rows: PARTITION_ROWS, ..calm };
         scenario.load_in_pairs();
-        let (stage, harm): (_, fn(usize) -> Step) = match seed % 4 {
+        let (stage, harm): (_, fn(usize) -> Step) = match seed % 5 {
             0 => (Stage::Made, Step::LoseDerived),
             1 => (Stage::Made, Step::LoseSaved),
             2 => (Stage::Retired, Step::LoseDerived),
-            _ => (Stage::Retired, Step::LoseSaved),
+            3 => (Stage::Retired, Step::LoseSaved),
+            _ => (Stage::Succeeded, Step::LoseDerived),
         };
         scenario.at(Duration::ZERO, [Step::IndexRows(INDEXED_ROWS), Step::AwaitStage(stage)]);
         let struck = Duration::from_millis(300);
         scenario.at(struck, (0..4).map(harm).chain((0..4).map(Step::Start)));
         let later = SECOND * 30;
-        scenario.at(later, (!seed.is_multiple_of(4)).then_some(Step::GiveUp));
+        scenario.at(later, (![0, 2].contains(&(seed % 5))).then_some(Step::GiveUp));
         scenario.at(later, [Step::Ask(Query::Totals), Step::Settle]);
         scenario.at(later, (0..10).map(|driver| Step::Contribute { driver, trips: 1, repeats: 7 }));
         scenario.at(later, [Step::Settle, Step::CheckPacks, Step::Ask(Query::Medians)]);

@@ -133,3 +133,36 @@ fn a_batch_is_not_lost_while_its_pack_is_held_and_a_pack_is_lost_whole() {
     give_up(&mut log, 0..2).unwrap();
     assert!(log.first().retired.packs().is_empty() && log.first().holders().count() == 4);
 }
+
+#[test]
+fn a_retired_pack_is_made_again_only_once_it_cannot_be_rescued() {
+    let mut log = with_a_pack();
+    log.confirm(0).unwrap();
+    lose(&mut log, &[0, 1], (0..2).into());
+    assert_eq!(log.pack(0, 0..2, ALL), Err(Rejection::Outdated));
+    lose(&mut log, &[2], (0..2).into());
+    log.pack(0, 0..2, &[0, 1, 2]).unwrap();
+    assert_eq!(Vec::from_iter(log.first().holders().iter()), [0, 1, 2]);
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// N1.
+    #[test]
+    #[should_panic(expected = "its sources are of no use")]
+    fn the_outgoing_committee_makes_a_pack_again_that_is_lost_after_a_seat() {
+        let mut log = with_a_pack();
+        log.confirm(0).unwrap();
+        let Entry::Derivation(again) = log.derivation(FIRST, Derived::pack(0), (0..2).into(), ALL) else { panic!() };
+        log.epoch(0..4);
+        for batches in [(2..5).into(), pack(0)] {
+            log.apply(&log.resharing_of(FIRST, [0, 1], batches, ALL)).unwrap();
+        }
+        lose(&mut log, ALL, (0..2).into());
+        log.stride(Stride::Seat).unwrap();
+        lose(&mut log, ALL, (0..2).into());
+        let again = log.signed(FIRST, 0, ALL, Derivation { made_ms: log.now.time_ms, ..again.statement });
+        assert!(log.apply(&Entry::Derivation(again)).is_ok(), "its sources are of no use");
+    }
+}
