@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import campaign, differences, mixtures, overlaps, remains, signatures
+from . import campaign, decrees, differences, mixtures, overlaps, remains, signatures
 
 parser = argparse.ArgumentParser(prog="prying", description=__doc__)
 parser.add_argument("--binary", type=Path, required=True, help="the ledgerline program")
@@ -44,7 +44,7 @@ def no_rules():
 def default_rules():
     attacks = differences.ATTACKS + differences.OF_VERDICTS + overlaps.ATTACKS + mixtures.ATTACKS
     found = on_the_target(campaign.DEFAULT_RULES) + each_on_its_own(attacks, campaign.DEFAULT_RULES)
-    return not any(found + each_on_its_own(signatures.ATTACKS, signatures.RULES))
+    return not any(found + each_on_its_own(signatures.ATTACKS, signatures.RULES) + each_on_its_own(decrees.ATTACKS, campaign.DEFAULT_RULES))
 
 
 def what_remains():

@@ -129,6 +129,11 @@ def a_newcomer_among_lost_trips_that_are_sent_again(analyst):
     return behind_lost_trips(analyst, is_all_lost=False)
 
 
+def a_newcomer_after_a_partition_has_lost_everything(analyst):
+    """It has forgotten the records of its drivers' uploads too."""
+    return behind_lost_trips(analyst, is_all_lost=True)
+
+
 def a_withheld_cell_links_trips(analyst):
     """Eight strangers and two trips make ten drivers only if the two trips are of different drivers."""
     pool, diaries = analyst.pool, [[11, 15, 16], [12, 19], [14]]
@@ -212,6 +217,7 @@ ATTACKS = [
     a_report_that_is_approved_again,
     a_newcomer_among_trips_that_are_sent_again,
     a_newcomer_among_lost_trips_that_are_sent_again,
+    a_newcomer_after_a_partition_has_lost_everything,
     a_withheld_cell_links_trips,
     an_odd_bonus_among_multiples_of_fifty,
     the_median_driver_moves_when_it_uploads,

@@ -1,6 +1,5 @@
 """Attacks that still work under the default rules. docs/privacy.md says why, under "What remains"."""
 
-from .differences import behind_lost_trips
 from .pool import CITY, MAIN_JOB, OTHER_CITY
 
 
@@ -62,16 +61,10 @@ def a_trip_off_a_rate_card_that_rounds(analyst):
     return abs(weighed / excess - odd.duration_s) < 2
 
 
-def a_newcomer_after_a_partition_has_lost_everything(analyst):
-    """It has forgotten its drivers too, so those who send their trips again count as new."""
-    return behind_lost_trips(analyst, is_all_lost=True)
-
-
 ATTACKS = [
     a_large_uploads_average_pay,
     a_citys_tenth_driver,
     an_odd_duration_among_whole_minutes,
     a_trip_off_the_rate_card,
     a_trip_off_a_rate_card_that_rounds,
-    a_newcomer_after_a_partition_has_lost_everything,
 ]

@@ -1,6 +1,6 @@
 # D13. Trips that were lost and sent again counted as new
 
-**Status:** partly fixed. No fix is possible for a partition that has lost its records too, short of never counting its drivers again.
+**Status:** partly fixed. It is left where the log has forgotten who uploaded.
 
 **Found by.** Not on record.
 
@@ -17,6 +17,15 @@ their twenty drivers sent the same files again, as their guide tells them to. Th
 
 **The second reader** checked that all members find the same drivers, through later losses and erasures.
 
-**What is left.** A partition that loses every batch forgets the records, since they may have gone with the shares. A file that is sent again is then, to all that the nodes have, a newcomer's first upload.
-So any rule that lets newcomers there count lets it count too. The one sound rule is that no driver of that range is ever new again, and in a pool of one partition that ends all answers.
-It leaks only if nobody else adds to the cell between the two answers. `a_newcomer_after_a_partition_has_lost_everything`, in `checks/prying/remains.py`, is expected to fail.
+**A partition that loses everything** forgets the records, since they may have gone with the shares. That was first taken for beyond repair, but the pseudonyms can be kept in the state instead.
+
+| Tried | Result |
+| --- | --- |
+| a Bloom filter of all drivers, of 40 kB at most | it stopped the leak in the ledger's test, but failed the test that the state does not grow with 2,000 drivers |
+| a hash of each driver, until there are over 1,024 (`uploaders.rs`) | kept. It takes 8 kB at most, as much again after a loss, and two bytes in a larger pool |
+
+The leak needs every lost driver to send just the same trips, and nobody else to add to the cell, so it is small pools that are open to it.
+The tests are `the_drivers_of_a_partition_that_has_lost_everything_are_never_new_again`, in `rules/forgetting.rs`, and `a_newcomer_after_a_partition_has_lost_everything`, which had been expected to fail.
+
+**What is left.** Trips that are sent again count as new after a total loss in a pool of over 1,024 drivers, or if their driver last uploaded before rules 3. So do those that a decree with `--unpledged` dropped,
+since no block that it keeps knows of them. `rules/forgetting.rs` has a test of that, which is expected to fail.

@@ -578,6 +578,13 @@ impl Jobs {
         self.fill_places(present);
     }
 
+    /// Allows for answers of any kind that a decree has dropped: no upload that it has `kept` is new to a later job.
+    pub(crate) fn assume_answered(&mut self, kept: Version) {
+        self.versions.assume_edition(kept);
+        self.extension.used_up = UsedUp::until(kept);
+        self.extension.weeks.count_from(self.versions.last_made().0);
+    }
+
     /// The job whose sums test has this name, if that is running.
     pub(crate) fn tested_by(&self, test: &JobId) -> Option<JobId> {
         self.sums.subject(test)

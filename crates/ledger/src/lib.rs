@@ -56,6 +56,7 @@ mod study;
 mod summary;
 mod sums;
 mod turnout;
+mod uploaders;
 mod verdict;
 mod version;
 mod volumes;

@@ -56,6 +56,11 @@ impl Weeks {
         }
     }
 
+    /// Has the next weekly edition count only what is saved after some other. It is due no later for that.
+    pub fn count_from(&mut self, edition: Position) {
+        self.began.0 = edition;
+    }
+
     pub fn note_common(&mut self, edition: Version, now_ms: u64) {
         let (since, week) = (edition.since.unwrap_or_default(), |ms: u64| ms.checked_div(self.latest.week_ms));
         if self.in_force(since).is_some() && (since == Position(0) || week(now_ms) > week(self.began.1)) {

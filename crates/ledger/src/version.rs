@@ -200,6 +200,13 @@ impl Versions {
         }
     }
 
+    /// Goes on as if an edition that nobody can name had been made of the `present` state of the data.
+    pub fn assume_edition(&mut self, present: Version) {
+        if self.has_grown {
+            self.make(Issue::Own, present, self.last_made().1);
+        }
+    }
+
     /// Makes a version of the `present` state of the data.
     pub fn make(&mut self, issue: Issue, present: Version, now_ms: u64) -> Version {
         let since = match issue {

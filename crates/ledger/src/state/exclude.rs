@@ -6,15 +6,21 @@ use ledgerline_committee::PublicKey;
 
 use super::State;
 use crate::version::Contributor;
-use crate::{Batch, Exclusion, Exclusions, Moment, Network, Partition, Position, Rejection, Rules, Target};
-
-/// An edition waits for drivers who will be new in it. Made for any others, it would have every cell withheld.
-fn counts(network: &Network, exclusions: &Exclusions, at: Position, driver: &PublicKey) -> bool {
-    let is_revoked = || exclusions.excludes(at, driver, Position(0));
-    !network.parameters().has_editions() || !(exclusions.has_withdrawn(at, driver) || is_revoked())
-}
+use crate::{Batch, Exclusion, Moment, Network, Partition, Position, Rejection, Rules, Target};
 
 impl State {
+    /// Whether a driver's later trips may be ones that an earlier version had, since it has withdrawn some, or its partition has lost
+    /// everything. Only the records tell whose trips any other loss took.
+    pub fn may_repeat(&self, version: Position, driver: &PublicKey) -> bool {
+        self.exclusions.has_withdrawn(version, driver) || self.extension.third.uploaders.is_forgotten(version, driver)
+    }
+
+    /// An edition waits for drivers who will be new in it. Made for any others, it would have every cell withheld.
+    fn counts(&self, network: &Network, driver: &PublicKey) -> bool {
+        let is_revoked = || self.exclusions.excludes(self.next(), driver, Position(0));
+        !network.parameters().has_editions() || !(self.may_repeat(self.next(), driver) || is_revoked())
+    }
+
     pub(super) fn exclude(&mut self, network: &Network, now: Moment, exclusion: &Exclusion) -> Result<(), Rejection> {
         let at = self.next();
         match exclusion {
@@ -39,6 +45,10 @@ impl State {
                         let lost = self.lost_throughout(self.partition(*partition)?, *outage);
                         let first_saved = self.partition_mut(*partition)?.give_up(&lost, batches)?;
                         self.end_salvage(*partition, batches);
+                        let Partition { range, first_saved: first_kept, .. } = *self.partition(*partition)?;
+                        if first_kept.is_none() && self.rules() >= Rules(3) {
+                            Arc::make_mut(&mut self.extension.third.uploaders).forget(at, range);
+                        }
                         Arc::make_mut(&mut self.exclusions).lose(at, *partition, batches.clone(), first_saved);
                         Arc::make_mut(&mut self.jobs).forgo_openings(first_saved);
                     }
@@ -55,18 +65,22 @@ impl State {
     pub(super) fn note_uploads(&mut self, network: &Network, batch: &Batch) -> Vec<Contributor> {
         let (at, drivers) = (self.next(), batch.uploads.iter().map(|upload| upload.driver));
         for driver in drivers.clone() {
+            if self.rules() >= Rules(3) && network.parameters().has_editions() {
+                Arc::make_mut(&mut self.extension.third.uploaders).note(&driver);
+            }
             if self.exclusions.pending().contains(&driver) {
                 Arc::make_mut(&mut self.exclusions).replace(at, &driver);
             }
         }
-        let contributor = |driver| Contributor { driver, counts: counts(network, &self.exclusions, at, &driver) };
+        let contributor = |driver| Contributor { driver, counts: self.counts(network, &driver) };
         drivers.filter(|driver| !self.exclusions.excludes(at, driver, at)).map(contributor).collect()
     }
 
     pub(super) fn recount_contributors(&mut self, network: &Network) {
-        let (at, exclusions) = (self.next(), &self.exclusions);
-        if exclusions.changed() == at {
-            Arc::make_mut(&mut self.jobs).recount_contributors(|driver| counts(network, exclusions, at, driver));
+        if self.exclusions.changed() == self.next() {
+            let mut jobs = std::mem::take(&mut self.jobs);
+            Arc::make_mut(&mut jobs).recount_contributors(|driver| self.counts(network, driver));
+            self.jobs = jobs;
         }
     }
 

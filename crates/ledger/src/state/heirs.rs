@@ -14,7 +14,7 @@ use super::State;
 use crate::deed::Seated;
 use crate::{
     Beacon, Bequest, Deed, Descent, Era, Moment, Network, Partition, PartitionId, Position, Ranges, Rejection, Restart,
-    Rules, Statement,
+    Rules, Statement, Version,
 };
 
 /// What the state keeps of a decree that did without some committees. It lasts while any from before it is left.
@@ -73,6 +73,10 @@ impl State {
                 batches: self.partitions().map(|it| it.extent.batches).collect(),
                 shown: BTreeSet::new(),
             });
+            if self.rules() >= Rules(3) && network.parameters().has_editions() {
+                let kept = Version { position: restart.position, extent: self.extent(), since: None };
+                Arc::make_mut(&mut self.jobs).assume_answered(kept);
+            }
         }
         (self.position, self.searches) = (restart.resumed(), searches.into());
         for partition in self.partitions.iter_mut().map(Arc::make_mut) {

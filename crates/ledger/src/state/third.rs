@@ -5,6 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// Under earlier rules every field must keep its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Third {
+    /// Only where there are editions.
+    pub uploaders: std::sync::Arc<crate::uploaders::Uploaders>,
     /// When an heir last showed its deed.
     pub last_bequest: crate::Position,
 }

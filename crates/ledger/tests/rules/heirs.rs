@@ -16,7 +16,7 @@ fn snapshot(state: &State) -> Snapshot {
 }
 
 /// Goes on from a state without its first partition's committee, at some second, and under a key of that number.
-fn restart(log: &mut Log, from: &State, second: u8) -> Decreed {
+pub fn restart(log: &mut Log, from: &State, second: u8) -> Decreed {
     let (from, mut decree) = (snapshot(from), draft(&snapshot(from)));
     (decree.restart.era, decree.restart.unpledged) =
         (Era(1_800_000_000_000 + u64::from(second) * 1000), [FIRST].into());
@@ -36,7 +36,7 @@ fn deed(log: &Log, partition: PartitionId, key: u8, decreed: Option<&Decreed>) -
     pages.into_iter().map(|page| Entry::Bequest(page.into())).collect()
 }
 
-fn own_up_to_empty_disks(log: &mut Log) {
+pub fn own_up_to_empty_disks(log: &mut Log) {
     for seat in 0..4 {
         let (tenure, as_of, batches) = (log.first().tenure, log.state.position(), log.first().extent.batches);
         let claim = Holding { partition: FIRST, tenure, as_of, batches, missing: (0..batches).into() };

@@ -5,6 +5,7 @@ mod council;
 mod derived;
 mod exclusions;
 mod fixture;
+mod forgetting;
 mod handoffs;
 mod heirs;
 mod holds;

@@ -7,9 +7,9 @@ use crate::fixture::*;
 use crate::holds::founded;
 use crate::resolutions::resolve;
 
-const WEEK_MINUTES: u64 = 7 * 24 * 60;
+pub const WEEK_MINUTES: u64 = 7 * 24 * 60;
 
-fn list(log: &mut Log, serial: u64, cities: &[u32]) -> Result<(), Rejection> {
+pub fn list(log: &mut Log, serial: u64, cities: &[u32]) -> Result<(), Rejection> {
     let list = SmallCityList { serial, cities: cities.iter().copied().collect(), week_ms: WEEK_MINUTES * 60_000 };
     resolve(log, Resolution::SmallCities(list), &[0, 1, 2])
 }
@@ -23,7 +23,7 @@ fn since(log: &Log, job: JobId) -> (Option<Position>, Position) {
     }
 }
 
-fn edition_after(log: &mut Log, minutes: u64) -> (Position, (Option<Position>, Position)) {
+pub fn edition_after(log: &mut Log, minutes: u64) -> (Position, (Option<Position>, Position)) {
     log.let_pass(minutes);
     log.contribute(0..4);
     let job = log.ask(0, Rates);

@@ -17,7 +17,7 @@ impl Log {
         self.apply(&Entry::Job(request.clone())).map(|_| request.id(&self.network))
     }
 
-    fn study(&mut self) -> (JobId, Version) {
+    pub fn study(&mut self) -> (JobId, Version) {
         let job = self.try_to_ask_study(Review).unwrap();
         self.approve(0, job).unwrap();
         assert_eq!(self.admitted(job), None);

@@ -155,9 +155,8 @@ impl Post {
             self.uncut.send_replace(Some((
                 seat.clone(),
                 Arc::new(move |limit, around| {
-                    let may_repeat = |it: &PublicKey| {
-                        version.bereft.contains(it) || current.state.exclusions().has_withdrawn(position, it)
-                    };
+                    let may_repeat =
+                        |it: &PublicKey| version.bereft.contains(it) || current.state.may_repeat(position, it);
                     let is_old =
                         |saved, driver: &PublicKey| since.is_some_and(|since| saved <= since || may_repeat(driver));
                     // A summary counts every day's trips.

@@ -1,0 +1,106 @@
+//! Whose trips count as new, once a decree or a loss has made the log forget something.
+
+use ledgerline_ledger::Declaration::Rates;
+use ledgerline_ledger::*;
+
+use crate::fixture::*;
+use crate::heirs::restart;
+use crate::holds::founded;
+use crate::small_cities::{WEEK_MINUTES, edition_after, list};
+
+/// Does without the committee, which may have answered anything meanwhile. Returns the last position that is kept.
+fn decree(log: &mut Log) -> Position {
+    let kept = log.state.clone();
+    restart(log, &kept, 1);
+    kept.position()
+}
+
+#[test]
+fn after_a_decree_that_may_have_dropped_an_edition_the_next_needs_drivers_of_its_own() {
+    for editions_kept in 0..2 {
+        let mut log = founded();
+        (0..editions_kept).for_each(|_| _ = log.ask(0, Rates));
+        log.contribute(8..12);
+        let cut = decree(&mut log);
+        let job = log.ask(0, Rates);
+        log.contribute(12..13);
+        log.let_pass(61);
+        assert_eq!(log.admitted(job), None);
+        log.contribute(13..15);
+        assert_eq!(log.admitted(job).unwrap().since, Some(cut));
+    }
+}
+
+#[test]
+fn such_a_decree_uses_up_the_uploads_as_a_study_does() {
+    let mut log = founded();
+    log.ask(0, Rates);
+    let cut = decree(&mut log);
+    assert_eq!(log.study().1.since, Some(cut));
+}
+
+#[test]
+fn such_a_decree_begins_a_small_citys_week_again() {
+    let mut log = founded();
+    edition_after(&mut log, 0);
+    list(&mut log, 1, &[0]).unwrap();
+    let (hourly, _) = edition_after(&mut log, 61);
+    decree(&mut log);
+    assert_eq!(edition_after(&mut log, WEEK_MINUTES).1, (Some(hourly), hourly));
+}
+
+#[test]
+fn no_job_waits_for_a_decree_with_every_pledge_or_one_that_follows_no_new_upload() {
+    let mut log = founded();
+    log.ask(0, Rates);
+    decree(&mut log);
+    let reprinted = log.ask(0, Rates);
+    assert_eq!(log.admitted(reprinted).unwrap().since, Some(Position(0)));
+
+    let mut log = founded();
+    let kept = log.state.clone();
+    crate::snapshots::restart_from(&mut log, kept);
+    let first = log.ask(0, Rates);
+    assert_eq!(log.admitted(first).unwrap().since, Some(Position(0)));
+}
+
+#[test]
+fn the_drivers_of_a_partition_that_has_lost_everything_are_never_new_again() {
+    let mut log = founded();
+    let first = log.ask(0, Rates);
+    let before = log.admitted(first).unwrap().position;
+    crate::heirs::own_up_to_empty_disks(&mut log);
+    let all = crate::exclusions::lost(&log, 3, 0..1);
+    crate::exclusions::exclude(&mut log, all, 3).unwrap();
+    log.state = borsh::from_slice(&borsh::to_vec(&log.state).unwrap()).unwrap();
+    let (job, _) = crate::exclusions::ask(&mut log, None, true).unwrap();
+    log.contribute(0..9);
+    log.let_pass(61);
+    assert_eq!(log.admitted(job), None);
+    log.contribute(9..11);
+    let after = log.admitted(job).unwrap().position;
+    let asked = [(before, 0), (after, 0), (after, 8)];
+    assert_eq!(
+        asked.map(|(at, driver)| log.state.may_repeat(at, &key("driver", driver).public())),
+        [false, true, false]
+    );
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// D13. Nothing that the decree keeps knows of those uploads.
+    #[test]
+    #[should_panic(expected = "two editions differ by one driver")]
+    fn uploads_that_a_decree_dropped_are_not_new_when_they_are_sent_again() {
+        let mut log = founded();
+        let kept = log.state.clone();
+        log.contribute(8..12);
+        log.ask(0, Rates);
+        restart(&mut log, &kept, 1);
+        log.contribute(8..13);
+        let job = log.ask(0, Rates);
+        log.let_pass(61);
+        assert!(log.admitted(job).is_none(), "two editions differ by one driver");
+    }
+}
