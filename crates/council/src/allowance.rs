@@ -2,16 +2,22 @@
 //!
 //! Nodes without a seat cannot hold the log back, and nobody here can tell a careful liar's entries from honest ones. So each leader's
 //! blocks have a ration, and the leader splits it evenly between the members' queues. No queue can use up another's part, so liars
-//! hold back nobody's entries but their own.
+//! hold back nobody's entries but their own. What goes [by name](crate::abridged) is not held to a leader's line, so that has a ration too.
 
 use std::time::{Duration, Instant};
 
-use crate::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES};
+use crate::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES};
 
 /// How long a leader saves for each unit of [cost].
 const PRICE: Duration = Duration::from_millis(2);
 /// What a queue can save up with one leader. Any entry fits.
 const SAVINGS: usize = MAX_BLOCK_ENTRIES;
+/// Divided by the number of seats, the bytes a second that go by name. A larger council has more nodes to pass its blocks on to.
+const BULK_RATE: usize = 4 << 20;
+/// Divided by the same, what each member can save up of those.
+const BULK_SAVINGS: usize = 32 << 20;
+/// How long blocks may have been held up on their way to a voter.
+const SLACK: Duration = Duration::from_secs(8);
 
 /// An entry's [weight](crate::Config::weigh), or as large a part of a block as its bytes take, if that is more.
 pub fn cost(entry: &[u8], weight: usize) -> usize {
@@ -36,12 +42,32 @@ impl Allowance {
         Self { price: PRICE, savings: (seats + 1) * SAVINGS, paid: None }
     }
 
+    /// So many bytes a second, and so many at once.
+    pub fn of_bytes(rate: u32, savings: usize) -> Self {
+        Self { price: Duration::from_secs(1) / rate.max(1), savings, paid: None }
+    }
+
+    /// One member's part of the bytes that go by name. The longest entry fits, and leaves room for short ones.
+    pub fn of_bulk(seats: usize) -> Self {
+        let seats = seats.max(4);
+        Self::of_bytes((BULK_RATE / seats / seats) as u32, (BULK_SAVINGS / seats).max(MAX_ENTRY_BYTES * 3 / 2))
+    }
+
+    /// What a voter allows a leader that keeps to this.
+    pub fn with_slack(self) -> Self {
+        Self { savings: self.savings + (SLACK.as_nanos() / self.price.as_nanos()) as usize, ..self }
+    }
+
+    pub fn left(&self, now: Instant) -> usize {
+        let owed = self.paid.map_or(Duration::ZERO, |paid| paid.saturating_duration_since(now));
+        self.savings.saturating_sub(owed.as_nanos().div_ceil(self.price.as_nanos()) as usize)
+    }
+
     /// Takes `cost`, if so much is left.
     pub fn take(&mut self, cost: usize, now: Instant) -> bool {
-        let paid = self.paid.unwrap_or(now).max(now) + self.price * cost as u32;
-        let affords = paid <= now + self.price * self.savings as u32;
+        let affords = cost <= self.left(now);
         if affords {
-            self.paid = Some(paid);
+            self.paid = Some(self.paid.unwrap_or(now).max(now) + self.price * cost as u32);
         }
         affords
     }

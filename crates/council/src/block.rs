@@ -101,7 +101,12 @@ pub(crate) struct Room {
 
 impl Room {
     pub fn of_block() -> Self {
-        Self { bytes: MAX_BLOCK_BYTES, entries: MAX_BLOCK_ENTRIES }
+        Self::of_bytes(MAX_BLOCK_BYTES)
+    }
+
+    /// Of a block that is to have at most so many bytes.
+    pub fn of_bytes(bytes: usize) -> Self {
+        Self { bytes: bytes.min(MAX_BLOCK_BYTES), entries: MAX_BLOCK_ENTRIES }
     }
 
     /// Whether there is room for `entry`, which counts as `weight` entries.

@@ -22,6 +22,7 @@ use crate::block::Room;
 use crate::clocks::{Clocks, own_ms};
 use crate::config::{Peer, key_of};
 use crate::keys::Scheme;
+use crate::outline::name;
 use crate::pool::{self, Pool};
 use crate::referee::{UNSIGNED, Work};
 use crate::runtime::Context;
@@ -81,6 +82,9 @@ pub struct Link {
 }
 
 impl Link {
+    /// The bytes of the prefix and the warrant.
+    pub const BEFORE_ENTRIES: usize = 57 + 64;
+
     /// The block that `header` becomes once it commits to `entries`.
     fn new(base: u64, header: Header, entries: Vec<Bytes>) -> Self {
         Self {
@@ -105,7 +109,7 @@ impl Link {
     }
 
     pub fn names(&self) -> Vec<Digest> {
-        self.block.entries.iter().map(|entry| pool::name(entry)).collect()
+        self.block.entries.iter().map(|entry| name(entry)).collect()
     }
 
     fn prefix(&self) -> (u64, u64, [u8; 32], u64, u8) {
@@ -145,8 +149,8 @@ impl Read for Link {
 
 impl BoundedBlock for Link {
     fn max_encode_size(_: &u64) -> usize {
-        // The prefix and the warrant, then varints of at most three bytes for the count and for each length.
-        57 + 64 + 3 * (1 + MAX_BLOCK_ENTRIES) + MAX_BLOCK_BYTES
+        // The count and each length are varints of at most three bytes.
+        Self::BEFORE_ENTRIES + 3 * (1 + MAX_BLOCK_ENTRIES) + MAX_BLOCK_BYTES
     }
 }
 
@@ -201,13 +205,16 @@ impl Application<Context> for Rules {
         for _ in 0..unsettled {
             proposed.extend(ancestry.next().await?.inner().names());
         }
+        let (round, failures) =
+            (term::number_of(turn.round), turn.round.view().get().saturating_sub(turn.parent.0.get() + 1));
+        let turn = pool::Turn { round, failures, proposed };
         let age = Duration::from_millis(self.clocks.now_ms().saturating_sub(parent.time_ms));
         let heartbeat = sleep(self.heartbeat.saturating_sub(age));
         let (stage, entries) = match parent.stage {
             Stage::Within => tokio::select! {
                 biased;
-                true = self.closed() => (Stage::Last, self.pool.fill(&proposed)),
-                entries = self.some_entries(&proposed, age) => (Stage::Within, entries),
+                true = self.closed() => (Stage::Last, self.pool.fill(&turn)),
+                entries = self.some_entries(&turn, age) => (Stage::Within, entries),
                 () = heartbeat.then(|()| self.pool.rest.over()) => (Stage::Within, Vec::new()),
             },
             Stage::Last | Stage::Void => {
@@ -216,7 +223,7 @@ impl Application<Context> for Rules {
             }
         };
         let earliest = if is_put_back(parent.time_ms, self.clocks.now_ms()) { 0 } else { parent.time_ms + 1 };
-        let (round, time_ms) = (term::number_of(turn.round), own_ms().max(earliest));
+        let time_ms = own_ms().max(earliest);
         let header = Header { height: parent.height + 1, round, parent: parent.digest(), time_ms, stage, ..parent };
         self.pool.rest.proposed(header.height);
         let mut block = Block { header, entries };
@@ -265,13 +272,13 @@ impl Rules {
         self.closing.clone().wait_for(|closing| *closing).await.is_ok()
     }
 
-    async fn some_entries(&self, proposed: &HashSet<Digest>, age: Duration) -> Vec<Bytes> {
+    async fn some_entries(&self, turn: &pool::Turn, age: Duration) -> Vec<Bytes> {
         if age < self.spacing {
             sleep(self.spacing - age).await;
         }
         loop {
             let grown = self.pool.grown.notified();
-            match self.pool.fill(proposed) {
+            match self.pool.fill(turn) {
                 entries if entries.is_empty() => _ = timeout(RETRY, grown).await,
                 entries => return entries,
             }

@@ -26,15 +26,18 @@ use crate::informant::Informant;
 use crate::inquiry::Inquirer;
 use crate::keys::{Keyring, Scheme};
 use crate::mesh::{Channel, MAILBOX, Mesh, Oracle, Receiver, Sender};
+use crate::pieces::Pieces;
 use crate::pool::Pool;
 use crate::pruning::{Footing, Pruner};
 use crate::rejoin::{Journal, Position, Rejoin, Stance};
 use crate::runtime::Context;
 use crate::storage::{self, BUFFER, FETCH_RETRY, FETCH_TIMEOUT, RETENTION, Storage};
 use crate::term::Endless;
+use crate::timeouts::Timeouts;
 use crate::{CertifiedBlock, Config, Error, GroupKey, Opening, greeting, repair, spread};
 
-// An idle leader may take a whole heartbeat, so each of these is counted from the end of one. None runs during a rest.
+// An idle leader may take a whole heartbeat, so each of these is counted from the end of one. None runs during a rest, and all
+// grow together while views fail.
 /// For the leader's proposal.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(1000);
 /// For a quorum's votes on it.
@@ -91,7 +94,9 @@ impl Engine {
                 .map(|id| mesh.open(id));
         let [endorsements, greetings, shown] =
             [Channel::Endorsements, Channel::Greetings, Channel::Ballots].map(|id| mesh.open(id));
-        let _pieces = mesh.open(Channel::Pieces);
+        let (asking, asked) = mesh.open(Channel::Pieces);
+        let pieces = Pieces::new(pool.clone(), seats.clone(), asking);
+        pool.pin(&self.token);
         let ballots = Ballots::new(config, *group, self.caught.clone(), shown.0);
         let oracle = mesh.oracle.clone();
         let inquirer = Inquirer::new(questions.0, seats);
@@ -99,8 +104,9 @@ impl Engine {
             mesh.start(),
             spawn(&context, "answers", inquirer.clone().listen(answers.1)),
             spawn(&context, "ballots", ballots.clone().listen(shown.1)),
-            spawn(&context, "spread", spread::send(pool.clone(), entries.0, config.heartbeat)),
-            spawn(&context, "gather", spread::receive(pool.clone(), entries.1, seats.clone())),
+            spawn(&context, "spread", spread::send(pool.clone(), entries.0, config.spacing)),
+            spawn(&context, "gather", spread::receive(pieces.clone(), entries.1)),
+            spawn(&context, "pieces", pieces.clone().run(asked)),
             spawn(&context, "endorsements", self.endorser.clone().listen(endorsements.1, seats.clone())),
         ];
         let summons = tokio::select! {
@@ -129,6 +135,7 @@ impl Engine {
             oracle: oracle.clone(),
             proposed,
             missing,
+            pieces,
             settler,
             section: config.kept,
         };
@@ -212,6 +219,9 @@ impl Engine {
             spacing,
         };
         let automaton = Inline::new(context.child("rules"), rules, means.marshal, self.epoch());
+        let faults = self.seats.all().len() - self.seats.quorum();
+        let timeouts = Timeouts::new(self.pool.rest.clone(), faults, heartbeat + PROPOSAL_TIMEOUT / 2);
+        let watchers = Reporters::from((Reporters::from((means.position, self.beacons.clone())), timeouts));
         let config = simplex::Config {
             scheme: means.scheme,
             // The ledger counts leaders, so this must agree with `term::leader`.
@@ -219,7 +229,7 @@ impl Engine {
             blocker: means.oracle,
             automaton: automaton.clone(),
             relay: automaton.clone(),
-            reporter: Reporters::from((Reporters::from((means.position, self.beacons.clone())), automaton)),
+            reporter: Reporters::from((watchers, automaton)),
             track_historical_votes: false,
             strategy: Sequential,
             partition: storage::VOTES.into(),

@@ -4,7 +4,7 @@
 //! has lost its own state can start again from any height.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use commonware_actor::Feedback;
 use commonware_codec::DecodeExt;
@@ -38,7 +38,7 @@ impl Reporter for Settler {
 
     fn report(&mut self, update: Update<Link>) -> Feedback {
         if let Update::Block(link, acknowledgement) = update {
-            self.pool.settle(&link.inner().names());
+            self.pool.settle(link.inner().block().header.round, &link.inner().names(), Instant::now());
             self.settled.send_modify(|settled| *settled = link.inner().block().header.height.max(*settled));
             acknowledgement.acknowledge();
         }

@@ -12,6 +12,7 @@
 //! Commonware's simplex, with its marshal to store and fetch blocks. No other crate names Commonware, and none of its
 //! types appears in this one's interface.
 
+mod abridged;
 mod allowance;
 mod archives;
 mod ballots;
@@ -40,7 +41,9 @@ mod inquiry;
 mod keys;
 mod mesh;
 mod notary;
+mod outline;
 mod past;
+mod pieces;
 mod pool;
 mod porter;
 mod pruning;
@@ -55,6 +58,7 @@ mod scheme;
 mod spread;
 mod storage;
 mod term;
+mod timeouts;
 
 pub use block::{Block, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Stage};
 pub use certificate::{Certificate, CertifiedBlock, Forged, GroupKey};

@@ -25,6 +25,11 @@ pub trait Referee: Send + Sync {
         None
     }
 
+    /// Whether the log's own running waits for this entry. It then goes before the others in its queue.
+    fn is_urgent(&self, _entry: &[u8]) -> bool {
+        false
+    }
+
     /// This member's signature on work that it has found good.
     fn warrant(&self, _work: Work) -> Signature {
         UNSIGNED

@@ -2,7 +2,7 @@
 //!
 //! The engine gives a leader a fixed time, so a longer heartbeat would have an entry wait as much longer for a dead one. Instead
 //! the engine's clock stands still for a while, and goes on as soon as this member sees an entry or a proposal. Only timeouts read
-//! that clock, so members that disagree about a rest lose a round at worst.
+//! that clock, so members that disagree about a rest lose a round at worst. It also runs slow while [timeouts](crate::timeouts) are long.
 
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
@@ -24,11 +24,41 @@ struct State {
     latest: Option<Range<SystemTime>>,
     /// No rest follows a block that is lower than this.
     least_height: u64,
+    pace: Pace,
+}
+
+/// How the engine's time follows the time outside rests.
+struct Pace {
+    /// A moment, by each of the two.
+    awake: SystemTime,
+    engine: SystemTime,
+    slowness: u32,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self { awake: SystemTime::UNIX_EPOCH, engine: SystemTime::UNIX_EPOCH, slowness: 1 }
+    }
+}
+
+impl Pace {
+    fn engine_time(&self, awake: SystemTime) -> SystemTime {
+        self.engine + between(self.awake, awake) / self.slowness
+    }
+
+    fn awake_time(&self, engine: SystemTime) -> SystemTime {
+        self.awake + between(self.engine, engine) * self.slowness
+    }
 }
 
 impl State {
     fn rested(&self, now: SystemTime) -> Duration {
         self.earlier + self.latest.as_ref().map_or(Duration::ZERO, |rest| between(rest.start, rest.end.min(now)))
+    }
+
+    fn awake(&self) -> SystemTime {
+        let now = steady();
+        now - self.rested(now)
     }
 
     fn end(&mut self, now: SystemTime) -> bool {
@@ -70,8 +100,24 @@ impl Rest {
     /// The engine's time.
     pub fn now(&self) -> SystemTime {
         let state = self.0.borrow();
-        let now = steady();
-        now - state.rested(now)
+        state.pace.engine_time(state.awake())
+    }
+
+    /// A time that stands still during rests, and is never slowed.
+    pub fn awake(&self) -> SystemTime {
+        self.0.borrow().awake()
+    }
+
+    /// From now on, each of the engine's seconds takes so many.
+    pub fn slow_by(&self, slowness: u32) {
+        self.0.send_modify(|state| {
+            let awake = state.awake();
+            state.pace = Pace { awake, engine: state.pace.engine_time(awake), slowness };
+        });
+    }
+
+    pub fn slowness(&self) -> u32 {
+        self.0.borrow().pace.slowness
     }
 
     /// Waits for a time of the engine's.
@@ -80,7 +126,7 @@ impl Rest {
         while self.now() < deadline {
             let due = {
                 let state = states.borrow_and_update();
-                let due = deadline + state.earlier;
+                let due = state.pace.awake_time(deadline) + state.earlier;
                 state.latest.as_ref().filter(|rest| rest.start < due).map_or(due, |it| due + between(it.start, it.end))
             };
             tokio::select! {

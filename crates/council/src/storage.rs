@@ -3,6 +3,7 @@
 use std::io;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_broadcast::buffered;
@@ -24,10 +25,11 @@ use crate::feed::Settler;
 use crate::keys::Scheme;
 use crate::mesh::{MAILBOX, Oracle, Receiver, Sender};
 use crate::past::Past;
+use crate::pieces::Pieces;
 use crate::runtime::Context;
 use crate::salvage::{Archive, ArchiveConfig, Salvage};
 use crate::term::Endless;
-use crate::{Opening, cache};
+use crate::{Opening, abridged, cache};
 
 pub const BUFFER: NonZeroUsize = NZUsize!(64 << 10);
 /// How many views back votes and unfinalized blocks are kept, for members that lag.
@@ -54,6 +56,7 @@ pub struct Storage {
     pub oracle: Oracle,
     pub proposed: (Sender, Receiver),
     pub missing: (Sender, Receiver),
+    pub pieces: Arc<Pieces>,
     pub settler: Settler,
     /// Final blocks are let go of so many at a time.
     pub section: NonZeroU64,
@@ -73,9 +76,14 @@ impl Storage {
 
         let base = self.opening.height;
         let (buffer, proposed) = buffered::Engine::new(context.child("proposed"), self.buffer());
-        let missing = resolver::p2p::init(context.child("missing"), self.resolver(), self.missing);
+        let missing = resolver::p2p::init(
+            context.child("missing"),
+            self.resolver(),
+            abridged::fetches(self.missing, &self.pieces),
+        );
         let settled = self.settler.settled.clone();
-        tasks.extend([buffer.start(self.proposed), actor.start(self.settler, proposed, missing)]);
+        let buffer = buffer.start(abridged::proposals(self.proposed, &self.pieces));
+        tasks.extend([buffer, actor.start(self.settler, proposed, missing)]);
 
         // The marshal does not report again the blocks that it reported before a restart.
         let processed = base + marshal.get_processed().await.map_or(0, |processed| processed.height().get());
@@ -225,6 +233,7 @@ mod tests {
                 oracle: mesh.oracle.clone(),
                 proposed: mesh.open(Channel::Blocks),
                 missing: mesh.open(Channel::MissingBlocks),
+                pieces: Pieces::new(Pool::new(1, 0).into(), seats.clone(), mesh.open(Channel::Pieces).0),
                 settler: Settler { pool: Pool::new(1, 0).into(), settled: Default::default() },
                 section: CACHE_SECTION,
             };

@@ -2,12 +2,16 @@
 
 #[path = "council/damage.rs"]
 mod damage;
+#[path = "council/lines.rs"]
+mod lines;
 #[path = "support/plan.rs"]
 mod plan;
 #[path = "council/rests.rs"]
 mod rests;
 #[path = "support/threads.rs"]
 mod threads;
+#[path = "support/wires.rs"]
+mod wires;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -62,7 +62,7 @@ impl Parts {
     async fn message(&self, from: PublicKey, message: Message, frame: Bytes) {
         self.tasks.bench().hear(&from);
         match message {
-            Message::Post(entry) => self.relay.pass(self.standing(&from), entry).await,
+            Message::Post(entry) => self.relay.take(from, self.standing(&from), entry, frame).await,
             Message::Decreed(era) if self.standing(&from) == Standing::Node => {
                 log::hear_decree(self.node.clone(), from, era).await;
             }

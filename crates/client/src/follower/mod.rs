@@ -8,6 +8,7 @@ mod marking;
 mod pieces;
 mod posting;
 mod records;
+mod reposts;
 mod turns;
 
 use std::collections::HashSet;
@@ -50,6 +51,7 @@ pub struct Follower {
     /// Whether any answer has been good.
     heard: watch::Sender<bool>,
     marks: Gatherer<(Trail, Arc<Step>)>,
+    reposts: reposts::Budget,
 }
 
 impl Follower {
@@ -62,6 +64,7 @@ impl Follower {
             upstreams: watch::Sender::default(),
             heard: watch::Sender::default(),
             marks: Gatherer::default(),
+            reposts: reposts::Budget::default(),
         }
     }
 

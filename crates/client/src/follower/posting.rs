@@ -3,50 +3,59 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_committee::Class;
 use ledgerline_council::MAX_ENTRY_BYTES;
 use ledgerline_ledger::{Accepted, Entry, Rejection};
 use ledgerline_net::Peer;
 use ledgerline_sharing::Digest;
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::{RecvError, TryRecvError};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
+use super::reposts::Reposts;
 use super::{Follower, shuffled};
 use crate::wire::{self, Message};
 use crate::{Applied, Step, is_fresh};
 
-/// How long an entry may stay out of the log before it is posted again.
-const REPOST: Duration = Duration::from_secs(1);
+/// How often a poster looks whether its entry can still count.
+const LOOK: Duration = Duration::from_secs(1);
 
 impl Follower {
     /// Sends an entry towards the council, once. When `widely`, or without upstreams, it also goes straight to some
-    /// council member, in case the upstreams are dropping it.
+    /// council member, in case the upstreams are dropping it. Earlier copies that have not left yet are taken back.
     pub fn post(&self, entry: &Entry, widely: bool) {
         let mut peers: Vec<_> = self.upstreams.borrow().iter().flatten().copied().collect();
         if widely || peers.is_empty() {
             peers.extend(shuffled(self.council()).into_iter().take(2));
         }
+        self.endpoint.retract(&Applied::name(entry).0);
         self.post_to(peers, entry);
     }
 
     pub(crate) fn post_to(&self, peers: impl IntoIterator<Item = Peer>, entry: &Entry) {
         let message = wire::encode(&Message::Post(entry.clone()));
-        peers.into_iter().for_each(|peer| self.endpoint.send(peer, message.clone()));
+        let topic = Some(Applied::name(entry).0);
+        peers.into_iter().for_each(|peer| self.endpoint.send_as(peer, Class::Control, message.clone(), topic));
     }
 
     /// Calls `post` again and again until the log has the entry, or until the state shows that it cannot count.
     /// [`Rejection::Repeated`] means that it did count, before this call or in blocks that a snapshot stood in for.
     pub async fn settle(&self, entry: &Entry, post: impl Fn(bool)) -> Result<Accepted, Rejection> {
-        if !borsh::object_length(entry).is_ok_and(|length| length < MAX_ENTRY_BYTES) {
-            return Err(Rejection::TooLarge);
-        }
+        let Ok(length @ ..MAX_ENTRY_BYTES) = borsh::object_length(entry) else { return Err(Rejection::TooLarge) };
         let name = Applied::name(entry);
         let mut steps = self.replica.subscribe();
         let (first_height, mut again) = (self.replica.current().tip.height, false);
+        let mut reposts = Reposts::new(&self.reposts, length);
+        let mut rehearsed = None;
         loop {
             let (tip, term) = (self.replica.current().tip, self.replica.current().state.council().term());
-            match self.replica.rehearse(entry) {
-                Ok(()) => post(std::mem::replace(&mut again, true)),
+            rehearsed.take_if(|(at, _)| *at != tip);
+            match rehearsed.get_or_insert_with(|| (tip, self.replica.rehearse(entry))).1.clone() {
+                Ok(()) => {
+                    if reposts.take_turn(self.endpoint.capacity(), Instant::now()) {
+                        post(std::mem::replace(&mut again, true));
+                    }
+                }
                 Err(rejection) if rejection.may_pass() && (tip.height == first_height || !is_fresh(tip)) => {
                     // Only a later block can tell.
                     if self.replica.current().is_idle() {
@@ -65,9 +74,13 @@ impl Follower {
                     nothing = replaced => nothing,
                 }
             };
-            if let Ok(Some((height, outcome))) = timeout(REPOST, news).await {
+            let (now, look) = (Instant::now(), Instant::now() + LOOK);
+            let next = reposts.due.filter(|&due| due > now).map_or(look, |due| due.min(look));
+            if let Ok(Some((height, outcome))) = timeout_at(next, news).await {
                 self.replica.until(|current| (current.tip.height >= height).then_some(())).await;
                 return outcome;
+            } else if self.replica.current().state.council().term() != term {
+                reposts = Reposts::new(&self.reposts, length);
             }
         }
     }

@@ -56,6 +56,10 @@ impl<B: Beacon + Send + Sync> ledgerline_council::Referee for Referee<B> {
         claimant(entry)
     }
 
+    fn is_urgent(&self, entry: &[u8]) -> bool {
+        matches!(borsh::from_slice(entry), Ok(Item::Endorsement(_) | Item::Entry(Entry::Chime(_) | Entry::Draw(_))))
+    }
+
     fn warrant(&self, work: Work) -> Signature {
         Signed::new(&self.network, &self.key, self.statement(work)).signature
     }

@@ -1,20 +1,26 @@
 //! Passing on other people's entries, so that neither forgeries, replays nor one signer's chatter fill the log.
 
+mod backlog;
+
+use std::collections::HashSet;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytes::Bytes;
 use governor::clock::MonotonicClock;
 use governor::middleware::NoOpMiddleware;
 use governor::state::keyed::HashMapStateStore;
 use governor::{Quota, RateLimiter};
-use ledgerline_client::Replica;
+use ledgerline_client::{Applied, Replica};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Entry, Snapshot, State};
 use ledgerline_net::Standing;
+use ledgerline_sharing::Digest;
 use tokio::sync::Mutex;
 
-use crate::{Node, blocking};
+use self::backlog::{Backlog, Joined};
+use crate::{Node, blocking, lock};
 
 /// What is passed on of one signer's: so many entries a second, and so many at once.
 const RATE: NonZeroU32 = NonZeroU32::new(8).unwrap();
@@ -31,15 +37,38 @@ pub(crate) struct Relay {
     /// By the sender's standing. Checking can cost far more than sending, so each gets one thread, and not the links' own.
     rehearsals: [Arc<Mutex<Rehearsal>>; 3],
     rations: Rations,
+    backlog: std::sync::Mutex<Backlog<Entry>>,
 }
 
 impl Relay {
     pub fn new(node: Arc<Node>) -> Arc<Self> {
-        Arc::new(Self { node, rehearsals: Default::default(), rations: Rations::new() })
+        Arc::new(Self { node, rehearsals: Default::default(), rations: Rations::new(), backlog: Default::default() })
+    }
+
+    /// Takes an entry that came in `frame`. A node's link carries much else, so its posts wait their turn in the backlog. Others'
+    /// hold up their own links.
+    pub async fn take(self: &Arc<Self>, from: PublicKey, sender: Standing, entry: Entry, frame: Bytes) {
+        if sender != Standing::Node {
+            return self.pass(sender, entry).await;
+        }
+        let joined = lock(&self.backlog).join(from, Applied::name(&entry), frame.len(), entry);
+        match joined {
+            Joined::First => _ = tokio::spawn(self.clone().pass_all(from)),
+            Joined::NoRoom(entry) => self.pass(sender, entry).await,
+            Joined::Behind | Joined::Dropped => {}
+        }
+    }
+
+    /// Works off one node's posts. The nodes take turns, since each has one at the rehearsal's lock.
+    async fn pass_all(self: Arc<Self>, from: PublicKey) {
+        loop {
+            let Some(entry) = lock(&self.backlog).next(&from) else { return };
+            self.pass(Standing::Node, entry).await;
+        }
     }
 
     /// Passes an entry on if it would count, and its signer is within bounds. An honest one will post it again.
-    pub async fn pass(self: &Arc<Self>, sender: Standing, entry: Entry) {
+    async fn pass(self: &Arc<Self>, sender: Standing, entry: Entry) {
         let (relay, mut rehearsal) = (self.clone(), self.rehearsals[sender as usize].clone().lock_owned().await);
         blocking(move || {
             if rehearsal.admits(relay.node.replica(), &relay.rations, &entry) {
@@ -53,18 +82,27 @@ impl Relay {
 /// The state with the entries that have been passed on since the last block. Copies of those would count without them, and so would
 /// their rivals, of which a signer can make any number.
 #[derive(Default)]
-struct Rehearsal(Snapshot);
+struct Rehearsal {
+    after: Snapshot,
+    /// Those entries, so that a copy is known before its signatures are checked.
+    passed: HashSet<Digest>,
+}
 
 impl Rehearsal {
     fn admits(&mut self, replica: &Replica, rations: &Rations, entry: &Entry) -> bool {
         let current = replica.current();
-        if current.tip != self.0.tip {
-            self.0 = Snapshot::clone(&current);
+        if current.tip != self.after.tip {
+            *self = Self { after: Snapshot::clone(&current), passed: HashSet::new() };
         }
-        let mut after = self.0.clone();
+        let name = Applied::name(entry);
+        if self.passed.contains(&name) {
+            return false;
+        }
+        let mut after = self.after.clone();
         match replica.rehearse_on(&mut after, entry) {
-            Ok(()) if rations.allow(&self.0.state, entry) => {
-                self.0 = after;
+            Ok(()) if rations.allow(&self.after.state, entry) => {
+                self.after = after;
+                self.passed.insert(name);
                 return true;
             }
             Ok(()) => tracing::debug!("an entry is not passed on, since its signer has sent too many"),
@@ -128,7 +166,6 @@ mod tests {
         Signed, Statement, Vouch,
     };
     use ledgerline_query::Schema;
-    use ledgerline_sharing::Digest;
 
     use super::*;
 

@@ -1,0 +1,153 @@
+//! Timeouts that grow while views fail, and shrink again when they are quick.
+//!
+//! The engine's timeouts are fixed, so it is [its clock](crate::rest) that is slowed. That takes more than f views in a row without a
+//! final block, and so an honest leader's failure: liars can fail only their own.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
+
+use commonware_actor::Feedback;
+use commonware_consensus::simplex::types::Activity;
+use commonware_consensus::{Reporter, Viewable};
+use commonware_cryptography::blake3;
+
+use crate::keys::Scheme;
+use crate::rest::Rest;
+
+/// Timeouts are at most so many times their least.
+const MAX_STRETCH: u32 = 32;
+/// They shrink to what the slowest of so many final views took.
+const SAMPLE: usize = 4;
+
+/// Hears how each view ends, and sets the engine's clock by that.
+#[derive(Clone)]
+pub struct Timeouts {
+    clock: Rest,
+    stretch: Arc<Mutex<Stretch>>,
+}
+
+impl Timeouts {
+    /// A view that is over within `usual` is well clear of the least timeouts.
+    pub fn new(clock: Rest, faults: usize, usual: Duration) -> Self {
+        Self { clock, stretch: Arc::new(Mutex::new(Stretch::new(faults, usual))) }
+    }
+}
+
+impl Reporter for Timeouts {
+    type Activity = Activity<Scheme, blake3::Digest>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let is_final = match activity {
+            Activity::Finalization(_) => true,
+            Activity::Notarization(_) | Activity::Nullification(_) => false,
+            _ => return Feedback::Ok,
+        };
+        let mut stretch = self.stretch.lock().expect("nothing panics while it holds the stretch");
+        let before = stretch.factor;
+        stretch.note(activity.view().get(), is_final, self.clock.awake());
+        if stretch.factor != before {
+            tracing::info!(times = stretch.factor, "the council's timeouts have changed");
+            self.clock.slow_by(stretch.factor);
+        }
+        Feedback::Ok
+    }
+}
+
+struct Stretch {
+    faults: usize,
+    usual: Duration,
+    factor: u32,
+    latest: Option<View>,
+    /// How many views before that one have ended since the last final block.
+    failures: usize,
+    /// How long the last final views took.
+    sample: VecDeque<Duration>,
+}
+
+/// A view that has a certificate.
+#[derive(Clone, Copy)]
+struct View {
+    number: u64,
+    /// Unknown if this member did not see the one before it end.
+    began: Option<SystemTime>,
+    ended: SystemTime,
+    is_final: bool,
+}
+
+impl Stretch {
+    fn new(faults: usize, usual: Duration) -> Self {
+        Self { faults, usual, factor: 1, latest: None, failures: 0, sample: VecDeque::new() }
+    }
+
+    /// Takes note of a certificate.
+    fn note(&mut self, number: u64, is_final: bool, now: SystemTime) {
+        let since = |began| now.duration_since(began).unwrap_or_default();
+        if self.latest.is_none_or(|latest| latest.number < number) {
+            let began = self.latest.filter(|latest| latest.number + 1 == number).map(|latest| latest.ended);
+            self.failures += usize::from(self.latest.is_some_and(|latest| !latest.is_final));
+            self.latest = Some(View { number, began, ended: now, is_final: false });
+            // More time would not have helped a view that was given up early.
+            if self.failures > self.faults && began.is_some_and(|began| since(began) > self.usual * self.factor) {
+                self.factor = MAX_STRETCH.min(2 * self.factor);
+                self.sample.clear();
+            }
+        }
+        if !is_final {
+            return;
+        }
+        self.failures = 0;
+        if let Some(view) = self.latest.as_mut().filter(|latest| latest.number == number && !latest.is_final) {
+            view.is_final = true;
+            self.sample.extend(view.began.map(since));
+            self.shrink();
+        }
+    }
+
+    fn shrink(&mut self) {
+        if self.sample.len() == SAMPLE {
+            while self.factor > 1 && self.sample.iter().all(|&took| took < self.usual * (self.factor / 2)) {
+                self.factor /= 2;
+            }
+            self.sample.pop_front();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Runs views of a council of 31, each of which needs so long or fails after three stretched seconds. Gives each one's factor.
+    fn run(needs: impl IntoIterator<Item = Duration>) -> Vec<u32> {
+        let (mut stretch, mut now) = (Stretch::new(10, SECOND * 3 / 2), SystemTime::UNIX_EPOCH);
+        let view = |(number, need): (u64, Duration)| {
+            let timeout = SECOND * 3 * stretch.factor;
+            now += need.min(timeout);
+            stretch.note(number, false, now);
+            stretch.note(number, need < timeout, now);
+            stretch.factor
+        };
+        (1..).zip(needs).map(view).collect()
+    }
+
+    #[test]
+    fn timeouts_grow_until_views_pass_and_shrink_when_those_are_quick_again() {
+        let factors = run([[SECOND * 20; 50], [SECOND; 50]].concat());
+        assert_eq!(factors[15..50], [8; 35]);
+        assert_eq!(factors[50 + SAMPLE..], [1; 50 - SAMPLE]);
+    }
+
+    #[test]
+    fn liars_in_neighbouring_seats_cannot_make_them_grow() {
+        let turns = (0..310).map(|view| if view % 31 < 10 { Duration::MAX } else { SECOND });
+        assert_eq!(run(turns), [1; 310]);
+    }
+
+    #[test]
+    fn nothing_makes_them_grow_without_bound() {
+        assert_eq!(run([Duration::MAX; 100]).into_iter().max(), Some(MAX_STRETCH));
+    }
+}
