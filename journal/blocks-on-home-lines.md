@@ -1,0 +1,31 @@
+# Blocks that fit a home line
+
+**The problem.** A leader sent its whole block, of up to 2 MB, to every member, and they waited two seconds. Thirty copies of 83 kB take that long at 10 Mbit/s. The next leader proposed as much again,
+while posting, spreading and fetching repeated at a fixed pace. It showed first in a storm at 800 nodes, and then with [plain use](bugs/LG1-wide-answer-stops-the-log.md).
+
+| Option | Why, or why not |
+| --- | --- |
+| Hold a block to what the line sends to all in 250 ms | tried earlier. A network of 800 made 2.5 to 3.5 blocks a second after a restart with it. But an entry of some hundred kB still never crossed, and queues took turns by entries, so a liar could fill most of each block (K81) |
+| Only timeouts that grow | by calculation the longest entry stops all receipts for 25 s at 31 seats and 10 Mbit/s, and a link is closed when one message takes 15 s. Not tried |
+| An erasure code | spares the leader's line, but not a slow reader's, nor the spreading. Not tried |
+| Cut long entries up in the log | changes the rules, so a log that has stopped could not get to them. Not tried |
+| **Name what a quorum holds, fetch in pieces, and let timeouts grow** | chosen. Only the wire changes: blocks, their hashes and the files are as before, under any rules |
+
+**How.** The engine's channels for blocks carry outlines (`council/src/abridged.rs`), and the reader fetches what it lacks (`pieces/`). Members say what they hold only when entries pile up or have waited a second.
+The engine's timeouts are fixed, so its clock is slowed (`timeouts.rs`). That takes more than f failed views in a row: counting each failure would let f liars in neighbouring seats double them f times.
+Queues share a proposal by bytes, weight and length, which mends K81.
+
+**Wrong guesses.** Naming removes the limit that the leader's line put on stuffed blocks, so it needed a ration of its own. And a restarting member threw away every answer that took over 200 ms:
+the new test with round trips of 500 ms stood for two minutes after its restart. Questions now wait as long as answers have lately taken.
+
+**Seen.** 31 nodes with uplinks of 10 Mbit/s and no added delay, on five cores, before the changes to posting and relaying. Two terms turned in 200 s. Meanwhile 42 uploads took 0.3 to 2.2 s, and 0.6 s at the median.
+With ten of the 31 killed, 18 took 0.3 to 0.9 s.
+
+**What it costs.** By design, not measured against the earlier release:
+
+- An entry that fits the proposal takes no more round trips than before. A longer one, or one in a backlog, waits for its fetch and up to one spacing of blocks, 50 to 240 ms.
+- An idle member sends nine bytes more in each copy of a proposal, and nothing else. An idle councillor of four received 0.01 Mbit/s, as before.
+- Beyond what proposals carry, a member of 31 gets 4 kB a second into the log in the long run, after 1.5 MB in each term. It was 256 kB, on lines that could carry that.
+- After an outage a short entry is posted again within six seconds, not one.
+
+**Not run.** At 31 seats: a delay of 60 ms, the longest entry, a muster of 800, and stuffing. The tests of those kinds have four seats.
