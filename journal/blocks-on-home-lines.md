@@ -29,3 +29,6 @@ With ten of the 31 killed, 18 took 0.3 to 0.9 s.
 - After an outage a short entry is posted again within six seconds, not one.
 
 **Not run.** At 31 seats: a delay of 60 ms, the longest entry, a muster of 800, and stuffing. The tests of those kinds have four seats.
+
+**Still failing.** `timeouts_grow_until_views_pass_and_shrink_when_those_are_quick_again` gets 16 for 8, since the first view that passes doubles them once more.
+The simulator's `narrow-bulk` leaves 449 contributions open, perhaps for the budget of repeats. And `a_paused_member_holds_nobody_up_and_catches_up` failed with a broken pipe to a member, which was not traced.

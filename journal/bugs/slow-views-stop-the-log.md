@@ -10,6 +10,6 @@
 
 **Fix.** They double once more than f views in a row have failed, and shrink when views are quick.
 
-**Test.** `the_log_goes_on_and_survives_a_restart_though_a_proposal_and_its_votes_take_longer_than_a_view` in `council/tests/council/lines.rs`. It slows the lines, not the disks.
+**Test.** `the_log_goes_on_and_survives_a_restart_though_a_proposal_and_its_votes_take_longer_than_a_view` in `council/tests/council/lines.rs`. It slows the lines, not the disks. In the case that showed it, 40 trips were saved in 55 s.
 
 **Cost.** See [the design](../blocks-on-home-lines.md), which has the options and the wrong guesses too.

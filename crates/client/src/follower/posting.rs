@@ -50,7 +50,7 @@ impl Follower {
         loop {
             let (tip, term) = (self.replica.current().tip, self.replica.current().state.council().term());
             rehearsed.take_if(|(at, _)| *at != tip);
-            match rehearsed.get_or_insert_with(|| (tip, self.replica.rehearse(entry))).1.clone() {
+            match rehearsed.get_or_insert_with(|| (tip, self.replica.rehearse(entry))).1 {
                 Ok(()) => {
                     if reposts.take_turn(self.endpoint.capacity(), Instant::now()) {
                         post(std::mem::replace(&mut again, true));
