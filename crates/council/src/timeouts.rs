@@ -72,6 +72,8 @@ struct View {
     /// Unknown if this member did not see the one before it end.
     began: Option<SystemTime>,
     ended: SystemTime,
+    /// What it ran under.
+    factor: u32,
     is_final: bool,
 }
 
@@ -86,7 +88,7 @@ impl Stretch {
         if self.latest.is_none_or(|latest| latest.number < number) {
             let began = self.latest.filter(|latest| latest.number + 1 == number).map(|latest| latest.ended);
             self.failures += usize::from(self.latest.is_some_and(|latest| !latest.is_final));
-            self.latest = Some(View { number, began, ended: now, is_final: false });
+            self.latest = Some(View { number, began, ended: now, factor: self.factor, is_final: false });
             // More time would not have helped a view that was given up early.
             if self.failures > self.faults && began.is_some_and(|began| since(began) > self.usual * self.factor) {
                 self.factor = MAX_STRETCH.min(2 * self.factor);
@@ -98,6 +100,8 @@ impl Stretch {
         }
         self.failures = 0;
         if let Some(view) = self.latest.as_mut().filter(|latest| latest.number == number && !latest.is_final) {
+            // It has had time enough after all.
+            self.factor = view.factor;
             view.is_final = true;
             self.sample.extend(view.began.map(since));
             self.shrink();
