@@ -132,8 +132,14 @@ impl Storage for Fused<Bare> {
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        let is_gone = async || match self.scan(partition).await {
+            Ok(names) => names.iter().all(|other| Some(&other[..]) != name),
+            Err(error) => matches!(error, Error::PartitionMissing(_)),
+        };
         match self.fuse.in_place(self.inner.remove(partition, name)).await {
-            expected @ Err(Error::PartitionMissing(_) | Error::BlobMissing(..)) => expected,
+            Err(Error::PartitionMissing(_)) => Ok(()),
+            // The runtime says this of any file that it could not remove.
+            Err(Error::BlobMissing(..)) if is_gone().await => Ok(()),
             outcome => self.fuse.guard(outcome).await,
         }
     }

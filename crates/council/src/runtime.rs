@@ -131,6 +131,29 @@ mod tests {
     }
 
     #[test]
+    fn a_file_or_folder_that_was_deleted_under_the_engine_can_still_be_pruned() {
+        let folder = tempfile::tempdir().unwrap();
+        let prune = async |context: Context| {
+            let _open = (context.open("votes", b"0").await.unwrap(), context.open("blocks", b"0").await.unwrap());
+            std::fs::remove_file(folder.path().join("log/votes/30")).unwrap();
+            std::fs::remove_dir_all(folder.path().join("log/blocks")).unwrap();
+            context.remove("votes", Some(b"0")).await.and(context.remove("blocks", Some(b"0")).await)
+        };
+        run(folder.path(), prune).unwrap().unwrap();
+    }
+
+    #[test]
+    fn a_removal_that_fails_ends_the_run_and_never_reaches_the_engine() {
+        let folder = tempfile::tempdir().unwrap();
+        let prune = async |context: Context| {
+            // Not even root can unlink a folder.
+            std::fs::create_dir_all(folder.path().join("log/votes/30")).unwrap();
+            context.remove("votes", Some(b"0")).await.is_ok()
+        };
+        assert!(run(folder.path(), prune).is_err());
+    }
+
+    #[test]
     fn a_read_that_fails_ends_the_run_and_never_reaches_the_engine() {
         let read = async |context: Context| {
             let (empty, _) = context.open("votes", b"0").await.unwrap();

@@ -1,6 +1,6 @@
 //! `ledgerline-lab bench storm`: one node in eight vanishes, disk and all, while drivers contribute and a researcher asks.
 //!
-//! It fails if an answer is wrong, a contribution is refused, or some partition does not get back to n holders. The waits are
+//! It fails if an answer is wrong, a contribution is refused, a node panics, or some partition does not get back to n holders. The waits are
 //! reported against those of the calm before, and fail nothing.
 
 mod findings;
@@ -161,13 +161,19 @@ impl Options {
             "a receipt is in no version"
         );
         ensure!(loader.client().replica().current().state.verdicts().is_empty(), "an honest node was named");
+        for folder in network.folders()? {
+            let log = std::fs::read_to_string(folder.data().join("node.log"))?;
+            let panic = log.lines().find(|line| line.contains("panicked"));
+            ensure!(panic.is_none(), "a node has logged: {}", panic.unwrap_or_default());
+        }
         Findings::of(options, &storm, used, &receipts, &jobs)
     }
 
     fn network(&self, hosts: Option<&Hosts>, schema: &Schema) -> anyhow::Result<Network> {
         let Some(hosts) = hosts else { return Network::up(None, self.nodes, self.committee, schema) };
-        let network =
-            Committee::up(hosts, self.committee, Network::empty(None)?, schema, Duration::from_hours(4))?.network;
+        // These nodes end with this process, and its temporary folder is deleted only then.
+        let empty = Network::kept(None, &std::env::temp_dir())?;
+        let network = Committee::up(hosts, self.committee, empty, schema, Duration::from_hours(4))?.network;
         network.find_hosted_nodes()?;
         Ok(network)
     }
