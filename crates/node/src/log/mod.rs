@@ -222,6 +222,7 @@ impl Log {
 
     fn advance(&self, writer: &mut Writer, replica: &Replica, Verified { snapshot, blocks }: Verified) {
         if let Some((certified, snapshot)) = snapshot {
+            writer.candidates = Candidates::default();
             lock(&self.tail).rest_on(certified);
             replica.publish(snapshot.into());
         }
