@@ -24,6 +24,8 @@ use crate::tasks::{Pace, Report, Running, Tasks};
 const GATHER: Duration = Duration::from_millis(10);
 /// How often a member with work in hand repeats what may have been lost.
 const BEAT: Duration = Duration::from_millis(500);
+/// What it holds is repeated a beat later for each so many uploads, or the list alone would fill a narrow line.
+const UPLOADS_A_BEAT: usize = 32;
 /// How long the first signed batch may lack its quorum before another is made.
 const RETRY: Duration = Duration::from_secs(5);
 /// How long a member goes on with an attempt whose batch the log has taken without it.
@@ -103,6 +105,7 @@ impl Round {
         let (mut index, number) = (self.desk.seat.index(), self.number as usize);
         let (mut pool, mut signatures) = (self.desk.pool.subscribe(), self.desk.signatures.subscribe());
         let (mut news, mut beat) = (None, None);
+        let mut silent_beats = 0;
         self.offer();
         loop {
             beat = beat.or_else(|| pool.borrow().is_busy(Instant::now()).then(|| Instant::now() + BEAT));
@@ -128,7 +131,12 @@ impl Round {
                     }
                     self.renew().await;
                     self.staged.iter().for_each(|staged| staged.announce(&self.desk.seat));
-                    self.offer();
+                    self.conduct();
+                    silent_beats += 1;
+                    if silent_beats * UPLOADS_A_BEAT >= pool.borrow().on_offer(Instant::now()).count() {
+                        silent_beats = 0;
+                        self.running.refresh();
+                    }
                 }
                 () = sleep(LIFE), if is_dozing => self.desk.prune(),
                 _ = pool.changed(), if news.is_none() => news = Some(Instant::now() + GATHER),
@@ -144,11 +152,17 @@ impl Round {
         Arc::strong_count(&self.attempts) > 2 || awaits_signatures || !self.submitting.is_empty()
     }
 
-    /// Tells conductors what this member now holds, and conducts in its turn if there is anything to save.
+    /// Conducts if need be, and tells conductors what this member now holds.
+    fn offer(&mut self) {
+        self.conduct();
+        self.running.refresh();
+    }
+
+    /// Conducts in its turn if there is anything to save.
     ///
     /// Each result sends a worker to the back of the line. So when results go on leading to no batch, members stop waiting
     /// for their turns, one by one, or a lying conductor could keep the task by choosing invalid uploads for ever.
-    fn offer(&mut self) {
+    fn conduct(&mut self) {
         let in_vain = self.first_result.map_or(Duration::ZERO, |first| first.elapsed());
         let wanted =
             (self.staged.is_empty() || in_vain >= RETRY) && !self.staged.iter().any(|it| it.quorum.is_reached());
@@ -156,7 +170,6 @@ impl Round {
             self.conducting = true;
             self.running.conduct_at(if in_vain >= RETRY * (self.turn + 1) { Pace::Behind } else { Pace::InTurn });
         }
-        self.running.refresh();
     }
 
     async fn hear(&mut self, report: Report<Tested>) {
