@@ -12,7 +12,7 @@ use ledgerline_sharing::Digest;
 use tokio::sync::{broadcast, watch};
 
 use crate::wire::Update;
-use crate::{clock, lock};
+use crate::{blocking, clock, lock};
 
 /// How many steps a subscriber may fall behind before it misses some.
 const BACKLOG: usize = 64;
@@ -100,6 +100,11 @@ impl Beacon for CouncilBeacon {
     }
 }
 
+fn rehearse(network: &Network, Snapshot { tip, state }: &mut Snapshot, entry: &Entry) -> Result<(), Rejection> {
+    let beacon = CouncilBeacon(GroupKey(state.council().term_key(network)));
+    state.apply(network, &beacon, tip.moment, entry).map(drop)
+}
+
 /// The state after the last block that is known to be final. It has many readers, and must have one writer at a time.
 pub struct Replica {
     network: Arc<Network>,
@@ -184,8 +189,14 @@ impl Replica {
     }
 
     /// The same after other entries: it is applied to the caller's copy of the state.
-    pub fn rehearse_on(&self, Snapshot { tip, state }: &mut Snapshot, entry: &Entry) -> Result<(), Rejection> {
-        state.apply(&self.network, &CouncilBeacon(self.term_key(state)), tip.moment, entry).map(drop)
+    pub fn rehearse_on(&self, snapshot: &mut Snapshot, entry: &Entry) -> Result<(), Rejection> {
+        rehearse(&self.network, snapshot, entry)
+    }
+
+    /// As [`Replica::rehearse`], but not on the caller's thread, which has links to read.
+    pub(crate) async fn rehearse_aside(&self, entry: Arc<Entry>) -> Result<(), Rejection> {
+        let (network, current) = (self.network.clone(), self.current());
+        blocking(move || rehearse(&network, &mut Snapshot::clone(&current), &entry)).await
     }
 
     /// Checks what is new in `update`, with every certificate, so that the blocks may be kept and passed on.

@@ -123,6 +123,14 @@ impl Endpoint {
         self.shed(excess);
     }
 
+    /// As [`Endpoint::send`], unless a message about the topic has yet to leave for that peer, whole or in part.
+    pub fn send_unless_waiting(&self, peer: Peer, message: Bytes, topic: Topic) {
+        let is_waiting = lock(&self.links).get(&peer).is_some_and(|link| link.outbox.has(&topic));
+        if !is_waiting {
+            self.send_as(peer, Class::Control, message, Some(topic));
+        }
+    }
+
     /// Drops messages of at least so many bytes, from the longest queues. A peer that does not read costs no other its messages.
     fn shed(&self, mut excess: usize) {
         while excess > 0

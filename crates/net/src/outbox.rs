@@ -136,6 +136,12 @@ impl Outbox {
             > 0
     }
 
+    /// Whether any of a message about a topic is still here.
+    pub fn has(&self, topic: &Topic) -> bool {
+        let is_about_it = |frame: &Outgoing| frame.topic.as_ref() == Some(topic);
+        lock(&self.contents).lanes.values().any(|queue| queue.frames.iter().any(is_about_it))
+    }
+
     /// Takes back the messages about a topic of which nothing has left, and says how many.
     pub fn retract(&self, topic: &Topic) -> u64 {
         self.take_back(|frame| frame.topic.as_ref() == Some(topic))

@@ -301,6 +301,19 @@ async fn messages_that_are_retracted_before_they_leave_hold_up_no_other() {
 }
 
 #[tokio::test]
+async fn a_message_that_is_repeated_while_it_waits_keeps_its_place_and_leaves_once() {
+    let (mut server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
+    for length in [2, 3, 2, 2, 4] {
+        node.send_unless_waiting(server.peer, pattern(length * MB), [length as u8; 32]);
+    }
+    for length in [2, 3, 4] {
+        assert_eq!(server.next().await.1.len(), length * MB);
+    }
+    node.send_unless_waiting(server.peer, pattern(2 * MB), [2; 32]);
+    assert_eq!(server.next().await.1.len(), 2 * MB);
+}
+
+#[tokio::test]
 async fn both_ends_of_a_narrow_link_learn_that_it_lags() {
     let (server, narrow) =
         (Server::start(Config::default()), Config { upload: 500_000.try_into().ok(), ..Config::default() });

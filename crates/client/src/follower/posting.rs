@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_committee::Class;
 use ledgerline_council::MAX_ENTRY_BYTES;
 use ledgerline_ledger::{Accepted, Entry, Rejection};
 use ledgerline_net::Peer;
@@ -22,20 +21,20 @@ const LOOK: Duration = Duration::from_secs(1);
 
 impl Follower {
     /// Sends an entry towards the council, once. When `widely`, or without upstreams, it also goes straight to some
-    /// council member, in case the upstreams are dropping it. Earlier copies that have not left yet are taken back.
+    /// council member, in case the upstreams are dropping it.
     pub fn post(&self, entry: &Entry, widely: bool) {
         let mut peers: Vec<_> = self.upstreams.borrow().iter().flatten().copied().collect();
         if widely || peers.is_empty() {
             peers.extend(shuffled(self.council()).into_iter().take(2));
         }
-        self.endpoint.retract(&Applied::name(entry).0);
         self.post_to(peers, entry);
     }
 
+    /// A copy that still waits for a link keeps its place there, and gets no second behind it.
     pub(crate) fn post_to(&self, peers: impl IntoIterator<Item = Peer>, entry: &Entry) {
         let message = wire::encode(&Message::Post(entry.clone()));
-        let topic = Some(Applied::name(entry).0);
-        peers.into_iter().for_each(|peer| self.endpoint.send_as(peer, Class::Control, message.clone(), topic));
+        let topic = Applied::name(entry).0;
+        peers.into_iter().for_each(|peer| self.endpoint.send_unless_waiting(peer, message.clone(), topic));
     }
 
     /// Calls `post` again and again until the log has the entry, or until the state shows that it cannot count.
@@ -46,11 +45,15 @@ impl Follower {
         let mut steps = self.replica.subscribe();
         let (first_height, mut again) = (self.replica.current().tip.height, false);
         let mut reposts = Reposts::new(&self.reposts, length);
-        let mut rehearsed = None;
+        let (shared, mut rehearsed) = (Arc::new(entry.clone()), None);
         loop {
             let (tip, term) = (self.replica.current().tip, self.replica.current().state.council().term());
-            rehearsed.take_if(|(at, _)| *at != tip);
-            match rehearsed.get_or_insert_with(|| (tip, self.replica.rehearse(entry))).1 {
+            let prospect = match rehearsed {
+                Some((at, prospect)) if at == tip => prospect,
+                _ => self.replica.rehearse_aside(shared.clone()).await,
+            };
+            rehearsed = Some((tip, prospect));
+            match prospect {
                 Ok(()) => {
                     if reposts.take_turn(self.endpoint.capacity(), Instant::now()) {
                         post(std::mem::replace(&mut again, true));
