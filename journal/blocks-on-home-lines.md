@@ -30,5 +30,6 @@ With ten of the 31 killed, 18 took 0.3 to 0.9 s.
 
 **Not run.** At 31 seats: a delay of 60 ms, the longest entry, a muster of 800, and stuffing. The tests of those kinds have four seats.
 
-**Still failing.** `timeouts_grow_until_views_pass_and_shrink_when_those_are_quick_again` gets 16 for 8, since the first view that passes doubles them once more.
-The simulator's `narrow-bulk` leaves 449 contributions open, perhaps for the budget of repeats. And `a_paused_member_holds_nobody_up_and_catches_up` failed with a broken pipe to a member, which was not traced.
+**Tests that failed on the way.** The first view that passed doubled the timeouts once more, so that is now undone when its block is final.
+The simulator's `narrow-bulk` once left 449 contributions open. The budget of repeats was blamed, but the slow runs that were traced had [another cause](bugs/lists-of-uploads-fill-narrow-lines.md).
+`a_paused_member_holds_nobody_up_and_catches_up` failed with a broken pipe, which was put down to load. It does so, 9 times of 9, if the shell that started it ends while a member is stopped, since that member then gets SIGHUP.

@@ -102,7 +102,9 @@ impl Beacon for CouncilBeacon {
 
 fn rehearse(network: &Network, Snapshot { tip, state }: &mut Snapshot, entry: &Entry) -> Result<(), Rejection> {
     let beacon = CouncilBeacon(GroupKey(state.council().term_key(network)));
-    state.apply(network, &beacon, tip.moment, entry).map(drop)
+    let (after, mut outcomes) = state.after(network, &beacon, tip.moment, std::slice::from_ref(entry));
+    *state = after;
+    outcomes.remove(0).map(drop)
 }
 
 /// The state after the last block that is known to be final. It has many readers, and must have one writer at a time.
@@ -286,18 +288,18 @@ impl Replica {
     /// The same from any state.
     pub fn step_from(&self, before: &Snapshot, block: &Block) -> Step {
         let moment = before.tip.moment.next(block.header.round, block.header.time_ms);
-        let (mut state, beacon) = (before.state.clone(), CouncilBeacon(self.term_key(&before.state)));
-        let (mut applied, mut endorsements, mut marks) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut entries, mut endorsements, mut marks) = (Vec::new(), Vec::new(), Vec::new());
         for item in block.entries.iter().filter_map(|bytes| borsh::from_slice(bytes).ok()) {
             match item {
-                Item::Entry(entry) => {
-                    let outcome = state.apply(&self.network, &beacon, moment, &entry);
-                    applied.push(Applied { entry: Applied::name(&entry), outcome });
-                }
+                Item::Entry(entry) => entries.push(entry),
                 Item::Endorsement(endorsement) => endorsements.push(endorsement),
                 Item::Mark(mark) => marks.push(mark),
             }
         }
+        let beacon = CouncilBeacon(self.term_key(&before.state));
+        let (mut state, outcomes) = before.state.after(&self.network, &beacon, moment, &entries);
+        let applied = entries.iter().zip(outcomes).map(|(it, outcome)| Applied { entry: Applied::name(it), outcome });
+        let applied = applied.collect();
         state.mark(moment, &mut marks);
         let Header { height, time_ms, stage, .. } = block.header;
         let digest = block.header.digest();
