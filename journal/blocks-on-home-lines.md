@@ -1,27 +1,35 @@
 # Blocks that fit a home line
 
-This was written on a branch that was never released, and its commits and tests are that branch's.
-
-**The problem.** In the storm at full size the log made no block for four minutes, went on for 40 s, and stopped again for three, until the nodes were restarted.
-Only three of the 31 councillors were gone. Without the log there are no receipts, answers or repairs.
-
-**How we knew why.** The four councillors that we looked at each sent 5 MB/s, and their neighbours next to nothing. At one, the council's sockets were full, rounds went by with no final block, and its file of proposals
-grew by megabytes. A leader sends its block to 30 others, so 200 kB take it a second at 50 Mbit/s, which is all that they wait. A block could have 2 MB, and took all that waited.
-The backlog also fed itself: at each heartbeat every member sent all its waiting entries to everybody again. The earlier run with 800 nodes had no caps, and the storms with caps had only 200 nodes.
+**The problem.** A leader sent its whole block, of up to 2 MB, to every member, and they waited two seconds. Thirty copies of 83 kB take that long at 10 Mbit/s. The next leader proposed as much again,
+while posting, spreading and fetching repeated at a fixed pace. It showed first in a storm at 800 nodes, and then with [plain use](bugs/LG1-wide-answer-stops-the-log.md).
 
 | Option | Why, or why not |
 | --- | --- |
-| **Hold a block to what the line sends to all in 250 ms, and gossip to a sixth of the line** | chosen. It changes only what honest members propose, and no rule |
-| Longer timeouts | each dead or lying leader would cost that much more, and some backlog would still pass them. Not tried |
-| Small blocks only after a round that failed | by calculation every other round fails, and the log carries 20 kB/s. Not tried |
-| Send blocks with an erasure code | it would remove the factor of 30, and is a far larger change. Not tried |
+| Hold a block to what the line sends to all in 250 ms | tried earlier. A network of 800 made 2.5 to 3.5 blocks a second after a restart with it. But an entry of some hundred kB still never crossed, and queues took turns by entries, so a liar could fill most of each block (K81) |
+| Only timeouts that grow | by calculation the longest entry stops all receipts for 25 s at 31 seats and 10 Mbit/s, and a link is closed when one message takes 15 s. Not tried |
+| An erasure code | spares the leader's line, but not a slow reader's, nor the spreading. Not tried |
+| Cut long entries up in the log | changes the rules, so a log that has stopped could not get to them. Not tried |
+| **Name what a quorum holds, fetch in pieces, and let timeouts grow** | chosen. Only the wire changes: blocks, their hashes and the files are as before, under any rules |
 
-An entry may be longer than that portion. A block takes one such, and only after a round that had a block. The first form took it only as the block's first entry,
-which failed two older tests, in which liars must not hold a large entry back. So it may now come from any queue.
+**How.** The engine's channels for blocks carry outlines (`council/src/abridged.rs`), and the reader fetches what it lacks (`pieces/`). Members say what they hold only when entries pile up or have waited a second.
+The engine's timeouts are fixed, so its clock is slowed (`timeouts.rs`). That takes more than f failed views in a row: counting each failure would let f liars in neighbouring seats double them f times.
+Queues share a proposal by bytes, weight and length, which mends K81.
 
-**The result,** with the first form. Within 30 s of the restart the log made 2.5 to 3.5 blocks a second, with drivers and 59 jobs still waiting. It had moved at each of 317 looks, 5 s apart, in the next 26 minutes.
-Those included a registration of all nodes every 90 s or so, and an epoch's draw. The restart also emptied the queues, and no second storm was run, so the fix's part is not measured alone.
-Unit tests pin the sizes. No test reproduces the stall.
+**Wrong guesses.** Naming removes the limit that the leader's line put on stuffed blocks, so it needed a ration of its own. And a restarting member threw away every answer that took over 200 ms:
+the new test with round trips of 500 ms stood for two minutes after its restart. Questions now wait as long as answers have lately taken.
 
-**What it costs (K81).** A council of 31 now logs at most 52 kB a block, on any link, beside one long entry. Queues take turns by entries and not by bytes, so a lying councillor can fill most of that.
-A member is then sure only of its oldest entry in each block that it leads. Turns by bytes would help, and were not built. An entry of several hundred kilobytes still cannot cross home lines in time, and makes every other round fail.
+**Seen.** 31 nodes with uplinks of 10 Mbit/s and no added delay, on five cores, before the changes to posting and relaying. Two terms turned in 200 s. Meanwhile 42 uploads took 0.3 to 2.2 s, and 0.6 s at the median.
+With ten of the 31 killed, 18 took 0.3 to 0.9 s.
+
+**What it costs.** By design, not measured against the earlier release:
+
+- An entry that fits the proposal takes no more round trips than before. A longer one, or one in a backlog, waits for its fetch and up to one spacing of blocks, 50 to 240 ms.
+- An idle member sends nine bytes more in each copy of a proposal, and nothing else. An idle councillor of four received 0.01 Mbit/s, as before.
+- Beyond what proposals carry, a member of 31 gets 4 kB a second into the log in the long run, after 1.5 MB in each term. It was 256 kB, on lines that could carry that.
+- After an outage a short entry is posted again within six seconds, not one.
+
+**Not run.** At 31 seats: a delay of 60 ms, the longest entry, a muster of 800, and stuffing. The tests of those kinds have four seats.
+
+**Tests that failed on the way.** The first view that passed doubled the timeouts once more, so that is now undone when its block is final.
+The simulator's `narrow-bulk` once left 449 contributions open. The budget of repeats was blamed, but the slow runs that were traced had [another cause](bugs/lists-of-uploads-fill-narrow-lines.md).
+`a_paused_member_holds_nobody_up_and_catches_up` failed with a broken pipe, which was put down to load. It does so, 9 times of 9, if the shell that started it ends while a member is stopped, since that member then gets SIGHUP.
