@@ -109,10 +109,11 @@ test("an interim answer is marked everywhere, has all its rows in its exhibit, a
   assert.deepEqual([interim.rows.length, faces.verify.answers[0].rows], [2, interim.rows]);
 
   const page = await researcher(stage);
-  await page.getByLabel("Your question").fill(quantile(0.25));
+  await page.getByLabel("Your question").fill(quantile(0.1));
   await press(page, "Run it");
   await see(page, "Interim answer, on version");
-  await load(stage.network, crowd("akron", 19, 900));
+  // With any more, the edition could be made before the last of them is saved.
+  await load(stage.network, crowd("akron", 9, 900));
   await see(page, "Answered on every trip");
   await press(page, "Earlier questions");
   const [second, fresh] = [page.locator("article").nth(0), page.locator("article").nth(1)];
@@ -155,7 +156,7 @@ async function study(...questions: string[]): Promise<string> {
 const NOBODY = `name = "Nobody"\nformula = "base_pay_cents ~ distance_m"\nwhere = "platform = 'uber'"`;
 
 test("a study's figures have their own N, what is withheld says so, and its files say what they are", async () => {
-  await load(stage.network, crowd("boise", 6, 1500, ""));
+  await load(stage.network, crowd("boise", 6, 1500, ""), crowd("akron", 10, 900));
   const job = await study(
     `name = "Kept"\nsql = "SELECT avg(base_pay_cents) AS pay, median(100 * base_pay_cents // rider_fare_cents) AS kept FROM trips WHERE city = 'boise'"`,
     `name = "Low pay"\nsql = "SELECT count(*) AS trips, sum(tip_cents) // sum(bonus_cents) AS ratio, avg(distance_m) FILTER (WHERE base_pay_cents < 1000) AS far, city FROM trips WHERE city IN ('akron', 'tulsa') GROUP BY city"`,

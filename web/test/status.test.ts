@@ -69,7 +69,7 @@ test("a full partition is an alarm, and a node that has left in good order is no
   const says = await ownPage(network, GATEWAYS);
   await network.run("local", "add", network.dir, "1", "--no-council");
   await network.run("local", "leave", network.dir, String(GATEWAYS), "--shares-only");
-  await says("no other node can take its seat on the council");
+  await says("sits on the council until another node can take its place");
 
   await network.run("local", "add", network.dir, "1");
   await says("can be switched off");

@@ -54,7 +54,7 @@ function Totals({ bulletin, health }: { bulletin: Bulletin; health: Health }) {
       <Figures figures={figures} />
       <p class="faint">
         Epoch {bulletin.epoch}, position {bulletin.position}, as of {moment(bulletin.timeMs)}. This page has checked the
-        council's signature on that. Who answers, and their stock, is one gateway's word.
+        council's signature on that. Who answers, their stock and any alarms are one gateway's word.
       </p>
     </section>
   );

@@ -134,8 +134,7 @@ function Cells(answer: Shown) {
           )}
         </p>
       )}
-      {rows.length > 0 &&
-        downloads("answer", () => filed(answer), { ...answer, meanings: undefined, source: undefined }, source)}
+      {downloads("answer", () => filed(answer), { ...answer, meanings: undefined, source: undefined }, source)}
     </>
   );
 }

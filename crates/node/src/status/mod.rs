@@ -87,7 +87,6 @@ fn condition(node: &Node, current @ Snapshot { state, .. }: &Snapshot) -> (&'sta
     let (id, roster) = (node.id(), state.roster());
     let is_free = node.is_relieved(state);
     let is_named = state.verdicts().iter().any(|named| named.node == id);
-    let has_a_successor = roster.candidates().any(|other| !state.council().has(node.network(), &other.id));
     let stays_for_the_council = state.has_let_go(&id) && state.council().needs(node.network(), &id);
     match () {
         () if is_free && is_named => ("Named in a verdict. It holds no shares, and can be switched off.", false),
@@ -109,11 +108,11 @@ fn condition(node: &Node, current @ Snapshot { state, .. }: &Snapshot) -> (&'sta
         () if state.custodies_of(id).any(|(partition, ..)| !partition.in_doubt(roster).is_empty()) => {
             ("Too few nodes hold its partition's shares. Keep it running, and run ledgerline status.", false)
         }
-        () if stays_for_the_council && !has_a_successor => (
-            "It cannot leave, since no other node can take its seat on the council. Keep it running until one joins.",
-            false,
+        () if stays_for_the_council => (
+            "It has handed over its shares, but sits on the council until another node can take its place. Keep it running. If \
+             this lasts, ask for a new node with open council ports.",
+            true,
         ),
-        () if stays_for_the_council => ("Handing over its seat on the council. Keep it running.", true),
         () if roster.is_leaving(&id) => ("Handing over its shares. Keep it running.", true),
         () if state.custodies_of(id).next().is_none() => ("In reserve, and ready for a seat.", true),
         () if !state.custodies_of(id).any(|(_, custody, seat)| custody.holders().contains(seat)) => {
