@@ -27,7 +27,7 @@ OFFENCES = {
     "false-accuser": ["false-complaint"],
     "needle": ["wrong-product", "wrong-transfer", "wrong-opening"],
     "last-word": ["wrong-opening"],
-    "colluder": ["wrong-opening", "wrong-transfer"],
+    "colluder": ["wrong-opening", "wrong-transfer", "wrong-product"],
     "equivocator": ["two-faced"],
     "stuffer": ["rubbish"],
     **dict.fromkeys(["usurper", "shirker", "censor", "bad-proposer", "idler", "sly-stuffer"], []),

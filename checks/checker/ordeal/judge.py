@@ -5,6 +5,7 @@ import json
 import math
 import re
 from collections import Counter, defaultdict
+from datetime import datetime
 
 from ..commands import flattened
 from ..memory import LIMIT_MB
@@ -229,6 +230,18 @@ class Judge:
         line = self.listed.get(name)
         return bool(line) and self.job[name].get("question", {}).get("args") in [it["args"] for it in ROUTINE] and line["analyst"] not in self.analysts
 
+    def is_for_interim(self, name: str) -> bool:
+        """Whether a client that was held for an edition asked this in the same breath, of an earlier one."""
+        line = self.listed.get(name)
+        if not line or self.job[name]["ask"] or self.job[name].get("question", {}).get("class") not in STANDARD:
+            return False
+        alike = (it for it in self.listed.values() if all(it[key] == line[key] for key in ("analyst", "question")))
+        # The log's times are whole seconds, and one may end between the two.
+        asked = datetime.fromisoformat(line["asked"])
+        twins = (self.job[it["job"]] for it in alike if (asked - datetime.fromisoformat(it["asked"])).total_seconds() in (0, 1))
+        was_held = lambda job: job["ask"] and any(it.get("event") == "held" for it in job["ask"]["lines"])  # noqa: E731
+        return any(was_held(it) and line.get("version", math.inf) < (it["version"] or math.inf) for it in twins)
+
     def fate(self, label, name, job, line, answers):
         bare = [{key: value for key, value in it.items() if key != "seen"} for it in answers]
         if any(it != bare[0] for it in bare):
@@ -262,7 +275,7 @@ class Judge:
             # A client that died or gave up early never learnt its job's name.
             nameless = [it for it in self.of["ask"] if it["question"] == job.get("question") and not any(line.get("job") for line in it["lines"])]
             named = max((it["named"] for it in ([out] if out else nameless) if it["named"] is not None), default=None)
-            named = job["version"] if self.is_routine(name) else named
+            named = job["version"] if self.is_routine(name) or self.is_for_interim(name) else named
             settled = self.eras(sum(it["began"] < line["seen"] for it in self.made))
             is_fair = named is not None and any(position <= named and era < settled[driver] for driver, era, position in self.uploads)
             kind, promise = "erased", "P28"
