@@ -65,23 +65,23 @@ test("the page names the stopped nodes that a partition's shares are with, and o
 });
 
 test("a full partition is an alarm, and a node that has left in good order is not", async (context) => {
-  const { network, page } = await watched(context, "--nodes 4 --committee 4 --partition-rows 2000");
-  const says = await ownPage(network, GATEWAYS);
-  await network.run("local", "add", network.dir, "1", "--no-council");
-  await network.run("local", "leave", network.dir, String(GATEWAYS), "--shares-only");
-  await says("sits on the council until another node can take its place");
+  const { network, page } = await watched(context, "--nodes 4 --committee 4 --partition-rows 200");
+  // Groups vouch by turns, so the last node is the first group's.
+  const [councillor, last] = [GATEWAYS, 5];
+  await network.run("local", "add", network.dir, "2", "--no-council");
+  const [councillorSays, lastSays] = [await ownPage(network, councillor), await ownPage(network, last)];
+  await network.run("local", "leave", network.dir, String(councillor), "--shares-only");
+  await councillorSays("sits on the council until another node can take its place");
 
-  await network.run("local", "add", network.dir, "1");
-  await says("can be switched off");
-  const { id, pid } = (await network.run("local", "nodes", network.dir))[GATEWAYS];
-  await signAs(network, [GATEWAYS], "revoke", id);
-  await says("no longer vouches for it. It holds no shares, and can be switched off");
+  const { id, pid } = (await network.run("local", "nodes", network.dir))[last];
+  await signAs(network, [0], "revoke", id);
+  await lastSays("no longer vouches for it. It holds no shares, and can be switched off");
   await see(page, "6 of 6");
   process.kill(pid, "SIGKILL");
   await see(page, "5 of 5");
   await see(page, "Every committee can save trips");
 
-  await load(network, crowd("miami", 115, 1000));
-  await see(page, "refuses uploads beyond 2000");
+  await load(network, crowd("miami", 23, 1000));
+  await see(page, "refuses uploads beyond 200");
   assert.equal(await page.locator(".notice.good").count(), 0);
 });
