@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-THEN, NOW = (json.loads((ROOT / folder / "vectors.json").read_text()) for folder in ["fixtures/rules-1", "web"])
+*THEN, NOW = (json.loads((ROOT / it / "vectors.json").read_text()) for it in ["fixtures/rules-1", "fixtures/rules-2", "web"])
 
 
 def leaves(value, path=()):
@@ -17,9 +17,9 @@ def leaves(value, path=()):
         yield path, value
 
 
-@pytest.mark.parametrize("subject", THEN)
-def test_the_first_releases_vectors_stand(subject):
+@pytest.mark.parametrize(("release", "subject"), [(at, subject) for at, vectors in enumerate(THEN) for subject in vectors])
+def test_the_vectors_of_earlier_releases_stand(release, subject):
     now = dict(leaves(NOW[subject]))
     # An offer is only sent, and no old protocol is kept.
-    stored = {path: value for path, value in leaves(THEN[subject]) if "offers" not in path}
+    stored = {path: value for path, value in leaves(THEN[release][subject]) if "offers" not in path}
     assert {path: now.get(path) for path in stored} == stored

@@ -106,6 +106,9 @@ fn read_head(entry: &[u8], rules: Rules) -> Result<Option<Item>, NoItem> {
     } else if rules == Rules::FIRST && matches!(entry, [0, 26..=u8::MAX, ..] | [0, 16, 7..=u8::MAX, ..]) {
         // The first release had 26 kinds of entry and 7 of resolution. It knew a later one for rubbish, however far that went on.
         return Err(NoItem);
+    } else if rules == Rules(2) && matches!(entry, [0, 33..=u8::MAX, ..] | [0, 16 | 27, 10..=u8::MAX, ..]) {
+        // The second had 33 and 10.
+        return Err(NoItem);
     }
     let mut reader = Reader { rest: head(entry), ran_out: false };
     match Item::deserialize_reader(&mut reader) {

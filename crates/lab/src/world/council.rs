@@ -110,6 +110,7 @@ impl Council {
             if !entries.is_empty() || since_last >= HEARTBEAT + self.replica.current().rest() {
                 let block = self.block(parent, entries, &leaders);
                 let step = self.replica.step(&block);
+                assert!(step.reached.state.survives_encoding(), "a snapshot would lose a part of the state");
                 log.filed.extend(step.applied.iter().filter_map(|it| it.outcome.as_ref().ok()?.filed.clone()));
                 self.replica.publish(step);
                 log.blocks.push((now() + round_trip * 3 / 2, self.notary.certify(block)));

@@ -1,4 +1,4 @@
-//! Every entry that the first release's own tests played has the same effect today, under its rules.
+//! Every entry that an earlier release's own tests played has the same effect today, under its rules.
 
 use std::collections::BTreeSet;
 use std::process::Command;
@@ -9,11 +9,20 @@ use ledgerline_ledger::*;
 use crate::fixture::{Plain, charter};
 use crate::trace::{Step, fingerprint};
 
-const TRACES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/rules-1/traces.xz");
-
 #[test]
 fn entries_of_every_kind_lead_to_the_states_that_the_first_release_reached() {
-    let unpacked = Command::new("xz").args(["--decompress", "--stdout", TRACES]).output().unwrap();
+    assert_eq!(replay(Rules::FIRST), BTreeSet::from_iter(0..26));
+}
+
+#[test]
+fn entries_of_every_kind_lead_to_the_states_that_the_second_release_reached() {
+    assert_eq!(replay(Rules(2)), BTreeSet::from_iter(0..33));
+}
+
+/// Returns the kinds of entry that counted.
+fn replay(release: Rules) -> BTreeSet<u8> {
+    let traces = format!("{}/../../fixtures/rules-{release}/traces.xz", env!("CARGO_MANIFEST_DIR"));
+    let unpacked = Command::new("xz").args(["--decompress", "--stdout", &traces]).output().unwrap();
     assert!(unpacked.status.success());
     let first = |charter| Network::founded_under(charter, Rules::FIRST).unwrap().under(Rules::FIRST);
     let (mut network, mut state) = (first(charter(4, 0)), State::default());
@@ -23,6 +32,11 @@ fn entries_of_every_kind_lead_to_the_states_that_the_first_release_reached() {
         let what = match step {
             Step::Start(charter, bytes) => {
                 (network, state) = (first(*charter), borsh::from_slice(&bytes).unwrap());
+                "decoding a state".into()
+            }
+            Step::StartUnder([founding, signing], charter, bytes) => {
+                network = Network::founded_under(*charter, Rules(founding)).unwrap().under(Rules(signing));
+                state = borsh::from_slice(&bytes).unwrap();
                 "decoding a state".into()
             }
             Step::Apply { now, item, era, is_rubbish: was_rubbish } => {
@@ -49,5 +63,5 @@ fn entries_of_every_kind_lead_to_the_states_that_the_first_release_reached() {
         assert_eq!(fingerprint(&state), expected, "the state differs after {what}");
         assert!(state.survives_encoding(), "a snapshot would lose something after {what}");
     }
-    assert_eq!(counted, BTreeSet::from_iter(0..26));
+    counted
 }

@@ -7,7 +7,7 @@ use ledgerline_ledger::*;
 /// A trace is a run of these, each with the fingerprint of the state after it.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Step {
-    /// With the encoded state.
+    /// With the encoded state, in a network of the first release.
     Start(Box<Charter>, Vec<u8>),
     Apply {
         now: Moment,
@@ -19,6 +19,8 @@ pub enum Step {
     EndBlock(Moment, Option<LastBlock>),
     /// It changes nothing unless the snapshot is believed.
     Jump(Box<CertifiedSnapshot>),
+    /// A start, with the rules that the network was founded under and those that its members sign under.
+    StartUnder([u16; 2], Box<Charter>, Vec<u8>),
 }
 
 /// The start of its checkpoint, which covers the state's bytes, its bulletin and its deeds.

@@ -162,3 +162,66 @@ fn an_entry_has_one_spelling_that_the_council_takes() {
         assert!(!is_unknown(&reordered));
     }
 }
+
+const DAY_MS: u64 = 86_400_000;
+
+fn switch_to_rules_3(log: &mut Log) {
+    resolve(log, Resolution::Upgrade { rules: Rules(3), not_before_ms: 0 }, MAJORITY).unwrap();
+}
+
+fn day_of(log: &Log, batch: Position) -> Option<u32> {
+    (0..20).find(|&first| log.state.jobs().intake().has(ledgerline_query::Days { first, end: first + 1 }, batch))
+}
+
+#[test]
+fn the_first_releases_batches_have_the_day_of_the_switch_whichever_a_node_has_replayed() {
+    for switch in [switch, switch_to_rules_3] {
+        let mut log = old_log();
+        log.wait(3 * DAY_MS);
+        let early = log.save(0..3, QUORUM);
+        log.state = borsh::from_slice(&borsh::to_vec(&log.state).unwrap()).unwrap();
+        let replayed = log.save(3..5, QUORUM);
+        switch(&mut log);
+        assert_eq!([early, replayed].map(|batch| day_of(&log, batch)), [Some(3); 2]);
+    }
+}
+
+#[test]
+fn rules_3_bring_every_state_that_the_second_release_misdated_to_the_sound_one() {
+    let mut log = old_log();
+    let mut batches = Vec::new();
+    for day in 1..=4 {
+        log.wait(DAY_MS);
+        batches.push(log.save(day..day + 1, QUORUM));
+        if day == 3 {
+            switch(&mut log);
+            batches.push(log.save(0..1, QUORUM));
+        }
+    }
+    let sound = borsh::to_vec(&log.state).unwrap();
+    let run = |day: u32, first: Position, logbooks: u64| (day, first, 8 * logbooks, logbooks);
+    let table = |runs: &[_]| borsh::to_vec(&[runs, &[run(4, batches[4], 1)]].concat()).unwrap();
+    let right = table(&[run(3, Position(0), 4)]);
+    let at = sound.windows(right.len()).position(|bytes| bytes == right).unwrap();
+    switch_to_rules_3(&mut log);
+    let mended = log.state.clone();
+    assert_eq!(Vec::from_iter(batches.iter().flat_map(|&batch| day_of(&log, batch))), [3, 3, 3, 3, 4]);
+
+    for spoilt in [
+        table(&[run(3, batches[2], 5)]),
+        table(&[run(2, batches[1], 1), run(3, batches[2], 5)]),
+        table(&[run(1, batches[0], 1), run(2, batches[1], 1), run(3, Position(0), 4)]),
+    ] {
+        log.state = borsh::from_slice(&[&sound[..at], &spoilt, &sound[at + right.len()..]].concat()).unwrap();
+        switch_to_rules_3(&mut log);
+        assert_eq!(log.state, mended);
+    }
+}
+
+#[test]
+fn a_kind_of_entry_that_the_second_release_lacked_is_rubbish_under_its_rules() {
+    let network = old_log().network.under(Rules(2));
+    for head in (33..=u8::MAX).map(|kind| vec![0, kind]).chain((10..=u8::MAX).map(|kind| vec![0, 16, kind])) {
+        assert!(is_rubbish(&network, &[head, vec![1; 1 << 17]].concat()));
+    }
+}

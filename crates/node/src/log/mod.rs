@@ -7,6 +7,7 @@
 //! If the council is lost, these disks are all that is left of the log. So a block with entries is on disk before the rest of
 //! the node sees it, and signs, replaces or erases anything for its sake.
 
+mod astray;
 mod book;
 mod buffered;
 mod copies;
@@ -78,6 +79,8 @@ pub(crate) struct Log {
     pub pledged: watch::Sender<Vec<Decree>>,
     /// Told when the folder has a decree that the running node has not obeyed.
     superseded: Notify,
+    /// Told when the council has certified another state than this node's.
+    strayed: Notify,
     readers: Arc<Semaphore>,
     pub histories: Histories,
     pub marks: Marks,
@@ -108,6 +111,7 @@ impl Log {
             secured: watch::Sender::default(),
             pledged: watch::Sender::default(),
             superseded: Notify::new(),
+            strayed: Notify::new(),
             readers: Arc::new(Semaphore::new(READERS)),
             histories: Histories::new(dir),
             marks: Marks::default(),
@@ -237,6 +241,9 @@ impl Log {
         self.file(replica, &step);
         lock(&self.tail).push(block);
         let certified = writer.candidates.endorse(replica, &step.endorsements);
+        if writer.candidates.is_astray() {
+            self.strayed.notify_one();
+        }
         let due = step.reached.is_due(previous.tip).then(|| writer.candidates.add(&step.reached));
         replica.publish(step);
         certified.into_iter().for_each(|certified| self.rest_on(certified));
@@ -324,6 +331,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), NodeError> {
         never = decrees::proclaim(&node) => match never {},
         () = decrees::await_failure(&node) => Err(NodeError::Decreed),
         never = follow::follow(&node) => match never {},
+        never = astray::come_back(&node) => match never {},
         never = follow::wake_council(&node) => match never {},
         never = follow::endorse_snapshots(&node) => match never {},
         never = follow::prompt_draws(&node) => match never {},

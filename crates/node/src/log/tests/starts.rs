@@ -9,7 +9,7 @@ use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::{Block, CertifiedBlock, Header, Notary, Stage};
 use ledgerline_disk::faults::{self, Call};
 use ledgerline_disk::{Dir, Result};
-use ledgerline_ledger::{CertifiedSnapshot, Entry, Item, Role, Signed, Statement, Vouch};
+use ledgerline_ledger::{CertifiedSnapshot, Endorsed, Entry, Item, Role, Signed, Snapshot, Statement, Vouch};
 use ledgerline_ledger::{Charter, CouncilSeat, Decree, Era, Network, Parameters, Position, Restart};
 use ledgerline_query::Schema;
 use ledgerline_sharing::{Digest, Seed};
@@ -357,4 +357,37 @@ mod open_bugs {
         let drops = drops_its_last_block(true, &["blocks", "blocks.copy", "vouched"], Vec::clear).await;
         assert!(!drops, "it helps to drop a block that it had");
     }
+}
+
+#[test]
+fn a_node_whose_state_differs_from_the_certified_one_takes_that_and_no_other() {
+    let node = Stopped::new();
+    let (log, replica) = node.start().unwrap();
+    let others = Replica::new(network(&node.notary));
+    let mut theirs = Snapshot::clone(&replica.current());
+    theirs.state.mark(theirs.tip.moment, &mut vec![Digest::default()]);
+    others.publish(theirs.into());
+    let add_block = |item: Item| {
+        let (tip, entries) = (others.current().tip, vec![wire::encode(&item)]);
+        let (height, commitment) = (tip.height + 1, Header::commit(&entries));
+        let header = Header { height, round: height, time_ms: height * 60_000, ..node.blocks[0].block.header };
+        let block = Block { header: Header { parent: tip.digest, entries: commitment, ..header }, entries };
+        let update = Update { blocks: vec![node.notary.certify(block)], ..Update::default() };
+        others.take(update.clone()).and_then(|()| log.take(&replica, update)).unwrap();
+    };
+    add_block(Item::Mark(Digest::default()));
+    let certified = node.endorse(others.current().encode());
+    let checkpoint = certified.checkpoint();
+    add_block(Item::Endorsement(Endorsed { checkpoint, endorsement: [[1; 48]; 2] }));
+    log.come_back(&replica, certified.clone());
+    assert!(replica.current() != others.current());
+
+    add_block(Item::Endorsement(Endorsed { checkpoint, endorsement: certified.endorsement.unwrap() }));
+    add_block(Item::Mark(Digest::default()));
+    log.come_back(&replica, others.current().encode());
+    assert!(replica.current() != others.current());
+    log.come_back(&replica, certified);
+    assert!(replica.current() == others.current());
+    log.save_snapshot().unwrap();
+    assert!(node.start().unwrap().1.current() == others.current());
 }
