@@ -42,6 +42,10 @@ fn replay(release: Rules) -> BTreeSet<u8> {
             Step::Apply { now, item, era, is_rubbish: was_rubbish } => {
                 let Ok(Item::Entry(entry)) = borsh::from_slice(&item) else { panic!("an entry no longer decodes") };
                 assert_eq!(is_rubbish(&network.in_era(era), &item), was_rubbish, "{entry:?}");
+                // That release refused an upgrade to later rules, and no block of its own holds one.
+                if entry.is_upgrade() && entry.since() > release {
+                    continue;
+                }
                 let outcome = state.apply(&network, &Plain, now, &entry).map(|_| counted.insert(item[1]));
                 format!("{entry:?}, which gave {outcome:?}")
             }
