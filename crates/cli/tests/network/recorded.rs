@@ -1,4 +1,4 @@
-//! The networks that the first release wrote, and what their clients were told. See `fixtures/README.md`.
+//! The networks that earlier releases wrote, and what their clients were told. See `fixtures/README.md`.
 
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ledgerline_cli::local::folders;
 use ledgerline_client::wire::Update;
 use ledgerline_client::{Replica, files};
-use ledgerline_ledger::Snapshot;
+use ledgerline_ledger::{Rules, Snapshot};
 use ledgerline_node::Config;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -50,9 +50,13 @@ pub struct Recorded {
 }
 
 impl Recorded {
-    /// A copy, with no node running.
+    /// A copy of one of the first release's, with no node running.
     pub fn unpack(name: &str) -> Self {
-        let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../fixtures/rules-1/{name}.tar.xz"));
+        Self::unpack_under(Rules::FIRST, name)
+    }
+
+    pub fn unpack_under(rules: Rules, name: &str) -> Self {
+        let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../fixtures/rules-{rules}/{name}.tar.xz"));
         let network = Cooperative::empty();
         assert!(Command::new("tar").arg("-xmf").arg(archive).current_dir(network.dir()).status().unwrap().success());
         let told = serde_json::from_slice(&std::fs::read(network.dir().join("recorded/record.json")).unwrap()).unwrap();
@@ -109,6 +113,14 @@ impl Recorded {
         }
         assert!(!endorsed.is_empty());
         endorsed.iter().for_each(|checkpoint| assert_eq!(*checkpoint, reached[checkpoint.height as usize - 1]));
+        replica.current()
+    }
+
+    /// The last snapshot that a node has saved, which it does only if the council has certified its own state.
+    pub fn certified_at(&self, index: usize) -> Arc<Snapshot> {
+        let replica = Replica::new(self.network.home().network().clone());
+        let snapshot = files::read(&self.network.data(index).join("log/snapshot")).ok();
+        replica.take(Update { snapshot, ..Update::default() }).unwrap();
         replica.current()
     }
 

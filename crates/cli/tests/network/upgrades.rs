@@ -1,4 +1,6 @@
-//! A network that the first release left, at whatever moment, becomes this release's, and loses nothing.
+//! A network that an earlier release left, at whatever moment, becomes this release's, and loses nothing.
+
+mod second;
 
 use ledgerline_cli::local::{self, folders};
 use ledgerline_ledger::{Rotation, Rules, State};
@@ -6,7 +8,7 @@ use ledgerline_query::Trip;
 use serde_json::{Value, json};
 
 use crate::books::await_full_strength;
-use crate::harness::{Cooperative, eventually};
+use crate::harness::{Cooperative, PROGRAM, eventually};
 use crate::recorded::{Answer, Load, Recorded};
 use crate::trips::Row;
 
@@ -23,6 +25,17 @@ fn assert_says_all(now: &Value, then: &Value) {
 }
 
 impl Recorded {
+    /// Starts some nodes with this program, and leaves the rules as they are.
+    fn start(&self, nodes: std::ops::Range<usize>) {
+        let nodes = &folders(self.network.dir()).unwrap()[nodes];
+        tokio::runtime::Runtime::new().unwrap().block_on(local::start(PROGRAM.as_ref(), nodes)).unwrap();
+    }
+
+    fn sign(&self, group: usize) {
+        let (key, petition) = (self.network.dir().join(format!("keys/group-{group}.key")), self.path("petition"));
+        last(&self.network, &["group", "--key", key.to_str().unwrap(), "upgrade", petition.to_str().unwrap()]);
+    }
+
     fn check_exhibits(&self) {
         let (stranger, charter) = (Cooperative::empty(), self.network.dir().join("charter"));
         for Answer { exhibit, verified, .. } in &self.told.answers {
@@ -92,14 +105,18 @@ impl Recorded {
 }
 
 fn upgrades(name: &str, was_stopped: impl Fn(&State) -> bool) -> Recorded {
-    let old = Recorded::unpack(name).reserved();
+    upgrades_from(Rules::FIRST, name, was_stopped)
+}
+
+fn upgrades_from(rules: Rules, name: &str, was_stopped: impl Fn(&State) -> bool) -> Recorded {
+    let old = Recorded::unpack_under(rules, name).reserved();
     let state = &old.replay().state;
-    assert!(state.rules() == Rules::FIRST && was_stopped(state), "it was not stopped when its name says: {state:?}");
+    assert!(state.rules() == rules && was_stopped(state), "it was not stopped when its name says: {state:?}");
     old.check_exhibits();
 
     old.network.restart();
     assert_eq!(old.network.status()["rules"], Rules::current().0);
-    assert!(old.formats().iter().all(|&format| format > 5));
+    assert!(old.formats().iter().all(|&format| format > 6));
     old.check_old_jobs();
     old.check_resent_trips();
     old.hand_over();
@@ -167,17 +184,9 @@ fn a_network_that_lost_its_council_before_the_switch_starts_and_is_switched_by_i
 fn until_the_groups_sign_nothing_is_computed_or_raised_and_a_late_node_catches_up() {
     let old = Recorded::unpack("job").reserved();
     let (network, job) = (&old.network, old.told.running[0]["job"].as_str().unwrap());
-    let start = |nodes| {
-        let program = env!("CARGO_BIN_EXE_ledgerline").as_ref();
-        tokio::runtime::Runtime::new().unwrap().block_on(local::start(program, nodes)).unwrap();
-    };
-    let (nodes, stopped_at) = (folders(network.dir()).unwrap(), old.replay().tip.height);
-    start(&nodes[..3]);
-    let sign = |group: usize| {
-        let (key, petition) = (network.dir().join(format!("keys/group-{group}.key")), old.path("petition"));
-        last(network, &["group", "--key", key.to_str().unwrap(), "upgrade", petition.to_str().unwrap()]);
-    };
-    (0..2).for_each(sign);
+    let stopped_at = old.replay().tip.height;
+    old.start(0..3);
+    (0..2).for_each(|group| old.sign(group));
     eventually("the log goes on", || network.status()["height"].as_u64() > Some(stopped_at + 8));
     assert_says_all(&network.status(), &json!({"rules": 1, "open_jobs": 1}));
     assert_eq!(old.formats(), [5; 4]);
@@ -185,15 +194,34 @@ fn until_the_groups_sign_nothing_is_computed_or_raised_and_a_late_node_catches_u
         network.run(&["result", job, "--timeout", "2s"]).stderr.contains("ledgerline group upgrade")
     });
 
-    sign(2);
+    old.sign(2);
     assert_says_all(&last(network, &["result", job]), &old.told.running[0]);
     assert_eq!(old.formats(), [7, 7, 7, 5]);
     old.check_new_trips();
-    start(&nodes[3..]);
+    old.start(3..4);
     await_full_strength(network);
     assert_eq!(old.formats(), [7; 4]);
 
     network.local("upgrade", "").ok();
     old.check_old_versions();
     old.check_verdicts();
+}
+
+/// All are killed, so that none can make up for what another has lost.
+#[test]
+fn nodes_that_are_all_killed_as_their_formats_are_raised_lose_nothing() {
+    let old = Recorded::unpack_under(Rules(2), "handoff").reserved();
+    old.start(0..5);
+    (0..2).for_each(|group| old.sign(group));
+    std::thread::scope(|scope| {
+        let last = scope.spawn(|| old.sign(2));
+        while !last.is_finished() && old.formats().iter().all(|&format| format == 6) {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        old.network.kill(&[0, 1, 2, 3, 4]);
+        old.start(0..5);
+    });
+    eventually("every node has switched", || old.formats().iter().all(|&format| format > 6));
+    old.check_old_versions();
+    old.check_resent_trips();
 }

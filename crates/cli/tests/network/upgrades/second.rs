@@ -1,0 +1,65 @@
+//! The networks that the second release left.
+
+use ledgerline_ledger::{Position, Rotation, Rules};
+use ledgerline_query::Days;
+use serde_json::json;
+
+use super::{last, upgrades_from};
+use crate::harness::eventually;
+use crate::recorded::Recorded;
+
+const SECOND: Rules = Rules(2);
+
+#[test]
+fn a_handoff_that_was_cut_short_loses_nothing() {
+    upgrades_from(SECOND, "handoff", |state| state.partitions().any(|it| it.custodies().count() > 1));
+}
+
+#[test]
+fn a_council_that_was_dealing_its_key_goes_on() {
+    upgrades_from(SECOND, "rotation", |state| {
+        matches!(state.council().rotation(), Rotation::Resharing { .. } | Rotation::Closing { .. })
+    });
+}
+
+#[test]
+fn a_verdict_can_still_be_checked_and_a_withdrawal_stands() {
+    upgrades_from(SECOND, "verdict", |state| !state.verdicts().is_empty());
+}
+
+#[test]
+fn a_council_that_was_decreed_goes_on() {
+    // Its recorded blocks are those before the decree.
+    let old = upgrades_from(SECOND, "decree", |state| state.council().decree().is_none());
+    assert!(old.certified_at(0).state.council().decree().is_some());
+}
+
+#[test]
+fn packed_trips_are_all_there() {
+    upgrades_from(SECOND, "packs", |state| state.indexed_rows() == Some(0));
+}
+
+#[test]
+fn misdated_trips_get_their_day_and_a_node_with_a_state_of_its_own_takes_the_certified_one() {
+    let old = Recorded::unpack_under(SECOND, "spoilt").reserved();
+    let (spoilt, astray) = (old.certified_at(0), old.certified_at(4));
+    assert!(spoilt.state.rules() == SECOND && astray.state.rules() == Rules::FIRST);
+    let first = Position(old.told.loads[0].receipts[0]["position"].as_u64().unwrap());
+    assert!(spoilt.state.jobs().intake().has(Days { first: 0, end: 1 }, first));
+    old.check_exhibits();
+
+    old.start(0..5);
+    eventually("it has the certified state", || old.certified_at(4).tip.height >= spoilt.tip.height);
+    assert_eq!(old.certified_at(4).state.rules(), SECOND);
+
+    old.network.local("upgrade", "--timeout 180s").ok();
+    let saved: usize = old.told.loads.iter().map(|load| old.trips(load).len()).sum();
+    let version = old.told.answers.last().unwrap().result["version"].to_string();
+    for sql in ["SELECT count(*) FROM trips", "SELECT count(*) FROM trips WHERE saved_at >= '2020-01-01'"] {
+        assert_eq!(last(&old.network, &["query", sql])["rows"], json!([[saved]]), "{sql}");
+        assert_eq!(last(&old.network, &["query", sql, "--version", &version])["rows"], json!([[saved]]), "{sql}");
+    }
+    eventually("all agree", || (0..5).all(|index| old.certified_at(index).state.rules() == Rules::current()));
+    old.check_old_versions();
+    old.check_resent_trips();
+}
