@@ -92,6 +92,9 @@ enum Act {
         /// Switch at this time instead, whoever is ready: in UTC, as 2027-03-01T04:00:00Z. A network of the first release needs one
         #[arg(long, value_name = "TIME")]
         at: Option<humantime::Timestamp>,
+        /// If the log has stopped: a copy of any node's data/log/snapshot, which says who the groups are. It needs a time too
+        #[arg(long, value_name = "FILE")]
+        snapshot: Option<PathBuf>,
         petition: PathBuf,
     },
     /// Sign for adding cities for good, in the charter's spare places, likewise
@@ -172,7 +175,9 @@ impl Command {
                 Act::IndexedRows { rows, petition } => {
                     sign(&poster, &own, indexing(&client, rows, &petition).await?, &petition, output).await
                 }
-                Act::Upgrade { at, petition } => upgrade::sign(&home, &poster, &own, at, &petition, output).await,
+                Act::Upgrade { at, snapshot, petition } => {
+                    upgrade::sign(&home, &poster, &own, at, snapshot.as_deref(), &petition, output).await
+                }
                 Act::AddCities { cities, petition } => {
                     sign(&poster, &own, adding(&client, &cities, &petition).await?, &petition, output).await
                 }

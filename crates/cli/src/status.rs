@@ -159,6 +159,16 @@ pub(crate) async fn stock(client: &Client, partition: &Partition, roster: &Roste
     FuturesUnordered::from_iter(peers.map(ask)).filter_map(|reply| ready(reply.ok())).next().await
 }
 
+/// Whether the nodes refuse this program's links. It asks until some node shows which, since any may be down.
+pub(crate) async fn runs_another_release(client: &Client) -> bool {
+    while tokio::time::timeout(std::time::Duration::from_secs(1), client.follower().heard()).await.is_err() {
+        if client.other_release().await.is_some() {
+            return true;
+        }
+    }
+    false
+}
+
 /// Says that a client cannot see the log, and why if it is the nodes' version.
 pub async fn unreachable(client: &Client) -> String {
     let silent = "no node could show the log as it was within the last epoch; is the network running?";

@@ -11,7 +11,7 @@
 //! hints                                                    where other nodes were last seen
 //! decree                                                   the last replacement of a lost council
 //! pledge                                                   the decrees that it has promised to wait for
-//! upgrade                                                  the groups' signatures for the switch from the first release
+//! upgrade                                                  the groups' signatures for a switch that the log could not be told of
 //! lock                                                     held, with its process id, by the node that runs
 //! data-is-mounted                                          there while `data` is on a disk of its own
 //! data/                                                    all that it learns; may be lost or rolled back
@@ -30,7 +30,7 @@ use ledgerline_client::files::{self, FileError};
 use ledgerline_client::wire;
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_disk::Dir;
-use ledgerline_ledger::{Councillor, Network, Rejection, Resolved, Role, Rules, Signed, Vouch};
+use ledgerline_ledger::{Councillor, Network, Rejection, Role, Rules, Signed, Vouch};
 use ledgerline_net::Peer;
 use ledgerline_sharing::Seed;
 
@@ -172,15 +172,6 @@ impl Folder {
         Ok(())
     }
 
-    /// Has the node leave the first release at the time that the groups have signed for.
-    pub fn schedule(&self, upgrade: &Resolved) -> Result<(), FileError> {
-        self.keep("upgrade", &wire::encode(upgrade))
-    }
-
-    pub(crate) fn upgrade(&self) -> Result<Option<Resolved>, FileError> {
-        self.dir()?.has("upgrade")?.then(|| files::read(&self.path.join("upgrade"))).transpose()
-    }
-
     fn format(&self) -> Result<String, FileError> {
         let path = self.path.join("format");
         fs::read_to_string(&path).map_err(FileError::at(&path))
@@ -214,6 +205,11 @@ impl Folder {
     pub fn adopt(&self, network: &Network) -> Result<(), FileError> {
         if self.network().is_ok_and(|own| own.id() == network.id()) {
             return Ok(());
+        }
+        // For all that a new node knows, the network has yet to switch. It raises its format when it learns otherwise.
+        if !self.charter().exists() && !self.data().join("log").exists() {
+            let founding = network.founding_rules();
+            self.keep("format", format_of(switch::kept_rules(founding).unwrap_or(founding)).as_bytes())?;
         }
         files::create_charter(&self.charter(), network)
     }

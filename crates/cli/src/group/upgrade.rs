@@ -1,15 +1,19 @@
 //! `ledgerline group upgrade`
 
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use humantime::Timestamp;
-use ledgerline_client::{files, now_ms, wire};
+use ledgerline_client::{Client, age, files, now_ms, wire};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Entry, Resolution, Resolved, Rules};
 
 use super::{Poster, add_signature, carry_out};
+use crate::status::runs_another_release;
 use crate::{Failure, Home, Output};
+
+/// How old a state may be that a majority is counted by, while the log moves.
+const RECENT: Duration = Duration::from_secs(600);
 
 /// Later signers sign for the rules and the time that the first has put in the file.
 pub(super) async fn sign(
@@ -17,6 +21,7 @@ pub(super) async fn sign(
     poster: &Poster,
     own: &SigningKey,
     at: Option<Timestamp>,
+    snapshot: Option<&Path>,
     path: &Path,
     output: Output,
 ) -> Result<String, Failure> {
@@ -27,17 +32,25 @@ pub(super) async fn sign(
         return Err(Failure::BadInput("--at is in the past; it is read as UTC".into()));
     }
     let not_before_ms = at_ms.or(begun.map(|(_, at_ms)| at_ms)).unwrap_or(0);
-    // The first release cannot be told anything, so its volunteers are.
-    let runs_first_release = home.rules() == Rules::FIRST && client.other_release().await.is_some();
-    if runs_first_release && not_before_ms == 0 {
-        return Err(Failure::BadInput("the nodes run the first release, so give the switch a time with --at".into()));
+    // A log that has stopped, or is an earlier release's, cannot be told anything, so its volunteers are.
+    let has_stopped = snapshot.map(|path| take_snapshot(client, path)).transpose()?.is_some();
+    let is_for_volunteers = has_stopped || (home.rules() < Rules::current() && runs_another_release(client).await);
+    if is_for_volunteers && not_before_ms == 0 {
+        let advice = "this program cannot put the call in the log; sign with the one that the nodes run, or if they run the first \
+             release or their log has stopped, give the switch a time with --at";
+        return Err(Failure::BadInput(advice.into()));
     }
-    let current = if runs_first_release { client.replica().current() } else { client.ready().await };
+    let current = if is_for_volunteers { client.replica().current() } else { client.ready().await };
+    if is_for_volunteers && !has_stopped && age(current.tip) > RECENT {
+        let advice = "this folder does not show who today's groups are; run `status` on it with the old program, and sign \
+             again. If the log has stopped, give a copy of a node's data/log/snapshot with --snapshot";
+        return Err(Failure::BadInput(advice.into()));
+    }
     let rules = begun.map_or(current.state.rules().next().max(Rules::current()), |(rules, _)| rules);
     let upgrade = Resolution::Upgrade { rules, not_before_ms };
     let petition = add_signature(client.network(), &current.state, own, upgrade, path, output)?;
     output.say(format!("This is for rules {rules}, {}.", ledgerline_client::when_to_switch(not_before_ms)));
-    if runs_first_release {
+    if is_for_volunteers {
         let order = path.with_added_extension("signed");
         if petition.has_majority() {
             files::replace(&order, &wire::encode(&Entry::from(petition.resolved.clone())))
@@ -50,4 +63,11 @@ pub(super) async fn sign(
     }
     let kind = if rules <= Rules::current() { Entry::Resolution } else { Entry::Proposal };
     carry_out(poster, &kind(petition.resolved.clone()), &petition, output).await
+}
+
+/// Brings the client up to a copy of a node's snapshot.
+fn take_snapshot(client: &Client, path: &Path) -> Result<(), Failure> {
+    let snapshot = Some(files::read(path).map_err(Failure::bad_input)?);
+    let taken = client.replica().take(wire::Update { snapshot, ..Default::default() });
+    taken.map_err(|why| Failure::BadInput(format!("cannot use {}: {why}", path.display())))
 }

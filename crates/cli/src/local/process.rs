@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use ledgerline_client::is_fresh;
 use ledgerline_client::wire::{self, Health, NoReply, Probe};
+use ledgerline_ledger::Rules;
 use ledgerline_net::Endpoint;
-use ledgerline_node::Folder;
+use ledgerline_node::{Folder, NO_PREVIOUS};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::sleep;
@@ -41,6 +42,7 @@ pub(super) fn command(program: &Path, verb: &str, folder: &Folder) -> anyhow::Re
     let file = file.with_context(|| format!("cannot write {}", log.display()))?;
     let mut command = Command::new(program);
     command.args(["node", verb]).arg(folder.path()).current_dir(folder.path()).process_group(0);
+    command.env(NO_PREVIOUS, Rules::current().to_string());
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(file);
     Ok(command)
 }

@@ -3,14 +3,15 @@
 mod doctor;
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
-use ledgerline_client::{files, when_to_switch};
-use ledgerline_ledger::{Entry, Role, Rules, Signed, Statement, Vouch};
-use ledgerline_node::{Address, Config, Folder};
+use ledgerline_client::{Client, files, when_to_switch};
+use ledgerline_ledger::{Entry, Role, Rules, Signed, Vouch};
+use ledgerline_node::{Address, Config, Folder, previous_program};
 use serde_json::json;
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
@@ -18,6 +19,8 @@ use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::charter::{self, Card};
+use crate::home::anonymous;
+use crate::status::runs_another_release;
 use crate::{Failure, Options, Output, recover};
 
 /// A node computes and waits for its disk on other threads, which come and go.
@@ -75,7 +78,7 @@ pub enum Command {
     Doctor { folder: PathBuf },
     /// Have the node of a folder hand over its shares. Keep it running until its log says that it has
     Leave { folder: PathBuf },
-    /// Have a node of the first release change to this program at the time that the member groups have signed for
+    /// Have a node change to this program at the time in the member groups' file, if the log cannot be told of it
     Upgrade {
         folder: PathBuf,
         /// From `ledgerline group upgrade --at`
@@ -105,6 +108,7 @@ impl Command {
             }
             Self::Run { folder } => match ledgerline_node::run(Folder::new(folder)).await? {},
             Self::Doctor { folder } => {
+                hand_to_previous(&Folder::new(folder.clone())).await?;
                 doctor::examine(&Folder::new(folder), options.timeout.unwrap_or(Duration::from_secs(15)), output)
                     .await?;
             }
@@ -164,7 +168,17 @@ fn join(folder: &Folder, charter: &Path, vouch: &Path, output: Output) -> anyhow
     Ok(())
 }
 
-/// Only the log knows who today's groups are, and checks that when the time has come.
+/// Until the network switches, only the previous program can speak to it. So that runs this command, if it is kept.
+async fn hand_to_previous(folder: &Folder) -> std::io::Result<()> {
+    if let (Some(mut program), Ok(network)) = (previous_program(folder), folder.network()) {
+        let client = Client::start(network.into(), &anonymous(), None, files::read_hints(&folder.hints()));
+        if tokio::time::timeout(Duration::from_secs(15), runs_another_release(&client)).await == Ok(true) {
+            return Err(program.exec());
+        }
+    }
+    Ok(())
+}
+
 fn schedule(folder: PathBuf, signed: &Path) -> anyhow::Result<String> {
     let advice =
         || format!("{} is not the file that `group upgrade --at` writes once a majority has signed", signed.display());
@@ -172,12 +186,16 @@ fn schedule(folder: PathBuf, signed: &Path) -> anyhow::Result<String> {
     let (rules, at_ms) = upgrade.resolution.as_upgrade().with_context(advice)?;
     let folder = Folder::open(folder)?;
     ensure!(rules == Rules::current(), "it is for rules {rules}, and this program has rules {}", Rules::current());
-    let digest = upgrade.resolution.digest(&folder.network()?);
-    let is_genuine = upgrade.signatures.iter().all(|(group, signature)| group.signed(&digest, signature));
-    ensure!(is_genuine, "its signatures are not for this node's network");
-    folder.schedule(&upgrade)?;
+    ledgerline_node::schedule(&folder, &upgrade)?;
     let signers = Vec::from_iter(upgrade.signatures.keys().map(ToString::to_string)).join("\n");
-    Ok(format!("The node changes to this program {}. These groups have signed:\n{signers}", when_to_switch(at_ms)))
+    let when = match previous_program(&folder) {
+        Some(_) => when_to_switch(at_ms),
+        None => format!(
+            "when it is restarted, since the old one is not kept beside it. Restart it {}",
+            when_to_switch(at_ms)
+        ),
+    };
+    Ok(format!("The node changes to this program {when}. These groups have signed:\n{signers}"))
 }
 
 async fn found(folder: &Folder, draft: charter::Draft, output: Output) -> anyhow::Result<()> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use ledgerline_cli::local::{self, folders};
-use ledgerline_ledger::Rules;
+use ledgerline_ledger::{Resolution, Resolved, Rules};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -40,6 +40,12 @@ impl Installations {
     fn install(&self, index: usize, program: &Path) {
         let new = self.0.path().join("new");
         symlink(program, &new).and_then(|()| fs::rename(new, self.of(index))).unwrap();
+    }
+
+    /// Does not wait for the node, which may speak only the next protocol.
+    fn spawn(&self, network: &Cooperative, index: usize) {
+        let (runtime, folders) = (tokio::runtime::Runtime::new().unwrap(), folders(network.dir()).unwrap());
+        runtime.block_on(async { local::spawn(&self.of(index), &folders[index]).map(drop) }).unwrap();
     }
 
     fn start(&self, network: &Cooperative, index: usize) {
@@ -104,10 +110,7 @@ fn a_busy_network_switches_once_enough_are_ready_and_late_nodes_follow_by_themse
 
     network.program = programs.next();
     eventually("the log has the next rules", || network.status()["rules"] == Rules::current().next().0);
-    tokio::runtime::Runtime::new()
-        .unwrap()
-        .block_on(async { local::spawn(&programs.of(7), &nodes[7]).map(drop) })
-        .unwrap();
+    programs.spawn(&network, 7);
     for (trips, position) in &acknowledged {
         assert_eq!(network.load(trips).ok()[0]["position"], *position);
     }
@@ -119,4 +122,37 @@ fn a_busy_network_switches_once_enough_are_ready_and_late_nodes_follow_by_themse
     assert_eq!(network.totals(), totals(&rows));
     assert_eq!((network.status()["upgrade"].take(), network.run(&["verdicts"]).ok()), (json!(null), vec![]));
     network.run(&["verify", exhibit.to_str().unwrap()]).ok();
+}
+
+#[test]
+fn a_network_whose_log_has_stopped_switches_by_a_file_that_the_groups_sign() {
+    let programs = Installations::new(4);
+    let mut network = Cooperative::up(&format!("{UNGUARDED} --nodes 4 --committee 4 --grace 10m"));
+    let rows = network.synthesize(60, 1);
+    network.load(&rows).ok();
+    let (snapshot, petition) = (network.data(0).join("log/snapshot"), network.dir().join("petition"));
+    eventually("there is a snapshot", || snapshot.exists());
+    network.kill(&[2, 3]);
+
+    network.program = programs.next();
+    fs::remove_file(network.dir().join("checkpoint")).unwrap();
+    let overdue = Resolution::Upgrade { rules: Rules::current().next(), not_before_ms: 1 };
+    fs::write(&petition, borsh::to_vec(&Resolved::new(overdue)).unwrap()).unwrap();
+    let sign = |group: usize, more: &[&str]| {
+        let key = network.dir().join(format!("keys/group-{group}.key"));
+        let (key, petition) = (key.to_str().unwrap(), petition.to_str().unwrap());
+        network.run(&[&["group", "--timeout", "180s", "--key", key, "upgrade", petition], more].concat())
+    };
+    sign(0, &[]).fails(2, "who today's groups are");
+    (0..3).for_each(|group| _ = sign(group, &["--snapshot", snapshot.to_str().unwrap()]).ok());
+
+    network.kill(&[0, 1]);
+    let signed = petition.with_extension("signed");
+    for (index, node) in folders(network.dir()).unwrap().iter().enumerate() {
+        network.run(&["node", "upgrade", node.path().to_str().unwrap(), signed.to_str().unwrap()]).ok();
+        programs.install(index, &programs.next());
+        programs.spawn(&network, index);
+    }
+    assert_eq!(network.totals(), totals(&rows));
+    assert_eq!(network.status()["rules"], Rules::current().next().0);
 }

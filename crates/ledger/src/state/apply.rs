@@ -151,7 +151,10 @@ impl State {
         if is_in_force {
             return Err(Rejection::Repeated);
         }
-        self.roster.groups().check(network, resolved)?;
+        // A proposal had its majority when the log took it, and nodes have changed their programs on that word.
+        if self.proposal().is_none_or(|proposal| proposal.upgrade != *resolved) {
+            self.roster.groups().check(network, resolved)?;
+        }
         if let Resolution::Withdraw(key) = &resolved.resolution {
             resolved.signatures.keys().try_for_each(|group| self.roster.has_room(group, key))?;
         }

@@ -225,3 +225,21 @@ fn a_kind_of_entry_that_the_second_release_lacked_is_rubbish_under_its_rules() {
         assert!(is_rubbish(&network, &[head, vec![1; 1 << 17]].concat()));
     }
 }
+
+#[test]
+fn a_call_that_the_log_has_taken_is_carried_out_though_the_groups_have_changed_since() {
+    let mut log = old_log();
+    switch(&mut log);
+    let signed = |not_before_ms| {
+        let upgrade = Resolved::new(Resolution::Upgrade { rules: Rules(3), not_before_ms });
+        MAJORITY.iter().fold(upgrade, |it, &group| it.signed_by(&log.network, &key("group", group)))
+    };
+    let (called, other) = (signed(0), signed(1));
+    log.apply(&Entry::Proposal(called.clone())).unwrap();
+    for group in [10, 11] {
+        resolve(&mut log, Resolution::Admit(key("group", group).public()), MAJORITY).unwrap();
+    }
+    assert_eq!(log.apply(&other.into()).err(), Some(Rejection::TooFewSignatures { given: 3, needed: 4 }));
+    log.apply(&called.into()).unwrap();
+    assert_eq!(log.state.rules(), Rules(3));
+}

@@ -40,6 +40,23 @@ fn packed_trips_are_all_there() {
 }
 
 #[test]
+fn a_study_and_routine_answers_stand() {
+    upgrades_from(SECOND, "study", |state| state.jobs().last_version().is_some());
+}
+
+#[test]
+fn a_summary_and_derived_columns_give_the_same_answers() {
+    upgrades_from(SECOND, "derived", |state| state.partitions().all(|it| it.summary(state.roster()).is_some()));
+}
+
+#[test]
+fn a_postponed_job_is_answered() {
+    upgrades_from(SECOND, "postponed", |state| {
+        state.jobs().open().iter().any(|job| job.postponed_until_ms().is_some())
+    });
+}
+
+#[test]
 fn misdated_trips_get_their_day_and_a_node_with_a_state_of_its_own_takes_the_certified_one() {
     let old = Recorded::unpack_under(SECOND, "spoilt").reserved();
     let (spoilt, astray) = (old.certified_at(0), old.certified_at(4));

@@ -1,0 +1,125 @@
+//! When this program takes a node over from the previous one, for which a script stands in.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use ledgerline_cli::local::{self, folders};
+use ledgerline_client::{files, wire};
+use ledgerline_committee::SigningKey;
+use ledgerline_ledger::{Entry, Resolution, Resolved, Rules};
+use ledgerline_node::Folder;
+use tokio::time::timeout;
+
+use crate::harness::{PROGRAM, eventually};
+use crate::recorded::Recorded;
+
+/// This program, started on a folder with the stand-in beside it.
+struct Supervisor {
+    process: Child,
+    log: PathBuf,
+}
+
+impl Supervisor {
+    /// Returns the command of this program.
+    fn install(old: &Recorded, kept: Rules) -> PathBuf {
+        let (program, previous) = (old.path("ledgerline"), old.path(&format!("ledgerline-rules-{kept}")));
+        symlink(PROGRAM, &program).unwrap();
+        symlink(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/network/upgrades/stand-in"), previous).unwrap();
+        program
+    }
+
+    fn start(old: &Recorded, kept: Rules, node: &Folder) -> Self {
+        let program = Self::install(old, kept);
+        let log = old.path("log");
+        let stderr = fs::File::create(&log).unwrap();
+        let process = Command::new(program).args(["node", "run"]).arg(node.path()).stderr(stderr).spawn().unwrap();
+        Self { process, log }
+    }
+
+    fn awaits(&self, words: &str) {
+        eventually(words, || fs::read_to_string(&self.log).unwrap().contains(words));
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+fn overdue(old: &Recorded, rules: Rules, groups: usize) -> Resolved {
+    let home = old.network.home();
+    let key = |group| SigningKey::new(&home.secret(&format!("group-{group}")).unwrap());
+    let unsigned = Resolved::new(Resolution::Upgrade { rules, not_before_ms: 1 });
+    (0..groups).fold(unsigned, |resolved, group| resolved.signed_by(home.network(), &key(group)))
+}
+
+#[test]
+fn a_file_that_the_log_would_not_take_is_refused_and_ends_no_program() {
+    let old = Recorded::unpack_under(Rules(2), "packs").reserved();
+    let (node, file) = (folders(old.network.dir()).unwrap().swap_remove(0), old.path("signed"));
+    let schedule = |groups| {
+        files::replace(&file, &wire::encode(&Entry::from(overdue(&old, Rules::current(), groups)))).unwrap();
+        old.network.run(&["node", "upgrade", node.path().to_str().unwrap(), file.to_str().unwrap()])
+    };
+    schedule(2).fails(2, "groups must sign");
+
+    // As if a group had been admitted since the node was given it.
+    files::replace(&node.path().join("upgrade"), &wire::encode(&overdue(&old, Rules::current(), 2))).unwrap();
+    let supervisor = Supervisor::start(&old, Rules(2), &node);
+    supervisor.awaits("the previous release runs on");
+    supervisor.awaits("the stand-in runs");
+    assert!(!node.is_locked());
+    schedule(3).ok();
+    eventually("this program runs the node", || node.is_locked());
+}
+
+#[test]
+fn a_late_node_changes_programs_on_one_nodes_proof_though_its_hints_are_gone() {
+    let old = Recorded::unpack("job").reserved();
+    let late = folders(old.network.dir()).unwrap().swap_remove(3);
+    fs::write(late.hints(), "").unwrap();
+    old.start(0..3);
+    let supervisor = Supervisor::start(&old, Rules::FIRST, &late);
+    supervisor.awaits("the stand-in runs");
+    (0..3).for_each(|group| old.sign(group));
+    eventually("it has switched", || old.formats() == [7; 4]);
+}
+
+#[test]
+fn a_node_that_is_restored_before_the_switch_is_run_by_the_previous_program() {
+    let old = Recorded::unpack("split").reserved();
+    let (lost, node) = (folders(old.network.dir()).unwrap().swap_remove(0), Folder::new(old.path("restored")));
+    fs::create_dir(node.path()).and_then(|()| fs::copy(lost.identity_path(), node.identity_path())).unwrap();
+    let paths = [node.path().into(), lost.charter(), lost.path().join("vouch")];
+    let [path, charter, vouch] = paths.each_ref().map(|it: &PathBuf| it.to_str().unwrap());
+    old.network.run(&["node", "init", path, "--address", &lost.peer().unwrap().address.to_string()]).ok();
+    old.network.run(&["node", "join", path, "--charter", charter, "--vouch", vouch]).ok();
+    // The network may have gone on to rules 2 since its founding, which left this file.
+    files::replace(&node.path().join("upgrade"), &wire::encode(&overdue(&old, Rules(2), 3))).unwrap();
+    let supervisor = Supervisor::start(&old, Rules(2), &node);
+    supervisor.awaits("the stand-in runs");
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(node.last_pid().is_none());
+}
+
+#[test]
+fn a_local_network_is_started_with_this_program_though_the_previous_one_is_kept() {
+    let old = Recorded::unpack_under(Rules(2), "verdict").reserved();
+    let (program, home) = (Supervisor::install(&old, Rules(2)), old.network.home());
+    let started = async { timeout(Duration::from_secs(180), local::restart(&program, &home, &[])).await };
+    tokio::runtime::Runtime::new().unwrap().block_on(started).unwrap().unwrap();
+    assert!(folders(old.network.dir()).unwrap().iter().all(Folder::is_locked));
+}
+
+#[test]
+fn a_node_that_has_looked_in_vain_for_the_previous_program_survives_a_broken_link() {
+    let old = Recorded::unpack_under(Rules(2), "rotation").reserved();
+    old.start(0..1);
+    old.network.signal(rustix::process::Signal::PIPE, &[0]);
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(old.network.running(), [0]);
+}

@@ -1,0 +1,25 @@
+//! Reading the log of a folder that another process may be running on.
+
+use ledgerline_client::Replica;
+use ledgerline_disk::{Dir, Result};
+
+use super::saved::{self, SavedBlocks};
+use crate::Folder;
+
+/// A replica that has come as far as the folder's disk allows.
+pub(crate) fn peek(folder: &Folder) -> Result<Replica> {
+    let (replica, path) = (Replica::new(folder.network()?.into()), folder.data().join("log"));
+    if !path.exists() {
+        return Ok(replica);
+    }
+    // The blocks come first, since a node lets go of them only when a later snapshot is on disk.
+    let dir = Dir::open(&path)?;
+    let (_, mut blocks) = SavedBlocks::read(&dir)?;
+    if let Some((_, snapshot)) = saved::snapshot(&dir, &replica)?.and_then(|verified| verified.snapshot) {
+        replica.publish(snapshot.into());
+    }
+    while let Some(verified) = blocks.next(&replica)? {
+        verified.blocks.iter().for_each(|certified| replica.publish(replica.step(&certified.block)));
+    }
+    Ok(replica)
+}
