@@ -207,7 +207,7 @@ impl Folder {
             return Ok(());
         }
         // For all that a new node knows, the network has yet to switch. It raises its format when it learns otherwise.
-        if !self.charter().exists() && !self.data().join("log").exists() {
+        if !self.dir()?.has("charter")? && !self.dir()?.has("data/log")? {
             let founding = network.founding_rules();
             self.keep("format", format_of(switch::kept_rules(founding).unwrap_or(founding)).as_bytes())?;
         }

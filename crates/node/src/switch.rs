@@ -15,7 +15,6 @@ use ledgerline_client::wire::{self, Health, NoReply, Probe};
 use ledgerline_client::{is_current, now_ms};
 use ledgerline_ledger::{Entry, Installation, Rejection, Rules, Signed};
 use ledgerline_net::{CallError, Endpoint, Peer};
-use ledgerline_sharing::Seed;
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 

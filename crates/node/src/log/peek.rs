@@ -8,13 +8,13 @@ use crate::Folder;
 
 /// A replica that has come as far as the folder's disk allows.
 pub(crate) fn peek(folder: &Folder) -> Result<Replica> {
-    let (replica, path) = (Replica::new(folder.network()?.into()), folder.data().join("log"));
-    if !path.exists() {
+    let replica = Replica::new(folder.network()?.into());
+    if !folder.dir()?.has("data/log")? {
         return Ok(replica);
     }
     // The blocks come first, since a node lets go of them only when a later snapshot is on disk.
-    let dir = Dir::open(&path)?;
-    let (_, mut blocks) = SavedBlocks::read(&dir)?;
+    let dir = Dir::open(&folder.data().join("log"))?;
+    let mut blocks = SavedBlocks::read(&dir)?;
     if let Some((_, snapshot)) = saved::snapshot(&dir, &replica)?.and_then(|verified| verified.snapshot) {
         replica.publish(snapshot.into());
     }
