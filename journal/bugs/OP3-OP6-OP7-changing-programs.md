@@ -22,5 +22,16 @@
 **Test.** `crates/cli/tests/network/upgrades/previous.rs`, where a script plays the old program; `a_network_whose_log_has_stopped_switches_by_a_file_that_the_groups_sign`;
 and the ledger's `a_call_that_the_log_has_taken_is_carried_out_though_the_groups_have_changed_since`.
 
+These were also run once each, with the real programs on loopback. In each, all nodes ended with the same snapshot, and old versions answered alike with and without `saved_at`.
+
+| From | With |
+| --- | --- |
+| bc11aa1, 10 nodes | two admitted groups, uploads throughout, two nodes killed in the switch and two late |
+| 49f3c0c, 10 nodes | a node restored before the switch, uploads throughout, two killed and two late |
+| bc11aa1 through 49f3c0c, where `saved_at` counted 30 of 330 trips | the same, with both programs kept |
+| 49f3c0c, stopped since 9 of 10 nodes had moved | the groups' file |
+| 49f3c0c, 5 nodes, stopped since the council had lost its key | the groups' file, and then a decree |
+
 **Cost.** A group that signs a file runs one more command. A node that is restarted between the installation and the switch has a second process.
+A signer can still miss an admission of the last ten minutes, and the nodes then refuse the file.
 A node of the second release that is never restarted still counts only the council that it knew.
