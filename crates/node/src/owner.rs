@@ -48,9 +48,9 @@ impl Owner {
 }
 
 impl Folder {
-    /// Fails if `data` is that of another node or network. A node that has no key or charter fails later, for that reason.
+    /// Fails if `data` is that of another node or network. A node whose key or charter is missing or damaged fails later, for that reason.
     pub fn check_owner(&self) -> Result<(), FileError> {
-        match (self.owner(), Dir::open(self.path())?.folder("data")?) {
+        match (self.checked_vouch().and_then(|_| self.owner()), Dir::open(self.path())?.folder("data")?) {
             (Ok(owner), Some(data)) => owner.check(&data).map(drop),
             _ => Ok(()),
         }
