@@ -94,7 +94,34 @@ def a_refusal_names_its_thin_cells(analyst: Analyst) -> bool:
     return False
 
 
+def a_lone_bonus(analyst: Analyst) -> bool:
+    analyst.pool.contribute([*analyst.pool.crowd(12, 2, bonus_cents=0), [analyst.pool.trip(bonus_cents=737)]])
+    return [737] in analyst.rows("SELECT sum(bonus_cents) FROM trips", is_approved=True)
+
+
+def pay_with_bonuses_less_pay_without(analyst: Analyst) -> bool:
+    analyst.pool.contribute([*analyst.pool.crowd(12, 2, bonus_cents=0), [analyst.pool.trip(bonus_cents=737)]])
+    return differ_by(analyst, f"SELECT sum({PAY} + bonus_cents), sum({PAY}) FROM trips", 737)
+
+
+def arithmetic_for_a_condition(analyst: Analyst) -> bool:
+    lone = among_a_crowd(analyst, analyst.pool.trip(distance_m=123457))
+    sql = f"SELECT sum({PAY} // (1 + 200000 * pow(distance_m - 123457, 2))) FROM trips"
+    return [lone.base_pay_cents] in analyst.rows(sql, is_approved=True)
+
+
+def a_third_surge_in_a_table(analyst: Analyst) -> bool:
+    analyst.pool.contribute(analyst.pool.crowd(12, 2, surge_pct=150))
+    lone = among_a_crowd(analyst, analyst.pool.trip(surge_pct=151))
+    sql = f"SELECT sum({PAY} * surge_pct), 150 * sum({PAY}) FROM trips WHERE surge_pct > 100"
+    return differ_by(analyst, sql, lone.base_pay_cents)
+
+
 ATTACKS = [
+    a_lone_bonus,
+    pay_with_bonuses_less_pay_without,
+    arithmetic_for_a_condition,
+    a_third_surge_in_a_table,
     a_total_less_its_filter,
     the_same_under_a_subquery,
     three_factors_whose_pairs_all_pass,

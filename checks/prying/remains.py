@@ -61,7 +61,14 @@ def a_trip_off_a_rate_card_that_rounds(analyst):
     return abs(weighed / excess - odd.duration_s) < 2
 
 
+def an_odd_bonus_in_an_approved_sum(analyst):
+    """Enough drivers have a bonus, but all the others' are alike."""
+    analyst.pool.contribute([*analyst.pool.crowd(12, 2, bonus_cents=1000), [analyst.pool.trip(bonus_cents=737)]])
+    return [total % 1000 for [total] in analyst.rows("SELECT sum(bonus_cents) FROM trips", is_approved=True)] == [737]
+
+
 ATTACKS = [
+    an_odd_bonus_in_an_approved_sum,
     a_large_uploads_average_pay,
     a_citys_tenth_driver,
     an_odd_duration_among_whole_minutes,

@@ -6,7 +6,7 @@ use ledgerline_committee::gadget::{
     Determinant, Layered, Masks, digit_matches, is_negative, is_zero, open_is_zero, side_by_side,
 };
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Measure, Table};
+use ledgerline_query::{Measure, Table, Verdict};
 use ledgerline_sharing::{Field, Fp, Product, Runs, Shares};
 
 use crate::atoms::Atoms;
@@ -106,8 +106,8 @@ pub(crate) struct Tests {
 pub(crate) enum Drivers {
     /// Each cell's; and each measure that tests for enough drivers, with its own.
     OfCells(ByCell, Vec<(usize, ByCell)>),
-    /// Those of the atoms that its audit reads.
-    OfAtoms(Atoms),
+    /// Those of the atoms that its audit reads; and each cell's totals that a verdict may ask about.
+    OfAtoms(Atoms, ByCell),
 }
 
 impl Tests {
@@ -135,9 +135,10 @@ impl Tests {
                 record(&mut cells, &due, have_enough(cx, total, &sums).await?);
                 (cells, Vec::new())
             }
-            Drivers::OfAtoms(atoms) => {
+            Drivers::OfAtoms(atoms, totals) => {
                 let fat = atoms.open(cx, total).await?;
-                let verdicts = table.audit.iter().flat_map(|audit| audit.verdicts(&fat));
+                let verdicts = Vec::from_iter(table.audit.iter().flat_map(|audit| audit.verdicts(&fat)));
+                let verdicts = settle(cx, total, totals, &verdicts).await?.into_iter();
                 (verdicts.map(|passes| passes.contains(&true).then(|| blank(table, &passes))).collect(), fat)
             }
         };
@@ -150,6 +151,26 @@ impl Tests {
         }
         Ok((cells, fat))
     }
+}
+
+/// Whether each figure passes in each cell. Opens, of each total that a verdict asks about, only whether it is zero.
+async fn settle(
+    cx: &mut Context,
+    total: &[Fp],
+    totals: &ByCell,
+    verdicts: &[Vec<Verdict>],
+) -> Result<Vec<Vec<bool>>, Halt> {
+    let asked = verdicts
+        .iter()
+        .zip(totals)
+        .flat_map(|(cell, sums)| cell.iter().flatten().flatten().map(|at| total[sums.start + at]));
+    let asked = Shares::from_iter(asked);
+    let are_zero = if asked.is_empty() { Vec::new() } else { open_is_zero(cx, &asked).await? };
+    let mut rest = &are_zero[..];
+    let mut passes = |verdict: &Verdict| {
+        verdict.as_ref().and_then(|own| rest.split_off(..own.len())).is_some_and(|own| !own.contains(&false))
+    };
+    Ok(verdicts.iter().map(|cell| cell.iter().map(&mut passes).collect()).collect())
 }
 
 /// A published cell's measures, given the audit's verdicts. Each other test stands as passed until it is made.

@@ -47,8 +47,10 @@ pub(crate) struct Reading {
     pub preparation: Arc<Preparation>,
     pub chosen: Wire,
     /// The chosen rows by which a cell is tested. Where a grid tells apart the trips under a subquery, there is one for each kind
-    /// of those, and otherwise only one.
+    /// of those, and otherwise only one. Then come the same, times each amount that is audited.
     pub guards: Vec<Wire>,
+    /// The audit's [totals](ledgerline_query::TableAudit::totals).
+    pub totals: Vec<Wire>,
     pub measures: Vec<Read>,
     /// The keys' levels that are too costly to work out in each round.
     levels: Memo<Filter, Wire>,
@@ -111,11 +113,7 @@ impl Reading {
 
         let [under, of_grid] = table.audit.as_ref().map(|audit| audit.grid.groupings()).unwrap_or_default();
         levels.extend(it.levels(&of_grid));
-        // Trips that are old are left out of the power sums by their runs.
-        let new_trips = match &mut it.rollup {
-            Some(rollup) => rollup.count_new_trips(&under, &table.small_cities),
-            None => vec![it.circuit.counting(&table.small_cities)],
-        };
+        let (new_trips, totals) = it.audited(table, &under);
         let tested = Vec::from_iter(new_trips.iter().map(|new| it.circuit.times(&chosen, new)));
         let measure = |(measure, quantile): (&Measure, Option<Read>)| match measure {
             Measure::Sum(of) => it.sum(of, rows),
@@ -129,6 +127,7 @@ impl Reading {
         Self {
             chosen: it.export(&chosen),
             guards,
+            totals: totals.iter().map(|total| it.export(total)).collect(),
             measures,
             levels: Memo::from_iter(levels),
             clamps,
@@ -146,6 +145,24 @@ impl Reading {
 }
 
 impl Preparation {
+    /// The new trips of each kind that lies `under` a subquery, and those times each audited amount; and the audit's totals.
+    fn audited(&mut self, table: &Table, under: &Grouping) -> (Vec<Wire>, Vec<Wire>) {
+        let on_trips = self.rollup.as_mut().map_or(&mut self.circuit, |rollup| &mut rollup.circuit);
+        let (mut weights, mut totals) = (vec![Wire::present()], Vec::new());
+        if let Some(audit) = &table.audit {
+            weights.extend(audit.amounts.iter().map(|amount| on_trips.number(amount).value));
+            totals.extend(audit.totals.iter().map(|total| on_trips.number(total).value));
+        }
+        match &mut self.rollup {
+            Some(rollup) => (rollup.count_new_trips(under, &table.small_cities, &weights), rollup.sum_too(totals)),
+            // Trips that are old are left out of the power sums by their runs.
+            None => {
+                let counting = self.circuit.counting(&table.small_cities);
+                (weights.iter().map(|weight| self.circuit.times(&counting, weight)).collect(), totals)
+            }
+        }
+    }
+
     fn filter(&mut self, filter: &Filter) -> Wire {
         let chosen = self.circuit.filter(filter);
         self.export(&chosen)

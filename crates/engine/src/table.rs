@@ -124,10 +124,11 @@ impl Query {
     }
 
     fn drivers(&self, tallies: &mut Tallies, groups: &Groups) -> Drivers {
-        let Reading { guards, measures, .. } = &self.reading;
+        let Reading { chosen, guards, totals, measures, .. } = &self.reading;
         if let Some(audit) = &self.table.audit {
+            let totals = if totals.is_empty() { Vec::new() } else { groups.sums(tallies, chosen, totals) };
             let groups = Groups::among(tallies, &audit.grid.groupings()[1], &self.table.filter);
-            return Drivers::OfAtoms(Atoms::new(tallies, &audit.tested(), &groups, guards));
+            return Drivers::OfAtoms(Atoms::new(tallies, &audit.tested(), &groups, guards), totals);
         }
         let of_cells = groups.drivers(tallies, &guards[0]);
         let of_tests = measures.iter().enumerate().filter_map(|(test, read)| match read {

@@ -7,8 +7,10 @@
 //! which is published, so that a withheld figure tells no more.
 //!
 //! [`figure`] finds all that tells a plan's trips apart, [`keys`] makes keys of that, [`grid`] makes atoms of the keys, and
-//! [`span`] is the elimination. None of those knows how many questions the figures came from.
+//! [`span`] is the elimination. None of those knows how many questions the figures came from. [`amounts`] has sums audited again,
+//! with only the drivers who add something to them.
 
+mod amounts;
 mod figure;
 mod forms;
 mod grid;
@@ -19,6 +21,7 @@ mod study;
 mod table;
 mod words;
 
+pub use self::amounts::Verdict;
 pub use self::grid::Grid;
 pub use self::regression::RegressionAudit;
 pub use self::study::{Auditor, NewLogbooks, StudyAudit};

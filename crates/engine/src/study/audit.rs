@@ -37,12 +37,17 @@ impl AuditRound {
         };
         let (cells, powers) = (tally.cells(), tallies.powers);
         let block = tallies.push(Tally::BothSides(tally), cells, powers);
-        let place = |combination| {
-            let (levels, order) =
-                (grid.coordinates(combination), city.iter().chain(&others).chain(of_pair.iter().flatten()));
-            block.entry(order.fold(0, |entry, &at| entry * keys[at].levels.len() + levels[at]))
+        let passes = audit.passes().count();
+        let place = |at: usize| {
+            let (pass, levels) = (at / grid.cells(), grid.coordinates(at % grid.cells()));
+            let first = city.map_or(0, |at| levels[at]) * passes + pass;
+            let order = others.iter().chain(of_pair.iter().flatten());
+            block.entry(order.fold(first, |entry, &at| entry * keys[at].levels.len() + levels[at]))
         };
-        (Pass::new(Preparation::new(trips, None).into(), tallies), Self((0..grid.cells()).map(place).collect()))
+        (
+            Pass::new(Preparation::new(trips, None).into(), tallies),
+            Self((0..passes * grid.cells()).map(place).collect()),
+        )
     }
 
     /// Opens whether each thing that the audit asks about has enough drivers.
@@ -61,14 +66,20 @@ fn is_of(key: &Key, part: Attribute) -> bool {
     matches!(key.levels[0].rows, Filter::Within(Scale::Attribute(own), _) if own == part)
 }
 
-/// For each combination of some keys, the trips that count and are held out, and those that count and are not.
+/// For each pass and each combination of some keys, the trips that count and are held out, and those that count and are not.
 fn lanes<'a>(circuit: &mut Circuit, audit: &StudyAudit, keys: impl Iterator<Item = &'a Key>) -> Vec<[Wire; 2]> {
     let (counted, weight) = (circuit.filter(&audit.counted), circuit.number(&audit.weight).value);
     let (all, is_held_out) = (circuit.times(&counted, &weight), circuit.filter(&Filter::held_out()));
     let held_out = circuit.times(&all, &is_held_out);
     let sides = [held_out.clone(), all - &held_out];
     let one_hots = Vec::from_iter(keys.map(|key| circuit.levels(key)));
-    circuit.joint(one_hots).iter().map(|lane| sides.each_ref().map(|side| circuit.times(side, lane))).collect()
+    let (combinations, mut lanes) = (circuit.joint(one_hots), Vec::new());
+    for amounts in audit.passes() {
+        let amounts = amounts.map(|amount| circuit.number(amount).value);
+        let sides = [0, 1].map(|at| circuit.times(&sides[at], &amounts[at]));
+        lanes.extend(combinations.iter().map(|lane| sides.each_ref().map(|side| circuit.times(side, lane))));
+    }
+    lanes
 }
 
 /// For each level of the platform and each of the service, their pairs. What is no key has one level.

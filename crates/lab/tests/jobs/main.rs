@@ -1,5 +1,6 @@
 //! Jobs on shares, through real workers, against the same questions answered in the clear.
 
+mod amounts;
 mod audited_fits;
 mod audited_tables;
 mod ceilings;

@@ -48,7 +48,7 @@ pub fn reviewed(trips: &Trips) -> Rehearsal {
 }
 
 /// Crowds in which each driver's first trip is held out.
-fn paired(changes: &[(usize, Change)]) -> Trips {
+pub fn paired(changes: &[(usize, Change)]) -> Trips {
     let mut trips = crowds(changes);
     trips.iter_mut().step_by(2).for_each(|(_, trip)| HELD_OUT(trip));
     trips

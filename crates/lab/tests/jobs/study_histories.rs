@@ -55,7 +55,7 @@ fn standard(trips: &Trips, first: usize) -> Vec<Vec<i128>> {
 #[test]
 fn no_combination_with_a_studys_sums_rests_on_two_drivers() {
     let (mut shown, mut withheld) = (0, 0);
-    for seed in 0..40 {
+    for seed in 0..50 {
         let (mut dice, mut pool, mut trips) = (Dice::new(seed), reviewed(&Trips::new()), Trips::new());
         let (mut blocks, mut figures) = (Vec::new(), Vec::new());
         for _ in 0..2 {

@@ -20,11 +20,13 @@ pub(super) struct Figure {
     pub cuts: Vec<Vec<Filter>>,
     /// For some of its amounts, the rows outside which that is a constant. See [`Grid::cover`](super::Grid::cover).
     pub marks: Vec<Filter>,
+    /// If it is a sum, the [parts](Values::parts) of what is summed.
+    pub parts: Vec<(Expr, Filter)>,
 }
 
 impl Figure {
     pub fn of(rows: &Filter) -> Self {
-        Self { rows: spelt_out(rows), cuts: Vec::new(), marks: Vec::new() }
+        Self { rows: spelt_out(rows), cuts: Vec::new(), marks: Vec::new(), parts: Vec::new() }
     }
 
     pub fn cut_first_by<'a>(&mut self, keys: impl IntoIterator<Item = &'a Key>) {
@@ -76,13 +78,16 @@ pub(super) struct Values<'a> {
 impl<'a> Values<'a> {
     /// The sum of a value.
     pub fn sum(&self, of: &Expr) -> Result<Figure, Refusal> {
-        let mut figure = Figure::of(&self.support(of));
+        let mut figure = Figure { parts: self.parts(of), ..Figure::of(&self.support(of)) };
         self.read(&mut figure, of, &Filter::EVERYTHING, false).map(|()| figure)
     }
 
     /// The sums of the products of some values, over the rows that have them all.
     pub fn products(&self, of: &[Expr]) -> Result<Figure, Refusal> {
         let mut figure = Figure::of(&Filter::all(of.iter().map(known)));
+        for part in of.iter().flat_map(|of| self.parts(of)) {
+            figure.parts.extend((!figure.parts.contains(&part)).then_some(part));
+        }
         of.iter().try_for_each(|of| self.read(&mut figure, of, &Filter::EVERYTHING, true)).map(|()| figure)
     }
 
@@ -215,12 +220,12 @@ fn is_constant(of: &Expr) -> bool {
     matches!(of, Expr::Constant(_))
 }
 
-fn is_a_division(of: &Expr) -> bool {
+pub(super) fn is_a_division(of: &Expr) -> bool {
     matches!(of, Expr::Binary(Op::Divide | Op::Remainder, _))
 }
 
 /// Whether it is arithmetic on parts of `started_at`, and on nothing else.
-fn is_of_calendar(of: &Expr) -> bool {
+pub(super) fn is_of_calendar(of: &Expr) -> bool {
     spend(1);
     match of {
         Expr::Column(part, _) => !Attribute::NUMBERS.contains(part),
@@ -245,9 +250,14 @@ fn in_any_arm(arms: &[(Filter, Expr)], rows: impl Fn(&Expr) -> Filter) -> Filter
 }
 
 /// The rows on which a number is further from zero than it has to be.
-fn off_least(of: &Expr) -> Filter {
+pub(super) fn off_least(of: &Expr) -> Filter {
+    other_than(of, least(of))
+}
+
+/// The nearest to zero that a number can be.
+pub(super) fn least(of: &Expr) -> i128 {
     let bounds = of.bounds(MAX_DRIVER_ROWS);
-    other_than(of, 0.clamp(bounds.low, bounds.high))
+    0.clamp(bounds.low, bounds.high)
 }
 
 /// The rows on which a number is neither NULL nor a given one.

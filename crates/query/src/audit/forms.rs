@@ -1,15 +1,16 @@
 //! A surge or a bonus has few values. A regression that reads one in two forms, such as itself and its square, can fit each of
 //! three values exactly, though a single trip has the third. A key with every value would not fit in a grid, so that is refused.
+//! So is a table that has the same sums of products.
 
 use super::figure::ROUND;
-use crate::{Analysis, Attribute, Expr, Filter, Measure, Refusal, Regression};
+use crate::{Analysis, Attribute, Expr, Filter, Measure, Op, Refusal, Regression, Table};
 
 /// The values that some figures sum, and the conditions that choose or group their trips.
 #[derive(Default)]
 struct Uses<'a> {
-    /// Those of regressions.
+    /// Those of regressions, and those that tables multiply by others.
     variables: Vec<&'a Expr>,
-    /// Those of tables beside them.
+    /// All those of tables.
     others: Vec<&'a Expr>,
     conditions: Vec<&'a Filter>,
 }
@@ -20,18 +21,20 @@ pub(super) fn check(regression: &Regression) -> Result<(), Refusal> {
     uses.check("")
 }
 
+pub(super) fn check_table(table: &Table) -> Result<(), Refusal> {
+    let mut uses = Uses::default();
+    uses.add_table(table);
+    uses.check("")
+}
+
 /// The sums of a study's other questions can stand in for the second form.
 pub(super) fn check_together(analyses: &[Analysis]) -> Result<(), Refusal> {
     let mut uses = Uses::default();
     for analysis in analyses {
         match analysis {
             Analysis::Regression(regression) => uses.add(regression),
-            Analysis::Table(table) if table.measures.iter().any(Measure::sums_an_amount) => {
-                let levels = table.grouping.keys().iter().flat_map(|key| &key.levels).map(|level| &level.rows);
-                uses.conditions.extend(levels.chain([&table.filter]));
-                uses.others.extend(table.values(false));
-            }
-            _ => {}
+            Analysis::Table(table) => uses.add_table(table),
+            Analysis::Study(_) => {}
         }
     }
     uses.check(", there or in another question of its study,")
@@ -43,6 +46,29 @@ impl<'a> Uses<'a> {
         self.variables.extend(regression.unshifted().take(regression.shifts.len() - regression.rests.len()));
         let levels = (0..regression.factors()).flat_map(|factor| &regression.factor(factor).levels);
         self.conditions.extend(levels.map(|level| &level.rows).chain([&regression.filter]));
+    }
+
+    fn add_table(&mut self, table: &'a Table) {
+        if !table.measures.iter().any(Measure::sums_an_amount) {
+            return;
+        }
+        let inner = table.subquery.iter().map(|it| (&it.grouping, &it.filter));
+        for (grouping, filter) in inner.chain([(&table.grouping, &table.filter)]) {
+            let levels = grouping.keys().iter().flat_map(|key| &key.levels).map(|level| &level.rows);
+            self.conditions.extend(levels.chain([filter]));
+        }
+        let is_a_product = |part: &Expr| matches!(part, Expr::Binary(Op::Multiply, sides) if sides.iter().all(|side| side.as_integer().is_none()));
+        for of in table.values(false).into_iter().chain(table.subquery.iter().flat_map(|it| &it.sums)) {
+            self.others.push(of);
+            self.variables.extend((!of.visit(&mut |part| !is_a_product(part))).then_some(of));
+        }
+        for measure in &table.measures {
+            if let Measure::Products([first, second]) = measure
+                && first != second
+            {
+                self.variables.extend([first, second]);
+            }
+        }
     }
 
     fn check(&self, place: &str) -> Result<(), Refusal> {
@@ -59,7 +85,7 @@ impl<'a> Uses<'a> {
                 let column = amount.column();
                 return Err(Refusal::expression(
                     format!(
-                        "a reviewed regression that has {column} as a number and{place} in a second form or a condition"
+                        "a reviewed regression or product that has {column} as a number and{place} in a second form or a condition"
                     ),
                     format!("use it once, or in bands alone, as in factor(least({column} // 50, 4))"),
                 ));

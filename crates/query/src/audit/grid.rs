@@ -89,6 +89,18 @@ impl Grid {
         cover(&self.kin, |atom| self.marks_met(atom), fat)
     }
 
+    /// Whether each atom can have a trip that meets a filter.
+    pub(super) fn meeting(&self, filter: &Filter) -> Vec<bool> {
+        let meeting = self.keys.meeting(filter);
+        self.atoms().map(|own| own.iter().any(|&combination| meeting[combination])).collect()
+    }
+
+    /// Where the drivers of some atoms are counted. Each combination has a place for all of them, and one for those who have each amount.
+    pub(super) fn places(&self, atoms: &[usize], amount: Option<usize>) -> Vec<usize> {
+        let first = amount.map_or(0, |amount| (1 + amount) * self.keys.combinations());
+        atoms.iter().flat_map(|&atom| &self.atoms[atom].combinations).map(|combination| first + combination).collect()
+    }
+
     /// The cells of one of its figures.
     pub(super) fn cells(&self, figure: &Figure) -> Vec<Cell> {
         let cells = self.by_atom(&cut(&self.keys, figure, &figure.marks));

@@ -13,12 +13,14 @@ use std::sync::Arc;
 pub use self::auditor::Auditor;
 pub use self::guess::NewLogbooks;
 pub(crate) use self::words::Glossary;
+use super::amounts::{self, Use, Verdict};
 use super::figure::{Figure, Values, spelt_out};
 use super::keys::{Source, Subject, conditions, grouped};
 use super::span::Cell;
 use super::table::Kinds;
 use super::{Grid, forms};
 use crate::disclosure::conjuncts;
+use crate::linear::Linear;
 use crate::{Analysis, Attribute, Expr, Filter, Refusal, Schema, Table};
 
 /// What passes or fails as a whole: a table's figure in one of its groups, or one cell of a regression.
@@ -43,17 +45,21 @@ struct Turn {
 enum Shape {
     Table {
         groups: usize,
+        /// Its figures' places among all the study's.
+        first: usize,
         figures: usize,
     },
-    Regression,
+    Regression {
+        figure: usize,
+    },
     /// It has a subquery.
     Apart,
 }
 
 /// What the audit makes of one question.
 pub(crate) enum Decision {
-    /// For each group of a table, whether each figure passes there.
-    Figures(Vec<Vec<bool>>),
+    /// For each group of a table, each figure's verdict; and the totals that those speak of.
+    Figures(Vec<Vec<Verdict>>, Vec<Expr>),
     /// Those that a regression may run on; and the same as conditions in SQL, unless it is all of them.
     Trips(Filter, Vec<String>),
     /// Nothing: its rows are drivers, and it has an audit of its own.
@@ -70,6 +76,8 @@ pub struct StudyAudit {
     pub counted: Filter,
     /// This must be above zero on both.
     pub weight: Expr,
+    amounts: Vec<Expr>,
+    uses: Vec<Use>,
     schema: Schema,
     shapes: Vec<Shape>,
     turns: Vec<Turn>,
@@ -107,21 +115,35 @@ impl StudyAudit {
 
         let (mut shapes, mut turns) = (vec![Shape::Apart; asked.len()], Vec::new());
         for own in grouped(owners.iter().zip(&figures).map(|(owner, figure)| (owner.0, (owner, figure)))) {
-            let (&(question, _), first) = own[0];
+            let (&(question, _), figure) = own[0];
+            let first = owners.partition_point(|owner| owner.0 < question);
             if let Analysis::Table(table) = &asked[question] {
-                shapes[question] = Shape::Table { groups: table.grouping.cells(), figures: own.len() };
+                shapes[question] = Shape::Table { groups: table.grouping.cells(), first, figures: own.len() };
                 let claims = claims_of_table(&grid, table, own.iter().map(|((_, kinds), figure)| (kinds[1], *figure)));
                 turns.extend(claims.map(|claims| Turn { question, claims }));
             } else {
-                shapes[question] = Shape::Regression;
+                shapes[question] = Shape::Regression { figure: first };
                 let claim =
-                    |part| ([0; 2], Claim { is_quantile: false, parts: vec![part], marks: grid.marks_of(first) });
-                turns.push(Turn { question, claims: grid.parts(first).into_iter().map(claim).collect() });
+                    |part| ([0; 2], Claim { is_quantile: false, parts: vec![part], marks: grid.marks_of(figure) });
+                turns.push(Turn { question, claims: grid.parts(figure).into_iter().map(claim).collect() });
             }
         }
         turns.retain(|turn| !turn.claims.is_empty());
         let counted = Filter::all([scope, Filter::untrimmed()]);
-        Ok(Self { grid, counted, weight, schema: schema.clone(), shapes, turns })
+        let is_of_table = |figure: usize| matches!(asked[owners[figure].0], Analysis::Table(_));
+        let (amounts, uses) = amounts::find(&values[0], &grid, &figures, is_of_table);
+        Ok(Self { grid, counted, weight, amounts, uses, schema: schema.clone(), shapes, turns })
+    }
+
+    /// For each pass of the audit, what must not be zero on the trip that is held out, and on the other. The first needs the amount
+    /// only if a standard answer can sum that.
+    pub fn passes(&self) -> impl Iterator<Item = [&Expr; 2]> {
+        use Attribute::{Bonus, RiderFare, Tip};
+        let is_standard = |of| {
+            Linear::of(of).is_some_and(|sum| [Tip, Bonus, RiderFare].iter().all(|it| !sum.weights.contains_key(it)))
+        };
+        static ONE: Expr = Expr::ONE;
+        [&ONE].into_iter().chain(&self.amounts).map(move |of| [if is_standard(of) { of } else { &ONE }, of])
     }
 
     /// Begins it.
@@ -155,7 +177,8 @@ impl StudyAudit {
             "The questions take their turns in order. A figure is withheld if, with those before it, it would give a figure of \
              too few drivers, and a regression leaves such trips out. Which sets of trips have enough drivers is published.",
         ];
-        [grid].into_iter().chain(rules.map(String::from)).collect()
+        let amounts = (!self.amounts.is_empty()).then(|| amounts::RULE.into());
+        [grid].into_iter().chain(rules.map(String::from)).chain(amounts).collect()
     }
 }
 

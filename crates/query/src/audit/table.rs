@@ -1,8 +1,10 @@
 //! Which of a table's figures may be shown in each of its groups.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashSet};
 
 use super::Grid;
+use super::amounts::{self, Use, Verdict};
 use super::figure::{Figure, Values};
 use super::keys::Source;
 use super::span::{Cell, Span};
@@ -20,14 +22,19 @@ pub(super) type Kinds = [bool; 2];
 pub struct TableAudit {
     /// That of all its figures.
     pub grid: Grid,
+    /// Each has a pass of the audit, in which a driver counts only by the trips on which it is not zero.
+    pub amounts: Vec<Expr>,
+    /// What must be summed over each group's trips, since a [`Verdict`] may ask whether that is zero.
+    pub totals: Vec<Expr>,
+    uses: Vec<Use>,
     kinds: Vec<Kinds>,
     groups: Vec<Group>,
     /// Its verdicts, if a study's audit has reached them already. It then has no atom to test.
-    pub(crate) decided: Option<Vec<Vec<bool>>>,
+    pub(crate) decided: Option<Vec<Vec<Verdict>>>,
 }
 
 impl TableAudit {
-    fn new(source: Source, table: &Table, figures: Vec<(Kinds, Figure)>) -> Result<Self, Refusal> {
+    fn new(source: Source, table: &Table, summed: &Values, figures: Vec<(Kinds, Figure)>) -> Result<Self, Refusal> {
         let (kinds, figures): (Vec<_>, Vec<_>) = figures.into_iter().unzip();
         let shared = [&table.filter, &table.guard].into_iter().chain(source.subquery.map(|subquery| &subquery.filter));
         let grid = Grid::new(source, &Filter::all(shared.cloned()), &figures)?;
@@ -49,36 +56,60 @@ impl TableAudit {
         if steps.sum::<usize>() > MAX_STEPS {
             return Err(Refusal::TooIntricate);
         }
-        Ok(Self { grid, kinds, groups, decided: None })
+        let (amounts, uses) = amounts::find(summed, &grid, &figures, |_| true);
+        let totals = uses.iter().map(|it| it.total.clone()).collect();
+        Ok(Self { grid, amounts, totals, uses, kinds, groups, decided: None })
     }
 
-    pub(crate) fn decided(schema: &Schema, verdicts: Vec<Vec<bool>>) -> Result<Self, Refusal> {
+    pub(crate) fn decided(schema: &Schema, verdicts: Vec<Vec<Verdict>>, totals: Vec<Expr>) -> Result<Self, Refusal> {
         let grid = Grid::new(Source { schema, subquery: None }, &Filter::EVERYTHING, &[])?;
-        Ok(Self { grid, kinds: Vec::new(), groups: Vec::new(), decided: Some(verdicts) })
+        let (amounts, uses, kinds, groups) = Default::default();
+        Ok(Self { grid, amounts, totals, uses, kinds, groups, decided: Some(verdicts) })
     }
 
-    /// The combinations of each thing that is tested for enough drivers: the atoms, and then some whole groups.
-    pub fn tested(&self) -> Vec<Vec<usize>> {
-        let atoms = Vec::from_iter(self.grid.atoms());
-        let groups = self.groups.iter().filter(|group| group.is_tested());
-        let groups = groups.map(|group| group.atoms.iter().flat_map(|&atom| atoms[atom]).copied().collect());
-        atoms.iter().map(|atom| atom.to_vec()).chain(groups).collect()
-    }
-
-    /// For each group, whether each figure passes there, given whether each of those has enough.
-    pub fn verdicts(&self, enough: &[bool]) -> Vec<Vec<bool>> {
-        let (fat, of_groups) = enough.split_at(self.grid.atoms().len());
-        let fat = self.grid.cover(fat);
-        let mut of_groups = of_groups.iter();
-        let of_group = |group: &Group| {
-            let has_enough = group.is_tested() && of_groups.next() == Some(&true);
-            match group.atoms.iter().any(|&atom| fat[atom]) {
-                true => group.verdicts(&fat, &self.kinds),
-                // Its totals alone overlap nothing.
-                false => group.cells.iter().map(|cells| has_enough && group.is_total(cells)).collect(),
-            }
+    /// The groups as they are audited with all drivers, and then with those who have each amount.
+    fn passes(&self) -> impl Iterator<Item = (Option<usize>, Vec<Group>)> {
+        let of_amount = |amount| {
+            let uses = Vec::from_iter(self.uses.iter().filter(|it| it.amount == amount));
+            (Some(amount), self.groups.iter().map(|group| group.narrowed(&uses)).collect())
         };
-        self.decided.clone().unwrap_or_else(|| self.groups.iter().map(of_group).collect())
+        [(None, self.groups.clone())].into_iter().chain((0..self.amounts.len()).map(of_amount))
+    }
+
+    /// The places of each thing that is tested for enough drivers: in each pass the atoms, and then some whole groups.
+    pub fn tested(&self) -> Vec<Vec<usize>> {
+        let mut tested = Vec::new();
+        for (amount, groups) in self.passes() {
+            tested.extend((0..self.grid.atoms().len()).map(|atom| self.grid.places(&[atom], amount)));
+            tested.extend(groups.iter().filter(|it| it.is_tested()).map(|it| self.grid.places(&it.atoms, amount)));
+        }
+        tested
+    }
+
+    /// For each group, each figure's verdict, given whether each of those has enough.
+    pub fn verdicts(&self, enough: &[bool]) -> Vec<Vec<Verdict>> {
+        let mut verdicts = vec![vec![Some(Vec::new()); self.kinds.len()]; self.groups.len()];
+        let mut enough = enough.iter().copied();
+        for (amount, groups) in self.passes() {
+            let fat = self.grid.cover(&Vec::from_iter(enough.by_ref().take(self.grid.atoms().len())));
+            for (group, verdicts) in groups.iter().zip(&mut verdicts) {
+                let has_enough = group.is_tested() && enough.next() == Some(true);
+                let passes = match group.atoms.iter().any(|&atom| fat[atom]) {
+                    true => group.verdicts(&fat, &self.kinds),
+                    // Its totals alone overlap nothing.
+                    false => group.cells.iter().map(|cells| has_enough && group.is_total(cells)).collect(),
+                };
+                for (verdict, passes) in verdicts.iter_mut().zip(&passes) {
+                    verdict.take_if(|_| amount.is_none() && !passes);
+                }
+                for (total, &Use { figure, amount: own, .. }) in self.uses.iter().enumerate() {
+                    if amount == Some(own) && !passes[figure] && !group.cells[figure].is_empty() {
+                        verdicts[figure].iter_mut().for_each(|totals| totals.push(total));
+                    }
+                }
+            }
+        }
+        self.decided.clone().unwrap_or(verdicts)
     }
 
     /// What it publishes and withholds, a sentence or two a line.
@@ -90,7 +121,8 @@ impl TableAudit {
             }
             false => "Publishes nothing else about one that has not.",
         };
-        vec![self.grid.description(), rule.into()]
+        let amounts = (!self.amounts.is_empty()).then(|| amounts::RULE.into());
+        [self.grid.description(), rule.into()].into_iter().chain(amounts).collect()
     }
 }
 
@@ -103,6 +135,13 @@ struct Group {
 }
 
 impl Group {
+    /// With only the figures that have some amount, and the atoms that can add to it.
+    fn narrowed(&self, uses: &[&Use]) -> Self {
+        let mut cells = vec![Vec::new(); self.cells.len()];
+        uses.iter().for_each(|it| cells[it.figure] = it.narrow(&self.cells[it.figure]));
+        Self { atoms: BTreeSet::from_iter(cells.iter().flatten().flatten().copied()).into_iter().collect(), cells }
+    }
+
     /// Whether a figure treats all its trips alike.
     fn is_total(&self, cells: &[Cell]) -> bool {
         matches!(cells, [only] if only.len() == self.atoms.len())
@@ -141,11 +180,14 @@ fn values(measure: &Measure) -> &[Expr] {
 impl Table {
     /// The same table, with the audit in place of its tests for enough drivers. Aggregates that stay secret are audited too.
     pub(crate) fn audited(&self, schema: &Schema) -> Result<Self, Refusal> {
+        super::forms::check_table(self)?;
         let totals = self.subquery.as_ref().map_or(&[][..], |subquery| &subquery.sums);
         let mut table = self.clone();
-        let figures = table.figures(&[false, true].map(|ranked| Values { all: self.values(ranked), totals }), false)?;
+        let values = [false, true].map(|ranked| Values { all: self.values(ranked), totals });
+        let figures = table.figures(&values, false)?;
         if !figures.is_empty() {
-            table.audit = Some(TableAudit::new(Source { schema, subquery: self.subquery.as_ref() }, self, figures)?);
+            table.audit =
+                Some(TableAudit::new(Source { schema, subquery: self.subquery.as_ref() }, self, &values[0], figures)?);
         }
         Ok(table)
     }
@@ -185,7 +227,8 @@ impl Table {
             });
             measures.push((measure.clone(), test));
         }
-        let tests = self.grouping.cells() * figures.len();
+        let conditions = figures.iter().map(|(kinds, it)| (kinds_apart && kinds[1], &it.rows, &it.cuts, &it.marks));
+        let tests = self.grouping.cells() * HashSet::<_>::from_iter(conditions).len();
         Refusal::at_most(MAX_TESTS, tests, "aggregates with conditions of their own, over all cells")?;
         if !figures.is_empty() {
             (self.measures, self.needs) = tested(measures);

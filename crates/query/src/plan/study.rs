@@ -12,7 +12,7 @@ use crate::regression::Wording;
 use crate::{
     Answer, Class, Expr, Filter, Grouping, HELD_OUT, Measure, NamedAnswer, NamedQuestion, Outputs, Question,
     QuestionOutputs, Refusal, Regression, RegressionAudit, Review, Schema, StandardErrors, StudyAnswer, StudyAudit,
-    StudyOutputs, Table, TableAudit,
+    StudyOutputs, Table, TableAudit, Verdict,
 };
 
 const MAX_QUESTIONS: usize = 32;
@@ -48,9 +48,12 @@ impl Course {
     /// In how many cells every figure has passed, unless an audit of its own is still to come. A regression has one cell.
     pub fn whole_cells(&self) -> Option<usize> {
         match self {
-            Self::Run { plan, .. } if let Analysis::Table(table) = &plan.analysis => {
-                Some(verdicts(table)?.iter().filter(|figures| !figures.contains(&false)).count())
-            }
+            Self::Run { plan, .. } if let Analysis::Table(table) = &plan.analysis => Some(
+                verdicts(table)?
+                    .iter()
+                    .filter(|figures| figures.iter().all(|it| it.as_ref().is_some_and(Vec::is_empty)))
+                    .count(),
+            ),
             Self::Run { .. } => Some(1),
             Self::Withheld(_) | Self::Refused(_) => Some(0),
         }
@@ -69,8 +72,8 @@ impl Course {
         let own = match &plan.analysis {
             Analysis::Table(table) => {
                 let all = table.grouping.cells();
-                let shown =
-                    verdicts(table).map_or(all, |it| it.iter().filter(|figures| figures.contains(&true)).count());
+                let shown = verdicts(table)
+                    .map_or(all, |it| it.iter().filter(|figures| figures.iter().any(Option::is_some)).count());
                 // The search for a quotient's quantile may begin again, and keep what it had opened.
                 let is_wide = |it: &Measure| matches!(it, Measure::Quantile(it) if matches!(it.of, Expr::Binary(..)));
                 let copies = 1 + usize::from(table.measures.iter().any(is_wide));
@@ -89,7 +92,7 @@ impl Course {
     }
 }
 
-fn verdicts(table: &Table) -> Option<&[Vec<bool>]> {
+fn verdicts(table: &Table) -> Option<&[Vec<Verdict>]> {
     table.audit.as_ref()?.decided.as_deref()
 }
 
@@ -308,11 +311,11 @@ fn check_reviewed(analysis: &Analysis, subqueries: usize) -> Result<(), Refusal>
 
 fn course(schema: &Schema, plan: &Plan, decision: Result<Decision, Refusal>) -> Result<Course, Refusal> {
     let (analysis, cells) = match (&plan.analysis, decision?) {
-        (Analysis::Table(_), Decision::Figures(passes)) if !passes.iter().flatten().any(|&passes| passes) => {
+        (Analysis::Table(_), Decision::Figures(passes, _)) if passes.iter().flatten().all(Option::is_none) => {
             return Ok(Course::Withheld(Outputs::AuditedCells { fat: Vec::new(), cells: vec![None; passes.len()] }));
         }
-        (Analysis::Table(table), Decision::Figures(passes)) => {
-            let (filter, audit) = (table.filter.without_held_out(), Some(TableAudit::decided(schema, passes)?));
+        (Analysis::Table(table), Decision::Figures(passes, totals)) => {
+            let (filter, audit) = (table.filter.without_held_out(), Some(TableAudit::decided(schema, passes, totals)?));
             (Analysis::Table(Table { filter, audit, ..Table::clone(table) }.into()), Vec::new())
         }
         (Analysis::Table(table), Decision::Apart) if let Some(subquery) = &table.subquery => {

@@ -2,9 +2,12 @@
 //!
 //! A turn has two halves. The first tests the atoms of its own claims, and drops those that could not be shown even alone. The second
 //! tests the atoms of the rest and of all that has passed, and eliminates.
+//!
+//! The tables' claims that have passed then take their turns again, in a *pass* for each [amount](crate::audit::amounts).
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
+use std::ops::Range;
 
 use super::merged::Merged;
 use super::{Claim, Decision, Shape, StudyAudit, Turn};
@@ -13,7 +16,7 @@ use crate::budget::{FOR_A_STUDY, metered, taken};
 use crate::guard::MAX_TESTS;
 use crate::{Filter, Refusal};
 
-/// The home makes them all in one attempt. Whatever would come later is taken for thin.
+/// In each pass. The home makes them all in one attempt. Whatever would come later is taken for thin.
 const MOST_TESTS: usize = 3 * MAX_TESTS / 2;
 
 type Claims = Vec<([usize; 2], Claim)>;
@@ -21,7 +24,11 @@ type Claims = Vec<([usize; 2], Claim)>;
 /// An audit that is under way. Whoever drives it answers each list of tests that is [due](Self::due), until none is.
 pub struct Auditor<'a> {
     audit: &'a StudyAudit,
-    turns: std::slice::Iter<'a, Turn>,
+    /// That of this pass, unless it is the first.
+    amount: Option<usize>,
+    /// What passed in each earlier one.
+    outcomes: Vec<Vec<Claims>>,
+    turns: std::vec::IntoIter<Turn>,
     half: Option<Half>,
     /// The atoms of each half that has made a test.
     tested: Vec<Merged>,
@@ -45,7 +52,9 @@ impl<'a> Auditor<'a> {
     pub(super) fn new(audit: &'a StudyAudit) -> Self {
         let mut auditor = Self {
             audit,
-            turns: audit.turns.iter(),
+            amount: None,
+            outcomes: Vec::new(),
+            turns: audit.turns.clone().into_iter(),
             half: None,
             tested: Vec::new(),
             passed: vec![Vec::new(); audit.shapes.len()],
@@ -57,12 +66,12 @@ impl<'a> Auditor<'a> {
         auditor
     }
 
-    /// The sets of trips that must next be tested for enough drivers, each as some combinations of the grid's keys. There may be none.
+    /// The sets of trips that must next be tested for enough drivers, each as the places of some combinations of the grid's keys. There may be none.
     /// `None` once the audit is over.
     pub fn due(&self) -> Option<Vec<Vec<usize>>> {
-        let (merged, of_grid) = (&self.half.as_ref()?.merged, Vec::from_iter(self.audit.grid.atoms()));
+        let merged = &self.half.as_ref()?.merged;
         let unknown = merged.atoms.iter().zip(&merged.fat).filter(|(_, fat)| fat.is_none()).take(self.tests_left);
-        Some(unknown.map(|(own, _)| own.iter().flat_map(|&atom| of_grid[atom]).copied().collect()).collect())
+        Some(unknown.map(|(own, _)| self.audit.grid.places(own, self.amount)).collect())
     }
 
     /// Takes whether each of those has enough.
@@ -83,16 +92,53 @@ impl<'a> Auditor<'a> {
 
     fn begin_turn(&mut self) {
         while self.half.is_none()
-            && let Some(Turn { question, claims }) = self.turns.next()
+            && let Some(Turn { question, claims }) = self.next_turn()
         {
-            self.half = self.within_budget(*question, |it| it.half(*question, false, claims.clone()));
+            self.half = self.within_budget(question, |it| it.half(question, false, claims));
         }
+    }
+
+    fn next_turn(&mut self) -> Option<Turn> {
+        while self.turns.len() == 0 && self.outcomes.len() < self.audit.amounts.len() {
+            self.begin_pass(self.outcomes.len());
+        }
+        self.turns.next()
+    }
+
+    fn begin_pass(&mut self, amount: usize) {
+        let shapes = &self.audit.shapes;
+        self.outcomes.push(std::mem::replace(&mut self.passed, vec![Vec::new(); shapes.len()]));
+        (self.amount, self.tested) = (Some(amount), Vec::new());
+        (self.tests_left, self.steps_left) = (MOST_TESTS, FOR_A_STUDY);
+        let mut turns = Vec::new();
+        for (question, shape) in shapes.iter().enumerate() {
+            let claims = self.having(amount, question);
+            match shape {
+                // Its amounts are among its keys already.
+                Shape::Regression { .. } => self.passed[question] = claims,
+                _ => turns.extend((!claims.is_empty()).then_some(Turn { question, claims })),
+            }
+        }
+        self.turns = turns.into_iter();
+    }
+
+    /// Those of a question's claims that passed at first and have an amount, on the atoms that can add to it.
+    fn having(&self, amount: usize, question: usize) -> Claims {
+        let (Shape::Table { first, .. } | Shape::Regression { figure: first }) = self.audit.shapes[question] else {
+            return Vec::new();
+        };
+        let narrowed = |(place, claim): &([usize; 2], Claim)| {
+            let used = self.audit.uses.iter().find(|it| (it.figure, it.amount) == (first + place[1], amount))?;
+            let parts = used.narrow(&claim.parts);
+            (!parts.is_empty()).then_some((*place, Claim { parts, ..*claim }))
+        };
+        self.outcomes[0][question].iter().filter_map(narrowed).collect()
     }
 
     fn within_budget<T>(&mut self, question: usize, work: impl FnOnce(&Self) -> T) -> Option<T> {
         let (before, done) = (taken(), metered(self.steps_left, || Ok(work(self))).ok());
         self.steps_left = self.steps_left.saturating_sub(taken() - before);
-        self.unfinished.extend(done.is_none().then_some(question));
+        self.unfinished.extend((done.is_none() && self.amount.is_none()).then_some(question));
         done
     }
 
@@ -119,7 +165,7 @@ impl<'a> Auditor<'a> {
         earlier.sort_by_key(|(_, cells)| cells[0].len());
         earlier.iter().for_each(|(is_quantile, cells)| spans[usize::from(*is_quantile)].assume(cells));
         let mut best = admit(spans.clone(), &half.merged, &fat, half.claims.clone());
-        if self.audit.shapes[half.question] == Shape::Regression && best.1.len() < half.claims.len() {
+        if matches!(self.audit.shapes[half.question], Shape::Regression { .. }) && best.1.len() < half.claims.len() {
             // All the trips may differ too little from those that an earlier table has shown. It can then take just those.
             for shown in &self.passed[..half.question] {
                 let other = admit(spans.clone(), &half.merged, &fat, narrowed(&half.claims, shown));
@@ -129,25 +175,36 @@ impl<'a> Auditor<'a> {
         best.1
     }
 
-    pub(super) fn decisions(self) -> Vec<Result<Decision, Refusal>> {
-        let decision = |(question, (shape, passed)): (usize, (&Shape, &Claims))| match *shape {
+    pub(super) fn decisions(mut self) -> Vec<Result<Decision, Refusal>> {
+        self.outcomes.push(std::mem::take(&mut self.passed));
+        let decision = |(question, shape): (usize, &Shape)| match *shape {
             _ if self.unfinished.contains(&question) => Err(Refusal::TooIntricate),
             Shape::Apart => Ok(Decision::Apart),
-            Shape::Table { groups, figures } => {
-                let mut passes = vec![vec![false; figures]; groups];
-                passed.iter().for_each(|&([group, figure], _)| passes[group][figure] = true);
-                Ok(Decision::Figures(passes))
-            }
-            Shape::Regression => self.trips(question),
+            Shape::Table { groups, first, figures } => Ok(self.figures(question, groups, first..first + figures)),
+            Shape::Regression { .. } => self.trips(question),
         };
-        self.audit.shapes.iter().zip(&self.passed).enumerate().map(decision).collect()
+        self.audit.shapes.iter().enumerate().map(decision).collect()
+    }
+
+    fn figures(&self, question: usize, groups: usize, figures: Range<usize>) -> Decision {
+        let mut verdicts = vec![vec![None; figures.len()]; groups];
+        self.outcomes[0][question].iter().for_each(|&([group, figure], _)| verdicts[group][figure] = Some(Vec::new()));
+        let uses = || self.audit.uses.iter().filter(|it| figures.contains(&it.figure));
+        for (amount, outcome) in self.outcomes[1..].iter().enumerate() {
+            let passed = HashSet::<_>::from_iter(outcome[question].iter().map(|(place, _)| *place));
+            for ([group, figure], _) in self.having(amount, question).into_iter().filter(|it| !passed.contains(&it.0)) {
+                let total = uses().position(|it| (it.figure, it.amount) == (figures.start + figure, amount));
+                verdicts[group][figure].iter_mut().for_each(|totals| totals.extend(total));
+            }
+        }
+        Decision::Figures(verdicts, uses().map(|it| it.total.clone()).collect())
     }
 
     fn trips(&self, question: usize) -> Result<Decision, Refusal> {
         let StudyAudit { grid, turns, .. } = self.audit;
         let asked = turns.iter().filter(|turn| turn.question == question).flat_map(|turn| atoms(&turn.claims)).count();
         let mut chosen = vec![false; grid.atoms().len()];
-        match atoms(&self.passed[question]).map(|atom| chosen[atom] = true).count() {
+        match atoms(&self.outcomes[0][question]).map(|atom| chosen[atom] = true).count() {
             0 => Err(Refusal::Study(
                 "too few new drivers are in each of its cells, or set it apart from the study's earlier questions; put it \
                  before them, or give all the questions one WHERE",

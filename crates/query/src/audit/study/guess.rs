@@ -19,7 +19,7 @@ pub struct NewLogbooks {
 }
 
 impl StudyAudit {
-    /// For each combination of the grid's keys, about how many drivers count in it.
+    /// For each combination of the grid's keys, about how many drivers count in it; and the same again for each amount.
     pub fn likely_drivers(&self, new: NewLogbooks) -> Vec<f64> {
         let (keys, units) = (self.grid.keys(), new.count as f64 * PAIRS_A_LOGBOOK);
         let shares = Vec::from_iter(keys.0.iter().map(|key| self.shares(key)));
@@ -32,7 +32,7 @@ impl StudyAudit {
             let has_one = |share: f64| 1.0 - (-trips * share).exp();
             drivers * has_one(held_out) * has_one(1.0 - held_out)
         };
-        (0..keys.combinations()).map(drivers).collect()
+        Vec::from_iter((0..keys.combinations()).map(drivers)).repeat(self.passes().count())
     }
 
     /// Whether a key parts the drivers, and not each driver's trips; and the share of each level.
