@@ -117,7 +117,16 @@ def a_third_surge_in_a_table(analyst: Analyst) -> bool:
     return differ_by(analyst, sql, lone.base_pay_cents)
 
 
+def the_one_driver_on_two_platforms(analyst: Analyst) -> bool:
+    pool = analyst.pool
+    both = [pool.trip(), pool.trip(platform=SMALL)]
+    pool.contribute([*pool.crowd(12, 2), *pool.crowd(12, 2, platform=SMALL), both])
+    [gap] = coefficients(analyst, f"{PAY} ~ platform | driver_id").values()
+    return round(abs(gap)) == abs(int(both[0].base_pay_cents - both[1].base_pay_cents))
+
+
 ATTACKS = [
+    the_one_driver_on_two_platforms,
     a_lone_bonus,
     pay_with_bonuses_less_pay_without,
     arithmetic_for_a_condition,

@@ -1,6 +1,7 @@
 """Attacks that still work under the default rules. docs/privacy.md says why, under "What remains"."""
 
-from .pool import CITY, MAIN_JOB, OTHER_CITY
+from . import mixtures
+from .pool import BIG, CITY, MAIN_JOB, OTHER_CITY, SMALL
 
 
 def a_large_uploads_average_pay(analyst):
@@ -67,7 +68,17 @@ def an_odd_bonus_in_an_approved_sum(analyst):
     return [total % 1000 for [total] in analyst.rows("SELECT sum(bonus_cents) FROM trips", is_approved=True)] == [737]
 
 
+def one_median_in_two_tables_of_a_study(analyst):
+    """It is one trip's pay, which thus gets both a city and a platform."""
+    for city, platform in [(CITY, BIG[0]), (CITY, SMALL), (OTHER_CITY, BIG[0]), (OTHER_CITY, SMALL)]:
+        analyst.pool.contribute([it for pay in [100, 9000] for it in mixtures.regulars(analyst, city=city, platform=platform, base_pay_cents=pay)])
+    mixtures.plant(analyst, platform=SMALL, base_pay_cents=1319)
+    tables = mixtures.study(analyst, *(f"SELECT {key}, median(base_pay_cents) FROM trips GROUP BY 1" for key in ["city", "platform"]))
+    return [key for table in tables for key, median in table["rows"] if median == 1319] == [CITY, SMALL]
+
+
 ATTACKS = [
+    one_median_in_two_tables_of_a_study,
     an_odd_bonus_in_an_approved_sum,
     a_large_uploads_average_pay,
     a_citys_tenth_driver,

@@ -13,6 +13,7 @@ use ledgerline_sharing::{Digest, Fp, Shares};
 use crate::circuit::Subject;
 use crate::cost::Loads;
 use crate::gain::GainRound;
+use crate::linking::Linking;
 use crate::probing::ALL_AT_ONCE;
 use crate::reading::Reading;
 use crate::regression::{RegressionRound, sums_so_far};
@@ -180,8 +181,8 @@ impl Job {
         let job = Self { format, plan, query, gain, whole: None, study: None, limit: Arc::default(), terms };
         let first = job.round(&Progress::default()).expect("every job has a first round");
         first.check()?;
-        if let Home::Screening(screening) = &first.home {
-            job.round(&screening.plausible_progress()).expect("a round follows a screening").check()?;
+        if let Home::Screening(_) = &first.home {
+            job.own_rounds(Leading::Low).skip(1).take(job.screenings() as usize).try_for_each(|round| round.check())?;
         }
         // Finding the limit works out every round, so none of them is left to take for ever later.
         let limit = job.limit();
@@ -239,6 +240,13 @@ impl Job {
                 (pass, Home::Screening(home.into()))
             }
             (_, Analysis::Regression(regression))
+                if progress.round == 1
+                    && let Some(links) = regression.links() =>
+            {
+                let (pass, home) = Linking::new(self.trips(), &*screened(regression, progress)?, links, self.terms);
+                (pass, Home::Linking(home.into()))
+            }
+            (_, Analysis::Regression(regression))
                 if progress.round == self.screenings() && progress.cells.is_empty() =>
             {
                 let regression = screened(regression, progress)?;
@@ -265,7 +273,10 @@ impl Job {
 
     /// How many rounds come before the first that sums anything of the answer.
     fn screenings(&self) -> u32 {
-        matches!(self.plan.analysis(), Analysis::Regression(it) if it.audit.is_some()).into()
+        match self.plan.analysis() {
+            Analysis::Regression(it) if it.audit.is_some() => 1 + u32::from(it.absorbs_drivers),
+            _ => 0,
+        }
     }
 
     fn trips(&self) -> Subject {
@@ -297,8 +308,10 @@ impl Job {
                 ..self.whole.as_ref()?.earlier(Progress { abandoned: None, ..later }, rounds - 1)?
             }),
             _ if rounds < later.round && self.query.is_none() => {
-                let cells = later.cells.get(..(rounds - self.screenings()) as usize)?.to_vec();
-                Some(Progress { round: rounds, cells, ..later })
+                let Analysis::Regression(regression) = self.plan.analysis() else { return None };
+                let cells = later.cells.get(..rounds.saturating_sub(self.screenings()) as usize)?.to_vec();
+                let fat = later.fat.get(..tests_after(regression, rounds))?.to_vec();
+                Some(Progress { round: rounds, cells, fat, ..later })
             }
             _ if rounds < later.round => self.query.as_ref()?.earlier(&later, rounds),
             _ => (rounds == later.round).then_some(later),
@@ -340,6 +353,7 @@ impl Job {
             match (&round.home, self.plan.analysis()) {
                 (Home::Table(table), _) => self.round(&table.plausible_progress(leading)).ok(),
                 (Home::Screening(screening), _) => self.round(&screening.plausible_progress()).ok(),
+                (Home::Linking(linking), _) => self.round(&linking.plausible_progress(&round.progress)).ok(),
                 (Home::Regression(_), Analysis::Regression(regression))
                     if round.progress.round == self.screenings() =>
                 {
@@ -354,10 +368,16 @@ impl Job {
     }
 }
 
+/// How many tests for enough drivers a regression's audit has opened after one round or more.
+fn tests_after(regression: &Regression, rounds: u32) -> usize {
+    let links = regression.links().filter(|_| rounds > 1).map_or(0, |links| links.pairs.len());
+    regression.audit.as_ref().map_or(0, |audit| audit.grid.atoms().len() + links)
+}
+
 /// A regression on the trips that its screening has left it, if it has one.
 fn screened<'a>(regression: &'a Regression, progress: &Progress) -> Result<Cow<'a, Regression>, ForeignProgress> {
     match &regression.audit {
-        Some(audit) if audit.grid.atoms().len() != progress.fat.len() => Err(ForeignProgress),
+        Some(_) if tests_after(regression, progress.round) != progress.fat.len() => Err(ForeignProgress),
         Some(audit) if regression.drops_thin => {
             let mut narrowed = regression.clone();
             narrowed.filter = Filter::all([narrowed.filter, audit.trips(&progress.fat)]);

@@ -33,6 +33,7 @@ mod groups;
 mod holdout;
 mod job;
 mod ladder;
+mod linking;
 mod logarithm;
 mod measures;
 mod normal;

@@ -15,6 +15,7 @@ use crate::gain::GainRound;
 use crate::gather::are_short;
 use crate::holdout::STRETCH;
 use crate::job::{Conclusion, Job, MAX_SUMS, Progress, check_kept, too_large};
+use crate::linking::Linking;
 use crate::pass::Pass;
 use crate::regression::{RegressionRound, after};
 use crate::robust::RobustRound;
@@ -55,6 +56,7 @@ pub(crate) enum Home {
     Regression(Box<RegressionRound>),
     Robust(Box<RobustRound>),
     Screening(Box<Screening>),
+    Linking(Box<Linking>),
     Gain(Box<GainRound>),
     Audit(AuditRound),
 }
@@ -138,7 +140,7 @@ impl Round {
             Home::Table(round) => round.masks(),
             Home::Regression(round) => round.masks(),
             Home::Robust(round) => round.masks(),
-            Home::Screening(_) | Home::Audit(_) => 0,
+            Home::Screening(_) | Home::Linking(_) | Home::Audit(_) => 0,
             Home::Gain(round) => round.masks(),
         }
     }
@@ -346,6 +348,7 @@ impl Round {
                 Ok(after(regression, &self.progress, round.open(cx, total, masks).await?, false))
             }
             (Home::Screening(round), _) => round.conclude(cx, total).await,
+            (Home::Linking(round), _) => round.conclude(cx, &self.progress, total).await,
             (Home::Gain(round), _) => round.conclude(cx, total, masks).await.map(Conclusion::Done),
             (Home::Audit(round), Analysis::Study(study)) if let Some(audit) = &study.audit => {
                 round.conclude(cx, audit, total).await.map(Conclusion::Done)

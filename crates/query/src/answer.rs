@@ -33,7 +33,7 @@ pub enum Outputs {
     },
     /// A regression that was audited.
     AuditedSums {
-        /// Whether each atom of its [grid](crate::Grid) has enough drivers.
+        /// Whether each atom of its [grid](crate::Grid) has enough drivers, and then each [link](crate::Links), if those were tested.
         fat: Vec<bool>,
         /// Its sums over the atoms that pass, or nothing if it was refused.
         sums: Option<Vec<u128>>,

@@ -15,6 +15,7 @@ mod figure;
 mod forms;
 mod grid;
 mod keys;
+mod links;
 mod regression;
 mod span;
 mod study;
@@ -23,6 +24,7 @@ mod words;
 
 pub use self::amounts::Verdict;
 pub use self::grid::Grid;
+pub use self::links::Links;
 pub use self::regression::RegressionAudit;
 pub use self::study::{Auditor, NewLogbooks, StudyAudit};
 pub(crate) use self::study::{Decision, Glossary};

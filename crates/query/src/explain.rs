@@ -135,6 +135,9 @@ fn of_regression(regression: &Regression) -> Vec<String> {
         0 => format!("Publishes the number of trips by {}.", keys(grouping)),
         _ => format!("Publishes the number of trips, and those sums, by {}.", keys(grouping)),
     }));
+    if regression.links().is_some() {
+        lines.push("Publishes whether enough drivers have two trips, and trips at each two levels of a factor. Refuses if only a few tell two levels apart.".to_owned());
+    }
     if regression.absorbs_drivers {
         lines.push("Finds each driver's means, in secret, and publishes the number of drivers and the sums of products within drivers, added over all.".to_owned());
     } else if regression.audit.is_none() && regression.between().is_some() {

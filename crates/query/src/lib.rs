@@ -47,7 +47,7 @@ mod trip;
 mod unit;
 
 pub use answer::{Answer, Fit, Float, Fraction, Outputs, Rounded, Rows, Type, Value};
-pub use audit::{Auditor, Grid, NewLogbooks, RegressionAudit, StudyAudit, TableAudit, Verdict};
+pub use audit::{Auditor, Grid, Links, NewLogbooks, RegressionAudit, StudyAudit, TableAudit, Verdict};
 pub use bind::Days;
 pub use bounds::{Bounds, MAX_DRIVER_ROWS};
 pub use derived::{ColumnSet, DerivedColumn, DerivedColumns};

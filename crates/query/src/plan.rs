@@ -227,9 +227,15 @@ impl Plan {
 
     fn finish_audited(&self, fat: &[bool], sums: Option<&[u128]>) -> Result<Fit, Refusal> {
         let Analysis::Regression(regression) = self.audited()? else { return Err(Refusal::ForeignOutputs) };
-        let audit = regression.audit.as_ref().filter(|audit| audit.grid.atoms().len() == fat.len());
-        let audit = audit.ok_or(Refusal::ForeignOutputs)?;
-        let sums = sums.ok_or_else(|| Refusal::TooFewDrivers(audit.refusal(&regression, &self.wording, fat)))?;
+        let audit = regression.audit.as_ref().ok_or(Refusal::ForeignOutputs)?;
+        let (fat, of_links) = fat.split_at_checked(audit.grid.atoms().len()).ok_or(Refusal::ForeignOutputs)?;
+        let sums = match of_links.len() {
+            0 => sums.ok_or_else(|| Refusal::TooFewDrivers(audit.refusal(&regression, &self.wording, fat)))?,
+            count if regression.links().is_some_and(|it| it.pairs.len() == count) => {
+                sums.ok_or(Refusal::TooFewWithin)?
+            }
+            _ => return Err(Refusal::ForeignOutputs),
+        };
         let cells = if regression.drops_thin { audit.cells(fat) } else { Vec::new() };
         Ok(Fit { cells, ..regression.finish(sums, regression.absorbs_drivers)? })
     }

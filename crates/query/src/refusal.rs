@@ -78,6 +78,11 @@ pub enum Refusal {
          that is read; ask again of a later edition, or leave them out with WHERE {0}"
     )]
     TooFewNewTrips(String),
+    #[error(
+        "too few drivers have two of its trips, or trips at two levels of a factor, so a coefficient would be their own; pool \
+         the factor's levels, or leave out the factor or `| driver_id`"
+    )]
+    TooFewWithin,
     #[error("the outputs are not those of this question")]
     ForeignOutputs,
     /// Reviewers may have signed for something other than what would run.
