@@ -176,6 +176,11 @@ class Reference:
         if self.is_audited and column == "rider_fare_cents":
             # What is approved is the census, from whose other figures the trips with no fare set this one apart.
             drivers = f"least({drivers}, count(DISTINCT counted) FILTER ({column} IS NULL))"
+        if self.is_audited and function in ("sum", "avg"):
+            # Enough must add to each amount in it, unless nobody does. The census sums each part of hourly pay by itself too.
+            for amount in ["base_pay_cents", "tip_cents", "bonus_cents"] if column == "hourly_pay" else [column]:
+                adds = f"{amount} > {100 if amount == 'surge_pct' else 0}"
+                drivers = f"if(bool_or({adds}) AND count(DISTINCT counted) FILTER ({adds}) < {self.min_drivers}, 0, {drivers})"
         if function != "quantile_disc":
             return drivers
         return f"if({wide.rows_beyond('true', rest[0])} >= {(self.min_drivers - 1) // 2}, {drivers}, 0)"

@@ -73,7 +73,8 @@ def one_median_in_two_tables_of_a_study(analyst):
     for city, platform in [(CITY, BIG[0]), (CITY, SMALL), (OTHER_CITY, BIG[0]), (OTHER_CITY, SMALL)]:
         analyst.pool.contribute([it for pay in [100, 9000] for it in mixtures.regulars(analyst, city=city, platform=platform, base_pay_cents=pay)])
     mixtures.plant(analyst, platform=SMALL, base_pay_cents=1319)
-    tables = mixtures.study(analyst, *(f"SELECT {key}, median(base_pay_cents) FROM trips GROUP BY 1" for key in ["city", "platform"]))
+    where = f"city IN {CITY, OTHER_CITY} AND platform IN {BIG[0], SMALL}"
+    tables = mixtures.study(analyst, *(f"SELECT {key}, median(base_pay_cents) FROM trips WHERE {where} GROUP BY 1" for key in ["city", "platform"]))
     return [key for table in tables for key, median in table["rows"] if median == 1319] == [CITY, SMALL]
 
 

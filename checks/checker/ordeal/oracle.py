@@ -49,6 +49,13 @@ def aggregate(rows, name, column=None, fraction="0.5"):
     return sorted(values)[rank] if min(rank, len(values) - 1 - rank) >= 4 else None
 
 
+def rests_on_a_few(rows, name, column=None, *_):
+    """Whether some add to an amount in a sum, and too few. Hourly pay is summed only beside each of its parts."""
+    amounts = ["base_pay_cents", "tip_cents", "bonus_cents"] if column == "hourly_pay" else [column]
+    adding = ([it for it in rows if (it[amount] or 0) > 100 * (amount == "surge_pct")] for amount in amounts)
+    return name in ("sum", "avg") and any(own and drivers(own) < ENOUGH for own in adding)
+
+
 def table(question, trips):
     answer = {}
     for key, rows in cells(question, trips).items():
@@ -59,7 +66,8 @@ def table(question, trips):
                 totals[it["driver"]][1] += it["duration_s"] + it["wait_s"]
             new = {it["driver"] for it in rows if it["is_new"]}
             rows = [{"driver": name, "is_new": name in new, "rate": 3600 * pay // seconds} for name, (pay, seconds) in totals.items()]
-        values = [aggregate(rows, *it) for it in question["aggregates"]]
+        is_audited = question["class"] in ("review", "census")
+        values = [None if is_audited and rests_on_a_few(rows, *it) else aggregate(rows, *it) for it in question["aggregates"]]
         if drivers(rows) >= ENOUGH and any(it is not None for it in values):
             answer[key] = values
     return answer
