@@ -13,5 +13,6 @@
 | PG22 | A node that had left properly was missing. | The roster keeps it. | It is listed only while it answers. |
 
 - **What failed.** PG19 was to be an alarm whenever no candidate was off the council. The test showed that a node with no council ports is a candidate too, so one sentence covers both cases.
+  A first form of the test then added a successor, and in one run of two the councillor was not relieved within 180 s. The cause was not found. By reading, `could_be_fitter` overlooks a node that joins during a change of term.
 - **Test.** `web/test/status.test.ts`, in a browser. It does not read the heirs' own pages.
 - **Cost.** None. The alarms on the page are one gateway's word, as it says.

@@ -1,7 +1,7 @@
 // The network's page, and a node's own, say what is wrong and what is not.
 
 import assert from "node:assert/strict";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { type TestContext, after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import type { Browser } from "playwright-core";
@@ -66,7 +66,6 @@ test("the page names the stopped nodes that a partition's shares are with, and o
 
 test("a full partition is an alarm, and a node that has left in good order is not", async (context) => {
   const { network, page } = await watched(context, "--nodes 4 --committee 4 --partition-rows 200");
-  // Groups vouch by turns, so the last node is the first group's.
   const [councillor, last] = [GATEWAYS, 5];
   await network.run("local", "add", network.dir, "2", "--no-council");
   const [councillorSays, lastSays] = [await ownPage(network, councillor), await ownPage(network, last)];
@@ -74,7 +73,8 @@ test("a full partition is an alarm, and a node that has left in good order is no
   await councillorSays("sits on the council until another node can take its place");
 
   const { id, pid } = (await network.run("local", "nodes", network.dir))[last];
-  await signAs(network, [0], "revoke", id);
+  const groups = readdirSync(`${network.dir}/keys`).filter((name) => name.startsWith("group-"));
+  await signAs(network, [...groups.keys()], "revoke", id);
   await lastSays("no longer vouches for it. It holds no shares, and can be switched off");
   await see(page, "6 of 6");
   process.kill(pid, "SIGKILL");
