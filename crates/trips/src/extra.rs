@@ -15,7 +15,7 @@ const MOST_REMEMBERED: usize = 4096;
 pub(crate) struct Extra {
     pub position: usize,
     pub heading: String,
-    /// Whether it says which trips were completed, by its heading or its first value.
+    /// Whether it says which trips were completed, by its heading or any value.
     is_status: bool,
     /// Whether it marks those that were not.
     is_undone: bool,
@@ -50,7 +50,13 @@ impl Extra {
         } else if !is_known && (is_headed || !is_figures(value)) && !is_own_sum() {
             if self.harmless.is_empty() {
                 self.is_currency = is_a_currency(value);
-                self.is_status |= value.eq_ignore_ascii_case("completed");
+            }
+            // One value that means completed makes statuses of the others, whatever their words.
+            if !self.is_status && !self.is_undone && looks(value, "completed") {
+                self.is_status = true;
+                if self.harmless.iter().any(|earlier| self.tells(earlier)) {
+                    return true;
+                }
             }
             if self.tells(value) {
                 return true;

@@ -178,6 +178,7 @@ fn an_extra_column_of_money_or_of_a_status_refuses_the_file_until_it_is_ignored(
         ("status", "completed", "cancelled after 5 min"),
         ("completed", "true", ""),
         ("no_show", "0", "1"),
+        ("trip_state", "completed", "aborted"),
         ("ccy", "USD", "MXN"),
         ("is_cancelled", "false", "true"),
         ("cancelled_at", "", "2024-03-01T17:31:00-05:00"),
@@ -192,6 +193,14 @@ fn an_extra_column_of_money_or_of_a_status_refuses_the_file_until_it_is_ignored(
     let flag =
         |value| parquet_of([&format!("{HEADER},declined"), &format!("{ROW},")], ("declined", "boolean", "", value));
     assert!(complaint(flag(1.0)).contains("declined") && flag(0.0).unwrap().check().is_ok());
+}
+
+#[test]
+fn any_other_word_beside_one_for_a_completed_trip_refuses_the_file() {
+    for [first, second] in [["storniert", "completed"], ["Delivered", "storniert"]] {
+        let file = csv(format!("{HEADER},phase\n{ROW},{first}\n{ROW},{second}"));
+        assert!(complaint(file).starts_with("line 3, column \"phase\""));
+    }
 }
 
 #[test]

@@ -140,3 +140,6 @@ function offsetsIn(zone: string): (moment: number) => number {
     throw new Unusable(t('"{0}" is not a time zone, such as America/Chicago', zone));
   }
 }
+
+/** A date without any time that follows it. */
+export const dateIn = (text: string) => text.split(/(?:T|,? )\d\d?:\d/)[0];

@@ -1,8 +1,9 @@
 // Rows that can be read as trips, though arithmetic or their looks speak against it: crates/trips/src/import/doubts.rs.
 
 import { t } from "../ui/language.ts";
-import { type Recipe, saidOf } from "./recipe.ts";
-import type { Row, Table } from "./table.ts";
+import { type Recipe, saidOf, withSource } from "./recipe.ts";
+import { Reader, type Schema } from "./row.ts";
+import { type Row, type Table, Unusable, attempt } from "./table.ts";
 import { type Trip, hourlyPay, pay } from "./trip.ts";
 import { looks } from "./words.ts";
 
@@ -15,12 +16,13 @@ export interface Doubt {
 
 type Read = { row: Row; trip: Trip };
 
-export function doubtsOf(table: Table, { guessed }: Recipe, read: Read[]): Doubt[] {
-  const isSum = sumsOf(guessed ? read.map(({ trip }) => trip) : []);
-  const reasons = read.map(({ row, trip }, at) => {
+export function doubtsOf(table: Table, recipe: Recipe, schema: Schema, read: Read[]): Doubt[] {
+  const { guessed, shift_columns } = recipe;
+  const sums = new Set(guessed ? [...sumsAmong(read), ...sumsOfOffers(table, recipe, schema, read.length)] : []);
+  const reasons = read.map(({ row, trip }) => {
     const sign = table.signs.get(row.place.row);
-    if (!guessed) return sign;
-    const isTotal = isSum(at) || row.cells.some((it) => looks(it, "mentions_total"));
+    if (!guessed) return (shift_columns && shiftLength(trip)) ?? sign;
+    const isTotal = sums.has(row) || row.cells.some((it) => looks(it, "mentions_total"));
     return isTotal ? t("it looks like a total of other rows") : (impossibility(trip) ?? sign);
   });
   const overlaps = overlapping(read.filter((_, at) => guessed && !reasons[at]).map(({ trip }) => trip));
@@ -28,6 +30,22 @@ export function doubtsOf(table: Table, { guessed }: Recipe, read: Read[]): Doubt
     const reason = overlaps.has(trip) ? t("it overlaps another row") : reasons[at];
     return reason ? [{ row: row.place.row, reason, trip }] : [];
   });
+}
+
+function sumsAmong(read: Read[]): Row[] {
+  const isSum = sumsOf(read.map(({ trip }) => trip));
+  return read.filter((_, at) => isSum(at)).map(({ row }) => row);
+}
+
+/** A total may also count the rows that were not completed. */
+function sumsOfOffers(table: Table, recipe: Recipe, schema: Schema, trips: number): Row[] {
+  if (!recipe.fields.status || trips === table.rows.length) return [];
+  const regardless = withSource(recipe, "status");
+  const offers = table.rows.flatMap((row) => {
+    const trip = attempt(() => new Reader(table, row, regardless, schema, new Map()).trip());
+    return trip instanceof Unusable ? [] : [{ row, trip }];
+  });
+  return sumsAmong(offers);
 }
 
 /** Whether the driver says that a row in doubt is a trip, by an answer such as 4,7-9, all or none. */
@@ -46,8 +64,13 @@ const end = (trip: Trip) => start(trip) + trip.duration_s;
 function impossibility(trip: Trip): string | undefined {
   if (trip.distance_m > 45 * trip.duration_s) return t("it goes at over 100 miles an hour");
   if (hourlyPay(trip) > (pay(trip) > 10_000 ? 30_000 : 60_000)) return t("it pays over $300 an hour");
-  return trip.duration_s > 6 * 3600 ? t("it lasts over 6 hours") : undefined;
+  if (pay(trip) === 0) return t("it pays nothing");
+  if (trip.rider_fare_cents === trip.base_pay_cents)
+    return t("its pay is all that the customer paid, before the app's cut");
+  return shiftLength(trip);
 }
+
+const shiftLength = (trip: Trip) => (trip.duration_s >= 3 * 3600 ? t("it is as long as a shift") : undefined);
 
 /** The longer of each two trips that share over half of the shorter's time. */
 function overlapping(trips: Trip[]): Set<Trip> {

@@ -2,7 +2,7 @@
 
 import HEADINGS from "../../../crates/trips/recipes/headings.json";
 import { ownParts, unitCalled, unitsOf } from "./amount.ts";
-import { respelt, timeOfDay } from "./clock.ts";
+import { ownOffset, respelt, timeOfDay } from "./clock.ts";
 import { type Field, type Recipe, withPart } from "./recipe.ts";
 import type { Source } from "./source.ts";
 import { type Table, filled } from "./table.ts";
@@ -92,10 +92,16 @@ export function sourceOf(table: Table, field: Field, column: string): Source {
   const cells = filled(table, column);
   if (field === "started_on") return { column, unit: dateOrder(cells) };
   if (field === "started_at") {
-    const zone = /:\d\d(\.\d+)? ?[+-](0[1-9]|1\d):?\d\d$/.test(cells[0] ?? "") ? undefined : "";
+    const zone = areLocal(cells) ? undefined : "";
     return { column, unit: dateOrder(cells), zone, has_half_days: cells.some((it) => looks(it, "half_day")) };
   }
   return unitsOf(field).length === 0 ? { column } : { column, unit: unitOf(field, column, cells) };
+}
+
+/** Whether starts have offsets of the United States. A stray one in UTC, or with none, is left out by itself. */
+function areLocal(cells: string[]): boolean {
+  const isLocal = (minutes = 0) => -600 <= minutes && minutes <= -240;
+  return isLocal(ownOffset(cells[0] ?? "")) && cells.map(ownOffset).every((it) => !it || isLocal(it));
 }
 
 /** The unit of a column's bare numbers, or nothing if that is open. */

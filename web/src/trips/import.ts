@@ -81,7 +81,7 @@ function readRows(opened: Export, recipe: Recipe, schema: Schema) {
   const used = new Map<string, { at: number; trip: Trip }>();
   const all = table.rows.map((row) => attempt(() => new Reader(table, row, recipe, schema, strangers).trip()));
   const readable = all.flatMap((trip, at) => (trip instanceof Unusable ? [] : [{ row: table.rows[at], trip }]));
-  const doubts = doubtsOf(table, recipe, readable);
+  const doubts = doubtsOf(table, recipe, schema, readable);
   const disowned = new Set(doubts.map(({ row }) => row).filter((row) => isReal(recipe, row) === false));
   table.rows.forEach((row, at) => {
     const trip = disowned.has(row.place.row) ? new Unusable(t("you have said that it is no trip")) : all[at];

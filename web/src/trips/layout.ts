@@ -5,7 +5,7 @@ import { respelt, timeOfDay } from "./clock.ts";
 import type { Field, Recipe } from "./recipe.ts";
 import { cellOf, sumOf } from "./source.ts";
 import { type Row, type Table, attempt, checkWidth } from "./table.ts";
-import { looks } from "./words.ts";
+import { isAmount, looks } from "./words.ts";
 
 const MONEY: Field[] = ["base_pay_cents", "tip_cents", "bonus_cents", "total_cents"];
 
@@ -19,11 +19,15 @@ export function sortRows(table: Table, recipe: Recipe) {
   for (const row of table.rows.splice(0)) {
     const pay = sumOf(recipe.fields.base_pay_cents, table, row, "cents") || 0;
     const line = new Line(table, recipe, row);
-    if (line.isCalledTotal() || (pay !== 0 && earlier.has(soFar - pay) && line.isUndated())) table.totals.push(row);
-    else if (line.caption() || line.isBlank()) {
-      if (line.caption()) caption = t('it is under the line "{0}"', line.caption()!);
+    const words = line.caption();
+    if (line.isUnsplit()) table.rows.push(row);
+    else if (words) {
+      caption = t('it is under the line "{0}"', words);
       table.blanks.push(row.place.row);
-    } else {
+    } else if (line.isCalledTotal() || (pay !== 0 && earlier.has(soFar - pay) && line.isUndated()))
+      table.totals.push(row);
+    else if (line.isBlank()) table.blanks.push(row.place.row);
+    else {
       const sign = row.cells.length < table.header.length ? attempt(() => checkWidth(table, row))?.message : caption;
       if (sign) table.signs.set(row.place.row, sign);
       while (row.cells.length < table.header.length) row.cells.push("");
@@ -60,7 +64,7 @@ class Line {
     const { cells } = this.row;
     const isUnpaid = this.hasColumn("base_pay_cents")
       ? this.lacks(MONEY)
-      : !cells.slice(1).some((it) => looks(it, "something") && looks(it, "number"));
+      : !cells.slice(1).some((it) => looks(it, "something") && isAmount(it));
     if (!isUnpaid) return false;
     // A row of another width may have its figures in the wrong cells.
     const isAligned = cells.length === this.table.header.length;
@@ -69,13 +73,17 @@ class Line {
     );
   }
 
-  /** Its only cell, if that is words. */
+  /** Whether it may be a trip whose cells are parted in some other way. */
+  isUnsplit(): boolean {
+    const { cells } = this.row;
+    return cells.length === 1 && cells[0].includes(":") && looks(cells[0], "many_figures");
+  }
+
+  /** Its text, if that is all words. */
   caption(): string | undefined {
-    const [only, other] = this.row.cells.filter(Boolean);
-    if (other) return undefined;
-    return only.startsWith("#") || looks(only, "number") || looks(respelt(only), "date") || isTime(only)
-      ? undefined
-      : only;
+    const filled = this.row.cells.filter(Boolean);
+    const isFigure = (it: string) => it.startsWith("#") || isAmount(it) || looks(respelt(it), "date") || isTime(it);
+    return filled.some(isFigure) ? undefined : filled.join(" ");
   }
 
   private cell = (field: Field) => cellOf(this.recipe.fields[field], this.table, this.row);

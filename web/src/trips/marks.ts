@@ -4,13 +4,14 @@ import { t } from "../ui/language.ts";
 import type { Row, Table } from "./table.ts";
 
 export const STRUCK = "struck";
-const FEWEST_BANDED = 6;
 
 /** All that a sheet shows beside its text. Rows count from 1, and columns from 0. */
 export interface Marks {
   /** By column and then by row. Each is `STRUCK`, or names some colours. */
   cells: Map<number, Map<number, string>>;
   hidden: Set<number>;
+  /** The rows with a comment on some cell. */
+  noted: Set<number>;
   /** The rows that share a figure. */
   merged: Set<number>;
   /** The first and the last of the rows that a rule may colour or strike. */
@@ -18,7 +19,7 @@ export interface Marks {
 }
 
 /** Adds to the table's signs. */
-export function noteMarks(table: Table, { cells, hidden, merged, ruled }: Marks) {
+export function noteMarks(table: Table, { cells, hidden, noted, merged, ruled }: Marks) {
   const mark = (row: Row, at: number) => cells.get(at)!.get(row.place.row);
   // A column that is all in one colour says nothing of any row.
   const columns = [...cells.keys()].filter((at) => {
@@ -27,14 +28,14 @@ export function noteMarks(table: Table, { cells, hidden, merged, ruled }: Marks)
     return seen.size > 1 || (written.length > 0 && seen.has(STRUCK));
   });
   const rows = table.rows.map((row) => [...new Set(columns.flatMap((at) => mark(row, at) ?? []))].sort().join());
-  const isBanded = rows.length >= FEWEST_BANDED && rows.every((own, at) => own === rows[at % 2]);
   // A colour may as well mark the trips that were taken, so then the plain rows are in doubt too.
-  const hasColours = !isBanded && rows.some((own) => own && !own.includes(STRUCK));
+  const hasColours = rows.some((own) => own && !own.includes(STRUCK));
   const firsts = new Map<string, number>();
   const signOf = (row: number, own: string) => {
     if (hidden.has(row)) return t("it is hidden");
     if (own.includes(STRUCK)) return t("it is struck through");
     if (merged.has(row)) return t("it shares a merged cell with another row");
+    if (noted.has(row)) return t("it has a comment");
     if (hasColours && !own) return t("it has no colour, and other rows have");
     if (!firsts.has(own)) firsts.set(own, row);
     if (hasColours) return t("it is coloured like row {0}", String(firsts.get(own)));

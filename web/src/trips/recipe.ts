@@ -2,7 +2,7 @@
 
 import canonical from "../../../crates/trips/recipes/canonical.json";
 import other from "../../../crates/trips/recipes/other.json";
-import { isDateless } from "./clock.ts";
+import { dateIn, isDateless } from "./clock.ts";
 import { type Source, cellOf, lacksUnit, partsOf } from "./source.ts";
 import { swappedExample } from "./swapped-dates.ts";
 import { type Row, type Table, filled, find } from "./table.ts";
@@ -55,6 +55,12 @@ export function withPart(recipe: Recipe, field: Field, part: Source): Recipe {
   const value = source.value ?? (source.column ? undefined : OTHER.fields[field]?.value);
   const isApart = source.column || part.is_subtracted || field === "tip_cents" || field === "bonus_cents";
   return withSource(recipe, field, isApart ? { ...source, value, plus: [...plus, part] } : { ...part, plus, value });
+}
+
+/** A row's date, as it is written. */
+export function dayOf({ fields }: Recipe, table: Table, row: Row): string {
+  const start = cellOf(fields.started_at, table, row);
+  return dateIn(isDateless(start) ? cellOf(fields.started_on, table, row) : start);
 }
 
 export const has = ({ fields }: Recipe, field: Field) => (fields[field]?.column ?? fields[field]?.value) !== undefined;

@@ -3,7 +3,7 @@
 import type { Charter } from "../pool/charter.ts";
 import { t, translated } from "../ui/language.ts";
 import { amountIn, standIn } from "./amount.ts";
-import { type Order, isDateless, nearsChangeOfClocks, ownOffset, timestamp, wallSeconds } from "./clock.ts";
+import { type Order, dateIn, isDateless, nearsChangeOfClocks, ownOffset, timestamp, wallSeconds } from "./clock.ts";
 import { dateOrder } from "./guess.ts";
 import { MOST_AT_ONCE } from "./plausible.ts";
 import { type Field, type Recipe, answerTo, has } from "./recipe.ts";
@@ -15,8 +15,6 @@ import { SERVICES, type Trip } from "./trip.ts";
 import { firstHour, fromHour } from "./twelve-hours.ts";
 import { isCompleted, looks, namesOtherMoney, says, slug, usualName } from "./words.ts";
 
-/** What follows the date, where a spreadsheet has given it a time. */
-const MIDNIGHT = /(?:T|,? )\d\d?:\d/;
 /** A clock of twelve hours shows a time again after so long. */
 const HALF_DAY_S = 12 * 3600;
 
@@ -171,7 +169,7 @@ export class Reader {
     const whole = this.field("started_on", (date, dates) => {
       if (!cellOf(dates, this.table, this.row) && dateOrder([date]) === "")
         throw new Unusable(t('"{0}" could be two dates. Write it as 2024-03-01', date));
-      return `${asMeant(this.recipe, date).split(MIDNIGHT)[0]} ${text}`;
+      return `${dateIn(asMeant(this.recipe, date))} ${text}`;
     });
     return this.time(whole, source, utc);
   }

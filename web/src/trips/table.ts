@@ -5,7 +5,7 @@ import { t } from "../ui/language.ts";
 import { timeOfDay } from "./clock.ts";
 import { FEWEST_COLUMNS, findHeader } from "./header.ts";
 import { strayQuote } from "./quoting.ts";
-import { looks } from "./words.ts";
+import { isAmount, looks } from "./words.ts";
 
 const MOST_COLUMNS = 1000;
 /** A number whose mark can only be a decimal one. */
@@ -164,7 +164,7 @@ function otherHeadings(table: Table): number | undefined {
 
 function push(table: Table, row: number, written: string[]) {
   const cells = written.map(cleaned);
-  const rows = cells.some((cell) => looks(cell, "total")) ? table.totals : table.rows;
+  const rows = cells.some((cell) => looks(cell, "total")) && cells.some(isAmount) ? table.totals : table.rows;
   if (cells.some(Boolean)) rows.push({ place: { file: table.file, row }, cells });
 }
 

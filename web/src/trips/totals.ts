@@ -2,7 +2,7 @@
 
 import { t } from "../ui/language.ts";
 import { signedIn } from "./amount.ts";
-import type { Recipe } from "./recipe.ts";
+import { type Recipe, dayOf } from "./recipe.ts";
 import { cellOf, partsOf, sumOf, term } from "./source.ts";
 import { type Row, type Table, Unusable, cellAt, orNaN } from "./table.ts";
 
@@ -50,10 +50,11 @@ export function checkRow(table: Table, recipe: Recipe, row: Row, earned: number)
   throw new Mismatch(t("in row {0}, {1} is {2}, but the pay, the tip and the bonus come to {3}", ...values));
 }
 
-/** A row of totals must add up the rows since an earlier one or the top, or else the whole table. */
-export function checkColumns(table: Table, { fields }: Recipe) {
+/** A row of totals must add up the rows since an earlier one or the start of a day, or else the whole table. */
+export function checkColumns(table: Table, recipe: Recipe) {
   if (table.totals.length === 0) return;
-  for (const part of [...EARNED, "total_cents" as const].flatMap((field) => partsOf(fields[field]))) {
+  const days = table.rows.map((row) => dayOf(recipe, table, row));
+  for (const part of [...EARNED, "total_cents" as const].flatMap((field) => partsOf(recipe.fields[field]))) {
     // As in a spreadsheet, text adds nothing.
     const amount = (row: Row) => orNaN(() => term(part, table, row, "cents")) || 0;
     const whole = table.rows.reduce((sum, row) => sum + amount(row), 0);
@@ -61,12 +62,14 @@ export function checkColumns(table: Table, { fields }: Recipe) {
     let soFar = 0;
     let at = 0;
     for (const totals of table.totals) {
-      let found = 0;
-      while (table.rows[at]?.place.row < totals.place.row) found += amount(table.rows[at++]);
-      soFar += found;
+      const before = soFar;
+      for (; table.rows[at]?.place.row < totals.place.row; at++) {
+        if (days[at] !== days[at - 1]) earlier.add(soFar);
+        soFar += amount(table.rows[at]);
+      }
       const stated = amount(totals);
       if (stated !== 0 && !SLACKS.some((slack) => earlier.has(soFar - stated + slack) || stated + slack === whole)) {
-        const values = [String(totals.place.row), dollars(stated), part.column!, dollars(found)];
+        const values = [String(totals.place.row), dollars(stated), part.column!, dollars(soFar - before)];
         throw new Unusable(
           t(
             "row {0} gives {1} as the total of {2}, but the rows above it come to {3}. Correct it, or delete that row",

@@ -1,7 +1,7 @@
 // Times such as 5:30, which may be in the morning or in the evening: crates/trips/src/import/twelve_hours.rs.
 
 import { timeOfDay } from "./clock.ts";
-import { type Recipe, saidOf } from "./recipe.ts";
+import { type Recipe, dayOf, saidOf } from "./recipe.ts";
 import { cellOf } from "./source.ts";
 import { type Table, filled } from "./table.ts";
 import { type Look, looks } from "./words.ts";
@@ -33,10 +33,10 @@ export function clockExample(table: Table, recipe: Recipe): string | undefined {
 }
 
 /** A start that would follow the one above it if it were PM, unless the latest rows come first throughout. */
-function outOfTurn(table: Table, { fields }: Recipe): string | undefined {
+function outOfTurn(table: Table, recipe: Recipe): string | undefined {
   const starts = table.rows.flatMap((row) => {
-    const cell = cellOf(fields.started_at, table, row);
-    const day = cell.includes(" ") ? cell.slice(0, cell.lastIndexOf(" ")) : cellOf(fields.started_on, table, row);
+    const cell = cellOf(recipe.fields.started_at, table, row);
+    const day = dayOf(recipe, table, row);
     const own = timeOfDay(cell);
     return isNaN(own) ? [] : [{ day, own, cell }];
   });

@@ -98,8 +98,10 @@ function unmerge({ merges = [] }: Sheet, texts: string[][], write: (bytes: numbe
 
 function marksOf(sheet: Sheet): Omit<Marks, "merged"> {
   const cells: Marks["cells"] = new Map();
-  for (const [place, { style: { font, fill } = {} }] of sheet.cells ?? []) {
+  const noted = new Set<number>();
+  for (const [place, { comment, style: { font, fill } = {} }] of sheet.cells ?? []) {
     const [row, column] = place.split(",").map(Number);
+    if (comment) noted.add(row + 1);
     const ground = fill?.type === "pattern" && fill.pattern !== "none" ? fill.fgColor : undefined;
     const colours = [unless(BLACK, font?.color), unless(WHITE, ground)];
     const mark = font?.strikethrough ? STRUCK : colours.some(Boolean) && JSON.stringify(colours);
@@ -112,7 +114,7 @@ function marksOf(sheet: Sheet): Omit<Marks, "merged"> {
   const ranges = rules
     .flatMap(({ range }) => range.split(" "))
     .map((it) => it.match(/\d+/g)?.map(Number) ?? [1, Infinity]);
-  return { cells, hidden, ruled: ranges.map(([first, last = first]) => [first, last]) };
+  return { cells, hidden, noted, ruled: ranges.map(([first, last = first]) => [first, last]) };
 }
 
 function unless(plain: typeof BLACK, colour: Color = {}) {

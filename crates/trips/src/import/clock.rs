@@ -23,6 +23,7 @@ static REWRITES: LazyLock<Vec<(Regex, &str)>> =
 static NAMED_MONTH: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d\d?) ([a-z]{3,}) (\d{4}|\d\d)([ ,]|$)"));
 static CLOCK: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"(?:^|\dt|\d,? )(\d\d?):(\d\d?)(?::(\d\d))? ?(?:([ap])\.? ?m?\.?$)?"));
+static AFTER_DATE: LazyLock<Regex> = LazyLock::new(|| pattern(r"(T|,? )\d\d?:\d"));
 static DATELESS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d\d?:"));
 
 /// No clock is further from UTC.
@@ -139,6 +140,11 @@ pub fn respelt(text: &str) -> String {
         Some(format!("{century}{}-{month}-{}{}", &parts[3], &parts[1], &text[parts.get(3)?.end()..]))
     });
     numbered.unwrap_or(text)
+}
+
+/// A date without any time that follows it.
+pub fn date_in(text: &str) -> &str {
+    AFTER_DATE.split(text).next().unwrap_or(text)
 }
 
 /// Whether it is a time of day alone.

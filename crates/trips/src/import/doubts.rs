@@ -1,10 +1,11 @@
 //! Rows of a driver's table that can be read as trips, though arithmetic or their looks speak against it. The driver decides.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use ledgerline_query::Trip;
+use ledgerline_query::{Schema, Trip};
 use serde::Serialize;
 
+use super::row::RowReader;
 use super::table::Row;
 use super::words::looks;
 use super::{Recipe, Table};
@@ -21,17 +22,18 @@ pub struct Doubt {
 }
 
 /// The reason for each, by its row.
-pub fn find(table: &Table, recipe: &Recipe, read: &[(&Row, &Trip)]) -> BTreeMap<usize, String> {
+pub fn find(table: &Table, recipe: &Recipe, schema: &Schema, read: &[(&Row, &Trip)]) -> BTreeMap<usize, String> {
     if !recipe.guessed {
-        return read
-            .iter()
-            .filter_map(|(row, _)| Some((row.place.row, table.signs.get(&row.place.row)?.clone())))
-            .collect();
+        let reason = |&(row, trip): &(&Row, &Trip)| {
+            let length = shift_length(trip).filter(|_| recipe.shift_columns.is_some()).map(String::from);
+            Some((row.place.row, length.or_else(|| table.signs.get(&row.place.row).cloned())?))
+        };
+        return read.iter().filter_map(reason).collect();
     }
-    let sums = Sums::new(read.iter().map(|it| it.1).collect());
+    let sums = &sums_among(read) | &sums_of_offers(table, recipe, schema, read.len());
     let mut found = BTreeMap::new();
-    for (at, (row, trip)) in read.iter().enumerate() {
-        let is_total = sums.is_total(at) || row.cells.iter().any(|it| looks(it, "mentions_total"));
+    for (row, trip) in read {
+        let is_total = sums.contains(&row.place.row) || row.cells.iter().any(|it| looks(it, "mentions_total"));
         let sign = table.signs.get(&row.place.row).map(String::as_str);
         found.extend(is_total.then_some(TOTAL).or(impossibility(trip)).or(sign).map(|it| (row.place.row, it.into())));
     }
@@ -39,6 +41,22 @@ pub fn find(table: &Table, recipe: &Recipe, read: &[(&Row, &Trip)]) -> BTreeMap<
     let overlapping = overlapping(rest.collect());
     found.extend(overlapping.into_iter().map(|row| (row, "it overlaps another row".into())));
     found
+}
+
+fn sums_among(read: &[(&Row, &Trip)]) -> HashSet<usize> {
+    let sums = Sums::new(read.iter().map(|it| it.1).collect());
+    (0..read.len()).filter(|&at| sums.is_total(at)).map(|at| read[at].0.place.row).collect()
+}
+
+/// A total may also count the rows that were not completed.
+fn sums_of_offers(table: &Table, recipe: &Recipe, schema: &Schema, trips: usize) -> HashSet<usize> {
+    let mut recipe = recipe.clone();
+    if recipe.fields.remove("status").is_none() || trips == table.rows.len() {
+        return HashSet::new();
+    }
+    let offer = |row| Some((row, RowReader { table, row, recipe: &recipe }.trip(schema).ok()?));
+    let offers = Vec::from_iter(table.rows.iter().filter_map(offer));
+    sums_among(&Vec::from_iter(offers.iter().map(|(row, trip)| (*row, trip))))
 }
 
 /// Whether the driver says that a row in doubt is a trip, by an answer such as 4,7-9, all or none.
@@ -66,9 +84,17 @@ fn impossibility(trip: &Trip) -> Option<&'static str> {
         Some("it goes at over 100 miles an hour")
     } else if trip.hourly_pay() > if earned(trip) > 10_000 { 30_000 } else { 60_000 } {
         Some("it pays over $300 an hour")
+    } else if earned(trip) == 0 {
+        Some("it pays nothing")
+    } else if trip.rider_fare_cents == Some(trip.base_pay_cents) {
+        Some("its pay is all that the customer paid, before the app's cut")
     } else {
-        (trip.duration_s > 6 * 3600).then_some("it lasts over 6 hours")
+        shift_length(trip)
     }
+}
+
+fn shift_length(trip: &Trip) -> Option<&'static str> {
+    (trip.duration_s >= 3 * 3600).then_some("it is as long as a shift")
 }
 
 /// The longer of each two rows that share over half of the shorter's time.

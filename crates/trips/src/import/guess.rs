@@ -2,12 +2,13 @@
 //! rather than cents.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use regex_lite::Regex;
 
 use super::amount::{own_parts, unit_called, units_of};
-use super::clock::{Order, respelt, time_of_day};
+use super::clock::{Order, own_offset, respelt, time_of_day};
 use super::recipe::{Check, NOT_DOLLARS, Recipe};
 use super::words::{
     HEADINGS, is_a_currency, is_completed, is_rate, looks, most, names_other_money, says, usual_name, words,
@@ -15,7 +16,9 @@ use super::words::{
 use super::{Source, Table, pattern, totals};
 use crate::columns::is_currency;
 
-static LOCAL_TIME: LazyLock<Regex> = LazyLock::new(|| pattern(r":\d\d(\.\d+)? ?[+-](0[1-9]|1\d):?\d\d$"));
+/// Those of the United States, in minutes. Any other is hardly that of the driver's clock.
+const LOCAL_OFFSETS: RangeInclusive<i64> = -600..=-240;
+
 static YEAR_LAST: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d\d?)[/.-](\d\d?)[/.-]"));
 static SHORT_YEAR_FIRST: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[1-9]\d[/.-]\d\d?[/.-]\d\d?(\D|$)"));
 
@@ -122,7 +125,7 @@ impl Source {
             "started_on" => source.unit = date_order(&cells).map(String::from),
             "started_at" => {
                 source.unit = date_order(&cells).map(String::from);
-                source.zone = (!cells.first().is_some_and(|it| LOCAL_TIME.is_match(it))).then(String::new);
+                source.zone = (!are_local(&cells)).then(String::new);
                 source.has_half_days = cells.iter().any(|it| looks(it, "half_day"));
             }
             _ if units_of(field).is_empty() => {}
@@ -130,6 +133,12 @@ impl Source {
         }
         source
     }
+}
+
+/// Whether starts need no time zone. A stray one in UTC, or with no offset, is left out by itself.
+fn are_local(cells: &[&str]) -> bool {
+    let mut offsets = cells.iter().map(|it| own_offset(it).unwrap_or(0)).peekable();
+    offsets.peek().is_some_and(|&it| it != 0) && offsets.all(|it| it == 0 || LOCAL_OFFSETS.contains(&it))
 }
 
 /// The unit of a column's bare numbers, or nothing if that is open.

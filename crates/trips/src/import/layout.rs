@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use super::clock::{respelt, time_of_day};
 use super::table::Row;
-use super::words::looks;
+use super::words::{is_amount, looks};
 use super::{Recipe, Table};
 
 const MONEY: [&str; 4] = ["base_pay_cents", "tip_cents", "bonus_cents", "total_cents"];
@@ -16,10 +16,14 @@ pub fn sort_rows(table: &mut Table, recipe: &Recipe) {
     for mut row in std::mem::take(&mut table.rows) {
         let pay = recipe.fields.get("base_pay_cents").and_then(|it| it.sum(table, &row, "cents")).unwrap_or(0);
         let line = Line { table, recipe, row: &row };
-        if line.is_called_total() || pay != 0 && earlier.contains(&(so_far - pay)) && line.is_undated() {
+        if line.is_unsplit() {
+            table.rows.push(row);
+        } else if let Some(text) = line.caption() {
+            caption = Some(format!("it is under the line \"{text}\""));
+            table.blanks.push(row.place.row);
+        } else if line.is_called_total() || pay != 0 && earlier.contains(&(so_far - pay)) && line.is_undated() {
             table.totals.push(row);
-        } else if line.caption().is_some() || line.is_blank() {
-            caption = line.caption().map(|text| format!("it is under the line \"{text}\"")).or(caption);
+        } else if line.is_blank() {
             table.blanks.push(row.place.row);
         } else {
             let is_short = row.cells.len() < table.header.len();
@@ -72,18 +76,24 @@ impl Line<'_> {
     fn is_blank(&self) -> bool {
         let is_unpaid = match self.recipe.column("base_pay_cents") {
             Some(_) => self.lacks(&MONEY),
-            None => !self.row.cells.iter().skip(1).any(|it| looks(it, "something") && looks(it, "number")),
+            None => !self.row.cells.iter().skip(1).any(|it| looks(it, "something") && is_amount(it)),
         };
         // A row of another width may have its figures in the wrong cells.
         let is_aligned = self.row.cells.len() == self.table.header.len();
         is_unpaid && (self.has_no_time() || is_aligned && self.lacks(&["ended_at", "duration_s"]))
     }
 
-    /// Its only cell, if that is words.
-    fn caption(&self) -> Option<&str> {
-        let mut filled = self.row.cells.iter().filter(|it| !it.is_empty());
-        let only = filled.next().filter(|_| filled.next().is_none())?;
-        let is_figure = only.starts_with('#') || looks(only, "number") || looks(&respelt(only), "date");
-        (!is_figure && time_of_day(only).is_none()).then_some(only)
+    /// Whether it may be a trip whose cells are parted in some other way.
+    fn is_unsplit(&self) -> bool {
+        matches!(&self.row.cells[..], [only] if only.contains(':') && looks(only, "many_figures"))
+    }
+
+    /// Its text, if that is all words.
+    fn caption(&self) -> Option<String> {
+        let filled = Vec::from_iter(self.row.cells.iter().map(String::as_str).filter(|it| !it.is_empty()));
+        let is_figure = |cell: &&str| {
+            cell.starts_with('#') || is_amount(cell) || looks(&respelt(cell), "date") || time_of_day(cell).is_some()
+        };
+        (!filled.iter().any(is_figure)).then(|| filled.join(" "))
     }
 }

@@ -6,9 +6,6 @@ use std::ops::RangeInclusive;
 use super::Table;
 use super::table::Row;
 
-/// So many rows do not alternate in colour by chance.
-const FEWEST_BANDED: usize = 6;
-
 /// What sets a cell apart from black on white.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Mark {
@@ -22,6 +19,8 @@ pub struct Mark {
 pub struct Marks {
     pub cells: HashMap<(usize, usize), Mark>,
     pub hidden: BTreeSet<usize>,
+    /// The rows with a comment on some cell.
+    pub noted: BTreeSet<usize>,
     /// The rows that share a figure.
     pub merged: BTreeSet<usize>,
     /// The rows that a rule may colour or strike. No rule is worked out.
@@ -44,15 +43,15 @@ pub fn note(table: &mut Table, marks: &Marks) {
     let of_row = |row| BTreeSet::from_iter(columns.iter().filter_map(|&at| mark(row, at)));
     let rows = Vec::from_iter(table.rows.iter().map(of_row));
     let is_struck = |own: &BTreeSet<Mark>| own.iter().any(|it| it.is_struck);
-    let is_banded = rows.len() >= FEWEST_BANDED && rows.windows(3).all(|it| it[0] == it[2]);
     // A colour may as well mark the trips that were taken, so then the plain rows are in doubt too.
-    let has_colours = !is_banded && rows.iter().any(|own| !own.is_empty() && !is_struck(own));
+    let has_colours = rows.iter().any(|own| !own.is_empty() && !is_struck(own));
     let mut firsts = HashMap::new();
     for (row, own) in table.rows.iter().map(|it| it.place.row).zip(&rows) {
         let sign = match own {
             _ if marks.hidden.contains(&row) => "it is hidden".into(),
             _ if is_struck(own) => "it is struck through".into(),
             _ if marks.merged.contains(&row) => "it shares a merged cell with another row".into(),
+            _ if marks.noted.contains(&row) => "it has a comment".into(),
             _ if has_colours && own.is_empty() => "it has no colour, and other rows have".into(),
             _ if has_colours => format!("it is coloured like row {}", firsts.entry(own).or_insert(row)),
             _ if marks.ruled.iter().any(|it| it.contains(&row)) => "a conditional format may mark it".into(),

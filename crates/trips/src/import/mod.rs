@@ -199,7 +199,7 @@ fn read_rows(export: &Export, schema: &Schema) -> Result<(Imported, Vec<Doubt>),
     let Export { table, recipe, skipped, payments, spans, .. } = export;
     let read = Vec::from_iter(table.rows.iter().map(|row| RowReader { table, row, recipe }.trip(schema)));
     let readable = table.rows.iter().zip(&read).filter_map(|(row, trip)| Some((row, trip.as_ref().ok()?)));
-    let doubts = doubts::find(table, recipe, &Vec::from_iter(readable));
+    let doubts = doubts::find(table, recipe, schema, &Vec::from_iter(readable));
     let mut imported = Imported { skipped: skipped.clone(), ..Imported::default() };
     let (mut used, mut seen) = (Vec::new(), HashSet::new());
     for (index, (row, trip)) in table.rows.iter().zip(read).enumerate() {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
-use super::clock::{Order, is_dateless};
+use super::clock::{Order, date_in, is_dateless};
 use super::guess::{currency_checks, date_order, guess};
 use super::table::Row;
 use super::words::{looks, most, says};
@@ -165,6 +165,12 @@ impl Recipe {
     /// A field's own cell in a row.
     pub(super) fn cell<'a>(&self, table: &Table, row: &'a Row, field: &str) -> &'a str {
         self.fields.get(field).map_or("", |it| it.cell(table, row))
+    }
+
+    /// A row's date, as it is written.
+    pub(super) fn day<'a>(&self, table: &Table, row: &'a Row) -> &'a str {
+        let start = self.cell(table, row, "started_at");
+        date_in(if is_dateless(start) { self.cell(table, row, "started_on") } else { start })
     }
 
     pub(super) fn has(&self, field: &str) -> bool {

@@ -1,13 +1,10 @@
 //! One row of an export, as a trip or as the reason why it is none.
 
-use std::sync::LazyLock;
-
 use chrono::{DateTime, Datelike, Days, Timelike};
 use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip};
-use regex_lite::Regex;
 
 use super::amount::{amount_in, stand_in};
-use super::clock::{Hint, is_dateless, nears_change_of_clocks, own_offset, timestamp};
+use super::clock::{Hint, date_in, is_dateless, nears_change_of_clocks, own_offset, timestamp};
 use super::guess::date_order;
 use super::left_out::NOT_COMPLETED;
 use super::plausible::MOST_AT_ONCE;
@@ -16,11 +13,8 @@ use super::swapped_dates::as_meant;
 use super::table::Row;
 use super::twelve_hours::{first_hour, from_hour};
 use super::words::{is_completed, looks, names_other_money, says, slug, usual_name};
-use super::{Recipe, Source, Table, pattern, totals};
+use super::{Recipe, Source, Table, totals};
 use crate::columns::with_numbers;
-
-/// What follows the date, where a spreadsheet has given it a time.
-static MIDNIGHT: LazyLock<Regex> = LazyLock::new(|| pattern(r"(T|,? )\d\d?:\d"));
 
 /// A clock of twelve hours shows a time again after so long.
 const HALF_DAY_S: u128 = 12 * 3600;
@@ -184,7 +178,7 @@ impl RowReader<'_> {
                 return Err(format!("\"{date}\" could be two dates. Write it as 2024-03-01"));
             }
             let date = &as_meant(self.recipe, date);
-            Ok(format!("{} {text}", MIDNIGHT.split(date).next().unwrap_or(date)))
+            Ok(format!("{} {text}", date_in(date)))
         })?;
         self.time(&whole, source, utc)
     }

@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use super::clock::time_of_day;
 use super::left_out::{BLANK, TOTALS};
-use super::words::looks;
+use super::words::{is_amount, looks};
 use super::{ImportError, Skipped, pattern};
 use crate::columns::{COLUMNS, is_currency};
 use crate::header::{self, Header};
@@ -182,7 +182,7 @@ impl Table {
     fn push(&mut self, row: usize, cells: Vec<String>) {
         let row =
             Row { place: Place { file: self.file.clone(), row }, cells: cells.into_iter().map(cleaned).collect() };
-        if row.cells.iter().any(|cell| looks(cell, "total")) {
+        if row.cells.iter().any(|cell| looks(cell, "total")) && row.cells.iter().any(|cell| is_amount(cell)) {
             self.totals.push(row);
         } else if row.cells.iter().any(|cell| !cell.is_empty()) {
             self.rows.push(row);

@@ -50,7 +50,7 @@ pub fn check_row(table: &Table, recipe: &Recipe, row: &Row, earned: i128) -> Res
     Err(ImportError::Total { row: row.place.row, column, stated: dollars(total), found: dollars(earned) })
 }
 
-/// A row of totals must add up the rows since an earlier one or the top, or else the whole table.
+/// A row of totals must add up the rows since an earlier one or the start of a day, or else the whole table.
 pub fn check_columns(table: &Table, recipe: &Recipe) -> Result<(), ImportError> {
     let sources = EARNED.iter().chain(&["total_cents"]).filter_map(|&field| recipe.fields.get(field));
     for part in sources.flat_map(|source| source.parts()).filter(|_| !table.totals.is_empty()) {
@@ -59,15 +59,21 @@ pub fn check_columns(table: &Table, recipe: &Recipe) -> Result<(), ImportError> 
         let whole: i128 = table.rows.iter().map(amount).sum();
         let mut rows = table.rows.iter().peekable();
         let (mut so_far, mut earlier) = (0, std::collections::BTreeSet::from([0]));
+        let mut day = "";
         for totals in &table.totals {
-            let found: i128 = std::iter::from_fn(|| rows.next_if(|it| it.place < totals.place)).map(amount).sum();
-            so_far += found;
+            let before = so_far;
+            while let Some(row) = rows.next_if(|it| it.place < totals.place) {
+                if std::mem::replace(&mut day, recipe.day(table, row)) != day {
+                    earlier.insert(so_far);
+                }
+                so_far += amount(row);
+            }
             let stated = amount(totals);
             let is_since =
                 earlier.range(so_far - stated - SLACK_CENTS..=so_far - stated + SLACK_CENTS).next().is_some();
             if stated != 0 && !is_since && (stated - whole).abs() > SLACK_CENTS {
                 let (row, column) = (totals.place.row, part.column.clone().unwrap_or_default());
-                return Err(ImportError::Sum { row, column, stated: dollars(stated), found: dollars(found) });
+                return Err(ImportError::Sum { row, column, stated: dollars(stated), found: dollars(so_far - before) });
             }
             earlier.insert(so_far);
         }

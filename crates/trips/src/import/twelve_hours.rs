@@ -42,8 +42,7 @@ pub fn example<'a>(table: &'a Table, recipe: &Recipe) -> Option<&'a str> {
 fn out_of_turn<'a>(table: &'a Table, recipe: &Recipe) -> Option<&'a str> {
     let starts = Vec::from_iter(table.rows.iter().filter_map(|row| {
         let start = recipe.cell(table, row, "started_at");
-        let day = start.rsplit_once(' ').map_or(recipe.cell(table, row, "started_on"), |it| it.0);
-        Some((day, time_of_day(start)?, start))
+        Some((recipe.day(table, row), time_of_day(start)?, start))
     }));
     let steps = Vec::from_iter(starts.windows(2).filter(|it| it[0].0 == it[1].0).map(|it| (it[0].1, it[1].1, it[1].2)));
     let is_reversed = steps.len() > 1 && steps.iter().all(|(above, own, _)| own <= above);

@@ -80,6 +80,11 @@ pub fn looks(cell: &str, what: &str) -> bool {
     LOOKS[what].is_match(&cell.to_lowercase())
 }
 
+/// Whether a cell is a number, or has dollars in it.
+pub fn is_amount(cell: &str) -> bool {
+    looks(cell, "number") || looks(cell, "dollars")
+}
+
 /// Whether a heading is that of a share or a rate, such as $/mile.
 pub fn is_rate(heading: &str) -> bool {
     says(&heading.replace('/', " per "), "rate")

@@ -56,10 +56,25 @@ fn part_of(workbook: &[u8], sheet: usize) -> Option<String> {
     visit(workbook, "xl/_rels/workbook.xml.rels", &["Relationship"], |_, it| links.push(it))?;
     let id = sheets.get(sheet)?.get("id");
     let target = links.iter().find(|it| it.get("Id") == id)?.get("Target");
-    Some(target.strip_prefix('/').map_or_else(|| format!("xl/{target}"), String::from))
+    Some(path_of(target))
 }
 
-/// Adds the hidden rows and the conditional formats of the sheet at an index.
+/// The part that the workbook or a sheet links to.
+fn path_of(target: &str) -> String {
+    target.strip_prefix('/').map_or_else(|| format!("xl/{}", target.trim_start_matches("../")), String::from)
+}
+
+fn comments_of(workbook: &[u8], sheet: &str) -> Option<String> {
+    let ((folder, name), mut found) = (sheet.rsplit_once('/')?, None);
+    visit(workbook, &format!("{folder}/_rels/{name}.rels"), &["Relationship"], |_, it| {
+        if it.get("Type").ends_with("/comments") {
+            found = Some(path_of(it.get("Target")));
+        }
+    })?;
+    found
+}
+
+/// Adds the hidden rows, the comments and the conditional formats of the sheet at an index.
 pub fn add_marks(workbook: &[u8], sheet: usize, marks: &mut Marks) -> Option<()> {
     let (mut row, mut ranges) = (0, String::new());
     let rows_of = |range: &str| {
@@ -67,7 +82,11 @@ pub fn add_marks(workbook: &[u8], sheet: usize, marks: &mut Marks) -> Option<()>
         let (first, last) = range.split_once(':').unwrap_or((range, range));
         number(first).unwrap_or(1)..=number(last).unwrap_or(usize::MAX)
     };
-    visit(workbook, &part_of(workbook, sheet)?, &["row", "conditionalFormatting", "cfRule"], |name, it| match name {
+    let part = part_of(workbook, sheet)?;
+    if let Some(comments) = comments_of(workbook, &part) {
+        visit(workbook, &comments, &["comment"], |_, it| _ = marks.noted.insert(*rows_of(it.get("ref")).start()))?;
+    }
+    visit(workbook, &part, &["row", "conditionalFormatting", "cfRule"], |name, it| match name {
         "row" => {
             row = it.get("r").parse().unwrap_or(row + 1);
             marks.hidden.extend(it.is_set("hidden").then_some(row));

@@ -49,6 +49,9 @@ export function joinUbers(tables: Table[]): Export {
   const payments = readPayments(paying[0]);
   skipped.push(...trips.flatMap(({ table }) => skippedOf(table)));
   const jobs = match(readLegs(trips, skipped), payments);
+  const claimed = new Set(jobs.flatMap((job) => job.payments));
+  for (const { row } of payments.filter((it) => it.sums.tips !== 0 && it.sums.fares === 0 && !claimed.has(it)))
+    skipped.push({ file: paying[0].table.file, row, reason: t("it is a tip whose trip cannot be found") });
 
   const table = newTable("", HEADER);
   const byRow: Sums[] = [];

@@ -54,8 +54,9 @@ function deliveries(legs: Leg[], orders: Payment[]): Job[] {
   for (const leg of legs) {
     const isRecent = (order?: Payment) => order !== undefined && leg.requested - order.at <= LONGEST_LEAD_S;
     let job = jobs.at(-1);
-    if (!job || !isRecent(job.payments[job.legs.length]))
-      jobs.push((job = { legs: [], payments: [], isMatched: false }));
+    const isOpen = ({ legs, payments }: Job) =>
+      legs.length > payments.length ? orders[next]?.at <= legs.at(-1)!.pickedUp : isRecent(payments[legs.length]);
+    if (!job || !isOpen(job)) jobs.push((job = { legs: [], payments: [], isMatched: false }));
     for (; next < orders.length && orders[next].at <= leg.requested + SLACK_S; next++) {
       if (isRecent(orders[next])) job.payments.push(orders[next]);
     }

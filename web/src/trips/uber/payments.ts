@@ -25,6 +25,8 @@ export function total(all: Sums[]): Sums {
 /** The lines that share one moment, which is when the trip was ordered. */
 export interface Payment {
   at: number;
+  /** That of its first line. */
+  row: number;
   sums: Sums;
   city: string;
   currency: string;
@@ -48,7 +50,14 @@ export function readPayments({ table, cell }: Sheet): Payment[] {
     const [name, currency] = [cell(row, "classification"), cell(row, "currency")];
     const label = `${cell(row, "category")} ${name}`.toLowerCase();
     const kind = KINDS.find(([, pattern]) => pattern.test(label))?.[0] ?? "unknown";
-    const fresh = { at: line.at, sums: { ...NOTHING }, city: cell(row, "city"), currency, isDelivery: false };
+    const fresh = {
+      at: line.at,
+      row: row.place.row,
+      sums: { ...NOTHING },
+      city: cell(row, "city"),
+      currency,
+      isDelivery: false,
+    };
     const payment: Payment = payments.get(line.at) ?? fresh;
     payments.set(line.at, payment);
     payment.sums[kind] += line.cents;

@@ -61,7 +61,12 @@ fn deliveries<'a>(legs: Vec<Leg<'a>>, orders: impl Iterator<Item = Payment<'a>>)
     let mut jobs: Vec<Job> = Vec::new();
     for leg in legs {
         let is_recent = |order: &Payment| leg.requested - order.at <= LONGEST_LEAD_S;
-        let mut job = jobs.pop_if(|job| job.payments.get(job.legs.len()).is_some_and(is_recent)).unwrap_or_default();
+        let is_open = |job: &mut Job| match &job.legs[job.payments.len().min(job.legs.len())..] {
+            // An order from before the pickup of a delivery that has none may be that one's.
+            [.., unpaid] => orders.peek().is_some_and(|order| order.at <= unpaid.picked_up),
+            [] => job.payments.get(job.legs.len()).is_some_and(is_recent),
+        };
+        let mut job = jobs.pop_if(is_open).unwrap_or_default();
         let placed = std::iter::from_fn(|| orders.next_if(|order| order.at <= leg.requested + SLACK_S));
         job.payments.extend(placed.filter(is_recent));
         job.legs.push(leg);

@@ -37,18 +37,23 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
         return Err(ImportError::Resaved(time.into()));
     }
     let trips: Vec<_> = tables.iter().map(Sheet::new).filter(Sheet::is_trips).collect();
-    let payments = match &tables.iter().map(Sheet::new).filter(Sheet::is_payments).collect::<Vec<_>>()[..] {
+    let (file, payments) = match &tables.iter().map(Sheet::new).filter(Sheet::is_payments).collect::<Vec<_>>()[..] {
         [] => return Err(ImportError::NoPayments),
         [_, _, ..] => return Err(ImportError::SeveralPayments),
         [_] if !trips.iter().any(|sheet| sheet.has(&["miles"])) => return Err(ImportError::NoTrips),
-        [sheet] => payments::read(sheet)?,
+        [sheet] => (&sheet.table.file, payments::read(sheet)?),
     };
     let all = payments.values().filter(|it| it.currency.eq_ignore_ascii_case("usd")).map(|it| it.sums).sum();
     let other =
         |table: &Table| Skipped { place: Place { file: table.file.clone(), row: 1 }, reason: OTHER_FILE.into() };
     let mut skipped = Vec::from_iter(tables.iter().filter(|it| !is_ubers(it) && !it.rows.is_empty()).map(other));
     skipped.extend(trips.iter().flat_map(|sheet| sheet.table.skipped()));
-    let jobs = matching::jobs(read_legs(&trips, &mut skipped), payments);
+    let jobs = matching::jobs(read_legs(&trips, &mut skipped), payments.clone());
+    let claimed = HashSet::<_>::from_iter(jobs.iter().flat_map(|job| &job.payments).map(|it| it.at));
+    for tip in payments.values().filter(|it| it.sums.tips != 0 && it.sums.fares == 0 && !claimed.contains(&it.at)) {
+        let place = Place { file: file.clone(), row: tip.row };
+        skipped.push(Skipped { place, reason: "it is a tip whose trip cannot be found".into() });
+    }
 
     let mut table = Table::new("", HEADER.split(' ').map(String::from).collect());
     let (mut by_row, mut spans) = (Vec::new(), Vec::new());

@@ -72,6 +72,8 @@ impl Sum for Sums {
 #[derive(Clone, Copy, Default)]
 pub struct Payment<'a> {
     pub at: i64,
+    /// That of its first line.
+    pub row: usize,
     pub sums: Sums,
     pub city: &'a str,
     pub currency: &'a str,
@@ -97,7 +99,8 @@ pub fn read<'a>(sheet: &Sheet<'a>) -> Result<BTreeMap<i64, Payment<'a>>, ImportE
         let label = format!("{} {name}", cell("category")).to_lowercase();
         let kind = kinds.iter().find(|(_, fits)| fits.is_match(&label)).map_or(Kind::Unknown, |&(kind, _)| kind);
 
-        let payment = payments.entry(at).or_insert(Payment { at, city: cell("city"), currency, ..Payment::default() });
+        let fresh = Payment { at, row: row.place.row, city: cell("city"), currency, ..Payment::default() };
+        let payment = payments.entry(at).or_insert(fresh);
         *payment.sums.of_kind(kind) += cents;
         payment.is_delivery |= delivery.is_match(&label);
         payment.has_vat |= label.ends_with(".vat");
