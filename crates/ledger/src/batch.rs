@@ -54,9 +54,9 @@ impl Batch {
         self.extent_in(Span::part(0, 1))
     }
 
-    /// How much it adds of the drivers in a range.
+    /// How much it adds of the drivers in a range. An upload without runs only spends a sequence number, and adds nothing.
     pub(crate) fn extent_in(&self, range: Span) -> Extent {
-        let uploads = Vec::from_iter(self.uploads.iter().filter(|upload| range.covers(&upload.driver)));
+        let uploads = Vec::from_iter(self.uploads.iter().filter(|it| range.covers(&it.driver) && !it.runs.is_empty()));
         let runs = uploads.iter().flat_map(|upload| &upload.runs);
         Extent {
             batches: 1,
@@ -79,6 +79,20 @@ pub struct Extent {
 }
 
 impl Extent {
+    /// What it counts for against a partition's bound: its rows, or more if their runs are short. The risk of loss goes by the time
+    /// that a handoff takes, and each run adds a header and a key to that.
+    pub fn bulk(self) -> u64 {
+        /// Those take as long to hand over as so many rows.
+        const ROWS_OF_A_RUN: u128 = 5;
+        /// The rows of two uploads of twelve trips, for which the default bound was worked out.
+        const TWO_USUAL_RUNS: u128 = 27;
+        /// So many are too few to matter.
+        const FREE_RUNS: u64 = 1 << 12;
+        let all = u128::from(self.rows) + ROWS_OF_A_RUN * u128::from(self.logbooks.saturating_sub(FREE_RUNS));
+        let in_usual_runs = all * TWO_USUAL_RUNS / (TWO_USUAL_RUNS + 2 * ROWS_OF_A_RUN);
+        self.rows.max(in_usual_runs.try_into().unwrap_or(u64::MAX))
+    }
+
     /// Picks each count from two.
     #[must_use]
     pub fn each(self, other: Self, pick: fn(u64, u64) -> u64) -> Self {
