@@ -208,3 +208,18 @@ for (const [trips, button] of [
     await see(page, `${trips} trips saved`);
   });
 }
+
+test("a driver who leaves during a later part is told how many trips were not saved", async () => {
+  const page = await joined();
+  await pick(page, stage.network.write("150.zip", uberExport("Miami", 150).zip));
+  await page.getByLabel(/Save them in parts/).check();
+  // The page counts a part as saved before it offers the next.
+  const progress = page.getByText("64 trips saved so far");
+  await page.route("**/offer", async (route) => {
+    if ((await progress.count().catch(() => 1)) === 0) await route.continue();
+  });
+  await press(page, "Contribute 150 trips");
+  await progress.waitFor();
+  const news = await (await reopened(page)).getByText("it saved 64 trips").textContent();
+  assert.match(news!, /86 more were not saved. Send the same file again/);
+});

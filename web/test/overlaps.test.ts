@@ -248,6 +248,24 @@ test("a row of one of several files is asked about, and answered for, by the nam
   assert.equal(await fares(), saved + 1);
 });
 
+test("a saved trip that a file no longer counts is pointed out", async (context) => {
+  const [first, second] = [uber(APART), uber("0 0 5 20, 60 60 65 80")];
+  const key = network.write("missing.key", `${hex(randomBytes(32))}\n`);
+  const send = async (sent: Sent) => (await network.run("contribute", ...write(sent), "--key", key)).at(-1).missing;
+  assert.deepEqual([await send(first), await send(second)], [undefined, ["2024-06-02 09:30:00"]]);
+  assert.equal(await send(uber("200 200 205 220")), undefined);
+
+  const browser = await launch();
+  context.after(() => browser.close());
+  const page = await device(browser, PHONE);
+  await join(page, network);
+  await page.getByLabel("Your export").setInputFiles(write(first));
+  await press(page, "Contribute 3 trips");
+  await see(page, "3 trips saved");
+  await page.getByLabel("Your export").setInputFiles(write(second));
+  await see(page, "not among this file's: 2024-06-02 09:30.");
+});
+
 const on = (...starts: string[]) => notes(starts.map((start) => `${start},uber`));
 const DOUBTS: [string, Sent, Sent][] = [
   ["the file's own app is corrected", uber(APART), notes(["09:00,lyft", "09:30,lyft"])],

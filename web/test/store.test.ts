@@ -4,6 +4,8 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
+import { withReceipt } from "../src/driver/store.ts";
+import type { Receipt } from "../src/saving/courier.ts";
 import { ownStage, researcher } from "./browser/stage.ts";
 import { PHONE, device, download, inspect, join, pick, press, profile, see } from "./support/browser.ts";
 import { uberExport } from "./support/week.ts";
@@ -155,4 +157,10 @@ test("a link's secret leaves the address bar of any page, though that is open al
   await press(page, "Use another key");
   await page.reload();
   await see(page, "Your key, to ask questions");
+});
+
+test("of two tabs that send one file, the receipt of the one that saved it is kept, whichever ends first", () => {
+  const [saver, other] = [5, 0].map((new_trips) => ({ position: 9, trips: 5, new_trips }) as Receipt);
+  assert.deepEqual([other, saver].reduce(withReceipt, {}).receipts, [saver]);
+  assert.deepEqual([saver, other].reduce(withReceipt, {}).receipts, [saver]);
 });

@@ -196,7 +196,7 @@ impl Tally {
         }
     }
 
-    fn add(&mut self, Loaded { driver_id, pseudonym, first_row, rows, outcome, left_out }: Loaded) {
+    fn add(&mut self, Loaded { driver_id, pseudonym, first_row, rows, outcome, left_out, missing }: Loaded) {
         let mut line = json!({"driver_id": driver_id, "first_row": first_row, "rows": rows});
         self.progress.advance(rows);
         match outcome {
@@ -225,6 +225,13 @@ impl Tally {
         if !left_out.is_empty() {
             left_out.iter().for_each(|&row| self.leave_out(row));
             line["left_out"] = left_out.into();
+        }
+        if !missing.is_empty() {
+            self.progress.say(format!(
+                "These saved trips are not among this file's: {}. If they were no trips, withdraw and send the file again.",
+                missing.join(", ")
+            ));
+            line["missing"] = missing.into();
         }
         self.output.record(&line);
     }

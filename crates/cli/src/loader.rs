@@ -7,6 +7,7 @@ use ledgerline_client::Client;
 use ledgerline_client::saving::{ContributeError, Courier, Driver, Overlaps, Receipt, WithdrawError, Withdrawn};
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
 use ledgerline_ledger::Enrolment;
+use ledgerline_query::Origin;
 use ledgerline_sharing::Seed;
 use ledgerline_trips::{ReadError, Run};
 use tokio::sync::mpsc;
@@ -34,6 +35,8 @@ pub struct Loaded {
     pub outcome: Result<Receipt, LoadError>,
     /// The indices of the rows that were left out, because the driver had sent that work in another form.
     pub left_out: Vec<u64>,
+    /// See [`Driver::missing_from`]. Only an export is held to that.
+    pub missing: Vec<String>,
 }
 
 /// Why a run is not saved.
@@ -57,7 +60,6 @@ enum Keys {
 
 /// Contributes runs of trips. A driver's runs go one after another, and different drivers' all at once.
 pub struct Loader {
-    client: Client,
     shared: Arc<Shared>,
     overlaps: Overlaps,
 }
@@ -66,6 +68,7 @@ pub struct Loader {
 type Enrol = Box<dyn Fn(PublicKey) -> Enrolment + Send + Sync>;
 
 struct Shared {
+    client: Client,
     courier: Courier,
     enrol: Enrol,
     keys: Keys,
@@ -91,7 +94,7 @@ impl Loader {
     fn new(home: &Home, link_key: &SigningKey, keys: Keys, enrol: Enrol) -> Self {
         let client = home.client(link_key);
         let courier = Courier::new(client.clone(), enrol(link_key.public()));
-        Self { client, shared: Arc::new(Shared { courier, enrol, keys }), overlaps: Overlaps::Unattended }
+        Self { shared: Arc::new(Shared { client, courier, enrol, keys }), overlaps: Overlaps::Unattended }
     }
 
     /// For a driver who is there to be asked. Any indices are those of the whole file.
@@ -116,7 +119,7 @@ impl Loader {
 
     /// Its view of the log.
     pub fn client(&self) -> &Client {
-        &self.client
+        &self.shared.client
     }
 
     /// See [`Courier::is_sending`].
@@ -132,8 +135,8 @@ impl Loader {
 
     /// Withdraws all that a driver has sent.
     pub async fn withdraw(&self, driver_id: &str) -> Result<Withdrawn, WithdrawError> {
-        let Shared { courier, enrol, keys } = &*self.shared;
-        self.client.ready().await;
+        let Shared { courier, enrol, keys, .. } = &*self.shared;
+        self.client().ready().await;
         courier.withdraw(&mut Driver::new(&keys.of(driver_id), enrol)).await
     }
 
@@ -144,7 +147,7 @@ impl Loader {
         std::thread::spawn(move || runs.into_iter().try_for_each(|run| sender.blocking_send(run).map_err(drop)));
         let mut first = read.recv().await;
         first.iter().for_each(|run| self.prepare_for(&run.driver_id));
-        self.client.ready().await;
+        self.client().ready().await;
 
         // The drivers that have a run on its way, each with its later runs.
         let mut queues = HashMap::<String, VecDeque<Run>>::new();
@@ -204,10 +207,15 @@ impl Shared {
     async fn contribute(self: Arc<Self>, driver: Option<Driver>, run: Run, overlaps: Overlaps) -> (Driver, Loaded) {
         let Run { driver_id, first_row, rows, trips, origin } = run;
         let mut driver = driver.unwrap_or_else(|| Driver::new(&self.keys.of(&driver_id), &self.enrol));
+        let exported = trips.as_ref().ok().filter(|_| matches!(origin, Origin::Export { .. })).cloned();
         let outcome = async { Ok(self.courier.contribute_from(&mut driver, trips?, &origin, &overlaps).await?) }.await;
+        let missing_from =
+            |trips: &Vec<_>| driver.missing_from(self.client.replica().format(None).schema(), trips, &origin);
+        let missing =
+            exported.iter().filter(|_| outcome.is_ok()).flat_map(missing_from).map(|it| it.to_string()).collect();
         let left_out = outcome.iter().flat_map(|(_, rivals)| rivals).map(|&index| first_row + index as u64).collect();
         let outcome = outcome.map(|(receipt, _)| receipt);
-        let loaded = Loaded { driver_id, pseudonym: driver.pseudonym(), first_row, rows, outcome, left_out };
+        let loaded = Loaded { driver_id, pseudonym: driver.pseudonym(), first_row, rows, outcome, left_out, missing };
         (driver, loaded)
     }
 }

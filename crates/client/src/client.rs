@@ -44,12 +44,17 @@ impl Client {
     }
 
     /// Waits for a node to answer, and for a state that is at most an epoch old by this machine's clock.
+    /// That clock may be fast, so a state with a mark of this client's own will do too.
     pub async fn ready(&self) -> Arc<Snapshot> {
         let replica = self.replica();
         self.follower.heard().await;
         _ = timeout(SEARCH, replica.until(|current| is_current(current).then_some(()))).await;
         let epoch = Duration::from_millis(self.network().parameters().epoch_ms);
-        replica.until(|current| (is_current(current) || age(current.tip) < epoch).then(|| current.clone())).await
+        tokio::select! {
+            biased;
+            recent = replica.until(|it| (is_current(it) || age(it.tip) < epoch).then(|| it.clone())) => recent,
+            marked = self.catch_up() => marked,
+        }
     }
 
     /// What a trip is in a version, or else now. This waits for the log only if the charter lets it add cities.

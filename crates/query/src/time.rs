@@ -39,6 +39,11 @@ impl Timestamp {
         Self(self.local().and_utc().fixed_offset())
     }
 
+    /// Without any fraction of a second, which is not stored.
+    pub fn in_whole_seconds(self) -> Self {
+        Self::from_unix(self.0.timestamp(), self.0.offset().local_minus_utc()).unwrap_or(self)
+    }
+
     fn identity(self) -> (DateTime<FixedOffset>, i32) {
         (self.0, self.0.offset().local_minus_utc())
     }

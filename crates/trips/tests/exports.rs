@@ -127,3 +127,36 @@ fn the_canonical_recipe_reads_a_good_row_as_the_strict_reader_does() {
     let export = Export::open(vec![("own.csv".into(), text.into())]).unwrap();
     assert_eq!(import(&export, &schema).unwrap().trips, strict.trips.unwrap());
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// Each could just as well be true as it stands.
+    fn is_asked_about(rows: [&str; 2]) -> bool {
+        let mut case = json!({"lines": ["Start,Minutes,Miles,Pay", rows[0], rows[1]], "fields": tables()[0]["fields"]});
+        case["fields"]["clock"] = json!({});
+        read(&case, &expected().0).is_err()
+    }
+
+    /// N4.
+    #[test]
+    #[should_panic(expected = "it is saved as it stands")]
+    fn an_evening_that_is_written_as_a_morning_is_asked_about() {
+        assert!(is_asked_about(["6/15/2024 17:00,20,3,10", "6/16/2024 07:30,20,3,10"]), "it is saved as it stands");
+    }
+
+    /// N5 and N8.
+    #[test]
+    #[should_panic(expected = "it is saved as it stands")]
+    fn a_short_shift_or_a_whole_fare_that_nothing_shows_is_asked_about() {
+        assert!(is_asked_about(["6/15/2024 17:00,40,9,21", "6/16/2024 17:00,35,8,19"]), "it is saved as it stands");
+    }
+
+    /// N10. Chicago's offset is -05:00.
+    #[test]
+    #[should_panic(expected = "it is saved as it stands")]
+    fn the_offset_of_another_city_is_asked_about() {
+        let rows = ["2024-06-15T08:00:00-07:00,20,3,10", "2024-06-15T09:00:00-07:00,20,3,10"];
+        assert!(is_asked_about(rows), "it is saved as it stands");
+    }
+}

@@ -3,6 +3,7 @@
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { Courier, InDoubt, Lapsed, PART, type Progress, type Receipt } from "../saving/courier.ts";
 import type { Driver } from "../saving/driver.ts";
+import { missing } from "../saving/missing.ts";
 import { paddedRows } from "../saving/row.ts";
 import { sift } from "../saving/sifting.ts";
 import { tolerated } from "../sharing/dealing.ts";
@@ -14,7 +15,7 @@ import { Overlaps } from "./overlaps.tsx";
 import { KeepReceipt } from "./receipts.tsx";
 import type { Wallet } from "./store.ts";
 import { note, settled } from "./unconfirmed.tsx";
-import { type Own, driverOf } from "./wallet.ts";
+import { type Amend, type Own, driverOf } from "./wallet.ts";
 
 const steps = (): Record<Progress["step"], string> => ({
   recalling: t("Checking which trips you have sent before…"),
@@ -34,7 +35,7 @@ interface Sending {
   /** The driver, once it is known what they have saved. */
   recalled?: Driver;
   onSending(is: boolean): void;
-  /** What is kept along with the receipt. */
+  /** What is kept once a sending has begun. */
   withAnswers(wallet: Wallet): Wallet;
 }
 
@@ -45,11 +46,17 @@ function newAmong({ charter }: Own["pool"], driver: Driver, trips: Trip[]): Trip
   return [...fresh, ...doubtful].map((tag) => tagged.get(tag)!);
 }
 
+function lackedBy({ charter }: Own["pool"], driver: Driver, trips: Trip[]): string[] {
+  const tags = trips.map((it) => driver.tag(charter, it));
+  return missing(driver.saved, tags);
+}
+
 export function Contribute({ pool, wallet, amend, trips, recalled, onSending, withAnswers }: Own & Sending) {
   const [corrected, setCorrected] = useState<Driver>();
   const known = corrected ?? recalled;
   const offered = useMemo(() => (known ? newAmong(pool, known, trips) : trips), [known, trips]);
   const fresh = offered.length;
+  const lacked = useMemo(() => (known ? lackedBy(pool, known, trips) : []), [known, trips]);
   const [[progress, setProgress], [receipt, setReceipt], work] = [useState<Progress>(), useState<Receipt>(), useWork()];
   const [isKept, setKept] = useState(true);
   // Saving in parts is off by default. It gets receipts over a link that cannot carry the whole file within one tenure;
@@ -71,8 +78,9 @@ export function Contribute({ pool, wallet, amend, trips, recalled, onSending, wi
       let end = () => {};
       const ended = new Promise<void>((wake) => (end = wake));
       watch.signal.addEventListener("abort", end);
+      const keepingAnswers: Amend = (change) => amend((kept) => change(withAnswers(kept)));
       // A device with no room can still save trips.
-      courier.onDraft = (drafted) => note(amend, drafted, ended).catch(() => {});
+      courier.onDraft = (drafted) => note(keepingAnswers, drafted, ended).catch(() => {});
       try {
         const got = await courier.contribute(trips, setProgress, inParts);
         await amend((kept) => settled(withAnswers(kept), [...courier.drafted], got)).catch(() => setKept(false));
@@ -118,6 +126,14 @@ export function Contribute({ pool, wallet, amend, trips, recalled, onSending, wi
           {fresh > 0
             ? t("You have sent {0} of these {1} before.", trips.length - fresh, trips.length)
             : t("Nothing in this file is new.")}
+        </p>
+      )}
+      {lacked.length > 0 && (
+        <p class="notice warn">
+          {t(
+            "These saved trips are not among this file's: {0}. If they were no trips, take your trips back under Receipts, and send this file again.",
+            lacked.join(", "),
+          )}
         </p>
       )}
       {trips.length > PART && (

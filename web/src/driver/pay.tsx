@@ -31,6 +31,7 @@ export function Pay({ trips, payments }: Pick<Imported, "trips" | "payments">) {
       <h2>{t("Your pay")}</h2>
       <Figures figures={figures} />
       <p class="faint">{t("{0}, before fuel and other costs. Only you see this.", days)}</p>
+      <p class="faint">{t("These trips took {0} hours in all.", whole(Math.round(working / 36) / 100))}</p>
       <Cut trips={trips} />
       {payments && <Statement {...payments} />}
       <Trips trips={trips} />

@@ -27,10 +27,15 @@ export interface Wallet {
   answers?: Answers;
 }
 
+/** Two tabs that send one file each get a receipt, and only one of those counts its trips as new. */
 export function withReceipt(wallet: Wallet, receipt: Receipt): Wallet {
   const { receipts = [] } = wallet;
-  const isKnown = receipts.some(({ position, trips }) => position === receipt.position && trips === receipt.trips);
-  return isKnown || receipt.trips === 0 ? wallet : { ...wallet, receipts: [receipt, ...receipts] };
+  const at = receipts.findIndex(({ position, trips }) => position === receipt.position && trips === receipt.trips);
+  if (receipt.trips === 0 || receipts[at]?.new_trips >= receipt.new_trips) return wallet;
+  return {
+    ...wallet,
+    receipts: at < 0 ? [receipt, ...receipts] : receipts.map((it) => (it === receipts[at] ? receipt : it)),
+  };
 }
 
 /** Returns a network's wallet, after any `change`. That starts from what is stored, which another tab may have added to. */

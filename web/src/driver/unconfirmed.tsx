@@ -30,7 +30,7 @@ export function Unconfirmed({ pool, wallet, amend }: Own) {
   const { unconfirmed = [] } = wallet;
   const nonces = noncesOf(wallet);
   const [news, setNews] = useState<{ of: string; is: "asking" | "unsaved" }>();
-  const [found, setFound] = useState<Receipt>();
+  const [found, setFound] = useState<{ saved: number; unsaved: number }>();
   const [dismissed, setDismissed] = useState<string>();
   const [, work] = useLoaded(async (watch) => {
     if (unconfirmed.length === 0) return;
@@ -49,7 +49,8 @@ export function Unconfirmed({ pool, wallet, amend }: Own) {
       const over = unconfirmed.filter(isSettled).map(({ nonce }) => nonce);
       if (over.length > 0) {
         await amend((kept) => settled(kept, over, receipt));
-        return receipt && setFound(receipt);
+        const last = unconfirmed.find(({ nonce }) => nonce === receipt?.uploads.at(-1)?.nonce);
+        return receipt && setFound({ saved: receipt.trips, unsaved: last?.later ?? 0 });
       }
       setNews({ of: nonces, is: "unsaved" });
       await sleep(backoff(tries, FIRST_PAUSE_MS, LONGEST_PAUSE_MS), watch.signal);
@@ -72,8 +73,9 @@ export function Unconfirmed({ pool, wallet, amend }: Own) {
       {found &&
         t(
           "Your sending was stopped, but it saved {0} {0|trip|trips}. The receipt is under Receipts.",
-          found.trips,
+          found.saved,
         )}{" "}
+      {!!found?.unsaved && t("{0} more {0|was|were} not saved. Send the same file again.", found.unsaved)}{" "}
       {stage && (work.failure ?? words[stage])}{" "}
       <button class="quiet" onClick={hide}>
         {t("Hide this")}

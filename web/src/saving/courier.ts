@@ -41,6 +41,8 @@ export interface Receipt {
 export interface Drafted {
   sequence: number;
   nonce: string;
+  /** How many of its file's trips were left for later parts. */
+  later?: number;
 }
 
 export interface Progress {
@@ -126,7 +128,9 @@ export class Courier {
       this.watch.signal.throwIfAborted();
       const [next, saved] = [inParts ? left.slice(0, PART) : left, tagged.size - left.length];
       if (rowsOf(next) > MAX_ROWS) throw new Refusal(t("These are too many to save at once. Save them in parts."));
-      await this.upload(next, (step, sent) => report({ step, saved, moving: next.length, sent }));
+      await this.upload(next, left.length - next.length, (step, sent) =>
+        report({ step, saved, moving: next.length, sent }),
+      );
     }
     this.leftOut = [...sifted().rivals.keys()].map((tag) => tagged.get(tag)!);
     return pool.persist(this.watch, () => this.receipt(sifted()));
@@ -163,11 +167,11 @@ export class Courier {
   /** Has a sequence number taken, if need be by an empty upload. No upload that was stopped can be saved under it afterwards. */
   async spend(sequence: number) {
     const { found } = await this.pool.persist(this.watch, async () => this.learn((await this.partition()).members));
-    if (found.count === sequence && sequence < DRIVERS_UPLOADS && !found.revoked) await this.upload([], () => {});
+    if (found.count === sequence && sequence < DRIVERS_UPLOADS && !found.revoked) await this.upload([], 0, () => {});
   }
 
   /** Goes on until the log gives the next sequence number to an upload: this one, or one from another device. */
-  private async upload(trips: Trip[], report: (step: Progress["step"], sent: number) => void) {
+  private async upload(trips: Trip[], later: number, report: (step: Progress["step"], sent: number) => void) {
     const { pool, driver, watch } = this;
     const sequence = driver.uploads.length;
     const isTaken = async (members: Member[]) => (await this.learn(members)).found.count > sequence;
@@ -187,7 +191,7 @@ export class Courier {
         report("splitting", 0);
         delivery = new Delivery(members, draft(terms, members, driver, trips, randomBytes(32)));
         this.drafted.add(delivery.draft.nonce);
-        await this.onDraft?.({ sequence, nonce: delivery.draft.nonce });
+        await this.onDraft?.({ sequence, nonce: delivery.draft.nonce, later });
       }
       await delivery.press(pool.gateways, async (sent) => {
         watch.signal.throwIfAborted();

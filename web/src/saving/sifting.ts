@@ -130,7 +130,7 @@ function reordered(unsaved: Sent[], rest: Kept[]): [Sent, Kept[]][] {
   return 2 * found.length > Math.min(lacked, unsaved.length) ? found : [];
 }
 
-const dayOf = (work: Work) => Math.floor(work.start / DAY_S);
+export const dayOf = (work: Work) => Math.floor(work.start / DAY_S);
 
 function grouped<T, K>(all: T[], key: (it: T) => K): Map<K, T[]> {
   const groups = new Map<K, T[]>();

@@ -5,7 +5,7 @@ import { t } from "../ui/language.ts";
 import { Unusable, attempt } from "./table.ts";
 
 const TIME =
-  /^((?:19[7-9]|20\d)\d-\d\d-\d\d)[T ](\d\d:\d\d)(?:(:[0-5]\d)(?:\.(\d{1,9}))?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$/i;
+  /^((?:19[7-9]|20\d)\d-\d\d-\d\d)[T ](\d\d:\d\d)(?:(:[0-5]\d)(?:\.\d{1,9})?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$/i;
 const LOOSE = /^(\d{1,4})[/.-](\d\d?)[/.-](\d{1,4}),? (\d\d?):(\d\d?)(:\d\d)? ?(?:([AP])\.? ?M?\.?)?$/i;
 const REWRITES = CELLS.rewrites.map(([from, to]) => [new RegExp(from, "g"), to] as const);
 const NAMED_MONTH = /^(\d\d?) ([a-z]{3,}) (\d{4}|\d\d)(?=[ ,]|$)/;
@@ -22,7 +22,6 @@ export type Order = (typeof ORDERS)[number];
 interface Reading {
   /** The clock's whole seconds, in milliseconds as if it were UTC. */
   wall: number;
-  fraction: string;
   /** The minutes by which it says that it is ahead of UTC. */
   offset?: number;
 }
@@ -36,9 +35,8 @@ export function timestamp(text: string, order: Order, utc?: string, zone?: strin
 
   const { wall, offset = Infinity } = time;
   if (Math.abs(offset) > MAX_OFFSET_MINUTES) throw new Unusable(t('no local clock showed "{0}"', text));
-  const fraction = time.fraction.padEnd(9, "0").replace(/(000)+$/, "");
   const ahead = new Date(Math.abs(offset) * MINUTE).toISOString().slice(11, 16);
-  return `${seconds(wall)}${fraction && "."}${fraction}${offset < 0 ? "-" : "+"}${ahead}`;
+  return `${seconds(wall)}${offset < 0 ? "-" : "+"}${ahead}`;
 }
 
 const seconds = (wall: number) => new Date(wall).toISOString().slice(0, 19);
@@ -68,13 +66,13 @@ export function nearsChangeOfClocks(from: number, to: number): boolean {
 }
 
 function read(text: string, order: Order = "month-first"): Reading {
-  const [, date, minute, second = ":00", fraction = "", offset] = TIME.exec(yearFirst(text, order) ?? text) ?? [];
+  const [, date, minute, second = ":00", offset] = TIME.exec(yearFirst(text, order) ?? text) ?? [];
   const clock = `${date}T${minute}${second}`;
   const wall = Date.parse(`${clock}Z`);
   if (Number.isNaN(wall) || seconds(wall) !== clock) {
     throw new Unusable(t('"{0}" is not a date and time, such as 2024-03-01 17:30', text));
   }
-  return { wall, fraction, offset: offset === undefined ? undefined : minutes(offset) };
+  return { wall, offset: offset === undefined ? undefined : minutes(offset) };
 }
 
 /** A date or a time in figures: "Wed, Dec 16, 2026 at 5pm" is "2026-12-16 5:00 p". */

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::Backlog;
 use crate::wire::{self, Health, NoReply, Probe};
-use crate::{Client, held_because, is_current, is_fresh};
+use crate::{Client, age, held_because, is_current, is_fresh};
 
 /// How long trips may be out of reach before a job is refused, once the log has waited its grace for their holders.
 const OUTAGE: Duration = Duration::from_secs(10);
@@ -39,6 +39,8 @@ const AT_ONCE: usize = 4;
 pub enum Holdup {
     #[error("the log is not moving: too few of the council are running, or none can be reached")]
     Council,
+    #[error("the log is moving, but this computer's clock is {0} minutes ahead of it; check the clock")]
+    Clock(u64),
     #[error(transparent)]
     Release(CallError),
     #[error(
@@ -103,7 +105,12 @@ pub enum Outlook {
 impl Client {
     /// Looks for the reason why a job is late, or else a contribution or a request that has not yet become a job.
     pub async fn holdup(&self, job: Option<JobId>) -> Holdup {
-        _ = tokio::time::timeout(WAKING, self.follower().wake()).await;
+        let minutes_old = || age(self.replica().current().tip).as_secs() / 60;
+        if minutes_old() == 0 {
+            _ = tokio::time::timeout(WAKING, self.follower().wake()).await;
+        } else if tokio::time::timeout(WAKING, self.catch_up()).await.is_ok() && minutes_old() > 0 {
+            return Holdup::Clock(minutes_old());
+        }
         let current = self.replica().current();
         let jobs = current.state.jobs();
         if !is_fresh(current.tip) {

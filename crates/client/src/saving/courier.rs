@@ -1,6 +1,6 @@
 //! Contributing: leaving out what is already saved, and having the rest acknowledged.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -187,12 +187,7 @@ impl Courier {
     ) -> Result<(Receipt, Vec<usize>), ContributeError> {
         let format = self.client.replica().format(None);
         trips.iter().try_for_each(|trip| format.schema().check(trip)).map_err(ContributeError::Trip)?;
-        let mut seen = HashSet::new();
-        let tagged = |(index, trip)| (index, (driver.tag(format.schema(), &trip, origin, index), trip));
-        let trips = trips.iter().cloned().enumerate().map(tagged);
-        let (indices, trips): (Vec<_>, Vec<_>) = trips.filter(|(_, (tag, _))| seen.insert(*tag)).unzip();
-        let sent = |(index, &(tag, _)): (usize, &(Tag, Trip))| Sent { index, tag, traits: origin.traits(index) };
-        let file = Vec::from_iter(indices.into_iter().zip(&trips).map(sent));
+        let (file, trips) = driver.tag_file(format.schema(), trips, origin);
         let (pseudonym, replica) = (driver.pseudonym(), self.client.replica());
         loop {
             let seated = |current: &Arc<Snapshot>| {

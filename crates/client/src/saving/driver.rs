@@ -4,14 +4,16 @@
 //! the earlier uploads, and leave those trips out. The tags are padded like the rows and then encrypted, so that a member
 //! learns nothing from them, even from two tries at one upload.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
+use chrono::NaiveDateTime;
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_ledger::{Enrolment, Era, Exclusions, Partition, Position, State};
 use ledgerline_query::{Origin, Schema, Trip};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
+use super::missing::missing;
 use super::sifting::{Overlaps, Sent, Standing, sift};
 use super::tag::{Tag, tag};
 use super::{Filing, TAG_BYTES};
@@ -81,6 +83,29 @@ impl Driver {
 
     pub(super) fn tag(&self, schema: &Schema, trip: &Trip, origin: &Origin, index: usize) -> Tag {
         tag(&self.tagging, schema, trip, origin, index)
+    }
+
+    /// The different trips of a file, as they will be stored. Equal tags do not show that two are the same.
+    pub(super) fn tag_file<'a>(
+        &self,
+        schema: &Schema,
+        trips: &[Trip],
+        origin: &'a Origin,
+    ) -> (Vec<Sent<'a>>, Vec<(Tag, Trip)>) {
+        let mut seen = HashSet::new();
+        let tagged = |(index, given): (usize, &Trip)| {
+            let trip = Trip { started_at: given.started_at.in_whole_seconds(), ..given.clone() };
+            let tag = self.tag(schema, &trip, origin, index);
+            let former_tag = (trip != *given).then(|| self.tag(schema, given, origin, index));
+            let sent = Sent { index, tag, former_tag, traits: origin.traits(index) };
+            seen.insert((tag, trip.clone())).then_some((sent, (tag, trip)))
+        };
+        trips.iter().enumerate().filter_map(tagged).unzip()
+    }
+
+    /// When each saved trip began that a file lacks, though it has others of the same upload, platform and day.
+    pub fn missing_from(&self, schema: &Schema, trips: &[Trip], origin: &Origin) -> Vec<NaiveDateTime> {
+        missing(&self.saved, &self.tag_file(schema, trips, origin).0)
     }
 
     /// Which of a file's trips are new.

@@ -6,6 +6,7 @@ mod delivery;
 mod draft;
 mod driver;
 mod links;
+mod missing;
 mod papers;
 mod receipts;
 mod securing;

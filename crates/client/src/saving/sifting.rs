@@ -8,7 +8,7 @@ use ledgerline_query::Traits;
 
 use super::tag::{Tag, Work};
 
-const DAY_S: i64 = 86_400;
+pub(super) const DAY_S: i64 = 86_400;
 /// No two trips that start further apart can overlap: it is more than a span, or than the difference of two offsets.
 const REACH_S: i64 = 2 * DAY_S;
 /// How far off a time in a driver's notes may be.
@@ -32,10 +32,16 @@ pub enum Overlaps {
 pub(super) struct Sent<'a> {
     pub index: usize,
     pub tag: Tag,
+    /// The first two releases hashed a start with its fraction of a second.
+    pub former_tag: Option<Tag>,
     pub traits: Option<&'a Traits>,
 }
 
 impl Sent<'_> {
+    fn identities(&self) -> impl Iterator<Item = Tag> {
+        std::iter::once(&self.tag).chain(&self.former_tag).map(|tag| Work(tag).identity())
+    }
+
     fn is_typed(&self) -> bool {
         self.traits.is_some_and(|it| it.is_typed)
     }
@@ -69,23 +75,23 @@ pub(super) fn sift<P: Copy + Ord + Hash>(
     overlaps: &Overlaps,
 ) -> Vec<Standing<P>> {
     let is_attended = *overlaps != Overlaps::Unattended;
-    let in_file = HashSet::<_>::from_iter(file.iter().map(|it| Work(&it.tag).identity()));
+    let in_file = HashSet::<_>::from_iter(file.iter().flat_map(Sent::identities));
     let all = saved.iter().map(|(tag, &place)| (Work(tag), place));
     let (repeated, mut others): (Vec<_>, Vec<_>) = all.partition(|(work, _)| in_file.contains(&work.identity()));
     let repeated = HashMap::<_, _>::from_iter(repeated.into_iter().map(|(work, place)| (work.identity(), place)));
+    let place_of = |sent: &Sent| sent.identities().find_map(|it| repeated.get(&it).copied());
     if !is_attended && file.iter().all(|it| Work(&it.tag).is_plain()) {
         others.retain(|(other, _)| !other.is_plain());
     }
     others.sort_by_key(|(other, _)| other.start());
-    let unsaved =
-        Vec::from_iter(file.iter().filter(|it| is_attended && !repeated.contains_key(&Work(&it.tag).identity())));
+    let unsaved = Vec::from_iter(file.iter().filter(|it| is_attended && place_of(it).is_none()));
     let mut moved = moved(&unsaved, &others, &repeated.values().copied().collect());
     moved.extend(reordered(&unsaved, &others));
     let is_loose = is_attended || others.iter().any(|(other, _)| other.is_export());
 
     let standing = |sent: &Sent| {
         let work = Work(&sent.tag);
-        if let Some(&place) = repeated.get(&work.identity()) {
+        if let Some(place) = place_of(sent) {
             return Standing::Saved(place);
         }
         let reach = if is_loose || work.is_export() { REACH_S } else { 0 };

@@ -13,7 +13,6 @@ use tokio::time::sleep;
 
 use super::courier::{PATIENCE, PAUSE};
 use super::{ContributeError, Courier, Driver, Recall, Refusal};
-use crate::now_ms;
 
 /// How a withdrawal has ended.
 pub struct Withdrawn {
@@ -97,7 +96,9 @@ impl Withdrawing<'_> {
             (self.courier.client.follower(), self.courier.client.replica(), History::Partition(partition.id));
         let against = || replica.until(|current| current.state.history(history).ok().cloned());
         let receipt = follower.proofs(history, batch, 1, against).await.swap_remove(0);
-        let withdrawal = Withdrawal { enrolment: driver.enrolment, batch, receipt, through, made_ms: now_ms() };
+        // The client has caught up, and its own clock may be wrong.
+        let made_ms = replica.current().tip.moment.unix_ms();
+        let withdrawal = Withdrawal { enrolment: driver.enrolment, batch, receipt, through, made_ms };
         let pseudonym = driver.pseudonym();
         let entry =
             Entry::Exclusion(Exclusion::ByDriver(Signed::new(self.courier.client.network(), &driver.key, withdrawal)));

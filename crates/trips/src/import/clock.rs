@@ -11,7 +11,9 @@ use super::pattern;
 use super::words::CELLS;
 
 static TIME: LazyLock<Regex> = LazyLock::new(|| {
-    pattern(r"(?i)^((?:19[7-9]|20\d)\d-\d\d-\d\d)[T ](\d\d:\d\d)(:[0-5]\d(?:\.\d{1,9})?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$")
+    pattern(
+        r"(?i)^((?:19[7-9]|20\d)\d-\d\d-\d\d)[T ](\d\d:\d\d)(?:(:[0-5]\d)(?:\.\d{1,9})?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$",
+    )
 });
 
 static LOOSE: LazyLock<Regex> = LazyLock::new(|| {

@@ -26,7 +26,7 @@ fn tagged(offset: &str, tip_cents: u32, origin: Origin) -> Tag {
 }
 
 fn standing(saved: Tag, tag: Tag, overlaps: Overlaps) -> Standing<u8> {
-    sift(&HashMap::from([(saved, 7)]), &[Sent { index: 0, tag, traits: None }], &overlaps)[0]
+    sift(&HashMap::from([(saved, 7)]), &[Sent { index: 0, tag, former_tag: None, traits: None }], &overlaps)[0]
 }
 
 #[test]
@@ -60,4 +60,31 @@ fn an_equal_trip_counts_once_whatever_its_driver_says_and_whichever_kind_of_file
 fn a_driver_is_asked_about_a_trip_whose_offset_is_corrected() {
     let [saved, corrected] = ["Z", "-05:00"].map(|offset| tagged(offset, 0, Origin::Columns));
     assert_eq!(standing(saved, corrected, Overlaps::Ask), Standing::Doubtful(7));
+}
+
+#[test]
+fn a_trip_that_an_earlier_release_tagged_with_its_fraction_of_a_second_is_known_again() {
+    let [former, tag] = [".250-05:00", "-05:00"].map(|end| tagged(end, 0, Origin::Columns));
+    let file = [Sent { index: 0, tag, former_tag: Some(former), traits: None }];
+    assert_eq!(sift(&HashMap::from([(former, 7)]), &file, &Overlaps::Unattended), [Standing::Saved(7)]);
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// FL26. Its hash differs just as a late tip's would.
+    #[test]
+    #[should_panic(expected = "it counts twice")]
+    fn such_a_trip_is_known_to_a_load_without_its_fraction() {
+        let [former, whole] = [".250-05:00", "-05:00"].map(|end| tagged(end, 0, Origin::Columns));
+        assert_ne!(standing(former, whole, Overlaps::Unattended), Standing::New, "it counts twice");
+    }
+
+    /// FL27.
+    #[test]
+    #[should_panic(expected = "two trips have one tag")]
+    fn trips_that_differ_only_in_their_tips_have_different_tags() {
+        let mut seen = HashSet::new();
+        assert!((0..1 << 20).all(|tip| seen.insert(tagged("Z", tip, Origin::Columns))), "two trips have one tag");
+    }
 }
