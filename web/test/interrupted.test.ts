@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Page } from "playwright-core";
+import type { Page, Route } from "playwright-core";
 import { ownStage } from "./browser/stage.ts";
 import { PHONE, device, download, inspect, join, pick, press, see } from "./support/browser.ts";
 import { uberExport } from "./support/week.ts";
@@ -95,18 +95,31 @@ test("it is promised to go on only once the device has stored it, and another op
   await seeSaved(other, 0);
 });
 
+/** Keeps offers within the page while a condition holds. Chromium sends those that a route is holding when their page closes. */
+const holdOffers = (page: Page, condition = "true") =>
+  page.evaluate(`{
+    const send = fetch;
+    const hold = ({ signal }) => new Promise((_, fail) => signal.addEventListener("abort", () => fail(signal.reason)));
+    const isHeld = (url) => String(url).endsWith("/offer") && ${condition};
+    void (window.fetch = (url, init) => (isHeld(url) ? hold(init) : send(url, init)));
+  }`);
+
 /** Sends 5 trips over a link that delays every member's share, and returns what lets them arrive. */
 async function sendDelayed(page: Page, begin = () => send(page, 5)): Promise<() => Promise<Response[]>> {
   const offers = new Map<string, { url: string; body: Uint8Array<ArrayBuffer> }>();
   let haveLeft = () => {};
   const leaving = new Promise<void>((wake) => (haveLeft = wake));
-  await page.route("**/offer", (_, request) => {
+  const routes: Route[] = [];
+  await page.route("**/offer", (route, request) => {
+    routes.push(route);
     const url = request.url();
     offers.set(new URL(url).pathname, { url, body: new Uint8Array(request.postDataBuffer()!) });
     if (offers.size === 4) haveLeft();
   });
   await begin();
   await leaving;
+  await holdOffers(page);
+  await Promise.all(routes.map((route) => route.abort()));
   return () => Promise.all([...offers.values()].map(({ url, body }) => fetch(url, { method: "POST", body })));
 }
 
@@ -214,12 +227,9 @@ test("a driver who leaves during a later part is told how many trips were not sa
   await pick(page, stage.network.write("150.zip", uberExport("Miami", 150).zip));
   await page.getByLabel(/Save them in parts/).check();
   // The page counts a part as saved before it offers the next.
-  const progress = page.getByText("64 trips saved so far");
-  await page.route("**/offer", async (route) => {
-    if ((await progress.count().catch(() => 1)) === 0) await route.continue();
-  });
+  await holdOffers(page, `document.body.textContent.includes("64 trips saved so far")`);
   await press(page, "Contribute 150 trips");
-  await progress.waitFor();
+  await see(page, "64 trips saved so far");
   const news = await (await reopened(page)).getByText("it saved 64 trips").textContent();
   assert.match(news!, /86 more were not saved. Send the same file again/);
 });

@@ -266,10 +266,19 @@ test("a saved trip that a file no longer counts is pointed out", async (context)
   await see(page, "not among this file's: 2024-06-02 09:30.");
 });
 
+test("trips of one file are not held against each other, whatever its column of ids says", async () => {
+  const [header, row] = columns(FIRST).texts["own.csv"].split("\n");
+  const lines = [`driver_id,${header}`, `a,${row}`, `b,${row.replace("4800", "5900")}`];
+  const [driver, saved] = [await newDriver(), await fares()];
+  await driver.command({ texts: { "own.csv": lines.join("\n") } });
+  assert.equal(await fares(), saved + 2);
+});
+
 const on = (...starts: string[]) => notes(starts.map((start) => `${start},uber`));
 const DOUBTS: [string, Sent, Sent][] = [
   ["the file's own app is corrected", uber(APART), notes(["09:00,lyft", "09:30,lyft"])],
   ["AM is corrected to PM in trips that are alike", on("05:30", "06:30"), on("17:30", "18:30")],
+  ["the hour is corrected in trips that are alike", on("16:30", "18:10"), on("17:30", "19:10")],
   ["noon is corrected to the next midnight", on("2024-06-15 12:10"), on("2024-06-16 00:10")],
   ["a lone trip's minutes are corrected", on("17:03"), on("17:30")],
   ["a lone trip's date moves by weeks", on("2024-06-03 10:00"), on("2024-06-30 10:00")],

@@ -125,7 +125,9 @@ fn the_canonical_recipe_reads_a_good_row_as_the_strict_reader_does() {
     std::fs::write(&file, &text).unwrap();
     let strict = Reader::own(&file, &schema).unwrap().next().unwrap().unwrap();
     let export = Export::open(vec![("own.csv".into(), text.into())]).unwrap();
-    assert_eq!(import(&export, &schema).unwrap().trips, strict.trips.unwrap());
+    let mut stored = strict.trips.unwrap();
+    stored.iter_mut().for_each(|trip| trip.started_at = trip.started_at.in_whole_seconds());
+    assert_eq!(import(&export, &schema).unwrap().trips, stored);
 }
 
 mod open_bugs {

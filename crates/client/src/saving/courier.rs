@@ -207,6 +207,7 @@ impl Courier {
                 biased;
                 outcome = self.save(partition, &committee, driver, &trips, &file, overlaps) => {
                     let rivals = file.iter().zip(driver.sift(&file, overlaps)).filter(|it| matches!(it.1, Standing::Rival(_)));
+                    driver.above.extend(file.iter().map(|it| it.tag).filter(|_| *overlaps != Overlaps::Unattended));
                     return Ok((outcome?, rivals.map(|it| it.0.index).collect()));
                 }
                 () = replica.until(reseated) => {}

@@ -34,6 +34,8 @@ pub struct Driver {
     pub(super) previous: Digest,
     /// The position that saved each of their trips.
     saved: HashMap<Tag, Position>,
+    /// The tags of what it has sent while a person was there to be asked. All that is one file.
+    pub(super) above: HashSet<Tag>,
     /// The earlier copies of any that the log has twice.
     copies: Vec<(Tag, Position)>,
     /// The number of the batch at the position of each upload.
@@ -54,6 +56,7 @@ impl Driver {
             uploads: 0,
             previous,
             saved: HashMap::new(),
+            above: HashSet::new(),
             copies: Vec::new(),
             batches: HashMap::new(),
         }
@@ -110,7 +113,7 @@ impl Driver {
 
     /// Which of a file's trips are new.
     pub(super) fn sift(&self, file: &[Sent], overlaps: &Overlaps) -> Vec<Standing<Position>> {
-        sift(&self.saved, file, overlaps)
+        sift(&self.saved, &self.above, file, overlaps)
     }
 
     /// The tags of an upload of `rows` rows, as its papers have them.

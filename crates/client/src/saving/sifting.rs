@@ -69,15 +69,18 @@ impl<P> Standing<P> {
 
 /// The standing of each of one file's trips. A saved trip that the file repeats is nobody's rival: the file itself says
 /// that its other trips are other work, however they overlap. So it makes no difference in how many uploads a file is sent.
+/// `above` has the tags of the file's earlier contributions.
 pub(super) fn sift<P: Copy + Ord + Hash>(
     saved: &HashMap<Tag, P>,
+    above: &HashSet<Tag>,
     file: &[Sent],
     overlaps: &Overlaps,
 ) -> Vec<Standing<P>> {
     let is_attended = *overlaps != Overlaps::Unattended;
     let in_file = HashSet::<_>::from_iter(file.iter().flat_map(Sent::identities));
     let all = saved.iter().map(|(tag, &place)| (Work(tag), place));
-    let (repeated, mut others): (Vec<_>, Vec<_>) = all.partition(|(work, _)| in_file.contains(&work.identity()));
+    let (repeated, mut others): (Vec<_>, Vec<_>) =
+        all.partition(|(work, _)| in_file.contains(&work.identity()) || above.contains(work.0));
     let repeated = HashMap::<_, _>::from_iter(repeated.into_iter().map(|(work, place)| (work.identity(), place)));
     let place_of = |sent: &Sent| sent.identities().find_map(|it| repeated.get(&it).copied());
     if !is_attended && file.iter().all(|it| Work(&it.tag).is_plain()) {
@@ -193,13 +196,14 @@ fn moved<P: Copy + Ord + Hash>(unsaved: &[&Sent], others: &[(Work, P)], resent: 
         for (sent, new, old) in alike.values().flat_map(|(new, old)| new.iter().map(move |it| (it, new, old))) {
             let start = Work(&sent.tag).start();
             let is_noted_within = |days: i64| sent.is_typed() && (start - old[0].0.start()).abs() <= days * DAY_S;
-            // Several that are alike are a routine, unless they have moved by years or by twelve hours.
+            // Several that are alike are a routine, unless they have moved by years, by twelve hours, or all within their day.
             let is_pair = new.len() == 1 && old.len() == 1;
             let is_moved = is_pair && resent.contains(&old[0].1)
                 || match kept {
                     Kept::Nothing => is_pair && is_noted_within(1),
                     // A program that writes Ledgerline's columns may well repeat a day.
                     Kept::TimeOfDay if sent.traits.is_none() => false,
+                    Kept::Date if sent.is_typed() => new.len() == old.len(),
                     Kept::Date | Kept::TimeOfDay => is_pair && (sent.is_typed() || pairs >= NO_CHANCE),
                     Kept::Dial => is_pair && is_noted_within(7),
                     Kept::AllButTheYear => sent.is_typed(),

@@ -26,7 +26,12 @@ fn tagged(offset: &str, tip_cents: u32, origin: Origin) -> Tag {
 }
 
 fn standing(saved: Tag, tag: Tag, overlaps: Overlaps) -> Standing<u8> {
-    sift(&HashMap::from([(saved, 7)]), &[Sent { index: 0, tag, former_tag: None, traits: None }], &overlaps)[0]
+    sift(
+        &HashMap::from([(saved, 7)]),
+        &HashSet::new(),
+        &[Sent { index: 0, tag, former_tag: None, traits: None }],
+        &overlaps,
+    )[0]
 }
 
 #[test]
@@ -66,7 +71,10 @@ fn a_driver_is_asked_about_a_trip_whose_offset_is_corrected() {
 fn a_trip_that_an_earlier_release_tagged_with_its_fraction_of_a_second_is_known_again() {
     let [former, tag] = [".250-05:00", "-05:00"].map(|end| tagged(end, 0, Origin::Columns));
     let file = [Sent { index: 0, tag, former_tag: Some(former), traits: None }];
-    assert_eq!(sift(&HashMap::from([(former, 7)]), &file, &Overlaps::Unattended), [Standing::Saved(7)]);
+    assert_eq!(
+        sift(&HashMap::from([(former, 7)]), &HashSet::new(), &file, &Overlaps::Unattended),
+        [Standing::Saved(7)]
+    );
 }
 
 mod open_bugs {
