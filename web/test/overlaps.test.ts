@@ -278,7 +278,6 @@ const on = (...starts: string[]) => notes(starts.map((start) => `${start},uber`)
 const DOUBTS: [string, Sent, Sent][] = [
   ["the file's own app is corrected", uber(APART), notes(["09:00,lyft", "09:30,lyft"])],
   ["AM is corrected to PM in trips that are alike", on("05:30", "06:30"), on("17:30", "18:30")],
-  ["the hour is corrected in trips that are alike", on("16:30", "18:10"), on("17:30", "19:10")],
   ["noon is corrected to the next midnight", on("2024-06-15 12:10"), on("2024-06-16 00:10")],
   ["a lone trip's minutes are corrected", on("17:03"), on("17:30")],
   ["a lone trip's date moves by weeks", on("2024-06-03 10:00"), on("2024-06-30 10:00")],

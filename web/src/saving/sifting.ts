@@ -104,11 +104,8 @@ function moved(unsaved: Sent[], rest: Kept[], resent: Set<number>): Map<Sent, Ke
         const areSeveral = pairs >= NO_CHANCE && (work.isExport || kept === "date");
         const isNear =
           kept === "nothing" ? isNotedWithin(1) : kept === "dial" ? isNotedWithin(7) : is_typed || areSeveral;
-        const haveAllMoved = is_typed && kept === "date" && fresh.length === old.length;
         const isMoved =
-          haveAllMoved ||
-          (isPair && resent.has(old[0].sequence)) ||
-          (kept === "allButTheYear" ? is_typed : isPair && isNear);
+          (isPair && resent.has(old[0].sequence)) || (kept === "allButTheYear" ? is_typed : isPair && isNear);
         const twin = isMoved
           ? old[0]
           : is_typed && (byStart.get(work.start - DAY_S / 2) ?? byStart.get(work.start + DAY_S / 2));

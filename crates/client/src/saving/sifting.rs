@@ -196,14 +196,13 @@ fn moved<P: Copy + Ord + Hash>(unsaved: &[&Sent], others: &[(Work, P)], resent: 
         for (sent, new, old) in alike.values().flat_map(|(new, old)| new.iter().map(move |it| (it, new, old))) {
             let start = Work(&sent.tag).start();
             let is_noted_within = |days: i64| sent.is_typed() && (start - old[0].0.start()).abs() <= days * DAY_S;
-            // Several that are alike are a routine, unless they have moved by years, by twelve hours, or all within their day.
+            // Several that are alike are a routine, unless they have moved by years or by twelve hours.
             let is_pair = new.len() == 1 && old.len() == 1;
             let is_moved = is_pair && resent.contains(&old[0].1)
                 || match kept {
                     Kept::Nothing => is_pair && is_noted_within(1),
                     // A program that writes Ledgerline's columns may well repeat a day.
                     Kept::TimeOfDay if sent.traits.is_none() => false,
-                    Kept::Date if sent.is_typed() => new.len() == old.len(),
                     Kept::Date | Kept::TimeOfDay => is_pair && (sent.is_typed() || pairs >= NO_CHANCE),
                     Kept::Dial => is_pair && is_noted_within(7),
                     Kept::AllButTheYear => sent.is_typed(),
