@@ -93,7 +93,6 @@ fn condition(node: &Node, current @ Snapshot { state, .. }: &Snapshot) -> (&'sta
         () if is_free && roster.is_revoked(&id) => {
             ("Its member group no longer vouches for it. It holds no shares, and can be switched off.", false)
         }
-        () if is_free => ("It has handed over all its shares, and can be switched off.", true),
         () if lock(&node.used).is_resting => ("Near its limit on traffic, and resting until the month ends.", false),
         () if !is_current(current) => ("Cannot see the log's latest blocks. Run ledgerline node doctor.", false),
         () if matches!(*node.reachability.borrow(), Reachability::Unreachable(_)) => {
@@ -102,8 +101,12 @@ fn condition(node: &Node, current @ Snapshot { state, .. }: &Snapshot) -> (&'sta
         () if roster.node(&id).is_none() => ("Not on the roster yet.", false),
         () if is_named => ("Named in a verdict.", false),
         () if roster.is_revoked(&id) => ("Its member group no longer vouches for it.", false),
+        () if is_free && node.pressing_limit().is_some() => {
+            ("Near one of its limits, and standing aside. It holds no shares, and can be switched off.", false)
+        }
         () if node.pressing_limit().is_some() => ("Near one of its limits, and standing aside.", false),
         () if node.ailments.disk_fails() => ("Its disk is full or failing, so it is standing aside.", false),
+        () if is_free => ("It has handed over all its shares, and can be switched off.", true),
         () if roster.is_absent(&id) => ("It has missed the last muster, and counts as absent.", false),
         () if state.custodies_of(id).any(|(partition, ..)| !partition.in_doubt(roster).is_empty()) => {
             ("Too few nodes hold its partition's shares. Keep it running, and run ledgerline status.", false)
