@@ -2,6 +2,7 @@
 
 mod cities;
 mod desk;
+mod register;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -20,6 +21,7 @@ use tower_http::cors::CorsLayer;
 use tower_http::services::ServeDir;
 
 use self::desk::Desk;
+use self::register::Register;
 use crate::home::anonymous;
 use crate::{Failure, Home, Options, local, status};
 
@@ -71,7 +73,7 @@ impl Command {
         let (home, output) = (options.home()?, options.output());
         match self {
             Self::Invite { count, page } => {
-                for code in Desk::open(&home)?.invite(count)? {
+                for code in invite(&home, count)? {
                     output.record(&json!({"invitation": code}));
                     output.say(page.as_ref().map_or(code.clone(), |page| link(page, &code)));
                 }
@@ -106,7 +108,7 @@ pub async fn show(home: &Home, pages: &Path, options: &Options) -> anyhow::Resul
     let routes = routes(home, Some(pages), &Gateways::default(), options).await?;
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
     let (url, analyst) = (format!("http://{}/", listener.local_addr()?), hex::encode(home.secret("analyst")?.0));
-    let driver = link(&url, &Desk::open(home)?.invite(1)?[0]);
+    let driver = link(&url, &invite(home, 1)?[0]);
     let (researcher, status) = (format!("{url}research.html#key={analyst}"), format!("{url}status.html"));
     output.record(&json!({"event": "serving", "driver": driver, "researcher": researcher, "status": status}));
     output.say(format!("\nOr in a browser:\n  as a driver      {driver}\n  as a researcher  {researcher}"));
@@ -124,6 +126,12 @@ fn sample(home: &Home) -> anyhow::Result<PathBuf> {
     driver.trips.iter().try_for_each(|trip| writer.write(&driver.id, trip))?;
     writer.finish()?;
     Ok(path)
+}
+
+/// Only a folder with the enrolment key has a desk that will take them.
+fn invite(home: &Home, count: usize) -> anyhow::Result<Vec<String>> {
+    home.key("enrolment")?;
+    Ok(Register::open(home.path())?.invite(count)?)
 }
 
 /// A browser sends no server what follows the `#`.

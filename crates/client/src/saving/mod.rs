@@ -5,6 +5,7 @@ mod courier;
 mod delivery;
 mod draft;
 mod driver;
+mod enrolled;
 mod links;
 mod papers;
 mod receipts;
