@@ -6,7 +6,8 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_query::budget::{FOR_CIRCUITS, metered};
 use ledgerline_query::{
-    Analysis, Class, Expr, Filter, Format, Measure, Op, Outputs, Plan, Refusal, Regression, SecondPass,
+    Analysis, Class, Expr, Filter, Format, Measure, Op, Outputs, Plan, Refusal, Regression, SecondPass, Table,
+    cell_bytes,
 };
 use ledgerline_sharing::{Digest, Fp, Shares};
 
@@ -27,6 +28,8 @@ use crate::{ChunkLimit, Cost};
 pub const MAX_ROWS: u64 = 1 << 32;
 /// A round's sums are the outputs of one step, and one transfer.
 pub(crate) const MAX_SUMS: usize = 1 << 20;
+/// What one entry of the log has room for, less some for the refusals of a study's questions that do not fit.
+pub(crate) const ROOM_BYTES: usize = 960 << 10;
 /// How many times its limit of runs a chunk may have, where one driver's cannot be parted.
 const MOST_OVERFILL: usize = 4;
 /// What a job may leave with a member until it ends, if no chunk is summed twice. Most of so much goes to its disk, of which this is
@@ -71,13 +74,22 @@ pub struct Terms {
 pub struct Progress {
     pub(crate) round: u32,
     /// The outputs, with the least that it can be in place of each quantile.
-    pub(crate) cells: Vec<Option<Vec<i128>>>,
+    #[borsh(serialize_with = "cell_bytes::write", deserialize_with = "cell_bytes::read")]
+    pub(crate) cells: Cells,
     /// If the question is audited, whether each atom has enough drivers.
     pub(crate) fat: Vec<bool>,
     /// If the job has begun again, the same two from its [clamped](crate::clamp) round. That is not counted in `round`.
-    pub(crate) abandoned: Option<(Cells, Vec<bool>)>,
+    pub(crate) abandoned: Option<Abandoned>,
     /// Of a study, this and the number of the round are all that there is.
     pub(crate) study: Option<Box<StudyProgress>>,
+}
+
+/// What a clamped round has opened.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Abandoned {
+    #[borsh(serialize_with = "cell_bytes::write", deserialize_with = "cell_bytes::read")]
+    pub cells: Cells,
+    pub fat: Vec<bool>,
 }
 
 impl Progress {
@@ -136,7 +148,10 @@ impl Job {
         let whole = metered(FOR_CIRCUITS, || Self::checked(format.clone(), plan.into(), terms, None, false))?;
         let is_a_ratio =
             |it: &Measure| matches!(it, Measure::Quantile(it) if matches!(it.of, Expr::Binary(Op::Divide, _)));
-        if !whole.query.as_ref().is_some_and(|query| query.table.measures.iter().any(is_a_ratio)) {
+        // A job that begins again keeps what it had opened, and the log must have room for both.
+        let may_clamp =
+            |table: &Table| table.measures.iter().any(is_a_ratio) && 2 * cell_bytes::most(table) <= ROOM_BYTES;
+        if !whole.query.as_ref().is_some_and(|query| may_clamp(&query.table)) {
             return Ok(whole);
         }
         let products = |job: &Self| {

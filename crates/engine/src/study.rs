@@ -13,10 +13,9 @@ use ledgerline_query::{Analysis, Course, Format, Outputs, Plan, QuestionOutputs,
 use ledgerline_sharing::Shares;
 
 pub(crate) use self::audit::AuditRound;
+use crate::job::ROOM_BYTES;
 use crate::{Conclusion, ForeignProgress, Job, Progress, Round, Terms};
 
-/// What one entry of the log has room for, less some for the refusals of questions that do not fit.
-const ROOM_BYTES: usize = 960 << 10;
 const NO_ROOM: &str = "the study's answers would be too long for the log with this one; ask for fewer cells or figures";
 
 /// How far a study has come.

@@ -13,6 +13,7 @@ use crate::circuit::Circuit;
 use crate::descent::{Descent, fraction};
 use crate::enough::{Drivers, Tests};
 use crate::groups::{ByCell, Groups};
+use crate::job::Abandoned;
 use crate::measures::{Measures, Summand};
 use crate::pass::Pass;
 use crate::probing::{Begun, Counting, Search};
@@ -293,7 +294,7 @@ impl TableRound {
             cells[search.cell].iter_mut().for_each(|measures| measures[search.measure] = search.floors[digit]);
         }
         if self.query.has_missed(&cells) {
-            let progress = Progress { abandoned: Some((cells, fat)), ..Progress::default() };
+            let progress = Progress { abandoned: Some(Abandoned { cells, fat }), ..Progress::default() };
             return Ok(Conclusion::Next { progress, kept: Shares::default() });
         }
         let progress = Progress { round: self.progress.round + 1, cells, fat, ..Progress::default() };

@@ -450,3 +450,31 @@ fn waits_on_home_links_are_estimated_within_a_factor_of_two_and_fall_with_derive
     let take_rate = "SELECT avg(1000 * (rider_fare_cents - base_pay_cents) // rider_fare_cents) FROM trips";
     assert!(5.0 * seconds(take_rate, 1.0) < seconds(take_rate, 0.0));
 }
+
+#[test]
+fn the_largest_tables_fit_in_the_log_at_every_round_and_at_their_end() {
+    use ledgerline_query::Outputs;
+
+    use crate::job::{Abandoned, ROOM_BYTES};
+
+    let schema = Schema::new((0..512).map(|city| format!("c{city:03}")).collect(), vec!["uber".into()]).unwrap();
+    let terms = Terms { min_drivers: 1, rows: 1 << 20, seed: Default::default() };
+    for figures in [
+        "median(distance_m * 3600 // duration_s)",
+        "median(distance_m * 3600 // duration_s), count(*), sum(tip_cents), sum(wait_s)",
+        "count(*), quantile_disc(tip_cents, 0.25), median(tip_cents), quantile_disc(tip_cents, 0.75)",
+    ] {
+        let sql = format!("SELECT city, hour(started_at), {figures} FROM trips GROUP BY 1, 2");
+        let plan = Plan::new(&schema, &Question::Sql(sql)).unwrap();
+        let job = Job::new(Format::new(&schema).into(), plan, terms).unwrap();
+        let table = &job.query.as_ref().unwrap().table;
+        let cell = Vec::from_iter(table.measures.iter().map(|it| if it.is_a_test() { 1 } else { i128::MIN }));
+        let cells = vec![Some(cell); table.grouping.cells()];
+        let again = Progress { abandoned: Some(Abandoned { cells: cells.clone(), fat: Vec::new() }), ..Progress::default() };
+        let start = if job.round(&again).is_ok() { again } else { Progress::default() };
+        let (progress, outputs) = (Progress { round: 1, cells: cells.clone(), ..start }, Outputs::Cells(cells));
+        let bytes = [borsh::to_vec(&progress).unwrap(), borsh::to_vec(&outputs).unwrap()];
+        assert!(bytes.iter().all(|it| it.len() <= ROOM_BYTES), "{figures}");
+        assert!(progress == borsh::from_slice(&bytes[0]).unwrap() && outputs == borsh::from_slice(&bytes[1]).unwrap());
+    }
+}

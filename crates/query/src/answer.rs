@@ -8,13 +8,13 @@ use dashu_base::UnsignedAbs;
 use dashu_ratio::RBig;
 use serde::{Serialize, Serializer};
 
-use crate::{Op, StudyAnswer, StudyOutputs, Unit};
+use crate::{Op, StudyAnswer, StudyOutputs, Unit, cell_bytes};
 
 /// All that a job opens. The home signs it and posts it to the log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Outputs {
     /// For each cell of a table its measures, with zero for those that stay secret or fail a test; or nothing if it is withheld.
-    Cells(Vec<Option<Vec<i128>>>),
+    Cells(#[borsh(serialize_with = "cell_bytes::write", deserialize_with = "cell_bytes::read")] Vec<Option<Vec<i128>>>),
     /// A regression's sums, in the order that [`Regression`](crate::Regression) describes.
     CrossProducts(Vec<u128>),
     /// A regression was refused. The cells of its groupings, numbered through, that are neither empty nor have enough

@@ -13,6 +13,7 @@ mod audit;
 mod bind;
 mod bounds;
 pub mod budget;
+pub mod cell_bytes;
 mod check;
 mod derived;
 mod disclosure;

@@ -131,17 +131,19 @@ impl Home {
                 Sequel::End(outputs) => return (round - 1, Ok(outputs)),
             };
             if let Some(milestone) = &after {
+                // Plans leave room. A job that went on without its milestone could be neither cancelled nor stopped.
+                let (found, max) = (milestone.statement.progress.len(), MOST_OUTPUT_BYTES);
+                if found > max {
+                    return (round, Err(Refusal::TooLarge { what: "bytes to publish", found, max }));
+                }
                 tasks.spawn(self.clone().record(milestone.clone()));
             }
             self.work.gauge.note(round, 0, 0);
             previous.take_if(|_| round == progress.first_needed());
-            let can_be_logged = after.as_ref().is_none_or(|it| it.statement.progress.len() <= MOST_OUTPUT_BYTES);
             let (leg, conclusion) = (self.work.leg(round, progress).await, Slot::new());
             if let Err(refusal) = &leg.fits {
                 // What has been opened is published all the same.
-                if can_be_logged {
-                    self.work.until_logged(round).await;
-                }
+                self.work.until_logged(round).await;
                 return (round, Err(refusal.clone()));
             }
             let order = Order { job: self.work.id, round, after, again: false };
