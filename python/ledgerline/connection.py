@@ -63,7 +63,7 @@ class Connection:
 
         Once the member groups have given up some trips as lost, only questions `without_lost` are answered.
         """
-        job = self._ask({"sql": sql}, version, without_lost)
+        job = self._ask({"sql": sql}, version, without_lost, timeout)
         return cast(Table, job.result(timeout=timeout, progress=progress, interim=interim))
 
     # Robust errors (`se`) are off by default. They allow for unequal variances, and clustered ones for a driver's trips
@@ -82,7 +82,7 @@ class Connection:
         interim: Interim | None = None,
     ) -> Fit:
         """Fits a formula, written as in R, by least squares."""
-        job = self._ask({"regression": {"formula": formula, "filter": where, "errors": se}}, version, without_lost)
+        job = self._ask({"regression": {"formula": formula, "filter": where, "errors": se}}, version, without_lost, timeout)
         return cast(Fit, job.result(timeout=timeout, progress=progress, interim=interim))
 
     def study(
@@ -95,12 +95,12 @@ class Connection:
         progress: Progress | None = None,
     ) -> Study:
         """Answers all the questions of a TOML file, with one review and on one version."""
-        job = self._ask(json.loads(read_study(Path(file).read_text(encoding="utf-8"))), version, without_lost)
+        job = self._ask(json.loads(read_study(Path(file).read_text(encoding="utf-8"))), version, without_lost, timeout)
         return cast(Study, job.result(timeout=timeout, progress=progress))
 
     def submit(self, sql: str, *, version: Version = None, without_lost: bool = False) -> Job:
         """Starts a query, and waits only until no decree can drop it."""
-        job = self._ask({"sql": sql}, version, without_lost)
+        job = self._ask({"sql": sql}, version, without_lost, PATIENCE)
         try:
             self._session.secure(job.id, PATIENCE)
         except TimeoutError as late:
@@ -116,8 +116,8 @@ class Connection:
         listed = self._session.jobs(limit, PATIENCE)
         return [Job(name, json.loads(question), is_open, self._session) for name, question, is_open in listed]
 
-    def _ask(self, question: dict[str, Any], version: Version, without_lost: bool) -> Job:
-        return Job(self._session.ask(json.dumps(question), self._position(version), without_lost, PATIENCE), question, True, self._session)
+    def _ask(self, question: dict[str, Any], version: Version, without_lost: bool, timeout: float) -> Job:
+        return Job(self._session.ask(json.dumps(question), self._position(version), without_lost, max(timeout, PATIENCE)), question, True, self._session)
 
     def _position(self, version: Version) -> int | None:
         if isinstance(version, str) and version != "last":

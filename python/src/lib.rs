@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::pin::pin;
-use std::sync::{Mutex, mpsc};
+use std::sync::{Mutex, OnceLock, mpsc};
 use std::time::Duration;
 
 use ledgerline_client::files::FileError;
@@ -87,8 +87,15 @@ impl Session {
         seconds: f64,
     ) -> PyResult<String> {
         let scope = ledgerline_client::Scope { version: version.map(Position), without_lost };
-        let asking = self.client.ask(&self.key, serde_json::from_str(question).map_err(bad_input)?, scope);
-        let job = self.wait(py, seconds, asking, || Ok(()))?.map_err(refused)?;
+        let (question, sent) = (serde_json::from_str(question).map_err(bad_input)?, OnceLock::new());
+        let asking = self.client.ask_from(&self.home, &self.key, question, scope, |job| _ = sent.set(job));
+        let job = match (self.wait(py, seconds, asking, || Ok(())), sent.get()) {
+            (Err(late), Some(job)) if late.is_instance_of::<PyTimeoutError>(py) => {
+                let advice = format!("job {job} has been sent, and may still run; `ledgerline result {job}` waits on");
+                return Err(PyTimeoutError::new_err(format!("{}: {advice}", late.value(py))));
+            }
+            (asked, _) => asked?.map_err(refused)?,
+        };
         lock(&self.asked).insert(job);
         Ok(job.to_string())
     }

@@ -228,3 +228,20 @@ def test_an_exact_frame_keeps_every_digit_beside_a_null(pool, trips):
     frame = table.to_pandas(exact=True).set_index("platform").iloc[:, 0]
     assert type(frame["uber"]) is int and frame["uber"] == int((trips.platform == "uber").sum()) + 2**53
     assert frame["lyft"] is None
+
+
+def test_a_question_that_times_out_on_its_way_to_the_log_is_named(folder: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    stopped = folder / "stopped"
+    try:
+        run("local", "up", stopped, "--nodes", 4, "--committee", 4, "--version-gap", 0, "--reviewers", 0, "--grace", "10m")
+        pool = ledgerline.connect(stopped, **PATIENT)
+        for node in run("local", "nodes", stopped)[2:]:
+            os.kill(node["pid"], signal.SIGKILL)
+        monkeypatch.setattr(ledgerline.connection, "PATIENCE", 1.0)
+        with pytest.raises(TimeoutError, match="after 20 s: job [0-9a-f]{64} has been sent") as late:
+            pool.query("SELECT count(*) FROM trips", timeout=20)
+        run("local", "start", stopped)
+        job = str(late.value).split("job ")[1][:64]
+        assert run("--network", stopped, "result", job, "--timeout", "180s")[-1]["event"] == "done"
+    finally:
+        run("local", "down", stopped)

@@ -104,7 +104,7 @@ pub(crate) struct Asking {
     #[arg(long)]
     without_lost: bool,
     /// Stop once the job is admitted; `ledgerline result JOB` gets its answer
-    // Off by default, since most people want the answer at once. Use it for a job that is long or waits for review. It
+    // Off by default, since most people want the answer at once. Use it for a job that will run for long. It
     // frees the terminal and makes no job faster; nothing was measured. journal/bugs/Q2-decree-drops-admitted-jobs.md
     // says what it still waits for.
     #[arg(long)]
@@ -175,7 +175,12 @@ impl Rejoin {
         let work = async {
             client.ready().await;
             let unknown = || Failure::BadInput(format!("the log has no job {}", self.job));
-            let question = client.question(self.job).await.ok_or_else(unknown)?;
+            let untaken = |why| {
+                let reason = format!("the log has not taken its request: {why}");
+                output.record(&json!({"event": "refused", "reason": reason}));
+                Failure::Refused(reason)
+            };
+            let question = client.rejoin(&home, self.job).await.map_err(untaken)?.ok_or_else(unknown)?;
             follow(&client, None, self.job, Some(&question), output).await.map_err(|why| refuse(why, &question, output))
         };
         finish(options, &home, &client, Sent::Request(self.job), options.within(PATIENCE, "", work).await).await
@@ -205,7 +210,7 @@ impl Asking {
                     .await
                     .map_err(|refusal| refuse(refusal.into(), &question, output));
             }
-            self.submit(&client, &key, (question.clone(), version), &sent, output).await.map_err(|why| {
+            self.submit(&client, (home, &key), (question.clone(), version), &sent, output).await.map_err(|why| {
                 match (why, plan.class()) {
                     (Refused::Rejected(why @ Rejection::NotStandard), class @ Class::Review(_)) => {
                         record_refusal(&format!("{why}. {class}"), &question, output);
@@ -247,14 +252,14 @@ impl Asking {
     async fn submit(
         &self,
         client: &Client,
-        key: &SigningKey,
+        (home, key): (&Home, &SigningKey),
         (mut question, mut version): (Question, Option<Position>),
         sent: &Cell<Sent>,
         output: Output,
     ) -> Result<(), Refused> {
         loop {
             let scope = Scope { version, without_lost: self.without_lost };
-            let job = client.ask_telling(key, question.clone(), scope, |job| sent.set(Sent::Request(job))).await?;
+            let job = client.ask_from(home, key, question.clone(), scope, |job| sent.set(Sent::Request(job))).await?;
             let Err(why) = follow(client, Some(key), job, (!self.detach).then_some(&question), output).await else {
                 return Ok(());
             };

@@ -10,6 +10,7 @@ mod holdup;
 mod listing;
 mod review;
 mod study;
+mod unsettled;
 
 use std::sync::Arc;
 
@@ -106,17 +107,15 @@ impl Client {
 
     /// Puts a question in the log.
     pub async fn ask(&self, analyst: &SigningKey, question: Question, scope: Scope) -> Result<JobId, Refused> {
-        self.ask_telling(analyst, question, scope, drop).await
+        self.send_request(self.request(analyst, question, scope).await?).await
     }
 
-    /// The same. `sending` is told the job's name before its request leaves, since from then on it may run.
-    pub async fn ask_telling(
+    async fn request(
         &self,
         analyst: &SigningKey,
         question: Question,
         Scope { version, without_lost }: Scope,
-        sending: impl FnOnce(JobId),
-    ) -> Result<JobId, Refused> {
+    ) -> Result<Signed<JobRequest>, Refused> {
         let (network, format, asked) = (self.network().clone(), self.format(version).await, question.clone());
         let latest = self.replica().format(None);
         let weighing = move || Plan::proofread(latest.schema(), &asked).and_then(|()| weigh(&network, format, &asked));
@@ -125,9 +124,11 @@ impl Client {
         let nonce = u64::from_le_bytes(Prg::new(&Seed::fresh()).bytes());
         let (made_ms, seen) = (now_ms(), self.replica().current().state.position());
         let request = JobRequest { question, version, made_ms, seen, nonce, weight, declaration, without_lost };
-        let request = Signed::new(self.network(), analyst, request);
+        Ok(Signed::new(self.network(), analyst, request))
+    }
+
+    async fn send_request(&self, request: Signed<JobRequest>) -> Result<JobId, Refused> {
         let id = request.id(self.network());
-        sending(id);
         match self.submit(&Entry::Job(request)).await {
             Ok(_) | Err(Rejection::Repeated) => Ok(id),
             Err(rejection) => Err(rejection.into()),
