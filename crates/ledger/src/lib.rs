@@ -93,7 +93,9 @@ pub use partition::{Partition, PartitionId, Seats};
 pub use proposal::{Installation, Proposal};
 pub use ranges::Ranges;
 pub use reach::{Dialled, Reached};
-pub use request::{Abort, Answer, Cancellation, Hindrance, Inability, JobId, JobRequest, Milestone, Opening, Outcome};
+pub use request::{
+    Abort, Answer, Cancellation, Hindrance, Hindrances, Inability, JobId, JobRequest, Milestone, Opening, Outcome,
+};
 pub use resolution::{Groups, Resolution, Resolved};
 pub use review::{Approval, Declaration};
 pub use roster::{Contact, Enrolment, Node, Role, Roster, Vouch};

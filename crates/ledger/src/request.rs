@@ -111,7 +111,7 @@ impl Statement for Inability {
     const IS_OF_RULES: bool = true;
 }
 
-/// Why a member cannot do a job. These are the words of the last of the t+1, and only help the analyst.
+/// Why a member cannot do a job. It only helps the analyst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub enum Hindrance {
@@ -121,6 +121,29 @@ pub enum Hindrance {
     Messages,
     #[error("it made them fail, which is a bug")]
     Bug,
+}
+
+/// The reasons that members have given for one job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hindrances(u8);
+
+impl Hindrances {
+    /// These, and another.
+    pub fn with(self, hindrance: Hindrance) -> Self {
+        Self(self.0 | 1 << hindrance as u8)
+    }
+
+    pub(crate) fn differ(self) -> bool {
+        self.0.count_ones() > 1
+    }
+}
+
+impl std::fmt::Display for Hindrances {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let given =
+            [Hindrance::Memory, Hindrance::Messages, Hindrance::Bug].into_iter().filter(|&it| self.with(it) == *self);
+        f.write_str(&Vec::from_iter(given.map(|it| it.to_string())).join(". Or "))
+    }
 }
 
 /// Why the log itself refuses a job.
@@ -145,6 +168,8 @@ pub enum Abort {
     GivenUp(Hindrance),
     #[error("every copy of the record of its end has been lost; ask again")]
     RecordLost,
+    #[error("too many members of a committee have given it up. Their reasons differ, and at least one is true: {0}")]
+    GivenUpForSeveral(Hindrances),
 }
 
 /// What became of a job.

@@ -406,6 +406,7 @@ impl State {
             return Ok(None);
         }
         let (version, why) = Arc::make_mut(&mut self.jobs).abort(&job, now)?;
+        let why = self.with_all_hindrances(&job, why);
         Ok(self.close(network, now, job, Event::Aborted { job, version, why, opened: self.jobs.opened(&job) }))
     }
 
@@ -413,6 +414,7 @@ impl State {
         let present = self.present(network, now);
         self.extension.postponed.remove(&job);
         self.extension.hindered.remove(&job);
+        self.extension.third.hindrances.remove(&job);
         Arc::make_mut(&mut self.jobs).finish(job, self.public.count(), now, present);
         self.publish(end)
     }

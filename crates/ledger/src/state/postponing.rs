@@ -51,6 +51,19 @@ impl State {
         if self.rules() >= Rules(2) && word.hindrance != Hindrance::Messages && self.jobs.get(&word.job).is_some() {
             self.extension.hindered.insert(word.job);
         }
+        if self.rules() >= Rules(3) {
+            let given =
+                self.extension.third.hindrances.entry(self.jobs.tested_by(&word.job).unwrap_or(word.job)).or_default();
+            *given = given.with(word.hindrance);
+        }
+    }
+
+    /// Any one of those who gave a job up may be a liar, so its refusal has the reasons of all.
+    pub(super) fn with_all_hindrances(&self, job: &JobId, why: Abort) -> Abort {
+        match (why, self.extension.third.hindrances.get(job)) {
+            (Abort::GivenUp(_), Some(&all)) if all.differ() => Abort::GivenUpForSeveral(all),
+            _ => why,
+        }
     }
 
     /// Whether its version must go, an honest member finds its messages too long, or more than t honest members of a committee cannot do it.

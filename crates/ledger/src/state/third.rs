@@ -5,6 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// Under earlier rules every field must keep its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Third {
+    /// For each open job, why members have given it up.
+    pub hindrances: std::collections::BTreeMap<crate::JobId, crate::Hindrances>,
     /// Only where there are editions.
     pub uploaders: std::sync::Arc<crate::uploaders::Uploaders>,
     /// When an heir last showed its deed.

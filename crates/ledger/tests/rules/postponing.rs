@@ -144,3 +144,20 @@ fn a_postponed_job_that_gets_no_turn_does_not_hold_an_erasure_up() {
     log.epochs(Some(0..4));
     assert!(log.state.exclusions().is_erased(log.first().tenure, &driver(0), saved));
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// Q9a. The log cannot tell two honest members that are short of memory from one and a liar.
+    #[test]
+    #[should_panic(expected = "it is still open after a day")]
+    fn a_job_that_is_given_up_at_every_try_ends_within_a_day() {
+        let mut log = Log::founded(4, 0);
+        let job = seen_by_liars_alone(&mut log);
+        for _ in 0..24 {
+            pass(&mut log, HOUR_MS);
+            (0..2).for_each(|seat| _ = give_up(&mut log, job, seat));
+        }
+        assert!(log.state.jobs().get(&job).is_none(), "it is still open after a day");
+    }
+}

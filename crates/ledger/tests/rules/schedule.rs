@@ -295,6 +295,20 @@ fn a_job_is_refused_once_more_than_t_members_of_a_committee_have_given_it_up_and
 }
 
 #[test]
+fn a_refusal_has_the_honest_members_reason_whether_the_liar_speaks_first_or_last() {
+    for hindrances in [[Hindrance::Messages, Hindrance::Memory], [Hindrance::Memory, Hindrance::Messages]] {
+        let mut log = with_two_analysts();
+        let job = ask(&mut log, 0, 1).unwrap();
+        for (seat, hindrance) in (0..).zip(hindrances) {
+            let word = Inability { job, partition: FIRST, tenure: 0, hindrance };
+            log.apply(&Entry::Inability(Signed::new(&log.network, &log.member(FIRST, seat), word))).unwrap();
+        }
+        let reason = abort_all(&mut log)[0].1.to_string();
+        assert!(hindrances.iter().all(|it| reason.contains(&it.to_string())) && !reason.contains("bug"), "{reason}");
+    }
+}
+
+#[test]
 fn under_rules_1_a_job_that_is_given_up_while_it_is_being_opened_waits_but_only_briefly_if_its_home_gave_it_up() {
     let network = Network::founded_under(charter(14, 0), Rules::FIRST).unwrap().under(Rules::FIRST);
     let mut log = Log { state: State::founding(&network), network, ..Log::empty(14, 0) }.filled();
