@@ -1,6 +1,6 @@
 //! Staging, committing and finding batches.
 
-use std::ops::{Bound, RangeBounds, RangeInclusive};
+use std::ops::{Bound, Deref, Range, RangeBounds, RangeInclusive};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
@@ -94,23 +94,39 @@ impl Store {
     /// # Panics
     /// If there are no batches, or the elements do not fit their shapes.
     pub fn stage_together(&self, batches: &[(Held, impl AsRef<[u8]>)], elements: &[Fp]) -> Result<(), Error> {
+        self.stage_from(batches, elements.len(), |range| Ok(&elements[range]))
+    }
+
+    /// The same for `len` elements that need not be in memory together. It has a few columns `read` at a time.
+    pub fn stage_from<E: Deref<Target = [Fp]>>(
+        &self,
+        batches: &[(Held, impl AsRef<[u8]>)],
+        len: usize,
+        read: impl Fn(Range<usize>) -> Result<E, Error>,
+    ) -> Result<(), Error> {
+        const AT_ONCE: usize = 1 << 20;
         let entries = Vec::from_iter(batches.iter().map(|(held, metadata)| Entry {
             name: held.id.name,
             place: Some((held.id.sequence, held.position)),
             shapes: held.shapes.clone(),
             metadata: metadata.as_ref().len(),
         }));
+        let sections = layout::sections(&entries);
+        assert_eq!(len, sections.iter().map(|it| it.columns * it.rows).sum(), "the elements do not fit the shapes");
         ahead_of_merges(|| {
-            let (mut writer, mut elements) = (Writer::begin(&self.vault, &entries)?, elements);
+            let (mut writer, mut next) = (Writer::begin(&self.vault, &entries)?, 0);
             entries
                 .iter()
                 .zip(batches)
                 .try_for_each(|(entry, (_, metadata))| writer.metadata(entry, metadata.as_ref()))?;
-            for Shape { columns, rows, .. } in layout::sections(&entries) {
-                (0..columns)
-                    .try_for_each(|_| writer.rows(columns, elements.split_off(..rows).expect("too few elements")))?;
+            for &Shape { columns, rows, .. } in &sections {
+                let end = next + columns * rows;
+                while next < end {
+                    let range = next..end.min(next + AT_ONCE.next_multiple_of(rows));
+                    read(range.clone())?.chunks(rows).try_for_each(|column| writer.rows(columns, column))?;
+                    next = range.end;
+                }
             }
-            assert!(elements.is_empty(), "too many elements");
             self.name_staged(&entries[0].name, writer)
         })
     }

@@ -263,13 +263,13 @@ impl Seat {
 
     fn copy(&self, estate: &Store, ids: &[BatchId]) -> Result<(), Error> {
         let Half { whole, views, papers } = self.half(estate, ids)?;
-        let elements = stretches::read(&whole, &views, &[Stretch::Stored(0..views.iter().map(View::elements).sum())])?;
+        let read = |range| stretches::read(&whole, &views, &[Stretch::Stored(range)]);
         // Until it is committed, the file could be taken for a load of the same name.
         let _settling = lock(&self.settling);
         let saved =
             |&id: &BatchId| Ok(Saved { sharing: id.name, ..self.batch(id.sequence).ok_or(Error::Missing(id))? });
         let batches = ids.iter().map(saved).collect::<Result<Vec<_>, Error>>()?;
-        self.store.stage_together(&self.listing(&batches, &papers)?, &elements)?;
+        self.store.stage_from(&self.listing(&batches, &papers)?, views.iter().map(View::elements).sum(), read)?;
         self.store.commit(ids[0], batches[0].position.0)
     }
 }

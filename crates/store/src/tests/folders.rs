@@ -218,3 +218,21 @@ mod open_bugs {
         assert!(read.is_err(), "the disk alone gives its shares away");
     }
 }
+
+#[test]
+fn a_large_batch_is_staged_a_few_columns_at_a_time_and_not_at_all_if_one_cannot_be_read() {
+    let ((folder, store), id) = (fresh(), Sample::new(0, 0, 0).id);
+    let elements = Vec::from_iter((0..3_000_000).map(Fp::new));
+    let batches =
+        [(Held { id, position: 0, shapes: vec![crate::Shape { table: 0, columns: 30, rows: 100_000 }] }, b"")];
+    let stage = |sound: usize| {
+        store.stage_from(&batches, elements.len(), |range| {
+            assert!(range.len() <= 1_100_000);
+            elements[..sound].get(range).ok_or(Error::Damaged(id))
+        })
+    };
+    let before = files(&folder);
+    assert!(matches!(stage(2_500_000), Err(Error::Damaged(_))) && files(&folder) == before);
+    stage(elements.len()).and_then(|()| store.commit(id, 0)).unwrap();
+    assert!(store.snapshot(&[id]).unwrap().elements().unwrap()[..] == elements);
+}
