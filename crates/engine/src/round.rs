@@ -43,6 +43,7 @@ pub struct Round {
     /// The circuits of the earlier rounds, for a chunk that has lost what they kept.
     recap: OnceLock<Vec<Tallies>>,
     loads: OnceLock<Loads>,
+    loads_afresh: OnceLock<Loads>,
     pub(crate) suits_crew_only: OnceLock<bool>,
     /// A pass with the same sums, for a chunk that has stored products on every row. Planning need not work it out.
     shortcut: LazyLock<Option<Pass>, Box<dyn FnOnce() -> Option<Pass> + Send>>,
@@ -70,6 +71,7 @@ impl Round {
             of_study,
             recap,
             loads,
+            loads_afresh: OnceLock::new(),
             suits_crew_only: OnceLock::new(),
             shortcut: LazyLock::new(Box::new(|| None)),
             derived_sets,
@@ -193,7 +195,17 @@ impl Round {
 
     /// About how many bytes an attempt at a chunk of these runs holds.
     pub fn memory(&self, runs: &[Run]) -> usize {
-        let (Loads { row, run, driver }, rows) = (self.loads(), runs.iter().map(|run| run.rows).sum::<usize>());
+        self.memory_under(self.loads(), runs)
+    }
+
+    /// The same for a chunk that lacks what the round before left, and so prepares its rows and goes through the earlier rounds again.
+    pub fn memory_afresh(&self, runs: &[Run]) -> usize {
+        let afresh = || self.earlier().fold(self.pass.loads(true, true), |loads, round| loads + round.loads());
+        self.memory_under(*self.loads_afresh.get_or_init(afresh), runs)
+    }
+
+    fn memory_under(&self, Loads { row, run, driver }: Loads, runs: &[Run]) -> usize {
+        let rows: usize = runs.iter().map(|run| run.rows).sum();
         let drivers = runs.chunk_by(|one, next| one.driver == next.driver).count();
         let sums = self.sums() * crate::cost::HELD_FOR_AN_OUTPUT;
         // No step reads both trips and headers.

@@ -470,11 +470,26 @@ fn the_largest_tables_fit_in_the_log_at_every_round_and_at_their_end() {
         let table = &job.query.as_ref().unwrap().table;
         let cell = Vec::from_iter(table.measures.iter().map(|it| if it.is_a_test() { 1 } else { i128::MIN }));
         let cells = vec![Some(cell); table.grouping.cells()];
-        let again = Progress { abandoned: Some(Abandoned { cells: cells.clone(), fat: Vec::new() }), ..Progress::default() };
+        let again =
+            Progress { abandoned: Some(Abandoned { cells: cells.clone(), fat: Vec::new() }), ..Progress::default() };
         let start = if job.round(&again).is_ok() { again } else { Progress::default() };
         let (progress, outputs) = (Progress { round: 1, cells: cells.clone(), ..start }, Outputs::Cells(cells));
         let bytes = [borsh::to_vec(&progress).unwrap(), borsh::to_vec(&outputs).unwrap()];
         assert!(bytes.iter().all(|it| it.len() <= ROOM_BYTES), "{figures}");
         assert!(progress == borsh::from_slice(&bytes[0]).unwrap() && outputs == borsh::from_slice(&bytes[1]).unwrap());
     }
+}
+
+#[test]
+fn a_late_round_that_begins_afresh_declares_the_memory_of_its_preparation() {
+    let schema = Schema::new(vec!["oslo".into()], vec!["uber".into()]).unwrap();
+    let sql = "SELECT median(3600 * (base_pay_cents + bonus_cents) // duration_s) FROM trips";
+    let plan = Plan::new(&schema, &Question::Sql(sql.into())).unwrap();
+    let terms = Terms { min_drivers: 1, rows: 1 << 20, seed: Default::default() };
+    let job = Job::new(Format::new(&schema).into(), plan, terms).unwrap();
+    let runs = [crate::Run { rows: 4096, driver: Default::default(), is_old: false, saved: 0 }];
+    let rounds = Vec::from_iter(job.plausible_rounds());
+    let (first, last) = (rounds[0].memory(&runs), rounds.last().unwrap());
+    assert_eq!(rounds[0].memory_afresh(&runs), first);
+    assert!(last.memory(&runs) < first / 2 && last.memory_afresh(&runs) >= first);
 }

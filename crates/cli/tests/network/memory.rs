@@ -115,3 +115,17 @@ async fn a_round_that_a_liar_and_an_honest_member_gave_up_as_it_was_opened_reach
     let end = in_time("a node has its end", client.follower().records(history, index, 1)).await.remove(0);
     assert!(matches!(end.event, Event::Aborted { opened, .. } if !opened.is_empty()), "its round is not in the log");
 }
+
+#[test]
+fn a_studys_second_question_is_worked_out_in_slices_like_its_first() {
+    let (network, _) = loaded("--nodes 4", 5_000);
+    let net = "3600 * (1000 * (base_pay_cents + tip_cents + bonus_cents) - 42 * distance_m) // (1000 * (duration_s + wait_s))";
+    let question =
+        |key| format!("[[question]]\nname = '{key}'\nsql = 'SELECT {key}, avg({net}) FROM trips GROUP BY 1'\n");
+    let study = network.dir().join("study.toml");
+    std::fs::write(&study, ["service", "platform"].map(question).concat()).unwrap();
+    network.run(&["study", study.to_str().unwrap(), "--timeout", "600s"]).ok();
+    let rounds = logged(&network, 0..4, "summed a round");
+    let is_sliced = |round: u64| rounds.iter().any(|it| it["round"] == round && it["slices"].as_u64() > Some(0));
+    assert_eq!([0, 1].map(is_sliced), [true; 2], "{rounds:?}");
+}

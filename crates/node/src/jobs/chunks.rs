@@ -197,6 +197,8 @@ pub(super) struct SumChunk {
     pub crews: Arc<Crews>,
     pub attic: Arc<Attic>,
     pub memory: usize,
+    /// The same, if it lacks what the round before left.
+    pub memory_afresh: usize,
     /// By its job's position in the log, and then by its index.
     pub rank: u64,
 }
@@ -215,6 +217,18 @@ impl SumChunk {
 
     pub fn has_rows(&self) -> bool {
         self.held().is_some()
+    }
+
+    pub fn is_crew_only(&self) -> bool {
+        self.fallback().is_some_and(|fallback| !fallback.is_taken())
+    }
+
+    /// What an attempt is expected to hold, but for unpacking. One member that lacks the round before has all the others begin afresh
+    /// too, and they go no faster than it admits their attempts.
+    pub fn memory_to_sum(&self) -> usize {
+        let has_before = if self.is_crew_only() { !self.before.is_empty() } else { self.kept().next().is_some() };
+        let resumes = (has_before || self.before.is_excused()) && !self.is_doubted.load(Relaxed);
+        if resumes { self.memory } else { self.memory_afresh }
     }
 
     /// How many inputs it cannot do without.
@@ -365,7 +379,7 @@ impl Program for SumChunk {
     }
 
     fn memory(&self) -> usize {
-        self.memory + self.cut.unpacking.unwrap_or(0)
+        self.memory_to_sum() + self.cut.unpacking.unwrap_or(0)
     }
 
     fn rank(&self) -> u64 {

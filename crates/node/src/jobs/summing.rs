@@ -10,7 +10,6 @@ use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use ledgerline_client::rounds::Order;
-use ledgerline_committee::Program;
 use ledgerline_engine::CHUNKS_OF_A_JOB;
 use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::{Digest, Shares};
@@ -67,7 +66,10 @@ impl Summing {
         let chunk = |(index, (cut, before)): (usize, (Arc<Cut>, _))| {
             let pieces = Pieces { sums: sums.clone(), range: cut.portion.pieces(index) };
             let (seat, round, excuses) = (rows.seat.clone(), cut.term.round(&leg.round).clone(), post.excuses.clone());
-            let (memory, rank) = (round.memory(&cut.runs) + slicings[index].memory(&round), first_rank + index as u64);
+            let [memory, memory_afresh] = [round.memory(&cut.runs), round.memory_afresh(&cut.runs)]
+                .map(|own| own + slicings[index].memory(&round));
+            // The round before may be an audit's or another question's. A chunk that took that for its own would make no slices.
+            let before = if round.resumes() { before } else { Slot::new() };
             SumChunk {
                 seat,
                 round,
@@ -81,7 +83,8 @@ impl Summing {
                 crews: post.crews.clone(),
                 attic: post.work.attic.clone(),
                 memory,
-                rank,
+                memory_afresh,
+                rank: first_rank + index as u64,
             }
         };
         let before = post.results_before(rows, leg.number);
@@ -114,7 +117,8 @@ impl Summing {
             }
             drop(loan);
             let (partition, took, gaps) = (self.post.partition.0, began.elapsed(), self.sums.gaps().len());
-            tracing::info!(?job, round, partition, ?took, gaps, "summed a round");
+            let slices: usize = self.chunks.iter().map(|chunk| chunk.slices.offers().count()).sum();
+            tracing::info!(?job, round, partition, ?took, gaps, slices, "summed a round");
             tokio::join!(self.send(&tree, &children), self.mend(), self.repeat(&again, &children))
         };
         tokio::join!(
@@ -196,12 +200,11 @@ impl Summing {
     fn memory(&self, chunks: &BTreeSet<usize>) -> usize {
         let (committee, bench) = (&self.post.committee, self.post.work.tasks.bench());
         let able = committee.members.iter().filter(|member| bench.is_reliable(committee, &member.id)).count();
-        let is_crew_only = |chunk: &&SumChunk| chunk.fallback().is_some_and(|fallback| !fallback.is_taken());
         let (mut crew_only, ordinary): (Vec<_>, Vec<_>) =
-            chunks.iter().map(|&at| &self.chunks[at]).partition(is_crew_only);
+            chunks.iter().map(|&at| &self.chunks[at]).partition(|chunk| chunk.is_crew_only());
         let crews = (crew_only.len() * committee.quorum()).div_ceil(able.max(1));
-        crew_only.sort_by_key(|chunk| chunk.memory);
-        crew_only.iter().rev().take(crews).chain(&ordinary).map(|chunk| chunk.memory).sum()
+        crew_only.sort_by_key(|chunk| chunk.memory_to_sum());
+        crew_only.iter().rev().take(crews).chain(&ordinary).map(|chunk| chunk.memory_to_sum()).sum()
     }
 
     /// Works towards a chunk in step with the others, who would else wait for this member's turn in the next ones.

@@ -1,0 +1,11 @@
+# AN2, AN3. Studies and resumed rounds took more memory than they declared
+
+- **Status.** Fixed.
+- **Found by.** A test of answers.
+- **How it showed.** Two questions that took 0.7 GB apart took 1.8 as a study. A median that took 0.6 GB took 2.1 when its committee restarted in the last round. With `memory_gb = 2` both were refused.
+- **Cause.** A chunk took any result of the round before for its own, even another question's. It then made no slices, and worked all its derived columns out in one attempt (AN2).
+  A later round declared only its own circuit, though a chunk that lacks the round before prepares its rows and repeats the earlier rounds (AN3).
+- **Fix.** A round that does not resume is given nothing from the one before. A chunk that lacks it declares `Round::memory_afresh`, to the scheduler and to its job's window.
+- **Test.** `a_studys_second_question_is_worked_out_in_slices_like_its_first`, in `network/memory.rs`, and `a_late_round_that_begins_afresh_declares_the_memory_of_its_preparation`, in `engine/src/tests.rs`.
+  Neither measures memory, which takes 50,000 trips to show.
+- **Cost.** Fewer chunks are summed at once after a restart or a handoff.
