@@ -141,7 +141,7 @@ impl Dir {
     pub fn file(&self, name: impl AsRef<Path>) -> Result<Option<File>> {
         self.call(Call::Open, name, |path| match if_found(fs::File::open(path))? {
             None if if_found(path.symlink_metadata())?.is_some() => Err(io::Error::other("its name leads to no file")),
-            found => Ok(found.map(|handle| File { handle, path: path.to_owned() })),
+            found => Ok(found.map(|handle| File { handle: Arc::new(handle), path: path.to_owned() })),
         })
     }
 
@@ -153,6 +153,8 @@ impl Dir {
     /// Makes a private file that has no name, and so ends with its handle.
     pub fn nameless_file(&self) -> Result<File> {
         let handle = self.in_place(|| attempt(Call::Open, &self.path, || tempfile::tempfile_in(&self.path)))?;
+        let handle = Arc::new(handle);
+        crate::nameless::note(&self.path, &handle);
         Ok(File { handle, path: self.path.clone() })
     }
 
@@ -288,7 +290,7 @@ impl Dir {
     /// The options must not truncate, for only afterwards is it known that the file is this folder's.
     fn open_with(&self, name: impl AsRef<Path>, options: &mut OpenOptions) -> Result<File> {
         options.read(true).write(true);
-        self.call(Call::Open, name, |path| Ok(File { handle: options.open(path)?, path: path.to_owned() }))
+        self.call(Call::Open, name, |path| Ok(File { handle: options.open(path)?.into(), path: path.to_owned() }))
     }
 
     fn call<T>(&self, call: Call, name: impl AsRef<Path>, make: impl FnOnce(&Path) -> io::Result<T>) -> Result<T> {

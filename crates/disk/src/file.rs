@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, io};
 
 use crate::Result;
@@ -10,7 +11,7 @@ use crate::faults::{Call, attempt};
 /// A file that was opened through a [`Dir`](crate::Dir).
 #[derive(Debug)]
 pub struct File {
-    pub(crate) handle: fs::File,
+    pub(crate) handle: Arc<fs::File>,
     pub(crate) path: PathBuf,
 }
 

@@ -15,6 +15,7 @@
 mod dir;
 pub mod faults;
 mod file;
+mod nameless;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,7 @@ use std::path::{Path, PathBuf};
 
 pub use dir::{Dir, Entry};
 pub use file::File;
+pub use nameless::nameless_bytes;
 
 /// An error means that the file is unavailable. It may well be sound.
 pub type Result<T> = std::result::Result<T, FileError>;

@@ -167,7 +167,13 @@ impl Node {
 
     /// How much more it may write, by its disk and by its volunteer's limit.
     pub(crate) fn free_bytes(&self) -> std::io::Result<u64> {
-        Ok(self.folder.free_bytes()?.min(self.config.limits.room(&crate::lock(&self.used))))
+        let room = self.config.limits.room(&crate::lock(&self.used));
+        Ok(self.folder.free_bytes()?.min(room.saturating_sub(self.nameless_bytes())))
+    }
+
+    /// What its masks and its work under way take of the disk. That passes, and so is no reason to give up its seats.
+    pub(crate) fn nameless_bytes(&self) -> u64 {
+        ledgerline_disk::nameless_bytes(&self.folder.data())
     }
 
     /// Whether it has asked to leave, and can now be switched off at no cost to the network. A disk that is switched off

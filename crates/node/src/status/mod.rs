@@ -130,7 +130,7 @@ fn figures(node: &Node, Snapshot { tip, state }: &Snapshot, seats: &[Post], stoc
         ("seats", "Seats on committees", seats.len() as u64),
         ("seats_behind", "Seats that lack some shares", behind as u64),
         ("council_seats", "Seats on the council", state.council().has(node.network(), &node.id()).into()),
-        ("disk_used_bytes", "Disk used", used.disk_bytes),
+        ("disk_used_bytes", "Disk used", used.disk_bytes + node.nameless_bytes()),
         ("disk_free_bytes", "Disk left for it", node.free_bytes().unwrap_or(0)),
         ("stocked_masks", "Masks in stock", stock),
         ("month_bytes", "Traffic this month", used.month.bytes),
