@@ -7,19 +7,24 @@
 //! which is published, so that a withheld figure tells no more.
 //!
 //! [`figure`] finds all that tells a plan's trips apart, [`keys`] makes keys of that, [`grid`] makes atoms of the keys, and
-//! [`span`] is the elimination. None of those knows how many questions the figures came from.
+//! [`span`] is the elimination. None of those knows how many questions the figures came from. [`amounts`] has sums audited again,
+//! with only the drivers who add something to them.
 
+mod amounts;
 mod figure;
 mod forms;
 mod grid;
 mod keys;
+mod links;
 mod regression;
 mod span;
 mod study;
 mod table;
 mod words;
 
+pub use self::amounts::Verdict;
 pub use self::grid::Grid;
+pub use self::links::Links;
 pub use self::regression::RegressionAudit;
 pub use self::study::{Auditor, NewLogbooks, StudyAudit};
 pub(crate) use self::study::{Decision, Glossary};

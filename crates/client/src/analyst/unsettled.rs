@@ -9,7 +9,7 @@ use ledgerline_committee::SigningKey;
 use ledgerline_ledger::JobId;
 use ledgerline_query::Question;
 
-use super::{Refused, Scope};
+use super::{Listed, Refused, Scope};
 use crate::home::Home;
 use crate::{Client, files, wire};
 
@@ -23,7 +23,7 @@ impl Client {
         scope: Scope,
         sending: impl FnOnce(JobId),
     ) -> Result<JobId, Refused> {
-        let request = self.request(analyst, question, scope).await?;
+        let request = self.request(analyst, question, scope, &[]).await?;
         let job = request.id(self.network());
         // A folder that cannot be written is still good for asking.
         _ = files::replace(&path(home, job), &wire::encode(&request));
@@ -33,17 +33,17 @@ impl Client {
         taken
     }
 
-    /// The question of a job that the log has, or that was asked from this folder.
-    pub async fn rejoin(&self, home: &Home, job: JobId) -> Result<Option<Question>, Refused> {
-        let mut question = self.question(job).await;
-        if question.is_none()
+    /// A job that the log has, or that was asked from this folder.
+    pub async fn rejoin(&self, home: &Home, job: JobId) -> Result<Option<Listed>, Refused> {
+        let mut listed = self.job(job).await;
+        if listed.is_none()
             && let Ok(request) = files::read(&path(home, job))
         {
             self.send_request(request).await?;
-            question = self.question(job).await;
+            listed = self.job(job).await;
         }
         _ = std::fs::remove_file(path(home, job));
-        Ok(question)
+        Ok(listed)
     }
 }
 

@@ -7,6 +7,7 @@ mod draft;
 mod driver;
 mod enrolled;
 mod links;
+mod missing;
 mod papers;
 mod receipts;
 mod securing;

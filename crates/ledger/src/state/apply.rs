@@ -165,7 +165,7 @@ impl State {
             Resolution::AcceptTurnout { after, nodes } => self.musters.quorum.is(*after, *nodes),
             Resolution::AcceptTerm { era, key } => self.has_accepted_term(*era, *key),
             Resolution::Upgrade { rules, .. } => *rules <= self.rules(),
-            Resolution::SmallCities(list) => list.serial <= self.jobs.small_cities().serial,
+            Resolution::SmallCities(list) => list == self.jobs.small_cities(),
             &Resolution::IndexRows { after, rows } => {
                 (self.indexed_rows_changes().checked_sub(1), self.indexed_rows()) == (Some(after), rows)
             }
@@ -174,7 +174,10 @@ impl State {
         if is_in_force {
             return Err(Rejection::Repeated);
         }
-        self.roster.groups().check(network, resolved)?;
+        // A proposal had its majority when the log took it, and nodes have changed their programs on that word.
+        if self.proposal().is_none_or(|proposal| proposal.upgrade != *resolved) {
+            self.roster.groups().check(network, resolved)?;
+        }
         if let Resolution::Withdraw(key) = &resolved.resolution {
             resolved.signatures.keys().try_for_each(|group| self.roster.has_room(group, key))?;
         }
