@@ -363,9 +363,15 @@ impl Exclusions {
         }
     }
 
-    /// Gives effect to the pending exclusions, if they are of `gap` drivers or one has waited long enough.
-    pub(crate) fn settle(&mut self, at: Position, now: Moment, gap: usize) {
-        if self.pending.len() >= gap || now.time_ms >= self.pending_since_ms.saturating_add(LONGEST_WAIT_MS) {
+    /// Gives the pending exclusions' wait another start.
+    pub(crate) fn move_wait(&mut self, moved: impl Fn(u64) -> u64) {
+        self.pending_since_ms = moved(self.pending_since_ms);
+    }
+
+    /// Gives effect to the pending exclusions, if they are of `gap` drivers or one has waited long enough by a time that is believed.
+    pub(crate) fn settle(&mut self, at: Position, now: Option<Moment>, gap: usize) {
+        let due_ms = self.pending_since_ms.saturating_add(LONGEST_WAIT_MS);
+        if self.pending.len() >= gap || now.is_some_and(|now| now.time_ms >= due_ms) {
             for driver in std::mem::take(&mut self.pending) {
                 self.drivers.get_mut(&driver).into_iter().flatten().for_each(|it| _ = it.effective.get_or_insert(at));
                 self.changed = at;

@@ -1,7 +1,6 @@
 //! What was saved on each day. That gives `saved_at` its meaning, and lets a job be charged for only the days that it reads.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_query::Days;
 
 use crate::{Declaration, Extent, Position};
 
@@ -43,10 +42,9 @@ impl DailyIntake {
         self.0 = earlier.into_iter().chain(later).collect();
     }
 
-    /// Whether the batch at a position was saved on one of some days.
-    pub fn has(&self, days: Days, batch: Position) -> bool {
-        let begun = &self.0[..self.0.partition_point(|run| run.first <= batch)];
-        (days.first..days.end).contains(&begun.last().map_or(0, |run| run.day))
+    /// The day of the block that saved the batch at a position.
+    pub(crate) fn day(&self, batch: Position) -> u32 {
+        self.0[..self.0.partition_point(|run| run.first <= batch)].last().map_or(0, |run| run.day)
     }
 
     /// The most that a job reads of a version.

@@ -175,7 +175,7 @@ impl Job {
     }
 
     /// Why nobody works on it any more, if that is so.
-    fn stopped(&self) -> Option<Abort> {
+    pub(crate) fn stopped(&self) -> Option<Abort> {
         self.aborted.filter(|_| !self.is_being_opened())
     }
 
@@ -316,8 +316,8 @@ impl Jobs {
     }
 
     /// The next job that the log should refuse. Those that hold a place in a lane come first.
-    pub fn to_abort(&self, now: Moment) -> Option<JobId> {
-        let due = self.open.iter().filter(|job| job.abort(now).is_some());
+    pub(crate) fn to_abort(&self, now: Moment, is_spared: impl Fn(&Job) -> bool) -> Option<JobId> {
+        let due = self.open.iter().filter(|job| job.abort(now).is_some() && !is_spared(job));
         due.min_by_key(|job| !matches!(job.stage, Stage::Running { .. })).map(|job| job.id)
     }
 
@@ -686,6 +686,15 @@ impl Jobs {
             job.unable.clear();
         }
         self.fill_places(present);
+    }
+
+    /// Gives each job that is yet to be admitted another start for its wait.
+    pub(crate) fn move_holds(&mut self, moved: impl Fn(u64) -> u64) {
+        let unadmitted = self.open.iter_mut().filter(|job| job.stage.version().is_none());
+        for deadline_ms in unadmitted.filter_map(|job| job.deadline_ms.as_mut()) {
+            *deadline_ms =
+                moved(deadline_ms.saturating_sub(LONGEST_HOLD_MS)).saturating_add(LONGEST_HOLD_MS);
+        }
     }
 
     /// Ends the pauses of the postponed jobs that an erasure waits for. One that gets no place in the time of a run is refused.

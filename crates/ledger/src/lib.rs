@@ -17,6 +17,7 @@ mod cities;
 mod clock;
 mod council;
 mod custody;
+mod dating;
 mod deed;
 mod derived;
 mod draw;

@@ -141,6 +141,7 @@ impl State {
             None => self.council.advanced(network, self, now),
         };
         council.into_iter().for_each(|council| self.install(council, now.time_ms));
+        self.note_date(now);
     }
 
     /// Takes note of a block's digest, for those who will jump over it.
@@ -402,7 +403,9 @@ impl State {
     }
 
     fn abort(&mut self, network: &Network, now: Moment, job: JobId) -> Result<Filing, Rejection> {
-        if self.postpone(network, now, job) {
+        if self.jobs.get(&job).is_some_and(|job| self.spares(job, now)) {
+            return Err(Rejection::NotDue);
+        } else if self.postpone(network, now, job) {
             return Ok(None);
         }
         let (version, why) = Arc::make_mut(&mut self.jobs).abort(&job, now)?;

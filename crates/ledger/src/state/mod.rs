@@ -1,6 +1,7 @@
 //! The state, and what can be read from it.
 
 mod apply;
+mod dates;
 mod deriving;
 mod encoding;
 mod exclude;

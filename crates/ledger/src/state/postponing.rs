@@ -30,7 +30,8 @@ impl State {
                 && !self.is_hopeless(job)
                 && self.has_room_to_postpone(job)
         };
-        if self.rules() < Rules(2) || waited_ms >= PATIENCE_MS || !self.jobs.get(&id).is_some_and(is_owed) {
+        let is_too_late = waited_ms >= PATIENCE_MS && self.believed(now).is_some();
+        if self.rules() < Rules(2) || is_too_late || !self.jobs.get(&id).is_some_and(is_owed) {
             return false;
         }
         self.extension.postponed.insert(id, first_ms);

@@ -2,9 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::dating::Dating;
+
 /// Under earlier rules every field must keep its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Third {
+    pub dating: Dating,
     /// When an heir last showed its deed.
     pub last_bequest: crate::Position,
 }

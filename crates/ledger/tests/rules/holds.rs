@@ -99,7 +99,7 @@ fn clocks_that_were_ahead_for_a_moment_do_not_date_the_later_batches() {
     let misdated = log.contribute(8..9);
     log.now.ahead_ms += 40 * 24 * 60 * MINUTE_MS;
     let (later, days) = (log.contribute(9..10), ledgerline_query::Days { first: today, end: today + 1 });
-    assert_eq!([misdated, later].map(|at| log.state.jobs().intake().has(days, at)), [false, true]);
+    assert_eq!([misdated, later].map(|at| log.state.saved_on(days, later)(at)), [false, true]);
 }
 
 #[test]
@@ -109,7 +109,7 @@ fn a_job_is_charged_and_sized_by_the_days_that_it_declares() {
     log.let_pass(3 * 24 * 60);
     let (today, first) = ((log.now.unix_ms() / 86_400_000) as u32, log.contribute(8..10));
     log.contribute(10..12);
-    let has = |first, end, at| log.state.jobs().intake().has(ledgerline_query::Days { first, end }, at);
+    let has = |first, end, at| log.state.saved_on(ledgerline_query::Days { first, end }, log.state.position())(at);
     assert!(has(today, today + 1, first) && !has(0, today, first) && has(0, today - 2, Position(first.0 - 1)));
 
     let [all, recent] = [(0, Review), (1, Declaration::ReviewSince(today))].map(|(analyst, declaration)| {

@@ -173,7 +173,7 @@ fn the_log_has_every_round_of_a_job_that_opens_megabytes_and_keeps_only_one() {
 /// Posts what the council would, and returns each job that it ends with the reason.
 pub fn abort_all(log: &mut Log) -> Vec<(JobId, Abort)> {
     let earlier = log.filed.len();
-    while let Some(job) = log.state.jobs().to_abort(log.now) {
+    while let Some(job) = log.state.to_abort(log.now) {
         log.apply(&Entry::Abort(job)).unwrap();
     }
     let refusal = |filed: &Filed| {

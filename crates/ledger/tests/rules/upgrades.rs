@@ -91,7 +91,7 @@ fn a_running_job_begins_again_on_its_version_however_late_and_nothing_of_the_old
     assert_eq!(log.filed.last().unwrap().record.event, event);
     let again = log.state.jobs().get(&job).unwrap();
     assert_eq!((again.stage, again.milestones, again.progress.len()), (stage, 0, 0));
-    assert_eq!(log.state.jobs().to_abort(log.now), None);
+    assert_eq!(log.state.to_abort(log.now), None);
     assert_eq!([log.apply(&milestone), log.apply(&answer)], [Err(Rejection::BadSignature); 2]);
     log.apply(&first_milestone(&log, job)).unwrap();
     log.apply(&Entry::Outcome(log.attest(FIRST, QUORUM, outcome(&log, job)))).unwrap();

@@ -151,7 +151,8 @@ impl Post {
             let packed =
                 current.state.partition(self.partition).map(|it| it.packed_for(self.work.began_ms)).unwrap_or_default();
             let days = self.work.plan().await.map_or(Days::ALL, |job| job.plan().days());
-            version.batches.retain(|batch| current.state.jobs().intake().has(days, batch.position));
+            let is_read = current.state.saved_on(days, position);
+            version.batches.retain(move |batch| is_read(batch.position));
             self.uncut.send_replace(Some((
                 seat.clone(),
                 Arc::new(move |limit, around| {

@@ -126,7 +126,7 @@ pub async fn prompt_draws(node: &Node) -> Infallible {
         if let Some(chime) = current.state.chime(node.network(), current.tip.moment) {
             node.offer(Item::Entry(Entry::Chime(chime)));
         }
-        if let Some(job) = current.state.jobs().to_abort(current.tip.moment) {
+        if let Some(job) = current.state.to_abort(current.tip.moment) {
             node.offer(Item::Entry(Entry::Abort(job)));
         }
         let awaited = current.state.draw().awaited_round();

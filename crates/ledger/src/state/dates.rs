@@ -1,0 +1,50 @@
+//! What follows when the log's date jumps. The council's clocks may be wrong, so nothing that lasts may rest on the new date alone.
+
+use std::sync::Arc;
+
+use ledgerline_query::Days;
+
+use super::State;
+use crate::{Job, JobId, Moment, Position, Rules};
+
+impl State {
+    /// Says of a version's batches, by their positions, whether they were saved on one of some days. That never changes.
+    pub fn saved_on(&self, days: Days, version: Position) -> impl Fn(Position) -> bool {
+        let corrections = self.extension.third.dating.corrections(version);
+        move |batch| {
+            let noted = self.jobs.intake().day(batch);
+            let correction = corrections.iter().find(|it| it.positions().contains(&batch));
+            (days.first..days.end).contains(&correction.map_or(noted, |it| it.correct(noted)))
+        }
+    }
+
+    /// The next job that the log should refuse.
+    pub fn to_abort(&self, now: Moment) -> Option<JobId> {
+        self.jobs.to_abort(now, |job| self.spares(job, now))
+    }
+
+    /// Whether a job goes on waiting to be admitted, whatever its deadline.
+    pub(super) fn spares(&self, job: &Job, now: Moment) -> bool {
+        self.believed(now).is_none() && job.stage.version().is_none() && job.stopped().is_none()
+    }
+
+    /// The moment, if a month-long wait may end by it.
+    pub(super) fn believed(&self, now: Moment) -> Option<Moment> {
+        (!self.extension.third.dating.doubts(now)).then_some(now)
+    }
+
+    /// Ends a block, once that has taken its last position. Month-long waits get back the time that never passed.
+    pub(super) fn note_date(&mut self, now: Moment) {
+        if self.rules() < Rules(3) {
+            return;
+        }
+        let next = self.next();
+        let unreal_ms = self.extension.third.dating.note(now, next);
+        if unreal_ms > 0 {
+            let later = |began_ms: u64| began_ms.saturating_add(unreal_ms).min(now.time_ms);
+            Arc::make_mut(&mut self.exclusions).move_wait(later);
+            Arc::make_mut(&mut self.jobs).move_holds(later);
+            self.extension.postponed.values_mut().for_each(|first_ms| *first_ms = later(*first_ms));
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The days of `saved_at`, and the month-long waits, when the council's clocks go wrong.
+
+use ledgerline_ledger::*;
+use ledgerline_query::Days;
+
+use crate::exclusions::{is_excluded, withdraw};
+use crate::fixture::*;
+use crate::jobs::weighing;
+use crate::schedule::abort_all;
+
+const DAY_MS: u64 = 86_400_000;
+/// Day 0 of these tests.
+const START: i64 = 30_000;
+
+/// A log that saves a batch on each of some days by its own clocks, a minute later in the day each time.
+fn saving_on(days: &[i64]) -> (Log, Vec<Position>) {
+    let mut log = Log::founded(4, 0);
+    // Two months without an outage, in which no wrong date can seem right.
+    for ms in ((START - 60) as u64 * DAY_MS..START as u64 * DAY_MS).step_by(500_000) {
+        log.now = log.now.next(log.now.round, ms);
+        log.state.end_block(&log.network, log.now, None);
+    }
+    let save = |(minute, day): (u32, &i64)| {
+        log.now = log.now.next(log.now.round, (START + day) as u64 * DAY_MS + u64::from(minute) * 60_000);
+        let saved = log.save(minute..minute + 1, &[0, 1, 2, 3]);
+        log.end_block_of(0);
+        saved
+    };
+    let saved = (0..).zip(days).map(save).collect();
+    (log, saved)
+}
+
+fn day_in(log: &Log, version: Position, batch: Position) -> i64 {
+    let has = |first| log.state.saved_on(Days { first, end: first + 1 }, version)(batch);
+    (-100..100).find(|day| has((START + day) as u32)).unwrap()
+}
+
+fn dated(days: &[i64]) -> Vec<i64> {
+    let (log, saved) = saving_on(days);
+    saved.iter().map(|&batch| day_in(&log, log.state.position(), batch)).collect()
+}
+
+#[test]
+fn a_batch_gets_its_true_day_once_clocks_that_were_ahead_or_behind_are_put_right() {
+    for wrong in
+        [&[40][..], &[1], &[-1], &[-40], &[40, 50], &[40, 20], &[40, -40], &[-40, 40], &[-40, -20], &[40, 0, 40]]
+    {
+        let days = [&[0], wrong, &[0]].concat();
+        assert_eq!(dated(&days), vec![0; days.len()], "{days:?}");
+    }
+}
+
+#[test]
+fn the_days_of_a_long_spell_of_wrong_clocks_stay_apart() {
+    assert_eq!(dated(&[0, 40, 41, 42, 2]), [0, 0, 1, 2, 2]);
+    assert_eq!(dated(&[0, -40, -39, -38, 2]), [0, 0, 1, 2, 2]);
+}
+
+#[test]
+fn an_outage_changes_no_day_and_nor_do_clocks_that_go_wrong_afterwards() {
+    assert_eq!(dated(&[0, 3, 50]), [0, 3, 50]);
+    assert_eq!(dated(&[0, 3, -40])[..2], [0, 3]);
+    assert_eq!(dated(&[0, 3, 1, 3]), [0, 3, 3, 3]);
+    assert_eq!(dated(&[0, 40, 0, 3]), [0, 0, 0, 3]);
+    assert_eq!(dated(&[0, -40, 0, 3]), [0, 0, 0, 3]);
+}
+
+#[test]
+fn a_version_keeps_the_days_that_it_was_made_with() {
+    let (log, saved) = saving_on(&[0, 40, 0]);
+    assert_eq!([saved[1], saved[2]].map(|version| day_in(&log, version, saved[1])), [40, 0]);
+}
+
+/// A log with a lone withdrawal and a held job.
+struct Waiting {
+    log: Log,
+    saved: Position,
+}
+
+/// Whether the withdrawal is in effect, and whether the job is refused.
+type Ended = (bool, bool);
+
+impl Waiting {
+    fn new() -> Self {
+        let mut log = Log::founded(4, 10);
+        log.now = log.now.next(log.now.round, START as u64 * DAY_MS);
+        let saved = log.save(0..1, &[0, 1, 2, 3]);
+        withdraw(&mut log, 0, saved);
+        let request = JobRequest { declaration: Declaration::Review, ..weighing(&log, 0, None, 1).statement };
+        log.apply(&Entry::Job(Signed::new(&log.network, &key("analyst", 0), request))).unwrap();
+        log.go_round();
+        Self { log, saved }
+    }
+
+    /// Moves the date by so many hours and a second, and does all that is then due. Under a month forward is time that the log lives through.
+    fn after(&mut self, hours: i64) -> Ended {
+        let log = &mut self.log;
+        let unix_ms = log.now.unix_ms().strict_add_signed(hours * 3_600_000 + 1000);
+        if (0..30 * 24).contains(&hours) {
+            log.now.time_ms += hours as u64 * 3_600_000;
+        }
+        log.now = log.now.next(log.now.round + 1, unix_ms);
+        // Anybody may ask for a refusal, even in the block that jumps.
+        for job in log.state.jobs().open().to_vec() {
+            _ = log.apply(&Entry::Abort(job.id));
+        }
+        log.go_round();
+        if log.chime().is_some() {
+            (0..4).for_each(|node| _ = log.apply(&log.join(node, log.state.position().0)).unwrap());
+            log.apply(&reveal(log.state.draw().awaited_round().unwrap())).unwrap();
+        }
+        abort_all(log);
+        (is_excluded(log, 0, self.saved), log.state.jobs().open().is_empty())
+    }
+}
+
+/// Both waits must end at the last of some jumps, and no sooner.
+fn waits_end_after(hours: &[i64]) {
+    let mut waiting = Waiting::new();
+    let (last, earlier) = hours.split_last().unwrap();
+    earlier.iter().for_each(|&jump| assert_eq!(waiting.after(jump), (false, false), "too soon in {hours:?}"));
+    assert_eq!(waiting.after(*last), (true, true), "{hours:?}");
+}
+
+#[test]
+fn clocks_that_are_a_month_ahead_for_hours_settle_no_lone_withdrawal_and_refuse_no_held_job() {
+    for wrong in [31 * 24, 3650 * 24] {
+        waits_end_after(&[20 * 24, wrong, 23, -wrong, 1, 8 * 24, 23, 2]);
+    }
+}
+
+#[test]
+fn clocks_that_fall_behind_for_a_moment_make_no_wait_longer() {
+    waits_end_after(&[20 * 24, -40 * 24, 40 * 24, 9 * 24, 23, 2]);
+}
+
+#[test]
+fn waits_that_run_out_in_an_outage_end_a_day_after_it() {
+    waits_end_after(&[31 * 24, 23, 2]);
+}
+
+mod open_bugs {
+    /// C29. The blocks are the same as after an outage.
+    #[test]
+    #[should_panic(expected = "too soon")]
+    fn clocks_that_stay_a_month_ahead_for_over_a_day_end_no_wait() {
+        super::waits_end_after(&[31 * 24, 25, -31 * 24, 28 * 24, 25]);
+    }
+
+    /// C29. The blocks are the same as if right clocks had just fallen behind.
+    #[test]
+    #[should_panic(expected = "it keeps its day")]
+    fn a_batch_gets_its_true_day_after_clocks_were_forty_days_ahead_for_sixty() {
+        assert_eq!(super::dated(&[0, -40]), [-40, -40], "it keeps its day");
+    }
+}
