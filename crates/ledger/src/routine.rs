@@ -58,10 +58,13 @@ impl Routine {
         let (parameters, edition_ms) = (network.parameters(), state.jobs().last_edition_ms());
         let applies = state.rules() >= Rules(2) && edition_ms.is_some() && parameters.edition_ms >= SHORTEST_EDITION_MS;
         let last = state.jobs().last_version().map(|last| last.position);
-        let last = last.filter(|&last| applies && state.exclusions().bars(last, false).is_none());
+        let bars = |last, without_lost| state.exclusions().bars(last, without_lost).is_some();
+        // Their answers list what is lost, as any do.
+        let without_lost = state.rules() >= Rules(3) && last.is_some_and(|last| bars(last, false));
+        let last = last.filter(|&last| applies && !bars(last, without_lost));
         (0..).zip(Self::questions()).filter_map(move |(index, (question, declaration))| {
             let seen = last.filter(|_| self.edition_ms != edition_ms || !self.asked.contains(&index))?;
-            let (version, weight, without_lost) = (Some(seen), WEIGHT, false);
+            let (version, weight) = (Some(seen), WEIGHT);
             Some((
                 index,
                 JobRequest { question, version, made_ms: 0, seen, nonce: 0, weight, declaration, without_lost },

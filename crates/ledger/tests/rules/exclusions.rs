@@ -453,6 +453,24 @@ fn an_edition_is_not_reprinted_after_a_loss() {
     assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting);
 }
 
+#[test]
+fn an_edition_gets_its_routine_questions_after_a_loss() {
+    let mut charter = charter(4, 3);
+    charter.parameters.edition_ms = 60_000;
+    let mut log = Log::founded_on(charter);
+    log.save(0..1, ALL);
+    log.save(1..9, ALL);
+    lose(&mut log, ALL, (0..1).into());
+    give_up(&mut log, 0..1).unwrap();
+    let (job, _) = ask(&mut log, None, true).unwrap();
+    answer(&mut log, job);
+    for _ in Routine::questions() {
+        let request = Routine::next(&log.network, &log.state, log.now.unix_ms()).unwrap();
+        log.apply(&Entry::Job(request)).unwrap();
+    }
+    assert_eq!((log.state.jobs().open().len(), abort_all(&mut log)), (2, vec![]));
+}
+
 mod open_bugs {
     use super::*;
 
