@@ -174,3 +174,14 @@ fn one_that_no_job_has_read_for_a_week_is_dropped_at_a_draw() {
     log.epoch(0..4);
     assert_eq!((log.pages_held(), log.first().summary_generations().count()), (0, 0));
 }
+
+/// A job reads the summary only in its first minutes.
+#[test]
+fn the_sums_test_is_timed_from_its_own_start() {
+    let mut log = Log::founded(4, 3);
+    log.save(0..9, ALL);
+    let request = JobRequest { declaration: Declaration::Sums, ..crate::jobs::weighing(&log, 0, None, 1).statement };
+    log.apply(&Entry::Job(Signed::new(&log.network, &key("analyst", 0), request))).unwrap();
+    let running = Vec::from_iter(log.state.jobs().under_way().map(|(job, ..)| (job.is_test, job.began_ms)));
+    assert_eq!(running, [(true, log.now.time_ms)]);
+}
