@@ -7,12 +7,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_query::{Question, SmallCities};
 
+use crate::contributors::{Contributor, Contributors};
 use crate::review::Reviewers;
 use crate::room::Tenant;
 use crate::small_cities::{SmallCityList, Weeks};
 use crate::study::UsedUp;
 use crate::sums::{SumsTests, Testing};
-use crate::version::{Contributor, Issue, Queue, Versions};
+use crate::version::{Issue, Queue, Versions};
 use crate::{
     Abort, Accounts, Approval, Declaration, Extent, Inability, JobId, JobRequest, Lane, Milestone, Moment, Opening,
     Parameters, PartitionId, Position, Rejection, Rules, Seats, Signed, Version,
@@ -526,14 +527,18 @@ impl Jobs {
         if present.rules > Rules::FIRST {
             self.extension.intake.note(present.unix_ms, present.version.position, saved);
         }
-        self.versions.note_contributors(drivers, &present.parameters, present.time_ms);
-        self.extension.used_up.note_contributors(drivers, &present.parameters);
+        self.versions.note_contributors(drivers, &present);
+        self.extension.used_up.contributors.iter_mut().for_each(|it| it.note(drivers, &present));
         self.admit_waiting(present);
     }
 
-    pub(crate) fn recount_contributors(&mut self, counts: impl Fn(&PublicKey) -> bool) {
-        self.extension.used_up.recount(&counts);
-        self.versions.recount(counts);
+    /// Those since the last version, and those since the last study.
+    pub(crate) fn contributors(&self) -> impl Iterator<Item = &Contributors> {
+        [&self.versions.contributors].into_iter().chain(&self.extension.used_up.contributors)
+    }
+
+    pub(crate) fn contributors_mut(&mut self) -> impl Iterator<Item = &mut Contributors> {
+        [&mut self.versions.contributors].into_iter().chain(&mut self.extension.used_up.contributors)
     }
 
     fn queue(&self, parameters: &Parameters) -> Queue {
@@ -692,8 +697,7 @@ impl Jobs {
     pub(crate) fn move_holds(&mut self, moved: impl Fn(u64) -> u64) {
         let unadmitted = self.open.iter_mut().filter(|job| job.stage.version().is_none());
         for deadline_ms in unadmitted.filter_map(|job| job.deadline_ms.as_mut()) {
-            *deadline_ms =
-                moved(deadline_ms.saturating_sub(LONGEST_HOLD_MS)).saturating_add(LONGEST_HOLD_MS);
+            *deadline_ms = moved(deadline_ms.saturating_sub(LONGEST_HOLD_MS)).saturating_add(LONGEST_HOLD_MS);
         }
     }
 

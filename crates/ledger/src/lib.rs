@@ -15,6 +15,7 @@ mod census;
 mod charter;
 mod cities;
 mod clock;
+mod contributors;
 mod council;
 mod custody;
 mod dating;

@@ -3,12 +3,9 @@
 //! It *uses up* the uploads before it, as the edition of a lone approved job does: no later job of either kind counts them towards a
 //! cell's drivers. `docs/privacy.md` says what that guarantees.
 
-use std::collections::BTreeSet;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::PublicKey;
 
-use crate::version::{Contributor, SPARE};
+use crate::contributors::Contributors;
 use crate::{Parameters, Version};
 
 /// What approved jobs have used up. Rules 1 did not keep this.
@@ -17,7 +14,7 @@ pub(crate) struct UsedUp {
     /// The last one's version.
     pub last: Version,
     /// If that was a study, some of those who have contributed since.
-    contributors: Option<BTreeSet<PublicKey>>,
+    pub contributors: Option<Contributors>,
 }
 
 impl UsedUp {
@@ -28,7 +25,7 @@ impl UsedUp {
     /// Makes a study's version of the `present` state of the data.
     pub fn by_study(&mut self, present: Version) -> Version {
         let last = Version { since: Some(self.last.position), ..present };
-        *self = Self { last, contributors: Some(BTreeSet::new()) };
+        *self = Self { last, contributors: Some(Contributors::default()) };
         last
     }
 
@@ -38,22 +35,8 @@ impl UsedUp {
         self.last
     }
 
-    pub fn note_contributors(&mut self, drivers: &[Contributor], parameters: &Parameters) {
-        let Some(contributors) = &mut self.contributors else { return };
-        for contributor in drivers.iter().filter(|it| it.counts) {
-            if contributors.len() < SPARE * parameters.version_gap as usize {
-                contributors.insert(contributor.driver);
-            }
-        }
-    }
-
-    /// Keeps only the contributors who still count.
-    pub fn recount(&mut self, counts: impl Fn(&PublicKey) -> bool) {
-        self.contributors.iter_mut().for_each(|contributors| contributors.retain(&counts));
-    }
-
     /// How many more drivers must contribute, lest a lone job have every cell withheld because of the last study.
     pub fn lacking(&self, parameters: &Parameters) -> usize {
-        self.contributors.as_ref().map_or(0, |it| (parameters.version_gap as usize).saturating_sub(it.len()))
+        self.contributors.as_ref().map_or(0, |it| it.lacking(parameters))
     }
 }

@@ -7,15 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::PublicKey;
 
+use crate::contributors::{Contributor, Contributors};
+use crate::job::Present;
 use crate::{Extent, Parameters, Position};
 
 /// How many approved jobs may have an edition each, in half the time between two common ones.
 const MOST_APPROVED: usize = 12;
-
-/// So many times the gap of contributors are remembered, since some may yet withdraw.
-pub(crate) const SPARE: usize = 2;
 
 /// A version that has given an answer stays in the state for good. Where there are no editions to pace them, a day's worth may be made at
 /// once, and then one in this time. The jobs that wait for one all get the same.
@@ -38,13 +36,6 @@ struct Edition {
     version: Version,
     made_ms: u64,
     is_common: bool,
-}
-
-/// The driver of an upload that the next version will hold.
-pub(crate) struct Contributor {
-    pub driver: PublicKey,
-    /// Whether it brings that version nearer.
-    pub counts: bool,
 }
 
 /// The jobs that wait for a version.
@@ -76,7 +67,7 @@ pub(crate) struct Versions {
     /// The runs of which nothing has been opened. No answer rests on them, and they cost nobody's budget.
     idle: BTreeSet<Position>,
     /// Some of those who have contributed since the last version, and count towards the next.
-    contributors: BTreeSet<PublicKey>,
+    pub contributors: Contributors,
     /// Whether anybody has, though they may not count.
     has_grown: bool,
     /// When anybody last did.
@@ -135,24 +126,17 @@ impl Versions {
         self.runs.is_empty() && self.last_edition.is_none()
     }
 
-    pub fn note_contributors(&mut self, drivers: &[Contributor], parameters: &Parameters, now_ms: u64) {
-        for &Contributor { driver, counts } in drivers {
-            (self.contributed_ms, self.has_grown) = (now_ms, true);
-            if counts && self.contributors.len() < SPARE * parameters.version_gap as usize {
-                self.contributors.insert(driver);
-            }
+    pub fn note_contributors(&mut self, drivers: &[Contributor], present: &Present) {
+        if !drivers.is_empty() {
+            (self.contributed_ms, self.has_grown) = (present.time_ms, true);
         }
-    }
-
-    /// Keeps only the contributors who still count.
-    pub fn recount(&mut self, counts: impl Fn(&PublicKey) -> bool) {
-        self.contributors.retain(counts);
+        self.contributors.note(drivers, present);
     }
 
     /// How many more drivers must contribute, lest the next version differ from the last by the work of a few.
     pub fn lacking(&self, parameters: &Parameters) -> usize {
         let is_free = self.is_empty() || (self.contributors.is_empty() && !parameters.has_editions());
-        if is_free { 0 } else { (parameters.version_gap as usize).saturating_sub(self.contributors.len()) }
+        if is_free { 0 } else { self.contributors.lacking(parameters) }
     }
 
     /// What may be made now. `excluded` is the position at which the last exclusion took effect.

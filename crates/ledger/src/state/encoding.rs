@@ -40,7 +40,8 @@ impl BorshSerialize for State {
             debug_assert!(self.extension.third == Third::default(), "a snapshot would lose this");
             return Ok(());
         }
-        self.extension.third.serialize(writer)
+        self.extension.third.serialize(writer)?;
+        self.jobs.contributors().try_for_each(|it| it.others.serialize(writer))
     }
 }
 
@@ -76,6 +77,9 @@ impl BorshDeserialize for State {
         }
         if state.rules() >= Rules(3) {
             state.extension.third = read(reader)?;
+            for contributors in Arc::make_mut(&mut state.jobs).contributors_mut() {
+                contributors.others = read(reader)?;
+            }
         }
         Ok(state)
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use ledgerline_committee::PublicKey;
 
 use super::State;
-use crate::version::Contributor;
-use crate::{Batch, Exclusion, Exclusions, Moment, Network, Partition, Position, Rejection, Rules, Target};
+use crate::contributors::Contributor;
+use crate::{Batch, Exclusion, Exclusions, Moment, Network, Partition, Position, Rejection, Rules, Span, Target};
 
 /// An edition waits for drivers who will be new in it. Made for any others, it would have every cell withheld.
 fn counts(network: &Network, exclusions: &Exclusions, at: Position, driver: &PublicKey) -> bool {
@@ -69,7 +69,10 @@ impl State {
     pub(super) fn recount_contributors(&mut self, network: &Network) {
         let (at, exclusions) = (self.next(), &self.exclusions);
         if exclusions.changed() == at {
-            Arc::make_mut(&mut self.jobs).recount_contributors(|driver| counts(network, exclusions, at, driver));
+            let excluded = Vec::from_iter(exclusions.since(self.position, Span::part(0, 1)).map(|it| it.0));
+            for contributors in Arc::make_mut(&mut self.jobs).contributors_mut() {
+                contributors.recount(&excluded, |driver| counts(network, exclusions, at, driver));
+            }
         }
     }
 

@@ -425,6 +425,22 @@ fn drivers_who_have_withdrawn_bring_no_edition_nearer_and_their_trips_end_the_re
 }
 
 #[test]
+fn later_contributors_count_once_each_when_the_first_ones_withdraw() {
+    for leavers in [6, 60] {
+        let mut log = Log::founded(4, 3);
+        log.save(100..103, ALL);
+        version(&mut log);
+        let saved = log.save(0..leavers + 2, ALL);
+        (0..leavers).for_each(|driver| _ = withdraw(&mut log, driver, saved));
+        log.save(leavers..leavers + 1, ALL);
+        let (job, _) = ask(&mut log, None, false).unwrap();
+        assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting);
+        log.save(103..104, ALL);
+        assert!(log.state.jobs().get(&job).unwrap().stage.version().is_some(), "{leavers} have withdrawn");
+    }
+}
+
+#[test]
 fn empty_uploads_replace_nothing_and_neither_end_the_reprints_nor_bring_an_edition_nearer() {
     let mut log = Log::founded(4, 3);
     let (saved, _) = (log.save(0..9, ALL), version(&mut log));
