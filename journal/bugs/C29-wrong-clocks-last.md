@@ -23,6 +23,6 @@ The first draft noted a block's date before an edition that the same block made.
 **Left.** Clocks that stay a month ahead for over a day still end those waits. A version that is made under wrong clocks keeps its days, and so does what rules 2 misdated, or clocks that were wrong for longer than they were wrong by.
 A job's charge goes by the days as first noted.
 
-**Tests.** The ledger's `dating.rs`, which also has expected failures for what is left, and the case `clocks-put-right` on real nodes.
+**Tests.** The ledger's `dating.rs`, which also has expected failures for what is left, and the case `clocks_put_right` on real nodes.
 
 **Cost.** 24 bytes of state for each jump or long outage. After an outage of two days, a wait that has run out lasts one more day.

@@ -47,9 +47,9 @@ def contribute(run, rng, drivers, trips):
     return sent
 
 
-def approved(run, *flags, timeout=PATIENCE):
+def approved(run, *flags, timeout=PATIENCE, question=CENSUS):
     sign = lambda job: [run.approve(job, key) for key in run.groups[:2]]  # noqa: E731
-    return run.ask(CENSUS, run.analysts[0], *flags, on_held=lambda job: run.helpers.submit(sign, job), timeout=timeout)
+    return run.ask(question, run.analysts[0], *flags, on_held=lambda job: run.helpers.submit(sign, job), timeout=timeout)
 
 
 def missing(run, rng, *flags):
@@ -256,6 +256,24 @@ def lone_withdrawal(run, rng):
             count, excluded = missing(run, rng)
             seen.append((count, [it["reason"] for it in excluded]))
     return seen == [(0, []), (50, ["withdrawn"])], f"a census lacks and lists {seen[0]} after 29 days, and {seen[1]} after 30"
+
+
+@case(nodes=5)
+def clocks_put_right(run, rng):
+    """C29: clocks that are a month ahead for a moment misdate no trip for good, and give effect to no lone withdrawal."""
+    soon = time.strftime("%Y-%m-%d", time.gmtime(time.time() + 3 * 86400))
+    with calendar(run, rng) as leap:
+        [(name, *_)] = contribute(run, rng, 1, 50)
+        need(run.client("exclude", run.devices[0], "withdraw", "--driver-id", name)["exit"] == 0, "the withdrawal failed")
+        await_epoch(run, leap, 24 * 31)
+        contribute(run, rng, 1, 7)
+        leap(0)
+        time.sleep(5)
+        contribute(run, rng, 12, 1)
+        out = approved(run, question=query("census", [["count"]], where=[("saved_at", "<", soon)]))
+    done = need(event(out, "done"), out["stderr"])
+    lacking = len(run.trips) - done["rows"][0][0]
+    return (lacking, done["excluded"]) == (0, []), f"a count of what was saved by {soon} lacks {lacking}, and lists {done['excluded']}"
 
 
 @case(nodes=12)
