@@ -172,6 +172,7 @@ fn every_stretch_of_a_small_range_is_told_from_the_rest() {
 
 mod digits;
 mod ratios;
+mod robust;
 
 mod sizes {
     use ledgerline_query::{MAX_DRIVER_ROWS, Plan, Question, Refusal};

@@ -183,6 +183,43 @@ async fn no_upload_that_was_on_its_way_counts_after_a_withdrawal() {
     assert_eq!(network.totals(), totals(&others));
 }
 
+/// A withdrawal carries its batch's record, and that can be more than a node takes from a stranger.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_withdrawal_from_a_full_batch_outlives_a_restart_of_every_member() {
+    const FULL: usize = 850;
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 --grace 1h {UNGUARDED}"));
+    let (gateway, members) = (Gateway::new(&network).await, network.members(0));
+    let (secrets, trip) = (Vec::from_iter((0..2 * FULL).map(|_| Seed::fresh())), trips(&network, 1));
+    let uploads = Vec::from_iter(secrets.iter().map(|it| gateway.upload_of(&SigningKey::new(it), &trip, Cheat::None)));
+    // No batch is made until every member has them all. The first may take only the oldest, so the middle one is in a full batch.
+    for (seats, paused) in [(0..2, &[][..]), (2..N, &members[..2])] {
+        network.signal(Signal::STOP, paused);
+        for some in uploads.chunks(16) {
+            let offers = some.iter().flat_map(|upload| seats.clone().map(move |seat| (seat, upload[0][seat].clone())));
+            join_all(offers.map(|(seat, offer)| gateway.call(seat, offer))).await;
+        }
+        network.signal(Signal::CONT, paused);
+    }
+    assert!(matches!(gateway.verdict(&uploads[2 * FULL - 1], N).await, Fate::Spent { .. }));
+    assert!(matches!(gateway.verdict(&uploads[FULL], N).await, Fate::Spent { .. }));
+
+    let replica = gateway.client.replica();
+    in_time("the client has that batch", gateway.client.catch_up()).await;
+    let before = replica.current().state.extent();
+    let courier = Courier::new(gateway.client.clone(), gateway.enrol(&gateway.key));
+    let mut driver = Driver::new(&secrets[FULL], |_| gateway.enrol(&SigningKey::new(&secrets[FULL])));
+    let mut withdrawal = std::pin::pin!(courier.withdraw(&mut driver));
+    let has_saved = replica.until(|now| (now.state.extent().batches > before.batches).then_some(()));
+    tokio::select! {
+        biased;
+        () = in_time("its empty upload is saved", has_saved) => {}
+        _ = &mut withdrawal => panic!("it has spent no sequence number"),
+    }
+    network.kill(&members);
+    network.restart();
+    assert!(in_time("it has withdrawn", withdrawal).await.unwrap().had_any);
+}
+
 /// An attempt on an invalid upload has a result, and a result sends the others to the back of the line.
 #[test]
 fn a_conductor_that_has_invalid_uploads_tested_without_end_keeps_nobody_from_saving() {

@@ -1,20 +1,24 @@
 //! Calls to committees' members, each of which must first be shown an enrolment.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures::future::select_all;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::Enrolment;
 use ledgerline_net::Peer;
 use ledgerline_sharing::{Prg, Seed};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Introduce;
 use crate::wire::{self, Call};
 use crate::{Client, lock};
+
+const REMINDER: Duration = Duration::from_secs(2);
 
 pub(super) struct Links {
     client: Client,
@@ -55,6 +59,15 @@ impl Links {
         if link.introduced.try_lock().is_ok_and(|is_introduced| !*is_introduced) && !link.failed.load(Relaxed) {
             _ = timeout(patience, self.introduce(member)).await;
         }
+    }
+
+    /// Shows the enrolment again and again. A member that restarts forgets it, and only a call would reveal that.
+    pub async fn stay_known_to(&self, committee: &Committee, patience: Duration) -> Infallible {
+        let remind = async |member| loop {
+            sleep(REMINDER).await;
+            self.call(member, Introduce(self.enrolment), patience).await;
+        };
+        select_all(committee.members.iter().map(|member| Box::pin(remind(member.id)))).await.0
     }
 
     async fn introduce(&self, member: PublicKey) -> Option<Peer> {

@@ -107,11 +107,18 @@ impl Withdrawing<'_> {
             let members = self.courier.depot.links.likeliest(&partition.committee);
             follower.post_to(members.iter().take(2).filter_map(|member| follower.peer(member)), &entry);
         };
-        match follower.settle(&entry, post).await {
-            Ok(_) | Err(Rejection::Repeated) => {}
+        let outcome = tokio::select! {
+            biased;
+            outcome = follower.settle(&entry, post) => outcome,
+            never = self.courier.depot.links.stay_known_to(&partition.committee, PATIENCE.longest()) => match never {},
+        };
+        let is_withdrawn = |current: &Arc<Snapshot>| current.state.exclusions().is_withdrawn(&pseudonym, from);
+        match outcome {
+            Ok(_) => replica.until(|current| is_withdrawn(current).then_some(())).await,
+            // The log says the same to a driver who has no withdrawals left.
+            Err(Rejection::Repeated) if is_withdrawn(&replica.current()) => {}
             Err(rejection) => return Err(rejection),
         }
-        replica.until(|current| current.state.exclusions().is_withdrawn(&pseudonym, from).then_some(())).await;
         Ok(())
     }
 
