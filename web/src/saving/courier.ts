@@ -248,9 +248,13 @@ export class Courier {
       if (found.count < uploads.length || uploads.some((upload) => isGone(upload) === kept.has(upload.position))) {
         throw new Overtaken();
       }
-      this.driver.seen = position;
       found.uploads.forEach((upload) => this.driver.learn(upload));
-      if (uploads.length >= found.count) return { found, testimony };
+      if (uploads.length >= found.count) {
+        // A partition that has lost everything gives the numbers of those that are gone to others.
+        if (kept.size > uploads.filter((upload) => !isGone(upload)).length) throw new Overtaken();
+        this.driver.seen = position;
+        return { found, testimony };
+      }
       if (found.uploads.length === 0) throw new Trouble("waiting");
     }
   }

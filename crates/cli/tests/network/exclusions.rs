@@ -240,6 +240,27 @@ fn trips_that_too_few_members_hold_get_no_receipt_until_they_are_saved_anew() {
     check(&network, &["--without-lost"], &[&lost]);
 }
 
+/// Sequence numbers begin afresh, so the first draft could follow another upload of the same trips.
+#[test]
+fn an_upload_that_waits_while_its_whole_partition_is_given_up_is_drafted_again() {
+    let network = network(UNGUARDED, 4);
+    await_no_handoff(&network);
+    let (all, members) = (trips(&network, 1, "a"), network.members(0));
+    load(&network, &all[..2]);
+    await_full_strength(&network);
+    network.kill(&members[1..]);
+    members[1..].iter().for_each(|&index| network.wipe(index));
+    let mut waiting = network.begin("load", &all);
+    // With its committee down, nobody can confirm that to the groups.
+    let give_up = || exclude(&network, ["--lost=0", "--timeout=5s"]).code;
+    eventually("the groups have given it up", || matches!(give_up(), Some(0 | 4)));
+    network.restart();
+    eventually("the waiting upload ends", || give_up() == Some(3) && waiting.try_wait().unwrap().is_some());
+    assert!(waiting.wait().unwrap().success());
+    load(&network, &all);
+    check(&network, &["--without-lost"], &[&all]);
+}
+
 #[test]
 fn a_partition_that_has_lost_its_records_with_its_shares_begins_again() {
     let (network, lost) = lose_disks(4);

@@ -27,8 +27,8 @@ pub struct Offer {
     pub dealing: Upload,
     /// Encrypted to the member.
     pub parcel: Bytes,
-    /// A position of the era in which the driver chose its trips. That choice rests on which uploads were saved, withdrawn or
-    /// lost, so members take no upload that was chosen before the last decree.
+    /// A position that the driver had seen when it chose its trips. That choice rests on which uploads were saved, withdrawn or
+    /// lost, so members take no upload that was chosen before [`State::numbered_since`](ledgerline_ledger::State::numbered_since).
     pub seen: Position,
 }
 

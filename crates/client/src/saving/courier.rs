@@ -129,13 +129,13 @@ impl Courier {
     ) -> Result<(Receipt, Vec<usize>), ContributeError> {
         self.prepare_for(driver.pseudonym());
         loop {
-            let era = self.enter(driver);
+            let (era, outdated) = self.enter(driver);
             let attempt = async {
                 let (receipt, left_out) = self.have_saved(driver, &trips, origin, overlaps).await?;
                 self.secure(driver, Secured { era, position: receipt.position }).await;
                 Ok((receipt, left_out))
             };
-            if let Some(outcome) = self.within(era, attempt).await {
+            if let Some(outcome) = unless(outdated, attempt).await {
                 return outcome;
             }
         }
@@ -145,7 +145,7 @@ impl Courier {
     pub async fn withdraw(&self, driver: &mut Driver) -> Result<Withdrawn, WithdrawError> {
         let mut withdrawing = Withdrawing { courier: self, had_any: false };
         loop {
-            let era = self.enter(driver);
+            let (era, outdated) = self.enter(driver);
             let attempt = async {
                 let refusal = withdrawing.run(driver).await?;
                 let secured = self.client.replica().current();
@@ -153,25 +153,20 @@ impl Courier {
                 let withdrawn = Withdrawn { had_any: withdrawing.had_any, secured };
                 refusal.map_or(Ok(withdrawn), |refusal| Err(WithdrawError::Unfinished(refusal)))
             };
-            if let Some(outcome) = self.within(era, attempt).await {
+            if let Some(outcome) = unless(outdated, attempt).await {
                 return outcome;
             }
         }
     }
 
-    fn enter(&self, driver: &mut Driver) -> Era {
-        let current = self.client.replica().current();
+    /// Gives the present era, and what ends once a decree or a total loss may have undone the driver's work from now on.
+    fn enter(&self, driver: &mut Driver) -> (Era, impl Future<Output = ()> + use<'_>) {
+        let (replica, pseudonym) = (self.client.replica(), driver.pseudonym());
+        let footing = move |state: &State| (state.era(), state.numbered_since(&pseudonym));
+        let current = replica.current();
+        let entered = footing(&current.state);
         driver.enter(&current.state);
-        current.state.era()
-    }
-
-    /// Gives work up if a decree ends its era, and so may have dropped what it has done.
-    async fn within<T>(&self, era: Era, work: impl Future<Output = T>) -> Option<T> {
-        tokio::select! {
-            biased;
-            () = self.client.replica().until(|now| (now.state.era() != era).then_some(())) => None,
-            done = work => Some(done),
-        }
+        (current.state.era(), replica.until(move |now| (footing(&now.state) != entered).then_some(())))
     }
 
     async fn secure(&self, driver: &Driver, wanted: Secured) {
@@ -393,6 +388,14 @@ impl Courier {
         };
         let answers = FuturesUnordered::from_iter(committee.members.iter().map(|member| ask(member.id)));
         answers.filter_map(std::future::ready).skip(committee.t()).next().await.is_some()
+    }
+}
+
+async fn unless<T>(outdated: impl Future<Output = ()>, work: impl Future<Output = T>) -> Option<T> {
+    tokio::select! {
+        biased;
+        () = outdated => None,
+        done = work => Some(done),
     }
 }
 

@@ -15,6 +15,14 @@ fn counts(network: &Network, exclusions: &Exclusions, at: Position, driver: &Pub
 }
 
 impl State {
+    /// Since when a driver's sequence numbers have meant what they do. A decree may have dropped its last uploads, and a partition that
+    /// has lost everything numbers them afresh. An upload that was chosen before then may have trips that another has saved since.
+    pub fn numbered_since(&self, driver: &PublicKey) -> Position {
+        let decree = self.council.restarts().last().map(|it| it.resumed());
+        let loss = |it: &Partition| self.exclusions.last_loss_among(it.id, it.forgotten.count());
+        decree.max(self.partition_of(driver).ok().and_then(loss)).unwrap_or_default()
+    }
+
     pub(super) fn exclude(&mut self, network: &Network, now: Moment, exclusion: &Exclusion) -> Result<(), Rejection> {
         let at = self.next();
         match exclusion {

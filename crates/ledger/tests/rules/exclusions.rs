@@ -458,6 +458,19 @@ fn empty_uploads_replace_nothing_and_neither_end_the_reprints_nor_bring_an_editi
 }
 
 #[test]
+fn uploads_are_numbered_afresh_only_from_the_loss_of_every_batch() {
+    let mut log = Log::founded(4, 3);
+    log.save(0..1, ALL);
+    log.save(1..9, ALL);
+    lose(&mut log, ALL, (0..1).into());
+    give_up(&mut log, 0..1).unwrap();
+    assert_eq!(log.state.numbered_since(&driver(0)), Position(0));
+    lose(&mut log, ALL, (0..2).into());
+    give_up(&mut log, 1..2).unwrap();
+    assert_eq!(log.state.numbered_since(&driver(0)), log.state.position());
+}
+
+#[test]
 fn an_edition_is_not_reprinted_after_a_loss() {
     let mut log = Log::founded(4, 3);
     log.save(0..1, ALL);

@@ -131,8 +131,10 @@ impl Desk {
         timeout(WAIT, self.catch_up_with(manifest)).await.map_err(|_| Fate::Unknown)?;
         if let fate @ (Fate::Spent { .. } | Fate::Refused(_)) = self.inquire(manifest) {
             return Err(fate);
-        } else if self.is_of_an_earlier_era(*seen) || !manifest.has_cities_of(&self.seat.node.replica().format(None)) {
-            // The driver or this member has yet to hear of a decree.
+        } else if self.is_outdated(&manifest.driver, *seen)
+            || !manifest.has_cities_of(&self.seat.node.replica().format(None))
+        {
+            // The driver or this member has yet to hear of a decree, or of a loss.
             return Err(Fate::Unknown);
         }
         let is_new = *piece == 0 && self.pool.borrow().pieces(manifest) == 0;
@@ -144,9 +146,9 @@ impl Desk {
         self.find_room(manifest, *piece as usize).await
     }
 
-    /// A decree empties the pool too, since the node starts again.
-    fn is_of_an_earlier_era(&self, seen: Position) -> bool {
-        self.seat.node.replica().current().state.council().restarts().last().is_some_and(|it| seen < it.resumed())
+    /// The pool has none of these, since the desk is then a new one.
+    fn is_outdated(&self, driver: &PublicKey, seen: Position) -> bool {
+        seen < self.seat.node.replica().current().state.numbered_since(driver)
     }
 
     /// Waits until the log has all that an upload takes it to have: the driver's earlier uploads, and so many cities.
