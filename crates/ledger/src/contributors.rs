@@ -51,6 +51,11 @@ impl Contributors {
         self.first.retain(counts);
     }
 
+    /// For when drivers who cannot be named have ceased to count.
+    pub fn forget_others(&mut self) {
+        self.others.fill(0);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.count() == 0
     }

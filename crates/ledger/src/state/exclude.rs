@@ -5,16 +5,22 @@ use std::sync::Arc;
 use ledgerline_committee::PublicKey;
 
 use super::State;
-use crate::contributors::Contributor;
-use crate::{Batch, Exclusion, Exclusions, Moment, Network, Partition, Position, Rejection, Rules, Span, Target};
-
-/// An edition waits for drivers who will be new in it. Made for any others, it would have every cell withheld.
-fn counts(network: &Network, exclusions: &Exclusions, at: Position, driver: &PublicKey) -> bool {
-    let is_revoked = || exclusions.excludes(at, driver, Position(0));
-    !network.parameters().has_editions() || !(exclusions.has_withdrawn(at, driver) || is_revoked())
-}
+use crate::contributors::{Contributor, Contributors};
+use crate::{Batch, Exclusion, Moment, Network, Partition, Position, Rejection, Rules, Span, Target};
 
 impl State {
+    /// Whether a driver's later trips may be ones that an earlier version had, since it has withdrawn some, or its partition has lost
+    /// everything. Only the records tell whose trips any other loss took.
+    pub fn may_repeat(&self, version: Position, driver: &PublicKey) -> bool {
+        self.exclusions.has_withdrawn(version, driver) || self.extension.third.uploaders.is_forgotten(version, driver)
+    }
+
+    /// An edition waits for drivers who will be new in it. Made for any others, it would have every cell withheld.
+    fn counts(&self, network: &Network, driver: &PublicKey) -> bool {
+        let is_revoked = || self.exclusions.excludes(self.next(), driver, Position(0));
+        !network.parameters().has_editions() || !(self.may_repeat(self.next(), driver) || is_revoked())
+    }
+
     /// Since when a driver's sequence numbers have meant what they do. A decree may have dropped its last uploads, and a partition that
     /// has lost everything numbers them afresh. An upload that was chosen before then may have trips that another has saved since.
     pub fn numbered_since(&self, driver: &PublicKey) -> Position {
@@ -47,6 +53,11 @@ impl State {
                         let lost = self.lost_throughout(self.partition(*partition)?, *outage);
                         let first_saved = self.partition_mut(*partition)?.give_up(&lost, batches)?;
                         self.end_salvage(*partition, batches);
+                        let Partition { range, first_saved: first_kept, .. } = *self.partition(*partition)?;
+                        if first_kept.is_none() && self.rules() >= Rules(3) {
+                            Arc::make_mut(&mut self.extension.third.uploaders).forget(at, range);
+                            Arc::make_mut(&mut self.jobs).contributors_mut().for_each(Contributors::forget_others);
+                        }
                         Arc::make_mut(&mut self.exclusions).lose(at, *partition, batches.clone(), first_saved);
                         Arc::make_mut(&mut self.jobs).forgo_openings(first_saved);
                     }
@@ -66,21 +77,25 @@ impl State {
         let (at, takes_empty) = (self.next(), self.rules() >= Rules(3));
         let drivers = batch.uploads.iter().filter(|it| !(takes_empty && it.runs.is_empty())).map(|it| it.driver);
         for driver in drivers.clone() {
+            if self.rules() >= Rules(3) && network.parameters().has_editions() {
+                Arc::make_mut(&mut self.extension.third.uploaders).note(&driver);
+            }
             if self.exclusions.pending().contains(&driver) {
                 Arc::make_mut(&mut self.exclusions).replace(at, &driver);
             }
         }
-        let contributor = |driver| Contributor { driver, counts: counts(network, &self.exclusions, at, &driver) };
+        let contributor = |driver| Contributor { driver, counts: self.counts(network, &driver) };
         drivers.filter(|driver| !self.exclusions.excludes(at, driver, at)).map(contributor).collect()
     }
 
     pub(super) fn recount_contributors(&mut self, network: &Network) {
-        let (at, exclusions) = (self.next(), &self.exclusions);
-        if exclusions.changed() == at {
-            let excluded = Vec::from_iter(exclusions.since(self.position, Span::part(0, 1)).map(|it| it.0));
-            for contributors in Arc::make_mut(&mut self.jobs).contributors_mut() {
-                contributors.recount(&excluded, |driver| counts(network, exclusions, at, driver));
+        if self.exclusions.changed() == self.next() {
+            let excluded = Vec::from_iter(self.exclusions.since(self.position, Span::part(0, 1)).map(|it| it.0));
+            let mut jobs = std::mem::take(&mut self.jobs);
+            for contributors in Arc::make_mut(&mut jobs).contributors_mut() {
+                contributors.recount(&excluded, |driver| self.counts(network, driver));
             }
+            self.jobs = jobs;
         }
     }
 

@@ -8,6 +8,8 @@ use crate::dating::Dating;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Third {
     pub dating: Dating,
+    /// Only where there are editions.
+    pub uploaders: std::sync::Arc<crate::uploaders::Uploaders>,
     /// When an heir last showed its deed.
     pub last_bequest: crate::Position,
 }

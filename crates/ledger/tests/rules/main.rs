@@ -6,6 +6,7 @@ mod dating;
 mod derived;
 mod exclusions;
 mod fixture;
+mod forgetting;
 mod handoffs;
 mod heirs;
 mod holds;
