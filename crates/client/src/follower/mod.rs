@@ -9,6 +9,7 @@ mod moves;
 mod pieces;
 mod posting;
 mod records;
+mod reposts;
 mod turns;
 
 use std::collections::HashSet;
@@ -54,6 +55,7 @@ pub struct Follower {
     /// Whether any answer has been good.
     heard: watch::Sender<bool>,
     marks: Gatherer<(Trail, Arc<Step>)>,
+    reposts: reposts::Budget,
 }
 
 impl Follower {
@@ -67,6 +69,7 @@ impl Follower {
             upstreams: watch::Sender::default(),
             heard: watch::Sender::default(),
             marks: Gatherer::default(),
+            reposts: reposts::Budget::default(),
         }
     }
 

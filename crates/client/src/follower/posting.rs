@@ -9,14 +9,15 @@ use ledgerline_net::Peer;
 use ledgerline_sharing::Digest;
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::{RecvError, TryRecvError};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
+use super::reposts::Reposts;
 use super::{Follower, shuffled};
 use crate::wire::{self, Message};
 use crate::{Applied, Step, is_fresh};
 
-/// How long an entry may stay out of the log before it is posted again.
-const REPOST: Duration = Duration::from_secs(1);
+/// How often a poster looks whether its entry can still count.
+const LOOK: Duration = Duration::from_secs(1);
 
 impl Follower {
     /// Sends an entry towards the council, once. When `widely`, or without upstreams, it also goes straight to some
@@ -29,24 +30,35 @@ impl Follower {
         self.post_to(peers, entry);
     }
 
+    /// A copy that still waits for a link keeps its place there, and gets no second behind it.
     pub(crate) fn post_to(&self, peers: impl IntoIterator<Item = Peer>, entry: &Entry) {
         let message = wire::encode(&Message::Post(entry.clone()));
-        peers.into_iter().for_each(|peer| self.endpoint.send(peer, message.clone()));
+        let topic = Applied::name(entry).0;
+        peers.into_iter().for_each(|peer| self.endpoint.send_unless_waiting(peer, message.clone(), topic));
     }
 
     /// Calls `post` again and again until the log has the entry, or until the state shows that it cannot count.
     /// [`Rejection::Repeated`] means that it did count, before this call or in blocks that a snapshot stood in for.
     pub async fn settle(&self, entry: &Entry, post: impl Fn(bool)) -> Result<Accepted, Rejection> {
-        if !borsh::object_length(entry).is_ok_and(|length| length < MAX_ENTRY_BYTES) {
-            return Err(Rejection::TooLarge);
-        }
+        let Ok(length @ ..MAX_ENTRY_BYTES) = borsh::object_length(entry) else { return Err(Rejection::TooLarge) };
         let name = Applied::name(entry);
         let mut steps = self.replica.subscribe();
         let (first_height, mut again) = (self.replica.current().tip.height, false);
+        let mut reposts = Reposts::new(&self.reposts, length);
+        let (shared, mut rehearsed) = (Arc::new(entry.clone()), None);
         loop {
             let (tip, term) = (self.replica.current().tip, self.replica.current().state.council().term());
-            match self.replica.rehearse(entry) {
-                Ok(()) => post(std::mem::replace(&mut again, true)),
+            let prospect = match rehearsed {
+                Some((at, prospect)) if at == tip => prospect,
+                _ => self.replica.rehearse_aside(shared.clone()).await,
+            };
+            rehearsed = Some((tip, prospect));
+            match prospect {
+                Ok(()) => {
+                    if reposts.take_turn(self.endpoint.capacity(), Instant::now()) {
+                        post(std::mem::replace(&mut again, true));
+                    }
+                }
                 Err(rejection) if rejection.may_pass() && (tip.height == first_height || !is_fresh(tip)) => {
                     // Only a later block can tell.
                     if self.replica.current().is_idle() {
@@ -65,9 +77,13 @@ impl Follower {
                     nothing = replaced => nothing,
                 }
             };
-            if let Ok(Some((height, outcome))) = timeout(REPOST, news).await {
+            let (now, look) = (Instant::now(), Instant::now() + LOOK);
+            let next = reposts.due.filter(|&due| due > now).map_or(look, |due| due.min(look));
+            if let Ok(Some((height, outcome))) = timeout_at(next, news).await {
                 self.replica.until(|current| (current.tip.height >= height).then_some(())).await;
                 return outcome;
+            } else if self.replica.current().state.council().term() != term {
+                reposts = Reposts::new(&self.reposts, length);
             }
         }
     }
