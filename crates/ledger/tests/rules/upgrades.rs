@@ -170,7 +170,9 @@ fn switch_to_rules_3(log: &mut Log) {
 }
 
 fn day_of(log: &Log, batch: Position) -> Option<u32> {
-    (0..20).find(|&first| log.state.jobs().intake().has(ledgerline_query::Days { first, end: first + 1 }, batch))
+    (0..20).find(|&first| {
+        log.state.saved_on(ledgerline_query::Days { first, end: first + 1 }, log.state.position())(batch)
+    })
 }
 
 #[test]
