@@ -62,7 +62,7 @@ fn misdated_trips_get_their_day_and_a_node_with_a_state_of_its_own_takes_the_cer
     let (spoilt, astray) = (old.certified_at(0), old.certified_at(4));
     assert!(spoilt.state.rules() == SECOND && astray.state.rules() == Rules::FIRST);
     let first = Position(old.told.loads[0].receipts[0]["position"].as_u64().unwrap());
-    assert!(spoilt.state.jobs().intake().has(Days { first: 0, end: 1 }, first));
+    assert!(spoilt.state.saved_on(Days { first: 0, end: 1 }, first)(first));
     old.check_exhibits();
 
     old.start(0..5);
