@@ -119,6 +119,7 @@ async function sendDelayed(page: Page, begin = () => send(page, 5)): Promise<() 
   await begin();
   await leaving;
   await holdOffers(page);
+  await page.route("**/offer", (route) => route.abort());
   await Promise.all(routes.map((route) => route.abort()));
   return () => Promise.all([...offers.values()].map(({ url, body }) => fetch(url, { method: "POST", body })));
 }
