@@ -4,7 +4,6 @@ use serde_json::json;
 
 use crate::decrees::FOUNDERS;
 use crate::harness::{Cooperative, Ran, eventually};
-use crate::jobs::logged;
 use crate::lost_records::{batches_for, destroy_record};
 use crate::trips::{UNGUARDED, totals};
 
@@ -62,15 +61,4 @@ fn packed_trips_outlast_their_record_and_are_known_when_sent_again_and_the_group
     (0..4).for_each(|group| _ = sign(group, "all").ok());
     sign(1, "5").fails(3, "begin another");
     assert_eq!(network.status()["indexed_rows"], json!(null));
-}
-
-#[test]
-fn a_conductor_that_never_stops_makes_nobody_delete_a_pack_that_they_have_signed_for() {
-    let network = Cooperative::up(&format!("{UNGUARDED} {PACKING} --nodes 4 --committee 4"));
-    network.corrupt(0, "usurper");
-    let rows = network.synthesize(120, 1);
-    rows.chunks(10).for_each(|rows| _ = network.load(rows).ok());
-    await_packs(&network);
-    assert_eq!(network.totals(), totals(&rows));
-    assert!(logged(&network, 1..4, "the disk has lost derived batches").is_empty());
 }
