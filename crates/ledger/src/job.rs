@@ -7,12 +7,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_query::{Question, SmallCities};
 
+use crate::contributors::{Contributor, Contributors};
 use crate::review::Reviewers;
 use crate::room::Tenant;
 use crate::small_cities::{SmallCityList, Weeks};
 use crate::study::UsedUp;
 use crate::sums::{SumsTests, Testing};
-use crate::version::{Contributor, Issue, Queue, Versions};
+use crate::version::{Issue, Queue, Versions};
 use crate::{
     Abort, Accounts, Approval, Declaration, Extent, Inability, JobId, JobRequest, Lane, Milestone, Moment, Opening,
     Parameters, PartitionId, Position, Rejection, Rules, Seats, Signed, Version,
@@ -175,7 +176,7 @@ impl Job {
     }
 
     /// Why nobody works on it any more, if that is so.
-    fn stopped(&self) -> Option<Abort> {
+    pub(crate) fn stopped(&self) -> Option<Abort> {
         self.aborted.filter(|_| !self.is_being_opened())
     }
 
@@ -316,8 +317,8 @@ impl Jobs {
     }
 
     /// The next job that the log should refuse. Those that hold a place in a lane come first.
-    pub fn to_abort(&self, now: Moment) -> Option<JobId> {
-        let due = self.open.iter().filter(|job| job.abort(now).is_some());
+    pub(crate) fn to_abort(&self, now: Moment, is_spared: impl Fn(&Job) -> bool) -> Option<JobId> {
+        let due = self.open.iter().filter(|job| job.abort(now).is_some() && !is_spared(job));
         due.min_by_key(|job| !matches!(job.stage, Stage::Running { .. })).map(|job| job.id)
     }
 
@@ -533,14 +534,18 @@ impl Jobs {
         if present.rules > Rules::FIRST {
             self.extension.intake.note(present.unix_ms, present.version.position, saved);
         }
-        self.versions.note_contributors(drivers, &present.parameters, present.time_ms);
-        self.extension.used_up.note_contributors(drivers, &present.parameters);
+        self.versions.note_contributors(drivers, &present);
+        self.extension.used_up.contributors.iter_mut().for_each(|it| it.note(drivers, &present));
         self.admit_waiting(present);
     }
 
-    pub(crate) fn recount_contributors(&mut self, counts: impl Fn(&PublicKey) -> bool) {
-        self.extension.used_up.recount(&counts);
-        self.versions.recount(counts);
+    /// Those since the last version, and those since the last study.
+    pub(crate) fn contributors(&self) -> impl Iterator<Item = &Contributors> {
+        [&self.versions.contributors].into_iter().chain(&self.extension.used_up.contributors)
+    }
+
+    pub(crate) fn contributors_mut(&mut self) -> impl Iterator<Item = &mut Contributors> {
+        [&mut self.versions.contributors].into_iter().chain(&mut self.extension.used_up.contributors)
     }
 
     fn queue(&self, parameters: &Parameters) -> Queue {
@@ -700,6 +705,14 @@ impl Jobs {
             job.unable.clear();
         }
         self.fill_places(present);
+    }
+
+    /// Gives each job that is yet to be admitted another start for its wait.
+    pub(crate) fn move_holds(&mut self, moved: impl Fn(u64) -> u64) {
+        let unadmitted = self.open.iter_mut().filter(|job| job.stage.version().is_none());
+        for deadline_ms in unadmitted.filter_map(|job| job.deadline_ms.as_mut()) {
+            *deadline_ms = moved(deadline_ms.saturating_sub(LONGEST_HOLD_MS)).saturating_add(LONGEST_HOLD_MS);
+        }
     }
 
     /// Ends the pauses of the postponed jobs that an erasure waits for. One that gets no place in the time of a run is refused.

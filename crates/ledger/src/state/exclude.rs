@@ -5,8 +5,8 @@ use std::sync::Arc;
 use ledgerline_committee::PublicKey;
 
 use super::State;
-use crate::version::Contributor;
-use crate::{Batch, Exclusion, Moment, Network, Partition, Position, Rejection, Rules, Target};
+use crate::contributors::{Contributor, Contributors};
+use crate::{Batch, Exclusion, Moment, Network, Partition, Position, Rejection, Rules, Span, Target};
 
 impl State {
     /// Whether a driver's later trips may be ones that an earlier version had, since it has withdrawn some, or its partition has lost
@@ -19,6 +19,14 @@ impl State {
     fn counts(&self, network: &Network, driver: &PublicKey) -> bool {
         let is_revoked = || self.exclusions.excludes(self.next(), driver, Position(0));
         !network.parameters().has_editions() || !(self.may_repeat(self.next(), driver) || is_revoked())
+    }
+
+    /// Since when a driver's sequence numbers have meant what they do. A decree may have dropped its last uploads, and a partition that
+    /// has lost everything numbers them afresh. An upload that was chosen before then may have trips that another has saved since.
+    pub fn numbered_since(&self, driver: &PublicKey) -> Position {
+        let decree = self.council.restarts().last().map(|it| it.resumed());
+        let loss = |it: &Partition| self.exclusions.last_loss_among(it.id, it.forgotten.count());
+        decree.max(self.partition_of(driver).ok().and_then(loss)).unwrap_or_default()
     }
 
     pub(super) fn exclude(&mut self, network: &Network, now: Moment, exclusion: &Exclusion) -> Result<(), Rejection> {
@@ -48,6 +56,7 @@ impl State {
                         let Partition { range, first_saved: first_kept, .. } = *self.partition(*partition)?;
                         if first_kept.is_none() && self.rules() >= Rules(3) {
                             Arc::make_mut(&mut self.extension.third.uploaders).forget(at, range);
+                            Arc::make_mut(&mut self.jobs).contributors_mut().for_each(Contributors::forget_others);
                         }
                         Arc::make_mut(&mut self.exclusions).lose(at, *partition, batches.clone(), first_saved);
                         Arc::make_mut(&mut self.jobs).forgo_openings(first_saved);
@@ -55,7 +64,8 @@ impl State {
                 }
             }
         }
-        Arc::make_mut(&mut self.exclusions).settle(at, now, network.parameters().version_gap as usize);
+        let believed = self.believed(now);
+        Arc::make_mut(&mut self.exclusions).settle(at, believed, network.parameters().version_gap as usize);
         self.recount_contributors(network);
         self.stop_barred_jobs();
         Ok(())
@@ -80,8 +90,11 @@ impl State {
 
     pub(super) fn recount_contributors(&mut self, network: &Network) {
         if self.exclusions.changed() == self.next() {
+            let excluded = Vec::from_iter(self.exclusions.since(self.position, Span::part(0, 1)).map(|it| it.0));
             let mut jobs = std::mem::take(&mut self.jobs);
-            Arc::make_mut(&mut jobs).recount_contributors(|driver| self.counts(network, driver));
+            for contributors in Arc::make_mut(&mut jobs).contributors_mut() {
+                contributors.recount(&excluded, |driver| self.counts(network, driver));
+            }
             self.jobs = jobs;
         }
     }
@@ -95,7 +108,7 @@ impl State {
             let tenure = partition.incoming()?.tenure;
             before.get(partition.id.0 as usize).is_none_or(|it| it.custody(tenure).is_none()).then_some(tenure)
         };
-        exclusions.settle(at, now, network.parameters().version_gap as usize);
+        exclusions.settle(at, self.believed(now), network.parameters().version_gap as usize);
         exclusions.erase(self.rules(), self.jobs.open(), |job| self.extension.postponed.contains_key(&job.id), drawn);
         self.exclusions = exclusions.into();
         crate::summary::confine(&mut self.partitions, &self.exclusions);

@@ -425,6 +425,22 @@ fn drivers_who_have_withdrawn_bring_no_edition_nearer_and_their_trips_end_the_re
 }
 
 #[test]
+fn later_contributors_count_once_each_when_the_first_ones_withdraw() {
+    for leavers in [6, 60] {
+        let mut log = Log::founded(4, 3);
+        log.save(100..103, ALL);
+        version(&mut log);
+        let saved = log.save(0..leavers + 2, ALL);
+        (0..leavers).for_each(|driver| _ = withdraw(&mut log, driver, saved));
+        log.save(leavers..leavers + 1, ALL);
+        let (job, _) = ask(&mut log, None, false).unwrap();
+        assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting);
+        log.save(103..104, ALL);
+        assert!(log.state.jobs().get(&job).unwrap().stage.version().is_some(), "{leavers} have withdrawn");
+    }
+}
+
+#[test]
 fn empty_uploads_replace_nothing_and_neither_end_the_reprints_nor_bring_an_edition_nearer() {
     let mut log = Log::founded(4, 3);
     let (saved, _) = (log.save(0..9, ALL), version(&mut log));
@@ -442,6 +458,19 @@ fn empty_uploads_replace_nothing_and_neither_end_the_reprints_nor_bring_an_editi
 }
 
 #[test]
+fn uploads_are_numbered_afresh_only_from_the_loss_of_every_batch() {
+    let mut log = Log::founded(4, 3);
+    log.save(0..1, ALL);
+    log.save(1..9, ALL);
+    lose(&mut log, ALL, (0..1).into());
+    give_up(&mut log, 0..1).unwrap();
+    assert_eq!(log.state.numbered_since(&driver(0)), Position(0));
+    lose(&mut log, ALL, (0..2).into());
+    give_up(&mut log, 1..2).unwrap();
+    assert_eq!(log.state.numbered_since(&driver(0)), log.state.position());
+}
+
+#[test]
 fn an_edition_is_not_reprinted_after_a_loss() {
     let mut log = Log::founded(4, 3);
     log.save(0..1, ALL);
@@ -451,6 +480,24 @@ fn an_edition_is_not_reprinted_after_a_loss() {
     give_up(&mut log, 0..1).unwrap();
     let (job, _) = ask(&mut log, None, true).unwrap();
     assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting);
+}
+
+#[test]
+fn an_edition_gets_its_routine_questions_after_a_loss() {
+    let mut charter = charter(4, 3);
+    charter.parameters.edition_ms = 60_000;
+    let mut log = Log::founded_on(charter);
+    log.save(0..1, ALL);
+    log.save(1..9, ALL);
+    lose(&mut log, ALL, (0..1).into());
+    give_up(&mut log, 0..1).unwrap();
+    let (job, _) = ask(&mut log, None, true).unwrap();
+    answer(&mut log, job);
+    for _ in Routine::questions() {
+        let request = Routine::next(&log.network, &log.state, log.now.unix_ms()).unwrap();
+        log.apply(&Entry::Job(request)).unwrap();
+    }
+    assert_eq!((log.state.jobs().open().len(), abort_all(&mut log)), (2, vec![]));
 }
 
 mod open_bugs {
