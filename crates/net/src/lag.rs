@@ -26,6 +26,8 @@ const HALF_LIFE: Duration = Duration::from_secs(5);
 const FORESIGHT: u32 = 8;
 /// Two clocks part by less than one in so many.
 const DRIFT: u32 = 2000;
+/// The quickest chunk counts for between one and two of these.
+const WINDOW: Duration = Duration::from_secs(60);
 
 /// The worst lag of late, and when that was.
 #[derive(Clone, Copy)]
@@ -104,19 +106,37 @@ impl Lags {
     }
 }
 
-/// The stamp of the quickest chunk on one connection, and when that arrived.
+/// A chunk's stamp, and when it arrived.
+#[derive(Clone, Copy)]
+struct Crossing(Duration, Instant);
+
+impl Crossing {
+    /// How much longer it took than an earlier one.
+    fn beyond(self, Self(stamp, came): Self) -> Duration {
+        (stamp + (self.1 - came) - (self.1 - came) / DRIFT).saturating_sub(self.0)
+    }
+}
+
+/// The quickest chunk of late on one connection, as with LEDBAT's base delay. An old one says nothing, since the sender's clock may
+/// have stood still meanwhile.
 #[derive(Default)]
-pub(crate) struct Quickest(Option<(Duration, Instant)>);
+pub(crate) struct Quickest {
+    /// Since the last window began, and since the present one did.
+    crossings: [Option<Crossing>; 2],
+    window_ends: Option<Instant>,
+}
 
 impl Quickest {
     /// How much longer a chunk has taken.
     pub fn delay(&mut self, stamp: Duration, now: Instant) -> Duration {
-        let delay = self.0.map_or(Duration::ZERO, |(first, came)| {
-            (first + (now - came) - (now - came) / DRIFT).saturating_sub(stamp)
-        });
-        if delay.is_zero() {
-            self.0 = Some((stamp, now));
+        if self.window_ends <= Some(now) {
+            *self = Self { crossings: [self.crossings[1], None], window_ends: Some(now + WINDOW) };
         }
+        let crossing = Crossing(stamp, now);
+        let [delay, _] = self.crossings.each_mut().map(|quickest| {
+            quickest.take_if(|it| crossing.beyond(*it).is_zero());
+            crossing.beyond(*quickest.get_or_insert(crossing))
+        });
         delay
     }
 }
@@ -183,6 +203,18 @@ mod tests {
         let lags = |now| Class::ALL.map(|class| !lagging.of(class, now).is_zero());
         assert_eq!(lags(start), [false, false, true, true, true, true]);
         assert_eq!(lags(start + HALF_LIFE), [false, false, true, false, true, true]);
+    }
+
+    #[test]
+    fn a_clock_that_has_stood_still_is_forgotten_within_two_minutes_and_a_queue_then_shows_again() {
+        for (at, stood) in [(1, 2), (59, 10), (60, 10), (500, 29)] {
+            let (start, mut quickest) = (Instant::now(), Quickest::default());
+            let mut delay = |stamp, came| quickest.delay(SECOND * stamp, start + SECOND * came);
+            assert!((0..at).all(|second| delay(second, second).is_zero()));
+            let last_late = (at..1000).filter(|&second| !delay(second, second + stood).is_zero()).max();
+            assert!(last_late < Some(at + 120), "{last_late:?}");
+            assert!(delay(1000, 1003 + stood) > 2 * SECOND);
+        }
     }
 
     #[test]

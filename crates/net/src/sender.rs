@@ -75,7 +75,9 @@ impl Sender {
 
     pub fn acknowledge(&self, now: Duration, peer: PublicKey, ack: Ack) {
         if let Some(estimator) = &mut lock(&self.line).estimator {
-            estimator.acknowledge(now, peer, ack);
+            // No queue is longer than the whole round trip. Such a delay comes of a clock that stood still, as in a suspend.
+            let delay = if ack.delay > now.saturating_sub(ack.stamp) { Duration::ZERO } else { ack.delay };
+            estimator.acknowledge(now, peer, Ack { delay, ..ack });
         }
     }
 
@@ -217,5 +219,16 @@ mod tests {
         }
         turns.queues[Class::Repair as usize][2].push_back(());
         assert_eq!(saturate(&mut turns, 30)[JOB], 20);
+    }
+
+    #[test]
+    fn delays_that_are_longer_than_their_round_trips_do_not_slow_the_sender() {
+        let sender = Sender::new(&Config { liars: Some(0), ..Config::default() }, Arc::default());
+        let (before, round_trip) = (sender.capacity(), Duration::from_millis(60));
+        for stamp in (0..1000).map(|turn| round_trip * turn) {
+            let ack = Ack { bytes: 300, stamp, delay: Duration::from_secs(10) };
+            sender.acknowledge(stamp + round_trip, PublicKey([0; 32]), ack);
+        }
+        assert_eq!(sender.capacity(), before);
     }
 }
