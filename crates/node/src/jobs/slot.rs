@@ -139,7 +139,7 @@ pub(super) struct Backoff {
 
 impl Backoff {
     const FIRST: Duration = Duration::from_secs(1);
-    const MOST_DOUBLINGS: u32 = 8;
+    const MOST_DOUBLINGS: u32 = 7;
 
     pub fn is_due(&mut self) -> bool {
         let (now, next) = (Instant::now(), self.next);
@@ -172,5 +172,12 @@ mod tests {
         assert!(attic.in_memory() <= 8000, "{} times what was counted", attic.in_memory() / 8000);
         assert_eq!(slot.offers(0).len(), 27);
         assert!(slot.offers(0).iter().all(|it| slot.fetch(0, it).unwrap()[..] == once(it.name.0[0].into())[..]));
+    }
+
+    #[test]
+    fn inputs_are_made_again_within_three_minutes_however_long_they_have_lacked() {
+        let mut backoff = Backoff { next: None, times: 1000 };
+        backoff.is_due();
+        assert!(backoff.next.unwrap() < Instant::now() + Duration::from_secs(180));
     }
 }

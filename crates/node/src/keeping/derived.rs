@@ -10,6 +10,7 @@ use ledgerline_ledger::{Derived, Ranges, Snapshot, Stride};
 use tokio::time::sleep;
 
 use super::convoy::{Convoy, Setback};
+use super::rate_limit::RateLimit;
 use super::{ATTEMPTS, Keeper, TURN, custody_of};
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
@@ -66,7 +67,7 @@ impl Keeper {
     async fn lead_in_turn(&self, failed: &mut Ranges, failures: u32) -> Result<(), Setback> {
         self.has_room_to_spare().await.then_some(()).ok_or(Setback::Crowded)?;
         // Its saved batches may need the allowance.
-        while !self.can_spare_a_pass() {
+        while !self.own_limit(RateLimit::can_spare) {
             sleep(TURN).await;
         }
         let _floor = self.await_floor(|it| self.wants_derived(it)).await.ok_or(Setback::Overtaken)?;

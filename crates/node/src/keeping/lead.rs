@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::convoy::{Convoy, Setback};
 use super::floor::COURTESY;
-use super::rate_limit::FORGIVENESS;
+use super::rate_limit::{FORGIVENESS, REST, RateLimit};
 use super::route::Route;
 use super::{ATTEMPTS, Keeper, TURN, custody_of};
 use crate::lock;
@@ -135,7 +135,8 @@ impl Keeper {
             drop(floor);
             if failures > 0 {
                 settled = custody_of(&self.seat, &current).map_or(0, |(partition, _)| partition.extent.batches);
-                sleep(LONGEST_PAUSE.min(TURN * failures)).await;
+                let needs_rest = self.own_limit(RateLimit::needs_rest);
+                sleep(if needs_rest { REST } else { LONGEST_PAUSE.min(TURN * failures) }).await;
             }
         }
     }
@@ -147,7 +148,7 @@ impl Keeper {
     pub(super) async fn stand_in(&self) {
         let (index, mut last) = (self.seat.index(), 0);
         loop {
-            while !self.can_spare_a_pass() {
+            while !self.own_limit(RateLimit::can_spare) {
                 sleep(TURN).await;
             }
             let next = {

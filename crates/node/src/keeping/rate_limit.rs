@@ -4,6 +4,9 @@
 //! have every batch carried once, at full speed. Asking for one again begins a new *pass*, and after a few passes each must follow a pause.
 //!
 //! A pause ends at a multiple of its length on the council's clock: members that each kept their own time might never all be ready.
+//!
+//! Honest leaders repeat themselves too, for as long as disks fail. So the long pauses are not for batches that the log knows to be short
+//! of holders, and a leader that fails with others rests before it has earned one.
 
 use std::time::Duration;
 
@@ -15,6 +18,12 @@ pub const FORGIVENESS: Duration = Duration::from_secs(60);
 const FIRST_PAUSE_MS: u64 = 1000;
 /// A member makes no pass for the sake of others once it has been served so many.
 const SPARE_PASSES: u32 = 6;
+/// No more are held against one who leads for batches that are short of holders.
+const NEEDED_PASSES: u32 = 8;
+/// With so many a leader that has failed takes a [`REST`],
+const TIRING_PASSES: u32 = 10;
+/// which outlasts their pause and has one of them forgiven.
+pub const REST: Duration = Duration::from_secs(110);
 
 /// For errands that are begun. An honest leader on a bad link begins again and again too, so the longest pause is about a minute.
 const BEGUN: Schedule = Schedule { free: 24, doubling: 4, doublings: 6 };
@@ -72,6 +81,16 @@ impl RateLimit {
     /// Notes that the first part of an errand has arrived.
     pub fn serve(&mut self, batches: &Ranges, now_ms: u64) {
         self.served.charge(batches, now_ms);
+    }
+
+    /// Notes that the log bears the leader out: too few hold what it asks for.
+    pub fn relent(&mut self) {
+        self.served.count = self.served.count.min(NEEDED_PASSES);
+    }
+
+    /// Whether another pass would earn the leader a pause of over a minute.
+    pub fn needs_rest(&self, now_ms: u64) -> bool {
+        self.served.unforgiven(now_ms) >= TIRING_PASSES
     }
 
     /// Whether the leader could be served again, and still have a short pause.

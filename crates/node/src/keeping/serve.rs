@@ -121,6 +121,12 @@ fn committees<'a>(errand: &Errand, current: &'a Snapshot) -> Option<(&'a Committ
     Some((&partition.custody(errand.to)?.committee, &partition.custody(errand.from)?.committee))
 }
 
+/// How many of an errand's receivers serve, and hold its batches already.
+fn holders(errand: &Errand, current: &Snapshot) -> Option<usize> {
+    let custody = current.state.partition(errand.partition).ok()?.custody(errand.to)?;
+    Some(custody.holders_of_all(&errand.batches).among(current.state.roster().serving(&custody.committee)).count())
+}
+
 impl Keeper {
     /// Takes this member's place in one part. Shares go only to a committee that a fresh state says should have them.
     pub(super) async fn join(&self, leader: PublicKey, Join { errand, part, sending }: Join) -> Option<()> {
@@ -139,8 +145,14 @@ impl Keeper {
         let (key, now_ms) = ((errand.to, seat, sending), current.tip.moment.time_ms);
         // A jigsaw's later errands belong to its start. Their senders count them.
         let may_start = sending || matches!(errand.content, Content::Stored | Content::Key);
+        let is_needed = !self.seat.can_remake(&errand.batches) && holders(&errand, &current)? < receivers.quorum();
         if may_start && self.senders_range(&errand)?.first == self.seat.range.first {
-            lock(&self.serving.limits).entry(key).or_default().admit(&errand, part as u32, now_ms).then_some(())?;
+            let mut limits = lock(&self.serving.limits);
+            let limit = limits.entry(key).or_default();
+            if is_needed {
+                limit.relent();
+            }
+            limit.admit(&errand, part as u32, now_ms).then_some(())?;
         }
         if !sending && seat != self.seat.place {
             self.floor(&errand.batches).hear(seat);
@@ -166,11 +178,11 @@ impl Keeper {
         }
     }
 
-    /// Whether this member could repeat an errand of its own, and still have its next one soon.
-    pub(super) fn can_spare_a_pass(&self) -> bool {
+    /// Asks something of the limit on this member's own errands.
+    pub(super) fn own_limit(&self, ask: fn(&RateLimit, u64) -> bool) -> bool {
         let now_ms = self.seat.node.replica().current().tip.moment.time_ms;
         let own = (self.seat.tenure.number, self.seat.place, false);
-        lock(&self.serving.limits).get(&own).is_none_or(|limit| limit.can_spare(now_ms))
+        ask(lock(&self.serving.limits).entry(own).or_default(), now_ms)
     }
 
     /// `None` unless this seat knows all of an errand's batches, and they may travel together. They have the senders' drivers only.
