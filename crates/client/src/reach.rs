@@ -51,24 +51,14 @@ pub enum Reachability {
 /// Asks nodes at random to dial `address`, and failing that its port where this node's calls come from, since a home's address may
 /// change. The follower must have the key that the vouch is for, and a fresh state.
 pub async fn check(follower: &Follower, vouch: &Signed<Vouch>, address: SocketAddr) -> Reachability {
-    match check_at(follower, vouch, address).await {
-        Reachability::Unreachable(Some(source)) if source != address.ip() => {
-            check_at(follower, vouch, SocketAddr::new(source, address.port())).await
-        }
-        found => found,
-    }
-}
-
-async fn check_at(follower: &Follower, vouch: &Signed<Vouch>, address: SocketAddr) -> Reachability {
     let [present, absent] = whom_to_ask(follower);
-    let poll = Poll::take(follower, vouch, address, &present, &absent).await;
-    if poll.is_complete() {
-        Reachability::Reached(address, poll.reached)
-    } else if 2 * poll.failed.len() > present.len() {
-        Reachability::Unreachable(poll.source(present.len()))
-    } else {
-        Reachability::Unknown
-    }
+    let first = Poll::take(follower, vouch, address, &present, &absent).await;
+    // Those who are silent may have moved too, so it goes by those who answer.
+    let Some(elsewhere) = first.elsewhere(address).filter(|_| !first.is_complete()) else {
+        return first.finding(address, present.len());
+    };
+    let second = Poll::take(follower, vouch, elsewhere, &present, &absent).await;
+    second.finding(elsewhere, present.len())
 }
 
 /// As [`check`], for a log that stands still. Most nodes may have moved too, so it goes by the few `witnesses` that have been found.
@@ -82,8 +72,7 @@ pub async fn sight(
     if poll.is_carried() {
         return Some(address);
     }
-    let source = poll.source(poll.reached.signatures.len() + poll.failed.len()).filter(|&it| it != address.ip())?;
-    let address = SocketAddr::new(source, address.port());
+    let address = poll.elsewhere(address)?;
     Poll::take(follower, vouch, address, witnesses, &[]).await.is_carried().then_some(address)
 }
 
@@ -157,6 +146,23 @@ impl Poll {
 
     fn is_carried(&self) -> bool {
         self.is_complete() || self.reached.signatures.len() > self.failed.len()
+    }
+
+    /// What it shows of its address, if so many voters were asked.
+    fn finding(self, address: SocketAddr, voters: usize) -> Reachability {
+        if self.is_complete() {
+            Reachability::Reached(address, self.reached)
+        } else if 2 * self.failed.len() > voters {
+            Reachability::Unreachable(self.source(voters))
+        } else {
+            Reachability::Unknown
+        }
+    }
+
+    /// The same port at another address, if most of those who answered were called from there.
+    fn elsewhere(&self, address: SocketAddr) -> Option<SocketAddr> {
+        let source = self.source(self.reached.signatures.len() + self.failed.len())?;
+        (source != address.ip()).then_some(SocketAddr::new(source, address.port()))
     }
 
     /// Where most of so many say that this node's calls come from.

@@ -13,7 +13,7 @@ use ledgerline_ledger::{Reached, Role, Signed, Statement, Vouch};
 use ledgerline_net::Peer;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Address, Node, NodeError, blocking};
 
@@ -30,6 +30,17 @@ pub(crate) async fn watch(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), N
     tokio::select! {
         never = renew(&node, &vouch, &doubt) => match never {},
         never = regroup(&node, &vouch, &doubt) => match never {},
+        never = heed_musters(&node, &doubt) => match never {},
+    }
+}
+
+/// A muster may have been called because this very node is missed.
+async fn heed_musters(node: &Node, doubt: &Notify) -> Infallible {
+    loop {
+        let before = node.caught_up().await.state.muster();
+        sleep(SIGHTING).await;
+        node.replica().until(|current| (current.state.muster() > before).then_some(())).await;
+        doubt.notify_one();
     }
 }
 

@@ -44,6 +44,26 @@ async fn a_node_that_has_moved_learns_its_address_from_others_or_from_its_name()
     assert_eq!(network.totals(), totals(&rows));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn most_nodes_learn_their_addresses_when_they_have_moved_at_once_and_the_log_has_gone_on() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --grace 10m");
+    network.local("add", "5 --no-council").ok();
+    let (client, movers) = (connect(&network).await, folders(network.dir()).unwrap().split_off(4));
+    network.kill(&[4, 5, 6, 7, 8]);
+    for folder in &movers {
+        let new = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap().local_addr().unwrap();
+        let stale = Address::Ip(SocketAddr::new(folder.peer().unwrap().address.ip(), new.port()));
+        folder.configure(&Config { address: stale, listen: Some(new), ..folder.config().unwrap() }).unwrap();
+        local::spawn(PROGRAM.as_ref(), folder).unwrap();
+    }
+    for id in movers.iter().map(|folder| folder.id().unwrap()) {
+        let is_there = |now: &Arc<Snapshot>| {
+            (now.state.roster().node(&id)?.contact.address.ip() == Ipv4Addr::LOCALHOST).then_some(())
+        };
+        in_time("the roster has its new address", client.replica().until(is_there)).await;
+    }
+}
+
 /// Gives a stopped node the next address on the loopback, and returns its line for `hints`.
 fn renumber(network: &Cooperative, index: usize) -> String {
     let folder = folders(network.dir()).unwrap().swap_remove(index);
