@@ -66,6 +66,11 @@ pub enum Holdup {
     Stranded { partition: PartitionId, holding: usize, needed: usize, outlook: Outlook },
     #[error("{0}, so the members of partition {partition} do not hold them all yet", partition = .0.partition)]
     Rescue(Backlog),
+    #[error(
+        "too many members of partition {0} are absent or have been named, so trips that were sent before get no new receipt \
+         until other nodes have taken them over; the cooperative should add nodes"
+    )]
+    InDoubt(PartitionId),
     #[error("it is held: {0}")]
     Held(String),
     #[error("it is queued behind other jobs")]
@@ -138,7 +143,11 @@ impl Client {
             Some(job) if job.awaits_test() => Holdup::Test,
             Some(job) if matches!(job.stage, Stage::Queued(_)) => Holdup::Queue,
             // An upload need not wait for a rescue, but it has waited for the rescuers to be seated.
-            None => current.state.partitions().find_map(Backlog::of).map_or(Holdup::Working, Holdup::Rescue),
+            None => {
+                let in_doubt = current.state.partitions().find(|it| !it.in_doubt(current.state.roster()).is_empty());
+                let rescue = current.state.partitions().find_map(Backlog::of).map(Holdup::Rescue);
+                rescue.or(in_doubt.map(|it| Holdup::InDoubt(it.id))).unwrap_or(Holdup::Working)
+            }
             Some(_) => Holdup::Working,
         };
         join_all(short).await.into_iter().flatten().next().unwrap_or(otherwise)

@@ -1,0 +1,25 @@
+//! What a command says when its time runs out.
+
+use crate::harness::eventually;
+use crate::jobs::loaded;
+
+#[test]
+fn trips_that_are_sent_again_while_too_many_members_are_named_get_the_reason_and_a_receipt_once_nodes_are_added() {
+    let (network, rows) = loaded("--nodes 4", 20);
+    for liar in 0..2 {
+        network.corrupt(liar, "wrong-opening");
+        eventually("the liar is named", || {
+            network.run(&["query", "SELECT median(hourly_pay) FROM trips", "--timeout", "20s"]);
+            network.run(&["verdicts"]).ok().iter().any(|it| it["node"] == network.nodes()[liar]["id"])
+        });
+        network.kill(&[liar]);
+        network.restart();
+    }
+    let file = network.file(&rows);
+    eventually("the driver is told why", || {
+        let again = network.run(&["load", file.to_str().unwrap(), "--timeout", "3s"]);
+        again.code == Some(4) && again.stderr.contains("the cooperative should add nodes")
+    });
+    network.local("add", "2").ok();
+    network.load(&rows).ok();
+}

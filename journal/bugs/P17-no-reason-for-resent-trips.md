@@ -1,0 +1,13 @@
+# P17. Trips that were sent again waited, with a false reason
+
+**Status:** the message is fixed
+
+**Found by.** [The checker's soak](../checking-summaries.md#the-failures).
+
+**How it showed.** With over t members named and no spare node, trips that were sent again got no receipt, and the command said that they were being worked on.
+
+**Cause.** The wait is right: the groups could give those batches up, so a receipt would promise too much. The search for a reason did not look at batches in doubt.
+
+**Fix.** The command gives that reason, and says to add nodes.
+
+**Test.** `cli/tests/network/giving_up.rs`, which goes on to the receipt.
