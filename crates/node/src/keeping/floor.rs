@@ -29,6 +29,8 @@ pub const COURTESY: Duration = super::ATTEMPTS.saturating_add(READYING);
 pub struct Floor {
     /// By seat.
     accounts: Vec<Account>,
+    /// What all fellows owe together, up to [`ABANDONED`]. At that, parts lengthen nobody's credit, or liars would each have it by turns.
+    debt: Duration,
     /// Each claim of this member's that is being answered has a clone.
     asking: Arc<()>,
     /// How many convoys it leads, or is about to.
@@ -64,8 +66,8 @@ fn worth(elements: usize) -> Duration {
 
 impl Floor {
     pub fn new(seats: usize) -> Self {
-        let (asking, convoys, ended, parts, arrival) = Default::default();
-        Self { accounts: vec![Account::default(); seats], asking, convoys, ended, parts, arrival }
+        let (debt, asking, convoys, ended, parts, arrival) = Default::default();
+        Self { accounts: vec![Account::default(); seats], debt, asking, convoys, ended, parts, arrival }
     }
 
     /// Notes that a fellow leads, or may be about to.
@@ -81,6 +83,7 @@ impl Floor {
 
     /// Notes that this member lacks nothing.
     pub fn forgive(&mut self) {
+        self.debt = Duration::ZERO;
         self.accounts.iter_mut().for_each(|it| *it = Account { claimed: it.claimed, ..Account::default() });
     }
 
@@ -104,6 +107,9 @@ impl Floor {
 
     /// Charges some fellows for a wait, in which this member has gained so many elements.
     fn charge(&mut self, awaited: Seats, wait: Duration, gained: usize) {
+        if !awaited.is_empty() {
+            self.debt = ABANDONED.min((self.debt + wait).saturating_sub(worth(gained)));
+        }
         for fellow in awaited.iter() {
             let debt = &mut self.accounts[fellow].debt;
             *debt = (*debt + wait).saturating_sub(worth(gained));
@@ -111,7 +117,8 @@ impl Floor {
     }
 
     fn defaulters(&self) -> Seats {
-        let overdraft = |it: &Account| it.debt.checked_sub(ABANDONED.min(COURTESY + worth(it.brought)));
+        let most = if self.debt < ABANDONED { ABANDONED } else { COURTESY };
+        let overdraft = |it: &Account| it.debt.checked_sub(most.min(COURTESY + worth(it.brought)));
         let mut overdrawn =
             Vec::from_iter((0..).zip(&self.accounts).filter_map(|(seat, it)| Some((seat, overdraft(it)?))));
         overdrawn.sort_by_key(|&(_, overdraft)| Reverse(overdraft));

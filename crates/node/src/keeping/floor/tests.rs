@@ -88,3 +88,33 @@ fn a_top_up_advances_between_its_convoys_whoever_leads_them() {
     floor.forgive();
     assert!(floor.arrival.is_some());
 }
+
+/// How long t liars hold the floor, if each carries parts and logs none, and claims it when the one before has defaulted.
+fn by_turns(t: usize) -> Duration {
+    let mut floor = Floor::new(3 * t + 1);
+    (1..=t).map(|liar| wait(&mut floor, &[liar], PART, 0)).sum()
+}
+
+#[test]
+fn liars_who_take_turns_get_one_long_credit_between_them() {
+    assert_eq!(by_turns(7), ABANDONED + 6 * COURTESY);
+}
+
+#[test]
+fn a_leader_whose_loads_reach_the_log_has_the_long_credit_again_after_a_liar() {
+    let mut floor = Floor::new(7);
+    wait(&mut floor, &[1], PART, 0);
+    floor.charge(Seats::default().with(2), 10 * SECOND, 6 * PART);
+    assert_eq!(wait(&mut floor, &[2], PART, 0), ABANDONED);
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// N15.
+    #[test]
+    #[should_panic(expected = "liars hold the floor")]
+    fn liars_who_take_turns_hold_a_repair_up_no_longer_than_one_can() {
+        assert!(by_turns(7) <= by_turns(1), "liars hold the floor for {:?}", by_turns(7));
+    }
+}
