@@ -122,6 +122,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Topping up](topping-up.md)
 - [Two counts in an element](paired-counts.md)
 - [Two leaders in one handoff](two-leaders-in-one-handoff.md)
+- [Two ways in which handoffs failed on a busy machine](handoffs-on-a-busy-machine.md)
 - [Uploads that come to nothing](wasted-uploads.md)
 - [Values that only the crew holds](crew-only.md)
 - [Verdicts carry their own evidence](verdicts.md)

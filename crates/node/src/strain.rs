@@ -44,9 +44,9 @@ impl Strain {
         done
     }
 
-    /// What a timeout comes to at present.
-    pub fn stretch(&self, timeout: Duration) -> Duration {
-        timeout.mul_f64(lock(&self.0).factor(Instant::now()))
+    /// What a timeout comes to at present, if so much of it is for computing.
+    pub fn stretch(&self, timeout: Duration, computing: Duration) -> Duration {
+        timeout.max(computing.mul_f64(lock(&self.0).factor(Instant::now())))
     }
 }
 
@@ -70,6 +70,13 @@ impl Account {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_time_for_computing_is_stretched() {
+        let strain = Strain(Mutex::new(Account { at: Instant::now(), taken: 4e12 * USUAL, worked: 1e12 }));
+        let stretch = |computing| strain.stretch(Duration::from_secs(6), Duration::from_secs(computing));
+        assert_eq!([1, 2, 6].map(|computing| stretch(computing).as_secs_f64().round()), [6.0, 8.0, 24.0]);
+    }
 
     #[test]
     fn timeouts_grow_while_work_is_crowded_out_and_not_for_a_pause_or_for_long() {

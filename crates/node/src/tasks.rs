@@ -226,6 +226,8 @@ impl Tasks {
         let Some(keys) = self.keys_for(&task, place, is_rescue) else { return running };
         let (timeout, gives_way) = (TIMEOUT * program.leisure(), program.is_chunk() || program.class() > Class::Job);
         let class = program.class();
+        // A part's leisure is for its bytes. If strain multiplied that, its leader would give up before a withholder was found.
+        let computing = if is_errand && task.senders.is_some() { TIMEOUT } else { timeout };
         let host = Host {
             keys,
             bench: self.bench.clone(),
@@ -254,6 +256,7 @@ impl Tasks {
                 chronicle,
                 roll,
                 timeout,
+                computing,
                 gives_way,
                 class,
                 too_long: 0,
@@ -393,6 +396,8 @@ struct Driver<P: Program> {
     roll: Arc<Mutex<Vec<Place>>>,
     /// On a machine that is not busy.
     timeout: Duration,
+    /// How much of that is for computing.
+    computing: Duration,
     gives_way: bool,
     class: Class,
     /// Of how many conductors an attempt was.
@@ -437,7 +442,7 @@ impl<P: Program> Driver<P> {
                 let tasks = self.tasks.clone();
                 let stretch = self.timing.stretch();
                 self.worker.set_stretch(stretch);
-                self.worker.set_timeout(tasks.strain.stretch(self.timeout));
+                self.worker.set_timeout(tasks.strain.stretch(self.timeout, self.computing));
                 let due = tasks.strain.measure(|| self.work(first, &mut deliveries));
                 let due = if stretch > 1.0 { due.min(Instant::now() + TELLING) } else { due };
                 let aftermath = self.worker.aftermath();
