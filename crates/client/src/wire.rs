@@ -277,6 +277,8 @@ pub struct Health {
     pub parts: u64,
     /// The bytes a second that it has last said it can send.
     pub rate: Option<u64>,
+    /// Whether the next block is overdue by its own clock. It does no committee's work meanwhile.
+    pub is_adrift: bool,
 }
 
 /// Asks a member what it has in stock for a partition.

@@ -180,6 +180,8 @@ pub enum Entry {
     Disclaimer(Signed<Disclaimer>),
     /// 2t+1 members or more have read a pack back, so that its sources can be retired.
     Confirmation(Attested<Confirmation>),
+    /// An alarm beyond a node's ration. It takes t+1 of a committee, or f+1 of the council, to open the muster.
+    JointAlarm(Signed<Alarm>),
 }
 
 impl Entry {
@@ -196,6 +198,7 @@ impl Entry {
                 Rules(2)
             }
             Self::Council(motion) if matches!(motion.statement.speech, Speech::ShutIn(_)) => Rules(3),
+            Self::JointAlarm(_) => Rules(3),
             _ => Rules::FIRST,
         }
     }

@@ -122,7 +122,7 @@ fn is_forged(network: &Network, entry: &Entry) -> bool {
         Entry::Node { vouch, .. } | Entry::Analyst(vouch) => vouch.verify(network).is_err(),
         Entry::Holding(signed) => signed.verify(network).is_err(),
         Entry::Job(signed) => signed.verify(network).is_err(),
-        Entry::Alarm(signed) => signed.verify(network).is_err(),
+        Entry::Alarm(signed) | Entry::JointAlarm(signed) => signed.verify(network).is_err(),
         Entry::Council(signed) => signed.verify(network).is_err(),
         Entry::Cancel(signed) => signed.verify(network).is_err(),
         Entry::Approval(signed) => signed.verify(network).is_err(),

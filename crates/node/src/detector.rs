@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::join_all;
+use ledgerline_client::is_current;
 use ledgerline_client::wire::{self, Message, Probe};
 use ledgerline_committee::{Bench, Class, Committee, PublicKey, USUAL_RATE};
 use ledgerline_ledger::{Seats, State};
@@ -30,6 +31,8 @@ const PATIENCE_IN_A_JOB: u32 = 8;
 const PATIENCE: u32 = 20;
 /// After so many a probe is sent anew.
 const EXPIRY: u32 = 640;
+/// A node may be out of step with the log for a grace period, and at least this long.
+const LEAST_DRIFT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Detector {
     node: Arc<Node>,
@@ -50,6 +53,8 @@ struct Record {
     round_trip: Duration,
     /// Since when it has failed every probe.
     missed: Option<Instant>,
+    /// The first and the last of its latest answers that all said it had no current state, while this node had.
+    adrift: Option<(Instant, Instant)>,
     /// It closes when the probe that is under way ends.
     probe: Option<watch::Receiver<()>>,
 }
@@ -95,9 +100,16 @@ impl Detector {
         self.missed(id).map_or(Duration::ZERO, |since| since.elapsed())
     }
 
-    /// Waits until some member of a committee is so.
-    pub async fn until_silent(&self, committee: &Committee) {
-        self.until(|| self.silent(committee).iter().next()).await;
+    /// The seats that answer probes, but have long been unable to do more, as with a fast clock.
+    pub fn adrift(&self, committee: &Committee) -> Seats {
+        let patience = LEAST_DRIFT.max(Duration::from_millis(self.node.network().parameters().grace_ms));
+        let spell = |seat: usize| lock(&self.peers).get(&committee.members[seat].id)?.adrift;
+        (0..committee.n()).filter(|&seat| spell(seat).is_some_and(|(first, last)| last - first >= patience)).collect()
+    }
+
+    /// Waits until some member of a committee is silent or adrift.
+    pub async fn until_amiss(&self, committee: &Committee) {
+        self.until(|| self.silent(committee).iter().chain(self.adrift(committee).iter()).next()).await;
     }
 
     /// Waits for a node whose link stands but whose answer is overdue. It is named again now and then, since a last message
@@ -235,8 +247,13 @@ impl Detector {
         };
         self.bench.note_rate(id, health.rate);
         lock(&self.suspects).remove(&id);
+        let is_adrift = health.is_adrift && is_current(&self.node.replica().current());
         let mut peers = lock(&self.peers);
         let record = peers.entry(id).or_default();
+        record.adrift = is_adrift.then(|| (record.adrift.map_or(began, |(first, _)| first), began));
+        if is_adrift {
+            self.changed.notify_waiters();
+        }
         // One long pause makes no node slow.
         record.round_trip = began.elapsed().clamp(record.round_trip / 2, 2 * record.round_trip + TICK * PATIENCE);
         // One that is absent for any other reason may well answer probes, and still not be worth waiting for.

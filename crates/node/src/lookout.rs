@@ -4,16 +4,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::{Alarm, Entry, PartitionId, Signed, State};
+use ledgerline_ledger::{PartitionId, State};
 use tokio::time::sleep;
 
 use crate::detector::Detector;
+use crate::siren::Siren;
 use crate::{Node, NodeError};
 
 /// While this node is on the council, it looks at one partition in each grace period. Each councillor starts at another.
 pub(crate) async fn run(node: Arc<Node>, detector: Arc<Detector>) -> Result<(), NodeError> {
     let grace = Duration::from_millis(node.network().parameters().grace_ms);
     let mut turn = u32::from(node.id().0[0]);
+    let mut siren = Siren::default();
     loop {
         sleep(grace).await;
         let current = node.caught_up().await;
@@ -25,24 +27,21 @@ pub(crate) async fn run(node: Arc<Node>, detector: Arc<Detector>) -> Result<(), 
         if is_deserted(&detector, &current.state, id).await {
             sleep(grace).await;
             let current = node.caught_up().await;
-            if is_deserted(&detector, &current.state, id).await
-                && current.state.may_alarm(node.network(), &node.id(), current.tip.moment)
-            {
-                tracing::warn!(partition = %id, "a committee is silent; calling a muster");
-                let alarm = Alarm { muster: current.state.muster() + 1 };
-                _ = node.submit(&Entry::Alarm(Signed::new(node.network(), &node.keys().signing, alarm))).await;
+            if is_deserted(&detector, &current.state, id).await {
+                // Only a committee's own members can hasten its muster.
+                siren.sound(&node, &current, false).await;
             }
         }
     }
 }
 
-/// Whether some members of a partition's sitting or incoming committee are silent, unknown to the log, and those who answer
+/// Whether some members of one of a partition's committees are silent or adrift, unknown to the log, and those who answer
 /// may all be liars.
 async fn is_deserted(detector: &Arc<Detector>, state: &State, id: PartitionId) -> bool {
     let Ok(partition) = state.partition(id) else { return false };
-    for custody in partition.custodies().filter(|it| partition.receives(it.tenure)) {
+    for custody in partition.custodies() {
         let (committee, serving) = (&custody.committee, state.roster().serving(&custody.committee));
-        let answered = detector.of(committee).await.among(serving).count();
+        let answered = detector.of(committee).await.among(serving).without(detector.adrift(committee)).count();
         if answered <= committee.t() && answered < serving.count() {
             return true;
         }

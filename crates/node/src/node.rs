@@ -203,6 +203,7 @@ impl Node {
             lag_ms: 0,
             parts: 0,
             rate: None,
+            is_adrift: !is_current(&current),
         }
     }
 }

@@ -86,6 +86,7 @@ impl State {
             Entry::Verdict(accusation) => self.name(network, beacon, accusation),
             Entry::Chime(chime) => self.strike(network, now, *chime),
             Entry::Alarm(alarm) => self.raise(network, now, alarm),
+            Entry::JointAlarm(alarm) => self.raise_jointly(network, now, alarm).map(|()| None),
             Entry::Handover(handover) => self.hand_over(network, now, handover),
             Entry::Council(motion) => self.hear(network, beacon, motion),
             Entry::Unseat(both) => Arc::make_mut(&mut self.council).suspect(network, &self.roster, both).map(|()| None),

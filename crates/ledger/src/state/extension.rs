@@ -37,7 +37,7 @@ pub(crate) struct Extension {
     // take too long, and old trips are seldom asked about.
     // See journal/packs.md.
     pub indexed_rows: Option<(Option<u64>, u64)>,
-    /// The members who have raised the alarm for the open muster.
+    /// The members who have raised the alarm for the open muster, or jointly for the next.
     pub alarmed: BTreeSet<PublicKey>,
     /// If the last muster was [cut short](crate::State::is_in_haste): the last that was not. Whoever answered that is still waited for.
     pub last_full_muster: Option<u64>,

@@ -31,8 +31,8 @@ use crate::muster::Musters;
 use crate::split::Growth;
 use crate::verdict::Witnesses;
 use crate::{
-    Accumulator, Attested, Cities, Council, Custody, Draw, Era, Exclusions, Extent, History, JobId, Jobs, Moment,
-    Named, Network, Partition, PartitionId, Position, Rejection, Roster, Span, Statement, Volumes,
+    Accumulator, Attested, Cities, Council, Custody, Draw, Era, Exclusions, Extent, History, JobId, Jobs, Named,
+    Network, Partition, PartitionId, Position, Rejection, Roster, Span, Statement, Volumes,
 };
 
 /// What the log adds up to. A clone shares the large parts, and a change copies only the part that it touches.
@@ -92,12 +92,6 @@ impl State {
 
     pub(crate) fn clock(&self) -> &Clock {
         &self.clock
-    }
-
-    /// Whether a node may raise an [`Alarm`]: one that serves on a committee, or on the council.
-    pub fn may_alarm(&self, network: &Network, member: &PublicKey, now: Moment) -> bool {
-        let has_seat = self.council.has(network, member) || self.custodies_of(*member).next().is_some();
-        has_seat && self.roster.serves(member) && self.musters.may_alarm(network.parameters(), member, now)
     }
 
     /// Where the draw stands.

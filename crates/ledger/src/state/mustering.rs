@@ -9,7 +9,10 @@ use super::State;
 use crate::census::Census;
 use crate::redraw::{Plan, candidates, depleted};
 use crate::turnout::Quorum;
-use crate::{Chime, Draw, Moment, Network, Node, Partition, Rotation, Rules, Turnout, group_cap};
+use crate::{
+    Alarm, Chime, Custody, Draw, Moment, Network, Node, Partition, Rejection, Rotation, Rules, Signed, Turnout,
+    group_cap,
+};
 
 impl State {
     /// The entry that the clock calls for, if any.
@@ -27,6 +30,52 @@ impl State {
         let is_over = self.has_run_its_course(network, now)
             || (musters.may_be_cut_short(parameters, &self.clock, now) && self.is_in_haste(network, now));
         (is_over && !is_closing).then_some(Chime::Close(musters.number))
+    }
+
+    /// Whether a node's [`Alarm`] would open a muster by itself.
+    pub fn may_alarm(&self, network: &Network, member: &PublicKey, now: Moment) -> bool {
+        self.keeps_watch(network, member) && self.musters.may_alarm(network.parameters(), member, now)
+    }
+
+    /// Whether it may raise one jointly. Those have no ration, since they open nothing without an honest node's.
+    pub fn may_alarm_jointly(&self, network: &Network, member: &PublicKey, now: Moment) -> bool {
+        self.rules() >= Rules(3)
+            && self.keeps_watch(network, member)
+            && self.musters.may_open(network.parameters(), now)
+            && !self.extension.alarmed.contains(member)
+    }
+
+    /// Whether it serves on a committee, or on the council.
+    fn keeps_watch(&self, network: &Network, member: &PublicKey) -> bool {
+        let has_seat = self.council.has(network, member) || self.custodies_of(*member).next().is_some();
+        has_seat && self.roster.serves(member)
+    }
+
+    pub(super) fn raise_jointly(
+        &mut self,
+        network: &Network,
+        now: Moment,
+        alarm: &Signed<Alarm>,
+    ) -> Result<(), Rejection> {
+        if alarm.statement.muster <= self.musters.number || self.extension.alarmed.contains(&alarm.signer) {
+            return Err(Rejection::Repeated);
+        } else if alarm.statement.muster > self.musters.number + 1
+            || !self.may_alarm_jointly(network, &alarm.signer, now)
+        {
+            return Err(Rejection::NotDue);
+        }
+        alarm.verify(network)?;
+        self.extension.alarmed.insert(alarm.signer);
+        let alarmed = || self.extension.alarmed.iter();
+        let is_alarmed = |Custody { committee, .. }: &Custody| {
+            alarmed().filter(|id| committee.seat_of(id).is_some()).count() > committee.t()
+        };
+        if alarmed().filter(|id| self.council.has(network, id)).count() > network.council_faults()
+            || self.custodies_of(alarm.signer).any(|(_, custody, _)| is_alarmed(custody))
+        {
+            self.musters.open(now);
+        }
+        Ok(())
     }
 
     /// Whether a member may add its alarm to a muster that is open already.

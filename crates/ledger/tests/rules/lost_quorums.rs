@@ -97,3 +97,28 @@ fn nor_is_one_while_the_reserve_is_silent() {
     log.wait(GRACE_MS - 1);
     assert_eq!(log.chime(), None);
 }
+
+#[test]
+fn members_who_have_spent_their_alarms_open_a_muster_together_and_never_alone() {
+    let mut log = Log::founded(NODES, 0);
+    for seat in [2, 3] {
+        log.wait(GRACE_MS);
+        log.apply(&log.alarm(seat)).unwrap();
+        log.muster_of(0..NODES, &[]);
+    }
+    log.wait(GRACE_MS);
+    let muster = log.state.muster() + 1;
+    for seat in [2, 3] {
+        assert_eq!(log.apply(&log.alarm(seat)), Err(Rejection::NotDue));
+        assert!(log.state.muster() < muster);
+        let joint = Entry::JointAlarm(Signed::new(&log.network, &log.member(FIRST, seat), Alarm { muster }));
+        log.apply(&joint).unwrap();
+        assert_eq!(log.apply(&joint), Err(Rejection::Repeated));
+    }
+    assert_eq!(log.state.muster(), muster);
+    let silent = [0, 1].map(|seat| log.member(FIRST, seat).public());
+    answer(&mut log, &silent);
+    log.wait(HASTE_MS);
+    log.chime().unwrap();
+    assert_eq!(draw(&mut log), [true, false, false, false]);
+}

@@ -7,7 +7,7 @@ use ledgerline_client::errands::Approve;
 use ledgerline_client::securing::await_any_quorum;
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{
-    Alarm, Custody, Entry, Extent, Handover, History, Partition, Ranges, Seats, Signed, Snapshot, Statement, Stride,
+    Custody, Entry, Extent, Handover, History, Partition, Ranges, Seats, Signed, Snapshot, Statement, Stride,
 };
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::audit::{Depth, lacking};
 use super::floor::COURTESY;
 use super::{Keeper, TURN, custody_of};
+use crate::siren::Siren;
 
 /// Jobs wait for what is left to move after Seat. So Seat waits, for a while, until that is no more batches than this.
 const TAIL: usize = 4;
@@ -45,6 +46,12 @@ fn for_jobs(epoch: Duration, age: Duration, oldest_job: Duration) -> Duration {
     FOR_JOBS.min(if age + epoch / 8 < epoch { epoch / 8 } else { age.max(oldest_job / 2) })
 }
 
+/// How long it waits for a job that has run for some time, however quick the handoff. A new home concludes the `logged` rounds
+/// again, which may take all its tenure. So a job that has made less than a round an epoch gets the time that it is behind by.
+fn for_rounds(epoch: Duration, run: Duration, logged: u32) -> Duration {
+    if logged == 0 { Duration::ZERO } else { FOR_JOBS.min(run.saturating_sub(epoch.saturating_mul(logged + 1))) }
+}
+
 /// Whether a partition's handoff can wait, because its sitting committee lacks at most a third of the members that it could lose.
 fn is_routine(partition: &Partition, current: &Snapshot) -> bool {
     let (committee, roster) = (&partition.committee, current.state.roster());
@@ -53,36 +60,41 @@ fn is_routine(partition: &Partition, current: &Snapshot) -> bool {
 }
 
 impl Keeper {
-    /// Raises the alarm when a fellow whom the log counts on is silent.
+    /// Raises the alarm when a fellow whom the log counts on is silent, or adrift.
     pub(super) async fn watch(&self) {
         let (node, committee) = (&self.seat.node, &self.seat.committee);
         let period = Duration::from_millis(node.network().parameters().grace_ms / 4);
+        let mut siren = Siren::default();
         loop {
-            self.tasks.detector.until_silent(committee).await;
+            self.tasks.detector.until_amiss(committee).await;
             sleep(period / HASTE).await;
-            let Some((_, has_quorum)) = self.alarm(&*node.caught_up().await, period) else { continue };
+            let Some(has_quorum) = self.misses(&*node.caught_up().await, period) else { continue };
             // One alarm opens a muster, and it takes t+1 to cut that short.
             if has_quorum {
-                sleep(TURN * self.tasks.turn(committee, &Digest::of("turn to raise the alarm", &committee))).await;
+                let turn = TURN * self.tasks.turn(committee, &Digest::of("turn to raise the alarm", &committee));
+                let has_changed = async {
+                    while self.misses(&node.replica().current(), period) == Some(true) {
+                        sleep(period / HASTE).await;
+                    }
+                };
+                _ = timeout(turn, has_changed).await;
             }
-            if let Some((alarm, _)) = self.alarm(&*node.caught_up().await, period) {
-                tracing::warn!(tenure = ?self.seat.tenure, "fellow members are silent; calling a muster");
-                _ = node.submit(&Entry::Alarm(Signed::new(node.network(), &node.keys().signing, alarm))).await;
+            let current = node.caught_up().await;
+            if let Some(has_quorum) = self.misses(&current, period) {
+                siren.sound(node, &current, !has_quorum).await;
             }
         }
     }
 
-    /// The alarm that is due, and whether the committee still has its quorum.
-    fn alarm(&self, current: &Snapshot, silence: Duration) -> Option<(Alarm, bool)> {
-        let (node, state) = (&self.seat.node, &current.state);
-        let (_, own) = custody_of(&self.seat, current).filter(|(partition, own)| partition.receives(own.tenure))?;
-        let (committee, serving) = (&own.committee, state.roster().serving(&own.committee));
-        let has_quorum = serving.without(self.tasks.detector.silent(committee)).count() >= committee.quorum();
+    /// If an alarm is due, whether the committee still has its quorum. An outgoing one needs none.
+    fn misses(&self, current: &Snapshot, silence: Duration) -> Option<bool> {
+        let (partition, own) = custody_of(&self.seat, current)?;
+        let (committee, serving) = (&own.committee, current.state.roster().serving(&own.committee));
+        let has_quorum = !partition.receives(own.tenure)
+            || serving.without(self.tasks.detector.silent(committee)).count() >= committee.quorum();
         let silence = if has_quorum { silence } else { silence / HASTE };
         let is_missed = serving.iter().any(|seat| self.tasks.detector.silence(&committee.members[seat].id) >= silence);
-        let opening = state.may_alarm(node.network(), &node.id(), current.tip.moment).then_some(state.muster() + 1);
-        let seconding = (!has_quorum && state.may_second_alarm(&node.id())).then_some(state.muster());
-        Some((Alarm { muster: opening.or(seconding).filter(|_| is_missed)? }, has_quorum))
+        (is_missed || !self.tasks.detector.adrift(committee).among(serving).is_empty()).then_some(has_quorum)
     }
 
     /// Keeps the log from taking a slow handoff for one that stands still, and beginning it again.
@@ -150,13 +162,17 @@ impl Keeper {
             then.state.jobs().under_way().map(|it| then.tip.moment.unix_ms().saturating_sub(it.0.request.made_ms));
         let [epoch, oldest_job] =
             [node.network().parameters().epoch_ms, ages.max().unwrap_or(0)].map(Duration::from_millis);
+        let behind = then.state.jobs().under_way().map(|(job, ..)| {
+            let run = Duration::from_millis(then.tip.moment.time_ms.saturating_sub(job.began_ms));
+            for_rounds(epoch, run, job.milestones)
+        });
+        let patience = behind.fold(for_jobs(epoch, self.since.elapsed(), oldest_job), Duration::max);
         drop(then);
         let are_over = |current: &Arc<Snapshot>| {
             let (partition, _) = custody_of(&self.seat, current)?;
             (!is_routine(partition, current) || current.state.jobs().under_way().all(|it| !jobs.contains(&it.0.id)))
                 .then_some(())
         };
-        let patience = for_jobs(epoch, self.since.elapsed(), oldest_job);
         _ = timeout(patience, node.replica().until(are_over)).await;
         let is_short = |current: &Arc<Snapshot>| {
             let (partition, own) = custody_of(&self.seat, current)?;
@@ -282,5 +298,12 @@ mod tests {
         };
         assert_eq!([0, 40, 100, 9000].map(|oldest_job| wait([8, 10, oldest_job])), [10, 20, 50, 60]);
         assert_eq!([wait([80, 60, 9000]), wait([8000, 60, 9000])], [10, 60]);
+    }
+
+    #[test]
+    fn a_job_whose_rounds_fall_behind_quick_handoffs_gets_ever_longer_tenures() {
+        let wait = |run, logged| for_rounds(Duration::from_secs(10), Duration::from_secs(run), logged).as_secs();
+        assert_eq!([40, 110, 130, 9000].map(|run| wait(run, 10)), [0, 0, 20, 60]);
+        assert_eq!(wait(9000, 0), 0);
     }
 }
