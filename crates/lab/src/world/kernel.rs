@@ -57,6 +57,8 @@ pub struct Machine {
     pub life: u32,
     /// Its process is frozen, while its operating system goes on.
     pub is_paused: bool,
+    /// How far its time of day is ahead.
+    pub clock_lead: Duration,
     /// No file but a key's can be synced on its disk.
     pub is_full: bool,
     pub(super) failures: Vec<Failure>,
@@ -113,7 +115,9 @@ fn take_turn(machine: usize) {
         with(|kernel| kernel.machines[machine].runtime.clone().filter(|_| kernel.machines[machine].is_running()));
     let Some(runtime) = runtime else { return };
     with(|kernel| kernel.running = Some(machine));
+    system::LEAD.set(with(|kernel| kernel.machines[machine].clock_lead));
     let timer = system::run_until_idle(&runtime).map(|wait| now() + wait);
+    system::LEAD.take();
     with(|kernel| {
         kernel.running = None;
         // An alarm that is too early does no harm, and most would be cancelled.
