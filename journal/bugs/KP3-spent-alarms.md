@@ -15,5 +15,6 @@ six grace periods after the last muster, or at once for a lost quorum, but that 
 A cap on the single ration was not built. Every liar in the network could then call a muster at that pace, and each costs every node an entry.
 
 **Test.** `members_who_have_spent_their_alarms_open_a_muster_together_and_never_alone` in `ledger/tests/rules/lost_quorums.rs`, and seeds 2 to 4 of the scenario `aftermath` in `lab/tests/world.rs`.
+In the first case the redraw now took 6 s. After an hour of restarts, work went on 9 s after two vanished, and a single one was absent in 75 s.
 
 **Cost.** A new kind of entry. A member that ignores probes and answers musters now causes a muster every six grace periods, for as long as it sits. One that so costs its committee the quorum can cause a few.

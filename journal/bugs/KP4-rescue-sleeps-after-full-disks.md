@@ -17,6 +17,7 @@ For other batches the limit stays, and a leader that keeps failing rests for 110
 | end every pause at a minute | a liar that asks all the time would have a partition carried 1,400 times a day, and not under 48. By reading, one that paces itself can have that already |
 
 **Test.** `a_receipt_and_an_answer_come_within_three_minutes_of_the_end_of_an_hours_fault` in `lab/tests/world.rs`, seeds 0 and 1.
+The answer came 12 s after an hour of full disks, and the top-up in 34 s. On processes it came 4 s after a fault of 224 s.
 
 **Cost.** During a handoff or a rescue, a liar can have batches carried once a minute without pacing itself. A leader that is restarted again and again with a full disk forgets its count, and can still earn the long pause.
 That delays only its own top-up, and ends if the committee comes to need it.

@@ -13,5 +13,6 @@ Notices are swapped only while the log stands.
 A muster also makes a node check its address, at most twice a minute, since it may be the one who is missed.
 
 **Test.** `most_nodes_learn_their_addresses_when_they_have_moved_at_once_and_the_log_has_gone_on` in `cli/tests/network/addresses.rs`.
+In the first case work now went on after 46 s.
 
 **Cost.** Two or three dial-backs for each node and muster. Two liars who alone answer a node can give it the address of their proxy, until it can reach two others.

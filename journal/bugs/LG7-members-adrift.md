@@ -12,5 +12,6 @@
 It is not treated as silent in any other way, since a busy node is behind now and then.
 
 **Test.** Seed 7 of the scenario `aftermath` in `lab/tests/world.rs`, in which two clocks of four are put ten minutes ahead.
+They were absent, and work was done, within 74 s. That seed was not run without the fix.
 
 **Cost.** A byte in each answer. A liar gains nothing that ignoring probes did not give it.
