@@ -209,6 +209,7 @@ impl Node {
             lag_ms: 0,
             parts: 0,
             rate: None,
+            is_adrift: !is_current(&current),
         }
     }
 }
