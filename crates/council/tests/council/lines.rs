@@ -11,7 +11,11 @@ use tokio::time::{sleep, timeout};
 use crate::threads::{DEADLINE, Threads};
 use crate::wires::{Line, wire};
 
-/// A council in which all vote, on lines that have no limits yet. The last member's settings are adjusted.
+fn quorum(size: usize) -> usize {
+    size - (size - 1) / 3
+}
+
+/// A council in which all vote, on lines that have no limits yet. The last f members' settings are adjusted.
 async fn behind_lines(size: usize, adjust: fn(Config) -> Config) -> (Threads, Arc<[Line]>) {
     let (mut council, lines) = (Threads::found(size).await, (0..size).map(|_| Line::default()).collect());
     for index in 0..size {
@@ -19,7 +23,7 @@ async fn behind_lines(size: usize, adjust: fn(Config) -> Config) -> (Threads, Ar
     }
     for index in 0..size {
         let config = wire(&lines, index, council.config(index)).await;
-        council.start_as(if index + 1 == size { adjust(config) } else { config }, index, 1);
+        council.start_as(if index >= quorum(size) { adjust(config) } else { config }, index, 1);
     }
     let all_vote = async {
         while !(0..size).all(|index| council.member(index).is_voting()) {
@@ -105,8 +109,7 @@ async fn the_log_goes_on_and_survives_a_restart_though_a_proposal_and_its_votes_
     council.commit(0, "and again").await;
 }
 
-#[tokio::test]
-async fn a_member_that_stuffs_its_queue_and_its_blocks_with_long_entries_keeps_nobody_out() {
+fn stuffing_blocks(config: Config) -> Config {
     struct Stuffer;
     impl Conduct for Stuffer {
         fn proposing(&self, block: &mut Block) -> bool {
@@ -114,14 +117,94 @@ async fn a_member_that_stuffs_its_queue_and_its_blocks_with_long_entries_keeps_n
             true
         }
     }
-    let (mut council, lines) = behind_lines(4, |config| Config { conduct: Arc::new(Stuffer), ..config }).await;
-    lines[..3].iter().for_each(|line| line.up.limit(1000));
+    Config { conduct: Arc::new(Stuffer), ..config }
+}
+
+fn stuff_queue(member: &Council) {
     for (count, length) in [(3, MAX_ENTRY_BYTES), (40, 40_000), (400, 3000)] {
-        (0..count).for_each(|_| council.member(3).submit(noise(length)).unwrap());
+        (0..count).for_each(|_| member.submit(noise(length)).unwrap());
     }
+}
+
+#[tokio::test]
+async fn a_member_that_stuffs_its_queue_and_its_blocks_with_long_entries_keeps_nobody_out() {
+    let (mut council, lines) = behind_lines(4, stuffing_blocks).await;
+    lines[..3].iter().for_each(|line| line.up.limit(1000));
+    stuff_queue(council.member(3));
     for (index, length) in [(0, 600), (1, 100_000), (2, 5000), (0, 600)] {
         let (entry, mut posters) = (noise(length), Default::default());
         keep_offering(council.member(index), vec![entry.clone()], &mut posters);
         council.wait_for(index, &[entry]).await;
+    }
+}
+
+/// The recommended council, on uplinks of 10 Mbit/s that are 60 ms long. Each test prints what it has measured.
+mod of_31 {
+    use tokio::task::JoinSet;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    const SIZE: usize = 31;
+    /// What P17 allows after a fault.
+    const PATIENCE: Duration = Duration::from_secs(180);
+
+    /// The longest entry and 800 answers to a muster come at once. Meanwhile one batch after another must get in.
+    async fn orders_everything(mut council: Threads, lines: &[Line], running: usize) {
+        for line in lines {
+            line.up.limit(10_000);
+            line.up.delay(Duration::from_millis(60));
+        }
+        (1..running).for_each(|index| council.start_reading(index));
+        let (honest, began, mut posters) = (quorum(SIZE), Instant::now(), JoinSet::new());
+        let answers = Vec::from_iter((0..800).map(|_| noise(520)));
+        for index in 0..honest {
+            let posted_here = [index, (index + 1) % honest].map(|first| answers[first..].iter().step_by(honest));
+            keep_offering(council.member(index), posted_here.into_iter().flatten().cloned().collect(), &mut posters);
+        }
+        let longest = vec![noise(MAX_ENTRY_BYTES)];
+        (0..2).for_each(|index| keep_offering(council.member(index), longest.clone(), &mut posters));
+
+        let (mut awaited, mut waits) = (vec![("the muster", answers), ("the longest entry", longest)], Vec::new());
+        while !awaited.is_empty() {
+            let (batch, posted, read) = (vec![noise(2000)], Instant::now(), council.log.len());
+            keep_offering(council.member(waits.len() % honest), batch.clone(), &mut posters);
+            council.wait_for(0, &batch).await;
+            waits.push(posted.elapsed());
+            awaited.retain_mut(|(name, entries)| {
+                assert!(began.elapsed() < PATIENCE, "{name} is late, and batches took {waits:.1?}");
+                entries.retain(|entry| council.log[read..].iter().all(|it| !it.block.entries.contains(entry)));
+                if entries.is_empty() {
+                    println!("{name} was ordered within {:.0?}", began.elapsed());
+                }
+                !entries.is_empty()
+            });
+        }
+        println!("batches took {waits:.1?}");
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[ignore = "takes minutes, and several cores"]
+    async fn the_longest_entry_and_a_muster_are_ordered_beside_batches() {
+        let (council, lines) = behind_lines(SIZE, |config| config).await;
+        orders_everything(council, &lines, SIZE).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[ignore = "takes minutes, and several cores"]
+    async fn so_they_are_while_ten_are_dead() {
+        let (mut council, lines) = behind_lines(SIZE, |config| config).await;
+        for index in quorum(SIZE)..SIZE {
+            council.stop(index).await;
+        }
+        orders_everything(council, &lines, quorum(SIZE)).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[ignore = "takes minutes, and several cores"]
+    async fn so_they_are_while_ten_with_wide_lines_stuff_their_queues_and_blocks() {
+        let (council, lines) = behind_lines(SIZE, stuffing_blocks).await;
+        (quorum(SIZE)..SIZE).for_each(|index| stuff_queue(council.member(index)));
+        orders_everything(council, &lines[..quorum(SIZE)], SIZE).await;
     }
 }
