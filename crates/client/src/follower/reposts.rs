@@ -26,13 +26,14 @@ pub struct Reposts<'a> {
     budget: &'a Budget,
     length: usize,
     pause: Backoff,
-    /// When the next is, unless it is the first.
+    last: Option<Instant>,
+    /// When the next is, if the line allows, unless it is the first.
     pub due: Option<Instant>,
 }
 
 impl<'a> Reposts<'a> {
     pub fn new(budget: &'a Budget, length: usize) -> Self {
-        Self { budget, length, pause: PAUSE, due: None }
+        Self { budget, length, pause: PAUSE, last: None, due: None }
     }
 
     /// Whether to post now, on a line of so many bytes a second.
@@ -40,9 +41,9 @@ impl<'a> Reposts<'a> {
         let seconds = line.map_or(0.0, |line| (self.length * COPIES * PARTS) as f64 / line.max(1) as f64);
         let cost = Duration::from_secs_f64(seconds);
         let mut pause = self.pause.after(0) * (1 + self.length / BYTES_A_PAUSE) as u32;
-        if self.due.is_some() {
+        if let Some(last) = self.last {
             let mut paid = lock(&self.budget.0);
-            if self.due.max(*paid) > Some(now) {
+            if self.due.max(*paid) > Some(now) || last + cost > now {
                 return false;
             }
             *paid = Some(now + cost.min(LONGEST_DEBT));
@@ -50,7 +51,8 @@ impl<'a> Reposts<'a> {
             pause -= pause * Prg::new(&Seed::fresh()).below(50) as u32 / 100;
         }
         self.pause.advance();
-        self.due = Some(now + pause.max(cost));
+        self.last = Some(now);
+        self.due = Some(now + pause);
         true
     }
 }
@@ -71,6 +73,14 @@ mod tests {
     #[test]
     fn repeats_become_rarer_but_never_stop() {
         assert!((99..=202).contains(&repeats(1, 500, None)));
+    }
+
+    #[test]
+    fn a_line_that_was_slow_at_the_last_post_holds_no_repeat_back_once_it_has_recovered() {
+        let (budget, began) = (Budget::default(), Instant::now());
+        let (mut reposts, later) = (Reposts::new(&budget, 1 << 20), began + Duration::from_secs(60));
+        assert!(reposts.take_turn(Some(4096), began));
+        assert_eq!([4096, 1_000_000].map(|line| reposts.take_turn(Some(line), later)), [false, true]);
     }
 
     #[test]
