@@ -17,18 +17,38 @@ Queues share a proposal by bytes, weight and length, which mends K81.
 
 **Wrong guesses.** Naming removes the limit that the leader's line put on stuffed blocks, so it needed a ration of its own. And a restarting member threw away every answer that took over 200 ms:
 the new test with round trips of 500 ms stood for two minutes after its restart. Questions now wait as long as answers have lately taken.
+A post's next repeat was at first fixed by the line's rate when it left, which could put it off for an hour after the line had recovered.
 
 **Seen.** 31 nodes with uplinks of 10 Mbit/s and no added delay, on five cores, before the changes to posting and relaying. Two terms turned in 200 s. Meanwhile 42 uploads took 0.3 to 2.2 s, and 0.6 s at the median.
 With ten of the 31 killed, 18 took 0.3 to 0.9 s.
 
-**What it costs.** By design, not measured against the earlier release:
+The real council of 31, in one process on five crowded cores, had uplinks of 10 Mbit/s that were 60 ms long (`of_31` in `council/tests/council/lines.rs`). It was given an entry of 1 MiB and 800 of 520 bytes at once,
+and meanwhile one of 2 kB after another, as batches. The entries were noise, so no ledger or term was involved. One run each:
+
+| Ten of the 31 | The 800 | The 1 MiB | The first batch | The other batches |
+| --- | --- | --- | --- | --- |
+| are honest | 3 s | 20 s | 3.2 s | 0.6 to 0.8 s |
+| are dead | 6 s | 19 s | 6.0 s | 0.5 to 1.0 s |
+| have no limit, and stuff their queues and blocks | 12 s | 83 s | 12.0 s | 1.1 to 7.8 s |
+
+**What it costs.** Ten nodes with a council of seven and uplinks of 20 Mbit/s, before and after, side by side on a crowded machine. One run each, of 30 uploads and then 64 s at rest:
+
+| | Before | After |
+| --- | --- | --- |
+| `load` of five trips: least, median and most | 0.12, 0.22, 0.67 s | 0.11, 0.20, 0.63 s |
+| an idle councillor sends | 2,149 bytes a second | 2,169 |
+| an idle node without a seat sends, the mean of three | 762 | 912 |
+
+The last difference was not traced. By design:
 
 - An entry that fits the proposal takes no more round trips than before. A longer one, or one in a backlog, waits for its fetch and up to one spacing of blocks, 50 to 240 ms.
 - An idle member sends nine bytes more in each copy of a proposal, and nothing else. An idle councillor of four received 0.01 Mbit/s, as before.
 - Beyond what proposals carry, a member of 31 gets 4 kB a second into the log in the long run, after 1.5 MB in each term. It was 256 kB, on lines that could carry that.
 - After an outage a short entry is posted again within six seconds, not one.
 
-**Not run.** At 31 seats: a delay of 60 ms, the longest entry, a muster of 800, and stuffing. The tests of those kinds have four seats.
+**Not run.** A change of term at 31 seats with a delay, and `make check-narrow-storm` with a council of 31.
+
+**A limit, by reading.** Nobody votes for a block that is over ten seconds old, however long the timeouts are. So the log still stands while a proposal of 1 kB takes longer than that to reach a quorum.
 
 **Tests that failed on the way.** The first view that passed doubled the timeouts once more, so that is now undone when its block is final.
 The simulator's `narrow-bulk` once left 449 contributions open. The budget of repeats was blamed, but the slow runs that were traced had [another cause](bugs/lists-of-uploads-fill-narrow-lines.md).
