@@ -22,3 +22,6 @@ At 1 Mbit/s it fails in the same way without that fix. In the slowest runs, memb
 **Test.** `a_bulk_load_ends_on_lines_half_as_wide_too` in `lab/tests/world.rs`, and `the_latest_message_about_a_topic_takes_the_place_of_those_that_wait` in `net/tests/links.rs`.
 
 **Cost.** If an answer with 2,048 uploads is lost and the conductor does not call again, its repeat takes 32 s.
+
+**Seen on the way, and open.** On one build with this fix, seed 0 of `uneven-repair` took 58 s and 734 MB, where seeds 1 to 3 took 14 s and 390. Its leader had some twenty parts under way at once.
+The last eight never arrived, and the convoy ended ten seconds after they began. That looks like a window that outgrows a part's patience, but was not proved.
