@@ -176,13 +176,18 @@ pub async fn restart(program: &Path, home: &Home, indices: &[usize]) -> anyhow::
     let all = usable_folders(home)?;
     check_indices(&all, indices)?;
     let wanted = all.iter().filter(|(index, _)| indices.is_empty() || indices.contains(index));
-    let stopped: Vec<_> = wanted.map(|(_, folder)| folder.clone()).filter(|folder| !is_running(folder)).collect();
+    let mut stopped: Vec<_> = wanted.map(|(_, folder)| folder.clone()).filter(|folder| !is_running(folder)).collect();
     let (is_old, running) = (home.rules() < Rules::current(), || all.values().filter(|folder| is_running(folder)));
     if is_old {
         upgrade::check_release(&Vec::from_iter(running().cloned())).await?;
     }
     leave_hints(home, &stopped)?;
-    start(program, &stopped).await?;
+    let started = start(program, &stopped).await;
+    // Under the old rules the others would do no work, so they are switched all the same.
+    if started.is_err() && !is_old {
+        return started.map(|()| 0);
+    }
+    stopped.retain(is_running);
 
     let running: Vec<_> = running().map(Folder::id).collect::<Result<_, _>>()?;
     let rejoined = tokio::select! {
@@ -196,7 +201,7 @@ pub async fn restart(program: &Path, home: &Home, indices: &[usize]) -> anyhow::
     } else if !rejoined {
         eprintln!("warning: the log stands still, and will until more than two thirds of the council are up");
     }
-    Ok(stopped.len())
+    started.map(|()| stopped.len())
 }
 
 fn check_indices(all: &BTreeMap<usize, Folder>, indices: &[usize]) -> Result<(), Failure> {
@@ -214,8 +219,8 @@ async fn leave(home: &Home, indices: &[usize], shares_only: bool) -> anyhow::Res
         |state: &State, id| state.has_let_go(id) && (shares_only || !state.council().needs(home.network(), id));
     client.replica().until(|current| ids.iter().all(|id| is_free(&current.state, id)).then_some(())).await;
     let is_busy = |it: Health| it.keeps_volumes || it.keeps_shares || (it.keeps_council_key && !shares_only);
-    for index in indices {
-        while process::probe(client.follower().endpoint(), &all[index]).await?.is_ok_and(is_busy) {
+    for node in indices.iter().map(|index| &all[index]) {
+        while is_running(node) && process::probe(client.follower().endpoint(), node).await?.map_or(true, is_busy) {
             tokio::time::sleep(process::POLL).await;
         }
     }

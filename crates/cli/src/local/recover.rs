@@ -39,7 +39,10 @@ pub async fn recover(program: &Path, home: &Home, unpledged: Vec<u32>, output: O
 /// The first running nodes that are on the roster and stand for the council, each with its seat. One that is leaving may only keep the seat that it has.
 fn choose(home: &Home, from: &Snapshot) -> anyhow::Result<Vec<(Folder, Councillor)>> {
     let (size, mut chosen) = (home.network().council_size(), Vec::new());
-    for folder in folders(home.path())?.into_iter().filter(is_running) {
+    let mut running = Vec::from_iter(folders(home.path())?.into_iter().filter(is_running));
+    // One for which no group vouches any more is the last resort.
+    running.sort_by_cached_key(|folder| folder.id().is_ok_and(|id| from.state.roster().is_revoked(&id)));
+    for folder in running {
         let (id, config) = (folder.id()?, folder.config()?);
         if let Some(address) = config.council_address()?
             && chosen.len() < size

@@ -129,3 +129,29 @@ fn no_exit_handler_runs_beside_the_threads_that_a_command_leaves() {
     assert!(!calls_handlers(network.command().args(["query", "SELECT nothing"]), 2));
     assert!(!calls_handlers(network.lab("corrupt").args(["9", "mute"]), 2));
 }
+
+#[test]
+fn leave_waits_for_a_running_node_that_does_not_say_whether_it_is_done() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    network.local("add", "1 --no-council").ok();
+    network.local("leave", "4").ok();
+    network.signal(Signal::STOP, &[4]);
+    network.local("leave", "4 --timeout 12s").fails(4, "do they run");
+    network.kill(&[4]);
+    network.local("leave", "4").ok();
+}
+
+#[test]
+fn recover_passes_over_a_node_that_no_group_vouches_for() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    network.local("add", "1").ok();
+    let (revoked, key) = (network.nodes()[0]["id"].take(), network.dir().join("keys/group-0.key"));
+    let revoke = ["group", "--timeout", "180s", "--key", key.to_str().unwrap(), "revoke", revoked.as_str().unwrap()];
+    network.run(&revoke).ok();
+    network.kill(&[0, 1, 2, 3, 4]);
+    (0..5).for_each(|index| _ = fs::remove_dir_all(network.data(index).join("council")));
+    network.restart();
+    let pid = network.nodes()[0]["pid"].take();
+    eventually("the log has stood for long enough", || network.local("recover", "").code == Some(0));
+    assert_eq!(network.nodes()[0]["pid"], pid, "it was restarted for a seat");
+}

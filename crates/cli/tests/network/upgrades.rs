@@ -226,3 +226,11 @@ fn nodes_that_are_all_killed_as_their_formats_are_raised_lose_nothing() {
     old.check_old_versions();
     old.check_resent_trips();
 }
+
+#[test]
+fn a_node_that_cannot_start_does_not_keep_a_local_network_from_switching() {
+    let old = Recorded::unpack_under(Rules(2), "decree").reserved();
+    std::fs::remove_file(old.network.dir().join("nodes/3/vouch")).unwrap();
+    old.network.local("upgrade", "--timeout 180s").fails(1, "nodes/3 exited");
+    assert_eq!(old.formats(), [7, 7, 7, 6]);
+}

@@ -9,6 +9,8 @@ use crate::{Event, Installation, Moment, Network, Position, Proposal, Rejection,
 
 /// The least time from the arming of a switch to the change of programs, in which every node can hear of it.
 const NOTICE_MS: u64 = 20_000;
+/// If the old programs still make blocks so long after that, the switch has failed.
+const FAILED_MS: u64 = 600_000;
 
 impl State {
     /// The state before a network's first block.
@@ -31,16 +33,22 @@ impl State {
         self.extension.proposal.as_deref()
     }
 
-    /// A call that names a time arms the switch, whoever is ready. One with a later time replaces it, while there is notice enough.
+    /// A call that names a time arms the switch, whoever is ready. One with a later time replaces it, while there is notice enough,
+    /// or once the switch has failed.
     pub(super) fn propose(&mut self, network: &Network, now: Moment, upgrade: &Resolved) -> Result<(), Rejection> {
         let (rules, at_ms) = upgrade.resolution.as_upgrade().ok_or(Rejection::Malformed)?;
         let earlier = self.proposal().and_then(|it| it.upgrade.resolution.as_upgrade());
         let soonest_ms = now.unix_ms() + NOTICE_MS;
+        let has_failed = |due_ms| self.rules() >= Rules(3) && now.unix_ms().saturating_sub(due_ms) >= FAILED_MS;
         if rules > self.rules().next() {
             return Err(Rejection::NeedsUpgrade);
         } else if rules <= self.rules() || earlier.is_some_and(|(_, earlier_ms)| at_ms <= earlier_ms) {
             return Err(Rejection::Repeated);
-        } else if self.proposal().and_then(|it| it.due_ms).is_some_and(|due_ms| due_ms <= soonest_ms) {
+        } else if self
+            .proposal()
+            .and_then(|it| it.due_ms)
+            .is_some_and(|due_ms| due_ms <= soonest_ms && !has_failed(due_ms))
+        {
             return Err(Rejection::NotDue);
         }
         self.roster.groups().check(network, upgrade)?;

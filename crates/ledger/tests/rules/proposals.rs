@@ -78,3 +78,12 @@ fn a_time_arms_it_whoever_is_ready_and_can_be_put_off_only_while_there_is_notice
     log.wait(2 * 3_600_000 - 1000);
     assert_eq!(propose(&mut log, 3, 1, latest), Err(Rejection::NotDue));
 }
+
+#[test]
+fn a_switch_that_has_failed_can_be_put_off() {
+    let mut log = Log::founded(NODES, 0);
+    let [missed, later] = [1, 3].map(|hours| log.now.unix_ms() + hours * 3_600_000);
+    propose(&mut log, 3, 1, missed).unwrap();
+    log.wait(2 * 3_600_000);
+    assert_eq!((propose(&mut log, 3, 1, later), due_ms(&mut log)), (Ok(()), Some(later)));
+}
