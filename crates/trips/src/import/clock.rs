@@ -11,7 +11,9 @@ use super::pattern;
 use super::words::CELLS;
 
 static TIME: LazyLock<Regex> = LazyLock::new(|| {
-    pattern(r"(?i)^((?:19[7-9]|20\d)\d-\d\d-\d\d)[T ](\d\d:\d\d)(:[0-5]\d(?:\.\d{1,9})?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$")
+    pattern(
+        r"(?i)^((?:19[7-9]|20\d)\d-\d\d-\d\d)[T ](\d\d:\d\d)(?:(:[0-5]\d)(?:\.\d{1,9})?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$",
+    )
 });
 
 static LOOSE: LazyLock<Regex> = LazyLock::new(|| {
@@ -23,6 +25,7 @@ static REWRITES: LazyLock<Vec<(Regex, &str)>> =
 static NAMED_MONTH: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d\d?) ([a-z]{3,}) (\d{4}|\d\d)([ ,]|$)"));
 static CLOCK: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"(?:^|\dt|\d,? )(\d\d?):(\d\d?)(?::(\d\d))? ?(?:([ap])\.? ?m?\.?$)?"));
+static AFTER_DATE: LazyLock<Regex> = LazyLock::new(|| pattern(r"(T|,? )\d\d?:\d"));
 static DATELESS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d\d?:"));
 
 /// No clock is further from UTC.
@@ -139,6 +142,11 @@ pub fn respelt(text: &str) -> String {
         Some(format!("{century}{}-{month}-{}{}", &parts[3], &parts[1], &text[parts.get(3)?.end()..]))
     });
     numbered.unwrap_or(text)
+}
+
+/// A date without any time that follows it.
+pub fn date_in(text: &str) -> &str {
+    AFTER_DATE.split(text).next().unwrap_or(text)
 }
 
 /// Whether it is a time of day alone.
