@@ -97,7 +97,8 @@ impl Client {
         }
         let analyst = analyst.filter(|_| wait.lacking > 0 || wait.due_ms > now.time_ms + IMMINENT_MS)?;
         let scope = Scope { version: Some(last.position), without_lost: open.request.without_lost };
-        let job = self.ask_marked(analyst, question.clone(), scope, &INTERIM_MARK, drop).await.ok()?;
+        let request = self.request(analyst, question.clone(), scope, &INTERIM_MARK).await.ok()?;
+        let job = self.send_request(request).await.ok()?;
         let answer = self.answer(job, question, drop).await.ok()?;
         Some(Interim { job, caveats: self.caveats(job, last.position).interim(true), saved_by_ms, answer })
     }

@@ -86,6 +86,7 @@ impl State {
             Entry::Verdict(accusation) => self.name(network, beacon, accusation),
             Entry::Chime(chime) => self.strike(network, now, *chime),
             Entry::Alarm(alarm) => self.raise(network, now, alarm),
+            Entry::JointAlarm(alarm) => self.raise_jointly(network, now, alarm).map(|()| None),
             Entry::Handover(handover) => self.hand_over(network, now, handover),
             Entry::Council(motion) => self.hear(network, beacon, motion),
             Entry::Unseat(both) => Arc::make_mut(&mut self.council).suspect(network, &self.roster, both).map(|()| None),
@@ -141,6 +142,7 @@ impl State {
             None => self.council.advanced(network, self, now),
         };
         council.into_iter().for_each(|council| self.install(council, now.time_ms));
+        self.note_date(now);
     }
 
     /// Takes note of a block's digest, for those who will jump over it.
@@ -405,10 +407,13 @@ impl State {
     }
 
     fn abort(&mut self, network: &Network, now: Moment, job: JobId) -> Result<Filing, Rejection> {
-        if self.postpone(network, now, job) {
+        if self.jobs.get(&job).is_some_and(|job| self.spares(job, now)) {
+            return Err(Rejection::NotDue);
+        } else if self.postpone(network, now, job) {
             return Ok(None);
         }
         let (version, why) = Arc::make_mut(&mut self.jobs).abort(&job, now)?;
+        let why = self.with_all_hindrances(&job, why);
         Ok(self.close(network, now, job, Event::Aborted { job, version, why, opened: self.jobs.opened(&job) }))
     }
 
@@ -416,6 +421,7 @@ impl State {
         let present = self.present(network, now);
         self.extension.postponed.remove(&job);
         self.extension.hindered.remove(&job);
+        self.extension.third.hindrances.remove(&job);
         Arc::make_mut(&mut self.jobs).finish(job, self.public.count(), now, present);
         self.publish(end)
     }

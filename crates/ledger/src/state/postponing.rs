@@ -30,7 +30,8 @@ impl State {
                 && !self.is_hopeless(job)
                 && self.has_room_to_postpone(job)
         };
-        if self.rules() < Rules(2) || waited_ms >= PATIENCE_MS || !self.jobs.get(&id).is_some_and(is_owed) {
+        let is_too_late = waited_ms >= PATIENCE_MS && self.believed(now).is_some();
+        if self.rules() < Rules(2) || is_too_late || !self.jobs.get(&id).is_some_and(is_owed) {
             return false;
         }
         self.extension.postponed.insert(id, first_ms);
@@ -50,6 +51,19 @@ impl State {
     pub(super) fn note_hindrance(&mut self, word: Inability) {
         if self.rules() >= Rules(2) && word.hindrance != Hindrance::Messages && self.jobs.get(&word.job).is_some() {
             self.extension.hindered.insert(word.job);
+        }
+        if self.rules() >= Rules(3) {
+            let given =
+                self.extension.third.hindrances.entry(self.jobs.tested_by(&word.job).unwrap_or(word.job)).or_default();
+            *given = given.with(word.hindrance);
+        }
+    }
+
+    /// Any one of those who gave a job up may be a liar, so its refusal has the reasons of all.
+    pub(super) fn with_all_hindrances(&self, job: &JobId, why: Abort) -> Abort {
+        match (why, self.extension.third.hindrances.get(job)) {
+            (Abort::GivenUp(_), Some(&all)) if all.differ() => Abort::GivenUpForSeveral(all),
+            _ => why,
         }
     }
 

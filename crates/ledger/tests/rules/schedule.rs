@@ -173,7 +173,7 @@ fn the_log_has_every_round_of_a_job_that_opens_megabytes_and_keeps_only_one() {
 /// Posts what the council would, and returns each job that it ends with the reason.
 pub fn abort_all(log: &mut Log) -> Vec<(JobId, Abort)> {
     let earlier = log.filed.len();
-    while let Some(job) = log.state.jobs().to_abort(log.now) {
+    while let Some(job) = log.state.to_abort(log.now) {
         log.apply(&Entry::Abort(job)).unwrap();
     }
     let refusal = |filed: &Filed| {
@@ -292,6 +292,20 @@ fn a_job_is_refused_once_more_than_t_members_of_a_committee_have_given_it_up_and
     give_up(&mut log, job, 3).unwrap();
     assert_eq!(abort_all(&mut log), [(job, Abort::GivenUp(Hindrance::Memory))]);
     assert_eq!(running(&log), [next, light]);
+}
+
+#[test]
+fn a_refusal_has_the_honest_members_reason_whether_the_liar_speaks_first_or_last() {
+    for hindrances in [[Hindrance::Messages, Hindrance::Memory], [Hindrance::Memory, Hindrance::Messages]] {
+        let mut log = with_two_analysts();
+        let job = ask(&mut log, 0, 1).unwrap();
+        for (seat, hindrance) in (0..).zip(hindrances) {
+            let word = Inability { job, partition: FIRST, tenure: 0, hindrance };
+            log.apply(&Entry::Inability(Signed::new(&log.network, &log.member(FIRST, seat), word))).unwrap();
+        }
+        let reason = abort_all(&mut log)[0].1.to_string();
+        assert!(hindrances.iter().all(|it| reason.contains(&it.to_string())) && !reason.contains("bug"), "{reason}");
+    }
 }
 
 #[test]
