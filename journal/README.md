@@ -24,6 +24,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [A trip that resembles a saved one](resembling-trips.md)
 - [AM or PM, and statuses that no list has](twelve-hours-and-statuses.md)
 - [Adding cities](adding-cities.md)
+- [All of a driver's file is accounted for](accounting-for-a-file.md)
 - [An idle council](idle-council.md)
 - [Answers at once](answers-at-once.md)
 - [Answers in spreadsheets](answers-in-spreadsheets.md)
@@ -132,6 +133,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [What a valid row is](valid-rows.md)
 - [What surviving bad disks cost](cost-of-surviving-bad-disks.md)
 - [What the driver's page gives back](something-in-return.md)
+- [What the first release's fixes cost](what-the-first-fixes-cost.md)
 - [What the log's state holds](ledger-state.md)
 - [Where a job's time goes](job-time.md)
 - [Who gets a seat](who-gets-a-seat.md)

@@ -36,6 +36,12 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [X3b. Members pledged to a start whose records they lacked](X3b-pledges-without-records.md)
 - [FL1, FL25, PG4, N7. A trip counted twice once its start or its app was corrected](FL1-FL25-PG4-N7-corrected-trips.md)
 - [N13. One unreadable sector beside a sound copy kept a node down](N13-one-unreadable-copy.md)
+- [FL26. A fraction of a second made another trip](FL26-fractions-of-a-second.md)
+- [FL27. A trip was acknowledged and not saved, if its tag equalled another's](FL27-equal-tags.md)
+- [N1. A lost pack's trips had to be given up, though their sources were still on disk](N1-lost-pack.md)
+- [N8, N10. Whole fares were saved as pay, and any offset as the driver's clock](N8-N10-fares-and-offsets.md)
+- [N9. Declined offers that had been saved were not pointed out](N9-saved-offers.md)
+- [Lists of uploads filled narrow lines, and receipts took minutes](lists-of-uploads-fill-narrow-lines.md)
 
 ## Fixed
 
@@ -233,3 +239,53 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [V6. The systemd unit could keep a node down until somebody came](V6-service-waits-for-ever.md)
 - [Replicas reached different states at the upgrade](fork-at-the-upgrade.md)
 - [Release builds wrapped on overflow, where tests panic](overflow-in-release-builds.md)
+- [AN2, AN3. Studies and resumed rounds took more memory than they declared](AN2-AN3-undeclared-memory.md)
+- [C29. Clocks that were wrong for a moment misdated trips, and ended month-long waits, for good](C29-wrong-clocks-last.md)
+- [D7b. An approved sum gave away a lone bonus](D7b-lone-bonus.md)
+- [FL22. With a fast clock, `contribute` and `withdraw` blamed the network](FL22-fast-client-clock.md)
+- [FL28. More rows were saved or dropped unasked](FL28-more-rows-that-are-no-trips.md)
+- [FL3. An upload that was stopped was saved after its driver's withdrawal](FL3-stopped-upload-outlives-withdrawal.md)
+- [H11. A split copied each batch whole, outside the budget of memory](H11-a-splits-copy.md)
+- [JB1, AN4. A table within the limits was too long for the log](JB1-AN4-tables-too-long-for-the-log.md)
+- [JB2. One caller shut the desk of invitations](JB2-one-caller-shuts-the-desk.md)
+- [JB3. No edition was made once its first twenty contributors had withdrawn](JB3-withdrawals-block-an-edition.md)
+- [JB4. A petition that changed nothing was called carried out](JB4-overtaken-petition.md)
+- [KP3. One member's restarts used up its fellows' alarms](KP3-spent-alarms.md)
+- [KP4. After full disks a rescue slept for as long again](KP4-rescue-sleeps-after-full-disks.md)
+- [KP9. When most nodes moved at once and the log went on, none of them noticed](KP9-most-nodes-move-while-the-log-grows.md)
+- [LG1. One wide question stopped the log for good](LG1-wide-answer-stops-the-log.md)
+- [LG2. A machine that had been suspended sent at a hundredth of its line](LG2-suspended-nodes-crawl.md)
+- [LG4. A council of 31 stopped at its first change of term](LG4-change-of-term-stops-the-log.md)
+- [LG5, V5. One long block shut a slow councillor out](LG5-slow-councillor-never-catches-up.md)
+- [LG7. Members that answered probes and could do nothing else were not replaced](LG7-members-adrift.md)
+- [N11, V2. A backlog stopped the log for good](N11-storm-stops-the-log.md)
+- [N15, N16. Liars who lead by turns delay a repair, and a leader that comes back doubles one](N15-liars-lead-by-turns.md)
+- [N18. The leaks that had only been reasoned](N18-reasoned-leaks.md)
+- [N46, N47. The council's voter panicked when it could not remove a file](N46-N47-voter-panics-on-a-removal.md)
+- [OP13. A node that had opened a folder of the second release was killed by a broken link](OP13-killed-by-a-broken-link.md)
+- [OP14. Four smaller faults of the operator's tools](OP14-leads-of-the-operators-tools.md)
+- [OP3, OP6, OP7. Nodes changed programs too soon, or never](OP3-OP6-OP7-changing-programs.md)
+- [P122. With the desk's register lost, the 24 words restored nothing](P122-a-lost-register.md)
+- [P17. Trips that were sent again waited, with a false reason](P17-no-reason-for-resent-trips.md)
+- [P51, V9. A question that timed out named a job that did not exist, or none](P51-V9-a-job-that-cannot-be-found.md)
+- [PG15 and PG16. The researcher's page ignored a version, doubled a study and hid a mistake](PG15-PG16-the-researchers-page.md)
+- [PG17 to PG22. The status pages said that all was well](PG17-PG22-status-pages.md)
+- [PG2, PG3. The driver's page sent withdrawn trips again](PG2-PG3-page-resends-withdrawn-trips.md)
+- [PG6, PG7. The page hid unsaved parts, and kept the wrong tab's receipt](PG6-PG7-stopped-and-doubled-sendings.md)
+- [PG9 and RS12. An old answer passed for the fresh one](PG9-RS12-old-answers-as-fresh.md)
+- [PR1. A decree that dropped a withdrawal made resent trips count twice](PR1-decree-drops-a-withdrawal.md)
+- [PR3. The sums test never read the summary](PR3-sums-test-scans.md)
+- [Q21. A refusal could give only a liar's reason](Q21-a-liars-reason.md)
+- [RS11. An honest request was refused as false](RS11-honest-request-called-false.md)
+- [RS3 to RS5, RS10, and PG10 to PG13. Four programs each guessed what an answer means](RS3-RS5-PG10-PG13-what-an-answer-means.md)
+- [RS6, RS7, RS9 and PG14. What was said of earlier editions was untrue](RS6-RS7-RS9-earlier-answers.md)
+- [RS8. A decree dropped an edition that had been answered](RS8-decree-drops-an-edition.md)
+- [V3. A slow log carried mostly dead entries, and certified no snapshot](V3-slow-log-carries-dead-entries.md)
+- [V4. Repeated posts kept a councillor from reading its links](V4-posts-hold-up-links.md)
+- [V7. `disk_gb` missed the files that have no name](V7-nameless-files.md)
+- [The rounds for robust errors are never checked against the bound on gates](robust-passes-unchecked.md)
+- [No edition got its routine questions once any batch had been given up](routine-questions-after-a-loss.md)
+- [The pages stayed with a silent gateway](silent-gateways.md)
+- [Slow disks or long round trips stopped the log](slow-views-stop-the-log.md)
+- [An upload that waited while sequence numbers were given out again counted twice](uploads-outlive-their-numbers.md)
+- [A withdrawal from a full batch hung if its committee restarted](withdrawal-hangs-after-restarts.md)

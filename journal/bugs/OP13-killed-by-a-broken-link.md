@@ -1,4 +1,4 @@
-# OP11. A node that had opened a folder of the second release was killed by a broken link
+# OP13. A node that had opened a folder of the second release was killed by a broken link
 
 **Status:** fixed
 

@@ -1,4 +1,4 @@
-# OP12. Four smaller faults of the operator's tools
+# OP14. Four smaller faults of the operator's tools
 
 **Status:** fixed
 
