@@ -1,6 +1,6 @@
 # OP11. A node whose `data` was emptied while it ran never recovered
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by.** A test of the operator's tools.
 
@@ -8,7 +8,9 @@
 
 **Cause.** The node watched only `data` itself. Its handles on `log` and `seats` stayed dead.
 
-**Fix.** It watches those too, and starts again. It has seen that no disk came or went, so it leaves a folder behind that keeps the next start from waiting for one.
+**Fix.** It watches those too, and starts again. If only one of them is gone it recovers. If all is, it waits and says what to do, which is [P50](P50-emptied-data.md).
+
+**What failed.** Starting afresh then too, since no disk had come or gone. But `mv data/* NEW_DISK` looks the same, and in a test of the fix the mounts that followed hid 40 acknowledged trips.
 
 **Test.** `the_data_outlives_the_emptying_of_each_running_member_in_turn` in `network/disks.rs`.
 

@@ -58,7 +58,8 @@ fn examine(node: &Dir) -> Result<Data, FileError> {
     Ok(match () {
         () if is_mount_point || data.has(MARK)? => Data::Ready,
         () if was_mounted => Data::Unmounted,
-        () if data.list()?.is_empty() && has_run(node)? => Data::Empty,
+        // A councillor whose `data` is emptied under it may make that folder again before it notices.
+        () if data.list()?.iter().all(|it| it.name == "council") && has_run(node)? => Data::Empty,
         () => Data::Ready,
     })
 }
@@ -111,11 +112,6 @@ pub(crate) async fn watch(folder: Folder) -> Result<(), NodeError> {
         sleep(LOOK).await;
     }
     tracing::warn!("`data` was emptied, moved, deleted, unmounted or mounted over");
-    if data.check_place().is_ok() {
-        // Whoever is deleting may be about to take `data` too. If not, the next start has no disk to wait for.
-        sleep(LOOK).await;
-        _ = data.make_folder("log");
-    }
     Err(NodeError::Moved)
 }
 

@@ -61,6 +61,11 @@ fn the_data_outlives_the_emptying_of_each_running_member_in_turn() {
         for name in names_in(&data).into_iter().filter(|name| name.starts_with(lost)) {
             _ = fs::rename(data.join(&name), network.dir().join(format!("lost-{index}-{name}")));
         }
+        if lost.is_empty() {
+            let log = network.dir().join(format!("lost-{index}-node.log"));
+            eventually("it waits", || fs::read_to_string(&log).unwrap().contains("waiting for a disk to be mounted"));
+            fs::rename(&data, network.dir().join("emptied")).unwrap();
+        }
         let has_shares = |seat: &String| names_in(&data.join("seats").join(seat).join("shares")).len() > 2;
         eventually("it has the log", || data.join("log/blocks").exists());
         eventually("it has shares", || names_in(&data.join("seats")).iter().any(has_shares));

@@ -107,7 +107,7 @@ impl Log {
             writer: Mutex::new(Writer { blocks: BlockFiles::default(), saved, candidates: Candidates::default() }),
             saving: Mutex::default(),
             is_on_disk: true.into(),
-            vouched: Watermark::open(&dir, unread.is_some())?,
+            vouched: Watermark::open(&dir)?,
             tail: Mutex::default(),
             unsaved: Notify::new(),
             due: watch::Sender::default(),

@@ -41,10 +41,10 @@ impl Mark {
 }
 
 impl Watermark {
-    /// The caller syncs the folder. Unless it `is_needed`, the two files of blocks stand in for one that cannot be read.
-    pub fn open(dir: &Dir, is_needed: bool) -> Result<Self> {
+    /// The caller syncs the folder.
+    pub fn open(dir: &Dir) -> Result<Self> {
         let file = dir.file_to_write("vouched")?;
-        let bytes = file.read().or_else(|error| if is_needed { Err(error) } else { Ok(Vec::new()) })?;
+        let bytes = file.read()?;
         let sound = bytes.split_first_chunk().filter(|(sum, level)| is_checksum_of(&Digest(**sum), level));
         let inherited = sound.and_then(|(_, level)| borsh::from_slice(level).ok());
         if inherited.is_none() {

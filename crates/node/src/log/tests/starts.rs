@@ -151,7 +151,7 @@ fn a_snapshot_outlasts_a_flipped_bit_in_either_copy_and_in_both() {
 fn a_node_starts_whole_though_any_one_file_never_reads() {
     let node = Stopped::new();
     copies::write(node.folder().dir().unwrap(), "pledge", &vec![node.decree()]).unwrap();
-    let of_log = ["snapshot", "snapshot.copy", "blocks", "blocks.copy", "vouched"].map(|name| node.file(name));
+    let of_log = ["snapshot", "snapshot.copy", "blocks", "blocks.copy"].map(|name| node.file(name));
     for path in of_log.into_iter().chain(["pledge", "pledge.copy"].map(|name| node.scratch.path().join(name))) {
         let _failing = faults::fail(&path, Call::Read);
         let (log, replica) = node.start().unwrap();
@@ -163,7 +163,7 @@ fn a_node_starts_whole_though_any_one_file_never_reads() {
 async fn a_file_that_cannot_be_read_is_left_alone_unless_another_stands_in_for_it() {
     let cases: [(&[&str], Option<&str>); 5] = [
         (&["blocks"], Some("blocks.copy")),
-        (&["blocks", "vouched"], Some("blocks.copy")),
+        (&["vouched"], None),
         (&["snapshot"], Some("snapshot.copy")),
         (&BLOCKS, None),
         (&["snapshot", "snapshot.copy"], None),
