@@ -1,6 +1,6 @@
 # AN5. Square roots that cancel were rounded wrongly
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by.** A test of answers against exact arithmetic.
 

@@ -42,6 +42,8 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [N8, N10. Whole fares were saved as pay, and any offset as the driver's clock](N8-N10-fares-and-offsets.md)
 - [N9. Declined offers that had been saved were not pointed out](N9-saved-offers.md)
 - [Lists of uploads filled narrow lines, and receipts took minutes](lists-of-uploads-fill-narrow-lines.md)
+- [AN5. Square roots that cancel were rounded wrongly](AN5-roots-that-cancel.md)
+- [OP11. A node whose `data` was emptied while it ran never recovered](OP11-emptied-while-running.md)
 
 ## Fixed
 
@@ -211,7 +213,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [Release did not wait for a top-up](release-amid-a-top-up.md)
 - [A transfer that never ended, beside slow members and a liar](slow-senders-beside-a-liar.md)
 - [Liars who claim what a crew has kept](claiming-what-a-crew-kept.md)
-- [AN5. Square roots that cancel were rounded wrongly](AN5-roots-that-cancel.md)
 - [C30, C31. After full disks, a decree with all its pledges lost every trip, or dropped an answered job](C30-full-disks-then-a-decree.md)
 - [FL10, FL18. Files were dropped or garbled without a word](FL10-FL18-files-unread.md)
 - [FL12, PG1, PG8. Cash tips were taken off the pay, or their empty cells dropped trips](FL12-PG1-PG8-tips.md)
@@ -232,7 +233,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [N2. With short uploads, a full partition was likelier to be lost than promised](N2-short-uploads.md)
 - [OP1. After the first switch, `saved_at` left out old trips, and nodes' states differed](OP1-days-at-the-upgrade.md)
 - [OP10. A founder that was restored from its key in the first term never voted again](OP10-restored-founder.md)
-- [OP11. A node whose `data` was emptied while it ran never recovered](OP11-emptied-while-running.md)
 - [OP12. A start that was refused on another node's disk left the node waiting for that disk](OP12-refused-start-leaves-a-mark.md)
 - [RS1 and RS2. Reviewers signed something other than what ran](RS1-reviewers-sign-other-than-what-runs.md)
 - [U13, U14. A damaged key file withdrew nothing, and output was cut short, each with exit 0](U13-U14-key-files-and-cut-output.md)
