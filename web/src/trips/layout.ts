@@ -8,33 +8,61 @@ import { type Row, type Table, attempt, checkWidth } from "./table.ts";
 import { isAmount, looks } from "./words.ts";
 
 const MONEY: Field[] = ["base_pay_cents", "tip_cents", "bonus_cents", "total_cents"];
+/** What a row of totals adds up, the pay first. */
+const SUMMED: Field[] = ["base_pay_cents", "tip_cents", "bonus_cents", "distance_m", "duration_s"];
 
 const isTime = (cell: string) => !isNaN(timeOfDay(cell));
 
 /** Sets aside totals and unused rows by a first guess at the columns, and notes the rows that are short or under a caption. */
 export function sortRows(table: Table, recipe: Recipe) {
-  const earlier = new Set<number>();
-  let soFar = 0;
+  const above = new Above();
   let caption: string | undefined;
   for (const row of table.rows.splice(0)) {
-    const pay = sumOf(recipe.fields.base_pay_cents, table, row, "cents") || 0;
+    const figures = SUMMED.map((field) => sumOf(recipe.fields[field], table, row, field) || 0);
     const line = new Line(table, recipe, row);
     const words = line.caption();
     if (line.isUnsplit()) table.rows.push(row);
     else if (words) {
       caption = t('it is under the line "{0}"', words);
       table.blanks.push(row.place.row);
-    } else if (line.isCalledTotal() || (pay !== 0 && earlier.has(soFar - pay) && line.isUndated()))
-      table.totals.push(row);
+    } else if (line.isCalledTotal() || (above.comeTo(figures) && line.isUndated())) table.totals.push(row);
     else if (line.isBlank()) table.blanks.push(row.place.row);
     else {
       const sign = row.cells.length < table.header.length ? attempt(() => checkWidth(table, row))?.message : caption;
       if (sign) table.signs.set(row.place.row, sign);
       while (row.cells.length < table.header.length) row.cells.push("");
       table.rows.push(row);
-      earlier.add(soFar);
-      soFar += pay;
+      above.push(figures);
     }
+  }
+}
+
+/** The running sums of the rows that were kept. */
+class Above {
+  /** Before each row, and after the last. */
+  private readonly sums = [SUMMED.map(() => 0)];
+  /** The first and the last row that have so much pay before them. */
+  private readonly byPay = new Map<number, number[]>();
+
+  push(figures: number[]) {
+    const row = this.sums.length - 1;
+    const before = this.sums[row];
+    this.byPay.set(before[0], [this.byPay.get(before[0])?.[0] ?? row, row]);
+    this.sums.push(before.map((sum, at) => sum + figures[at]));
+  }
+
+  /** Whether the last few add up to each figure that is given. The pay of one row alone shows nothing. */
+  comeTo(figures: number[]): boolean {
+    const end = this.sums.length - 1;
+    const firsts = this.byPay.get(this.sums[end][0] - figures[0]);
+    if (!firsts || figures[0] === 0) return false;
+    return firsts.some((first) => {
+      const rows = end - first;
+      // Each was rounded by itself.
+      const addsUp = (it: number, at: number) =>
+        !it || Math.abs(this.sums[end][at] - this.sums[first][at] - it) <= rows;
+      return (rows > 1 || figures.filter(Boolean).length > 1) && figures.every(addsUp);
+    });
   }
 }
 
@@ -47,8 +75,9 @@ class Line {
 
   /** Whether nothing says when it began. A start may be midnight. */
   isUndated(): boolean {
-    if (this.hasColumn("started_on") && this.hasColumn("started_at")) return !isTime(this.cell("started_at"));
-    return !this.row.cells.some(isTime);
+    const hasBoth = this.hasColumn("started_on") && this.hasColumn("started_at");
+    const lengths = Number(hasBoth && isTime(this.cell("duration_s")));
+    return this.row.cells.filter(isTime).length === lengths;
   }
 
   /** The word alone settles nothing, since a store may have it in its name. */
@@ -62,15 +91,13 @@ class Line {
 
   isBlank(): boolean {
     const { cells } = this.row;
-    const isUnpaid = this.hasColumn("base_pay_cents")
-      ? this.lacks(MONEY)
-      : !cells.slice(1).some((it) => looks(it, "something") && isAmount(it));
+    const hasNoAmount = () => !cells.slice(1).some((it) => looks(it, "something") && isAmount(it));
+    const isUnpaid = this.hasColumn("base_pay_cents") ? this.lacks(MONEY) : hasNoAmount();
     if (!isUnpaid) return false;
     // A row of another width may have its figures in the wrong cells.
     const isAligned = cells.length === this.table.header.length;
-    return (
-      !cells.some((it) => looks(it, "something") && isTime(it)) || (isAligned && this.lacks(["ended_at", "duration_s"]))
-    );
+    const times = cells.filter((it) => looks(it, "something") && isTime(it)).length;
+    return times === 0 || (isAligned && times === 1 && hasNoAmount() && this.lacks(["ended_at", "duration_s"]));
   }
 
   /** Whether it may be a trip whose cells are parted in some other way. */

@@ -1,6 +1,6 @@
 //! The rows of a driver's table that are plainly no trips. They are set aside first, so that they decide nothing about the rest.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use super::clock::{respelt, time_of_day};
 use super::table::Row;
@@ -8,20 +8,26 @@ use super::words::{is_amount, looks};
 use super::{Recipe, Table};
 
 const MONEY: [&str; 4] = ["base_pay_cents", "tip_cents", "bonus_cents", "total_cents"];
+/// What a row of totals adds up, the pay first.
+const SUMMED: [&str; 5] = ["base_pay_cents", "tip_cents", "bonus_cents", "distance_m", "duration_s"];
+
+type Figures = [i128; SUMMED.len()];
 
 /// Sets aside totals and unused rows by a first guess at the columns, and notes the rows that are short or under a caption.
+/// The driver may yet correct the guess, so a row stays if any other cell could make it a trip.
 pub fn sort_rows(table: &mut Table, recipe: &Recipe) {
-    let (mut so_far, mut earlier) = (0, HashSet::new());
+    let mut above = Above { sums: vec![Figures::default()], by_pay: HashMap::new() };
     let mut caption = None;
     for mut row in std::mem::take(&mut table.rows) {
-        let pay = recipe.fields.get("base_pay_cents").and_then(|it| it.sum(table, &row, "cents")).unwrap_or(0);
+        let figures =
+            SUMMED.map(|field| recipe.fields.get(field).and_then(|it| it.sum(table, &row, field)).unwrap_or(0));
         let line = Line { table, recipe, row: &row };
         if line.is_unsplit() {
             table.rows.push(row);
         } else if let Some(text) = line.caption() {
             caption = Some(format!("it is under the line \"{text}\""));
             table.blanks.push(row.place.row);
-        } else if line.is_called_total() || pay != 0 && earlier.contains(&(so_far - pay)) && line.is_undated() {
+        } else if line.is_called_total() || above.come_to(figures) && line.is_undated() {
             table.totals.push(row);
         } else if line.is_blank() {
             table.blanks.push(row.place.row);
@@ -31,9 +37,38 @@ pub fn sort_rows(table: &mut Table, recipe: &Recipe) {
             table.signs.extend(sign.map(|it| (row.place.row, it)));
             row.cells.resize(row.cells.len().max(table.header.len()), String::new());
             table.rows.push(row);
-            earlier.insert(so_far);
-            so_far += pay;
+            above.push(figures);
         }
+    }
+}
+
+/// The running sums of the rows that were kept.
+struct Above {
+    /// Before each row, and after the last.
+    sums: Vec<Figures>,
+    /// The first and the last row that have so much pay before them.
+    by_pay: HashMap<i128, [usize; 2]>,
+}
+
+impl Above {
+    fn push(&mut self, figures: Figures) {
+        let row = self.sums.len() - 1;
+        let before = self.sums[row];
+        self.by_pay.entry(before[0]).or_insert([row; 2])[1] = row;
+        self.sums.push(std::array::from_fn(|at| before[at] + figures[at]));
+    }
+
+    /// Whether the last few add up to each figure that is given. The pay of one row alone shows nothing.
+    fn come_to(&self, figures: Figures) -> bool {
+        let end = self.sums.len() - 1;
+        let given = || (0..SUMMED.len()).filter(|&at| figures[at] != 0);
+        let firsts = self.by_pay.get(&(self.sums[end][0] - figures[0])).filter(|_| figures[0] != 0);
+        firsts.into_iter().flatten().any(|&first| {
+            let rows = (end - first) as i128;
+            // Each was rounded by itself.
+            let adds_up = |at: usize| (self.sums[end][at] - self.sums[first][at] - figures[at]).abs() <= rows;
+            (rows > 1 || given().count() > 1) && given().all(adds_up)
+        })
     }
 }
 
@@ -54,16 +89,16 @@ impl Line<'_> {
             && !fields.iter().any(|it| looks(self.cell(it), "something"))
     }
 
-    fn has_no_time(&self) -> bool {
-        !self.row.cells.iter().any(|it| looks(it, "something") && time_of_day(it).is_some())
+    fn times(&self) -> usize {
+        self.row.cells.iter().filter(|it| looks(it, "something") && time_of_day(it).is_some()).count()
     }
 
     /// Whether nothing says when it began. A start may be midnight.
     fn is_undated(&self) -> bool {
-        match self.recipe.column("started_on") {
-            Some(_) if self.recipe.column("started_at").is_some() => time_of_day(self.cell("started_at")).is_none(),
-            _ => self.row.cells.iter().all(|it| time_of_day(it).is_none()),
-        }
+        let is_time = |cell: &str| time_of_day(cell).is_some();
+        let has_both = ["started_on", "started_at"].iter().all(|it| self.recipe.column(it).is_some());
+        let lengths = usize::from(has_both && is_time(self.cell("duration_s")));
+        self.row.cells.iter().filter(|it| is_time(it)).count() == lengths
     }
 
     /// The word alone settles nothing, since a store may have it in its name.
@@ -74,13 +109,13 @@ impl Line<'_> {
     }
 
     fn is_blank(&self) -> bool {
-        let is_unpaid = match self.recipe.column("base_pay_cents") {
-            Some(_) => self.lacks(&MONEY),
-            None => !self.row.cells.iter().skip(1).any(|it| looks(it, "something") && is_amount(it)),
-        };
+        let has_no_amount = || !self.row.cells.iter().skip(1).any(|it| looks(it, "something") && is_amount(it));
+        let is_unpaid =
+            if self.recipe.column("base_pay_cents").is_some() { self.lacks(&MONEY) } else { has_no_amount() };
         // A row of another width may have its figures in the wrong cells.
         let is_aligned = self.row.cells.len() == self.table.header.len();
-        is_unpaid && (self.has_no_time() || is_aligned && self.lacks(&["ended_at", "duration_s"]))
+        let has_only_start = || self.times() == 1 && has_no_amount() && self.lacks(&["ended_at", "duration_s"]);
+        is_unpaid && (self.times() == 0 || is_aligned && has_only_start())
     }
 
     /// Whether it may be a trip whose cells are parted in some other way.
