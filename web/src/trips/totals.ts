@@ -3,7 +3,7 @@
 import { t } from "../ui/language.ts";
 import { signedIn } from "./amount.ts";
 import { type Recipe, dayOf } from "./recipe.ts";
-import { cellOf, partsOf, sumOf, term } from "./source.ts";
+import { cellOf, isCash, partsOf, sumOf, term } from "./source.ts";
 import { type Row, type Table, Unusable, cellAt, orNaN } from "./table.ts";
 
 const EARNED = ["base_pay_cents", "tip_cents", "bonus_cents"] as const;
@@ -33,12 +33,12 @@ export function allAddUp(table: Table, recipe: Recipe): boolean {
   return found.includes(true) && !found.includes(false);
 }
 
-/** A row's total must be what its trip earned, give or take what the driver has said is not pay, or has added. */
+/** A row's total must be what its trip earned, give or take what the driver has said is not pay, or has added in cash. */
 export function checkRow(table: Table, recipe: Recipe, row: Row, earned: number) {
   const total = totalOf(table, recipe, row);
   if (isNaN(total)) return;
   const { column, unit } = recipe.fields.total_cents!;
-  const added = EARNED.flatMap((field) => recipe.fields[field]?.plus ?? []).filter((it) => it.is_told);
+  const added = EARNED.flatMap((field) => recipe.fields[field]?.plus ?? []).filter((it) => it.is_told && isCash(it));
   const ignored = [...(recipe.ignored ?? []), ...added.map((it) => it.column)].map((it) =>
     orNaN(() => signedIn(table, cellAt(table, row, it) || "0", "cents", unit)),
   );

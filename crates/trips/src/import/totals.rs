@@ -32,11 +32,15 @@ pub fn all_add_up(table: &Table, recipe: &Recipe) -> bool {
 }
 
 /// A row's total must be what its trip earned, give or take what the driver has said is not pay, such as tolls.
-/// It need not have what they have added, such as a tip in cash.
+/// It need not have the cash that they have added.
 pub fn check_row(table: &Table, recipe: &Recipe, row: &Row, earned: i128) -> Result<(), ImportError> {
     let Some(total) = total(table, recipe, row) else { return Ok(()) };
     let unit = recipe.fields["total_cents"].unit.as_deref();
-    let added = EARNED.iter().filter_map(|&it| recipe.fields.get(it)).flat_map(|it| &it.plus).filter(|it| it.is_told);
+    let added = EARNED
+        .iter()
+        .filter_map(|&it| recipe.fields.get(it))
+        .flat_map(|it| &it.plus)
+        .filter(|it| it.is_told && it.is_cash());
     let apart = recipe.ignored.iter().chain(added.flat_map(|it| &it.column));
     let ignored = apart.filter_map(|it| signed_in(table, table.cell(row, it), "cents", unit).ok());
     let mut gaps = vec![total - earned];

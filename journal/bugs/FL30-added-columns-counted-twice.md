@@ -1,0 +1,15 @@
+# FL30. Added columns counted twice
+
+**Status:** fixed
+
+**Found by.** A test of the rewritten importers against release 49f3c0c.
+
+**How it showed.** `--add "bonus_cents=Peak pay" --set pay_has_bonus=yes` saved $31 for $22. A Total of $22 stopped neither that nor a fee that was taken off twice.
+
+**Cause.** What holds for a tip in cash, that no figure of the app includes it, was applied to every added or subtracted column.
+
+**Fix.** It holds only for an added column whose heading says cash. Where a tip or a bonus has no column of its own, the yes is about the first other one that is added.
+
+**Test.** Four cases of `crates/trips/tests/exports/tables.json`, from "a tip that is only added". Each failed first on the page, and both importers pass them.
+
+**Cost.** Cash under a heading such as Extra is treated like any other tip: if it is the only one, `pay_has_tips=yes` takes it off the pay, and a total without it refuses the file.
