@@ -13,3 +13,7 @@
 **Test.** Four cases of `crates/trips/tests/exports/tables.json`, from "a tip that is only added". Each failed first on the page, and both importers pass them.
 
 **Cost.** Cash under a heading such as Extra is treated like any other tip: if it is the only one, `pay_has_tips=yes` takes it off the pay, and a total without it refuses the file.
+
+## Lengths
+
+`--add "added_s=Minutes to pickup"` saved 3,000 s for 2,700 s, since it was also added to rows whose ends already held it. It no longer is, where the ends leave room for it beside the row's own length, or where the row has no length and runs from accepting. "A pickup is not added to ends that already hold it" failed first. So did "a row with no end takes the guessed duration", which had been loosened to 900 s and expects the true 1,200 s again.

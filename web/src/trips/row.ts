@@ -7,12 +7,13 @@ import { type Order, dateIn, isDateless, nearsChangeOfClocks, ownOffset, timesta
 import { dateOrder } from "./guess.ts";
 import { MOST_AT_ONCE } from "./plausible.ts";
 import { type Field, type Recipe, answerTo, has } from "./recipe.ts";
-import { type Source, cellOf, columnIn, mainPart, partsOf, term } from "./source.ts";
+import { type Source, cellOf, columnIn, columnsOf, mainPart, partsOf, sumOf, term } from "./source.ts";
 import { asMeant } from "./swapped-dates.ts";
 import { type Row, type Table, Unusable, attempt, checkWidth, find, orNaN } from "./table.ts";
 import { addsUp } from "./totals.ts";
 import { SERVICES, type Trip } from "./trip.ts";
 import { firstHour, fromHour } from "./twelve-hours.ts";
+import { SLACK_S } from "./unused.ts";
 import { isCompleted, looks, namesOtherMoney, says, slug, usualName } from "./words.ts";
 
 /** A clock of twelve hours shows a time again after so long. */
@@ -197,8 +198,17 @@ export class Reader {
     const added = added_s && (isGiven || added_s.is_told) ? this.added(added_s) : 0;
     return this.field(isGiven ? "duration_s" : "ended_at", (text, source) => {
       const seconds = isGiven ? this.amount("duration_s", text, source) : this.until(start, text, source);
-      return this.within(seconds + added, "duration", text);
+      const isHeld = !isGiven && added > 0 && this.endsHold(seconds, added);
+      return this.within(isHeld ? seconds : seconds + added, "duration", text);
     });
+  }
+
+  /** Whether added time already lies between the start and the end. */
+  private endsHold(span: number, added: number): boolean {
+    const { duration_s, added_s, started_at } = this.recipe.fields;
+    const length = sumOf(duration_s, this.table, this.row, "duration_s");
+    if (length > 0) return span - length >= added - Math.min(SLACK_S, Math.floor(added / 2));
+    return added < span && says(started_at?.column, "accepted") && columnsOf(added_s).every((it) => says(it, "pickup"));
   }
 
   private added(source: Source): number {

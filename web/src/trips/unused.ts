@@ -24,7 +24,7 @@ import {
 } from "./words.ts";
 
 const DAY_S = 86_400;
-const SLACK_S = 90;
+export const SLACK_S = 90;
 const MOST_STATUSES = 8;
 
 /** A column that the driver must use or ignore, the field that it most likely belongs to, and one of its cells. */

@@ -12,6 +12,7 @@ use super::recipe::NOT_DOLLARS;
 use super::swapped_dates::as_meant;
 use super::table::Row;
 use super::twelve_hours::{first_hour, from_hour};
+use super::unused::SLACK_S;
 use super::words::{is_completed, looks, names_other_money, says, slug, usual_name};
 use super::{Recipe, Source, Table, totals};
 use crate::columns::with_numbers;
@@ -216,8 +217,23 @@ impl RowReader<'_> {
         self.field(if is_given { "duration_s" } else { "ended_at" }, |text, source| {
             let seconds =
                 if is_given { self.amount("duration_s", text, source)? } else { self.until(start, text, source)? };
-            within(seconds + added, Attribute::Duration, text)
+            let is_held = !is_given && added > 0 && self.ends_hold(seconds as i128, added as i128);
+            within(if is_held { seconds } else { seconds + added }, Attribute::Duration, text)
         })
+    }
+
+    /// Whether added time already lies between the start and the end: they leave room for it beside the row's own length,
+    /// or the row has none, and it is a pickup after accepting.
+    fn ends_hold(&self, span: i128, added: i128) -> bool {
+        let Self { table, row, recipe } = *self;
+        match recipe.fields.get("duration_s").and_then(|it| it.sum(table, row, "duration_s")) {
+            Some(length @ 1..) => span - length >= added - SLACK_S.min(added / 2),
+            _ => {
+                added < span
+                    && recipe.column("started_at").is_some_and(|it| says(it, "accepted"))
+                    && recipe.fields["added_s"].columns().all(|it| says(it, "pickup"))
+            }
+        }
     }
 
     /// An end without a date is the next time that the clock shows it.

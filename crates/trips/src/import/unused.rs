@@ -18,7 +18,7 @@ use super::{Recipe, Source, Table, pattern};
 
 const DAY_S: i128 = 86_400;
 /// Times and lengths are often rounded to the minute.
-const SLACK_S: i128 = 90;
+pub const SLACK_S: i128 = 90;
 /// A column with more different words than these is no status.
 const MOST_STATUSES: usize = 8;
 
