@@ -9,6 +9,8 @@ use crate::import::{
 
 /// So many harmless values of a column are remembered. Patterns are slow beside reading a row.
 const MOST_REMEMBERED: usize = 4096;
+/// After so many other words, one that spells a currency does so by chance, as an airport's code may.
+const MOST_BESIDE_CURRENCY: usize = 8;
 
 /// A column that is not read.
 #[derive(Clone, Default)]
@@ -21,7 +23,7 @@ pub(crate) struct Extra {
     is_undone: bool,
     is_money: bool,
     is_total: bool,
-    /// Whether its first value was a currency.
+    /// Whether it names currencies, by its heading or a value.
     is_currency: bool,
     has_gaps: bool,
     harmless: HashSet<String>,
@@ -35,7 +37,17 @@ impl Extra {
             let is_money =
                 (is_total || says(heading, "money")) && !is_bare_rate(heading) && !is_any(&["label", "kind"]);
             let (is_status, is_undone) = (says(heading, "status"), heads_undone(heading));
-            Self { position, heading: heading.clone(), is_status, is_undone, is_money, is_total, ..Self::default() }
+            let is_currency = says(heading, "currency") && !is_money;
+            Self {
+                position,
+                heading: heading.clone(),
+                is_currency,
+                is_status,
+                is_undone,
+                is_money,
+                is_total,
+                ..Self::default()
+            }
         };
         header.iter().enumerate().filter(|&(position, _)| !read.contains(&Some(position))).map(extra).collect()
     }
@@ -48,9 +60,7 @@ impl Extra {
         if value.is_empty() || is_headed && !is_known && looks(value, "nothing") {
             self.has_gaps = true;
         } else if !is_known && (is_headed || !is_figures(value)) && !is_own_sum() {
-            if self.harmless.is_empty() {
-                self.is_currency = is_a_currency(value);
-            }
+            self.is_currency |= self.harmless.len() <= MOST_BESIDE_CURRENCY && is_plainly_currency(value);
             // One value that means completed makes statuses of the others, whatever their words.
             if !self.is_status && !self.is_undone && looks(value, "completed") {
                 self.is_status = true;
@@ -76,9 +86,14 @@ impl Extra {
         is_undone(value)
             || self.is_undone && !looks(value, "no") && !looks(value, "zero")
             || self.is_status && !self.is_undone && !is_done().unwrap_or_else(is_time)
-            || self.is_currency && !value.eq_ignore_ascii_case("usd")
+            || self.is_currency && !looks(value, "us_money") && !looks(value, "nothing")
             || self.is_money && !looks(value, "zero") && (looks(value, "number") || looks(value, "dollars"))
     }
+}
+
+/// Whether it is a currency and hardly anything else. RON is, but ron may be a name and fr a language.
+fn is_plainly_currency(value: &str) -> bool {
+    is_a_currency(value) && (value.len() == 3 && value == value.to_uppercase() || !looks(value, "everyday_word"))
 }
 
 /// Whether it is a number, a time or an id in hexadecimal, and so no word.

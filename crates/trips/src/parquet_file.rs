@@ -42,7 +42,7 @@ impl ParquetSource {
             leaves.iter().map(|leaf| leaf.path().parts().first().cloned().unwrap_or_default()).collect();
         let positions = columns::find(&header, needs_driver)?;
         let mut extras = Extra::all(&header, &positions);
-        // A list or a blob is no amount, and no status.
+        // A list is no amount, and no status.
         extras.retain(|it| Meaning::of(&leaves[it.position], READ.len()).is_ok());
         Ok(Self {
             file,
@@ -136,6 +136,8 @@ fn guarded<T>(decode: impl FnOnce() -> Result<T, ReadError>) -> Result<T, ReadEr
 #[derive(Clone, Copy, PartialEq)]
 enum Meaning {
     Plain,
+    /// An extra column with no annotation, whose bytes may be text or a blob.
+    Untyped,
     Unsigned,
     Uuid,
     Decimal {
@@ -154,7 +156,6 @@ impl Meaning {
         let is_extra = index >= READ.len();
         let has_text = match column.physical_type() {
             Physical::INT96 | Physical::BOOLEAN => is_extra,
-            Physical::BYTE_ARRAY | Physical::FIXED_LEN_BYTE_ARRAY => !is_extra || column.converted_type() != Type::NONE,
             _ => true,
         };
         if !has_text || column.max_rep_level() > 0 || column.path().parts().len() > 1 {
@@ -177,6 +178,7 @@ impl Meaning {
             }
             (_, Type::UINT_8 | Type::UINT_16 | Type::UINT_32 | Type::UINT_64) => Self::Unsigned,
             (_, Type::INT_8 | Type::INT_16 | Type::INT_32 | Type::INT_64 | Type::UTF8 | Type::ENUM) => Self::Plain,
+            (None, Type::NONE) if is_extra => Self::Untyped,
             (None | Some(LogicalType::Unknown), Type::NONE) => Self::Plain,
             _ => return unreadable,
         })
@@ -184,7 +186,7 @@ impl Meaning {
 
     fn integer(self, signed: i64, unsigned: u64) -> Vec<u8> {
         let text = match self {
-            Self::Plain | Self::Uuid => signed.to_string(),
+            Self::Plain | Self::Untyped | Self::Uuid => signed.to_string(),
             Self::Unsigned => unsigned.to_string(),
             Self::Decimal { scale } => decimal(signed.into(), scale),
             Self::LocalTime { nanoseconds } => match signed.checked_mul(nanoseconds) {
@@ -209,6 +211,7 @@ impl Meaning {
                     .flat_map(|(index, byte)| format!("{}{byte:02x}", hyphen(index)).into_bytes())
                     .collect()
             }
+            (Self::Untyped, _) if str::from_utf8(bytes).is_err() => "(bytes)".into(),
             _ => bytes.to_vec(),
         }
     }

@@ -212,6 +212,28 @@ fn a_time_of_cancellation_refuses_a_parquet_file() {
 }
 
 #[test]
+fn parquet_strings_that_are_plain_bytes_are_read_in_extra_columns_too() {
+    let file =
+        |value| parquet_of([&format!("{HEADER},status"), &format!("{ROW},{value}")], ("status", "binary", "", 0.0));
+    assert!(complaint(file("cancelled")).starts_with("row 1, column \"status\""));
+    assert_eq!(file("completed").unwrap().check().unwrap().rows, 1);
+}
+
+fn with_extra(column: &str, [first, second]: [&str; 2]) -> Result<Reader, ReadError> {
+    csv(format!("{HEADER},{column}\n{ROW},{first}\n{ROW},{second}"))
+}
+
+#[test]
+fn another_currency_refuses_the_file_though_it_is_not_the_first_value() {
+    for column in ["ccy", "zork"] {
+        for values in [["n/a", "MXN"], ["US$", "MX$"], ["$", "€"], ["unknown", "mxn"], ["USD", "ron"], ["", "RON"]] {
+            assert!(complaint(with_extra(column, values)).contains(column), "{values:?}");
+        }
+        assert_eq!(with_extra(column, ["USD", "US$"]).unwrap().check().unwrap().rows, 2);
+    }
+}
+
+#[test]
 fn a_row_without_its_driver_refuses_the_file() {
     let rows = [HEADER, ROW, &row_with("driver_id", " ")];
     assert!(complaint(csv(rows.join("\n"))).starts_with("line 3, column driver_id: it is empty"));
