@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use crate::columns::{Positions, Record};
 use crate::import::{
     answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, time_of_day,
+    words,
 };
 
 /// So many harmless values of a column are remembered. Patterns are slow beside reading a row.
@@ -21,6 +22,8 @@ pub(crate) struct Extra {
     is_status: bool,
     /// Whether it marks those that were not.
     is_undone: bool,
+    /// Whether it is free text, in which one word says nothing of the other rows.
+    is_remarks: bool,
     is_money: bool,
     is_total: bool,
     /// Whether it names currencies, by its heading or a value.
@@ -36,12 +39,14 @@ impl Extra {
             let is_total = says(heading, "total") && !is_any(&["length", "harmless", "count", "numbering"]);
             let is_money =
                 (is_total || says(heading, "money")) && !is_bare_rate(heading) && !is_any(&["label", "kind"]);
-            let (is_status, is_undone) = (says(heading, "status"), heads_undone(heading));
+            let is_status = says(heading, "status") && !is_any(&["count", "measure"]);
+            let (is_undone, is_remarks) = (heads_undone(heading), says(heading, "remarks"));
             let is_currency = says(heading, "currency") && !is_money;
             Self {
                 position,
                 heading: heading.clone(),
                 is_currency,
+                is_remarks,
                 is_status,
                 is_undone,
                 is_money,
@@ -62,7 +67,7 @@ impl Extra {
         } else if !is_known && (is_headed || !is_figures(value)) && !is_own_sum() {
             self.is_currency |= self.harmless.len() <= MOST_BESIDE_CURRENCY && is_plainly_currency(value);
             // One value that means completed makes statuses of the others, whatever their words.
-            if !self.is_status && !self.is_undone && looks(value, "completed") {
+            if !self.is_status && !self.is_undone && !self.is_remarks && looks(value, "completed") {
                 self.is_status = true;
                 if self.harmless.iter().any(|earlier| self.tells(earlier)) {
                     return true;
@@ -79,11 +84,17 @@ impl Extra {
     }
 
     fn tells(&self, value: &str) -> bool {
-        // A time of completion says no more than the row does.
+        // A time of completion says no more than the row does. A zero may be a no, and a small number a status's code.
+        let is_figure = |it: f64| it > 1e9 || it > 1.0 && !says(&self.heading, "coded");
         let is_time =
-            || time_of_day(value).is_some() || looks(value, "date") || value.parse::<f64>().is_ok_and(|it| it > 1e9);
-        let is_done = || answers_heading(&self.heading, value).or_else(|| is_completed(&self.heading, value));
-        is_undone(value)
+            || time_of_day(value).is_some() || looks(value, "date") || value.parse::<f64>().is_ok_and(is_figure);
+        let is_done = || {
+            let heading = words(&self.heading);
+            let asked = ["trip ", "ride ", "order ", "delivery "].iter().find_map(|it| heading.strip_prefix(it));
+            answers_heading(asked.unwrap_or(&heading), value).or_else(|| is_completed(&heading, value))
+        };
+        let is_passed_check = || says(&self.heading, "inspection") && matches!(&*words(value), "pass" | "passed");
+        is_undone(value) && !is_passed_check()
             || self.is_undone && !looks(value, "no") && !looks(value, "zero")
             || self.is_status && !self.is_undone && !is_done().unwrap_or_else(is_time)
             || self.is_currency && !looks(value, "us_money") && !looks(value, "nothing")

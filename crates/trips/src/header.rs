@@ -17,7 +17,8 @@ pub(crate) struct Header {
     pub separator: u8,
 }
 
-/// The line with the most cells of plain words. Once figures have begun, as under a summary, it must have none itself.
+/// The line with the most cells of plain words. Once figures have begun, as under a summary, it must have none itself,
+/// and wider rows of figures must follow. Otherwise it is a remark below the table.
 pub(crate) fn find(text: &[u8]) -> Header {
     let mut is_quoted = false;
     let unquoted = text.iter().map(|&byte| {
@@ -26,15 +27,19 @@ pub(crate) fn find(text: &[u8]) -> Header {
     });
     let (mut best, mut most_words) = (Header { separator: b',', ..Header::default() }, 0);
     let mut here = Header::default();
-    let mut has_begun = false;
+    let (mut has_begun, mut later) = (false, None);
     for line in Vec::from_iter(unquoted).split(|&byte| byte == b'\n').take(REACH) {
         let count = |separator: &u8| line.iter().filter(|&byte| byte == separator).count();
         here.separator = b"|\t;,".iter().copied().max_by_key(count).unwrap_or(b',');
         let cells = line.split(|&byte| byte == here.separator).filter(|cell| !cell.trim_ascii().is_empty());
         let (figures, words): (Vec<_>, Vec<_>) = cells.partition(|cell| cell.iter().any(u8::is_ascii_digit));
         has_begun |= figures.len() >= FEWEST_COLUMNS && most_words >= FEWEST_COLUMNS;
-        if words.len() > most_words && (!has_begun || figures.is_empty()) {
+        if words.len() > most_words && !has_begun {
             (best, most_words) = (here.clone(), words.len());
+        } else if figures.is_empty() && words.len() > later.as_ref().map_or(most_words, |(_, words)| *words) {
+            later = Some((here.clone(), words.len()));
+        } else if figures.len() >= FEWEST_COLUMNS && count(&here.separator) >= most_words {
+            (best, most_words) = later.take().unwrap_or((best, most_words));
         }
         here.offset += line.len() + 1;
         here.rows_above += 1;

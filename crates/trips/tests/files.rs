@@ -234,6 +234,31 @@ fn another_currency_refuses_the_file_though_it_is_not_the_first_value() {
 }
 
 #[test]
+fn an_extra_column_that_only_resembles_a_status_or_a_currency_does_no_harm() {
+    for (column, values) in [
+        ("time_taken_s", ["600", ""]),
+        ("trips_completed", ["0", "152"]),
+        ("completed_date", ["20240615", "20240616"]),
+        ("trip_completed", ["true", "true"]),
+        ("language", ["fr", "en"]),
+        ("driver_name", ["ron", "ron"]),
+        ("vehicle_trim", ["RS", "LE"]),
+        ("qa_check", ["passed", "passed"]),
+        ("notes", ["done", ""]),
+    ] {
+        assert_eq!(with_extra(column, values).unwrap().check().unwrap().rows, 2);
+    }
+    for (column, values) in [
+        ("trip_completed", ["true", "false"]),
+        ("taken", ["0", "0"]),
+        ("status", ["2", "3"]),
+        ("notes", ["done", "cancelled"]),
+    ] {
+        assert!(complaint(with_extra(column, values)).contains(column));
+    }
+}
+
+#[test]
 fn a_row_without_its_driver_refuses_the_file() {
     let rows = [HEADER, ROW, &row_with("driver_id", " ")];
     assert!(complaint(csv(rows.join("\n"))).starts_with("line 3, column driver_id: it is empty"));
@@ -353,4 +378,15 @@ fn lines_that_end_in_a_bare_carriage_return_are_not_taken_for_one_header() {
     }
     let noted = format!("{HEADER},\"a\r\nnote\"\r\n{ROW},\r\n");
     assert_eq!(csv(noted).unwrap().check().unwrap().rows, 1);
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// FL32.
+    #[test]
+    #[should_panic(expected = "it is refused")]
+    fn the_status_of_something_else_than_the_trip_does_no_harm() {
+        assert!(with_extra("http_status", ["200", "200"]).unwrap().check().is_ok(), "it is refused");
+    }
 }

@@ -159,7 +159,9 @@ function otherHeadings(table: Table): number | undefined {
     return Math.max(shared.size, misplaced.size) >= FEWEST_COLUMNS && cells.every((cell) => isNaN(timeOfDay(cell)));
   };
   const found = [...table.rows, ...table.totals].filter(isHeadings).map(({ place }) => place.row);
-  return found.sort((a, b) => a - b)[0];
+  // Words below the last figures head nothing.
+  const last = table.rows.findLast(({ cells }) => cells.some((it) => /\d/.test(it)))?.place.row ?? 0;
+  return found.filter((row) => row <= last).sort((a, b) => a - b)[0];
 }
 
 function push(table: Table, row: number, written: string[]) {

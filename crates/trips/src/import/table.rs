@@ -176,7 +176,9 @@ impl Table {
             shared.len().max(BTreeSet::from_iter(misplaced).len()) >= header::FEWEST_COLUMNS
                 && row.cells.iter().all(|cell| time_of_day(cell).is_none())
         };
-        self.rows.iter().chain(&self.totals).filter(is_headings).map(|it| it.place.row).min()
+        // Words below the last figures head nothing.
+        let last = self.rows.iter().rfind(|row| row.cells.iter().any(|it| has_digit(it)))?.place.row;
+        self.rows.iter().chain(&self.totals).filter(is_headings).map(|it| it.place.row).min().filter(|&it| it <= last)
     }
 
     fn push(&mut self, row: usize, cells: Vec<String>) {
