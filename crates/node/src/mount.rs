@@ -58,8 +58,7 @@ fn examine(node: &Dir) -> Result<Data, FileError> {
     Ok(match () {
         () if is_mount_point || data.has(MARK)? => Data::Ready,
         () if was_mounted => Data::Unmounted,
-        // A councillor whose `data` is emptied under it may make that folder again before it notices.
-        () if data.list()?.iter().all(|it| it.name == "council") && has_run(node)? => Data::Empty,
+        () if data.list()?.is_empty() && has_run(node)? => Data::Empty,
         () => Data::Ready,
     })
 }
