@@ -8,11 +8,11 @@
 
 **Cause.** What holds for a tip in cash, that no figure of the app includes it, was applied to every added or subtracted column.
 
-**Fix.** It holds only for an added column whose heading says cash. Where a tip or a bonus has no column of its own, the yes is about the first other one that is added.
+**Fix.** It holds only for an added column whose heading says cash. Where a tip or a bonus has no column of its own and another is added, a yes can mean two things, so the driver is asked. Taking that column off the pay was tried first, and brought FL12 back for cash under any other heading.
 
 **Test.** Four cases of `crates/trips/tests/exports/tables.json`, from "a tip that is only added". Each failed first on the page, and both importers pass them.
 
-**Cost.** Cash under a heading such as Extra is treated like any other tip: if it is the only one, `pay_has_tips=yes` takes it off the pay, and a total without it refuses the file.
+**Cost.** Cash under a heading such as Extra is treated like any other tip: a total without it refuses the file. A script that adds its only tip and says `pay_has_tips=yes` must map it.
 
 ## Lengths
 

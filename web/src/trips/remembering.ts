@@ -6,6 +6,7 @@ import type { Export } from "./export.ts";
 import { sourceOf } from "./guess.ts";
 import { OTHER, type Recipe, sourcesOf, withSource } from "./recipe.ts";
 import { filled } from "./table.ts";
+import { INCLUDED } from "./totals.ts";
 import { isUndone, looks, most } from "./words.ts";
 
 /** Each is a layout and the recipe that it was last sent by. The latest comes first. */
@@ -56,10 +57,7 @@ const hasNews = (cells: string[]) =>
 /** An empty status may mean something else next time. An earlier release kept a tip that was added as if it were the app's. */
 function lasting({ ...fields }: Recipe["fields"]): Recipe["fields"] {
   if (fields.status?.column) fields.status = { ...fields.status, value: undefined };
-  for (const [field, answer] of [
-    ["tip_cents", "pay_has_tips"],
-    ["bonus_cents", "pay_has_bonus"],
-  ] as const) {
+  for (const [field, answer] of INCLUDED) {
     if (!fields[field]?.is_told) continue;
     fields[field] = { ...fields[field], value: fields[field].value ?? OTHER.fields[field]!.value };
     if (fields[answer]?.value === "yes" && fields[field].plus) delete fields[answer];

@@ -7,7 +7,7 @@ import { type Order, dateIn, isDateless, nearsChangeOfClocks, ownOffset, timesta
 import { dateOrder } from "./guess.ts";
 import { MOST_AT_ONCE } from "./plausible.ts";
 import { type Field, type Recipe, answerTo, has } from "./recipe.ts";
-import { type Source, cellOf, columnIn, columnsOf, mainPart, partsOf, sumOf, term } from "./source.ts";
+import { type Source, cellOf, columnIn, columnsOf, partsOf, sumOf, term } from "./source.ts";
 import { asMeant } from "./swapped-dates.ts";
 import { type Row, type Table, Unusable, attempt, checkWidth, find, orNaN } from "./table.ts";
 import { addsUp } from "./totals.ts";
@@ -130,11 +130,7 @@ export class Reader {
     let pay = this.number("base_pay_cents");
     if (addsUp(this.table, this.recipe, this.row)) return pay;
     const included = (name: Field) =>
-      this.field(name, (text, source) => {
-        const main = mainPart(source);
-        const cell = this.cell(main.column) || text;
-        return this.ranged(name, this.ownAmount(name, cell, main), cell);
-      });
+      this.field(name, (text, source) => this.ranged(name, this.ownAmount(name, text, source), text));
     if (answerTo(this.recipe, "pay_has_tips")) pay -= included("tip_cents");
     if (pay < 0) throw new Unusable(t("its tip is more than the pay that includes it"));
     if (answerTo(this.recipe, "pay_has_bonus")) pay -= included("bonus_cents");

@@ -3,7 +3,6 @@
 import { eitherLength, signedIn } from "./amount.ts";
 import { ORDERS } from "./clock.ts";
 import { type Row, type Table, cellAt, filled, orNaN } from "./table.ts";
-import { says } from "./words.ts";
 
 export interface Source {
   column?: string;
@@ -26,13 +25,6 @@ export interface Source {
 
 /** A source, and what is added to it. */
 export const partsOf = (source?: Source): Source[] => (source ? [source, ...(source.plus ?? [])] : []);
-
-/** Whether it is money that came by hand, which no figure of an app includes. */
-export const isCash = ({ column, is_subtracted }: Source) => !is_subtracted && says(column, "cash");
-
-/** The part of a tip or a bonus that the pay may include: its own column, or else the first added one that is not cash. */
-export const mainPart = (source: Source): Source =>
-  source.column ? source : (source.plus?.find((it) => !it.is_subtracted && !isCash(it)) ?? source);
 
 /** All that it reads. */
 export function columnsOf(source: Source = {}): string[] {

@@ -2,9 +2,10 @@
 
 import { t } from "../ui/language.ts";
 import { signedIn } from "./amount.ts";
-import { type Recipe, dayOf } from "./recipe.ts";
-import { cellOf, isCash, partsOf, sumOf, term } from "./source.ts";
+import { type Recipe, answerTo, dayOf } from "./recipe.ts";
+import { type Source, cellOf, partsOf, sumOf, term } from "./source.ts";
 import { type Row, type Table, Unusable, cellAt, orNaN } from "./table.ts";
+import { says } from "./words.ts";
 
 const EARNED = ["base_pay_cents", "tip_cents", "bonus_cents"] as const;
 /** Each part may have been rounded by itself. */
@@ -31,6 +32,25 @@ export function addsUp(table: Table, recipe: Recipe, row: Row): boolean | undefi
 export function allAddUp(table: Table, recipe: Recipe): boolean {
   const found = table.rows.map((row) => addsUp(table, recipe, row));
   return found.includes(true) && !found.includes(false);
+}
+
+/** Whether it is money that came by hand, which no figure of an app includes. */
+const isCash = ({ column, is_subtracted }: Source) => !is_subtracted && says(column, "cash");
+
+/** Each field that the pay may include, with the question whether it does. */
+export const INCLUDED = [
+  ["tip_cents", "pay_has_tips"],
+  ["bonus_cents", "pay_has_bonus"],
+] as const;
+
+/** Pay that is said to include tips, where the only ones are added, may include those or others that the file does not give. */
+export function checkIncluded(table: Table, recipe: Recipe) {
+  for (const [field, question] of INCLUDED) {
+    const { column, plus } = recipe.fields[field] ?? {};
+    const added = plus?.find((it) => !isCash(it))?.column;
+    if (added && !column && answerTo(recipe, question) && !allAddUp(table, recipe))
+      throw new Unusable(t("{0} is added on top of the pay, and yet the pay is said to include such amounts", added));
+  }
 }
 
 /** A row's total must be what its trip earned, give or take what the driver has said is not pay, or has added in cash. */

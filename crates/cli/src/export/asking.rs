@@ -70,6 +70,10 @@ pub fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String>
                 quoted(column)
             )]
         }
+        ImportError::MayBeIncluded { column, field, question } => vec![format!(
+            "If the pay includes that column, give --map {} in place of --add. Otherwise give --set {question}=no",
+            quoted(&format!("{field}={column}"))
+        )],
         ImportError::MayBeShifts => vec!["If each row is one trip after all, give --set rows_are_trips=yes".into()],
         ImportError::Doubts(doubts) => ask_about_rows(doubts, output),
         ImportError::LeftOut(lost) => {

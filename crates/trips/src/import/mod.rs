@@ -117,6 +117,8 @@ pub enum ImportError {
     NoSum(String),
     #[error("it is not known what to do with {}", Vec::from_iter(.0.iter().map(|it| it.column.as_str())).join(", "))]
     Unused(Vec<Question>),
+    #[error("{column} is added on top of the pay, and yet the pay is said to include such amounts")]
+    MayBeIncluded { column: String, field: &'static str, question: &'static str },
     #[error("in row {row}, {column} is {stated}, but the pay, the tip and the bonus come to {found}")]
     Total { row: usize, column: String, stated: String, found: String },
     #[error(
@@ -179,6 +181,7 @@ pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError>
     if !questions.is_empty() {
         return Err(ImportError::Unused(questions));
     }
+    totals::check_included(table, recipe)?;
     totals::check_columns(table, recipe)?;
     let (imported, doubts) = read_rows(export, schema)?;
     if let Some(why) = plausible::doubt(&imported.trips) {

@@ -97,11 +97,9 @@ impl RowReader<'_> {
             if self.recipe.answer(question) == Some(true)
                 && totals::adds_up(self.table, self.recipe, self.row) != Some(true)
             {
-                let included = self.field(part.column(), |text, source| {
-                    let main = source.main_part();
-                    let text = self.filled(main.column.as_ref()).unwrap_or(text);
-                    within(self.own_amount(part.column(), text, main)?, part, text)
-                })?;
+                // A column that was added to the tip or the bonus comes on top of the pay.
+                let included = self
+                    .field(part.column(), |text, it| within(self.own_amount(part.column(), text, it)?, part, text))?;
                 pay = pay.checked_sub(included).ok_or(reason)?;
             }
         }

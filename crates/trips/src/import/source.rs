@@ -6,7 +6,6 @@ use super::Table;
 use super::amount::{either_length, signed_in};
 use super::clock::Order;
 use super::table::Row;
-use super::words::says;
 
 /// With neither a column nor a value, the driver has yet to say.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -51,17 +50,6 @@ impl Source {
     /// It, and what is added to it.
     pub fn parts(&self) -> impl Iterator<Item = &Self> {
         std::iter::once(self).chain(&self.plus)
-    }
-
-    /// Whether it is money that came by hand, which no figure of an app includes.
-    pub(super) fn is_cash(&self) -> bool {
-        !self.is_subtracted && self.column.as_deref().is_some_and(|it| says(it, "cash"))
-    }
-
-    /// The part of a tip or a bonus that the pay may include: its own column, or else the first added one that is not cash.
-    pub(super) fn main_part(&self) -> &Self {
-        let mut added = self.plus.iter().filter(|_| self.column.is_none());
-        added.find(|it| !it.is_subtracted && !it.is_cash()).unwrap_or(self)
     }
 
     /// All that it reads.

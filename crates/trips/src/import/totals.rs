@@ -2,7 +2,8 @@
 
 use super::amount::signed_in;
 use super::table::Row;
-use super::{ImportError, Recipe, Table};
+use super::words::says;
+use super::{ImportError, Recipe, Source, Table};
 
 const EARNED: [&str; 3] = ["base_pay_cents", "tip_cents", "bonus_cents"];
 /// Each part may have been rounded by itself.
@@ -31,6 +32,25 @@ pub fn all_add_up(table: &Table, recipe: &Recipe) -> bool {
     table.rows.iter().filter_map(|row| adds_up(table, recipe, row)).min() == Some(true)
 }
 
+/// Whether it is money that came by hand, which no figure of an app includes.
+fn is_cash(part: &Source) -> bool {
+    !part.is_subtracted && part.column.as_deref().is_some_and(|it| says(it, "cash"))
+}
+
+/// Pay that is said to include tips, where the only ones are added, may include those or others that the file does not give.
+pub fn check_included(table: &Table, recipe: &Recipe) -> Result<(), ImportError> {
+    for (field, question) in [("tip_cents", "pay_has_tips"), ("bonus_cents", "pay_has_bonus")] {
+        let mut added = recipe.fields.get(field).filter(|it| it.column.is_none()).into_iter().flat_map(|it| &it.plus);
+        if let Some(column) = added.find(|it| !is_cash(it)).and_then(|it| it.column.clone())
+            && recipe.answer(question) == Some(true)
+            && !all_add_up(table, recipe)
+        {
+            return Err(ImportError::MayBeIncluded { column, field, question });
+        }
+    }
+    Ok(())
+}
+
 /// A row's total must be what its trip earned, give or take what the driver has said is not pay, such as tolls.
 /// It need not have the cash that they have added.
 pub fn check_row(table: &Table, recipe: &Recipe, row: &Row, earned: i128) -> Result<(), ImportError> {
@@ -40,7 +60,7 @@ pub fn check_row(table: &Table, recipe: &Recipe, row: &Row, earned: i128) -> Res
         .iter()
         .filter_map(|&it| recipe.fields.get(it))
         .flat_map(|it| &it.plus)
-        .filter(|it| it.is_told && it.is_cash());
+        .filter(|it| it.is_told && is_cash(it));
     let apart = recipe.ignored.iter().chain(added.flat_map(|it| &it.column));
     let ignored = apart.filter_map(|it| signed_in(table, table.cell(row, it), "cents", unit).ok());
     let mut gaps = vec![total - earned];
