@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use crate::columns::{Positions, Record};
 use crate::import::{
-    answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, time_of_day,
+    answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, shows_statuses, speaks_of_other_money, time_of_day,
     words,
 };
 
@@ -22,13 +22,13 @@ pub(crate) struct Extra {
     is_status: bool,
     /// Whether it marks those that were not.
     is_undone: bool,
-    /// Whether it is free text, in which one word says nothing of the other rows.
-    is_remarks: bool,
     is_money: bool,
     is_total: bool,
     /// Whether it names currencies, by its heading or a value.
     is_currency: bool,
     has_gaps: bool,
+    /// Whether some status is a figure or a yes. That sets no row apart, so long as all have the same.
+    has_code: bool,
     harmless: HashSet<String>,
 }
 
@@ -40,13 +40,12 @@ impl Extra {
             let is_money =
                 (is_total || says(heading, "money")) && !is_bare_rate(heading) && !is_any(&["label", "kind"]);
             let is_status = says(heading, "status") && !is_any(&["count", "measure"]);
-            let (is_undone, is_remarks) = (heads_undone(heading), says(heading, "remarks"));
-            let is_currency = says(heading, "currency") && !is_money;
+            let is_undone = heads_undone(heading);
+            let is_currency = says(heading, "currency");
             Self {
                 position,
                 heading: heading.clone(),
                 is_currency,
-                is_remarks,
                 is_status,
                 is_undone,
                 is_money,
@@ -65,22 +64,25 @@ impl Extra {
         if value.is_empty() || is_headed && !is_known && looks(value, "nothing") {
             self.has_gaps = true;
         } else if !is_known && (is_headed || !is_figures(value)) && !is_own_sum() {
-            self.is_currency |= self.harmless.len() <= MOST_BESIDE_CURRENCY && is_plainly_currency(value);
-            // One value that means completed makes statuses of the others, whatever their words.
-            if !self.is_status && !self.is_undone && !self.is_remarks && looks(value, "completed") {
+            self.is_currency |= self.harmless.len() <= MOST_BESIDE_CURRENCY && is_a_currency(value) && speaks_of_other_money(value);
+            if !self.is_status && !self.is_undone && shows_statuses(&self.heading, value) && !looks(value, "nothing") {
                 self.is_status = true;
                 if self.harmless.iter().any(|earlier| self.tells(earlier)) {
                     return true;
                 }
             }
-            if self.tells(value) {
-                return true;
+            let is_code = self.is_status && !self.is_undone && !self.is_money && is_code(value);
+            match self.tells(value) {
+                true if is_code => self.has_code = true,
+                true => return true,
+                false => {}
             }
             if self.harmless.len() < MOST_REMEMBERED {
                 self.harmless.insert(value.into());
             }
         }
-        self.is_status && !self.is_undone && self.has_gaps && !self.harmless.is_empty()
+        let is_uneven = self.has_gaps && !self.harmless.is_empty() || self.has_code && self.harmless.len() > 1;
+        self.is_status && !self.is_undone && is_uneven
     }
 
     fn tells(&self, value: &str) -> bool {
@@ -93,18 +95,18 @@ impl Extra {
             let asked = ["trip ", "ride ", "order ", "delivery "].iter().find_map(|it| heading.strip_prefix(it));
             answers_heading(asked.unwrap_or(&heading), value).or_else(|| is_completed(&heading, value))
         };
-        let is_passed_check = || says(&self.heading, "inspection") && matches!(&*words(value), "pass" | "passed");
-        is_undone(value) && !is_passed_check()
+        let is_other_matter = || says(&self.heading, "other_matter") && matches!(&*words(value), "pass" | "passed" | "expired");
+        let is_money = self.is_money || value.starts_with('$') && !is_bare_rate(&self.heading);
+        is_undone(value) && !is_other_matter()
             || self.is_undone && !looks(value, "no") && !looks(value, "zero")
             || self.is_status && !self.is_undone && !is_done().unwrap_or_else(is_time)
-            || self.is_currency && !looks(value, "us_money") && !looks(value, "nothing")
-            || self.is_money && !looks(value, "zero") && (looks(value, "number") || looks(value, "dollars"))
+            || self.is_currency && !["us_money", "nothing", "zero"].iter().any(|it| looks(value, it))
+            || is_money && !looks(value, "zero") && (looks(value, "number") || looks(value, "dollars"))
     }
 }
 
-/// Whether it is a currency and hardly anything else. RON is, but ron may be a name and fr a language.
-fn is_plainly_currency(value: &str) -> bool {
-    is_a_currency(value) && (value.len() == 3 && value == value.to_uppercase() || !looks(value, "everyday_word"))
+fn is_code(value: &str) -> bool {
+    looks(value, "yes") || value.parse::<u32>().is_ok_and(|it| it > 0)
 }
 
 /// Whether it is a number, a time or an id in hexadecimal, and so no word.

@@ -245,6 +245,12 @@ fn an_extra_column_that_only_resembles_a_status_or_a_currency_does_no_harm() {
         ("vehicle_trim", ["RS", "LE"]),
         ("qa_check", ["passed", "passed"]),
         ("notes", ["done", ""]),
+        ("http_status", ["200", "200"]),
+        ("status", ["1", "1"]),
+        ("status", ["true", "true"]),
+        ("promo", ["expired", ""]),
+        ("state", ["IL", "Indiana"]),
+        ("currency_iso", ["840", "840"]),
     ] {
         assert_eq!(with_extra(column, values).unwrap().check().unwrap().rows, 2);
     }
@@ -253,6 +259,14 @@ fn an_extra_column_that_only_resembles_a_status_or_a_currency_does_no_harm() {
         ("taken", ["0", "0"]),
         ("status", ["2", "3"]),
         ("notes", ["done", "cancelled"]),
+        ("status", ["4", "completed"]),
+        ("status", ["true", ""]),
+        ("estado", ["realizado", "perdido"]),
+        ("aborted_at", ["", "2024-03-01T17:31:00-05:00"]),
+        ("fecha_cancelacion", ["", "2024-03-01"]),
+        ("currency_iso", ["484", "484"]),
+        ("pay_currency", ["Mexican peso", "Mexican peso"]),
+        ("trinkgeld", ["", "$3.00"]),
     ] {
         assert!(complaint(with_extra(column, values)).contains(column));
     }
@@ -378,15 +392,4 @@ fn lines_that_end_in_a_bare_carriage_return_are_not_taken_for_one_header() {
     }
     let noted = format!("{HEADER},\"a\r\nnote\"\r\n{ROW},\r\n");
     assert_eq!(csv(noted).unwrap().check().unwrap().rows, 1);
-}
-
-mod open_bugs {
-    use super::*;
-
-    /// FL32.
-    #[test]
-    #[should_panic(expected = "it is refused")]
-    fn the_status_of_something_else_than_the_trip_does_no_harm() {
-        assert!(with_extra("http_status", ["200", "200"]).unwrap().check().is_ok(), "it is refused");
-    }
 }

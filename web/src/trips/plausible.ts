@@ -5,7 +5,7 @@ import { amount } from "./amount.ts";
 import { type Recipe, answerTo } from "./recipe.ts";
 import { type Table, filled, orNaN } from "./table.ts";
 import { type Trip, hourlyPay, pay, wallClock } from "./trip.ts";
-import { most, says } from "./words.ts";
+import { looks, most, says } from "./words.ts";
 
 export const MOST_AT_ONCE = 4;
 const SHIFT_S = 90 * 60;
@@ -14,7 +14,8 @@ const FEWEST_DAYS = 3;
 
 /** The refusal of a table that itself counts several trips in its usual row. */
 export function countsShifts(table: Table, recipe: Recipe): string | undefined {
-  if (!canHaveShifts(recipe) || !most(counts(table, recipe), (it) => it > 2)) return undefined;
+  const usual = recipe.guessed ? 2 : MOST_AT_ONCE;
+  if (!canHaveShifts(recipe) || !most(counts(table, recipe), (it) => it > usual)) return undefined;
   return t(
     "its rows are shifts or days, since {0} counts several trips in each. The pool takes a row for each trip",
     recipe.count_column!,
@@ -22,7 +23,7 @@ export function countsShifts(table: Table, recipe: Recipe): string | undefined {
 }
 
 const counts = (table: Table, { count_column = "" }: Recipe) =>
-  filled(table, count_column).map((cell) => orNaN(() => amount(cell, "count")) || 0);
+  filled(table, count_column).filter((it) => !looks(it, "zero")).map((cell) => orNaN(() => amount(cell, "count")) || 0);
 
 /** Whether the rows look like shifts, and the driver has not said that they are trips. */
 export function mayBeShifts(table: Table, recipe: Recipe, trips: Trip[]): boolean {

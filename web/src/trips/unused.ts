@@ -19,6 +19,8 @@ import {
   most,
   namesOtherMoney,
   says,
+  showsStatuses,
+  speaksOfOtherMoney,
   usualName,
   words,
 } from "./words.ts";
@@ -66,16 +68,18 @@ class Column {
     private readonly cells: string[],
   ) {}
 
-  /** The field, if it looks like a status, a service, a platform or a city. */
+  /** The field, if it looks like a status, a currency, a service, a platform or a city. */
   choice(): Field | undefined {
     const { heading, cells } = this;
     const isMarked = headsUndone(heading);
     const isDone = (cell: string) =>
       (this.recipe.guessed ? undefined : answersHeading(heading, cell)) ?? isCompleted(heading, cell);
     const isFlag = (cell: string) => !looks(cell, "digit") || looks(cell, "yes") || looks(cell, "no");
-    const isStatus = isMarked || (this.says("status") && (most(cells, isFlag) || !this.isFull()));
+    const different = [...new Set(cells)];
+    const isStatus = isMarked || (this.says("status") && (most(cells, isFlag) || !this.isFull())) || different.some((it) => showsStatuses(heading, it));
     const areDone = () => (this.isFull() || isMarked) && cells.every(isDone);
-    if ((isStatus && !areDone()) || [...new Set(cells)].some(isUndone)) return "status";
+    if ((isStatus && !areDone()) || different.some(isUndone)) return "status";
+    if (this.says("currency") && !this.any("fraction") && !different.every((it) => looks(it, "us_money"))) return "currency";
     const isNamed = (field: Field) =>
       field === "service" && this.says(field) && !most(cells, (it) => looks(it, "digit"));
     // A pickup may well be in another city than the market's.
@@ -159,7 +163,7 @@ class Column {
 
   /** Beside Ledgerline's own columns, which state a trip whole, a program may write ids, rates and the like. */
   private isProgramsOwn(): boolean {
-    const isForeign = namesOtherMoney(this.heading) && (this.says("money") || this.says("total"));
+    const isForeign = speaksOfOtherMoney(this.heading) && (this.says("money") || this.says("total"));
     const isWhole = (this.says("numbering") || this.says("count")) && !this.any("fraction");
     const isKnown =
       (isWhole || this.says("harmless") || !most(this.cells, (it) => looks(it, "digit"))) && !this.says("money");

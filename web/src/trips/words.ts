@@ -41,6 +41,14 @@ export const isBareRate = (heading: string) => isRate(heading) && !looks(heading
 
 export const namesOtherMoney = (text: string) => OTHER_MONEY.test(words(text));
 
+/** The same, where it is hardly by chance. RON is money, but Ron is a name, and so it is in RON'S TRIPS. */
+export function speaksOfOtherMoney(text: string): boolean {
+  const isShouted = text.includes(" ") && text === text.toUpperCase();
+  const isCode = (word: string) => !isShouted && text.includes(word.toUpperCase() + (word.length === 3 ? "" : "$"));
+  const isTelling = (word: string) => !looks(word, "everyday_word") || isCode(word);
+  return OTHER_MONEY.test(words(text).split(" ").filter(isTelling).join(" "));
+}
+
 /** The usual name of a city, a platform, a service or a status: "Chicago, IL" is chicago. */
 export function usualName(field: string, text: string): string | undefined {
   const spelt = slug(text);
@@ -56,6 +64,10 @@ export function isACurrency(cell: string): boolean {
 /** Whether a heading or a cell speaks of a trip that fell through. */
 export const isUndone = (text: string) =>
   looks(text, "undone") || looks(words(text), "undone") || usualName("status", text) === "not-completed";
+
+/** Whether a cell makes statuses of its whole column, whatever the other words. A state that is no place is a trip's. */
+export const showsStatuses = (heading: string, cell: string) =>
+  (looks(cell, "completed") && !says(heading, "remarks")) || (says(heading, "state") && !looks(cell, "region"));
 
 /** Whether a heading is for marking the trips that fell through. */
 export const headsUndone = (heading: string) => says(heading, "undone") || isUndone(heading);

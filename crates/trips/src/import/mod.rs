@@ -47,7 +47,7 @@ pub use self::uber::Sums;
 pub use self::unused::Question;
 pub use self::words::slug;
 pub(crate) use self::words::{
-    answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, words,
+    answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, shows_statuses, speaks_of_other_money, words,
 };
 pub use self::workbook::is_workbook;
 use crate::StrayQuote;

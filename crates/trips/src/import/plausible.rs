@@ -6,7 +6,7 @@ use std::collections::HashSet;
 use ledgerline_query::Trip;
 
 use super::amount::amount;
-use super::words::{most, says};
+use super::words::{looks, most, says};
 use super::{ImportError, Recipe, Table};
 
 /// No more orders or riders than these are carried together.
@@ -17,17 +17,18 @@ const SHIFT_S: u32 = 90 * 60;
 const SHORT_SHIFT_S: u32 = 45 * 60;
 const FEWEST_DAYS: usize = 3;
 
-/// Refuses a table that itself counts several trips in its usual row.
+/// Refuses a table that itself counts several trips in its usual row. An app's own row may be a batch.
 pub fn check_counts(table: &Table, recipe: &Recipe) -> Result<(), ImportError> {
+    let usual = if recipe.guessed { 2 } else { MOST_AT_ONCE };
     let column =
-        recipe.count_column.clone().filter(|_| can_have_shifts(recipe) && most(&counts(table, recipe), |&it| it > 2));
+        recipe.count_column.clone().filter(|_| can_have_shifts(recipe) && most(&counts(table, recipe), |&it| it > usual));
     column.map_or(Ok(()), |column| Err(ImportError::Shifts(column)))
 }
 
 /// How many trips each row stands for, of those that say.
 fn counts(table: &Table, recipe: &Recipe) -> Vec<u128> {
     let cells = recipe.count_column.iter().flat_map(|it| table.filled(it));
-    cells.map(|cell| amount(cell, "count", None).unwrap_or(0)).collect()
+    cells.filter(|it| !looks(it, "zero")).map(|cell| amount(cell, "count", None).unwrap_or(0)).collect()
 }
 
 /// Whether rows that may be shifts are as long as shifts, are called so or mostly count several trips, and the driver has not

@@ -12,7 +12,7 @@ use super::clock::{respelt, time_of_day};
 use super::table::Row;
 use super::words::{
     answers_heading, heads_undone, is_bare_rate, is_completed, is_rate, is_undone, looks, most, names_other_money,
-    says, usual_name, words,
+    says, shows_statuses, speaks_of_other_money, usual_name, words,
 };
 use super::{Recipe, Source, Table, pattern};
 
@@ -77,7 +77,7 @@ impl<'a> Column<'a> {
         self.cells.iter().any(|cell| looks(cell, what))
     }
 
-    /// The field, if it looks like a status, a service, a platform or a city.
+    /// The field, if it looks like a status, a currency, a service, a platform or a city.
     fn choice(&self) -> Option<&'static str> {
         let is_marked = heads_undone(self.heading);
         let is_done = |cell: &&str| {
@@ -85,10 +85,16 @@ impl<'a> Column<'a> {
             answer.or_else(|| is_completed(self.heading, cell)) == Some(true)
         };
         let is_flag = |cell: &&str| !looks(cell, "digit") || looks(cell, "yes") || looks(cell, "no");
-        let is_status = is_marked || self.says("status") && (most(&self.cells, is_flag) || !self.is_full());
+        let different = HashSet::<&&str>::from_iter(&self.cells);
+        let is_status = is_marked
+            || self.says("status") && (most(&self.cells, is_flag) || !self.is_full())
+            || different.iter().any(|it| shows_statuses(self.heading, it));
         let are_done = || (self.is_full() || is_marked) && self.cells.iter().all(is_done);
-        if is_status && !are_done() || HashSet::<&&str>::from_iter(&self.cells).iter().any(|it| is_undone(it)) {
+        if is_status && !are_done() || different.iter().any(|it| is_undone(it)) {
             return Some("status");
+        }
+        if self.says("currency") && !self.any("fraction") && !different.iter().all(|it| looks(it, "us_money")) {
+            return Some("currency");
         }
         let is_named = |field| field == "service" && self.says(field) && !most(&self.cells, |it| looks(it, "digit"));
         // A pickup may well be in another city than the market's.
@@ -150,7 +156,7 @@ impl<'a> Column<'a> {
 
     /// Beside Ledgerline's own columns, which state a trip whole, a program may write ids, rates and the like.
     fn is_programs_own(&self) -> bool {
-        let is_foreign = names_other_money(self.heading) && (self.says("money") || self.says("total"));
+        let is_foreign = speaks_of_other_money(self.heading) && (self.says("money") || self.says("total"));
         let is_whole = (self.says("numbering") || self.says("count")) && !self.any("fraction");
         let is_known =
             (is_whole || self.says("harmless") || !most(&self.cells, |it| looks(it, "digit"))) && !self.says("money");

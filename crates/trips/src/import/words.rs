@@ -99,6 +99,15 @@ pub fn names_other_money(text: &str) -> bool {
     OTHER_MONEY.is_match(&words(text))
 }
 
+/// The same, where it is hardly by chance. RON is money, but Ron is a name, and so it is in RON'S TRIPS.
+pub fn speaks_of_other_money(text: &str) -> bool {
+    let is_shouted = text.contains(' ') && text == text.to_uppercase();
+    let is_code = |word: &str| !is_shouted && text.contains(&(word.to_uppercase() + if word.len() == 3 { "" } else { "$" }));
+    let words = words(text);
+    let telling = words.split(' ').filter(|it| !looks(it, "everyday_word") || is_code(it));
+    OTHER_MONEY.is_match(&Vec::from_iter(telling).join(" "))
+}
+
 /// The usual name of a city, a platform, a service or a status: "Chicago, IL" is chicago.
 pub fn usual_name(field: &str, text: &str) -> Option<&'static str> {
     let slug = slug(text);
@@ -114,6 +123,11 @@ pub fn is_a_currency(cell: &str) -> bool {
 /// Whether a heading or a cell speaks of a trip that fell through.
 pub fn is_undone(text: &str) -> bool {
     looks(text, "undone") || looks(&words(text), "undone") || usual_name("status", text) == Some("not-completed")
+}
+
+/// Whether a cell makes statuses of its whole column, whatever the other words. A state that is no place is a trip's.
+pub fn shows_statuses(heading: &str, cell: &str) -> bool {
+    looks(cell, "completed") && !says(heading, "remarks") || says(heading, "state") && !looks(cell, "region")
 }
 
 /// Whether a heading is for marking the trips that fell through.
