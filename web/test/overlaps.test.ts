@@ -36,7 +36,7 @@ function uber(legs: string, { times = RIDES, tipped = "" } = {}): Sent {
   return { texts: { "trips.csv": trips.join("\n"), "payments.csv": payments.join("\n") } };
 }
 
-const SAID = { clock: "24-hour", real_trips: "all" };
+const SAID = { clock: "24-hour" };
 
 /** Trips of twenty minutes, each a start and an app. */
 function notes(trips: string[], zone = "America/Chicago"): Sent {
@@ -62,6 +62,9 @@ function unnamed({ texts, zone }: Sent, said: Sent["said"], miles = "3"): Sent {
   const rewrite = (text: string) => text.replaceAll(",uber,", ",,").replaceAll(",20,3,", `,20,${miles},`);
   return { texts: Object.fromEntries(Object.entries(texts).map(([name, text]) => [name, rewrite(text)])), zone, said };
 }
+
+/** Notes whose rows overlap, and are all trips. */
+const overlapping = (trips: string[]): Sent => ({ ...notes(trips), said: { ...SAID, real_trips: "all" } });
 
 const TEN = notes(["10:00,uber"]);
 const APART = "0 0 5 20, 30 30 35 50, 60 60 65 80";
@@ -110,8 +113,8 @@ const CASES: [string, Sent, Sent, number, number][] = [
     0,
   ],
   ["one trip follows another", notes(["10:00,uber"]), notes(["10:19,uber", "09:40,uber"]), 3, 0],
-  ["a file has trips that overlap", notes(["10:00,uber"]), notes(["10:00,uber", "10:02,uber"]), 2, 0],
-  ["those are in different uploads", notes(["08:30,lyft"]), notes(stacked), 141, 0],
+  ["a file has trips that overlap", notes(["10:00,uber"]), overlapping(["10:00,uber", "10:02,uber"]), 2, 0],
+  ["those are in different uploads", notes(["08:30,lyft"]), overlapping(stacked), 141, 0],
   ["the clock shows an hour twice", notes([`${FIRST},uber`]), notes([`${FIRST},uber`, `${AGAIN},uber`]), 2, 0],
   ["Ledgerline's columns differ in an offset", columns(FIRST), columns(AGAIN), 2, 0],
   ["they have none", zoned("2024-06-02T09:00", "America/Chicago"), zoned("2024-06-02T09:00", "America/Denver"), 1, 1],
@@ -187,11 +190,13 @@ async function newDriver() {
     await courier.contribute(importTrips(opened, recipe, charter).trips, () => {});
     return courier.leftOut.length;
   };
-  const command = async (sent: Sent) => {
+  const command = async (sent: Sent, ...answers: string[]) => {
     const key = network.write("driver.key", `${hex(secret)}\n${enrolment}\n`);
     const said = sent.zone ? ["--timezone", sent.zone, "--set", "service=ride"] : [];
     said.push(...Object.entries(sent.said ?? {}).flatMap((it) => ["--set", it.join("=")]));
-    return (await network.run("contribute", ...write(sent), "--key", key, ...said)).at(-1).left_out?.length ?? 0;
+    return (
+      (await network.run("contribute", ...write(sent), "--key", key, ...said, ...answers)).at(-1).left_out?.length ?? 0
+    );
   };
   return { page, command };
 }
@@ -275,9 +280,24 @@ test("trips of one file are not held against each other, whatever its column of 
 });
 
 const on = (...starts: string[]) => notes(starts.map((start) => `${start},uber`));
+const own = (...times: string[]) => columns(...times.map((it) => `2024-06-02T${it}:00-05:00`));
 const DOUBTS: [string, Sent, Sent][] = [
   ["the file's own app is corrected", uber(APART), notes(["09:00,lyft", "09:30,lyft"])],
   ["AM is corrected to PM in trips that are alike", on("05:30", "06:30"), on("17:30", "18:30")],
+  ["so it is in Ledgerline's columns", own("05:30", "06:30"), own("17:30", "18:30")],
+  [
+    "an offset is corrected late in November",
+    columns("2024-11-20T01:30:00-05:00"),
+    columns("2024-11-20T01:30:00-06:00"),
+  ],
+  ["equal trips move by an hour, over midnight", on("22:00", "23:05"), on("23:00", "2024-06-03 00:05")],
+  ["equal trips move by different hours", on("13:10", "14:25"), on("15:10", "17:25")],
+  ["one of two equal trips is sent again with another hour", on("13:10", "14:25"), on("16:25")],
+  [
+    "two equal trips move by weeks",
+    on("2024-06-03 10:00", "2024-06-04 10:00"),
+    on("2024-06-23 10:00", "2024-06-24 10:00"),
+  ],
   ["noon is corrected to the next midnight", on("2024-06-15 12:10"), on("2024-06-16 00:10")],
   ["a lone trip's minutes are corrected", on("17:03"), on("17:30")],
   ["a lone trip's date moves by weeks", on("2024-06-03 10:00"), on("2024-06-30 10:00")],
@@ -306,13 +326,15 @@ const DOUBTS: [string, Sent, Sent][] = [
 
 for (const [about, first, second] of DOUBTS) {
   test(`the driver is asked about every trip if ${about}`, async () => {
-    const [driver, trips] = [await newDriver(), second.texts["notes.csv"].split("\n").length - 1];
+    const [driver, trips] = [await newDriver(), Object.values(second.texts)[0].split("\n").length - 1];
     await driver.command(first);
     const saved = await fares();
     await assert.rejects(driver.page(second), (error) => error instanceof InDoubt && error.trips.length === trips);
-    const rows = Array.from({ length: trips }, (_, at) => at + 2);
+    const rows = Array.from({ length: trips }, (_, at) => at + (second.zone ? 2 : 0));
     await assert.rejects(driver.command(second), { code: 2, stdout: new RegExp(`"in_doubt":\\[${rows}]`) });
     assert.equal(await fares(), saved);
+    await driver.command(second, `--other-trips=${rows}`);
+    assert.equal(await fares(), saved + trips);
   });
 }
 

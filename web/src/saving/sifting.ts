@@ -6,6 +6,7 @@ import { type Work, workOf } from "./tag.ts";
 const DAY_S = 86_400;
 const ROUNDING_S = 5 * 60;
 const NO_CHANCE = 3;
+const ROUTINE = 3;
 
 /** One file's tags. Each that is not new comes with the sequence number of the upload that has it, or has its rival. */
 export interface Sifted {
@@ -71,10 +72,11 @@ function against(a: Sent, b: Work): "rival" | "doubtful" | undefined {
   return isAlike ? "rival" : "doubtful";
 }
 
-/** Whether two starts differ in no more than their seconds or their offset. In November the clock shows 1:30 twice. */
+/** Whether two starts differ in no more than their seconds or their offset. On November's first Sunday the clock shows 1:30 twice. */
 function startsAlike(a: Work, b: Work): boolean {
   const [apart, clock] = [Math.abs(a.instant! - b.instant!), new Date(1000 * a.start)];
-  const isShownTwice = apart === 3600 && clock.getUTCMonth() === 10 && clock.getUTCHours() === 1;
+  const isThatNight = clock.getUTCMonth() === 10 && clock.getUTCDate() <= 7 && clock.getUTCDay() === 0;
+  const isShownTwice = apart === 3600 && isThatNight && clock.getUTCHours() === 1;
   return (Math.abs(a.start - b.start) < 60 && !isShownTwice) || apart < 60;
 }
 
@@ -97,23 +99,38 @@ function moved(unsaved: Sent[], rest: Kept[], resent: Set<number>): Map<Sent, Ke
     const pairs = groups.filter(({ fresh, old }) => fresh.length === 1 && old.length === 1).length;
     for (const { fresh, old } of groups.filter(({ old }) => old.length > 0)) {
       const isPair = fresh.length === 1 && old.length === 1;
-      const byStart = new Map(old.map((it) => [it.start, it]));
+      const [starts, saved] = [fresh, old].map((all) => new Set(all.map((it) => it.start).sort((a, b) => a - b)));
+      const shift = shiftOf(starts, saved, !!fresh[0].trip.is_typed);
+      const areNoMore = fresh.length <= old.length;
+      // Notes that tell of some saved trips again, at about their times, have not moved.
+      const areApart =
+        kept === "date" && fresh.every((a) => old.every((b) => 2 * Math.abs(a.start - b.start) > a.span));
       for (const work of fresh) {
         const { is_typed } = work.trip;
         const isNotedWithin = (days: number) => is_typed && Math.abs(work.start - old[0].start) <= days * DAY_S;
-        const areSeveral = pairs >= NO_CHANCE && (work.isExport || kept === "date");
-        const isNear =
-          kept === "nothing" ? isNotedWithin(1) : kept === "dial" ? isNotedWithin(7) : is_typed || areSeveral;
-        const isMoved =
-          (isPair && resent.has(old[0].sequence)) || (kept === "allButTheYear" ? is_typed : isPair && isNear);
-        const twin = isMoved
-          ? old[0]
-          : is_typed && (byStart.get(work.start - DAY_S / 2) ?? byStart.get(work.start + DAY_S / 2));
-        if (twin) found.set(work, [twin]);
+        const isOtherHalf = [-1, 1].some((it) => saved.has(work.start + (it * DAY_S) / 2));
+        const isNear = {
+          nothing: (isPair && isNotedWithin(1)) || (is_typed && isOtherHalf),
+          date: is_typed ? isPair || (areNoMore && areApart) : isPair && pairs > 1,
+          timeOfDay: is_typed ? areNoMore && old.length < ROUTINE : isPair && pairs >= NO_CHANCE && work.isExport,
+          dial: isPair && isNotedWithin(7),
+          allButTheYear: is_typed,
+        }[kept];
+        if ((isPair && resent.has(old[0].sequence)) || saved.has(work.start - shift) || isNear)
+          found.set(work, [old[0]]);
       }
     }
   }
   return found;
+}
+
+/** The seconds, under a day's, by which all the starts of the smaller set have moved, or NaN. Both sets are in order. */
+function shiftOf(fresh: Set<number>, old: Set<number>, areTyped: boolean): number {
+  const [few, many, sign] = old.size <= fresh.size ? [[...old], fresh, 1] : [[...fresh], old, -1];
+  const mayBe = (by: number) =>
+    (areTyped && few.length > 1 && Math.abs(by) < DAY_S) || (Math.abs(by) === DAY_S / 2 && few.length === many.size);
+  const shifts = [...many].map((it) => it - few[0]).filter(mayBe);
+  return sign * (shifts.find((by) => few.every((it) => many.has(it + by))) ?? NaN);
 }
 
 /** The trips that are saved ones with the numbers of their dates in another order, each with those. */

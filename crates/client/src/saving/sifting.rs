@@ -1,11 +1,14 @@
 //! Which of a file's trips are new, by their [tags](super::tag) and those that the driver has saved.
 
+mod moving;
+
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 
-use chrono::{DateTime, Datelike, Timelike};
+use chrono::{DateTime, Datelike, Timelike, Weekday};
 use ledgerline_query::Traits;
 
+use self::moving::{moved, reordered};
 use super::tag::{Tag, Work};
 
 pub(super) const DAY_S: i64 = 86_400;
@@ -13,8 +16,6 @@ pub(super) const DAY_S: i64 = 86_400;
 const REACH_S: i64 = 2 * DAY_S;
 /// How far off a time in a driver's notes may be.
 const ROUNDING_S: i64 = 5 * 60;
-/// So many trips do not come again by chance, each at its time of day and with its length and amounts.
-const NO_CHANCE: usize = 3;
 
 /// What to do with a trip that differs from every saved one, and yet may be the same work as one of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -149,96 +150,13 @@ fn against<P>(sent: &Sent, other: Work, place: P, is_attended: bool) -> Option<S
     may_be_it.then_some(if is_it { Standing::Rival(place) } else { Standing::Doubtful(place) })
 }
 
-/// Whether two starts differ in no more than their seconds or their offset. In November the clock shows 1:30 twice.
+/// Whether two starts differ in no more than their seconds or their offset. On November's first Sunday the clock shows 1:30 twice.
 fn starts_alike(work: Work, other: Work) -> bool {
     let apart = work.instant().zip(other.instant()).map(|(a, b)| (a - b).abs());
     let clock = DateTime::from_timestamp(work.start(), 0).unwrap_or_default();
-    let is_shown_twice = apart == Some(3600) && (clock.month(), clock.hour()) == (11, 1);
+    let is_that_night = clock.month() == 11 && clock.day() <= 7 && clock.weekday() == Weekday::Sun;
+    let is_shown_twice = apart == Some(3600) && is_that_night && clock.hour() == 1;
     (work.start() - other.start()).abs() < 60 && !is_shown_twice || apart.is_some_and(|it| it < 60)
-}
-
-/// What a correction may leave of a start.
-#[derive(Clone, Copy)]
-enum Kept {
-    /// The hour and the minute on a clock of twelve hours.
-    Dial,
-    TimeOfDay,
-    Date,
-    AllButTheYear,
-    Nothing,
-}
-
-impl Kept {
-    fn of(self, work: Work) -> i64 {
-        let date = DateTime::from_timestamp(work.start(), 0).unwrap_or_default();
-        match self {
-            Self::Dial => work.start() % (DAY_S / 2),
-            Self::TimeOfDay => work.start() % DAY_S,
-            Self::Date => work.start() / DAY_S,
-            Self::AllButTheYear => i64::from(32 * date.month() + date.day()) * DAY_S + work.start() % DAY_S,
-            Self::Nothing => 0,
-        }
-    }
-}
-
-/// The trips that look like a saved one with its start corrected, each with that one's place. The less of the start that is
-/// kept, the nearer a driver's note must be. Otherwise the file must have other trips of that upload, or several must have moved.
-fn moved<P: Copy + Ord + Hash>(unsaved: &[&Sent], others: &[(Work, P)], resent: &HashSet<P>) -> HashMap<usize, P> {
-    let mut found = HashMap::new();
-    for kept in [Kept::Nothing, Kept::Date, Kept::TimeOfDay, Kept::Dial, Kept::AllButTheYear] {
-        let key = |it: Work| (it.platform(), it.amounts(), it.span(), kept.of(it));
-        let mut alike = HashMap::<_, (Vec<_>, Vec<_>)>::new();
-        unsaved.iter().for_each(|sent| alike.entry(key(Work(&sent.tag))).or_default().0.push(sent));
-        for other in others.iter().take_while(|_| !unsaved.is_empty()) {
-            alike.entry(key(other.0)).and_modify(|it| it.1.push(other));
-        }
-        let pairs = alike.values().filter(|(new, old)| new.len() == 1 && old.len() == 1).count();
-        for (sent, new, old) in alike.values().flat_map(|(new, old)| new.iter().map(move |it| (it, new, old))) {
-            let start = Work(&sent.tag).start();
-            let is_noted_within = |days: i64| sent.is_typed() && (start - old[0].0.start()).abs() <= days * DAY_S;
-            // Several that are alike are a routine, unless they have moved by years or by twelve hours.
-            let is_pair = new.len() == 1 && old.len() == 1;
-            let is_moved = is_pair && resent.contains(&old[0].1)
-                || match kept {
-                    Kept::Nothing => is_pair && is_noted_within(1),
-                    // A program that writes Ledgerline's columns may well repeat a day.
-                    Kept::TimeOfDay if sent.traits.is_none() => false,
-                    Kept::Date | Kept::TimeOfDay => is_pair && (sent.is_typed() || pairs >= NO_CHANCE),
-                    Kept::Dial => is_pair && is_noted_within(7),
-                    Kept::AllButTheYear => sent.is_typed(),
-                };
-            let at = |start| old.binary_search_by_key(&start, |it| it.0.start()).ok();
-            let twin = if is_moved {
-                Some(0)
-            } else {
-                at(start - DAY_S / 2).or(at(start + DAY_S / 2)).filter(|_| sent.is_typed())
-            };
-            found.extend(twin.and_then(|at| old.get(at)).map(|it| (sent.index, it.1)));
-        }
-    }
-    found
-}
-
-/// The trips that are saved ones with the numbers of their dates in another order, each with that one's place. A routine has
-/// a few such pairs too, so they must be most of the new trips, or most of what the file lacks of the uploads that have them.
-fn reordered<P: Copy + Ord + Hash>(unsaved: &[&Sent], others: &[(Work, P)]) -> Vec<(usize, P)> {
-    if unsaved.is_empty() {
-        return Vec::new();
-    }
-    let key = |it: Work| {
-        let date = DateTime::from_timestamp(it.start(), 0).unwrap_or_default();
-        let mut numbers = [date.year().unsigned_abs() % 100, date.month(), date.day()];
-        numbers.sort_unstable();
-        (it.platform(), it.amounts(), it.span(), it.start() % DAY_S, numbers)
-    };
-    let mut alike = HashMap::<_, Vec<_>>::new();
-    others.iter().for_each(|other| alike.entry(key(other.0)).or_default().push(other));
-    let place =
-        |work: Work| alike.get(&key(work))?.iter().filter(|it| it.0.start() != work.start()).map(|it| it.1).min();
-    let found = Vec::from_iter(unsaved.iter().filter_map(|it| Some((it.index, place(Work(&it.tag))?))));
-    let uploads = HashSet::<_>::from_iter(found.iter().map(|it| it.1));
-    let lacked = others.iter().filter(|(_, place)| uploads.contains(place)).count();
-    if 2 * found.len() > lacked.min(unsaved.len()) { found } else { Vec::new() }
 }
 
 #[cfg(test)]
