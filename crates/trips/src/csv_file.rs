@@ -6,6 +6,7 @@ use csv::{ByteRecord, ReaderBuilder, Terminator};
 
 use crate::columns::{self, Positions, Record, Source};
 use crate::extra::Extra;
+use crate::import::speaks_of_other_money;
 use crate::quoting::{Checked, Quoting};
 use crate::{Place, ReadError, header};
 
@@ -29,6 +30,9 @@ impl<R: Read> CsvSource<R> {
         input.by_ref().take(OPENING).read_to_end(&mut opening)?;
         let found = header::find(&opening);
         if found.strays.is_empty() {
+            if let Some(at) = found.above.iter().position(|it| speaks_of_other_money(it)) {
+                return Err(ReadError::OtherMoney(at + 1));
+            }
             // A title's lines still count.
             let breaks = Vec::from_iter(opening[..found.offset].iter().copied().filter(|&byte| byte == b'\n'));
             opening.splice(..found.offset, breaks);

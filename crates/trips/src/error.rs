@@ -40,7 +40,11 @@ pub enum ReadError {
     NotText,
     #[error("it is a gzip file; unpack it first")]
     Gzip,
-    #[error("{place}, column {column:?}: it is not UTF-8 text; save it as CSV in UTF-8")]
+    #[error("line {0} names another currency; if the pay is in US dollars, delete that line")]
+    OtherMoney(usize),
+    #[error(
+        "{place}, column {column:?}: it is not UTF-8 text; save it as CSV in UTF-8, or give --ignore and the column's name"
+    )]
     ExtraNotText { place: Place, column: String },
     #[error("there is no column {0}; a file of trips has the columns {all}", all = COLUMNS.join(", "))]
     MissingColumn(&'static str),

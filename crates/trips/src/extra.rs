@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use crate::columns::{Positions, Record};
 use crate::import::{
-    answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, shows_statuses, speaks_of_other_money, time_of_day,
-    words,
+    answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, shows_statuses,
+    speaks_of_other_money, time_of_day, words,
 };
 
 /// So many harmless values of a column are remembered. Patterns are slow beside reading a row.
@@ -64,7 +64,8 @@ impl Extra {
         if value.is_empty() || is_headed && !is_known && looks(value, "nothing") {
             self.has_gaps = true;
         } else if !is_known && (is_headed || !is_figures(value)) && !is_own_sum() {
-            self.is_currency |= self.harmless.len() <= MOST_BESIDE_CURRENCY && is_a_currency(value) && speaks_of_other_money(value);
+            self.is_currency |=
+                self.harmless.len() <= MOST_BESIDE_CURRENCY && is_a_currency(value) && speaks_of_other_money(value);
             if !self.is_status && !self.is_undone && shows_statuses(&self.heading, value) && !looks(value, "nothing") {
                 self.is_status = true;
                 if self.harmless.iter().any(|earlier| self.tells(earlier)) {
@@ -95,7 +96,8 @@ impl Extra {
             let asked = ["trip ", "ride ", "order ", "delivery "].iter().find_map(|it| heading.strip_prefix(it));
             answers_heading(asked.unwrap_or(&heading), value).or_else(|| is_completed(&heading, value))
         };
-        let is_other_matter = || says(&self.heading, "other_matter") && matches!(&*words(value), "pass" | "passed" | "expired");
+        let is_other_matter =
+            || says(&self.heading, "other_matter") && matches!(&*words(value), "pass" | "passed" | "expired");
         let is_money = self.is_money || value.starts_with('$') && !is_bare_rate(&self.heading);
         is_undone(value) && !is_other_matter()
             || self.is_undone && !looks(value, "no") && !looks(value, "zero")

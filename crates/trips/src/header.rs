@@ -10,8 +10,8 @@ pub(crate) const FEWEST_COLUMNS: usize = 3;
 pub(crate) struct Header {
     /// How many bytes come before it.
     pub offset: usize,
-    /// How many rows do.
-    pub rows_above: usize,
+    /// The rows that do, each as the words of its cells.
+    pub above: Vec<String>,
     /// Those of them that have enough figures to be trips, counting from 1.
     pub strays: Vec<usize>,
     pub separator: u8,
@@ -42,8 +42,9 @@ pub(crate) fn find(text: &[u8]) -> Header {
             (best, most_words) = later.take().unwrap_or((best, most_words));
         }
         here.offset += line.len() + 1;
-        here.rows_above += 1;
-        here.strays.extend((figures.len() >= FEWEST_COLUMNS).then_some(here.rows_above));
+        let parts = line.split(|byte| b" |\t;,".contains(byte)).filter(|it| !it.is_empty());
+        here.above.push(String::from_utf8_lossy(&Vec::from_iter(parts).join(&b' ')).into());
+        here.strays.extend((figures.len() >= FEWEST_COLUMNS).then_some(here.above.len()));
     }
     best
 }

@@ -157,8 +157,10 @@ mod open_bugs {
     /// N10. Chicago's offset is -05:00.
     #[test]
     #[should_panic(expected = "it is saved as it stands")]
-    fn the_offset_of_another_city_is_asked_about() {
-        let rows = ["2024-06-15T08:00:00-07:00,20,3,10", "2024-06-15T09:00:00-07:00,20,3,10"];
-        assert!(is_asked_about(rows), "it is saved as it stands");
+    fn the_offset_of_another_city_is_asked_about_in_our_own_columns() {
+        let header = "started_at,city,platform,service,duration_s,wait_s,distance_m,base_pay_cents,tip_cents,bonus_cents,\
+                      rider_fare_cents,surge_pct";
+        let case = json!({"lines": [header, "2024-06-15T08:00:00-07:00,chicago,lyft,ride,1200,0,4828,1000,0,0,,100"]});
+        assert!(read(&case, &expected().0).is_err(), "it is saved as it stands");
     }
 }

@@ -273,6 +273,13 @@ fn an_extra_column_that_only_resembles_a_status_or_a_currency_does_no_harm() {
 }
 
 #[test]
+fn a_title_that_names_another_currency_refuses_the_file() {
+    assert!(
+        complaint(csv(["All amounts in MXN", HEADER, ROW].join("\n"))).starts_with("line 1 names another currency")
+    );
+}
+
+#[test]
 fn a_row_without_its_driver_refuses_the_file() {
     let rows = [HEADER, ROW, &row_with("driver_id", " ")];
     assert!(complaint(csv(rows.join("\n"))).starts_with("line 3, column driver_id: it is empty"));

@@ -3,7 +3,9 @@
 import type { Charter } from "../pool/charter.ts";
 import { eitherLength, unitsOf } from "../trips/amount.ts";
 import { ORDERS } from "../trips/clock.ts";
+import { eitherDate } from "../trips/guess.ts";
 import type { Imported } from "../trips/import.ts";
+import { needZone } from "../trips/offsets.ts";
 import { type Field, NEEDED, OTHER, type Recipe, isOutranked, withSource } from "../trips/recipe.ts";
 import { choicesOf } from "../trips/row.ts";
 import { type Source, lacksUnit, partsOf } from "../trips/source.ts";
@@ -49,9 +51,11 @@ const OWN_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 const ZONES = [...new Set([OWN_ZONE, ...Intl.supportedValuesOf("timeZone")])];
 
 /** Offers the device's time zone, if the file needs one. */
-export function zoned(recipe: Recipe): Recipe {
+export function zoned(table: Table, recipe: Recipe): Recipe {
   const start = recipe.fields.started_at;
-  return start?.zone === "" ? withSource(recipe, "started_at", { ...start, zone: OWN_ZONE }) : recipe;
+  return start?.zone === "" || needZone(table, recipe)
+    ? withSource(recipe, "started_at", { ...start, zone: OWN_ZONE })
+    : recipe;
 }
 
 export interface Editing {
@@ -219,7 +223,7 @@ export function Unit({
     const [first, ...plus] = partsOf(recipe.fields[field]).map((it) => (it === part ? { ...it, unit } : it));
     onChange(withSource(recipe, field, { ...first, plus }));
   };
-  const sample = (eitherLength(cells) ?? cells[0] ?? "").slice(0, 24);
+  const sample = ((isDate ? eitherDate(cells) : eitherLength(cells)) ?? cells[0] ?? "").slice(0, 24);
   const options = [["", t("Choose how to read {0}…", sample)], ...units.map((unit) => [unit, named(unit)])];
   const label = isDate ? t("{0}: its order", name) : t("{0}: its unit", name);
   return (

@@ -39,7 +39,7 @@ export function Opened({
   const [earlier] = useState(() => remembered(own.wallet.answers, opened));
   const [answered] = useState(() => answeredBy(opened, earlier));
   const [isFilledIn, setFilledIn] = useState(answered.fields.length + answered.columns.length > 0);
-  const [recipe, setRecipe] = useState(() => zoned(earlier ?? known));
+  const [recipe, setRecipe] = useState(() => zoned(table, earlier ?? known));
   const imported = useMemo(() => importTrips(opened, recipe, schema), [recipe, schema.cities.length, locale]);
   const trips = useMemo(() => distinct(imported.trips), [imported]);
   const isRowOpen = imported.mayBeShifts && answerTo(recipe, "rows_are_trips") === undefined;
@@ -53,7 +53,13 @@ export function Opened({
   const stranger = [...imported.strangers].find(([name, field]) => field === "city" && !recipe.renames?.[name]);
   const unlisted = stranger?.[0] ?? (lacks.includes("city") ? "" : undefined);
   // Another reading puts other rows in doubt.
-  const reread = (next: Recipe) => setRecipe(zoned(OF_ROWS.reduce((rest, it) => withSource(rest, it), next)));
+  const reread = (next: Recipe) =>
+    setRecipe(
+      zoned(
+        table,
+        OF_ROWS.reduce((rest, it) => withSource(rest, it), next),
+      ),
+    );
   const editing = { schema, recipe, onChange: reread };
   const ofRows = { ...editing, onChange: setRecipe };
   const startAfresh = () => {

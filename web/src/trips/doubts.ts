@@ -1,11 +1,16 @@
 // Rows that can be read as trips, though arithmetic or their looks speak against it: crates/trips/src/import/doubts.rs.
 
 import { t } from "../ui/language.ts";
-import { type Recipe, saidOf, withSource } from "./recipe.ts";
+import { type Field, type Recipe, saidOf, withSource } from "./recipe.ts";
 import { Reader, type Schema } from "./row.ts";
+import { cellOf, sumOf } from "./source.ts";
+import { type Summand, sumsAmong } from "./sums.ts";
 import { type Row, type Table, Unusable, attempt } from "./table.ts";
+import { EARNED } from "./totals.ts";
 import { type Trip, hourlyPay, pay } from "./trip.ts";
 import { looks } from "./words.ts";
+
+const SHIFT_S = 3 * 3600;
 
 /** A row that is saved only if the driver says that it is a trip. */
 export interface Doubt {
@@ -18,12 +23,17 @@ type Read = { row: Row; trip: Trip };
 
 export function doubtsOf(table: Table, recipe: Recipe, schema: Schema, read: Read[]): Doubt[] {
   const { guessed, shift_columns } = recipe;
-  const sums = new Set(guessed ? [...sumsAmong(read), ...sumsOfOffers(table, recipe, schema, read.length)] : []);
+  const sums = new Set(
+    guessed ? [...sumsAmong(read.map(summand)), ...sumsOfOffers(table, recipe, schema, read.length)] : [],
+  );
   const reasons = read.map(({ row, trip }) => {
     const sign = table.signs.get(row.place.row);
-    if (!guessed) return (shift_columns && shiftLength(trip)) ?? sign;
-    const isTotal = sums.has(row) || row.cells.some((it) => looks(it, "mentions_total"));
-    return isTotal ? t("it looks like a total of other rows") : (impossibility(trip) ?? sign);
+    if (!guessed)
+      return (shift_columns && shiftLength(trip, trip.service === "delivery" ? SHIFT_S / 2 : SHIFT_S)) ?? sign;
+    const isTotal = sums.has(row.place.row) || row.cells.some((it) => looks(it, "mentions_total"));
+    return isTotal
+      ? t("it looks like a total of other rows")
+      : (impossibility(trip) ?? sign ?? wordedTotal(table, recipe, row));
   });
   const overlaps = overlapping(read.filter((_, at) => guessed && !reasons[at]).map(({ trip }) => trip));
   return read.flatMap(({ row, trip }, at) => {
@@ -32,20 +42,33 @@ export function doubtsOf(table: Table, recipe: Recipe, schema: Schema, read: Rea
   });
 }
 
-function sumsAmong(read: Read[]): Row[] {
-  const isSum = sumsOf(read.map(({ trip }) => trip));
-  return read.filter((_, at) => isSum(at)).map(({ row }) => row);
-}
-
-/** A total may also count the rows that were not completed. */
-function sumsOfOffers(table: Table, recipe: Recipe, schema: Schema, trips: number): Row[] {
-  if (!recipe.fields.status || trips === table.rows.length) return [];
+/** A total may also count the rows that were not completed, or cannot be read. */
+function sumsOfOffers(table: Table, recipe: Recipe, schema: Schema, trips: number): number[] {
+  if (trips === table.rows.length) return [];
   const regardless = withSource(recipe, "status");
-  const offers = table.rows.flatMap((row) => {
+  const offers = table.rows.map((row) => {
+    const sum = (field: Field) => sumOf(recipe.fields[field], table, row, field) || 0;
+    const cents = EARNED.map(sum).reduce((a, b) => a + b);
     const trip = attempt(() => new Reader(table, row, regardless, schema, new Map()).trip());
-    return trip instanceof Unusable ? [] : [{ row, trip }];
+    if (!(trip instanceof Unusable)) return { ...summand({ row, trip }), cents };
+    return { row: row.place.row, cents, metres: sum("distance_m"), seconds: sum("duration_s"), start: "" };
   });
   return sumsAmong(offers);
+}
+
+const summand = ({ row, trip }: Read): Summand => ({
+  row: row.place.row,
+  cents: pay(trip),
+  metres: trip.distance_m,
+  seconds: trip.duration_s,
+  start: trip.started_at.slice(0, 19),
+});
+
+/** A total that is no amount may say what became of the trip. */
+function wordedTotal(table: Table, { fields: { total_cents } }: Recipe, row: Row): string | undefined {
+  const cell = cellOf(total_cents, table, row);
+  const isWorded = isNaN(sumOf(total_cents, table, row, "total_cents")) && !cell.startsWith("#");
+  return isWorded ? t('its total is "{0}"', cell) : undefined;
 }
 
 /** Whether the driver says that a row in doubt is a trip, by an answer such as 4,7-9, all or none. */
@@ -67,10 +90,11 @@ function impossibility(trip: Trip): string | undefined {
   if (pay(trip) === 0) return t("it pays nothing");
   if (trip.rider_fare_cents === trip.base_pay_cents)
     return t("its pay is all that the customer paid, before the app's cut");
-  return shiftLength(trip);
+  return shiftLength(trip, SHIFT_S);
 }
 
-const shiftLength = (trip: Trip) => (trip.duration_s >= 3 * 3600 ? t("it is as long as a shift") : undefined);
+const shiftLength = (trip: Trip, shift: number) =>
+  trip.duration_s >= shift ? t("it is as long as a shift") : undefined;
 
 /** The longer of each two trips that share over half of the shorter's time. */
 function overlapping(trips: Trip[]): Set<Trip> {
@@ -85,34 +109,4 @@ function overlapping(trips: Trip[]): Set<Trip> {
     } else if (end(next) > end(last)) last = next;
   }
   return found;
-}
-
-/** Returns what tells whether a trip has the pay of several just above or below it, and their start or their distance too. */
-function sumsOf(trips: Trip[]): (at: number) => boolean {
-  const before = [{ cents: 0, distance_m: 0, duration_s: 0 }];
-  trips.forEach((trip, at) => {
-    const { cents, distance_m, duration_s } = before[at];
-    before.push({
-      cents: cents + pay(trip),
-      distance_m: distance_m + trip.distance_m,
-      duration_s: duration_s + trip.duration_s,
-    });
-  });
-  const byCents = new Map(before.map(({ cents }, at) => [cents, at]));
-  return (at) => {
-    const trip = trips[at];
-    const figure = trip.distance_m > 0 ? "distance_m" : "duration_s";
-    const isSumOf = (first = NaN, end = NaN) => {
-      if (!(first + 2 <= end)) return false;
-      const sum = before[end][figure] - before[first][figure];
-      // Each was rounded by itself.
-      return (
-        Math.abs(sum - trip[figure]) <= end - first || [first, end - 1].some((it) => start(trips[it]) === start(trip))
-      );
-    };
-    return (
-      isSumOf(byCents.get(before[at].cents - pay(trip)), at) ||
-      isSumOf(at + 1, byCents.get(before[at + 1].cents + pay(trip)))
-    );
-  };
 }

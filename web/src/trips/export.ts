@@ -6,6 +6,7 @@ import { recipeOf } from "./known.ts";
 import { sortRows } from "./layout.ts";
 import { type Marks, noteMarks } from "./marks.ts";
 import type { Recipe } from "./recipe.ts";
+import { heedRemarks } from "./remarks.ts";
 import { type Place, type Skipped, type Table, Unusable, parseTable, skippedOf } from "./table.ts";
 import { isUbers, joinUbers } from "./uber/join.ts";
 import type { Sums } from "./uber/payments.ts";
@@ -66,6 +67,7 @@ export function openExport(picked: Picked[]): Export {
     throw new Unusable(t("it holds no table of trips. Save a spreadsheet as CSV first, in UTF-8"));
   const first = recipeOf(table);
   if (first.guessed) sortRows(table, first);
+  heedRemarks(table);
   if (picked[0].marks) noteMarks(table, picked[0].marks);
   return { table, recipe: first.guessed ? recipeOf(table) : first, skipped: skippedOf(table) };
 }

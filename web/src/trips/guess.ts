@@ -78,8 +78,11 @@ function couldGive(table: Table, field: Field, column: string): boolean {
     case "started_on":
     case "total_cents":
       return cells.some((it) => looks(it, "digit"));
-    case "status":
-      return cells.length > 0 && cells.every((it) => isCompleted(column, it) !== undefined);
+    case "status": {
+      // Beside one that was delivered, an order that was only accepted may not have been.
+      const kinds = new Set(cells.filter((it) => isCompleted(column, it)).map((it) => says(it, "accepted")));
+      return cells.length > 0 && kinds.size < 2 && cells.every((it) => isCompleted(column, it) !== undefined);
+    }
     case "service":
       return cells.length > 0 && cells.every((it) => usualName(field, it));
     default:
@@ -128,5 +131,17 @@ export function dateOrder(written: string[]): string | undefined {
   const beyond = (at: number) => pairs.some((pair) => Number(pair[at]) > 12);
   if (pairs.length === 0) return undefined;
   const mayBeYears = cells.filter((cell) => SHORT_YEAR_FIRST.test(cell)).length === pairs.length;
-  return beyond(1) === beyond(2) || (beyond(1) && mayBeYears) ? "" : beyond(1) ? "day-first" : "month-first";
+  if (beyond(1) === beyond(2) || (beyond(1) && mayBeYears)) return "";
+  const day = beyond(1) ? 1 : 2;
+  return hasTurned(pairs.map((it) => [+it[day], +it[3 - day]])) ? "" : day === 1 ? "day-first" : "month-first";
 }
+
+/** Whether some of these days and months is far from the dates that are certain, and would be among them the other way round. */
+function hasTurned(dates: number[][]): boolean {
+  const months = [...new Set(dates.filter(([day]) => day > 12).map(([, month]) => month))];
+  const isNear = (month: number) => months.some((it) => [0, 1, 11].includes(Math.abs(it - month)));
+  return dates.some(([day, month]) => months.includes(day) && !isNear(month));
+}
+
+/** A date whose first two numbers could each be the month. */
+export const eitherDate = (cells: string[]) => cells.find((it) => dateOrder([it]) === "");

@@ -6,7 +6,7 @@ export const FEWEST_COLUMNS = 3;
 /** The line with the most cells of plain words, but for a remark below the table. `strays` are rows of figures above it. */
 export function findHeader(text: string) {
   const unquoted = text.replace(/"[^"]*"?/g, (quoted) => quoted.replace(/["|\t;,\n]/g, " "));
-  let here = { offset: 0, rowsAbove: 0, strays: [] as number[] };
+  let here = { offset: 0, above: [] as string[], strays: [] as number[] };
   let best = { ...here, separator: ",", words: 0 };
   let later: typeof best | undefined;
   let hasBegun = false;
@@ -19,10 +19,10 @@ export function findHeader(text: string) {
     if (words > best.words && !hasBegun) best = { ...here, separator, words };
     else if (words === cells.length && words > (later ?? best).words) later = { ...here, separator, words };
     else if (hasFigures && line.split(separator).length > best.words) best = later ?? best;
-    const row = here.rowsAbove + 1;
+    const row = here.above.length + 1;
     here = {
       offset: here.offset + line.length + 1,
-      rowsAbove: row,
+      above: [...here.above, (line.match(/[^ |\t;,]+/g) ?? []).join(" ")],
       strays: hasFigures ? [...here.strays, row] : here.strays,
     };
   }

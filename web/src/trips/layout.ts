@@ -25,6 +25,7 @@ export function sortRows(table: Table, recipe: Recipe) {
     else if (words) {
       caption = t('it is under the line "{0}"', words);
       table.blanks.push(row.place.row);
+      table.remarks.push({ row: row.place.row, text: words });
     } else if (line.isCalledTotal() || (above.comeTo(figures) && line.isUndated())) table.totals.push(row);
     else if (line.isBlank()) table.blanks.push(row.place.row);
     else {
@@ -96,7 +97,7 @@ class Line {
     if (!isUnpaid) return false;
     // A row of another width may have its figures in the wrong cells.
     const isAligned = cells.length === this.table.header.length;
-    const times = cells.filter((it) => looks(it, "something") && isTime(it)).length;
+    const times = this.times();
     return times === 0 || (isAligned && times === 1 && hasNoAmount() && this.lacks(["ended_at", "duration_s"]));
   }
 
@@ -106,11 +107,23 @@ class Line {
     return cells.length === 1 && cells[0].includes(":") && looks(cells[0], "many_figures");
   }
 
-  /** Its text, if that is all words. */
+  /** Its text, if that is all words, or if it is no trip and has words where a trip has figures. */
   caption(): string | undefined {
     const filled = this.row.cells.filter(Boolean);
     const isFigure = (it: string) => it.startsWith("#") || isAmount(it) || looks(respelt(it), "date") || isTime(it);
-    return filled.some(isFigure) ? undefined : filled.join(" ");
+    const isWorded = (it: string) => looks(it, "worded") && !looks(respelt(it), "date") && !isTime(it);
+    const fields: Field[] = [...SUMMED, "started_on", "started_at", "ended_at"];
+    const hasWords = fields.map(this.cell).some(isWorded);
+    const isCaption =
+      !filled.some(isFigure) || (hasWords && this.times() === 0 && this.isBlank() && !this.isCalledTotal());
+    return isCaption ? filled.join(" ") : undefined;
+  }
+
+  /** A spreadsheet shows a time of zero as midnight, so that counts only beside a length. */
+  private times(): number {
+    const length = this.cell("duration_s");
+    const earliest = Number(!looks(length, "something") || timeOfDay(length) === 0);
+    return this.row.cells.filter((it) => timeOfDay(it) >= earliest).length;
   }
 
   private cell = (field: Field) => cellOf(this.recipe.fields[field], this.table, this.row);

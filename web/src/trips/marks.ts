@@ -4,10 +4,11 @@ import { t } from "../ui/language.ts";
 import type { Row, Table } from "./table.ts";
 
 export const STRUCK = "struck";
+export const COLOURED = "coloured";
 
 /** All that a sheet shows beside its text. Rows count from 1, and columns from 0. */
 export interface Marks {
-  /** By column and then by row. Each is `STRUCK`, or names some colours. */
+  /** By column and then by row. Each is `STRUCK`, or describes a style, with `COLOURED` in it if it has colours. */
   cells: Map<number, Map<number, string>>;
   hidden: Set<number>;
   /** The rows with a comment on some cell. */
@@ -29,7 +30,8 @@ export function noteMarks(table: Table, { cells, hidden, noted, merged, ruled }:
   });
   const rows = table.rows.map((row) => [...new Set(columns.flatMap((at) => mark(row, at) ?? []))].sort().join());
   // A colour may as well mark the trips that were taken, so then the plain rows are in doubt too.
-  const hasColours = rows.some((own) => own && !own.includes(STRUCK));
+  const unstruck = rows.filter((own) => own && !own.includes(STRUCK));
+  const hasColours = unstruck.some((own) => own.includes(COLOURED));
   const firsts = new Map<string, number>();
   const signOf = (row: number, own: string) => {
     if (hidden.has(row)) return t("it is hidden");
@@ -39,6 +41,7 @@ export function noteMarks(table: Table, { cells, hidden, noted, merged, ruled }:
     if (hasColours && !own) return t("it has no colour, and other rows have");
     if (!firsts.has(own)) firsts.set(own, row);
     if (hasColours) return t("it is coloured like row {0}", String(firsts.get(own)));
+    if (unstruck.length > 0) return t("it is styled like row {0}", String(firsts.get(own)));
     return ruled.some(([first, last]) => first <= row && row <= last)
       ? t("a conditional format may mark it")
       : undefined;

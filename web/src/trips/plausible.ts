@@ -23,7 +23,9 @@ export function countsShifts(table: Table, recipe: Recipe): string | undefined {
 }
 
 const counts = (table: Table, { count_column = "" }: Recipe) =>
-  filled(table, count_column).filter((it) => !looks(it, "zero")).map((cell) => orNaN(() => amount(cell, "count")) || 0);
+  filled(table, count_column)
+    .filter((it) => !looks(it, "zero"))
+    .map((cell) => orNaN(() => amount(cell, "count")) || 0);
 
 /** Whether the rows look like shifts, and the driver has not said that they are trips. */
 export function mayBeShifts(table: Table, recipe: Recipe, trips: Trip[]): boolean {

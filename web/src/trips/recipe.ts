@@ -3,6 +3,7 @@
 import canonical from "../../../crates/trips/recipes/canonical.json";
 import other from "../../../crates/trips/recipes/other.json";
 import { dateIn, isDateless } from "./clock.ts";
+import { needZone } from "./offsets.ts";
 import { type Source, cellOf, lacksUnit, partsOf } from "./source.ts";
 import { swappedExample } from "./swapped-dates.ts";
 import { type Row, type Table, filled, find } from "./table.ts";
@@ -104,7 +105,7 @@ export function lacking(recipe: Recipe, table: Table): Field[] {
     const { column, value, zone, is_told } = source;
     if (column === undefined) return false;
     if (find(table, column) < 0) return is_told || value === undefined;
-    return lacksUnit(source, table, field) || zone === "";
+    return lacksUnit(source, table, field) || zone === "" || (field === "started_at" && needZone(table, recipe));
   };
   const isLacking = (field: Field) => {
     if (isOutranked(recipe, table, field)) return false;

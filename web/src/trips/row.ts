@@ -156,7 +156,11 @@ export class Reader {
     // A time with an offset may have been dated in another zone.
     const [from, until] = ownOffset(text) === undefined ? [-12, 18] : [-36, 36];
     const hours = (wallSeconds(start) - orNaN(() => wallSeconds(this.moment("12:00 PM", {})))) / 3600;
-    if (hours < from || hours >= until) throw new Unusable(t('"{0}" is not on the date of its row, {1}', text, date));
+    // It may lack its year, or only count the days.
+    const days = [0, 6].map((hours) => new Date(1000 * (wallSeconds(start) - 3600 * hours)).getUTCDate());
+    const hasDay = /^\d+$/.test(date) || date.match(/\d+/g)?.some((it) => days.includes(+it));
+    if (isNaN(hours) ? !hasDay : hours < from || hours >= until)
+      throw new Unusable(t('"{0}" is not on the date of its row, {1}', text, date));
   }
 
   /** A time, on the row's date unless it has its own. */

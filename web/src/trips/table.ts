@@ -24,6 +24,8 @@ export interface Table {
   blanks: number[];
   /** What sets some rows apart, beside their cells. The driver is asked whether those are trips. */
   signs: Map<number, string>;
+  /** The lines of words, above the header or below it. */
+  remarks: { row: number; text: string }[];
   /** The rows above the header that may be more than a title. */
   strays: number[];
   /** Where semicolons part the cells, a comma is a decimal point. */
@@ -78,6 +80,7 @@ export function newTable(file: string, headings: string[]): Table {
     totals: [],
     blanks: [],
     signs: new Map(),
+    remarks: [],
     strays: [],
     decimalComma: false,
     marks: "",
@@ -121,7 +124,7 @@ export function checkWidth({ header }: Table, { cells }: Row) {
 
 function fromCsv(file: string, whole: string): Table {
   const titled = whole.replace(/\r\n?/g, "\n").replace(/^\ufeff+/, "");
-  const { offset, rowsAbove, strays, separator: delimiter } = findHeader(titled);
+  const { offset, above, strays, separator: delimiter } = findHeader(titled);
   const text = titled.slice(offset);
   const line = strayQuote(titled.slice(0, offset).replace(/[^\n]/g, "") + text, delimiter);
   if (line) {
@@ -134,10 +137,11 @@ function fromCsv(file: string, whole: string): Table {
   }
   const { data } = Papa.parse<string[]>(`${text}\n`, { delimiter, newline: "\n" });
   const [header = [], ...rows] = data.map((row) => row.map((cell) => cell.trim()));
-  const table = { ...newTable(file, header), strays, decimalComma: delimiter === ";" };
+  const remarks = above.map((text, at) => ({ row: at + 1, text }));
+  const table = { ...newTable(file, header), strays, remarks, decimalComma: delimiter === ";" };
   const marks = new Set<string | undefined>();
   rows.forEach((cells, index) => {
-    const row = rowsAbove + 2 + index;
+    const row = above.length + 2 + index;
     if (cells.length === header.length && cells.every((cell, at) => cell === header[at])) return;
     cells.forEach((cell) => marks.add(FRACTION.exec(cell)?.[1]));
     push(table, row, cells);

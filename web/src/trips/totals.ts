@@ -7,7 +7,7 @@ import { type Source, cellOf, partsOf, sumOf, term } from "./source.ts";
 import { type Row, type Table, Unusable, cellAt, orNaN } from "./table.ts";
 import { says } from "./words.ts";
 
-const EARNED = ["base_pay_cents", "tip_cents", "bonus_cents"] as const;
+export const EARNED = ["base_pay_cents", "tip_cents", "bonus_cents"] as const;
 /** Each part may have been rounded by itself. */
 const SLACKS = [-2, -1, 0, 1, 2];
 const MOST_IGNORED = 10;

@@ -17,7 +17,6 @@ import {
   isUndone,
   looks,
   most,
-  namesOtherMoney,
   says,
   showsStatuses,
   speaksOfOtherMoney,
@@ -27,6 +26,7 @@ import {
 
 const DAY_S = 86_400;
 export const SLACK_S = 90;
+const LONGEST_PICKUP_S = 30 * 60;
 const MOST_STATUSES = 8;
 
 /** A column that the driver must use or ignore, the field that it most likely belongs to, and one of its cells. */
@@ -76,10 +76,14 @@ class Column {
       (this.recipe.guessed ? undefined : answersHeading(heading, cell)) ?? isCompleted(heading, cell);
     const isFlag = (cell: string) => !looks(cell, "digit") || looks(cell, "yes") || looks(cell, "no");
     const different = [...new Set(cells)];
-    const isStatus = isMarked || (this.says("status") && (most(cells, isFlag) || !this.isFull())) || different.some((it) => showsStatuses(heading, it));
+    const isStatus =
+      isMarked ||
+      (this.says("status") && (most(cells, isFlag) || !this.isFull())) ||
+      different.some((it) => showsStatuses(heading, it));
     const areDone = () => (this.isFull() || isMarked) && cells.every(isDone);
     if ((isStatus && !areDone()) || different.some(isUndone)) return "status";
-    if (this.says("currency") && !this.any("fraction") && !different.every((it) => looks(it, "us_money"))) return "currency";
+    if (this.says("currency") && !this.any("fraction") && !different.every((it) => looks(it, "us_money")))
+      return "currency";
     const isNamed = (field: Field) =>
       field === "service" && this.says(field) && !most(cells, (it) => looks(it, "digit"));
     // A pickup may well be in another city than the market's.
@@ -124,20 +128,24 @@ class Column {
     return (hasUnit && !isRate(heading)) || this.hasUnitsOf("distance_m") ? "distance_m" : money;
   }
 
-  /** The field that its words may bear on, unless every row has the same, or every row has a name that few others share. */
+  /** The field that its words may bear on, unless they are one word that is understood, or names that all rows share or few do. */
   text(): Field | undefined {
     const { cells } = this;
     if (this.says("zone") || most(cells, (it) => looks(it, "of_a_time"))) return "started_at";
     const different = [...new Set(cells.map((it) => it.toLowerCase()))];
     const isUnit = (word: string) => ["distance_m", "duration_s", "tip_cents"].some((field) => unitCalled(field, word));
-    const isUniform = different.length === 1 && !namesOtherMoney(cells[0]);
+    const [isUniform, first] = [different.length === 1, cells[0]];
+    const isUnderstood =
+      ["status", "city", "platform", "service"].some((it) => usualName(it, first)) ||
+      looks(first, "no") ||
+      looks(first, "us_money");
     const isVaried = different.length === cells.length || different.length > MOST_STATUSES;
-    const areNames = isVaried && (this.says("describes") || this.isLabel());
-    const isHarmless = this.isFull() && (isUniform || areNames) && !different.every(isUnit);
+    const areNames = (isUniform || isVaried) && (this.says("describes") || this.says("state") || this.isLabel());
+    const isHarmless = this.isFull() && ((isUniform && isUnderstood) || areNames) && !different.every(isUnit);
     return this.recipe.guessed && !isHarmless ? "status" : undefined;
   }
 
-  /** The first row in which it is not the trip's length over again. Any length may lie between accepting and the end. */
+  /** The first row in which it is not the trip's length over again. The drive to the pickup may be all that it lacks. */
   uncountedLength(): Row | undefined {
     const { table, recipe, heading } = this;
     const source = sourceOf(table, "added_s", heading);
@@ -152,12 +160,13 @@ class Column {
       const readings = units
         .map((unit) => orNaN(() => amountIn(table, cell, "added_s", unit)))
         .filter((it) => !isNaN(it));
-      const fits = mayBePart && readings.length > 0 && Math.max(...readings) <= span + SLACK_S;
+      const rest = span - Math.max(...readings);
+      const fits = mayBePart && readings.length > 0 && rest >= -SLACK_S && (!mayBeWhole || rest <= LONGEST_PICKUP_S);
       return fits || (mayBeWhole && readings.some((it) => Math.abs(it - whole) <= slack));
     };
     return table.rows.find((row) => {
       const cell = cellAt(table, row, heading);
-      return looks(cell, "something") && !isCounted(row, cell);
+      return (looks(cell, "something") || looks(cell, "worded")) && !isCounted(row, cell);
     });
   }
 

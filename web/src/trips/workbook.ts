@@ -4,9 +4,9 @@ import { type Color, dateToSerial } from "hucre";
 import { type Cell, type CellValue, type Sheet, readXlsx } from "hucre/xlsx";
 import CELLS from "../../../crates/trips/recipes/cells.json";
 import { t } from "../ui/language.ts";
-import { respelt, timeOfDay } from "./clock.ts";
+import { respelt } from "./clock.ts";
 import { FEWEST_COLUMNS } from "./header.ts";
-import { type Marks, STRUCK } from "./marks.ts";
+import { COLOURED, type Marks, STRUCK } from "./marks.ts";
 import { Unusable } from "./table.ts";
 import { looks } from "./words.ts";
 import { entries } from "./zip.ts";
@@ -81,13 +81,13 @@ function textsOf({ rows, cells }: Sheet, settings: Settings, write: (bytes: numb
   return texts.slice(0, texts.findLastIndex((row) => row.some(Boolean)) + 1);
 }
 
-/** Words and dates hold for each row that they are merged over. An amount or a time does not, so its rows are returned. */
+/** Words and dates hold for each row that they are merged over. Any other figure may not, so its rows are returned. */
 function unmerge({ merges = [] }: Sheet, texts: string[][], write: (bytes: number) => boolean): Set<number> {
   const merged = new Set<number>();
   for (const { startRow, startCol, endRow } of merges) {
     const [text, last] = [texts[startRow]?.[startCol], Math.min(endRow, texts.length - 1)];
     if (!text || last <= startRow) continue;
-    const isFigure = !looks(respelt(text), "date") && (looks(text, "number") || !isNaN(timeOfDay(text)));
+    const isFigure = !looks(respelt(text), "date") && looks(text, "digit");
     for (let row = startRow; row <= last && write(text.length); row++) {
       if (isFigure) merged.add(row + 1);
       else texts[row][startCol] = text;
@@ -99,15 +99,15 @@ function unmerge({ merges = [] }: Sheet, texts: string[][], write: (bytes: numbe
 function marksOf(sheet: Sheet): Omit<Marks, "merged"> {
   const cells: Marks["cells"] = new Map();
   const noted = new Set<number>();
-  for (const [place, { comment, style: { font, fill } = {} }] of sheet.cells ?? []) {
+  for (const [place, cell] of sheet.cells ?? []) {
     const [row, column] = place.split(",").map(Number);
-    if (comment) noted.add(row + 1);
-    const ground = fill?.type === "pattern" && fill.pattern !== "none" ? fill.fgColor : undefined;
-    const colours = [unless(BLACK, font?.color), unless(WHITE, ground)];
-    const mark = font?.strikethrough ? STRUCK : colours.some(Boolean) && JSON.stringify(colours);
+    if (cell.comment) noted.add(row + 1);
+    const mark = markOf(cell);
     if (mark) cells.set(column, (cells.get(column) ?? new Map()).set(row + 1, mark));
   }
-  const hidden = new Set([...(sheet.rowDefs ?? [])].filter(([, it]) => it.hidden).map(([row]) => row + 1));
+  const hidden = new Set(
+    [...(sheet.rowDefs ?? [])].filter(([, it]) => it.hidden || it.height! < 2).map(([row]) => row + 1),
+  );
   // A scale shades every cell by its size, and so marks none.
   const rules =
     sheet.conditionalRules?.filter(({ type }) => !["colorScale", "dataBar", "iconSet"].includes(type)) ?? [];
@@ -115,6 +115,16 @@ function marksOf(sheet: Sheet): Omit<Marks, "merged"> {
     .flatMap(({ range }) => range.split(" "))
     .map((it) => it.match(/\d+/g)?.map(Number) ?? [1, Infinity]);
   return { cells, hidden, noted, ruled: ranges.map(([first, last = first]) => [first, last]) };
+}
+
+function markOf({ richText = [], style: { font = {}, fill } = {} }: Cell): string | undefined {
+  if (font.strikethrough || richText.some((it) => it.font?.strikethrough)) return STRUCK;
+  const ground = fill?.type === "pattern" && fill.pattern !== "none" ? fill.fgColor : undefined;
+  const colours = [unless(BLACK, font.color), unless(WHITE, ground)];
+  const isPatterned = fill && (fill.type === "gradient" || !["none", "solid"].includes(fill.pattern));
+  const style = [font.bold, font.italic, font.underline, isPatterned, richText.length].map(Boolean);
+  if (colours.some(Boolean)) return JSON.stringify([COLOURED, colours, style]);
+  return style.includes(true) ? JSON.stringify(style) : undefined;
 }
 
 function unless(plain: typeof BLACK, colour: Color = {}) {
@@ -132,7 +142,7 @@ function csv(texts: string[][]): string {
 function text(value: CellValue, cell: Cell | undefined, { is1904, isUncalculated }: Settings): string {
   const format = cell?.style?.numFmt ?? "General";
   // A formula that no spreadsheet has worked out must not pass for an empty cell, nor for the zero that stands in for it.
-  const isZero = value === 0 || (value instanceof Date && dateToSerial(value, is1904) === 0);
+  const isZero = value === 0 || value === "0" || (value instanceof Date && dateToSerial(value, is1904) === 0);
   if (cell?.formula !== undefined && (value === null || (isUncalculated && isZero))) return "#FORMULA!";
   if (typeof value === "number") return number(value, format);
   if (value instanceof Date) return moment(dateToSerial(value, is1904), format, is1904);

@@ -47,6 +47,7 @@ const FIXTURES = [
   ["start-and-end.csv"],
   ["uber-2021/02 - Driver Lifetime Trips.csv", "uber-2021/19a - Driver Payments.csv"],
   ["uber-2025/Driver/driver_lifetime_trips-0.csv", "uber-2025/Driver/driver_payments-0.csv"],
+  ["uber-2021/02 - Driver Lifetime Trips.csv", "uber-2021/19a - Driver Payments.csv", "own.csv"],
   ["uber-courier/31 - Courier Lifetime Trip Data.csv", "uber-courier/23a - Driver Payments.csv"],
 ].map((names) => names.map((name) => [name, readFileSync(`../crates/trips/tests/exports/${name}`, "utf8")]));
 
@@ -62,7 +63,7 @@ export class Odd extends Dice {
       started_at: { ...zone, ...order },
       ...(has(/\b(Date|Fecha)\b/) && { started_on: { ...order } }),
       ...(has(/Distancia[,;"\t|]/) && { distance_m: { unit: "km" } }),
-      ...(has(/Dura(tion|ción)[,;"\t|]/) && { duration_s: { unit: "m:ss" } }),
+      ...(has(/Dura(tion|ción)[,;"\t|]/) && { duration_s: { unit: this.pick(["minutes", "m:ss", "h:mm"]) } }),
       ...(has(/Bonus/) && { pay_has_bonus: { value: "no" } }),
       city: { value: "chicago" },
       platform: { value: "lyft" },
@@ -74,7 +75,7 @@ export class Odd extends Dice {
         real_trips: { value: this.pick(["all", "none", "2,4-6"]) },
       }),
       ...(this.chance(0.9) && {
-        clock: { value: "24-hour" },
+        clock: { value: this.pick(["24-hour", "24-hour", "am", "pm", "from-10am"]) },
         dates_swapped: { value: this.chance(0.05) ? "yes" : "no" },
       }),
     };

@@ -95,7 +95,7 @@ fn choice(ambiguity: &Ambiguity) -> String {
         Ambiguity::Clock(None) => CLOCK.into(),
         Ambiguity::Clock(Some(sample)) => format!("Is {sample:.40} AM or PM? {CLOCK}"),
         Ambiguity::Swapped(sample) => format!(
-            "Your spreadsheet has stored a date as {sample}, with the month in the middle. If it took the days that you typed \
+            "Your spreadsheet has stored a date as {sample} (after a year, the month comes first). If it took the days that you typed \
              for months, give --set dates_swapped=yes, and otherwise --set dates_swapped=no"
         ),
         Ambiguity::Unit { field, column, sample } => {

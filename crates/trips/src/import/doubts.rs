@@ -1,16 +1,19 @@
 //! Rows of a driver's table that can be read as trips, though arithmetic or their looks speak against it. The driver decides.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
-use ledgerline_query::{Schema, Trip};
+use ledgerline_query::{Schema, Service, Trip};
 use serde::Serialize;
 
 use super::row::RowReader;
+use super::sums::{Summand, sums_among};
 use super::table::Row;
+use super::totals::EARNED;
 use super::words::looks;
 use super::{Recipe, Table};
 
 const TOTAL: &str = "it looks like a total of other rows";
+const SHIFT_S: u32 = 3 * 3600;
 
 /// A row that is saved only if the driver says that it is a trip.
 #[derive(Clone, Debug, Serialize)]
@@ -25,17 +28,22 @@ pub struct Doubt {
 pub fn find(table: &Table, recipe: &Recipe, schema: &Schema, read: &[(&Row, &Trip)]) -> BTreeMap<usize, String> {
     if !recipe.guessed {
         let reason = |&(row, trip): &(&Row, &Trip)| {
-            let length = shift_length(trip).filter(|_| recipe.shift_columns.is_some()).map(String::from);
+            // An app's own record of one delivery is seldom as long as a ride may be.
+            let most_s = if trip.service == Service::Delivery { SHIFT_S / 2 } else { SHIFT_S };
+            let length = shift_length(trip, most_s).filter(|_| recipe.shift_columns.is_some()).map(String::from);
             Some((row.place.row, length.or_else(|| table.signs.get(&row.place.row).cloned())?))
         };
         return read.iter().filter_map(reason).collect();
     }
-    let sums = &sums_among(read) | &sums_of_offers(table, recipe, schema, read.len());
+    let trips = read.iter().map(|(row, trip)| summand(row, trip)).collect();
+    let sums = &sums_among(trips) | &sums_of_offers(table, recipe, schema, read.len());
     let mut found = BTreeMap::new();
     for (row, trip) in read {
         let is_total = sums.contains(&row.place.row) || row.cells.iter().any(|it| looks(it, "mentions_total"));
-        let sign = table.signs.get(&row.place.row).map(String::as_str);
-        found.extend(is_total.then_some(TOTAL).or(impossibility(trip)).or(sign).map(|it| (row.place.row, it.into())));
+        let sign = table.signs.get(&row.place.row).cloned().or_else(|| worded_total(table, recipe, row));
+        found.extend(
+            is_total.then_some(TOTAL).or(impossibility(trip)).or(sign.as_deref()).map(|it| (row.place.row, it.into())),
+        );
     }
     let rest = read.iter().map(|(row, trip)| (row.place.row, *trip)).filter(|it| !found.contains_key(&it.0));
     let overlapping = overlapping(rest.collect());
@@ -43,20 +51,34 @@ pub fn find(table: &Table, recipe: &Recipe, schema: &Schema, read: &[(&Row, &Tri
     found
 }
 
-fn sums_among(read: &[(&Row, &Trip)]) -> HashSet<usize> {
-    let sums = Sums::new(read.iter().map(|it| it.1).collect());
-    (0..read.len()).filter(|&at| sums.is_total(at)).map(|at| read[at].0.place.row).collect()
-}
-
-/// A total may also count the rows that were not completed.
+/// A total may also count the rows that were not completed, or cannot be read.
 fn sums_of_offers(table: &Table, recipe: &Recipe, schema: &Schema, trips: usize) -> HashSet<usize> {
-    let mut recipe = recipe.clone();
-    if recipe.fields.remove("status").is_none() || trips == table.rows.len() {
+    if trips == table.rows.len() {
         return HashSet::new();
     }
-    let offer = |row| Some((row, RowReader { table, row, recipe: &recipe }.trip(schema).ok()?));
-    let offers = Vec::from_iter(table.rows.iter().filter_map(offer));
-    sums_among(&Vec::from_iter(offers.iter().map(|(row, trip)| (*row, trip))))
+    let mut recipe = recipe.clone();
+    recipe.fields.remove("status");
+    let offer = |row: &Row| {
+        let sum = |field| recipe.fields.get(field).and_then(|it| it.sum(table, row, field)).unwrap_or(0) as i64;
+        let cents = EARNED.into_iter().map(sum).sum();
+        let written =
+            Summand { row: row.place.row, cents, metres: sum("distance_m"), seconds: sum("duration_s"), start: None };
+        RowReader { table, row, recipe: &recipe }
+            .trip(schema)
+            .map_or(written, |trip| Summand { cents, ..summand(row, &trip) })
+    };
+    sums_among(table.rows.iter().map(offer).collect())
+}
+
+fn summand(row: &Row, trip: &Trip) -> Summand {
+    let (metres, seconds) = (trip.distance_m.into(), trip.duration_s.into());
+    Summand { row: row.place.row, cents: earned(trip), metres, seconds, start: Some(trip.started_at.local()) }
+}
+
+/// A total that is no amount may say what became of the trip.
+fn worded_total(table: &Table, recipe: &Recipe, row: &Row) -> Option<String> {
+    let total = recipe.fields.get("total_cents").filter(|it| it.sum(table, row, "total_cents").is_none())?;
+    Some(total.cell(table, row)).filter(|it| !it.starts_with('#')).map(|it| format!("its total is \"{it}\""))
 }
 
 /// Whether the driver says that a row in doubt is a trip, by an answer such as 4,7-9, all or none.
@@ -89,12 +111,12 @@ fn impossibility(trip: &Trip) -> Option<&'static str> {
     } else if trip.rider_fare_cents == Some(trip.base_pay_cents) {
         Some("its pay is all that the customer paid, before the app's cut")
     } else {
-        shift_length(trip)
+        shift_length(trip, SHIFT_S)
     }
 }
 
-fn shift_length(trip: &Trip) -> Option<&'static str> {
-    (trip.duration_s >= 3 * 3600).then_some("it is as long as a shift")
+fn shift_length(trip: &Trip, shift_s: u32) -> Option<&'static str> {
+    (trip.duration_s >= shift_s).then_some("it is as long as a shift")
 }
 
 /// The longer of each two rows that share over half of the shorter's time.
@@ -113,41 +135,4 @@ fn overlapping(mut rows: Vec<(usize, &Trip)>) -> Vec<usize> {
         }
     }
     found
-}
-
-/// Running sums, by which a run of trips with some pay is found at once.
-struct Sums<'a> {
-    trips: Vec<&'a Trip>,
-    /// The cents, metres and seconds before each trip, and after the last.
-    before: Vec<[i64; 3]>,
-    by_cents: HashMap<i64, usize>,
-}
-
-impl<'a> Sums<'a> {
-    fn new(trips: Vec<&'a Trip>) -> Self {
-        let mut before = vec![[0; 3]];
-        for (at, trip) in trips.iter().enumerate() {
-            let [cents, metres, seconds] = before[at];
-            before.push([
-                cents + earned(trip),
-                metres + i64::from(trip.distance_m),
-                seconds + i64::from(trip.duration_s),
-            ]);
-        }
-        Self { by_cents: before.iter().zip(0..).map(|(sums, at)| (sums[0], at)).collect(), trips, before }
-    }
-
-    /// Whether a trip has the pay of several just above or below it, and their start or their distance too.
-    fn is_total(&self, at: usize) -> bool {
-        let trip = self.trips[at];
-        let above = self.by_cents.get(&(self.before[at][0] - earned(trip))).map(|&first| (first, at));
-        let below = self.by_cents.get(&(self.before[at + 1][0] + earned(trip))).map(|&end| (at + 1, end));
-        let (figure, own) = if trip.distance_m > 0 { (1, trip.distance_m) } else { (2, trip.duration_s) };
-        above.into_iter().chain(below).filter(|&(first, end)| first + 2 <= end).any(|(first, end)| {
-            let sum = self.before[end][figure] - self.before[first][figure];
-            // Each was rounded by itself.
-            sum.abs_diff(own.into()) <= (end - first) as u64
-                || [first, end - 1].iter().any(|&it| start(self.trips[it]) == start(trip))
-        })
-    }
 }

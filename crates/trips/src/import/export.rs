@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::amount::{either_length, units_of};
+use super::guess::either_date;
 use super::uber::{self, Sums};
 use super::unpacking::Unpacked;
 use super::words::is_completed;
 use super::{
-    ImportError, Place, Question, Recipe, Skipped, Source, Table, layout, marks, swapped_dates, twelve_hours, unused,
+    ImportError, Place, Question, Recipe, Skipped, Source, Table, layout, marks, remarks, swapped_dates, twelve_hours,
+    unused,
 };
 
 /// A file's name, and what it holds.
@@ -74,6 +76,7 @@ impl Export {
             layout::sort_rows(&mut table, &recipe);
             recipe = Recipe::of(&table);
         }
+        remarks::heed(&mut table)?;
         marks::note(&mut table, &unpacked.marks);
         let skipped = table.skipped().collect();
         Ok(Self { untold: recipe.clone(), recipe, table, skipped, payments: None, spans: None })
@@ -142,7 +145,10 @@ impl Export {
         for (field, source) in recipe.fields.iter().filter(|(field, _)| !recipe.is_outranked(table, field)) {
             for column in source.parts().filter(|it| it.lacks_unit(table, field)).flat_map(|it| &it.column) {
                 let cells = table.filled(column);
-                let sample = either_length(&cells).or(cells.first().copied()).unwrap_or_default();
+                let sample = either_length(&cells)
+                    .or_else(|| either_date(&cells))
+                    .or(cells.first().copied())
+                    .unwrap_or_default();
                 found.push(Ambiguity::Unit { field, column, sample });
             }
         }

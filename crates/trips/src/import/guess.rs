@@ -109,7 +109,12 @@ fn could_give(table: &Table, field: &str, column: &str) -> bool {
         "ended_at" => cells.iter().any(|it| time_of_day(it).is_some()),
         "started_at" => cells.iter().any(|it| time_of_day(it).is_some() || looks(it, "figures")),
         "started_on" | "total_cents" => cells.iter().any(|it| looks(it, "digit")),
-        "status" => !cells.is_empty() && cells.iter().all(|it| is_completed(column, it).is_some()),
+        "status" => {
+            // Beside one that was delivered, an order that was only accepted may not have been.
+            let done = cells.iter().filter(|it| is_completed(column, it) == Some(true));
+            let kinds = BTreeSet::from_iter(done.map(|it| says(it, "accepted")));
+            !cells.is_empty() && kinds.len() < 2 && cells.iter().all(|it| is_completed(column, it).is_some())
+        }
         "service" => !cells.is_empty() && cells.iter().all(|it| usual_name(field, it).is_some()),
         // Under "Tip?" a 1 is a yes.
         _ => !column.contains('?') || !cells.iter().all(|it| looks(it, "yes") || looks(it, "no")),
@@ -166,9 +171,23 @@ pub fn date_order(cells: &[&str]) -> Option<&'static str> {
     let pairs: Vec<_> = cells.iter().filter_map(|cell| YEAR_LAST.captures(cell)).collect();
     let beyond = |at: usize| pairs.iter().any(|pair| pair[at].parse().is_ok_and(|it: u8| it > 12));
     let may_be_years = cells.iter().filter(|cell| SHORT_YEAR_FIRST.is_match(cell)).count() == pairs.len();
+    let numbers =
+        |day: usize| Vec::from_iter(pairs.iter().map(|it| [day, 3 - day].map(|at| it[at].parse().unwrap_or(0))));
     (!pairs.is_empty()).then(|| match (beyond(1), beyond(2)) {
-        (true, false) if !may_be_years => Order::Day.name(),
-        (false, true) => Order::Month.name(),
+        (true, false) if !may_be_years && !has_turned(&numbers(1)) => Order::Day.name(),
+        (false, true) if !has_turned(&numbers(2)) => Order::Month.name(),
         _ => "",
     })
+}
+
+/// Whether some of these days and months is far from the dates that are certain, and would be among them the other way round.
+fn has_turned(dates: &[[u8; 2]]) -> bool {
+    let months = BTreeSet::from_iter(dates.iter().filter(|[day, _]| *day > 12).map(|[_, month]| *month));
+    let is_near = |month: u8| months.iter().any(|it| matches!(it.abs_diff(month), 0 | 1 | 11));
+    dates.iter().any(|[day, month]| months.contains(day) && !is_near(*month))
+}
+
+/// A date whose first two numbers could each be the month.
+pub fn either_date<'a>(cells: &[&'a str]) -> Option<&'a str> {
+    cells.iter().copied().find(|it| date_order(&[it]) == Some(""))
 }

@@ -27,6 +27,7 @@ pub fn sort_rows(table: &mut Table, recipe: &Recipe) {
         } else if let Some(text) = line.caption() {
             caption = Some(format!("it is under the line \"{text}\""));
             table.blanks.push(row.place.row);
+            table.remarks.push((row.place.row, text));
         } else if line.is_called_total() || above.come_to(figures) && line.is_undated() {
             table.totals.push(row);
         } else if line.is_blank() {
@@ -89,8 +90,11 @@ impl Line<'_> {
             && !fields.iter().any(|it| looks(self.cell(it), "something"))
     }
 
+    /// A spreadsheet shows a time of zero as midnight, so that counts only beside a length.
     fn times(&self) -> usize {
-        self.row.cells.iter().filter(|it| looks(it, "something") && time_of_day(it).is_some()).count()
+        let length = self.cell("duration_s");
+        let earliest = i64::from(!looks(length, "something") || time_of_day(length) == Some(0));
+        self.row.cells.iter().filter(|it| time_of_day(it) >= Some(earliest)).count()
     }
 
     /// Whether nothing says when it began. A start may be midnight.
@@ -123,12 +127,18 @@ impl Line<'_> {
         matches!(&self.row.cells[..], [only] if only.contains(':') && looks(only, "many_figures"))
     }
 
-    /// Its text, if that is all words.
+    /// Its text, if that is all words, or if it is no trip and has words where a trip has figures.
     fn caption(&self) -> Option<String> {
         let filled = Vec::from_iter(self.row.cells.iter().map(String::as_str).filter(|it| !it.is_empty()));
         let is_figure = |cell: &&str| {
             cell.starts_with('#') || is_amount(cell) || looks(&respelt(cell), "date") || time_of_day(cell).is_some()
         };
-        (!filled.iter().any(is_figure)).then(|| filled.join(" "))
+        let is_worded =
+            |cell: &str| looks(cell, "worded") && !looks(&respelt(cell), "date") && time_of_day(cell).is_none();
+        let fields = SUMMED.iter().chain(&["started_on", "started_at", "ended_at"]);
+        let has_words = fields.map(|it| self.cell(it)).any(is_worded);
+        let is_caption = !filled.iter().any(is_figure)
+            || has_words && self.times() == 0 && self.is_blank() && !self.is_called_total();
+        is_caption.then(|| filled.join(" "))
     }
 }

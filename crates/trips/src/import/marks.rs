@@ -1,4 +1,4 @@
-//! Rows of a workbook that are hidden, merged, coloured or struck through, as drivers mark the offers that they did not take.
+//! Rows of a workbook that are hidden, merged, coloured, styled or struck through, as drivers mark the offers that they did not take.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::RangeInclusive;
@@ -12,6 +12,12 @@ pub struct Mark {
     pub is_struck: bool,
     /// Those of its text and its fill.
     pub colours: [Option<[u8; 3]>; 2],
+    /// Whether it is bold, italic and underlined.
+    pub emphasis: [bool; 3],
+    /// Whether its fill is hatched or graded.
+    pub is_patterned: bool,
+    /// Whether parts of its text have fonts of their own.
+    pub is_rich: bool,
 }
 
 /// All that a sheet shows beside its text. Rows count from 1, and columns from 0.
@@ -44,7 +50,9 @@ pub fn note(table: &mut Table, marks: &Marks) {
     let rows = Vec::from_iter(table.rows.iter().map(of_row));
     let is_struck = |own: &BTreeSet<Mark>| own.iter().any(|it| it.is_struck);
     // A colour may as well mark the trips that were taken, so then the plain rows are in doubt too.
-    let has_colours = rows.iter().any(|own| !own.is_empty() && !is_struck(own));
+    let unstruck = || rows.iter().filter(|own| !is_struck(own)).flatten();
+    let has_colours = unstruck().any(|it| it.colours != [None; 2]);
+    let has_styles = unstruck().next().is_some();
     let mut firsts = HashMap::new();
     for (row, own) in table.rows.iter().map(|it| it.place.row).zip(&rows) {
         let sign = match own {
@@ -54,6 +62,7 @@ pub fn note(table: &mut Table, marks: &Marks) {
             _ if marks.noted.contains(&row) => "it has a comment".into(),
             _ if has_colours && own.is_empty() => "it has no colour, and other rows have".into(),
             _ if has_colours => format!("it is coloured like row {}", firsts.entry(own).or_insert(row)),
+            _ if has_styles => format!("it is styled like row {}", firsts.entry(own).or_insert(row)),
             _ if marks.ruled.iter().any(|it| it.contains(&row)) => "a conditional format may mark it".into(),
             _ => continue,
         };

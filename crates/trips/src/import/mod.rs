@@ -12,10 +12,13 @@ mod guess;
 mod layout;
 mod left_out;
 mod marks;
+mod offsets;
 mod plausible;
 mod recipe;
+mod remarks;
 mod row;
 mod source;
+mod sums;
 mod swapped_dates;
 mod table;
 mod totals;
@@ -47,7 +50,8 @@ pub use self::uber::Sums;
 pub use self::unused::Question;
 pub use self::words::slug;
 pub(crate) use self::words::{
-    answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, shows_statuses, speaks_of_other_money, words,
+    answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, shows_statuses,
+    speaks_of_other_money, words,
 };
 pub use self::workbook::is_workbook;
 use crate::StrayQuote;
@@ -93,6 +97,8 @@ pub enum ImportError {
     TooWide,
     #[error("row {0} has other headings. Put each table in a file of its own")]
     OtherHeadings(usize),
+    #[error("row {0} names another currency. If the pay is in US dollars, delete that row")]
+    OtherMoney(usize),
     #[error("it holds no table of trips. Save a spreadsheet as CSV first, in UTF-8")]
     NoTable,
     #[error("it has several tables, and is not Uber's. Choose one at a time")]

@@ -20,8 +20,10 @@ const FEWEST_DAYS: usize = 3;
 /// Refuses a table that itself counts several trips in its usual row. An app's own row may be a batch.
 pub fn check_counts(table: &Table, recipe: &Recipe) -> Result<(), ImportError> {
     let usual = if recipe.guessed { 2 } else { MOST_AT_ONCE };
-    let column =
-        recipe.count_column.clone().filter(|_| can_have_shifts(recipe) && most(&counts(table, recipe), |&it| it > usual));
+    let column = recipe
+        .count_column
+        .clone()
+        .filter(|_| can_have_shifts(recipe) && most(&counts(table, recipe), |&it| it > usual));
     column.map_or(Ok(()), |column| Err(ImportError::Shifts(column)))
 }
 

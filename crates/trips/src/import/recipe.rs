@@ -8,7 +8,7 @@ use super::clock::{Order, date_in, is_dateless};
 use super::guess::{currency_checks, date_order, guess};
 use super::table::Row;
 use super::words::{looks, most, says};
-use super::{ImportError, Source, Table, embedded, swapped_dates, totals, twelve_hours};
+use super::{ImportError, Source, Table, embedded, offsets, swapped_dates, totals, twelve_hours};
 use crate::columns::{COLUMNS, STARTED_AT};
 
 /// The first whose marks a table has is taken.
@@ -233,6 +233,7 @@ impl Recipe {
                 unsaid.push("the time zone".into());
             }
         }
+        unsaid.extend(offsets::need_zone(table, self).then(|| "the time zone (its offsets are not its city's)".into()));
         if !unsaid.is_empty() {
             return Err(ImportError::Unmapped(unsaid));
         }

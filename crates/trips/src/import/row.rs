@@ -1,6 +1,6 @@
 //! One row of an export, as a trip or as the reason why it is none.
 
-use chrono::{DateTime, Datelike, Days, Timelike};
+use chrono::{DateTime, Datelike, Days, TimeDelta, Timelike};
 use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip};
 
 use super::amount::{amount_in, stand_in};
@@ -158,12 +158,16 @@ impl RowReader<'_> {
         }
         // A time with an offset may have been dated in another zone.
         let hours = if own_offset(text).is_some() { -36..36 } else { -12..18 };
-        match self.moment("12:00 PM", &Source::default()) {
-            Ok(noon) if !hours.contains(&(start.local() - noon.local()).num_seconds().div_euclid(3600)) => {
-                Err(format!("\"{text}\" is not on the date of its row, {date}"))
+        let agrees = match self.moment("12:00 PM", &Source::default()) {
+            Ok(noon) => hours.contains(&(start.local() - noon.local()).num_seconds().div_euclid(3600)),
+            // It may lack its year, or only count the days.
+            Err(_) => {
+                let days = [0, 6].map(|hours| (start.local() - TimeDelta::hours(hours)).day());
+                let mut numbers = date.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse::<u32>);
+                date.bytes().all(|it| it.is_ascii_digit()) || numbers.any(|it| days.contains(&it))
             }
-            _ => Ok(()),
-        }
+        };
+        if agrees { Ok(()) } else { Err(format!("\"{text}\" is not on the date of its row, {date}")) }
     }
 
     /// A time, on the row's date unless it has its own.

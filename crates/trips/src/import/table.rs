@@ -37,6 +37,8 @@ pub struct Table {
     pub(super) blanks: Vec<usize>,
     /// What sets some rows apart, beside their cells. The driver is asked whether those are trips.
     pub(super) signs: BTreeMap<usize, String>,
+    /// The lines of words, above the header or below it, each with its row.
+    pub(super) remarks: Vec<(usize, String)>,
     /// How many rows come before the header.
     pub rows_above: usize,
     /// The rows above the header that may be more than a title.
@@ -136,7 +138,8 @@ impl Table {
 
     fn csv(file: &str, whole: &str) -> Result<Self, ImportError> {
         let text = whole.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
-        let Header { offset, rows_above, strays, separator } = header::find(text.as_bytes());
+        let Header { offset, above: titles, strays, separator } = header::find(text.as_bytes());
+        let (rows_above, remarks) = (titles.len(), (1..).zip(titles).collect());
         let (above, text) = text.split_at(offset);
         let mut quoting = Quoting::new(separator);
         quoting.take(above.replace(|it| it != '\n', "").as_bytes())?;
@@ -150,7 +153,7 @@ impl Table {
         let header = records.next().transpose()?.unwrap_or_default();
         check_columns(header.len())?;
         let mut table =
-            Self { strays, rows_above, decimal_comma: separator == b';', ..Self::new(file, header.clone()) };
+            Self { strays, rows_above, remarks, decimal_comma: separator == b';', ..Self::new(file, header.clone()) };
         for (row, cells) in (rows_above + 2..).zip(records) {
             let cells = cells?;
             if cells == header {

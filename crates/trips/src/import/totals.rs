@@ -5,7 +5,7 @@ use super::table::Row;
 use super::words::says;
 use super::{ImportError, Recipe, Source, Table};
 
-const EARNED: [&str; 3] = ["base_pay_cents", "tip_cents", "bonus_cents"];
+pub const EARNED: [&str; 3] = ["base_pay_cents", "tip_cents", "bonus_cents"];
 /// Each part may have been rounded by itself.
 const SLACK_CENTS: i128 = 2;
 /// So many amounts that are not pay may account for a total, in any combination.

@@ -11,14 +11,15 @@ use super::amount::{amount_in, own_parts, unit_called};
 use super::clock::{respelt, time_of_day};
 use super::table::Row;
 use super::words::{
-    answers_heading, heads_undone, is_bare_rate, is_completed, is_rate, is_undone, looks, most, names_other_money,
-    says, shows_statuses, speaks_of_other_money, usual_name, words,
+    answers_heading, heads_undone, is_bare_rate, is_completed, is_rate, is_undone, looks, most, says, shows_statuses,
+    speaks_of_other_money, usual_name, words,
 };
 use super::{Recipe, Source, Table, pattern};
 
 const DAY_S: i128 = 86_400;
 /// Times and lengths are often rounded to the minute.
 pub const SLACK_S: i128 = 90;
+const LONGEST_PICKUP_S: i128 = 30 * 60;
 /// A column with more different words than these is no status.
 const MOST_STATUSES: usize = 8;
 
@@ -164,7 +165,7 @@ impl<'a> Column<'a> {
     }
 
     /// The field that its words may bear on. They may be a driver's way to mark an offer that they did not take, unless every
-    /// row has the same, or every row has a name that few others share.
+    /// row has the same word and that is understood, or they are names, which all rows share or few do.
     fn text(&self) -> Option<&'static str> {
         if self.says("zone") || most(&self.cells, |it| looks(it, "of_a_time")) {
             return Some("started_at");
@@ -173,10 +174,14 @@ impl<'a> Column<'a> {
         let is_unit = |it: &String| {
             ["distance_m", "duration_s", "tip_cents"].iter().any(|field| unit_called(field, it).is_some())
         };
-        let is_uniform = different.len() == 1 && !names_other_money(self.cells[0]);
+        let (is_uniform, first) = (different.len() == 1, self.cells[0]);
+        let is_understood = ["status", "city", "platform", "service"].iter().any(|it| usual_name(it, first).is_some())
+            || looks(first, "no")
+            || looks(first, "us_money");
         let is_varied = different.len() == self.cells.len() || different.len() > MOST_STATUSES;
-        let are_names = is_varied && (self.says("describes") || self.is_label());
-        let is_harmless = self.is_full() && (is_uniform || are_names) && !different.iter().all(is_unit);
+        let are_names = (is_uniform || is_varied) && (self.says("describes") || self.says("state") || self.is_label());
+        let is_harmless =
+            self.is_full() && (is_uniform && is_understood || are_names) && !different.iter().all(is_unit);
         (self.recipe.guessed && !is_harmless).then_some("status")
     }
 
@@ -229,7 +234,7 @@ impl<'a> Column<'a> {
         self.always(|row, cell| Some(self.since_start(row, cell)? <= self.span(row)?))
     }
 
-    /// The first row in which it is not the trip's length over again. Any length may lie between accepting and the end.
+    /// The first row in which it is not the trip's length over again. The drive to the pickup may be all that it lacks.
     fn uncounted_length(&self) -> Option<&'a Row> {
         let Self { table, recipe, heading, .. } = *self;
         let source = Source::of(table, "added_s", heading);
@@ -244,13 +249,14 @@ impl<'a> Column<'a> {
             let whole = span.or_else(|| Some(sum("duration_s")? + sum("added_s")?))?;
             let mut readings =
                 units.iter().filter_map(|unit| Some(amount_in(table, cell, "added_s", Some(unit)).ok()? as i128));
-            let fits = may_be_part && span.is_some() && readings.clone().max()? <= whole + SLACK_S;
+            let rest = whole - readings.clone().max()?;
+            let fits = may_be_part && span.is_some() && rest >= -SLACK_S && (!may_be_whole || rest <= LONGEST_PICKUP_S);
             let slack = if span.is_some() { SLACK_S } else { 59 };
             Some(fits || may_be_whole && readings.any(|it| (it - whole).abs() <= slack))
         };
         table.rows.iter().find(|row| {
             let cell = table.cell(row, heading);
-            looks(cell, "something") && is_counted(row, cell) != Some(true)
+            (looks(cell, "something") || looks(cell, "worded")) && is_counted(row, cell) != Some(true)
         })
     }
 }

@@ -102,7 +102,8 @@ pub fn names_other_money(text: &str) -> bool {
 /// The same, where it is hardly by chance. RON is money, but Ron is a name, and so it is in RON'S TRIPS.
 pub fn speaks_of_other_money(text: &str) -> bool {
     let is_shouted = text.contains(' ') && text == text.to_uppercase();
-    let is_code = |word: &str| !is_shouted && text.contains(&(word.to_uppercase() + if word.len() == 3 { "" } else { "$" }));
+    let is_code =
+        |word: &str| !is_shouted && text.contains(&(word.to_uppercase() + if word.len() == 3 { "" } else { "$" }));
     let words = words(text);
     let telling = words.split(' ').filter(|it| !looks(it, "everyday_word") || is_code(it));
     OTHER_MONEY.is_match(&Vec::from_iter(telling).join(" "))

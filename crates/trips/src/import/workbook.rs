@@ -6,12 +6,15 @@ use std::collections::BTreeMap;
 use std::io::{self, Cursor, Read};
 use std::sync::LazyLock;
 
-use calamine::{Color, DataRef, Dimensions, FillPattern, Reader, SheetType, SheetVisible, Style, Xlsx};
-use chrono::{Days, NaiveDate};
+use calamine::{
+    Color, DataRef, Dimensions, FillPattern, FontStyle, FontWeight, Reader, SheetType, SheetVisible, Style,
+    UnderlineStyle, Xlsx,
+};
+use chrono::{Days, NaiveDate, NaiveDateTime};
 use regex_lite::Regex;
 use zip::ZipArchive;
 
-use super::clock::{respelt, time_of_day};
+use super::clock::respelt;
 use super::marks::{Mark, Marks};
 use super::words::{CELLS, looks};
 use super::{ImportError, pattern, workbook_xml};
@@ -75,7 +78,7 @@ fn has_figures(cells: &Cells) -> bool {
     rows.windows(FEWEST_COLUMNS).any(|it| it.first() == it.last())
 }
 
-/// Words and dates hold for each row that they are merged over. An amount or a time does not, so its rows are marked.
+/// Words and dates hold for each row that they are merged over. Any other figure may not, so its rows are marked.
 fn unmerge(
     Dimensions { start, end }: Dimensions,
     cells: &mut Cells,
@@ -84,7 +87,7 @@ fn unmerge(
 ) -> Result<(), ImportError> {
     let last = end.0.min(cells.last_key_value().map_or(0, |(at, _)| at.0));
     let Some(text) = cells.get(&start).filter(|_| last > start.0).cloned() else { return Ok(()) };
-    let is_figure = !looks(&respelt(&text), "date") && (looks(&text, "number") || time_of_day(&text).is_some());
+    let is_figure = !looks(&respelt(&text), "date") && looks(&text, "digit");
     for row in start.0..=last {
         *room = room.checked_sub(text.len()).ok_or(ImportError::LargeWorkbook)?;
         if is_figure {
@@ -141,6 +144,7 @@ fn cells(
     let mut reader = workbook.worksheet_cells_reader(sheet).map_err(damaged)?;
     while let Some(cell) = reader.next_cell_with_formula_metadata().map_err(damaged)? {
         let is_zero = matches!(cell.value, DataRef::Int(0) | DataRef::Float(0.0))
+            || matches!(&cell.value, DataRef::String(it) if it == "0")
             || matches!(&cell.value, DataRef::DateTime(it) if it.as_f64() == 0.0);
         if cell.formula.is_some() && (cell.value == DataRef::Empty || is_uncalculated && is_zero) {
             put(cell.pos, "#FORMULA!".into())?;
@@ -152,10 +156,16 @@ fn cells(
 fn mark(Style { font, fill, .. }: &Style) -> Mark {
     let unless =
         |plain, colour: Option<Color>| colour.map(|it| [it.red, it.green, it.blue]).filter(|it| *it != [plain; 3]);
+    let is_patterned = fill.as_ref().is_some_and(|it| !matches!(it.pattern, FillPattern::None | FillPattern::Solid));
     let fill = fill.as_ref().filter(|it| it.pattern != FillPattern::None).and_then(|it| it.foreground_color);
     Mark {
         is_struck: font.as_ref().is_some_and(|it| it.strikethrough),
         colours: [unless(0, font.as_ref().and_then(|it| it.color)), unless(255, fill)],
+        emphasis: font.as_ref().map_or([false; 3], |it| {
+            [it.weight == FontWeight::Bold, it.style == FontStyle::Italic, it.underline != UnderlineStyle::None]
+        }),
+        is_patterned,
+        is_rich: false,
     }
 }
 
@@ -165,11 +175,21 @@ fn text(value: &DataRef, format: &str, epoch: NaiveDate) -> String {
         DataRef::Int(value) => number(*value as f64, format),
         DataRef::Float(value) => number(*value, format),
         DataRef::DateTime(value) => moment(value.as_f64(), format, epoch).unwrap_or_else(|| "#NUM!".into()),
-        DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text.clone(),
+        DataRef::DateTimeIso(text) => {
+            serial(text, epoch).and_then(|it| moment(it, format, epoch)).unwrap_or(text.clone())
+        }
+        DataRef::String(text) | DataRef::DurationIso(text) => text.clone(),
         DataRef::SharedString(text) => (*text).into(),
         DataRef::Bool(value) => value.to_string(),
         DataRef::Error(error) => error.to_string(),
     }
+}
+
+/// A date that is stored as text. A spreadsheet shows it as it stands, though it may end in Z.
+fn serial(text: &str, epoch: NaiveDate) -> Option<f64> {
+    let time =
+        text.trim_end_matches('Z').parse().or_else(|_| text.parse::<NaiveDate>().map(NaiveDateTime::from)).ok()?;
+    Some((time - NaiveDateTime::from(epoch)).as_seconds_f64() / DAY_S as f64)
 }
 
 /// A format in lower case, without the text that it shows as it is.

@@ -1,16 +1,19 @@
 //! What a workbook says that calamine does not pass on.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io::{BufReader, Cursor};
 
 use quick_xml::Reader;
 use quick_xml::events::Event;
 use zip::ZipArchive;
 
-use super::marks::Marks;
+use super::marks::{Mark, Marks};
 
 /// These shade every cell by its size, and so mark none.
 const SCALES: [&str; 3] = ["colorScale", "dataBar", "iconSet"];
+
+/// The name by which the text between elements is visited, and of its one attribute.
+const TEXT: &str = "#text";
 
 /// An element's attributes, without their prefixes.
 struct Attributes(HashMap<String, String>);
@@ -36,6 +39,9 @@ fn visit(workbook: &[u8], part: &str, names: &[&str], mut see: impl FnMut(&str, 
             Event::Start(tag) | Event::Empty(tag) if names.contains(&tag.local_name().as_ref()) => {
                 let all = tag.attributes().flatten().map(|it| (it.key.local_name().as_ref().into(), it.value.into()));
                 see(tag.local_name().as_ref(), Attributes(all.collect()));
+            }
+            Event::Text(text) if names.contains(&TEXT) => {
+                see(TEXT, Attributes([(TEXT.into(), text.to_string())].into()))
             }
             Event::Eof => return Some(()),
             _ => {}
@@ -86,13 +92,71 @@ pub fn add_marks(workbook: &[u8], sheet: usize, marks: &mut Marks) -> Option<()>
     if let Some(comments) = comments_of(workbook, &part) {
         visit(workbook, &comments, &["comment"], |_, it| _ = marks.noted.insert(*rows_of(it.get("ref")).start()))?;
     }
+    add_cell_marks(workbook, &part, marks)?;
     visit(workbook, &part, &["row", "conditionalFormatting", "cfRule"], |name, it| match name {
         "row" => {
             row = it.get("r").parse().unwrap_or(row + 1);
-            marks.hidden.extend(it.is_set("hidden").then_some(row));
+            marks.hidden.extend(
+                (it.is_set("hidden") || it.get("ht").parse().is_ok_and(|points: f64| points < 2.0)).then_some(row),
+            );
         }
         "conditionalFormatting" => ranges = it.get("sqref").into(),
         _ if SCALES.contains(&it.get("type")) => {}
         _ => marks.ruled.extend(std::mem::take(&mut ranges).split_whitespace().map(rows_of)),
+    })
+}
+
+/// Takes note of one element of a text whose parts have fonts of their own.
+fn note_run(mark: &mut Mark, name: &str, attributes: &Attributes) {
+    mark.is_rich = true;
+    mark.is_struck |= name == "strike" && !matches!(attributes.get("val"), "0" | "false");
+}
+
+/// The mark of each shared string. A workbook may have none.
+fn string_marks(workbook: &[u8]) -> Vec<Mark> {
+    let mut all = Vec::new();
+    visit(workbook, "xl/sharedStrings.xml", &["si", "r", "strike"], |name, it| match all.last_mut() {
+        Some(mark) if name != "si" => note_run(mark, name, &it),
+        _ => all.push(Mark::default()),
+    });
+    all
+}
+
+/// Whether each style has a gradient for its fill.
+fn gradients(workbook: &[u8]) -> Vec<bool> {
+    let (mut fills, mut graded, mut styles) = (0, BTreeSet::new(), Vec::new());
+    visit(workbook, "xl/styles.xml", &["fill", "gradientFill", "cellXfs", "xf"], |name, it| match name {
+        "fill" => fills += 1,
+        "gradientFill" => _ = graded.insert(fills - 1),
+        "cellXfs" => styles.clear(),
+        _ => styles.push(it.get("fillId").parse().is_ok_and(|fill: i64| graded.contains(&fill))),
+    });
+    styles
+}
+
+/// Adds gradients, and the fonts within cells.
+fn add_cell_marks(workbook: &[u8], part: &str, marks: &mut Marks) -> Option<()> {
+    let (strings, gradients) = (string_marks(workbook), gradients(workbook));
+    let (mut place, mut is_shared) = ((0, usize::MAX), false);
+    visit(workbook, part, &["row", "c", "r", "strike", TEXT], |name, it| match name {
+        "row" => place = (it.get("r").parse().unwrap_or(place.0 + 1), usize::MAX),
+        "c" => {
+            let letters = it.get("r").bytes().take(3).take_while(u8::is_ascii_uppercase);
+            let number = letters.fold(0, |number, letter| 26 * number + usize::from(letter - b'@'));
+            place.1 = number.checked_sub(1).unwrap_or(place.1.wrapping_add(1));
+            is_shared = it.get("t") == "s";
+            if it.get("s").parse().is_ok_and(|style: usize| gradients.get(style) == Some(&true)) {
+                marks.cells.entry(place).or_default().is_patterned = true;
+            }
+        }
+        TEXT => {
+            let string = it.get(TEXT).parse().ok().filter(|_| is_shared).and_then(|at: usize| strings.get(at));
+            if let Some(string) = string.filter(|it| it.is_rich) {
+                let mark = marks.cells.entry(place).or_default();
+                mark.is_rich = true;
+                mark.is_struck |= string.is_struck;
+            }
+        }
+        _ => note_run(marks.cells.entry(place).or_default(), name, &it),
     })
 }

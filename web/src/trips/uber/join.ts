@@ -18,6 +18,7 @@ import {
   newTable,
   skippedOf,
 } from "../table.ts";
+import { isUndone } from "../words.ts";
 import { type Job, type Leg, match } from "./matching.ts";
 import { type Payment, type Sums, readPayments, total } from "./payments.ts";
 import { Sheet, signedCents } from "./sheet.ts";
@@ -97,7 +98,13 @@ function readLegs(sheets: Sheet[], skipped: Skipped[]): Leg[] {
 
 function legOf({ table, has, cell }: Sheet, row: Row): Leg {
   checkWidth(table, row);
-  if (!FILES.completed.includes(cell(row, "status").toLowerCase())) throw new Unusable(t("the trip was not completed"));
+  const status = cell(row, "status");
+  if (!FILES.completed.includes(status.toLowerCase())) {
+    const isKnown = isUndone(status) || !cell(row, "dropped_off");
+    throw new Unusable(
+      isKnown ? t("the trip was not completed") : t('it is not known whether "{0}" means completed', status),
+    );
+  }
   const requested = wallSeconds(cell(row, "requested"));
   const pickedUp = wallSeconds(cell(row, "picked_up"));
   const droppedOff = wallSeconds(cell(row, "dropped_off"));

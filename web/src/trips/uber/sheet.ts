@@ -2,8 +2,8 @@
 
 import FILES from "../../../../crates/trips/recipes/uber-files.json";
 import { amount } from "../amount.ts";
-import { isLoose } from "../clock.ts";
-import { type Row, type Table, find } from "../table.ts";
+import { isLoose, wallSeconds } from "../clock.ts";
+import { type Row, type Table, find, orNaN } from "../table.ts";
 
 type Column = keyof typeof FILES.columns;
 
@@ -28,7 +28,22 @@ export class Sheet {
   isPayments = () => this.has("paid", "amount", "classification", "currency");
 
   /** A time that is not as Uber writes them. */
-  rewrittenTime = () => this.table.rows.flatMap((row) => TIMES.map((it) => this.cell(row, it))).find(isLoose);
+  rewrittenTime(): string | undefined {
+    const all = this.table.rows.flatMap((row) => TIMES.map((it) => this.cell(row, it)));
+    const shared = this.sharedRequest();
+    return all.find(isLoose) ?? (shared && !all.some((it) => orNaN(() => wallSeconds(it)) % 60) ? shared : undefined);
+  }
+
+  /** The time of two different rides' requests, whose payments would be taken for one. */
+  private sharedRequest(): string | undefined {
+    const ends = new Map<string, string>();
+    for (const row of this.has("courier") ? [] : this.table.rows) {
+      const [request, end] = [this.cell(row, "requested"), this.cell(row, "dropped_off")];
+      if (request && (ends.get(request) ?? end) !== end) return request;
+      ends.set(request, end);
+    }
+    return undefined;
+  }
 
   /** Empty if there is no such column. */
   cell = (row: Row, column: Column) => row.cells[this.at.get(column) ?? -1] ?? "";

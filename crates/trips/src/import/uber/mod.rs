@@ -18,6 +18,7 @@ use super::clock::{nears_change_of_clocks, wall_seconds, wall_text};
 use super::export::Span;
 use super::left_out::{NOT_COMPLETED, OTHER_FILE, REPEATED};
 use super::table::Row;
+use super::words::is_undone;
 use super::{Export, ImportError, Place, Recipe, Skipped, Table, embedded, pattern};
 
 const HEADER: &str = "start start_utc city product currency seconds metres pay tips bonuses fare surge";
@@ -105,8 +106,14 @@ fn leg<'a>(sheet: &Sheet<'a>, row: &'a Row) -> Result<Leg<'a>, String> {
     let cell = |column| sheet.cell(row, column);
     let filled = |column| Some(cell(column)).filter(|it| !it.is_empty());
     sheet.table.check_width(row)?;
-    if !FILES.completed.contains(&cell("status").to_lowercase()) {
-        return Err(NOT_COMPLETED.into());
+    let status = cell("status");
+    if !FILES.completed.contains(&status.to_lowercase()) {
+        let is_known = is_undone(status) || cell("dropped_off").is_empty();
+        return Err(if is_known {
+            NOT_COMPLETED.into()
+        } else {
+            format!("it is not known whether \"{status}\" means completed")
+        });
     }
     let requested = wall_seconds(cell("requested"))?;
     let picked_up = wall_seconds(cell("picked_up"))?;

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use serde::Deserialize;
 
 use crate::import::amount::amount;
-use crate::import::clock::is_loose;
+use crate::import::clock::{is_loose, wall_seconds};
 use crate::import::embedded;
 use crate::import::table::{Row, Table};
 
@@ -56,7 +56,17 @@ impl<'a> Sheet<'a> {
     pub fn rewritten_time(&self) -> Option<&'a str> {
         let times =
             |row| ["requested", "requested_utc", "picked_up", "dropped_off", "paid"].map(|it| self.cell(row, it));
-        self.table.rows.iter().flat_map(times).find(|it| is_loose(it))
+        let all = || self.table.rows.iter().flat_map(times);
+        let lack_seconds = || all().flat_map(wall_seconds).all(|it| it % 60 == 0);
+        all().find(|it| is_loose(it)).or_else(|| self.shared_request().filter(|_| lack_seconds()))
+    }
+
+    /// The time of two different rides' requests, whose payments would be taken for one.
+    fn shared_request(&self) -> Option<&'a str> {
+        let mut ends = HashMap::new();
+        let rows = self.table.rows.iter().filter(|_| !self.has(&["courier"]));
+        let mut rides = rows.map(|row| (self.cell(row, "requested"), self.cell(row, "dropped_off")));
+        rides.find(|&(request, end)| !request.is_empty() && *ends.entry(request).or_insert(end) != end).map(|it| it.0)
     }
 
     /// Empty if there is no such column.

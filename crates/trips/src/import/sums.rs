@@ -1,0 +1,65 @@
+//! Finding the rows that add up others, whatever they are called.
+
+use std::collections::{HashMap, HashSet};
+
+use chrono::NaiveDateTime;
+
+/// What is known of one row.
+#[derive(Clone, Copy)]
+pub struct Summand {
+    pub row: usize,
+    pub cents: i64,
+    pub metres: i64,
+    pub seconds: i64,
+    pub start: Option<NaiveDateTime>,
+}
+
+/// The rows that add up their neighbours: as they stand, then without those that were found, and then day by day.
+pub fn sums_among(mut rows: Vec<Summand>) -> HashSet<usize> {
+    let mut found = HashSet::new();
+    for is_by_day in [false, false, true] {
+        if is_by_day {
+            rows.sort_by_key(|it| it.start.map(|it| it.date()));
+        }
+        let sums = Running::new(&rows);
+        found.extend((0..rows.len()).filter(|&at| sums.is_total(at)).map(|at| rows[at].row));
+        rows.retain(|it| !found.contains(&it.row));
+    }
+    found
+}
+
+/// Running sums, by which a run of rows with some pay is found at once.
+struct Running<'a> {
+    rows: &'a [Summand],
+    /// The cents, metres and seconds before each row, and after the last.
+    before: Vec<[i128; 3]>,
+    by_cents: HashMap<i128, usize>,
+}
+
+impl<'a> Running<'a> {
+    fn new(rows: &'a [Summand]) -> Self {
+        let mut before = vec![[0; 3]];
+        for (at, row) in rows.iter().enumerate() {
+            let own = [row.cents, row.metres, row.seconds];
+            before.push(std::array::from_fn(|it| before[at][it] + i128::from(own[it])));
+        }
+        Self { by_cents: before.iter().zip(0..).map(|(sums, at)| (sums[0], at)).collect(), rows, before }
+    }
+
+    /// Whether a row has the pay of several just above or below it, and their start, their distance, or their length.
+    /// Two have a third's length by chance too often, so they must also have about its distance.
+    fn is_total(&self, at: usize) -> bool {
+        let row = self.rows[at];
+        let [cents, metres, seconds] = [row.cents, row.metres, row.seconds].map(i128::from);
+        let above = self.by_cents.get(&(self.before[at][0] - cents)).map(|&first| (first, at));
+        let below = self.by_cents.get(&(self.before[at + 1][0] + cents)).map(|&end| (at + 1, end));
+        above.into_iter().chain(below).filter(|&(first, end)| first + 2 <= end).any(|(first, end)| {
+            let gap = |figure: usize, own: i128| (self.before[end][figure] - self.before[first][figure] - own).abs();
+            // Each was rounded by itself.
+            let slack = (end - first) as i128;
+            metres > 0 && gap(1, metres) <= slack
+                || gap(2, seconds) <= slack && (metres == 0 || 10 * gap(1, metres) <= metres || slack > 2)
+                || [first, end - 1].iter().any(|&it| row.start.is_some() && self.rows[it].start == row.start)
+        })
+    }
+}

@@ -1,0 +1,21 @@
+// Notes whose times were rewritten to the offset of some other place: crates/trips/src/import/offsets.rs.
+
+import ZONES from "../../../crates/trips/recipes/zones.json";
+import { ownOffset, timestamp } from "./clock.ts";
+import type { Recipe } from "./recipe.ts";
+import { cellOf } from "./source.ts";
+import type { Row, Table } from "./table.ts";
+import { usualName } from "./words.ts";
+
+/** Whether some start has an offset that its city had not, and nothing says in which zone it was driven. */
+export function needZone(table: Table, { guessed, fields: { started_at, city }, renames = {} }: Recipe): boolean {
+  const isForeign = (row: Row) => {
+    const start = cellOf(started_at, table, row);
+    const offset = ownOffset(start);
+    const name = cellOf(city, table, row) || city?.value || "";
+    const usual = usualName("city", Object.hasOwn(renames, name) ? renames[name] : name);
+    const [zone] = Object.entries(ZONES).find(([, cities]) => cities.includes(usual!)) ?? [];
+    return offset && zone && ownOffset(timestamp(start, "month-first", undefined, zone)) !== offset;
+  };
+  return !!guessed && (started_at?.zone ?? started_at?.zone_column) === undefined && table.rows.some(isForeign);
+}

@@ -1,0 +1,43 @@
+// Finding the rows that add up others, whatever they are called: crates/trips/src/import/sums.rs.
+
+/** What is known of one row. */
+export interface Summand {
+  row: number;
+  cents: number;
+  metres: number;
+  seconds: number;
+  /** On the clock, or empty. */
+  start: string;
+}
+
+/** The rows that add up their neighbours: as they stand, then without those that were found, and then day by day. */
+export function sumsAmong(all: Summand[]): number[] {
+  const day = ({ start }: Summand) => Number(start.slice(0, 10).replaceAll("-", ""));
+  const rest = new Set(withoutTotals(withoutTotals(withoutTotals(all)).sort((a, b) => day(a) - day(b))));
+  return all.filter((it) => !rest.has(it)).map(({ row }) => row);
+}
+
+/** A total has the pay of several rows just above or below it, and their start, their distance or their length. */
+function withoutTotals(rows: Summand[]): Summand[] {
+  const before = [{ cents: 0, metres: 0, seconds: 0 }];
+  rows.forEach((row, at) => {
+    const { cents, metres, seconds } = before[at];
+    before.push({ cents: cents + row.cents, metres: metres + row.metres, seconds: seconds + row.seconds });
+  });
+  const byCents = new Map(before.map(({ cents }, at) => [cents, at]));
+  return rows.filter((row, at) => {
+    const isSumOf = (first = NaN, end = NaN) => {
+      // Each was rounded by itself.
+      const slack = end - first;
+      if (!(slack >= 2)) return false;
+      const gap = (it: "metres" | "seconds") => Math.abs(before[end][it] - before[first][it] - row[it]);
+      return (
+        (row.metres > 0 && gap("metres") <= slack) ||
+        (gap("seconds") <= slack && (row.metres === 0 || 10 * gap("metres") <= row.metres || slack > 2)) ||
+        [first, end - 1].some((it) => row.start && rows[it].start === row.start)
+      );
+    };
+    const isOfAbove = isSumOf(byCents.get(before[at].cents - row.cents), at);
+    return !isOfAbove && !isSumOf(at + 1, byCents.get(before[at + 1].cents + row.cents));
+  });
+}
