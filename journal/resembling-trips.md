@@ -36,4 +36,4 @@ export, all 1,833 were found equal. `earlier-tags.json` keeps that release's tag
 ## What is left
 
 A trip that was saved wrongly stays so until its driver withdraws ([N9](bugs/N9-saved-offers.md)). Trips in Ledgerline's own columns whose dates move,
-other than by a swap, count twice if nothing else of their upload comes with them. [More signs](bugs/FL1-FL25-PG4-N7-corrected-trips.md) were added later.
+other than by a swap, count twice if nothing else of their upload comes with them. So do three or more equal trips of a routine that move by whole days, and in those columns a lone trip or equal ones that move by other than twelve hours: each looks just like more work. [More signs](bugs/FL1-FL25-PG4-N7-corrected-trips.md) were added later.

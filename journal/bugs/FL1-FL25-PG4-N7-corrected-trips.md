@@ -8,7 +8,7 @@
 
 **Cause.** Each sign of a correction had its own exceptions: a kept date, look-alikes, two offsets, two named apps.
 
-**Fix.** A trip with a saved one's length, distance and pay is asked about, by how much of its start is kept. So is one that starts in the same minute with another offset or app. Asking about every look-alike was rejected, since a routine would be asked about each week. A first version asked when three trips in Ledgerline's own columns came again on another date, which would stop a program that repeats a day. Those, and look-alikes that move by other than twelve hours or years, still count again. Asking when a day has as many new look-alikes as saved ones was tried, and questioned a new trip in "notes repeat an export". A file's runs of `driver_id` were also held against each other, and now are not.
+**Fix.** A trip with a saved one's length, distance and pay is asked about, by how much of its start is kept. So is one that starts in the same minute with another offset or app. Asking about every look-alike was rejected, since a routine would be asked about each week. A first version asked when three trips in Ledgerline's own columns came again on another date, which would stop a program that repeats a day. Those, and routines of three or more that move by whole days, still count again. Asking when a day has as many new look-alikes as saved ones was tried, and questioned a new trip in "notes repeat an export". That is now asked only if none of them is at about a saved one's time, or if they have all moved by the same time. A file's runs of `driver_id` were also held against each other, and now are not.
 
 **Test.** `web/test/overlaps.test.ts`. Its case of two apps at once had equal trips, and is now among those that are asked about.
 
