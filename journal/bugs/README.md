@@ -289,3 +289,4 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [Slow disks or long round trips stopped the log](slow-views-stop-the-log.md)
 - [An upload that waited while sequence numbers were given out again counted twice](uploads-outlive-their-numbers.md)
 - [A withdrawal from a full batch hung if its committee restarted](withdrawal-hangs-after-restarts.md)
+- [LG10: a restarted councillor's entry overtook its token](LG10-an-entry-overtook-the-token.md)

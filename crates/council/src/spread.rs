@@ -35,7 +35,7 @@ pub async fn send(pool: Arc<Pool>, mut sender: Sender, tick: Duration) {
             next_tick = now + tick;
         }
         if !news.is_empty() {
-            sender.send(Recipients::All, encode(&news), false);
+            sender.send(Recipients::All, encode(&pool.message(news)), false);
             sleep(GAP).await;
         } else if pool.is_empty() {
             grown.await;

@@ -147,7 +147,7 @@ impl Pool {
         self.add(self.mine, entry)
     }
 
-    /// Keeps an entry until it is in a block, though nobody offers it again.
+    /// Keeps a short entry until it is in a block, though nobody offers it again, and ahead of this member's later ones.
     pub fn pin(&self, entry: &[u8]) {
         self.state().pinned = Some(name(entry));
     }

@@ -53,6 +53,13 @@ fn offer(entry: &Entry) -> News {
 }
 
 impl Pool {
+    /// Makes a message of `news`. The [pinned](Self::pin) entry opens each, so that nobody has a later one without it.
+    pub fn message(&self, news: Vec<News>) -> Vec<News> {
+        let state = self.state();
+        let pinned = state.pinned.and_then(|name| state.entry(&name));
+        pinned.map(|entry| News::Entry(entry.bytes.to_vec())).into_iter().chain(news).collect()
+    }
+
     /// The member's own entries that the others are now to hear of for the first time.
     pub fn offers(&self) -> Vec<News> {
         let State { queues, waiting, portion, .. } = &mut *self.state();

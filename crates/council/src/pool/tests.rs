@@ -133,8 +133,21 @@ fn only_own_entries_are_spread_and_again_only_when_overdue() {
     pool.submit(b"mine").unwrap();
     pool.add(1, b"theirs").unwrap();
     assert_eq!(pool.offers(), [News::Entry("mine".into())]);
-    assert!(pool.offers().is_empty() && pool.reminders(began).is_empty());
+    assert!(pool.offers().is_empty() && pool.reminders(began + Duration::from_millis(999)).is_empty());
     assert_eq!(pool.reminders(Instant::now() + LIFE), [News::Offer(name(b"mine"), vec![Piece::of(b"mine")])]);
+}
+
+#[test]
+fn a_member_that_missed_the_token_gets_it_before_a_later_entry() {
+    let (pool, whole) = (Pool::new(4, 0), |entry: &str| News::Entry(entry.into()));
+    pool.submit(b"token").unwrap();
+    pool.pin(b"token");
+    assert_eq!(pool.offers(), [whole("token")]);
+    pool.submit(b"later").unwrap();
+    assert_eq!(pool.message(pool.offers()), ["token", "later"].map(whole));
+    pool.finalize(&[name(b"token")]);
+    pool.submit(b"last").unwrap();
+    assert_eq!(pool.message(pool.offers()), [whole("last")]);
 }
 
 fn numbered(number: usize, length: usize) -> Vec<u8> {
