@@ -58,14 +58,13 @@ impl Extra {
 
     /// Whether its value in the next row could change that trip, or shows that an earlier gap could.
     pub fn matters(&mut self, value: &str, record: &Record) -> bool {
-        let is_headed = self.is_status || self.is_undone || self.is_money;
+        let is_headed = self.is_status || self.is_undone || self.is_money || self.is_currency;
         let is_known = self.harmless.contains(value);
         let is_own_sum = || self.is_total && is_sum(value, record);
         if value.is_empty() || is_headed && !is_known && looks(value, "nothing") {
             self.has_gaps = true;
         } else if !is_known && (is_headed || !is_figures(value)) && !is_own_sum() {
-            self.is_currency |=
-                self.harmless.len() <= MOST_BESIDE_CURRENCY && is_a_currency(value) && speaks_of_other_money(value);
+            self.is_currency |= self.harmless.len() <= MOST_BESIDE_CURRENCY && is_plainly_currency(value);
             if !self.is_status && !self.is_undone && shows_statuses(&self.heading, value) && !looks(value, "nothing") {
                 self.is_status = true;
                 if self.harmless.iter().any(|earlier| self.tells(earlier)) {
@@ -105,6 +104,11 @@ impl Extra {
             || self.is_currency && !["us_money", "nothing", "zero"].iter().any(|it| looks(value, it))
             || is_money && !looks(value, "zero") && (looks(value, "number") || looks(value, "dollars"))
     }
+}
+
+/// Whether it is a currency and hardly anything else.
+fn is_plainly_currency(value: &str) -> bool {
+    is_a_currency(value) && (looks(value, "us_money") || speaks_of_other_money(value))
 }
 
 fn is_code(value: &str) -> bool {

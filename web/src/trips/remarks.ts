@@ -11,11 +11,15 @@ export function heedRemarks({ remarks, rows, totals, signs }: Table) {
   const foreign = remarks.concat(others).find(({ text }) => speaksOfOtherMoney(text));
   if (foreign)
     throw new Unusable(
-      t("row {0} names another currency. If the pay is in US dollars, delete that row", String(foreign.row)),
+      t("row {0} says that the pay is not in US dollars. If it is, correct that row", String(foreign.row)),
     );
   const outside = remarks.filter(({ row }) => row < rows[0]?.place.row || row > rows[rows.length - 1]?.place.row);
-  const telling = outside.find(({ text }) => isUndone(text) || says(text, "utc") || says(text, "gross"));
+  const telling = outside.find(({ text }) => isTelling(text));
   if (!telling) return;
   for (const { place } of rows)
     if (!signs.has(place.row)) signs.set(place.row, t('the line "{0}" may be about it', telling.text));
 }
+
+/** Whether a remark on all the rows may change what they mean. */
+export const isTelling = (text: string) =>
+  isUndone(text) || says(text, "utc") || says(text, "gross") || speaksOfOtherMoney(text);

@@ -4,6 +4,7 @@ import { amountIn, ownParts, unitCalled } from "./amount.ts";
 import { respelt, timeOfDay } from "./clock.ts";
 import { sourceOf } from "./guess.ts";
 import { type Field, type Recipe, isOutranked, sourcesOf } from "./recipe.ts";
+import { isTelling } from "./remarks.ts";
 import { cellOf, columnsOf, lacksUnit, sumOf } from "./source.ts";
 import { type Row, type Table, cellAt, filled, orNaN } from "./table.ts";
 import {
@@ -138,7 +139,8 @@ class Column {
     const isUnderstood =
       ["status", "city", "platform", "service"].some((it) => usualName(it, first)) ||
       looks(first, "no") ||
-      looks(first, "us_money");
+      looks(first, "us_money") ||
+      (this.says("remarks") && !isTelling(first));
     const isVaried = different.length === cells.length || different.length > MOST_STATUSES;
     const areNames = (isUniform || isVaried) && (this.says("describes") || this.says("state") || this.isLabel());
     const isHarmless = this.isFull() && ((isUniform && isUnderstood) || areNames) && !different.every(isUnit);

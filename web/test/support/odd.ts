@@ -47,7 +47,6 @@ const FIXTURES = [
   ["start-and-end.csv"],
   ["uber-2021/02 - Driver Lifetime Trips.csv", "uber-2021/19a - Driver Payments.csv"],
   ["uber-2025/Driver/driver_lifetime_trips-0.csv", "uber-2025/Driver/driver_payments-0.csv"],
-  ["uber-2021/02 - Driver Lifetime Trips.csv", "uber-2021/19a - Driver Payments.csv", "own.csv"],
   ["uber-courier/31 - Courier Lifetime Trip Data.csv", "uber-courier/23a - Driver Payments.csv"],
 ].map((names) => names.map((name) => [name, readFileSync(`../crates/trips/tests/exports/${name}`, "utf8")]));
 
@@ -55,6 +54,7 @@ export class Odd extends Dice {
   /** Some files, and what their driver says of them. */
   next(): { files: Picked[]; fields: object; answer?: string } {
     const texts = this.chance(0.5) ? [["trips.csv", this.table()]] : this.pick(FIXTURES).map(this.swapCells);
+    if (texts.length > 1 && this.chance(0.1)) texts.push(["own trips.csv", this.table()]);
     const files = texts.map(([name, text]) => ({ name, bytes: this.damage(Buffer.from(this.litter(text))) }));
     const zone = this.chance(0.95) ? { zone: this.pick(["America/Chicago", "America/New_York"]) } : {};
     const order = this.chance(0.9) && { unit: this.pick(["day-first", "month-first"]) };
@@ -80,7 +80,7 @@ export class Odd extends Dice {
       }),
     };
     return {
-      files: this.chance(0.15) ? [this.zip(files)] : files,
+      files: this.chance(texts.length > 2 ? 0.7 : 0.15) ? [this.zip(files)] : files,
       fields,
       answer: this.chance(0.9) ? this.pick(["add", "ignore"]) : undefined,
     };

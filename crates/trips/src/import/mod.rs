@@ -97,7 +97,7 @@ pub enum ImportError {
     TooWide,
     #[error("row {0} has other headings. Put each table in a file of its own")]
     OtherHeadings(usize),
-    #[error("row {0} names another currency. If the pay is in US dollars, delete that row")]
+    #[error("row {0} says that the pay is not in US dollars. If it is, correct that row")]
     OtherMoney(usize),
     #[error("it holds no table of trips. Save a spreadsheet as CSV first, in UTF-8")]
     NoTable,

@@ -12,10 +12,15 @@ pub fn heed(table: &mut Table) -> Result<(), ImportError> {
     }
     let [first, last] = [table.rows.first(), table.rows.last()].map(|it| it.map_or(0, |it| it.place.row));
     let mut outside = table.remarks.iter().filter(|(row, _)| !(first..last).contains(row));
-    if let Some((_, text)) = outside.find(|(_, text)| is_undone(text) || says(text, "utc") || says(text, "gross")) {
+    if let Some((_, text)) = outside.find(|(_, text)| is_telling(text)) {
         for row in &table.rows {
             table.signs.entry(row.place.row).or_insert_with(|| format!("the line \"{text}\" may be about it"));
         }
     }
     Ok(())
+}
+
+/// Whether a remark on all the rows may change what they mean.
+pub fn is_telling(text: &str) -> bool {
+    is_undone(text) || says(text, "utc") || says(text, "gross") || speaks_of_other_money(text)
 }

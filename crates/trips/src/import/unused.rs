@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use super::amount::{amount_in, own_parts, unit_called};
 use super::clock::{respelt, time_of_day};
+use super::remarks::is_telling;
 use super::table::Row;
 use super::words::{
     answers_heading, heads_undone, is_bare_rate, is_completed, is_rate, is_undone, looks, most, says, shows_statuses,
@@ -177,7 +178,8 @@ impl<'a> Column<'a> {
         let (is_uniform, first) = (different.len() == 1, self.cells[0]);
         let is_understood = ["status", "city", "platform", "service"].iter().any(|it| usual_name(it, first).is_some())
             || looks(first, "no")
-            || looks(first, "us_money");
+            || looks(first, "us_money")
+            || self.says("remarks") && !is_telling(first);
         let is_varied = different.len() == self.cells.len() || different.len() > MOST_STATUSES;
         let are_names = (is_uniform || is_varied) && (self.says("describes") || self.says("state") || self.is_label());
         let is_harmless =

@@ -39,7 +39,11 @@ impl Kept {
 
 /// The trips that look like a saved one with its start corrected, each with that one's place. The less of the start that is
 /// kept, the nearer a driver's note must be. Otherwise the file must have other trips of that upload, or several must have moved.
-fn moved<P: Copy + Ord + Hash>(unsaved: &[&Sent], others: &[(Work, P)], resent: &HashSet<P>) -> HashMap<usize, P> {
+pub(super) fn moved<P: Copy + Ord + Hash>(
+    unsaved: &[&Sent],
+    others: &[(Work, P)],
+    resent: &HashSet<P>,
+) -> HashMap<usize, P> {
     let mut found = HashMap::new();
     for kept in [Kept::Nothing, Kept::Date, Kept::TimeOfDay, Kept::Dial, Kept::AllButTheYear] {
         let key = |it: Work| (it.platform(), it.amounts(), it.span(), kept.of(it));
@@ -94,7 +98,7 @@ fn shift(new: &BTreeSet<i64>, old: &BTreeSet<i64>, are_typed: bool) -> Option<i6
 
 /// The trips that are saved ones with the numbers of their dates in another order, each with that one's place. A routine has
 /// a few such pairs too, so they must be most of the new trips, or most of what the file lacks of the uploads that have them.
-fn reordered<P: Copy + Ord + Hash>(unsaved: &[&Sent], others: &[(Work, P)]) -> Vec<(usize, P)> {
+pub(super) fn reordered<P: Copy + Ord + Hash>(unsaved: &[&Sent], others: &[(Work, P)]) -> Vec<(usize, P)> {
     if unsaved.is_empty() {
         return Vec::new();
     }
