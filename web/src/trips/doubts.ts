@@ -1,6 +1,7 @@
 // Rows that can be read as trips, though arithmetic or their looks speak against it: crates/trips/src/import/doubts.rs.
 
 import { t } from "../ui/language.ts";
+import { timeOfDay } from "./clock.ts";
 import { type Field, type Recipe, saidOf, withSource } from "./recipe.ts";
 import { Reader, type Schema } from "./row.ts";
 import { cellOf, sumOf } from "./source.ts";
@@ -33,7 +34,7 @@ export function doubtsOf(table: Table, recipe: Recipe, schema: Schema, read: Rea
     const isTotal = sums.has(row.place.row) || row.cells.some((it) => looks(it, "mentions_total"));
     return isTotal
       ? t("it looks like a total of other rows")
-      : (impossibility(trip) ?? sign ?? wordedTotal(table, recipe, row));
+      : (impossibility(trip) ?? sign ?? unreadCell(table, recipe, row));
   });
   const overlaps = overlapping(read.filter((_, at) => guessed && !reasons[at]).map(({ trip }) => trip));
   return read.flatMap(({ row, trip }, at) => {
@@ -64,11 +65,12 @@ const summand = ({ row, trip }: Read): Summand => ({
   start: trip.started_at.slice(0, 19),
 });
 
-/** A total that is no amount may say what became of the trip. */
-function wordedTotal(table: Table, { fields: { total_cents } }: Recipe, row: Row): string | undefined {
-  const cell = cellOf(total_cents, table, row);
-  const isWorded = isNaN(sumOf(total_cents, table, row, "total_cents")) && !cell.startsWith("#");
-  return isWorded ? t('its total is "{0}"', cell) : undefined;
+/** A total that is no amount, or an end that was not needed and is no time, may say what became of the trip. */
+function unreadCell(table: Table, { fields: { total_cents, ended_at } }: Recipe, row: Row): string | undefined {
+  const [total, end] = [total_cents, ended_at].map((it) => cellOf(it, table, row));
+  const cells = [isNaN(sumOf(total_cents, table, row, "total_cents")) && total, isNaN(timeOfDay(end)) && end];
+  const cell = cells.find((it) => it && !it.startsWith("#"));
+  return cell ? t('it has "{0}" in place of a figure', cell) : undefined;
 }
 
 /** Whether the driver says that a row in doubt is a trip, by an answer such as 4,7-9, all or none. */

@@ -98,7 +98,7 @@ export function sourceOf(table: Table, field: Field, column: string): Source {
     const zone = areLocal(cells) ? undefined : "";
     return { column, unit: dateOrder(cells), zone, has_half_days: cells.some((it) => looks(it, "half_day")) };
   }
-  return unitsOf(field).length === 0 ? { column } : { column, unit: unitOf(field, column, cells) };
+  return unitsOf(field).length === 0 ? { column } : { column, unit: unitOf(table, field, column, cells) };
 }
 
 /** Whether starts have offsets of the United States. A stray one in UTC, or with none, is left out by itself. */
@@ -108,7 +108,7 @@ function areLocal(cells: string[]): boolean {
 }
 
 /** The unit of a column's bare numbers, or nothing if that is open. */
-function unitOf(field: Field, heading: string, cells: string[]): string {
+function unitOf(table: Table, field: Field, heading: string, cells: string[]): string {
   const called = (word: string) => unitCalled(field, word)?.name ?? [];
   const patterns = heading
     .toLowerCase()
@@ -116,7 +116,11 @@ function unitOf(field: Field, heading: string, cells: string[]): string {
     .filter((it) => it.includes(":"));
   const [inHeading] = [...patterns, ...words(heading).split(" ").reverse()].flatMap(called);
   if (inHeading) return inHeading;
-  if (field.endsWith("_cents")) return says(heading, "no_money") || isRate(heading) ? "" : "dollars";
+  if (field.endsWith("_cents")) {
+    const areWhole = cells.every((it) => /^\d+$/.test(it)) && cells.some((it) => it.length > 1);
+    const mayBeCents = areWhole && table.header.some((it) => says(it, "cents"));
+    return mayBeCents || says(heading, "no_money") || isRate(heading) ? "" : "dollars";
+  }
   const parts = cells.filter((it) => looks(it, "digit")).map((it) => ownParts(it, field));
   const named = [...new Set(parts.flatMap((it) => it ?? []).flatMap(([, word]) => called(word)))].sort();
   // Beside "20 min" a bare 15 is minutes. Beside "1 hr" it is hardly hours.

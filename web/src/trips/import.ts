@@ -9,7 +9,7 @@ import { type Field, type Recipe, lacking, sourcesOf } from "./recipe.ts";
 import { Reader, type Schema } from "./row.ts";
 import { columnsOf } from "./source.ts";
 import { type Skipped, Unusable, attempt, checkSingle } from "./table.ts";
-import { Mismatch, checkColumns, checkIncluded, checkRow } from "./totals.ts";
+import { Mismatch, checkColumns, checkIncluded, checkRow, checkSigns } from "./totals.ts";
 import { type Trip, pay } from "./trip.ts";
 import { type Sums, total } from "./uber/payments.ts";
 import { type Question, questions } from "./unused.ts";
@@ -76,6 +76,7 @@ export function importTrips(opened: Export, recipe: Recipe, schema: Schema): Imp
 function readRows(opened: Export, recipe: Recipe, schema: Schema) {
   const { table, payments, spans } = opened;
   checkIncluded(table, recipe);
+  checkSigns(table, recipe);
   checkColumns(table, recipe);
   const strangers: Imported["strangers"] = new Map();
   const skipped = [...opened.skipped];

@@ -7,7 +7,9 @@ import { cellOf } from "./source.ts";
 import type { Row, Table } from "./table.ts";
 import { usualName } from "./words.ts";
 
-/** Whether some start has an offset that its city had not, and nothing says in which zone it was driven. */
+const SEASONS = ["2024-01-01 12:00", "2024-07-01 12:00"];
+
+/** Whether some start has an offset that its city never has, and nothing says in which zone it was driven. */
 export function needZone(table: Table, { guessed, fields: { started_at, city }, renames = {} }: Recipe): boolean {
   const isForeign = (row: Row) => {
     const start = cellOf(started_at, table, row);
@@ -15,7 +17,7 @@ export function needZone(table: Table, { guessed, fields: { started_at, city }, 
     const name = cellOf(city, table, row) || city?.value || "";
     const usual = usualName("city", Object.hasOwn(renames, name) ? renames[name] : name);
     const [zone] = Object.entries(ZONES).find(([, cities]) => cities.includes(usual!)) ?? [];
-    return offset && zone && ownOffset(timestamp(start, "month-first", undefined, zone)) !== offset;
+    return offset && zone && SEASONS.every((it) => ownOffset(timestamp(it, "month-first", undefined, zone)) !== offset);
   };
   return !!guessed && (started_at?.zone ?? started_at?.zone_column) === undefined && table.rows.some(isForeign);
 }

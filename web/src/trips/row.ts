@@ -126,9 +126,17 @@ export class Reader {
     });
   }
 
+  /** A total that only the bare pay comes to outranks the driver's word that the pay includes more. */
   private basePay(): number {
-    let pay = this.number("base_pay_cents");
-    if (addsUp(this.table, this.recipe, this.row)) return pay;
+    const { table, recipe, row } = this;
+    const whole = this.number("base_pay_cents");
+    if (!addsUp(table, recipe, row)) return this.withoutIncluded(whole);
+    const others = this.number("tip_cents") + this.number("bonus_cents");
+    const rest = attempt(() => this.withoutIncluded(whole));
+    return rest instanceof Unusable || attempt(() => checkRow(table, recipe, row, rest + others)) ? whole : rest;
+  }
+
+  private withoutIncluded(pay: number): number {
     const included = (name: Field) =>
       this.field(name, (text, source) => this.ranged(name, this.ownAmount(name, text, source), text));
     if (answerTo(this.recipe, "pay_has_tips")) pay -= included("tip_cents");

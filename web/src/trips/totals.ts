@@ -2,7 +2,7 @@
 
 import { t } from "../ui/language.ts";
 import { signedIn } from "./amount.ts";
-import { type Recipe, answerTo, dayOf } from "./recipe.ts";
+import { type Recipe, answerTo, dayOf, sourcesOf } from "./recipe.ts";
 import { type Source, cellOf, partsOf, sumOf, term } from "./source.ts";
 import { type Row, type Table, Unusable, cellAt, orNaN } from "./table.ts";
 import { says } from "./words.ts";
@@ -53,13 +53,31 @@ export function checkIncluded(table: Table, recipe: Recipe) {
   }
 }
 
+/** A column is taken off whichever sign it is written with, so it must keep to one. The other would be a refund. */
+export function checkSigns(table: Table, recipe: Recipe) {
+  for (const [field, { plus = [] }] of sourcesOf(recipe)) {
+    for (const { is_subtracted, ...written } of plus) {
+      const has = (sign: number) => table.rows.some((row) => sign * orNaN(() => term(written, table, row, field)) > 0);
+      if (is_subtracted && has(1) && has(-1))
+        throw new Unusable(
+          t(
+            "{0} has amounts of both signs. Write those that are to be taken off with a minus, and add the column",
+            written.column!,
+          ),
+        );
+    }
+  }
+}
+
 /** A row's total must be what its trip earned, give or take what the driver has said is not pay, or has added in cash. */
 export function checkRow(table: Table, recipe: Recipe, row: Row, earned: number) {
   const total = totalOf(table, recipe, row);
   if (isNaN(total)) return;
   const { column, unit } = recipe.fields.total_cents!;
   const added = EARNED.flatMap((field) => recipe.fields[field]?.plus ?? []).filter((it) => it.is_told && isCash(it));
-  const ignored = [...(recipe.ignored ?? []), ...added.map((it) => it.column)].map((it) =>
+  // What an app keeps back from its payout is never pay.
+  const isKeptBack = total < earned && says(column, "payout") && added.length === 0;
+  const ignored = [...(isKeptBack ? [] : (recipe.ignored ?? [])), ...added.map((it) => it.column)].map((it) =>
     orNaN(() => signedIn(table, cellAt(table, row, it) || "0", "cents", unit)),
   );
   let gaps = [total - earned];

@@ -57,8 +57,8 @@ export class Odd extends Dice {
     if (texts.length > 1 && this.chance(0.1)) texts.push(["own trips.csv", this.table()]);
     const files = texts.map(([name, text]) => ({ name, bytes: this.damage(Buffer.from(this.litter(text))) }));
     const zone = this.chance(0.95) ? { zone: this.pick(["America/Chicago", "America/New_York"]) } : {};
-    const order = this.chance(0.9) && { unit: this.pick(["day-first", "month-first"]) };
-    const has = (heading: RegExp) => heading.test(texts[0][1]) && this.chance(0.9);
+    const order = this.chance(0.97) && { unit: this.pick(["day-first", "month-first"]) };
+    const has = (heading: RegExp) => heading.test(texts[0][1]) && this.chance(0.97);
     const fields = {
       started_at: { ...zone, ...order },
       ...(has(/\b(Date|Fecha)\b/) && { started_on: { ...order } }),
@@ -74,7 +74,7 @@ export class Odd extends Dice {
         leave_out: { value: "20" },
         real_trips: { value: this.pick(["all", "none", "2,4-6"]) },
       }),
-      ...(this.chance(0.9) && {
+      ...(this.chance(0.97) && {
         clock: { value: this.pick(["24-hour", "24-hour", "am", "pm", "from-10am"]) },
         dates_swapped: { value: this.chance(0.05) ? "yes" : "no" },
       }),
@@ -82,7 +82,7 @@ export class Odd extends Dice {
     return {
       files: this.chance(texts.length > 2 ? 0.7 : 0.15) ? [this.zip(files)] : files,
       fields,
-      answer: this.chance(0.9) ? this.pick(["add", "ignore"]) : undefined,
+      answer: this.chance(0.95) ? this.pick(["add", "ignore"]) : undefined,
     };
   }
 

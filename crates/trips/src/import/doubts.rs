@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 use ledgerline_query::{Schema, Service, Trip};
 use serde::Serialize;
 
+use super::clock::time_of_day;
 use super::row::RowReader;
 use super::sums::{Summand, sums_among};
 use super::table::Row;
@@ -40,7 +41,7 @@ pub fn find(table: &Table, recipe: &Recipe, schema: &Schema, read: &[(&Row, &Tri
     let mut found = BTreeMap::new();
     for (row, trip) in read {
         let is_total = sums.contains(&row.place.row) || row.cells.iter().any(|it| looks(it, "mentions_total"));
-        let sign = table.signs.get(&row.place.row).cloned().or_else(|| worded_total(table, recipe, row));
+        let sign = table.signs.get(&row.place.row).cloned().or_else(|| unread_cell(table, recipe, row));
         found.extend(
             is_total.then_some(TOTAL).or(impossibility(trip)).or(sign.as_deref()).map(|it| (row.place.row, it.into())),
         );
@@ -75,10 +76,12 @@ fn summand(row: &Row, trip: &Trip) -> Summand {
     Summand { row: row.place.row, cents: earned(trip), metres, seconds, start: Some(trip.started_at.local()) }
 }
 
-/// A total that is no amount may say what became of the trip.
-fn worded_total(table: &Table, recipe: &Recipe, row: &Row) -> Option<String> {
-    let total = recipe.fields.get("total_cents").filter(|it| it.sum(table, row, "total_cents").is_none())?;
-    Some(total.cell(table, row)).filter(|it| !it.starts_with('#')).map(|it| format!("its total is \"{it}\""))
+/// A total that is no amount, or an end that was not needed and is no time, may say what became of the trip.
+fn unread_cell(table: &Table, recipe: &Recipe, row: &Row) -> Option<String> {
+    let total = recipe.fields.get("total_cents").filter(|it| it.sum(table, row, "total_cents").is_none());
+    let end = recipe.fields.get("ended_at").filter(|it| time_of_day(it.cell(table, row)).is_none());
+    let mut cells = total.into_iter().chain(end).map(|it| it.cell(table, row));
+    cells.find(|it| !it.is_empty() && !it.starts_with('#')).map(|it| format!("it has \"{it}\" in place of a figure"))
 }
 
 /// Whether the driver says that a row in doubt is a trip, by an answer such as 4,7-9, all or none.

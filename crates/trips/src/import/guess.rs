@@ -134,7 +134,7 @@ impl Source {
                 source.has_half_days = cells.iter().any(|it| looks(it, "half_day"));
             }
             _ if units_of(field).is_empty() => {}
-            _ => source.unit = Some(unit(field, column, &cells).into()),
+            _ => source.unit = Some(unit(table, field, column, &cells).into()),
         }
         source
     }
@@ -147,14 +147,17 @@ fn are_local(cells: &[&str]) -> bool {
 }
 
 /// The unit of a column's bare numbers, or nothing if that is open.
-fn unit(field: &str, heading: &str, cells: &[&str]) -> &'static str {
+fn unit(table: &Table, field: &str, heading: &str, cells: &[&str]) -> &'static str {
     let (lower, plain) = (heading.to_lowercase(), words(heading));
     let patterns = lower.split([' ', '(', ')']).filter(|it| it.contains(':'));
     if let Some(unit) = patterns.chain(plain.rsplit(' ')).find_map(|word| unit_called(field, word)) {
         return &unit.name;
     }
     if field.ends_with("_cents") {
-        return if says(heading, "no_money") || is_rate(heading) { "" } else { "dollars" };
+        let are_whole =
+            cells.iter().all(|it| it.bytes().all(|it| it.is_ascii_digit())) && cells.iter().any(|it| it.len() > 1);
+        let may_be_cents = are_whole && table.header.iter().any(|it| says(it, "cents"));
+        return if may_be_cents || says(heading, "no_money") || is_rate(heading) { "" } else { "dollars" };
     }
     let parts = Vec::from_iter(cells.iter().filter(|it| looks(it, "digit")).map(|it| own_parts(it, field, None)));
     let units = parts.iter().flatten().flatten().filter_map(|(_, word)| unit_called(field, word));

@@ -125,6 +125,8 @@ pub enum ImportError {
     Unused(Vec<Question>),
     #[error("{column} is added on top of the pay, and yet the pay is said to include such amounts")]
     MayBeIncluded { column: String, field: &'static str, question: &'static str },
+    #[error("{0} has amounts of both signs. Write those that are to be taken off with a minus, and add the column")]
+    BothSigns(String),
     #[error("in row {row}, {column} is {stated}, but the pay, the tip and the bonus come to {found}")]
     Total { row: usize, column: String, stated: String, found: String },
     #[error(
@@ -188,6 +190,7 @@ pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError>
         return Err(ImportError::Unused(questions));
     }
     totals::check_included(table, recipe)?;
+    totals::check_signs(table, recipe)?;
     totals::check_columns(table, recipe)?;
     let (imported, doubts) = read_rows(export, schema)?;
     if let Some(why) = plausible::doubt(&imported.trips) {

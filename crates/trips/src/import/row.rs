@@ -88,15 +88,24 @@ impl RowReader<'_> {
         if fills_shift || count > Some(MOST_AT_ONCE) { Err("it is a shift, and not one trip".into()) } else { Ok(()) }
     }
 
+    /// A total that only the bare pay comes to outranks the driver's word that the pay includes more.
     fn base_pay(&self) -> Result<u32, String> {
-        let mut pay = self.number(Attribute::BasePay)?;
+        let Self { table, row, recipe } = *self;
+        let whole = self.number(Attribute::BasePay)?;
+        let rest = self.without_included(whole);
+        if rest == Ok(whole) || totals::adds_up(table, recipe, row) != Some(true) {
+            return rest;
+        }
+        let others = self.number(Attribute::Tip)? + self.number(Attribute::Bonus)?;
+        Ok(rest.ok().filter(|it| totals::check_row(table, recipe, row, (it + others).into()).is_ok()).unwrap_or(whole))
+    }
+
+    fn without_included(&self, mut pay: u32) -> Result<u32, String> {
         for (question, part, reason) in [
             ("pay_has_tips", Attribute::Tip, "its tip is more than the pay that includes it"),
             ("pay_has_bonus", Attribute::Bonus, "its bonus is more than the pay that includes it"),
         ] {
-            if self.recipe.answer(question) == Some(true)
-                && totals::adds_up(self.table, self.recipe, self.row) != Some(true)
-            {
+            if self.recipe.answer(question) == Some(true) {
                 // A column that was added to the tip or the bonus comes on top of the pay.
                 let included = self
                     .field(part.column(), |text, it| within(self.own_amount(part.column(), text, it)?, part, text))?;

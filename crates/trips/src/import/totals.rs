@@ -51,8 +51,23 @@ pub fn check_included(table: &Table, recipe: &Recipe) -> Result<(), ImportError>
     Ok(())
 }
 
+/// A column is taken off whichever sign it is written with, so it must keep to one. The other would be a refund.
+pub fn check_signs(table: &Table, recipe: &Recipe) -> Result<(), ImportError> {
+    for (field, source) in &recipe.fields {
+        for part in source.plus.iter().filter(|it| it.is_subtracted) {
+            let written = Source { is_subtracted: false, ..part.clone() };
+            let has =
+                |sign| table.rows.iter().any(|row| written.term(table, row, field).is_ok_and(|it| it.signum() == sign));
+            if has(1) && has(-1) {
+                return Err(ImportError::BothSigns(written.column.unwrap_or_default()));
+            }
+        }
+    }
+    Ok(())
+}
+
 /// A row's total must be what its trip earned, give or take what the driver has said is not pay, such as tolls.
-/// It need not have the cash that they have added.
+/// It need not have the cash that they have added. What an app keeps back from its payout is never pay.
 pub fn check_row(table: &Table, recipe: &Recipe, row: &Row, earned: i128) -> Result<(), ImportError> {
     let Some(total) = total(table, recipe, row) else { return Ok(()) };
     let unit = recipe.fields["total_cents"].unit.as_deref();
@@ -61,7 +76,9 @@ pub fn check_row(table: &Table, recipe: &Recipe, row: &Row, earned: i128) -> Res
         .filter_map(|&it| recipe.fields.get(it))
         .flat_map(|it| &it.plus)
         .filter(|it| it.is_told && is_cash(it));
-    let apart = recipe.ignored.iter().chain(added.flat_map(|it| &it.column));
+    let column = recipe.column("total_cents").unwrap_or_default();
+    let is_kept_back = total < earned && says(column, "payout") && added.clone().next().is_none();
+    let apart = recipe.ignored.iter().filter(|_| !is_kept_back).chain(added.flat_map(|it| &it.column));
     let ignored = apart.filter_map(|it| signed_in(table, table.cell(row, it), "cents", unit).ok());
     let mut gaps = vec![total - earned];
     for amount in ignored.filter(|&it| it != 0).take(MOST_IGNORED) {
@@ -70,8 +87,12 @@ pub fn check_row(table: &Table, recipe: &Recipe, row: &Row, earned: i128) -> Res
     if gaps.iter().any(|gap| gap.abs() <= SLACK_CENTS) {
         return Ok(());
     }
-    let column = recipe.column("total_cents").unwrap_or_default().into();
-    Err(ImportError::Total { row: row.place.row, column, stated: dollars(total), found: dollars(earned) })
+    Err(ImportError::Total {
+        row: row.place.row,
+        column: column.into(),
+        stated: dollars(total),
+        found: dollars(earned),
+    })
 }
 
 /// A row of totals must add up the rows since an earlier one or the start of a day, or else the whole table.
