@@ -10,7 +10,7 @@ import { type Field, type Recipe, answerTo, has } from "./recipe.ts";
 import { type Source, cellOf, columnIn, columnsOf, partsOf, sumOf, term } from "./source.ts";
 import { asMeant } from "./swapped-dates.ts";
 import { type Row, type Table, Unusable, attempt, checkWidth, find, orNaN } from "./table.ts";
-import { addsUp } from "./totals.ts";
+import { addsUp, checkRow } from "./totals.ts";
 import { SERVICES, type Trip } from "./trip.ts";
 import { firstHour, fromHour } from "./twelve-hours.ts";
 import { SLACK_S } from "./unused.ts";
