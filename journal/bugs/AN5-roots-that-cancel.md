@@ -1,6 +1,6 @@
 # AN5. Square roots that cancel were rounded wrongly
 
-**Status:** partly fixed
+**Status:** fixed. [AN6](AN6-errors-that-cancel.md) has replaced the fix below.
 
 **Found by.** A test of answers against exact arithmetic.
 

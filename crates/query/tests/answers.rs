@@ -156,6 +156,9 @@ fn roots_that_cancel_give_just_a_half_or_just_zero() {
         assert_eq!(value("R * R - S", whole), 0.0, "{whole}");
         assert_eq!(value("sqrt(R * R - S)", whole), 0.0, "{whole}");
         assert!(value("1 / (sqrt(S * 4) - 2 * R)", whole).is_null(), "{whole}");
+        let zero = "((R + S / R) * (R + S / R) + sqrt(4 * S) - 2 * R - 4 * S)";
+        assert_eq!(value(zero, whole), 0.0, "{whole}");
+        assert!(value(&format!("1 / {zero}"), whole).is_null(), "{whole}");
         let apart = value("1 / (sqrt(S + 1) - R)", whole).as_f64().unwrap();
         assert!((apart / (((whole + 1) as f64).sqrt() + (whole as f64).sqrt()) - 1.0).abs() < 1e-15, "{whole}");
     }

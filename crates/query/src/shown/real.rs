@@ -1,74 +1,74 @@
 //! Arithmetic with square roots, which are cut off.
 //!
 //! Where roots cancel, the true value may be just zero or just a half, and what was cut off must not decide a division or a rounding.
-//! So all is worked out twice, with longer roots and shorter. A value that is no further from such a point than the two are from each other is that point.
+//! So each value is an interval that surely holds it. One that holds such a point is that point.
 
-use dashu_base::{Abs, SquareRoot};
+use dashu_base::SquareRoot;
 use dashu_ratio::RBig;
 
 use crate::least_squares::times;
 use crate::tree::Sign;
 
-const FINE_BITS: usize = 256;
-const COARSE_BITS: usize = 192;
+const ROOT_BITS: usize = 256;
 
 pub struct Real {
-    fine: RBig,
-    /// `None` if it is exact.
-    coarse: Option<RBig>,
+    low: RBig,
+    high: RBig,
 }
 
 impl Real {
-    pub fn exact(fine: RBig) -> Self {
-        Self { fine, coarse: None }
+    pub fn exact(value: RBig) -> Self {
+        Self { low: value.clone(), high: value }
     }
 
-    fn near(fine: RBig, coarse: RBig) -> Self {
-        let near = Self { coarse: (coarse != fine).then_some(coarse), fine };
-        if near.is(&RBig::ZERO) { Self::exact(RBig::ZERO) } else { near }
+    fn between(low: RBig, high: RBig) -> Self {
+        let between = Self { low, high };
+        if between.holds(&RBig::ZERO) { Self::exact(RBig::ZERO) } else { between }
     }
 
     pub fn value(self) -> RBig {
-        self.fine
+        self.low
     }
 
-    fn coarse(&self) -> &RBig {
-        self.coarse.as_ref().unwrap_or(&self.fine)
+    fn holds(&self, point: &RBig) -> bool {
+        self.low <= *point && *point <= self.high
     }
 
-    fn is(&self, point: &RBig) -> bool {
-        (&self.fine - point).abs() <= (&self.fine - self.coarse()).abs()
+    /// One, if it is exact.
+    fn ends(&self) -> impl Iterator<Item = &RBig> {
+        [&self.low].into_iter().chain((self.high != self.low).then_some(&self.high))
     }
 
     /// `None` for a division by zero.
     pub fn with(&self, sign: Sign, other: &Self) -> Option<Self> {
-        let fine = arithmetic(sign, &self.fine, &other.fine)?;
-        if self.coarse.is_none() && other.coarse.is_none() {
-            return Some(Self::exact(fine));
-        }
-        Some(Self::near(fine, arithmetic(sign, self.coarse(), other.coarse())?))
+        let corners = self.ends().flat_map(|a| other.ends().map(move |b| arithmetic(sign, a, b)));
+        let corners = corners.collect::<Option<Vec<_>>>()?;
+        Some(Self::between(corners.iter().min()?.clone(), corners.into_iter().max()?))
     }
 
     /// `None` for a negative number.
     pub fn root(&self) -> Option<Self> {
-        Some(Self::near(root(&self.fine, FINE_BITS)?, root(self.coarse(), COARSE_BITS)?))
+        let roots = self.ends().map(root).collect::<Option<Vec<_>>>()?;
+        Some(Self::between(roots.first()?.low.clone(), roots.last()?.high.clone()))
     }
 
     /// To so many decimals, with halves away from zero.
     pub fn rounded(&self, digits: i32) -> Self {
         let unit = RBig::from(10).pow(digits as isize);
-        let units = &self.fine * &unit;
+        let units = &self.low * &unit;
         let half = RBig::from(units.floor()) + RBig::ONE / RBig::from(2);
-        let units = if self.is(&(&half / &unit)) { half } else { units };
+        let units = if self.holds(&(&half / &unit)) { half } else { units };
         Self::exact(RBig::from(units.round()) / unit)
     }
 }
 
-/// Exact if it is a fraction, and otherwise to so many bits.
-fn root(of: &RBig, bits: usize) -> Option<RBig> {
-    let below = RBig::from(of.denominator().clone() << bits);
-    let square = times(of, &below.sqr()).trunc();
-    (*of >= RBig::ZERO).then(|| RBig::from(square.sqrt()) / below)
+/// Exact if it is a fraction.
+fn root(of: &RBig) -> Option<Real> {
+    let below = RBig::from(of.denominator().clone() << ROOT_BITS);
+    let square = times(of, &below.sqr());
+    let low = (*of >= RBig::ZERO).then(|| RBig::from(square.trunc().sqrt()))?;
+    let high = if low.sqr() == square { low.clone() } else { &low + RBig::ONE };
+    Some(Real { low: low / &below, high: high / below })
 }
 
 fn arithmetic(sign: Sign, a: &RBig, b: &RBig) -> Option<RBig> {
