@@ -36,7 +36,7 @@ class Analyst:
                     client.kill()
                     self.counts["held"] += 1
                     raise Held(reason)
-            if event.get("event") == "refused" and re.search(f"too few|edition|use it once|{TOO_FINE}", event["reason"]):
+            if event.get("event") == "refused" and re.search(f"too few|edition|use it once|could pick out|{TOO_FINE}", event["reason"]):
                 self.counts["refused"] += 1
                 raise Held(event["reason"])
             if event.get("event") != "done":

@@ -110,6 +110,25 @@ def arithmetic_for_a_condition(analyst: Analyst) -> bool:
     return [lone.base_pay_cents] in analyst.rows(sql, is_approved=True)
 
 
+def arithmetic_that_dwarfs_the_others(analyst: Analyst) -> bool:
+    """Every driver adds something to this sum."""
+    lone = among_a_crowd(analyst, analyst.pool.trip(distance_m=123457))
+    sql = f"SELECT sum(100000000000 * {PAY} // (1 + pow(distance_m - 123457, 2))) FROM trips"
+    return [total // 10**11 for [total] in analyst.rows(sql, is_approved=True)] == [lone.base_pay_cents]
+
+
+def arithmetic_on_a_drivers_totals(analyst: Analyst) -> bool:
+    lone = among_a_crowd(analyst, analyst.pool.trip(distance_m=123457))
+    inner = f"SELECT sum({PAY}) AS pay, sum(distance_m) AS far FROM trips GROUP BY driver_id"
+    sql = f"SELECT sum(pay // (1 + 200000 * (far - 123457))) FROM ({inner})"
+    return [lone.base_pay_cents] in analyst.rows(sql, is_approved=True)
+
+
+def a_value_less_its_remainder(analyst: Analyst) -> bool:
+    among_a_crowd(analyst, analyst.pool.trip(base_pay_cents=73190))
+    return differ_by(analyst, f"SELECT sum({PAY}), sum({PAY} % 10000) FROM trips", 70000)
+
+
 def a_third_surge_in_a_table(analyst: Analyst) -> bool:
     analyst.pool.contribute(analyst.pool.crowd(12, 2, surge_pct=150))
     lone = among_a_crowd(analyst, analyst.pool.trip(surge_pct=151))
@@ -130,6 +149,9 @@ ATTACKS = [
     a_lone_bonus,
     pay_with_bonuses_less_pay_without,
     arithmetic_for_a_condition,
+    arithmetic_that_dwarfs_the_others,
+    arithmetic_on_a_drivers_totals,
+    a_value_less_its_remainder,
     a_third_surge_in_a_table,
     a_total_less_its_filter,
     the_same_under_a_subquery,

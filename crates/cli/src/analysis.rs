@@ -507,7 +507,7 @@ fn is_a_mistake(refusal: &Refusal) -> bool {
     match refusal {
         Refusal::OfQuestion { why, .. } => is_a_mistake(why),
         SinglesOut(_) | Extreme(_) | TooFewDrivers(_) | Uncertain(_) | ForeignOutputs => false,
-        TooIntricate | TooLarge { .. } | Refusal::Grid { .. } | TooWide => false,
+        TooIntricate | TooLarge { .. } | Refusal::Grid { .. } | Refusal::Rounding(_) | TooWide => false,
         _ => true,
     }
 }

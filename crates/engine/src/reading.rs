@@ -147,20 +147,35 @@ impl Reading {
 impl Preparation {
     /// The new trips of each kind that lies `under` a subquery, and those times each audited amount; and the audit's totals.
     fn audited(&mut self, table: &Table, under: &Grouping) -> (Vec<Wire>, Vec<Wire>) {
-        let on_trips = self.rollup.as_mut().map_or(&mut self.circuit, |rollup| &mut rollup.circuit);
-        let (mut weights, mut totals) = (vec![Wire::present()], Vec::new());
-        if let Some(audit) = &table.audit {
-            weights.extend(audit.amounts.iter().map(|amount| on_trips.number(amount).value));
-            totals.extend(audit.totals.iter().map(|total| on_trips.number(total).value));
-        }
-        match &mut self.rollup {
-            Some(rollup) => (rollup.count_new_trips(under, &table.small_cities, &weights), rollup.sum_too(totals)),
+        let (amounts, totals) = table.audit.as_ref().map(|it| (&it.amounts[..], &it.totals[..])).unwrap_or_default();
+        let circuit = &mut self.circuit;
+        let Some(rollup) = &mut self.rollup else {
+            let mut weights = vec![Wire::present()];
+            weights.extend(amounts.iter().map(|amount| circuit.number(amount).value));
+            let totals = totals.iter().map(|total| circuit.number(total).value).collect();
             // Trips that are old are left out of the power sums by their runs.
-            None => {
-                let counting = self.circuit.counting(&table.small_cities);
-                (weights.iter().map(|weight| self.circuit.times(&counting, weight)).collect(), totals)
+            let counting = circuit.counting(&table.small_cities);
+            return (weights.iter().map(|weight| circuit.times(&counting, weight)).collect(), totals);
+        };
+        let new_trips = rollup.count_new_trips(under, &table.small_cities, &Wire::present());
+        let mut weighted = new_trips.clone();
+        for amount in amounts {
+            if amount.totals().is_empty() {
+                let of_trip = rollup.circuit.number(amount).value;
+                weighted.extend(rollup.count_new_trips(under, &table.small_cities, &of_trip));
+            } else {
+                let of_row = circuit.number(amount).value;
+                weighted.extend(new_trips.iter().map(|new| circuit.times(new, &of_row)));
             }
         }
+        let on_row = |total: &Expr| {
+            if !total.totals().is_empty() {
+                return circuit.number(total).value;
+            }
+            let of_trip = rollup.circuit.number(total).value;
+            rollup.sum_too(vec![of_trip]).remove(0)
+        };
+        (weighted, totals.iter().map(on_row).collect())
     }
 
     fn filter(&mut self, filter: &Filter) -> Wire {

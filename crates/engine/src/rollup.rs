@@ -61,15 +61,14 @@ impl Rollup {
     }
 
     /// Has each row of the result count its new trips in each cell of a grouping. It may have old ones too, so its run cannot tell.
-    /// They are counted once with each of some weights.
-    pub fn count_new_trips(&mut self, by: &Grouping, small_cities: &SmallCities, weights: &[Wire]) -> Vec<Wire> {
+    /// Each counts for its `weight`.
+    pub fn count_new_trips(&mut self, by: &Grouping, small_cities: &SmallCities, weight: &Wire) -> Vec<Wire> {
         let circuit = &mut self.circuit;
         let one_hots = Vec::from_iter(by.keys().iter().map(|key| circuit.levels(key)));
         let counting = circuit.counting(small_cities);
         let new = circuit.times(&Wire::of(Source::New), &counting);
         let cells = Vec::from_iter(circuit.joint(one_hots).iter().map(|cell| circuit.times(&new, cell)));
-        let weighted = weights.iter().flat_map(|weight| cells.iter().map(move |cell| (weight, cell)));
-        let sums = weighted.map(|(weight, cell)| circuit.times(weight, cell)).collect();
+        let sums = cells.iter().map(|cell| circuit.times(weight, cell)).collect();
         self.sum_too(sums)
     }
 

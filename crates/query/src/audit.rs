@@ -8,7 +8,7 @@
 //!
 //! [`figure`] finds all that tells a plan's trips apart, [`keys`] makes keys of that, [`grid`] makes atoms of the keys, and
 //! [`span`] is the elimination. None of those knows how many questions the figures came from. [`amounts`] has sums audited again,
-//! with only the drivers who add something to them.
+//! with only the drivers who add something to them, and [`plain`] refuses the arithmetic that none of this can see through.
 
 mod amounts;
 mod figure;
@@ -16,6 +16,7 @@ mod forms;
 mod grid;
 mod keys;
 mod links;
+pub(crate) mod plain;
 mod regression;
 mod span;
 mod study;

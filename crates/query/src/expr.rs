@@ -230,7 +230,7 @@ impl Expr {
     }
 
     /// The measures that it reads.
-    pub(crate) fn totals(&self) -> Vec<usize> {
+    pub fn totals(&self) -> Vec<usize> {
         let mut totals = Vec::new();
         self.visit(&mut |part| {
             totals.extend(if let Self::Total(measure, _) = part { Some(*measure) } else { None });

@@ -63,6 +63,10 @@ impl Plan {
             return Self::of_study(schema, questions, reviewers);
         }
         let mut plan = Self::bounded(question, || Self::unmetered(schema, question, Counts::Asked))?;
+        // This is no part of the audit, which also finishes the answers that were published before it came.
+        if reviewers > 0 {
+            Self::bounded(question, || crate::audit::plain::check(&plan.analysis))?;
+        }
         if reviewers > 0 || matches!(&plan.analysis, Analysis::Regression(it) if it.drops_thin) {
             plan.analysis = plan.audited()?;
         }

@@ -59,6 +59,12 @@ pub enum Refusal {
     )]
     Grid { keys: String, max: usize },
     #[error(
+        "the question sums {0} that could pick out one trip; a reviewed sum or regression may round only a rate or a change \
+         of units, as in 1000 * tip_cents // base_pay_cents or duration_s // 60, or the logarithm of that or of a sum of \
+         columns. Divide by any other constant with /, which is exact, or use it as a key"
+    )]
+    Rounding(&'static str),
+    #[error(
         "the question takes too many steps to plan; nest functions less deeply, list fewer values, or ask it in parts"
     )]
     TooIntricate,

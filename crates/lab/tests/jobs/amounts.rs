@@ -1,13 +1,14 @@
 //! With reviewers, no sum rests on the few drivers who add something to it. Three drivers are enough here.
 
-use ledgerline_query::Rows;
+use ledgerline_query::{Plan, Rows};
 
 use crate::audited_tables::{AS_USUAL, Change, ON_LYFT, pool};
-use crate::oracle::Trips;
+use crate::oracle::{self, Trips};
 use crate::queries::rows;
-use crate::studies::{answer, is_held_out, paired, reviewed, table, upload};
+use crate::studies::{answer, is_held_out, paired, reviewed, study, table, upload};
 
 const BONUS: Change = |it| it.bonus_cents = 737;
+const SMALL_TIP: Change = |it| it.tip_cents = 2;
 const BONUS_ON_LYFT: Change = |it| (it.bonus_cents, it.platform) = (737, "lyft".into());
 
 /// The last of these figures gives away what is added by the trips with the second change, among those with the first.
@@ -22,7 +23,7 @@ const SUMS: [(&str, Change, Change); 11] = [
     ("sum(base_pay_cents + bonus_cents), sum(base_pay_cents + 2 * bonus_cents)", AS_USUAL, BONUS),
     ("sum(3600 * (base_pay_cents + tip_cents) // duration_s), sum(hourly_pay)", AS_USUAL, BONUS),
     ("sum(base_pay_cents - tip_cents)", |it| it.tip_cents = it.base_pay_cents, AS_USUAL),
-    ("sum(base_pay_cents // 5000)", AS_USUAL, |it| it.base_pay_cents = 9000),
+    ("sum(tip_cents // 100)", SMALL_TIP, AS_USUAL),
 ];
 
 /// Checks the last figure, alone and in a study.
@@ -84,5 +85,101 @@ fn only_new_drivers_hide_a_bonus_under_a_subquery_too() {
             let shown = rows(&pool, &format!("SELECT count(*), sum(bonus_cents) FROM {source}"));
             assert_eq!(is_last_withheld(&shown), drivers < 3, "{source}");
         }
+    }
+}
+
+const BY_DRIVER: &str = "(SELECT count(*) AS n, count_if(platform = 'uber') AS on_uber, sum(base_pay_cents) AS pay,
+    sum(tip_cents) AS tips FROM trips GROUP BY driver_id)";
+
+#[test]
+fn a_quotient_of_drivers_totals_is_an_amount_too() {
+    let sql = format!("SELECT count(*), sum(100 * tips // pay) FROM {BY_DRIVER} WHERE pay > 0");
+    for drivers in [0, 1, 2, 3] {
+        let trips = paired(&[(4, SMALL_TIP), (drivers, AS_USUAL)]);
+        let [unreviewed, audited] = [0, 2].map(|reviewers| rows(&pool(&trips, reviewers), &sql));
+        assert_eq!(is_last_withheld(&audited), matches!(drivers, 1 | 2), "{drivers}");
+        assert!(is_last_withheld(&audited) || audited.rows == unreviewed.rows, "{drivers}");
+    }
+}
+
+/// Whether reviewers' networks refuse a query or a formula for its rounding. That is the same alone and in a study.
+fn is_refused(text: &str) -> bool {
+    let study = study(&[text]);
+    let [alone, among] = [&study.named_questions()[0].question, &study].map(|question| {
+        Plan::new(&oracle::schema(), question).expect(text);
+        let refusal = Plan::to_run(&oracle::schema(), question, 2).err().map(|it| it.to_string());
+        refusal.inspect(|it| assert!(it.contains("could pick out one trip"), "{text}: {it}")).is_some()
+    });
+    assert_eq!(alone, among, "{text}");
+    alone
+}
+
+/// Each way to add a value up over trips.
+fn summing(value: &str) -> [String; 4] {
+    [
+        format!("SELECT sum({value}) FROM trips"),
+        format!("SELECT avg(if(platform = 'uber', 1 + {value}, 0)) FROM trips"),
+        format!("SELECT sum(a) FROM (SELECT sum({value}) AS a FROM trips GROUP BY driver_id)"),
+        format!("duration_s ~ I({value})"),
+    ]
+}
+
+#[test]
+fn rounding_that_could_stand_in_for_a_condition_is_refused() {
+    for value in [
+        "base_pay_cents % 2100",
+        "base_pay_cents - base_pay_cents % 100",
+        "base_pay_cents // 2100",
+        "base_pay_cents // 1000",
+        "distance_m // 1001",
+        "duration_s // 3600",
+        "(1000000 - base_pay_cents) // 100",
+        "2099 * base_pay_cents // 2100",
+        "tip_cents // (1 + distance_m // 5000)",
+        "distance_m * ((duration_s + 65500) // 65536)",
+        "1000000 * base_pay_cents // (1 + 1000 * abs(distance_m - 123457))",
+        "1000000 * base_pay_cents // (duration_s - wait_s)",
+        "100 * base_pay_cents // greatest(distance_m, 210000)",
+        "(100000 * base_pay_cents + tip_cents) // duration_s",
+        "1000 * (tip_cents + tip_cents) // duration_s",
+    ] {
+        summing(value).iter().for_each(|text| assert!(is_refused(text), "{text}"));
+        assert!(!is_refused(&format!("SELECT median({value}) FROM trips")), "{value}");
+    }
+    for value in ["pay // (1 + 20000 * pow(n - 4, 2))", "pay // 20000", "pay // (1000 * n - 999)", "pay % 100"] {
+        assert!(is_refused(&format!("SELECT sum({value}) FROM {BY_DRIVER}")), "{value}");
+    }
+    for term in ["log(1 + 1000000 * abs(distance_m - 123457))", "log1p(1000000 * wait_s)", "log(tip_cents // 700)"] {
+        assert!(is_refused(&format!("base_pay_cents ~ {term}")), "{term}");
+    }
+}
+
+#[test]
+fn rates_changes_of_units_and_logarithms_may_be_summed() {
+    for value in [
+        "duration_s // 60",
+        "distance_m // 1609",
+        "round(base_pay_cents / 100)",
+        "round(3600 * (base_pay_cents - tip_cents) / duration_s)",
+        "distance_m // duration_s",
+        "1609 * base_pay_cents // nullif(distance_m, 0)",
+        "100 * tip_cents // greatest(base_pay_cents, 1)",
+        "1000 * (rider_fare_cents - base_pay_cents) // rider_fare_cents",
+        "18 * (1000 * (base_pay_cents + tip_cents) - 42 * distance_m) // (5 * (duration_s + wait_s))",
+        "tip_cents * (hour(started_at) // 6 % 2)",
+    ] {
+        summing(value).iter().for_each(|text| assert!(!is_refused(text), "{text}"));
+    }
+    for value in ["pay // n", "100 * on_uber // n", "1000 * tips // (pay + tips)", "pay / 20000"] {
+        assert!(!is_refused(&format!("SELECT avg({value}) FROM {BY_DRIVER}")), "{value}");
+    }
+    for term in [
+        "log(greatest(distance_m, 100))",
+        "log1p(1000 * tip_cents // base_pay_cents)",
+        "log(tip_cents + 50)",
+        "log(base_pay_cents + tip_cents)",
+        "factor(least(duration_s // 3600, 3))",
+    ] {
+        assert!(!is_refused(&format!("hourly_pay ~ {term}")), "{term}");
     }
 }

@@ -42,7 +42,7 @@ const OVERLAPS: [(&str, Change); 8] = [
     ("base_pay_cents ~ I(minute(started_at))", |it| it.started_at = "2024-03-05T10:21:30Z".parse().unwrap()),
     ("base_pay_cents ~ surge_pct + city", |it| it.surge_pct = 150),
     ("I(base_pay_cents + bonus_cents) ~ base_pay_cents", |it| it.bonus_cents = 300),
-    ("base_pay_cents ~ I(duration_s // 3600)", |it| it.duration_s += 3600),
+    ("base_pay_cents ~ I(bonus_cents // 100)", |it| it.bonus_cents = 300),
     ("base_pay_cents ~ distance_m + I(least(distance_m, 5000))", |it| it.distance_m += 5000),
 ];
 
@@ -80,7 +80,7 @@ fn a_rare_trip_with_no_wait_or_tip_or_one_that_is_clipped_holds_nothing_up() {
 fn a_rare_trip_that_has_a_wait_a_tip_a_distance_or_another_hour_does() {
     let without: Change = |it| (it.wait_s, it.tip_cents, it.distance_m, it.duration_s) = (0, 0, 0, 4000);
     let trips = crowds(&[(5, without), (1, |it| it.duration_s = 8000)]);
-    for term in ["wait_s", "tip_cents", "log1p(tip_cents)", "distance_m", "I(duration_s // 3600)"] {
+    for term in ["wait_s", "tip_cents", "log1p(tip_cents)", "distance_m", "factor(duration_s // 3600)"] {
         let formula = format!("base_pay_cents ~ {term} + city");
         assert!(fit(&trips, 2, &regression(&formula, Classical)).is_err(), "{formula}");
     }

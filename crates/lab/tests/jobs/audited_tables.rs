@@ -70,10 +70,10 @@ const OVERLAPS: [(&str, Change); 20] = [
     ),
     ("sum(tip_cents), sum(tip_cents + 0 * rider_fare_cents) FROM trips", |it| it.rider_fare_cents = None),
     ("avg(base_pay_cents), corr(base_pay_cents, rider_fare_cents) FROM trips", |it| it.rider_fare_cents = None),
-    ("sum(tip_cents), sum(tip_cents + 0 // distance_m) FROM trips", |it| it.distance_m = 0),
+    ("sum(tip_cents), sum(tip_cents + 0 * (1000 * wait_s // distance_m)) FROM trips", |it| it.distance_m = 0),
     ("sum(distance_m), sum(least(distance_m, 5000)) FROM trips", |it| it.distance_m += 5000),
-    ("sum(tip_cents), sum(tip_cents // (1 + distance_m // 5000)) FROM trips", |it| it.distance_m += 5000),
-    ("sum(distance_m), sum(distance_m * ((duration_s + 65500) // 65536)) FROM trips", |it| it.duration_s = 9),
+    ("sum(tip_cents), sum(100 * tip_cents // surge_pct) FROM trips", |it| it.surge_pct = 150),
+    ("count(*), sum(distance_m * (bonus_cents // 100)) FROM trips", |it| it.bonus_cents = 300),
     (
         "sum(a), sum(a) FILTER (WHERE platform = 'uber') FROM (SELECT platform, sum(tip_cents) AS a FROM trips
          GROUP BY driver_id, platform)",

@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 
 use super::Grid;
-use super::figure::{Figure, Values, is_a_division, is_of_calendar, least, off_least, spelt_out};
+use super::figure::{Figure, Values, is_a_division, least, off_least, spelt_out};
+use super::plain::is_of_keys;
 use super::span::Cell;
 use crate::budget::spend;
 use crate::linear::Linear;
@@ -52,8 +53,7 @@ impl Values<'_> {
             }
             Expr::Binary(_, sides) => {
                 let mut terms = Vec::from_iter(sides.iter().flat_map(|side| self.terms(side, within)));
-                if is_a_division(of) && !is_of_calendar(of) && of.totals().is_empty() && !terms.is_empty() {
-                    terms.retain(|(term, _)| matches!(term, Term::Sum(_)));
+                if is_a_division(of) && !is_of_keys(of) {
                     terms.push((Term::Quotient(of.clone()), within.clone()));
                 }
                 terms
@@ -113,7 +113,7 @@ pub(super) struct Use {
     pub amount: usize,
     /// Whether each atom can add some of the amount to the figure.
     atoms: Vec<bool>,
-    /// What a trip adds. Under a subquery that is the whole amount, whatever the figure's conditions.
+    /// What a trip adds, or a subquery's row if it reads that one's totals. Under a subquery that is the whole amount, whatever the figure's conditions.
     pub total: Expr,
 }
 

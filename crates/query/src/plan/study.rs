@@ -172,6 +172,7 @@ impl Study {
                     plan.class = Class::Review(Review { reason: "it is in a study".into(), rewording: String::new() });
                     subqueries += usize::from(has_subquery(&plan));
                     check_reviewed(&plan.analysis, subqueries)?;
+                    crate::audit::plain::check(&plan.analysis)?;
                 }
                 let is_audited_apart = if reviewers > 0 { has_subquery(&plan) } else { drops_thin };
                 if is_audited_apart {
