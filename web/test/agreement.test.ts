@@ -16,6 +16,7 @@ const CAVEATS = {
   few: /too few drivers(:| have)/,
   old: /too few new drivers(:| have)/,
   small: /small city is shown only in weekly editions/,
+  partlySmall: /Trips in small cities made no driver count/,
   heldOut: /sixteen/,
   interim: /This is an interim answer/,
 };
@@ -89,6 +90,14 @@ test("a table tells a city with no new drivers from a small one, and the page ha
 test("a figure that a later one has superseded is not the last published", async () => {
   const earlier = (await stage.network.run("query", UNDER_THE_FLOOR)).find(({ event }) => event === "earlier");
   assert.deepEqual(earlier.last_published, []);
+});
+
+test("an answer that HAVING empties is not called used up, nor a city that WHERE rules out thin", async () => {
+  const [none, akron] = [`${PAY} HAVING pay < 1600`, PAY.replace("GROUP", "WHERE city = 'akron' GROUP")];
+  for (const [question, ...caveats] of [[none, "old", "small"], [akron]] as const) {
+    const { faces } = await agreed((await ask("query", question)).job, ...caveats);
+    for (const { text } of Object.values(faces)) assert.doesNotMatch(text, /last with figures|used the others up/);
+  }
 });
 
 test("a version is advised only if it has a figure for the question", async () => {

@@ -402,9 +402,8 @@ async fn follow_fresh(
 }
 
 fn show_earlier(rows: &Rows, since: Option<u64>, earlier: &Earlier, output: Output) {
-    if let Some(since @ 1..) =
-        since.filter(|_| rows.rows.is_empty() && !rows.withheld.is_empty() && rows.withheld_small.is_empty())
-    {
+    let has_small = rows.withheld_partly_small || !rows.withheld_small.is_empty();
+    if let Some(since @ 1..) = since.filter(|_| rows.is_all_withheld && !has_small && !rows.withheld_thin().is_empty()) {
         output.say(format!(
             "\nNo figure is shown. Only drivers who have saved a trip since version {since} are new: earlier answers have \
              used the others up, and a difference from those could give a newcomer's trips away."

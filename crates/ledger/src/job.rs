@@ -396,9 +396,12 @@ impl Jobs {
         (weekly.or(since), small_cities)
     }
 
-    /// The small cities of the edition that has this [`Version::since`].
-    pub fn small_cities_in(&self, since: Option<Position>, is_common: bool) -> SmallCities {
-        since.and_then(|since| self.extension.weeks.of(since, is_common)).unwrap_or_default().0
+    /// The small cities of an edition, which is an approved job's unless it can be named.
+    pub fn small_cities_in(&self, version: Position) -> SmallCities {
+        // A list changes only at an edition, so any position since the one before will do for an approved job's.
+        let common = self.version(version);
+        let since = common.map_or(version.0.checked_sub(1).map(Position), |it| it.since);
+        since.and_then(|since| self.extension.weeks.of(since, common.is_some())).unwrap_or_default().0
     }
 
     /// Whether any job has been admitted.

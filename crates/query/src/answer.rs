@@ -1,5 +1,6 @@
 //! What a job opens, and what the analyst makes of it.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::mem::discriminant;
 
@@ -74,6 +75,15 @@ pub struct Rows {
     /// Those of them that have only [small cities](crate::SmallCities), whose drivers did not count, however many they are.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub withheld_small: Vec<Vec<Value>>,
+    /// Those of them that WHERE plainly rules out, so that no drivers could have filled them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub withheld_unasked: Vec<Vec<Value>>,
+    /// Whether something else that is withheld takes in a small city beside others, so that some of its drivers did not count.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub withheld_partly_small: bool,
+    /// Whether every cell is withheld. HAVING and LIMIT can leave an answer with no row too.
+    #[serde(skip)]
+    pub is_all_withheld: bool,
     /// The row and the column of each value that is withheld alone. It shows as NULL, or as a list with a NULL in it.
     pub withheld_values: Vec<[usize; 2]>,
     /// Whether a figure may also have been withheld because too few drivers set it apart from the others.
@@ -82,6 +92,14 @@ pub struct Rows {
     /// In a study, for each value, how many trips it rests on, or rows of the subquery. A key has none, and a count may be withheld.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub n: Option<Vec<Vec<Option<u64>>>>,
+}
+
+impl Rows {
+    /// The cells that are withheld for too few drivers, and for no plainer reason.
+    pub fn withheld_thin(&self) -> Vec<&Vec<Value>> {
+        let others = HashSet::<_>::from_iter(self.withheld_small.iter().chain(&self.withheld_unasked));
+        self.withheld.iter().filter(|it| !others.contains(it)).collect()
+    }
 }
 
 /// The answer to a regression.

@@ -17,6 +17,13 @@ pub struct SmallCities {
     pub others_since: Option<u64>,
 }
 
+impl SmallCities {
+    /// Those whose drivers do not count, if there are any.
+    pub(crate) fn uncounted(&self) -> Option<&[usize]> {
+        (!self.cities.is_empty() && self.others_since.is_none()).then_some(&self.cities)
+    }
+}
+
 /// Given each measure with the rows that feed it: the rows by which a cell is tested; the measures, followed by their
 /// tests; and for each of those, the tests that it needs.
 pub(crate) fn guarded(fed: Vec<(Measure, Filter)>) -> (Filter, Vec<Measure>, Vec<Vec<usize>>) {

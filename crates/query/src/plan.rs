@@ -234,7 +234,12 @@ impl Plan {
         let audit = regression.audit.as_ref().ok_or(Refusal::ForeignOutputs)?;
         let (fat, of_links) = fat.split_at_checked(audit.grid.atoms().len()).ok_or(Refusal::ForeignOutputs)?;
         let sums = match of_links.len() {
-            0 => sums.ok_or_else(|| Refusal::TooFewDrivers(audit.refusal(&regression, &self.wording, fat)))?,
+            0 => sums.ok_or_else(|| {
+                let (cities, small) = (regression.filter.cities(), regression.small_cities.uncounted());
+                let mut thin = audit.refusal(&regression, &self.wording, fat);
+                thin.is_partly_small = small.is_some_and(|it| it.iter().any(|&city| cities.contains(city as u64)));
+                Refusal::TooFewDrivers(thin)
+            })?,
             count if regression.links().is_some_and(|it| it.pairs.len() == count) => {
                 sums.ok_or(Refusal::TooFewWithin)?
             }

@@ -1,16 +1,19 @@
 //! The plan of a query: measures by cell, and how to show them.
 
+mod withheld;
+
 use std::cmp::Ordering;
 use std::ops::Range;
 
 use dashu_ratio::RBig;
 
+use self::withheld::Reasons;
 use crate::budget::spend;
 use crate::expr::is_too_large;
 use crate::ratio::Ratio;
 use crate::shown::Shown;
 use crate::{
-    Attribute, Expr, Filter, Fraction, Grouping, Ranges, Refusal, Rows, Scale, SmallCities, TableAudit, Unit, Value,
+    Expr, Filter, Fraction, Grouping, Ranges, Refusal, Rows, Scale, SmallCities, TableAudit, Unit, Value,
 };
 
 /// A number that each cell has.
@@ -184,37 +187,6 @@ impl Table {
         cells.iter().map(|cell| cell.as_ref().map(shown)).collect()
     }
 
-    /// The keys of the cells that were not computed, since the filter rules their year out. They are empty, so withheld.
-    fn other_years(&self) -> Vec<Vec<Value>> {
-        let Some(key) = self.year else { return Vec::new() };
-        let years = Attribute::Year.range().map(|year| Value::Integer(year.into()));
-        let others = years.filter(|year| self.grouping.keys()[key].levels.iter().all(|level| level.label != *year));
-        let of_one_year = (0..self.grouping.cells()).filter(|&cell| self.grouping.coordinates(cell)[key] == 0);
-        let in_other_years = |cell| {
-            others.clone().map(move |year| {
-                let mut labels = self.grouping.labels(cell);
-                labels[key] = year;
-                labels
-            })
-        };
-        of_one_year.flat_map(in_other_years).collect()
-    }
-
-    /// Whether a cell can have trips only in small cities, and their drivers do not count in this edition.
-    fn is_of_small_cities(&self, cell: usize) -> bool {
-        let SmallCities { cities, others_since } = &self.small_cities;
-        if cities.is_empty() || others_since.is_some() {
-            return false;
-        }
-        let levels = self.grouping.keys().iter().zip(self.grouping.coordinates(cell));
-        let filters = levels.map(|(key, level)| &key.levels[level].rows).chain([&self.filter]);
-        let filters = filters.chain(self.subquery.iter().map(|it| &it.filter));
-        let allowed =
-            filters.fold(Ranges::between(0, self.cities as u64), |all, it| all.combine(&it.cities(), |a, b| a && b));
-        let mut allowed = allowed.flips().chunks(2).flat_map(|it| it[0] as usize..it[1] as usize).peekable();
-        allowed.peek().is_some() && allowed.all(|city| cities.contains(&city))
-    }
-
     pub(crate) fn finish(&self, cells: &[Option<Vec<i128>>], units: &[Option<Unit>]) -> Result<Rows, Refusal> {
         if cells.iter().flatten().any(|cell| cell.len() != self.measures.len()) {
             return Err(Refusal::ForeignOutputs);
@@ -228,19 +200,22 @@ impl Table {
             return Err(Refusal::ForeignOutputs);
         }
         let (mut published, mut withheld) = (Vec::new(), Vec::new());
+        let (reasons, mut is_partly_small) = (Reasons::of(self), false);
         for (at, measures) in cells.iter().enumerate() {
             let cell =
                 measures.as_ref().map(|measures| Cell { table: self, levels: self.grouping.coordinates(at), measures });
+            if measures.as_ref().is_none_or(|it| it.contains(&None)) && !is_partly_small {
+                let uncounted = reasons.uncounted(at);
+                is_partly_small = uncounted.contains(&true) && uncounted.contains(&false);
+            }
             match cell.filter(Cell::has_a_row) {
-                None => withheld.push(self.grouping.labels(at)),
+                None => withheld.push(at),
                 Some(cell) if cell.meets(&self.having.of)? => {
                     published.push((cell.fields(self.order.iter().map(|sort| &sort.by))?, cell))
                 }
                 Some(_) => {}
             }
         }
-        withheld.extend(self.other_years());
-        withheld.sort();
         published.sort_by(|(a, _), (b, _)| {
             a.iter()
                 .zip(b)
@@ -256,10 +231,13 @@ impl Table {
             let size = |count: &Option<usize>| cell.measures[(*count)?]?.try_into().ok();
             n.extend(self.sizes.iter().map(|sizes| sizes.of_columns.iter().map(size).collect()));
         }
-        let small = (0..cells.len()).filter(|&at| cells[at].is_none() && self.is_of_small_cities(at));
-        let mut small = Vec::from_iter(small.map(|at| self.grouping.labels(at)));
-        small.sort();
-        let keys = |cells: Vec<Vec<Value>>| cells.into_iter().map(|keys| keys.into_iter().map(written).collect());
+        let labels = |is_listed: &dyn Fn(usize) -> bool, more: Vec<Vec<Value>>| {
+            let listed = withheld.iter().filter(|&&at| is_listed(at));
+            let mut cells = Vec::from_iter(listed.map(|&at| self.grouping.labels(at)).chain(more));
+            cells.sort();
+            cells.into_iter().map(|keys| keys.into_iter().map(written).collect()).collect()
+        };
+        let is_small = |at| reasons.uncounted(at).into_iter().reduce(|a, b| a && b) == Some(true);
         Ok(Rows {
             columns: self.columns.iter().map(|(name, _)| name.clone()).collect(),
             types: columns().map(|column| column.of.kind()).collect(),
@@ -267,8 +245,11 @@ impl Table {
             key_types: self.grouping.keys().iter().map(|key| key.levels[0].label.plain_type()).collect(),
             key_columns: columns().enumerate().filter(|(_, it)| it.measures.is_empty()).map(|(at, _)| at).collect(),
             rows,
-            withheld: keys(withheld).collect(),
-            withheld_small: keys(small).collect(),
+            withheld: labels(&|_| true, reasons.other_years()),
+            withheld_small: labels(&is_small, Vec::new()),
+            withheld_unasked: labels(&|at| reasons.is_unasked(at), reasons.other_years()),
+            withheld_partly_small: is_partly_small,
+            is_all_withheld: withheld.len() == cells.len(),
             withheld_values,
             audited: false,
             n: self.sizes.is_some().then_some(n),

@@ -1,6 +1,6 @@
 //! What could be read in two ways is refused, and what is answered is written as it is.
 
-use ledgerline_query::{Analysis, Answer, Outputs, Plan, Question, Refusal, Schema, StandardErrors};
+use ledgerline_query::{Analysis, Answer, Outputs, Plan, Question, Refusal, Schema, SmallCities, StandardErrors};
 use serde_json::json;
 
 fn plan(question: Question) -> Result<Plan, Refusal> {
@@ -282,5 +282,43 @@ fn what_duckdb_refuses_is_not_answered() {
     ] {
         let is_answered = [careless, mended].map(|rest| sql(&format!("SELECT {rest}")).is_ok());
         assert_eq!(is_answered, [false, true], "{careless}");
+    }
+}
+
+/// The answer with every cell withheld, while Oslo is a small city.
+fn all_withheld(query: &str) -> serde_json::Value {
+    let plan = sql(query).unwrap().with_small_cities(SmallCities { cities: vec![0], others_since: None });
+    let Analysis::Table(table) = plan.analysis() else { panic!("no table") };
+    json!(plan.finish(&Outputs::Cells(vec![None; table.grouping.cells()])).unwrap())
+}
+
+#[test]
+fn a_cell_that_where_rules_out_is_not_withheld_for_want_of_drivers() {
+    for (key, condition, unasked) in [
+        ("city", "city IN ('oslo', 'lima')", json!([["pune"]])),
+        ("city", "city = 'lima' OR (city = 'pune' AND wait_s > 0)", json!([["oslo"]])),
+        ("platform", "platform = 'uber' AND wait_s > 0", json!([["lyft"]])),
+        ("platform", "platform = 'uber' OR wait_s > 0", json!(null)),
+    ] {
+        let trips = format!("trips WHERE {condition}");
+        for source in [format!("(SELECT {key}, count(*) AS n FROM {trips} GROUP BY driver_id, {key})"), trips] {
+            let answer = all_withheld(&format!("SELECT {key}, count(*) FROM {source} GROUP BY {key}"));
+            assert_eq!(answer["withheld_unasked"], unasked, "{source}");
+        }
+    }
+}
+
+#[test]
+fn what_mixes_small_cities_with_others_says_that_they_did_not_count() {
+    for (rest, mixes) in [("", true), ("GROUP BY platform", true), ("GROUP BY city", false), ("WHERE city > 'p'", false)]
+    {
+        let answer = all_withheld(&format!("SELECT median(tip_cents) FROM trips {rest}"));
+        assert_eq!(answer["withheld_partly_small"] == true, mixes, "{rest}");
+    }
+    for cities in [vec![], vec![0]] {
+        let (mixes, small) = (!cities.is_empty(), SmallCities { cities, others_since: None });
+        let plan = regression("rider_fare_cents ~ duration_s").unwrap().with_small_cities(small);
+        let refusal = plan.finish(&Outputs::AuditedSums { fat: vec![false], sums: None }).unwrap_err();
+        assert_eq!(refusal.to_string().contains("small cities"), mixes, "{refusal}");
     }
 }

@@ -34,6 +34,10 @@ export interface Rows {
   withheld: Value[][];
   /** Those of the withheld cells that have only small cities, which this edition does not show. */
   withheld_small?: Value[][];
+  /** Those that the question's WHERE rules out. */
+  withheld_unasked?: Value[][];
+  /** Whether something else that is withheld takes in a small city beside others. */
+  withheld_partly_small?: boolean;
   /** The row and the column of each value that too few drivers feed. */
   withheld_values: [number, number][];
   /** Whether a figure may also have been withheld because too few drivers set it apart from the others. */

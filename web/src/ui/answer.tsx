@@ -108,8 +108,8 @@ function Cells(answer: Shown) {
     (at) => isNumeric(answer, at) && !rows.some((row) => Array.isArray(row[at])),
   );
   const isCharted = rows.length > 1 && key_columns.length > 0 && numbers.length > 0;
-  const ofSmallCities = new Set(small.map((keys) => JSON.stringify(keys)));
-  const thin = withheld.filter((keys) => !ofSmallCities.has(JSON.stringify(keys)));
+  const explained = new Set([...small, ...(answer.withheld_unasked ?? [])].map((keys) => JSON.stringify(keys)));
+  const thin = withheld.filter((keys) => !explained.has(JSON.stringify(keys)));
   return (
     <>
       {isCharted && <Bars answer={answer} numbers={numbers} texts={cells} />}
@@ -127,6 +127,7 @@ function Cells(answer: Shown) {
       {rows.length === 0 && <p class="notice">{t("The answer has no rows.")}</p>}
       {thin.length > 0 && <Withheld cells={thin} meanings={meanings} why={source?.counts_only_new ? "old" : "few"} />}
       {small.length > 0 && <Withheld cells={small} meanings={meanings} why="small" />}
+      {answer.withheld_partly_small && <p class="faint">{t("Trips in small cities made no driver count here.")}</p>}
       {answer.audited && thin.length + answer.withheld_values.length > 0 && (
         <p class="faint">
           {t(

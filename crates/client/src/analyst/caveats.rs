@@ -20,7 +20,7 @@ pub fn is_interim(request: &JobRequest) -> bool {
 pub struct Caveats {
     /// What it runs on.
     pub version: u64,
-    /// The version after which a driver is new, if there are editions. For an approved job the state forgets that in time.
+    /// The version after which a driver is new, if there are editions. Earlier rules forgot that of an approved job in time.
     pub since: Option<u64>,
     /// Whether earlier answers have used some drivers up, so that a figure needs enough new ones.
     pub counts_only_new: bool,
@@ -35,15 +35,14 @@ pub struct Caveats {
 impl Caveats {
     /// Those of a job on its version, in any state that has reached that.
     pub fn of(network: &Network, state: &State, job: JobId, version: Position) -> Self {
-        let (jobs, common) = (state.jobs(), state.jobs().version(version));
-        let since = jobs.since(&job);
+        let since = state.jobs().since(&job).or_else(|| state.since_of(version));
         Self {
             version: version.0,
             since: since.map(|it| it.0),
             counts_only_new: network.parameters().has_editions() && since != Some(Position(0)),
             interim: false,
             excluded: excluded(state, version),
-            small_cities: jobs.small_cities_in(since.or(common.and_then(|it| it.since)), common.is_some()),
+            small_cities: state.jobs().small_cities_in(version),
         }
     }
 

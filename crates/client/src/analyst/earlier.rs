@@ -123,7 +123,7 @@ impl Earlier {
         let Answer::Rows(rows) = answer else { return earlier };
         let current = replica.current();
         let since = current.state.jobs().version(version).and_then(|own| own.since);
-        if rows.withheld.is_empty() || since.is_none() {
+        if rows.withheld == rows.withheld_unasked || since.is_none() {
             return earlier;
         }
         let (format, asked) = (replica.format(Some(version)), question.clone());
@@ -134,9 +134,9 @@ impl Earlier {
             earlier.weekly_version = current.state.jobs().last_weekly().map(|it| it.0).filter(can_be_named);
         }
         // A city's name tells its row from all others. No other key is sure to.
-        let mut cities =
-            Vec::from_iter(rows.withheld.iter().filter(|it| is_of_rates && matches!(it[..], [Value::Text(_)])));
-        let mut wants_a_version = rows.rows.is_empty();
+        let asked = rows.withheld.iter().filter(|it| is_of_rates && !rows.withheld_unasked.contains(it));
+        let mut cities = Vec::from_iter(asked.filter(|it| matches!(it[..], [Value::Text(_)])));
+        let mut wants_a_version = rows.is_all_withheld;
         let mut before = Vec::from_iter(recent(&current).filter(|(_, it)| it.position < version && it.since != since));
         before.sort_by_key(|(_, it)| Reverse(it.position));
         before.truncate(SEARCHED);
@@ -144,7 +144,7 @@ impl Earlier {
         while (wants_a_version || !cities.is_empty())
             && let Some(Found { caveats, answer: Answer::Rows(old), .. }) = answers.next().await
         {
-            if wants_a_version && !old.rows.is_empty() {
+            if wants_a_version && !old.is_all_withheld {
                 earlier.last_version_with_figures = Some(caveats.version).filter(can_be_named);
                 wants_a_version = false;
             }

@@ -67,8 +67,7 @@ impl Caveats {
 
     fn on_withholding(&self, table: &Rows) -> Vec<String> {
         let drivers = if self.counts_only_new { "new drivers" } else { "drivers" };
-        let of_small_cities = HashSet::<_>::from_iter(&table.withheld_small);
-        let (small, thin): (Vec<_>, Vec<_>) = table.withheld.iter().partition(|it| of_small_cities.contains(it));
+        let (small, thin) = (Vec::from_iter(&table.withheld_small), table.withheld_thin());
         let mut notes = Vec::from_iter(listed(&thin).map(|names| match names.as_str() {
             "" => format!("The answer is withheld: too few {drivers} have such trips."),
             _ => format!("Withheld, for too few {drivers}: {names}."),
@@ -77,6 +76,9 @@ impl Caveats {
             "" => "The answer is withheld: a small city is shown only in weekly editions.".into(),
             _ => format!("Withheld, since a small city is shown only in weekly editions: {names}."),
         }));
+        if table.withheld_partly_small {
+            notes.push("Trips in small cities made no driver count here.".into());
+        }
         if table.audited && !(thin.is_empty() && table.withheld_values.is_empty()) {
             notes.push(format!(
                 "A reviewed figure is also withheld if too few {drivers} are on one side of its conditions, or set it apart \

@@ -364,6 +364,7 @@ impl State {
             return Ok(self.conclude_test(network, now, job, outcome));
         } else if let Answer::Published(_) = outcome.answer {
             Arc::make_mut(&mut self.jobs).keep(outcome.version);
+            self.keep_since(outcome.version, self.jobs.since(&outcome.job));
         }
         Ok(self.close(network, now, outcome.job, Event::Answered(outcome.clone())))
     }

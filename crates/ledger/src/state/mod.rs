@@ -1,5 +1,6 @@
 //! The state, and what can be read from it.
 
+mod answered;
 mod apply;
 mod dates;
 mod deriving;

@@ -9,6 +9,8 @@ use crate::dating::Dating;
 pub(crate) struct Third {
     /// For each open job, why members have given it up.
     pub hindrances: std::collections::BTreeMap<crate::JobId, crate::Hindrances>,
+    /// The [`crate::Version::since`] of each approved job that has an answer, by its version.
+    pub sinces: std::sync::Arc<std::collections::BTreeMap<crate::Position, crate::Position>>,
     pub dating: Dating,
     /// Only where there are editions.
     pub uploaders: std::sync::Arc<crate::uploaders::Uploaders>,

@@ -110,6 +110,7 @@ impl State {
     /// Works out what earlier rules did not keep, and mends what they kept wrongly.
     fn begin_rules_3(&mut self) {
         self.mend_exclusions();
+        self.keep_recent_sinces();
         if let Some(&(Rules::FIRST, first_switch)) = self.extension.ended.first() {
             let saved = self.extent();
             Arc::make_mut(&mut self.jobs).extension.intake.mend(first_switch, saved);

@@ -5,7 +5,9 @@ use ledgerline_ledger::*;
 
 use crate::fixture::*;
 use crate::holds::founded;
+use crate::jobs::outcome;
 use crate::resolutions::resolve;
+use crate::schedule::cancel;
 
 pub const WEEK_MINUTES: u64 = 7 * 24 * 60;
 
@@ -77,4 +79,35 @@ fn a_list_is_not_replayed_and_has_only_cities_that_there_are() {
     assert_eq!(list(&mut log, 1, &[0]), Err(Rejection::Outdated));
     assert_eq!(list(&mut log, 2, &[0]), Err(Rejection::Outdated));
     assert_eq!(list(&mut log, 3, &[600]), Err(Rejection::Malformed));
+}
+
+#[test]
+fn whose_drivers_counted_in_an_answer_is_known_after_its_job_is_forgotten() {
+    let mut log = founded();
+    list(&mut log, 1, &[0]).unwrap();
+    let kinds: [fn(&mut Log) -> JobId; 4] =
+        [|log| log.ask(0, Rates), Log::ask_with_approval, |log| log.study().0, |log| log.ask(0, Rates)];
+    let answered = kinds.map(|ask| {
+        log.let_pass(61);
+        log.contribute(0..4);
+        let job = ask(&mut log);
+        let version = log.admitted(job).unwrap();
+        let (_, small) = log.state.jobs().new_drivers(log.state.jobs().get(&job).unwrap());
+        log.apply(&Entry::Outcome(log.attest(FIRST, &[0, 1], outcome(&log, job)))).unwrap();
+        (job, version, small)
+    });
+    list(&mut log, 2, &[]).unwrap();
+    edition_after(&mut log, WEEK_MINUTES);
+    for _ in 0..257 {
+        let job = log.ask(1, Declaration::Review);
+        cancel(&mut log, 1, job).unwrap();
+    }
+    log.state = borsh::from_slice(&borsh::to_vec(&log.state).unwrap()).unwrap();
+    for (job, version, _) in &answered {
+        assert_eq!((log.state.jobs().finished(job), log.state.since_of(version.position)), (None, version.since));
+    }
+    // A study takes no notice of small cities.
+    for (_, version, small) in [0, 1, 3].map(|at| &answered[at]) {
+        assert_eq!(log.state.jobs().small_cities_in(version.position), *small);
+    }
 }

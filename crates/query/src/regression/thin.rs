@@ -32,6 +32,8 @@ pub struct Thin {
     pub dropped: Option<Box<Question>>,
     /// Whether only new drivers counted. The outputs do not say, so it is for whoever knows the edition to set.
     pub counts_only_new: bool,
+    /// Whether it takes in small cities, whose drivers did not count.
+    pub(crate) is_partly_small: bool,
     remedy: &'static str,
 }
 
@@ -45,7 +47,7 @@ impl Thin {
                 names: "each cell of its grid".into(),
                 pooled: None,
                 dropped: None,
-                counts_only_new: false,
+                counts_only_new: false, is_partly_small: false,
                 remedy,
             };
         }
@@ -69,7 +71,7 @@ impl Thin {
             names: format!("some cell other than those that have enough ({shown})"),
             pooled,
             dropped,
-            counts_only_new: false,
+            counts_only_new: false, is_partly_small: false,
             remedy,
         }
     }
@@ -78,7 +80,8 @@ impl Thin {
 impl fmt::Display for Thin {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let trips = if self.counts_only_new { "new trips" } else { "trips" };
-        write!(f, "too few drivers have {trips} in {}; {}", self.names, self.remedy)
+        let small = if self.is_partly_small { ", and trips in small cities make no driver count" } else { "" };
+        write!(f, "too few drivers have {trips} in {}{small}; {}", self.names, self.remedy)
     }
 }
 
@@ -122,7 +125,7 @@ impl Regression {
             (None, Some(_)) => "drop those trips with --thin drop, or leave a factor out",
             (None, None) => "filter those trips out, or widen the selection",
         };
-        Thin { names: names.join(", "), pooled, dropped, counts_only_new: false, remedy }
+        Thin { names: names.join(", "), pooled, dropped, counts_only_new: false, is_partly_small: false, remedy }
     }
 }
 
