@@ -593,8 +593,10 @@ impl Jobs {
         self.fill_places(present);
     }
 
-    /// Allows for answers of any kind that a decree has dropped: no upload that it has `kept` is new to a later job.
+    /// Allows for answers of any kind that a decree has dropped: no upload that it has `kept` is new to a later job, and no
+    /// job that needs review gets a second version.
     pub(crate) fn assume_answered(&mut self, kept: Version) {
+        self.stop(|job| (!job.is_standard() && job.stage.version().is_none()).then_some(Abort::MayHaveRun));
         self.versions.assume_edition(kept);
         self.extension.used_up = UsedUp::until(kept);
         self.extension.weeks.count_from(self.versions.last_made().0);

@@ -1,9 +1,9 @@
-//! What the state keeps for good of a version that has given an answer, so that the answer always reads the same.
+//! What the state knows of answers whose jobs it no longer has, so that each always reads the same and none is given twice.
 
 use std::sync::Arc;
 
 use super::State;
-use crate::{Position, Rules};
+use crate::{JobRequest, Network, Position, Restart, Rules, Signed};
 
 impl State {
     /// The [`crate::Version::since`] of such a version, unless it was an approved job's that earlier rules had forgotten.
@@ -16,6 +16,18 @@ impl State {
         if let Some(since) = since.filter(|_| self.rules() >= Rules(3) && self.jobs.version(version).is_none()) {
             Arc::make_mut(&mut self.extension.third.sinces).insert(version, since);
         }
+    }
+
+    /// Whether a request that needs review may be one that a decree has dropped. Its signatures could be sent again too.
+    pub(super) fn may_have_run(&self, network: &Network, request: &Signed<JobRequest>) -> bool {
+        let (id, JobRequest { seen, declaration, .. }) = (request.id(network), &request.statement);
+        let may_drop_it = |restart: &Restart| !restart.unpledged.is_empty() && *seen < restart.resumed();
+        self.rules() >= Rules(3)
+            && network.parameters().has_editions()
+            && !declaration.is_standard()
+            && self.council.restarts().iter().any(may_drop_it)
+            && self.jobs.get(&id).is_none()
+            && self.jobs.finished(&id).is_none()
     }
 
     /// Those of the jobs that earlier rules still remember.

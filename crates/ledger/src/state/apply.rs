@@ -344,6 +344,8 @@ impl State {
             return Err(Rejection::UnknownVersion(dropped));
         } else if let Some(why) = self.exclusions.bars(version.unwrap_or(self.next()), without_lost) {
             return Err(Rejection::Barred(why));
+        } else if self.may_have_run(network, request) {
+            return Err(Rejection::Barred(crate::Abort::MayHaveRun));
         }
         let (reviewers, present) = (self.reviewers(network), self.present(network, now));
         Arc::make_mut(&mut self.jobs).ask(request.id(network), request, vouchers, &reviewers, present)?;

@@ -1,11 +1,13 @@
 //! Whose trips count as new, once a decree or a loss has made the log forget something.
 
-use ledgerline_ledger::Declaration::Rates;
+use ledgerline_ledger::Declaration::{Rates, Review};
 use ledgerline_ledger::*;
 
 use crate::fixture::*;
 use crate::heirs::restart;
 use crate::holds::founded;
+use crate::jobs::weighing;
+use crate::schedule::abort_all;
 use crate::small_cities::{WEEK_MINUTES, edition_after, list};
 
 /// Does without the committee, which may have answered anything meanwhile. Returns the last position that is kept.
@@ -37,6 +39,23 @@ fn such_a_decree_uses_up_the_uploads_as_a_study_does() {
     log.ask(0, Rates);
     let cut = decree(&mut log);
     assert_eq!(log.study().1.since, Some(cut));
+}
+
+#[test]
+fn no_job_that_such_a_decree_may_have_answered_runs_again_on_its_old_signatures() {
+    let mut log = founded();
+    log.ask(0, Rates);
+    let (waiting, held) = (log.ask_with_approval(), log.ask(0, Review));
+    let request = JobRequest { declaration: Review, ..weighing(&log, 0, None, 1).statement };
+    let dropped = Entry::Job(Signed::new(&log.network, &key("analyst", 0), request));
+    decree(&mut log);
+    assert_eq!(abort_all(&mut log), [waiting, held].map(|job| (job, Abort::MayHaveRun)));
+    assert_eq!(log.apply(&dropped), Err(Rejection::Barred(Abort::MayHaveRun)));
+
+    let again = log.ask_with_approval();
+    log.contribute(8..12);
+    log.let_pass(61);
+    assert!(log.admitted(again).is_some());
 }
 
 #[test]
