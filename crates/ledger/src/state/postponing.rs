@@ -14,6 +14,8 @@ const SHORTEST_PAUSE_MS: u64 = 60_000;
 const LONGEST_PAUSE_MS: u64 = DAY_MS;
 /// No pause begins later than this after the first.
 const PATIENCE_MS: u64 = 30 * DAY_MS;
+/// The same after a try that t+1 members gave up. One of them is honest, and still cannot do the job, so it ends within a day.
+const PATIENCE_IF_GIVEN_UP_MS: u64 = DAY_MS / 3;
 /// Each try takes one of its analyst's turns, for hours at worst, and is not charged for.
 const MOST_OF_AN_ANALYST: usize = 2;
 /// What such jobs have opened so far stays in the state, and no group's room counts it.
@@ -30,7 +32,9 @@ impl State {
                 && !self.is_hopeless(job)
                 && self.has_room_to_postpone(job)
         };
-        let is_too_late = waited_ms >= PATIENCE_MS && self.believed(now).is_some();
+        let is_given_up = self.rules() >= Rules(3) && self.jobs.get(&id).is_some_and(|job| self.is_given_up(job));
+        let patience_ms = if is_given_up { PATIENCE_IF_GIVEN_UP_MS } else { PATIENCE_MS };
+        let is_too_late = waited_ms >= patience_ms && self.believed(now).is_some();
         if self.rules() < Rules(2) || is_too_late || !self.jobs.get(&id).is_some_and(is_owed) {
             return false;
         }
@@ -39,6 +43,11 @@ impl State {
         let present = self.present(network, now);
         Arc::make_mut(&mut self.jobs).postpone(&id, until_ms, present);
         true
+    }
+
+    /// Whether more than t members of some committee have given this try up.
+    fn is_given_up(&self, job: &Job) -> bool {
+        job.unable.iter().any(|(&id, (_, seats))| self.partition(id).is_ok_and(|it| seats.count() > it.committee.t()))
     }
 
     fn has_room_to_postpone(&self, job: &Job) -> bool {

@@ -145,19 +145,31 @@ fn a_postponed_job_that_gets_no_turn_does_not_hold_an_erasure_up() {
     assert!(log.state.exclusions().is_erased(log.first().tenure, &driver(0), saved));
 }
 
-mod open_bugs {
-    use super::*;
-
-    /// Q9a. The log cannot tell two honest members that are short of memory from one and a liar.
-    #[test]
-    #[should_panic(expected = "it is still open after a day")]
-    fn a_job_that_is_given_up_at_every_try_ends_within_a_day() {
+#[test]
+fn a_job_that_is_given_up_at_every_try_ends_within_a_day_unless_liars_alone_give_it_up() {
+    for (seats, ends) in [(0..2, true), (1..2, false)] {
         let mut log = Log::founded(4, 0);
         let job = seen_by_liars_alone(&mut log);
         for _ in 0..24 {
             pass(&mut log, HOUR_MS);
+            seats.clone().for_each(|seat| _ = give_up(&mut log, job, seat));
+        }
+        assert_eq!(log.state.jobs().get(&job).is_none(), ends);
+    }
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// Q9. The log cannot tell two honest members that are short of memory from one and a liar.
+    #[test]
+    #[should_panic(expected = "liars have seen a round that the log will never have")]
+    fn a_round_that_liars_have_seen_reaches_the_log_though_every_try_is_given_up() {
+        let mut log = Log::founded(4, 0);
+        let job = seen_by_liars_alone(&mut log);
+        for _ in 0..40 * 24 {
+            assert_eq!(pass(&mut log, HOUR_MS), [], "liars have seen a round that the log will never have");
             (0..2).for_each(|seat| _ = give_up(&mut log, job, seat));
         }
-        assert!(log.state.jobs().get(&job).is_none(), "it is still open after a day");
     }
 }
