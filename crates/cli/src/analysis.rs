@@ -176,7 +176,7 @@ impl Rejoin {
         let (client, output) = (home.client(&anonymous()), options.output());
         let work = async {
             client.ready().await;
-            let unknown = || Failure::BadInput(format!("the log has no job {}", self.job));
+            let unknown = || Failure::BadInput(format!("the log has no job {}. If its question timed out on the way, run this with the folder that asked it, which sends it again", self.job));
             let untaken = |why| {
                 let reason = format!("the log has not taken its request: {why}");
                 output.record(&json!({"event": "refused", "reason": reason}));
@@ -210,9 +210,9 @@ impl Asking {
             let drops_thin = is_reviewed && matches!(self.thin, Some(Remedy::Drop));
             let question = if drops_thin { question.clone().dropping_thin() } else { question.clone() };
             if self.explain {
-                return explain(&client, &question, output)
+                return explain(&client, &question, version, output)
                     .await
-                    .map_err(|refusal| refuse(refusal.into(), &question, output));
+                    .map_err(|why| refuse(why, &question, output));
             }
             self.submit(&client, (home, &key), (question.clone(), version), &sent, output).await.map_err(|why| {
                 match (why, plan.class()) {

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use indicatif::{DecimalBytes, HumanCount};
-use ledgerline_client::{Client, Listed, Standing, UsesUp, explanation};
+use ledgerline_client::{Client, Listed, Refused, Standing, UsesUp, explanation};
 use ledgerline_engine::{Estimate, Job, Link, Pool, Terms};
-use ledgerline_ledger::{Answer, Extent, State};
+use ledgerline_ledger::{Answer, Extent, Position, Rejection, State};
 use ledgerline_query::{Plan, Question, Refusal};
 use ledgerline_sharing::Digest;
 use serde_json::json;
@@ -20,17 +20,18 @@ const CORES_A_NODE: usize = 1;
 const PRECEDENTS: usize = 3;
 const CORRECTION: [f64; 2] = [0.3, 10.0];
 
-pub(crate) async fn explain(client: &Client, question: &Question, output: Output) -> Result<(), Refusal> {
+pub(crate) async fn explain(client: &Client, question: &Question, version: Option<Position>, output: Output) -> Result<(), Refused> {
     let current = client.ready().await;
     let (state, intake) = (&current.state, current.state.jobs().intake());
-    let declaration = ledgerline_client::weigh(client.network(), client.replica().format(None), question)?.declaration;
-    let extent = intake.read(declaration, state.extent());
+    let declaration = ledgerline_client::weigh(client.network(), client.replica().format(version), question)?.declaration;
+    let named = version.map(|named| state.jobs().version(named).ok_or(Rejection::UnknownVersion(named))).transpose()?;
+    let extent = intake.read(declaration, named.map_or(state.extent(), |it| it.extent));
     let widest = intake.widest(declaration, state.widest(), state.partitions().len());
     let fullest = state.partitions().max_by_key(|partition| partition.extent.logbooks);
     let stock = OptionFuture::from(fullest.map(|partition| status::stock(client, partition, state.roster()))).await;
     let (job, estimate, unpacking) =
-        estimate(client, state, question, extent, stock.flatten().map_or(0, |stock| stock.masks))?;
-    job.fits(widest.rows, widest.logbooks)?;
+        estimate(client, state, question, version, extent, stock.flatten().map_or(0, |stock| stock.masks))?;
+    job.fits(widest.rows.min(extent.rows), widest.logbooks.min(extent.logbooks))?;
     let (lines, cost, pace) = (explanation(client.network(), job.plan()), job.cost(), pace(client, state).await);
     let (seconds, [products, masks, bytes]) = (
         estimate.seconds * pace.unwrap_or(1.0),
@@ -99,10 +100,11 @@ fn estimate(
     client: &Client,
     state: &State,
     question: &Question,
+    version: Option<Position>,
     extent: Extent,
     stock: u64,
 ) -> Result<(Job, Estimate, Estimate), Refusal> {
-    let (format, min_drivers) = (client.replica().format(None), client.network().parameters().min_drivers as usize);
+    let (format, min_drivers) = (client.replica().format(version), client.network().parameters().min_drivers as usize);
     let terms = Terms { min_drivers, rows: extent.rows, seed: Digest::default() };
     let plan = Plan::to_run(format.schema(), question, client.network().parameters().reviewers)?;
     let job = Job::new(format, plan, terms)?;
@@ -152,7 +154,7 @@ async fn pace(client: &Client, state: &State) -> Option<f64> {
     let took = |Listed { question, asked_ms, standing, .. }: Listed| match standing {
         Standing::Answered { version, answer: Answer::Published(_), at_ms } => {
             let (job, estimate, _) =
-                estimate(client, state, &question, state.jobs().version(version)?.extent, 0).ok()?;
+                estimate(client, state, &question, Some(version), state.jobs().version(version)?.extent, 0).ok()?;
             // Nothing says what stock or derived columns it found, and those can change a wait a hundredfold.
             let cost = job.cost();
             let is_plain = cost.masks_per_row + cost.masks_per_run == 0.0 && job.derived_sets().is_empty();

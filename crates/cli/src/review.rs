@@ -98,6 +98,9 @@ pub(crate) async fn approve(
 
     let (current, needed) = (client.replica().current(), client.network().parameters().reviewers as usize);
     let (jobs, groups) = (current.state.jobs(), current.state.roster().groups().members(client.network()));
+    if jobs.finished(&job).is_some_and(|it| it.version.is_none()) {
+        return Err(Failure::Refused(format!("the job has ended without running; `ledgerline result {job}` says why")));
+    }
     let held = jobs.get(&job).filter(|job| job.stage == Stage::Held);
     let signatures = held.map_or(needed, |job| job.approvers(&groups).len());
     output.record(&json!({"job": job.to_string(), "signatures": signatures, "needed": needed, "held": held.is_some()}));

@@ -89,6 +89,11 @@ impl Accounts {
         Ok(())
     }
 
+    /// Whether time alone has given back whatever was charged then.
+    pub(crate) fn has_refilled(charged_ms: u64, now_ms: u64) -> bool {
+        now_ms.saturating_sub(charged_ms) >= DAY_MS
+    }
+
     pub(crate) fn refund(&mut self, analyst: PublicKey, charge_ms: u64) {
         self.booked_ms.entry(analyst).and_modify(|booked| *booked = booked.saturating_sub(charge_ms));
     }

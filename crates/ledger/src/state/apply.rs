@@ -392,7 +392,8 @@ impl State {
         } else if self.jobs.get(&job).is_some_and(|job| job.analyst == signed.signer && job.is_being_opened()) {
             return Err(Rejection::BeingOpened);
         }
-        let version = Arc::make_mut(&mut self.jobs).withdraw(&job, signed.signer)?;
+        let present = self.present(network, now);
+        let version = Arc::make_mut(&mut self.jobs).withdraw(&job, signed.signer, present)?;
         Ok(self.close(network, now, job, Event::Cancelled { job, version, opened: self.jobs.opened(&job) }))
     }
 
@@ -415,7 +416,8 @@ impl State {
         } else if self.postpone(network, now, job) {
             return Ok(None);
         }
-        let (version, why) = Arc::make_mut(&mut self.jobs).abort(&job, now)?;
+        let present = self.present(network, now);
+        let (version, why) = Arc::make_mut(&mut self.jobs).abort(&job, now, present)?;
         let why = self.with_all_hindrances(&job, why);
         Ok(self.close(network, now, job, Event::Aborted { job, version, why, opened: self.jobs.opened(&job) }))
     }

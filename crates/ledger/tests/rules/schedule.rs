@@ -128,6 +128,19 @@ fn a_spent_budget_stops_only_its_analyst_and_comes_back_with_time() {
 }
 
 #[test]
+fn a_charge_that_time_has_given_back_is_not_refunded_too() {
+    let mut log = with_two_analysts();
+    log.save(0..16, &[0, 1, 2]);
+    let twenty_hours = 72_000_000;
+    ask(&mut log, 1, HEAVY).unwrap();
+    let parked = ask(&mut log, 0, twenty_hours).unwrap();
+    log.now.time_ms += 24 * HOUR_MS;
+    ask(&mut log, 0, twenty_hours).unwrap();
+    cancel(&mut log, 0, parked).unwrap();
+    assert_eq!(ask(&mut log, 0, twenty_hours), Err(Rejection::OverBudget { minutes: 16 * 60 }));
+}
+
+#[test]
 fn only_its_analyst_cancels_a_job_which_frees_its_place_and_stays_in_the_history() {
     let mut log = with_two_analysts();
     let [first, second] = [0, 1].map(|analyst| ask(&mut log, analyst, HEAVY).unwrap());
