@@ -6,7 +6,8 @@
 - **Cause.** The request ended with the process. Python had its own copy of the steps of asking.
 - **Fix.** Both ask through `Client::ask_from`, which keeps the signed request in the folder until the log has taken or refused it. `result` sends one that the log lacks again, so it runs once, or is refused as expired with exit 3.
   Python waits for as long as `timeout`, and its error names the job.
-- **What was not done.** Another folder cannot tell such a name from a mistyped one. Python still gives a request 60 s at least, since `timeout=0` is a way to start a job.
+- **What was not done.** Another folder cannot take such a question up, since no node has it, and `result` there now says so. A check digit in names would tell it from a mistyped one, and still give no answer.
+  Python still gives a request 60 s at least, since `timeout=0` is a way to start a job.
   `--detach` still waits for admission, and so for review: programs read the version from its last line. Only a comment advised it for jobs under review, and no longer does.
 - **Test.** `network/rejoining.rs`, and the last of `python/tests/test_client.py`.
 - **Cost.** A request that timed out leaves a small file, until `result` finds its job.

@@ -51,3 +51,4 @@ Liars can fill the first two limits, and the next job is then refused as it was 
 
 **Cost.** A job that t+1 members give up for their memory or a panic, while it is being opened, was refused in 30 s. It now stays open for up to a month, and cannot be cancelled. The log cannot tell it from the attack, and the others seldom get far enough to give it up too.
 Each try can make those members short of memory again.
+[Q9a](Q9a-given-up-for-a-month.md) has since cut that month to a day.

@@ -12,4 +12,4 @@
 
 - **Test.** `web/test/agreement.test.ts`. A test in `review.rs` had demanded advice for a question that was never asked of that version, and now demands none.
 - **Cost.** An interim answer that the log has only in other units, or in part, takes a second job. A question that is new to the log gets no advice.
-- **Left.** A regression, or a cell that mixes small cities with others, still gives only the want of new drivers as its reason.
+- **Later.** [RS13 and RS14](RS13-RS14-false-reasons.md) were more of the kind.
