@@ -44,13 +44,10 @@ test("an exact fit and a rounded one agree", async () => {
 });
 
 test("a study that leaves withdrawn trips out agrees", async () => {
-  const { run, write, dir } = stage.network;
-  const trips = "started_at,city,platform,service,duration_s,wait_s,distance_m,base_pay_cents,tip_cents,bonus_cents,rider_fare_cents,surge_pct";
-  const own = write("own.csv", `${trips}\n2025-06-01T12:00:00-05:00,akron,lyft,ride,900,0,5000,1000,0,0,,100`);
-  await run("contribute", own, "--key", `${dir}/own.key`);
-  await run("withdraw", "--key", `${dir}/own.key`);
+  const { run, write } = stage.network;
+  await run("withdraw", "--driver-id", "d0");
   const study = `[[question]]\nname = "Trips"\nsql = "SELECT count(*) FROM trips"
     [[question]]\nname = "Pay"\nformula = "base_pay_cents ~ distance_m"`;
   const { faces } = await agreed(stage, (await ask("study", write("study.toml", study))).job, "excluded");
-  assert.deepEqual(faces.result.answers[0].rows, [[176]]);
+  assert.deepEqual(faces.result.answers[0].rows, [[168]]);
 });

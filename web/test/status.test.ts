@@ -96,7 +96,7 @@ test("a full partition is an alarm, and a node that has left in good order is no
 test("a node near its limit on disk that has left can be switched off, and the network's page stays green", async (context) => {
   const { network, page } = await watched(context, "--nodes 4 --committee 4");
   await network.run("local", "add", network.dir, "1", "--no-council");
-  const says = await ownPage(network, 4, "disk_gb = 0.000001");
+  const says = await ownPage(network, 4, "limits.disk_gb = 1e-9");
   await says("Near one of its limits");
   await network.run("local", "leave", network.dir, "4", "--shares-only");
   await says("can be switched off");
