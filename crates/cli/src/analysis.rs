@@ -176,7 +176,12 @@ impl Rejoin {
         let (client, output) = (home.client(&anonymous()), options.output());
         let work = async {
             client.ready().await;
-            let unknown = || Failure::BadInput(format!("the log has no job {}. If its question timed out on the way, run this with the folder that asked it, which sends it again", self.job));
+            let unknown = || {
+                Failure::BadInput(format!(
+                    "the log has no job {}. If its question timed out on the way, run this with the folder that asked it, which sends it again",
+                    self.job
+                ))
+            };
             let untaken = |why| {
                 let reason = format!("the log has not taken its request: {why}");
                 output.record(&json!({"event": "refused", "reason": reason}));
@@ -403,7 +408,8 @@ async fn follow_fresh(
 
 fn show_earlier(rows: &Rows, since: Option<u64>, earlier: &Earlier, output: Output) {
     let has_small = rows.withheld_partly_small || !rows.withheld_small.is_empty();
-    if let Some(since @ 1..) = since.filter(|_| rows.is_all_withheld && !has_small && !rows.withheld_thin().is_empty()) {
+    if let Some(since @ 1..) = since.filter(|_| rows.is_all_withheld && !has_small && !rows.withheld_thin().is_empty())
+    {
         output.say(format!(
             "\nNo figure is shown. Only drivers who have saved a trip since version {since} are new: earlier answers have \
              used the others up, and a difference from those could give a newcomer's trips away."

@@ -20,10 +20,16 @@ const CORES_A_NODE: usize = 1;
 const PRECEDENTS: usize = 3;
 const CORRECTION: [f64; 2] = [0.3, 10.0];
 
-pub(crate) async fn explain(client: &Client, question: &Question, version: Option<Position>, output: Output) -> Result<(), Refused> {
+pub(crate) async fn explain(
+    client: &Client,
+    question: &Question,
+    version: Option<Position>,
+    output: Output,
+) -> Result<(), Refused> {
     let current = client.ready().await;
     let (state, intake) = (&current.state, current.state.jobs().intake());
-    let declaration = ledgerline_client::weigh(client.network(), client.replica().format(version), question)?.declaration;
+    let declaration =
+        ledgerline_client::weigh(client.network(), client.replica().format(version), question)?.declaration;
     let named = version.map(|named| state.jobs().version(named).ok_or(Rejection::UnknownVersion(named))).transpose()?;
     let extent = intake.read(declaration, named.map_or(state.extent(), |it| it.extent));
     let widest = intake.widest(declaration, state.widest(), state.partitions().len());

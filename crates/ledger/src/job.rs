@@ -761,7 +761,12 @@ impl Jobs {
     }
 
     /// Checks that `analyst` may cancel a job, and gives back its charge if no work has been done for it. Returns its version.
-    pub(crate) fn withdraw(&mut self, id: &JobId, analyst: PublicKey, present: Present) -> Result<Option<Position>, Rejection> {
+    pub(crate) fn withdraw(
+        &mut self,
+        id: &JobId,
+        analyst: PublicKey,
+        present: Present,
+    ) -> Result<Option<Position>, Rejection> {
         let job = Some(self.named(id)?).filter(|job| job.analyst == analyst).ok_or(Rejection::NotTheAnalyst)?;
         let version = job.stage.version().map(|version| version.position);
         let has_run = matches!(job.stage, Stage::Running { .. }) || job.began_ms > 0;
@@ -781,7 +786,12 @@ impl Jobs {
     }
 
     /// Checks that a job is to be refused, and treats it as if it were cancelled. Returns its version, and the reason.
-    pub(crate) fn abort(&mut self, id: &JobId, now: Moment, present: Present) -> Result<(Option<Position>, Abort), Rejection> {
+    pub(crate) fn abort(
+        &mut self,
+        id: &JobId,
+        now: Moment,
+        present: Present,
+    ) -> Result<(Option<Position>, Abort), Rejection> {
         let job = self.named(id)?;
         let why = job.abort(now).ok_or(Rejection::NotDue)?;
         Ok((self.withdraw(id, job.analyst, present)?, why))

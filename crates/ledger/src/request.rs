@@ -170,7 +170,9 @@ pub enum Abort {
     RecordLost,
     #[error("too many members of a committee have given it up. Their reasons differ, and at least one is true: {0}")]
     GivenUpForSeveral(Hindrances),
-    #[error("a decree has dropped blocks in which it may have been answered, and an approval holds only once; ask again")]
+    #[error(
+        "a decree has dropped blocks in which it may have been answered, and an approval holds only once; ask again"
+    )]
     MayHaveRun,
 }
 

@@ -12,9 +12,7 @@ use crate::budget::spend;
 use crate::expr::is_too_large;
 use crate::ratio::Ratio;
 use crate::shown::Shown;
-use crate::{
-    Expr, Filter, Fraction, Grouping, Ranges, Refusal, Rows, Scale, SmallCities, TableAudit, Unit, Value,
-};
+use crate::{Expr, Filter, Fraction, Grouping, Ranges, Refusal, Rows, Scale, SmallCities, TableAudit, Unit, Value};
 
 /// A number that each cell has.
 #[derive(Clone, Debug, PartialEq, Eq)]

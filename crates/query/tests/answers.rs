@@ -310,7 +310,8 @@ fn a_cell_that_where_rules_out_is_not_withheld_for_want_of_drivers() {
 
 #[test]
 fn what_mixes_small_cities_with_others_says_that_they_did_not_count() {
-    for (rest, mixes) in [("", true), ("GROUP BY platform", true), ("GROUP BY city", false), ("WHERE city > 'p'", false)]
+    for (rest, mixes) in
+        [("", true), ("GROUP BY platform", true), ("GROUP BY city", false), ("WHERE city > 'p'", false)]
     {
         let answer = all_withheld(&format!("SELECT median(tip_cents) FROM trips {rest}"));
         assert_eq!(answer["withheld_partly_small"] == true, mixes, "{rest}");

@@ -132,7 +132,8 @@ fn a_signature_for_a_job_that_never_ran_is_refused() {
 #[test]
 fn a_question_is_explained_on_the_version_that_it_names() {
     let network = Cooperative::reviewed();
-    let rows = |more: &[&str]| network.run(&[&["query", MAIN_JOB, "--explain"], more].concat()).ok()[0]["padded_rows"].clone();
+    let rows =
+        |more: &[&str]| network.run(&[&["query", MAIN_JOB, "--explain"], more].concat()).ok()[0]["padded_rows"].clone();
     let (version, then) = (Asking::new(&network, &["query", MAIN_JOB]).done()["version"].to_string(), rows(&[]));
     network.load(&network.waited(40..50, 1, "uber")).ok();
     eventually("the pool has grown", || rows(&[]) != then);

@@ -59,7 +59,8 @@ impl Reader<'_> {
     }
 
     fn is_a_rate(&self, [dividend, divisor]: &[Expr; 2]) -> bool {
-        let (Some(above), Some(below)) = (self.quantity(without_half(dividend, divisor)), self.quantity(divisor)) else {
+        let (Some(above), Some(below)) = (self.quantity(without_half(dividend, divisor)), self.quantity(divisor))
+        else {
             return false;
         };
         let converts = |a: u128, b: u128| CONVERSIONS.iter().any(|&by| digits(a) == digits(b.saturating_mul(by)));

@@ -47,7 +47,8 @@ impl Thin {
                 names: "each cell of its grid".into(),
                 pooled: None,
                 dropped: None,
-                counts_only_new: false, is_partly_small: false,
+                counts_only_new: false,
+                is_partly_small: false,
                 remedy,
             };
         }
@@ -71,7 +72,8 @@ impl Thin {
             names: format!("some cell other than those that have enough ({shown})"),
             pooled,
             dropped,
-            counts_only_new: false, is_partly_small: false,
+            counts_only_new: false,
+            is_partly_small: false,
             remedy,
         }
     }

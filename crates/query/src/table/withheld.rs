@@ -23,7 +23,11 @@ impl<'a> Reasons<'a> {
         }
         let filter = Filter::all(conditions);
         let cities = filter.cities().combine(&Ranges::between(0, table.cities as u64), |a, b| a && b);
-        Self { table, cities, levels: table.grouping.keys().iter().map(|key| allowed(key, &filter).collect()).collect() }
+        Self {
+            table,
+            cities,
+            levels: table.grouping.keys().iter().map(|key| allowed(key, &filter).collect()).collect(),
+        }
     }
 
     pub fn is_unasked(&self, cell: usize) -> bool {
@@ -45,8 +49,10 @@ impl<'a> Reasons<'a> {
     pub fn other_years(&self) -> Vec<Vec<Value>> {
         let Some(key) = self.table.year else { return Vec::new() };
         let years = Attribute::Year.range().map(|year| Value::Integer(year.into()));
-        let others = years.filter(|year| self.table.grouping.keys()[key].levels.iter().all(|level| level.label != *year));
-        let of_one_year = (0..self.table.grouping.cells()).filter(|&cell| self.table.grouping.coordinates(cell)[key] == 0);
+        let others =
+            years.filter(|year| self.table.grouping.keys()[key].levels.iter().all(|level| level.label != *year));
+        let of_one_year =
+            (0..self.table.grouping.cells()).filter(|&cell| self.table.grouping.coordinates(cell)[key] == 0);
         let in_other_years = |cell| {
             others.clone().map(move |year| {
                 let mut labels = self.table.grouping.labels(cell);
