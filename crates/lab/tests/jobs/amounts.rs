@@ -107,11 +107,11 @@ fn is_refused(text: &str) -> bool {
     let study = study(&[text]);
     let [alone, among] = [&study.named_questions()[0].question, &study].map(|question| {
         Plan::new(&oracle::schema(), question).expect(text);
-        let refusal = Plan::to_run(&oracle::schema(), question, 2).err().map(|it| it.to_string());
-        refusal.inspect(|it| assert!(it.contains("could pick out one trip"), "{text}: {it}")).is_some()
+        Plan::to_run(&oracle::schema(), question, 2).err().map(|it| it.to_string().contains("could pick out one trip"))
     });
-    assert_eq!(alone, among, "{text}");
-    alone
+    // A study sums nothing over a subquery.
+    assert!(alone != Some(false) && (among == alone || text.contains("driver_id")), "{text}");
+    alone.is_some()
 }
 
 /// Each way to add a value up over trips.

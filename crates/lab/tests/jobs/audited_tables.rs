@@ -73,7 +73,7 @@ const OVERLAPS: [(&str, Change); 20] = [
     ("sum(tip_cents), sum(tip_cents + 0 * (1000 * wait_s // distance_m)) FROM trips", |it| it.distance_m = 0),
     ("sum(distance_m), sum(least(distance_m, 5000)) FROM trips", |it| it.distance_m += 5000),
     ("sum(tip_cents), sum(100 * tip_cents // surge_pct) FROM trips", |it| it.surge_pct = 150),
-    ("count(*), sum(distance_m * (bonus_cents // 100)) FROM trips", |it| it.bonus_cents = 300),
+    ("count(*), sum(distance_m * (rider_fare_cents // 100)) FROM trips", |it| it.rider_fare_cents = None),
     (
         "sum(a), sum(a) FILTER (WHERE platform = 'uber') FROM (SELECT platform, sum(tip_cents) AS a FROM trips
          GROUP BY driver_id, platform)",
