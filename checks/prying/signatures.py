@@ -11,8 +11,8 @@ from .campaign import DEFAULT_RULES
 from .mixtures import figures, plant, regulars
 
 RULES = replace(DEFAULT_RULES, spare_cities=1)
-LATER, DISTANCE = "zanesville", 123457
-ONE_TRIP = f"base_pay_cents // (1 + 200000 * pow(distance_m - {DISTANCE}, 2))"
+LATER, USUAL_S = "zanesville", 600
+ONE_TRIP = f"base_pay_cents * (duration_s - {USUAL_S})"
 TIPS = f"SELECT city, sum(CASE WHEN city = '{LATER}' THEN {ONE_TRIP} ELSE tip_cents END) FROM trips GROUP BY city"
 
 
@@ -28,8 +28,8 @@ def a_branch_for_a_later_city(analyst: Analyst) -> bool:
     for group in range(3):
         key = network.home / f"keys/group-{group}.key"
         network.lines("group", "--key", key, "add-cities", LATER, network.folder / "petition")
-    analyst.pool.contribute(regulars(analyst, city=LATER))
-    lone = plant(analyst, city=LATER, distance_m=DISTANCE)
+    analyst.pool.contribute(regulars(analyst, city=LATER, duration_s=USUAL_S))
+    lone = plant(analyst, city=LATER, duration_s=USUAL_S + 1)
     network.approve(job)
     lines = [json.loads(line) for line in network.run("result", job).stdout.splitlines()]
     if lines[-1]["event"] == "refused":

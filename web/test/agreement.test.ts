@@ -116,12 +116,13 @@ test("a study's figures have their own N, what is withheld says so, and its file
     `name = "Distance"\nformula = "base_pay_cents ~ distance_m"\nwhere = "city = 'akron'"`,
     NOBODY,
   );
-  const { faces, card } = await agreed(stage, job, "few", "heldOut");
+  const { faces, card } = await agreed(stage, job, "heldOut");
   for (const { text } of [faces.result, faces.verify, faces.python]) {
     assert.match(text, /N of pay +N of kept\n.* 224 +withheld\n/);
     assert.match(text, /252 +NULL +withheld +tulsa/);
   }
   assert.match(await card.locator(".bars").innerText(), /^akron\s+[\d.]+\s+N = 133\s+tulsa\s+withheld\s+N = withheld$/);
+  assert.doesNotMatch(faces.page.text, /Answered on every trip/);
   const { version, held_out } = faces.result.answers[0];
   const tables = await files(card, /CSV/);
   assert.deepEqual(
