@@ -33,5 +33,5 @@ These were also run once each, with the real programs on loopback. In each, all 
 | 49f3c0c, 5 nodes, stopped since the council had lost its key | the groups' file, and then a decree |
 
 **Cost.** A group that signs a file runs one more command. A node that is restarted between the installation and the switch has a second process.
-A signer can still miss an admission of the last ten minutes, and the nodes then refuse the file.
-A node of the second release that is never restarted still counts only the council that it knew.
+A signer can still miss an admission of the last ten minutes, and the nodes then refuse the file, as they should: it lacks a majority, and another signature mends it.
+A node of the second release that is never restarted still counts only the council that it knew. That program cannot be changed, so the guide's upgrade steps say to restart it.

@@ -290,3 +290,4 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [An upload that waited while sequence numbers were given out again counted twice](uploads-outlive-their-numbers.md)
 - [A withdrawal from a full batch hung if its committee restarted](withdrawal-hangs-after-restarts.md)
 - [LG10: a restarted councillor's entry overtook its token](LG10-an-entry-overtook-the-token.md)
+- [C32. The fix of C29 misdated trips after an outage, and gave waits the wrong time back](C32-outages-taken-for-clocks.md)

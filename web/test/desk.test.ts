@@ -58,6 +58,18 @@ test("a key that has saved trips is restored though the register is old or lost"
   }
 });
 
+test("open bug P122, expected to fail: an invitation stays spent under an old register", async (context) => {
+  const { dir, url, run, stop } = await startNetwork("--nodes 4 --committee 4");
+  context.after(stop);
+  const [enrol, register] = [desk(url), `${dir}/desk/register`];
+  const [{ invitation }] = await run("web", "invite");
+  const old = readFileSync(register);
+  assert.equal(await enrol(stranger(), invitation), 200);
+  writeFileSync(register, old);
+  const status = await enrol(stranger(), invitation);
+  assert.throws(() => assert.equal(status, 422), { actual: 200 });
+});
+
 test("wrong codes do not make the desk read its register, and new invitations do", async (context) => {
   const { dir, run, stop } = await startNetwork("--nodes 4 --committee 4");
   const server = spawn(PROGRAM, ["--network", dir, "--json", "web", "serve", "--listen", "127.0.0.1:0"]);

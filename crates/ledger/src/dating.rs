@@ -25,74 +25,110 @@ struct Jump {
     first: Position,
     from_ms: u64,
     to_ms: u64,
+    /// The log's clock after it.
+    time_ms: u64,
+    /// How much further it has brought the month-long waits than the date.
+    gained_ms: i64,
+    /// False if it only happens to pass a date from which the clocks went back.
+    may_undo: bool,
 }
 
 impl Jump {
-    fn is_a_leap(self) -> bool {
-        self.to_ms.saturating_sub(self.from_ms) >= LEAST_LEAP_MS
+    fn length_ms(&self) -> i128 {
+        i128::from(self.to_ms) - i128::from(self.from_ms)
+    }
+
+    fn is_a_leap(&self) -> bool {
+        self.length_ms() >= LEAST_LEAP_MS.into()
     }
 
     /// Whether it goes back into the time that an earlier one skipped, or forward over the time from which that went back.
     fn undoes(&self, earlier: &Self) -> bool {
-        earlier.from_ms <= self.to_ms
-            && (self.to_ms < earlier.to_ms.min(self.from_ms) || self.from_ms < earlier.from_ms)
+        self.may_undo
+            && earlier.from_ms < self.to_ms.saturating_add(LEAST_JUMP_MS)
+            && (self.to_ms < earlier.to_ms.min(self.from_ms) || self.from_ms < earlier.from_ms.min(self.to_ms))
     }
 }
 
 /// How the log's date has moved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Dating {
-    /// The date of the last block, and the first position after it.
-    last_block: Option<(u64, Position)>,
+    /// The last block's date, the log's clock in it, and the first position after it.
+    last_block: Option<(u64, u64, Position)>,
     jumps: Arc<Vec<Jump>>,
-    /// By the log's clock.
-    doubted_until_ms: u64,
 }
 
 impl Dating {
     /// Ends a block. Returns how much of the time that the log's clock has counted turns out never to have passed.
     pub fn note(&mut self, now: Moment, next: Position) -> u64 {
-        let jump = self.jump_to(now);
-        self.last_block = Some((now.unix_ms(), next));
-        let Some(jump) = jump else { return 0 };
-        if jump.is_a_leap() {
-            self.doubted_until_ms = now.time_ms.saturating_add(DOUBT_MS);
-        }
-        let is_a_return = self.jumps.iter().any(|earlier| jump.undoes(earlier));
+        let jump = self.jump_to(now).map(|jump| Jump { may_undo: !self.is_an_outage(&jump), ..jump });
+        self.last_block = Some((now.unix_ms(), now.time_ms, next));
+        let Some(mut jump) = jump else { return 0 };
+        let (_, undone) = unwind(&self.jumps, jump);
+        let gained_ms = undone.iter().fold(jump.gained_ms, |sum, it| sum.saturating_add(it.gained_ms));
+        let unreal_ms = if undone.is_empty() { 0 } else { gained_ms.max(0) };
+        jump.gained_ms = jump.gained_ms.saturating_sub(unreal_ms);
         Arc::make_mut(&mut self.jumps).push(jump);
-        if is_a_return { jump.from_ms.saturating_sub(jump.to_ms) } else { 0 }
+        unreal_ms.unsigned_abs()
     }
 
     /// Whether the date has leapt lately, or does so in the block that is being applied.
     pub fn doubts(&self, now: Moment) -> bool {
-        now.time_ms < self.doubted_until_ms || self.jump_to(now).is_some_and(Jump::is_a_leap)
+        let jumps = self.jumps.iter().copied().chain(self.jump_to(now)).rev();
+        jumps.take_while(|jump| now.time_ms < jump.time_ms.saturating_add(DOUBT_MS)).any(|jump| jump.is_a_leap())
     }
 
     fn jump_to(&self, now: Moment) -> Option<Jump> {
-        let (from_ms, first) = self.last_block?;
-        (from_ms.abs_diff(now.unix_ms()) >= LEAST_JUMP_MS).then_some(Jump { first, from_ms, to_ms: now.unix_ms() })
+        let (from_ms, before_ms, first) = self.last_block?;
+        let (to_ms, time_ms) = (now.unix_ms(), now.time_ms);
+        let gained_ms = now.ahead_ms.wrapping_sub(before_ms.saturating_sub(from_ms)).cast_signed();
+        let jump = Jump { first, from_ms, to_ms, time_ms, gained_ms, may_undo: true };
+        (from_ms.abs_diff(to_ms) >= LEAST_JUMP_MS).then_some(jump)
+    }
+
+    /// Whether a jump forward is too short to make up for the step back that it passes, or fits it less well than the error that
+    /// this step has ended.
+    fn is_an_outage(&self, jump: &Jump) -> bool {
+        let passed = self.jumps.iter().rposition(|earlier| jump.length_ms() > 0 && jump.undoes(earlier));
+        let Some(step) = passed else { return false };
+        let sum_ms = |jumps: Range<usize>| self.jumps[jumps].iter().map(Jump::length_ms).sum::<i128>();
+        let misfit_ms = (self.jumps[step].length_ms() + jump.length_ms()).abs();
+        let fits_better = |spell: Correction| spell.jumps.contains(&step) && sum_ms(spell.jumps).abs() <= misfit_ms;
+        sum_ms(step..self.jumps.len()) + jump.length_ms() <= -i128::from(LEAST_JUMP_MS)
+            || self.corrections(jump.first).into_iter().any(fits_better)
     }
 
     /// What was known to be misdated when a version was made.
     pub fn corrections(&self, version: Position) -> Vec<Correction> {
-        let mut jumps = Vec::from_iter(self.jumps.iter().copied().take_while(|jump| jump.first <= version));
+        let mut jumps = &self.jumps[..self.jumps.partition_point(|jump| jump.first <= version)];
         let mut corrections = Vec::new();
-        while let Some(back) = jumps.pop() {
-            if let Some(index) = jumps.iter().rposition(|earlier| back.undoes(earlier)) {
-                let away = jumps[index];
-                corrections.push(Correction { away, back });
-                // The two make one jump, which may undo a third.
-                jumps.splice(index.., [Jump { to_ms: back.to_ms, ..away }]);
-            }
+        while let Some((&last, earlier)) = jumps.split_last() {
+            let (spells, undone) = unwind(earlier, last);
+            corrections.extend(spells);
+            jumps = &earlier[..earlier.len() - undone.len()];
         }
         corrections
     }
+}
+
+/// The spells that a jump ends, and the jumps before it that belong to those.
+fn unwind(earlier: &[Jump], mut back: Jump) -> (Vec<Correction>, &[Jump]) {
+    let (mut spells, mut end) = (Vec::new(), earlier.len());
+    while let Some(index) = earlier[..end].iter().rposition(|earlier| back.undoes(earlier)) {
+        let away = earlier[index];
+        spells.push(Correction { away, back, jumps: index..earlier.len() + 1 });
+        // The two make one jump, which may undo a third.
+        (back, end) = (Jump { to_ms: back.to_ms, ..away }, index);
+    }
+    (spells, &earlier[end..])
 }
 
 /// A spell of wrong clocks.
 pub(crate) struct Correction {
     away: Jump,
     back: Jump,
+    /// The numbers of the jumps from its first to the one that put the clocks right.
+    jumps: Range<usize>,
 }
 
 impl Correction {

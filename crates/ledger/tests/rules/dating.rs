@@ -12,14 +12,19 @@ const DAY_MS: u64 = 86_400_000;
 /// Day 0 of these tests.
 const START: i64 = 30_000;
 
+/// Makes blocks with some dates, too close for a jump.
+fn live(log: &mut Log, dates_ms: std::ops::Range<u64>) {
+    for ms in dates_ms.step_by(500_000) {
+        log.now = log.now.next(log.now.round, ms);
+        log.state.end_block(&log.network, log.now, None);
+    }
+}
+
 /// A log that saves a batch on each of some days by its own clocks, a minute later in the day each time.
 fn saving_on(days: &[i64]) -> (Log, Vec<Position>) {
     let mut log = Log::founded(4, 0);
     // Two months without an outage, in which no wrong date can seem right.
-    for ms in ((START - 60) as u64 * DAY_MS..START as u64 * DAY_MS).step_by(500_000) {
-        log.now = log.now.next(log.now.round, ms);
-        log.state.end_block(&log.network, log.now, None);
-    }
+    live(&mut log, (START - 60) as u64 * DAY_MS..START as u64 * DAY_MS);
     let save = |(minute, day): (u32, &i64)| {
         log.now = log.now.next(log.now.round, (START + day) as u64 * DAY_MS + u64::from(minute) * 60_000);
         let saved = log.save(minute..minute + 1, &[0, 1, 2, 3]);
@@ -66,6 +71,25 @@ fn an_outage_changes_no_day_and_nor_do_clocks_that_go_wrong_afterwards() {
 }
 
 #[test]
+fn an_outage_that_passes_a_date_which_wrong_clocks_once_showed_changes_no_day() {
+    // In hours: the jumps of the clocks, the time that then passes, and the outage.
+    let cases = [(&[6, -6][..], 1, 24), (&[960, -960], 950, 48), (&[960, -961, 1], 950, 48), (&[6, -3, -3], 1, 24)];
+    for (jumps, lived, outage) in cases.into_iter().chain([(&[-960][..], 950, 48), (&[6, -6, 1], 1, 24)]) {
+        let (mut log, _) = saving_on(&[0]);
+        let go = |log: &mut Log, jump: i64, hours: u64| {
+            let from_ms = log.now.unix_ms().strict_add_signed(jump * 3_600_000);
+            live(log, from_ms..from_ms + hours * 3_600_000 + 1);
+        };
+        jumps.iter().for_each(|&jump| go(&mut log, jump, 0));
+        let (saved, day) = (log.save(1..2, &[0, 1, 2, 3]), (log.now.unix_ms() / DAY_MS) as i64 - START);
+        go(&mut log, 0, lived);
+        go(&mut log, outage, 0);
+        let version = log.save(2..3, &[0, 1, 2, 3]);
+        assert_eq!(day_in(&log, version, saved), day, "{jumps:?}");
+    }
+}
+
+#[test]
 fn a_version_keeps_the_days_that_it_was_made_with() {
     let (log, saved) = saving_on(&[0, 40, 0]);
     assert_eq!([saved[1], saved[2]].map(|version| day_in(&log, version, saved[1])), [40, 0]);
@@ -94,9 +118,18 @@ impl Waiting {
 
     /// Moves the date by so many hours and a second, and does all that is then due. Under a month forward is time that the log lives through.
     fn after(&mut self, hours: i64) -> Ended {
+        self.step(hours, (0..30 * 24).contains(&hours))
+    }
+
+    /// The same, when no time passes.
+    fn jump(&mut self, hours: i64) -> Ended {
+        self.step(hours, false)
+    }
+
+    fn step(&mut self, hours: i64, is_lived: bool) -> Ended {
         let log = &mut self.log;
         let unix_ms = log.now.unix_ms().strict_add_signed(hours * 3_600_000 + 1000);
-        if (0..30 * 24).contains(&hours) {
+        if is_lived {
             log.now.time_ms += hours as u64 * 3_600_000;
         }
         log.now = log.now.next(log.now.round + 1, unix_ms);
@@ -127,6 +160,24 @@ fn clocks_that_are_a_month_ahead_for_hours_settle_no_lone_withdrawal_and_refuse_
     for wrong in [31 * 24, 3650 * 24] {
         waits_end_after(&[20 * 24, wrong, 23, -wrong, 1, 8 * 24, 23, 2]);
     }
+}
+
+#[test]
+fn clocks_that_are_put_right_in_two_steps_end_no_wait() {
+    let day = 24;
+    for jumps in [[31 * day, -31 * day - 1, 1], [31, -20, -11].map(|it| it * day), [-40, 80, -40].map(|it| it * day)] {
+        let mut waiting = Waiting::new();
+        let began_ms = waiting.log.now.unix_ms();
+        live(&mut waiting.log, began_ms..began_ms + 20 * DAY_MS);
+        assert_eq!(jumps.map(|hours| waiting.jump(hours)), [(false, false); 3]);
+        assert_eq!([47; 5].map(|hours| waiting.after(hours)), [(false, false); 5], "{jumps:?}");
+        assert_eq!(waiting.after(6), (true, true), "{jumps:?}");
+    }
+}
+
+#[test]
+fn clocks_that_go_ahead_again_and_again_make_no_wait_longer() {
+    waits_end_after(&[&[20 * 24][..], &[31 * 24, -31 * 24].repeat(3), &[9 * 24, 23, 2]].concat());
 }
 
 #[test]
