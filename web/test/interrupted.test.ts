@@ -234,3 +234,17 @@ test("a driver who leaves during a later part is told how many trips were not sa
   const news = await (await reopened(page)).getByText("it saved 64 trips").textContent();
   assert.match(news!, /86 more were not saved. Send the same file again/);
 });
+
+test("a phone whose clock is two hours out takes trips back", async () => {
+  for (const hours of [2, -2]) {
+    const page = await joined();
+    await send(page, 2);
+    await see(page, "2 trips saved");
+    await page.clock.setSystemTime(Date.now() + hours * 3_600_000);
+    await press(page, "Receipts");
+    await page.getByText("Take back or correct my trips").click();
+    await press(page, "Take back 2 trips");
+    await press(page, "Yes, take them back");
+    await see(page, "Your trips have been taken back");
+  }
+});

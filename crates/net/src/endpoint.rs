@@ -92,7 +92,12 @@ impl Endpoint {
     pub fn listen(&self, listener: impl Into<Listener>) {
         let shared = self.shared.clone();
         match listener.into() {
-            Listener::Tcp(listener) => self.shared.spawn(inbound::listen(shared, listener)),
+            Listener::Tcp(listener) => {
+                if let Ok(address) = listener.local_addr() {
+                    _ = shared.itself.set(Peer::local(shared.key, address));
+                }
+                self.shared.spawn(inbound::listen(shared, listener));
+            }
             Listener::Simulated(arrivals) => self.shared.spawn(inbound::listen_simulated(shared, arrivals)),
         }
     }

@@ -102,6 +102,7 @@ impl Link {
 
     /// One connection, from dialling until it is idle or broken.
     async fn connection(&self, shared: &Shared, peer: Peer) -> Result<(), CallError> {
+        let peer = shared.itself.get().copied().filter(|itself| itself.key == peer.key).unwrap_or(peer);
         match simulator::installed() {
             None => self.connection_by(shared, peer, || shared.tls.connect(peer)).await,
             Some(simulator) => self.connection_by(shared, peer, || simulator.connect(shared.key, peer)).await,

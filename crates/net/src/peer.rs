@@ -1,6 +1,6 @@
 //! The far end of a link that this end opens.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use ledgerline_committee::PublicKey;
 
@@ -11,4 +11,14 @@ pub struct Peer {
     pub key: PublicKey,
     /// Where it listens.
     pub address: SocketAddr,
+}
+
+impl Peer {
+    /// One on this machine, whose listener is bound to `address`.
+    pub fn local(key: PublicKey, mut address: SocketAddr) -> Self {
+        if address.ip().is_unspecified() {
+            address.set_ip(if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
+        }
+        Self { key, address }
+    }
 }

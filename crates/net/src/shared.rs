@@ -1,7 +1,7 @@
 //! What an endpoint's tasks have in common.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use ledgerline_committee::{PublicKey, SigningKey};
 use tokio::runtime::Handle;
@@ -14,7 +14,7 @@ use crate::quota::Quota;
 use crate::sender::Sender;
 use crate::tls::{Tls, version};
 use crate::turnstile::Turnstile;
-use crate::{Config, Host};
+use crate::{Config, Host, Peer};
 
 pub(crate) struct Shared {
     pub config: Config,
@@ -39,6 +39,8 @@ pub(crate) struct Shared {
     pub received: AtomicU64,
     pub dropped: AtomicU64,
     pub key: PublicKey,
+    /// Where it calls itself. Many home routers let nothing through to their public address from inside.
+    pub itself: OnceLock<Peer>,
     runtime: Handle,
     closed: watch::Sender<bool>,
 }
@@ -63,6 +65,7 @@ impl Shared {
             received: AtomicU64::new(0),
             dropped: AtomicU64::new(0),
             key: key.public(),
+            itself: OnceLock::new(),
             runtime: Handle::current(),
             closed: watch::Sender::new(false),
         }

@@ -139,6 +139,14 @@ async fn short_messages_arrive_in_order_with_their_senders_key() {
 }
 
 #[tokio::test]
+async fn an_endpoint_reaches_itself_though_its_public_address_is_silent_from_inside() {
+    let server = Server::on(std::net::TcpListener::bind("0.0.0.0:0").unwrap(), Config::default());
+    let router = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let public = Peer { address: router.local_addr().unwrap(), ..server.peer };
+    assert_eq!(server.endpoint.call(public, pattern(9)).await, Ok(pattern(9)));
+}
+
+#[tokio::test]
 async fn concurrent_calls_of_every_length_get_their_own_replies() {
     let (server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
     let mut calls = tokio::task::JoinSet::new();

@@ -12,9 +12,10 @@ import { Driver, type Saved, hasTrips } from "./driver.ts";
 
 /** The page signs the receipt unread. It names the batch itself, and the log takes no receipt but that batch's. */
 async function post(pool: Pool, { pseudonym, enrolment, secret }: Driver, { batch }: Saved, last: Saved) {
-  const partition = partitionOf(await pool.bulletin(), pseudonym);
+  const bulletin = await pool.sitting();
+  const partition = partitionOf(bulletin, pseudonym);
   const receipt = await pool.gateways.call("receipts", join(u32(partition.id), u64(batch)), (bytes) => bytes);
-  const withdrawal = join(pseudonym, enrolment, u64(batch), receipt, u64(last.position), u64(Date.now()));
+  const withdrawal = join(pseudonym, enrolment, u64(batch), receipt, u64(last.position), u64(bulletin.timeMs));
   const signature = sign(secret, digest("withdrawal", unhex(pool.charter.network), withdrawal));
   await pool.gateways.call("withdrawals", join(withdrawal, pseudonym, signature), json);
 }

@@ -1,6 +1,6 @@
 //! `ledgerline node doctor`: what could keep a node from doing its part, and what to do about it. It changes nothing.
 
-use std::net::{Ipv4Addr, Ipv6Addr, TcpListener};
+use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -123,12 +123,8 @@ fn ports(config: &Config) -> anyhow::Result<String> {
 
 /// Dials the node where it listens. Its public address may have changed, and some routers let nothing through to that from inside.
 async fn answers(folder: &Folder, config: &Config, patience: Duration) -> anyhow::Result<(Health, String)> {
-    let mut address = config.listens_on();
-    if address.ip().is_unspecified() {
-        address.set_ip(if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
-    }
-    let (peer, advice) =
-        (Peer { key: folder.id()?, address }, || format!("it runs, but does not answer at {address}; see its log"));
+    let peer @ Peer { address, .. } = Peer::local(folder.id()?, config.listens_on());
+    let advice = || format!("it runs, but does not answer at {address}; see its log");
     let health = wire::call(&Endpoint::client(&anonymous()), peer, Probe, patience).await.with_context(advice)?;
     Ok((health, format!("it answers at {address}, and has reached position {}", health.position)))
 }
