@@ -291,3 +291,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [A withdrawal from a full batch hung if its committee restarted](withdrawal-hangs-after-restarts.md)
 - [LG10: a restarted councillor's entry overtook its token](LG10-an-entry-overtook-the-token.md)
 - [C32. The fix of C29 misdated trips after an outage, and gave waits the wrong time back](C32-outages-taken-for-clocks.md)
+- [OP17. Behind many home routers, repairs and handoffs never ended](OP17-a-node-dialled-itself.md)
+- [OP18. Members with IPv6 addresses kept drivers with only IPv4 from saving](OP18-addresses-in-ipv6.md)
+- [OP19. Once every node was absent, none could learn its new address](OP19-all-absent-and-moved.md)

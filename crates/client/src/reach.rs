@@ -102,10 +102,13 @@ fn whom_to_ask(follower: &Follower) -> [Vec<Peer>; 2] {
 }
 
 /// What those who were asked to dial one address have said.
+#[derive(Default)]
 struct Poll {
     reached: Reached,
     /// For each that could not, where it was called from.
     failed: Vec<Option<IpAddr>>,
+    /// The same of the spares.
+    failed_spares: Vec<Option<IpAddr>>,
 }
 
 impl Poll {
@@ -125,7 +128,7 @@ impl Poll {
             async move { (peer, wire::call(follower.endpoint(), peer, call, 2 * DialBack::PATIENCE).await) }
         };
         let mut replies = stream::iter([voters, spares].concat()).map(ask).buffer_unordered(AT_ONCE);
-        let mut poll = Self { reached: Reached { made_ms, ..Reached::default() }, failed: Vec::new() };
+        let mut poll = Self { reached: Reached { made_ms, ..Reached::default() }, ..Self::default() };
         while !poll.is_complete()
             && let Some((peer, reply)) = replies.next().await
         {
@@ -134,7 +137,8 @@ impl Poll {
                     poll.reached.signatures.insert(peer.key, signature);
                 }
                 Ok(reply) if voters.contains(&peer) => poll.failed.push(reply.err().flatten()),
-                _ => {}
+                Ok(reply) => poll.failed_spares.push(reply.err().flatten()),
+                Err(_) => {}
             }
         }
         poll
@@ -153,21 +157,36 @@ impl Poll {
         if self.is_complete() {
             Reachability::Reached(address, self.reached)
         } else if 2 * self.failed.len() > voters {
-            Reachability::Unreachable(self.source(voters))
+            Reachability::Unreachable(source(&self.failed, voters))
         } else {
             Reachability::Unknown
         }
     }
 
-    /// The same port at another address, if most of those who answered were called from there.
+    /// The same port at another address, if most of those who answered were called from there. After a muster that nobody
+    /// could answer, there are only spares to go by.
     fn elsewhere(&self, address: SocketAddr) -> Option<SocketAddr> {
-        let source = self.source(self.reached.signatures.len() + self.failed.len())?;
+        let failed = if self.failed.is_empty() { &self.failed_spares } else { &self.failed };
+        let source = source(failed, self.reached.signatures.len() + failed.len())?;
         (source != address.ip()).then_some(SocketAddr::new(source, address.port()))
     }
+}
 
-    /// Where most of so many say that this node's calls come from.
-    fn source(&self, of: usize) -> Option<IpAddr> {
-        let is_agreed = |source: &&Option<IpAddr>| 2 * self.failed.iter().filter(|it| it == source).count() > of;
-        self.failed.iter().find(is_agreed).copied().flatten()
+/// Where most of so many say that this node's calls come from.
+fn source(said: &[Option<IpAddr>], of: usize) -> Option<IpAddr> {
+    let is_agreed = |source: &&Option<IpAddr>| 2 * said.iter().filter(|it| it == source).count() > of;
+    said.iter().find(is_agreed).copied().flatten()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_absent_say_where_a_node_is_only_if_nobody_else_does() {
+        let at = |last| SocketAddr::from(([203, 0, 113, last], 7400));
+        let poll = Poll { failed_spares: vec![Some(at(2).ip()); 3], ..Poll::default() };
+        assert_eq!(poll.elsewhere(at(1)), Some(at(2)));
+        assert_eq!(Poll { failed: vec![Some(at(3).ip())], ..poll }.elsewhere(at(1)), Some(at(3)));
     }
 }

@@ -1,6 +1,6 @@
 //! `ledgerline node doctor`: what could keep a node from doing its part, and what to do about it. It changes nothing.
 
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -140,11 +140,20 @@ async fn council(config: &Config, client: &Client, health: Option<Health>) -> an
     Ok(if is_known { "other nodes reach its ports" } else { "too few other nodes could try its ports" }.into())
 }
 
+/// Two nodes that can dial an address get it seats, where every member and driver must.
+pub(super) fn in_ipv4(address: SocketAddr) -> anyhow::Result<SocketAddr> {
+    ensure!(
+        address.is_ipv4(),
+        "{address} is in IPv6, which many nodes and drivers cannot dial; a node needs a public IPv4 address"
+    );
+    Ok(address)
+}
+
 /// Has other nodes dial it, which is what counts.
 async fn reached(folder: &Folder, client: &Client) -> anyhow::Result<String> {
     let address = folder.peer()?.address;
     match reach::check(client.follower(), &folder.vouch()?, address).await {
-        Reachability::Reached(address, _) => Ok(format!("other nodes reach it at {address}")),
+        Reachability::Reached(address, _) => Ok(format!("other nodes reach it at {}", in_ipv4(address)?)),
         Reachability::Unreachable(_) => {
             bail!("other nodes cannot reach it at {address}, so it gets no seats; check the firewall and the router")
         }

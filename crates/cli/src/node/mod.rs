@@ -98,6 +98,7 @@ impl Command {
                 if resolved.ip().is_unspecified() || resolved.port() == 0 {
                     return Err(Failure::BadInput("--address must be one that other machines can dial".into()).into());
                 }
+                doctor::in_ipv4(resolved).map_err(Failure::bad_input)?;
                 let usual = Config::public(resolved);
                 let council_ports = usual.council_ports.filter(|_| !no_council);
                 let config = Config { address, listen: listen.or(usual.listen), council_ports, status, ..usual };

@@ -64,6 +64,19 @@ async fn most_nodes_learn_their_addresses_when_they_have_moved_at_once_and_the_l
     }
 }
 
+#[test]
+fn an_address_in_ipv6_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let init = |address| {
+        let mut command = std::process::Command::new(PROGRAM);
+        command.args(["node", "init", "--address", address]).arg(folder.path().join("node")).output().unwrap()
+    };
+    let refused = init("[2001:db8::7]:7400");
+    assert_eq!(refused.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("needs a public IPv4 address"));
+    assert!(init("203.0.113.7:7400").status.success());
+}
+
 /// Gives a stopped node the next address on the loopback, and returns its line for `hints`.
 fn renumber(network: &Cooperative, index: usize) -> String {
     let folder = folders(network.dir()).unwrap().swap_remove(index);
