@@ -1,7 +1,8 @@
 //! What a council can sign once its term is over. Each notary is a term's quorum, which has kept its shares of both keys.
 
 use std::future::{pending, ready};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use ledgerline_client::wire::{self, Update};
@@ -313,6 +314,44 @@ async fn an_upstream_that_drips_old_blocks_cannot_hold_a_follower_by_claiming_pi
         _ = counted.wait_for(|&count| count >= 8) => {}
     }
     assert!(follower.replica().current().tip.height < 8, "it took more than a block before it looked elsewhere");
+}
+
+/// One of many nodes, of which the first twenty to be called never answer. The others have no news.
+struct AmongSilent {
+    called: Arc<AtomicUsize>,
+    place: OnceLock<usize>,
+}
+
+impl Host for AmongSilent {
+    fn standing(&self, _: &PublicKey) -> Standing {
+        Standing::Node
+    }
+
+    fn message(&self, _: PublicKey, _: Bytes) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
+    fn request(self: Arc<Self>, _: PublicKey, _: Bytes) -> BoxFuture<'static, Bytes> {
+        match self.place.get_or_init(|| self.called.fetch_add(1, Ordering::Relaxed)) {
+            ..20 => Box::pin(pending()),
+            _ => Box::pin(ready(wire::encode(&Update::default()))),
+        }
+    }
+}
+
+/// Two at a time, with a patience that doubles, they took over three minutes.
+#[tokio::test]
+async fn twenty_silent_relays_do_not_hide_the_next_for_long() {
+    let (called, mut relays) = (Arc::<AtomicUsize>::default(), Vec::new());
+    for number in 100..200 {
+        relays.push(serve(number, AmongSilent { called: called.clone(), place: OnceLock::new() }).await);
+    }
+    let follower = Follower::new(Replica::new(network(&Notary::fresh())), Endpoint::client(&key(20)), Vec::new());
+    let candidates = |_: &Snapshot| relays.iter().map(|relay| relay.0).collect();
+    tokio::select! {
+        () = follower.run(candidates, |_| ready(Ok(())), true) => unreachable!("it follows for ever"),
+        heard = tokio::time::timeout(std::time::Duration::from_secs(60), follower.heard()) => heard.expect("no relay was found"),
+    }
 }
 
 mod open_bugs {

@@ -10,6 +10,7 @@ mod pieces;
 mod posting;
 mod records;
 mod reposts;
+mod search;
 mod turns;
 
 use std::collections::HashSet;
@@ -26,6 +27,7 @@ use tokio::time::Instant;
 pub use self::marking::Gatherer;
 use self::moves::Notices;
 pub use self::moves::{Locate, Notice};
+use self::search::Search;
 pub(crate) use self::turns::Turns;
 use crate::wire::{Follow, NoReply, Update};
 use crate::{Backoff, BadUpdate, Replica, Step, is_current};
@@ -121,23 +123,32 @@ impl Follower {
         mut starting: bool,
     ) {
         let (mut patience, mut pause) = (PATIENCE, PAUSE);
-        let mut turns = Turns::default();
+        let (mut turns, mut search) = (Turns::default(), Search::default());
+        let mut has_met_silence = false;
         // An upstream can feign a rest. Somebody is waiting for a client, so that goes on asking others with one of its two.
         let sits_out_rests = slot == 0 || !starting;
         loop {
-            let tenure = Duration::from_millis(TENURE_MS + Prg::new(&Seed::fresh()).below(TENURE_MS));
-            let began = Instant::now();
-            let in_tenure = || began.elapsed() < tenure;
-            let round = {
+            let mut next_round = || {
                 let current = self.replica.current();
                 turns.round(current.state.roster(), candidates(&current))
             };
+            let round = if has_met_silence {
+                let is_free = |peer| self.upstreams.borrow()[1 - slot] != Some(peer);
+                vec![search.find(&self.endpoint, next_round, is_free).await]
+            } else {
+                next_round()
+            };
+            let tenure = Duration::from_millis(TENURE_MS + Prg::new(&Seed::fresh()).below(TENURE_MS));
+            let began = Instant::now();
+            let in_tenure = || began.elapsed() < tenure;
             for peer in round.into_iter().take_while(|_| in_tenure()) {
                 let mut lent = None;
                 let is_lent = |lent: Option<Instant>| lent.is_some_and(|since| since.elapsed() < CATCHING_UP);
                 while (in_tenure() || is_lent(lent)) && self.upstreams.borrow()[1 - slot] != Some(peer) {
                     let follow = Follow::beyond(&self.replica.current(), starting);
+                    let asked = Instant::now();
                     let reply = self.ask(peer, follow, Follow::WAIT + patience.advance()).await;
+                    has_met_silence = reply.is_err() && asked.elapsed() > Follow::WAIT;
                     let late = matches!(reply, Err(NoReply::Late));
                     patience = if late { patience } else { PATIENCE };
                     let is_decreed = |update: &Update| update.snapshot.as_ref().is_some_and(|it| it.era() > follow.era);
@@ -174,6 +185,9 @@ impl Follower {
                 }
                 self.upstreams.send_modify(|upstreams| upstreams[slot] = None);
                 pause.wait().await;
+                if has_met_silence {
+                    break;
+                }
             }
         }
     }
