@@ -64,6 +64,15 @@ impl Nomination<'_> {
         !self.retiring && members.len() == self.network.council_size() && members.iter().all(is_sure)
     }
 
+    /// Whether an unfit member would stay and no seat change, while a node that has only just joined may yet answer.
+    pub fn awaits_a_successor(&self) -> bool {
+        let keeps_all = |nominees: Vec<Councillor>| nominees.iter().all(|it| self.council.has(self.network, &it.id));
+        self.state.rules() >= Rules(3)
+            && self.members().iter().any(|node| !self.council.is_fit(self.state.roster(), &node.id))
+            && self.state.unheard_candidates().any(|node| !self.present.contains_key(&node.id))
+            && self.choose().is_some_and(keeps_all)
+    }
+
     /// The sitting members, with at most f changes. Those who have not answered go first, so 2f+1 must have. Then whoever has
     /// held up most resharings makes way, since no other change can be made while it does, and then whoever has the worst
     /// [rank](Self::rank), if anybody has a better. No group gains a seat beyond its cap.

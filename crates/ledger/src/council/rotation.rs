@@ -11,7 +11,7 @@ use ledgerline_sharing::Digest;
 use super::nominate::Nomination;
 use super::{Council, Councillor, LastBlock, Succession, Term};
 use crate::clock::Timer;
-use crate::{Beacon, Moment, Network, Rejection, Signed, State, Statement};
+use crate::{Beacon, Moment, Network, Rejection, Rules, Signed, State, Statement};
 
 /// A term lasts half an epoch, and at most this long unless it is [prolonged](super::prolong).
 const LONGEST_TERM_MS: u64 = 300_000;
@@ -194,7 +194,8 @@ impl Council {
                 let retiring = self.step.opened_ms >= self.retired_ms.saturating_add(RETIREMENT_MS);
                 let nomination = Nomination { council: self, network, state, present, retiring };
                 let is_thin = || !state.is_half_of_the_roster(network, present.keys());
-                let is_over = has_run(ROLL_CALL_MS) && (has_run(THIN_ROLL_CALL_MS.min(term_ms)) || !is_thin());
+                let may_gain = || is_thin() || nomination.awaits_a_successor();
+                let is_over = has_run(ROLL_CALL_MS) && (has_run(THIN_ROLL_CALL_MS.min(term_ms)) || !may_gain());
                 match (is_over || nomination.changes_nothing()).then(|| nomination.choose())? {
                     Some(nominees) => {
                         let rotation =
@@ -218,7 +219,11 @@ impl Council {
     fn could_be_fitter(&self, network: &Network, state: &State) -> bool {
         let now = self.unfit(state, self.members(network));
         let (before, since) = self.sitting.as_ref().map_or((0, state.position()), |term| (term.unfit, term.position));
-        now > before || (now > 0 && state.roster().candidates().any(|node| node.joined > since))
+        let has_joined = || match state.rules() < Rules(3) {
+            true => state.roster().candidates().any(|node| node.joined > since),
+            false => state.unheard_candidates().next().is_some(),
+        };
+        now > before || (now > 0 && has_joined())
     }
 
     fn calling_the_roll(&self) -> Self {

@@ -150,7 +150,16 @@ impl State {
         Arc::make_mut(&mut self.landmarks).pass(height, digest);
     }
 
+    /// The nodes that could be drawn, and have joined since the council's nominees were last chosen.
+    pub(crate) fn unheard_candidates(&self) -> impl Iterator<Item = &crate::Node> {
+        self.roster().candidates().filter(|node| node.joined > self.extension.third.last_nomination)
+    }
+
     pub(crate) fn install(&mut self, council: Council, now_ms: u64) {
+        let has_nominees = |council: &Council| !council.rotation().nominees().is_empty();
+        if self.rules() >= Rules(3) && has_nominees(&council) && !has_nominees(&self.council) {
+            self.extension.third.last_nomination = self.position();
+        }
         (self.council, self.changed_ms) = (Arc::new(council), now_ms);
     }
 

@@ -14,4 +14,6 @@ pub(crate) struct Third {
     pub uploaders: std::sync::Arc<crate::uploaders::Uploaders>,
     /// When an heir last showed its deed.
     pub last_bequest: crate::Position,
+    /// When a roll call last led to nominees. Whoever has joined since could not answer it.
+    pub last_nomination: crate::Position,
 }

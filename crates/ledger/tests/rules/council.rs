@@ -68,6 +68,10 @@ impl Log {
         self.tick(TERM_MS);
         self.attend(present);
         self.tick(3_000);
+        self.seat_nominees()
+    }
+
+    fn seat_nominees(&mut self) -> Vec<u32> {
         let nominees = self.nominees();
         nominees.iter().for_each(|&node| self.all_say(node..node + 1, ready(1, &[])));
         self.state.end_block(&self.network, self.now, Some(LastBlock { time_ms: self.now.time_ms, ..LAST }));
@@ -212,6 +216,40 @@ fn a_node_that_has_left_takes_neither_a_later_leavers_seat_nor_a_retirees_nor_an
         assert_eq!(log.next_council(0..6), [0, 1, 4, 5]);
     }
     assert_eq!(log.next_council(1..6), []);
+}
+
+#[test]
+fn a_leaver_is_soon_relieved_by_a_node_that_joins_during_a_change_of_term_and_is_slow_to_answer() {
+    let mut log = Log::founded(4, 0);
+    log.tick(0);
+    log.ask_to_leave(0);
+    log.tick(1);
+    log.attend(0..4);
+    log.tick(3_000);
+    log.apply(&log.join(4, 0)).unwrap();
+    assert_eq!(log.seat_nominees(), [0, 1, 2, 3]);
+    log.tick(1);
+    assert!(matches!(log.rotation(), Rotation::RollCall(_)), "the successor is overlooked");
+    log.attend(0..4);
+    log.tick(10_000);
+    assert_eq!(log.nominees(), [], "the successor is not waited for");
+    log.attend(4..5);
+    assert_eq!(log.nominees(), [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_node_that_joins_and_never_stands_costs_a_council_with_a_leaver_one_roll_call() {
+    let mut log = Log::founded(4, 0);
+    log.tick(0);
+    log.ask_to_leave(0);
+    log.next_council(0..4);
+    log.apply(&log.join(4, 0)).unwrap();
+    log.tick(1);
+    log.attend(0..4);
+    log.tick(60_000);
+    assert_eq!(log.seat_nominees(), [0, 1, 2, 3]);
+    log.tick(TERM_MS / 2);
+    assert_eq!(log.rotation(), &Rotation::Resting);
 }
 
 #[test]
