@@ -1,14 +1,12 @@
 //! The engine's two channels for blocks, on which each message travels as an [outline](crate::outline).
 //!
 //! A proposal names the entries that a quorum holds, so its leader need not send those to everybody within the view. A reply with a
-//! missing block names nearly all of it. If the engine has given up by the time that the pieces are here, it asks again, and the
-//! next reply is whole at once. However a message is cut up, the engine gets the very bytes that were sent.
+//! missing block names nearly all of it. However a message is cut up, the engine gets the very bytes that were sent.
 
-use std::collections::HashMap;
 use std::fmt;
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::{Buf, Bytes};
@@ -17,7 +15,7 @@ use commonware_codec::{DecodeExt, EncodeSize, Read, ReadExt};
 use commonware_p2p::{CheckedSender, LimitedSender, Message, Recipients};
 use commonware_runtime::IoBufs;
 use futures::FutureExt;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -27,6 +25,7 @@ use crate::inquiry::encode;
 use crate::mesh::{Receiver, Sender};
 use crate::outline::{Outline, PIECE_BYTES};
 use crate::pieces::{self, Need, Pieces};
+use crate::requests::{Fate, HEAD_BYTES, Requests, is_request};
 use crate::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES};
 
 /// No message of the engine's is longer, or has more pieces.
@@ -34,57 +33,38 @@ const MAX_BYTES: usize = MAX_BLOCK_BYTES + (32 << 10);
 const MAX_PIECES: usize = MAX_BLOCK_ENTRIES + MAX_BYTES / PIECE_BYTES;
 /// A reply carries no longer run of bytes than this.
 const CARRIED_IN_A_REPLY: usize = 1 << 10;
-/// The engine's requests and replies begin with a number of eight bytes, and then a byte that is 0 in a request.
-const HEAD_BYTES: usize = 9;
-/// So many requests may be unanswered, shared among the other members. One counts as lost after so long.
-const MAX_UNANSWERED: usize = 32;
-const LOST: Duration = Duration::from_secs(10);
 /// For a proposal's pieces, before the timeouts have grown.
 const VIEW: Duration = Duration::from_secs(4);
 
 /// The channel for proposals.
 pub fn proposals(channel: (Sender, Receiver), pieces: &Arc<Pieces>) -> (Abridged<Sender>, Unabridged) {
-    wrap(channel, Abridger { pieces: pieces.clone(), need: Need::Vote, unanswered: Mutex::default() }, 2)
+    wrap(channel, pieces.clone(), Need::Vote, 2)
 }
 
 /// The channel for missing blocks.
 pub fn fetches(channel: (Sender, Receiver), pieces: &Arc<Pieces>) -> (Abridged<Sender>, Unabridged) {
-    wrap(channel, Abridger { pieces: pieces.clone(), need: Need::Stock, unanswered: Mutex::default() }, 8)
+    wrap(channel, pieces.clone(), Need::Stock, 8)
 }
 
 /// So many of one member's messages may wait for their pieces `at_once`.
-fn wrap((sender, inner): (Sender, Receiver), abridger: Abridger, at_once: usize) -> (Abridged<Sender>, Unabridged) {
-    let places = (0..abridger.pieces.seats()).map(|_| Arc::new(Semaphore::new(at_once))).collect();
-    let abridger = Arc::new(abridger);
-    (Abridged(sender, abridger.clone()), Unabridged { inner, abridger, places, waiting: JoinSet::new() })
+fn wrap((sender, inner): (Sender, Receiver), pieces: Arc<Pieces>, need: Need, at_once: usize) -> (Abridged<Sender>, Unabridged) {
+    let places = (0..pieces.seats()).map(|_| Arc::new(Semaphore::new(at_once))).collect();
+    let (replay, replayed) = mpsc::unbounded_channel();
+    let abridger = Arc::new(Abridger { requests: Requests::new(pieces.seats()).into(), pieces, need, replay });
+    (Abridged(sender, abridger.clone()), Unabridged { inner, abridger, places, waiting: JoinSet::new(), replayed })
 }
 
 struct Abridger {
     pieces: Arc<Pieces>,
     need: Need,
-    /// When each request was sent that a member has yet to answer. The engine forgets one after two seconds, and would else ask
-    /// faster than a slow line brings the replies.
-    unanswered: Mutex<HashMap<Peer, Vec<Instant>>>,
+    requests: Mutex<Requests>,
+    /// Hands the engine the late replies, each of which it has just asked for.
+    replay: mpsc::UnboundedSender<Message<Peer>>,
 }
 
 impl Abridger {
-    fn is_request(&self, message: &[u8]) -> bool {
-        self.need == Need::Stock && message.get(HEAD_BYTES - 1) == Some(&0)
-    }
-
-    fn unanswered<T>(&self, peer: &Peer, change: impl FnOnce(&mut Vec<Instant>) -> T) -> T {
-        let mut all = self.unanswered.lock().expect("nothing panics while it holds the requests");
-        let sent = all.entry(peer.clone()).or_default();
-        sent.retain(|sent| sent.elapsed() < LOST);
-        change(sent)
-    }
-
-    fn may_ask(&self, peer: &Peer) -> bool {
-        self.unanswered(peer, |sent| {
-            let has_room = sent.len() < MAX_UNANSWERED.div_ceil(self.pieces.seats());
-            sent.extend(has_room.then(Instant::now));
-            has_room
-        })
+    fn requests(&self) -> MutexGuard<'_, Requests> {
+        self.requests.lock().expect("nothing panics while it holds the requests")
     }
 
     fn outline(&self, message: &Bytes, reader: Option<&Peer>) -> Outline {
@@ -153,8 +133,15 @@ impl<T: CheckedSender<PublicKey = Peer>> CheckedSender for Abridged<T> {
         let (Self(sender, abridger), mut message) = (self, message.into());
         let message = message.copy_to_bytes(message.remaining());
         let reader = sender.recipients().pop().filter(|_| abridger.need == Need::Stock);
-        if abridger.is_request(&message) && !reader.as_ref().is_some_and(|peer| abridger.may_ask(peer)) {
-            return Unreliable::Rejected;
+        if let Some(peer) = reader.as_ref().filter(|_| is_request(&message)) {
+            match abridger.requests().ask(peer, &message, Instant::now()) {
+                Fate::Sent => {}
+                Fate::Refused => return Unreliable::Rejected,
+                Fate::Answered(reply) => {
+                    _ = abridger.replay.send((peer.clone(), reply.into()));
+                    return Unreliable::Outcome(Feedback::Ok);
+                }
+            }
         }
         sender.send(encode(&abridger.outline(&message, reader.as_ref())), priority)
     }
@@ -171,6 +158,7 @@ pub struct Unabridged {
     /// By seat, for the messages in `waiting`.
     places: Vec<Arc<Semaphore>>,
     waiting: JoinSet<Option<Message<Peer>>>,
+    replayed: mpsc::UnboundedReceiver<Message<Peer>>,
 }
 
 impl Unabridged {
@@ -178,9 +166,7 @@ impl Unabridged {
     fn take(&mut self, (peer, bytes): Message<Peer>) -> Option<Message<Peer>> {
         let Abridger { pieces, need, .. } = &*self.abridger;
         let (seat, outline) = (pieces.seat_of(&peer)?, borsh::from_slice::<Outline>(bytes.as_ref()).ok()?);
-        if !self.abridger.is_request(outline.beginning()) {
-            self.abridger.unanswered(&peer, |sent| _ = sent.drain(..sent.len().min(1)));
-        }
+        self.abridger.requests().hear(&peer, outline.beginning());
         let named = Some(outline.pieces()).filter(|it| it.len() <= MAX_PIECES && outline.length() <= MAX_BYTES)?;
         let fetch = pieces.fetch(seat, &named, *need);
         let mut whole = Box::pin(async move { Some((peer, outline.fill_in(fetch.await?).into())) });
@@ -214,11 +200,13 @@ impl commonware_p2p::Receiver for Unabridged {
     async fn recv(&mut self) -> Result<Message<Peer>, Self::Error> {
         loop {
             let whole = tokio::select! {
+                Some(reply) = self.replayed.recv() => return Ok(reply),
                 Some(whole) = self.waiting.join_next() => whole.ok().flatten(),
                 outline = self.inner.recv() => self.take(outline?),
             };
-            if let Some(message) = whole {
-                return Ok(message);
+            if let Some((peer, message)) = whole {
+                self.abridger.requests().complete(&peer, message.as_ref(), Instant::now());
+                return Ok((peer, message));
             }
         }
     }

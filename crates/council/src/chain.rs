@@ -31,6 +31,8 @@ use crate::{Block, Conduct, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTR
 /// How far ahead of a voter's clock a block's time may be when it votes, and how far behind.
 const MAX_EARLY_MS: u64 = 1_000;
 const MAX_LATE_MS: u64 = 10_000;
+/// A view's least length. A block may be later by as much as [timeouts](crate::timeouts) have added to that.
+const VIEW_MS: u64 = 3_000;
 /// A block that is further ahead than this was made by clocks that have been put back since, and the next goes back with them.
 const PUT_BACK_MS: u64 = 30_000;
 /// How many blocks that are not final yet a proposer searches, so as not to repeat their entries.
@@ -243,9 +245,8 @@ impl Application<Context> for Rules {
         let fits = fits && self.pool.has_room_for(entries) && self.pool.charge(header.round, entries);
         let fits = fits && self.is_clean(&turn.leader, block.inner());
         self.clocks.hear(turn.leader, header.time_ms, parent.time_ms);
-        let Some(wait) = timely(header.time_ms, parent.time_ms, self.clocks.now_ms()).filter(|_| fits) else {
-            return false;
-        };
+        let wait = timely(header.time_ms, parent.time_ms, self.clocks.now_ms(), self.pool.rest.slowness());
+        let Some(wait) = wait.filter(|_| fits) else { return false };
         if !wait.is_zero() {
             sleep(wait).await;
         }
@@ -299,8 +300,9 @@ fn is_put_back(parent_time: u64, now: u64) -> bool {
 }
 
 /// How long a voter whose clock says `now` must wait to vote for a block's `time`, if it ever may.
-fn timely(time: u64, parent_time: u64, now: u64) -> Option<Duration> {
-    let fresh = (time > parent_time || is_put_back(parent_time, now)) && now.saturating_sub(time) <= MAX_LATE_MS;
+fn timely(time: u64, parent_time: u64, now: u64, slowness: u32) -> Option<Duration> {
+    let max_late = MAX_LATE_MS + VIEW_MS * u64::from(slowness - 1);
+    let fresh = (time > parent_time || is_put_back(parent_time, now)) && now.saturating_sub(time) <= max_late;
     // After clocks that were a little ahead, the log goes on by a millisecond a block until the time has come.
     let early = if time.saturating_sub(parent_time) == 1 { 0 } else { time.saturating_sub(now + MAX_EARLY_MS) };
     fresh.then(|| Duration::from_millis(early))
@@ -316,27 +318,33 @@ mod tests {
     #[test]
     fn a_block_is_refused_unless_its_time_is_after_its_parents_and_near_the_voters() {
         const NOW: u64 = 1_000_000;
-        assert_eq!(timely(NOW, NOW - 1, NOW), Some(Duration::ZERO));
-        assert_eq!(timely(NOW, NOW, NOW), None);
-        assert_eq!(timely(NOW - MAX_LATE_MS - 1, 0, NOW), None);
-        assert_eq!(timely(NOW + MAX_EARLY_MS + 60_000, 0, NOW), Some(Duration::from_secs(60)));
-        assert!(timely(u64::MAX, 0, NOW).unwrap() > Duration::from_secs(1 << 40));
+        assert_eq!(timely(NOW, NOW - 1, NOW, 1), Some(Duration::ZERO));
+        assert_eq!(timely(NOW, NOW, NOW, 1), None);
+        assert_eq!(timely(NOW - MAX_LATE_MS - 1, 0, NOW, 1), None);
+        assert_eq!(timely(NOW + MAX_EARLY_MS + 60_000, 0, NOW, 1), Some(Duration::from_secs(60)));
+        assert!(timely(u64::MAX, 0, NOW, 1).unwrap() > Duration::from_secs(1 << 40));
+    }
+
+    #[test]
+    fn a_block_may_be_as_much_older_as_views_have_become_longer() {
+        let is_taken = |age: u64| timely(1_000_000 - age, 0, 1_000_000, 8).is_some();
+        assert_eq!([31_000, 31_001].map(is_taken), [true, false]);
     }
 
     #[test]
     fn the_log_goes_on_at_once_after_a_block_from_the_future_but_no_further_into_it() {
         let (now, tomorrow) = (1_000_000, 87_400_000);
-        assert_eq!(timely(tomorrow + 1, tomorrow, now), Some(Duration::ZERO));
-        assert!(timely(tomorrow + 2, tomorrow, now).unwrap() > Duration::from_secs(86_000));
+        assert_eq!(timely(tomorrow + 1, tomorrow, now, 1), Some(Duration::ZERO));
+        assert!(timely(tomorrow + 2, tomorrow, now, 1).unwrap() > Duration::from_secs(86_000));
     }
 
     #[test]
     fn the_date_goes_back_only_from_far_ahead_and_only_to_the_voters_own() {
         let (now, tomorrow) = (1_000_000, 87_400_000);
-        assert_eq!(timely(now, tomorrow, now), Some(Duration::ZERO));
-        assert_eq!(timely(now, now + PUT_BACK_MS, now), None);
-        assert_eq!(timely(now - MAX_LATE_MS - 1, tomorrow, now), None);
-        assert!(timely(tomorrow - 1, tomorrow, now).unwrap() > Duration::from_secs(86_000));
+        assert_eq!(timely(now, tomorrow, now, 1), Some(Duration::ZERO));
+        assert_eq!(timely(now, now + PUT_BACK_MS, now, 1), None);
+        assert_eq!(timely(now - MAX_LATE_MS - 1, tomorrow, now, 1), None);
+        assert!(timely(tomorrow - 1, tomorrow, now, 1).unwrap() > Duration::from_secs(86_000));
     }
 
     /// For how many of one leader's blocks in a row, from block 100 on, a member votes at once. Its node has been sent block 1.

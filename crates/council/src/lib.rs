@@ -50,6 +50,7 @@ mod pruning;
 mod referee;
 mod rejoin;
 mod repair;
+mod requests;
 mod resharing;
 mod rest;
 mod runtime;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_council::{Block, Conduct, Config, Council, MAX_ENTRY_BYTES};
+use ledgerline_council::{Block, Conduct, Config, Convened, Council, MAX_ENTRY_BYTES};
 use ledgerline_sharing::{Prg, Seed};
 use tokio::time::{sleep, timeout};
 
@@ -107,6 +107,51 @@ async fn the_log_goes_on_and_survives_a_restart_though_a_proposal_and_its_votes_
         council.start_as(wire(&lines, index, council.config(index)).await, index, 1);
     }
     council.commit(0, "and again").await;
+}
+
+/// No member would vote for a block that is so old, while views are short.
+#[tokio::test]
+async fn the_log_goes_on_though_every_proposal_takes_over_ten_seconds_to_cross() {
+    let (mut council, lines) = behind_lines(4, |config| config).await;
+    // A line that is silent for so long at once would count as cut.
+    for step in 1..=3 {
+        lines.iter().for_each(|line| line.up.delay(Duration::from_millis(3400) * step));
+        sleep(Duration::from_secs(5)).await;
+    }
+    council.member(0).submit("very slowly".into()).unwrap();
+    // Five views must fail before the timeouts are long enough.
+    sleep(Duration::from_secs(60)).await;
+    council.wait_for(0, &["very slowly".into()]).await;
+}
+
+/// The engine forgets a request after two seconds.
+#[tokio::test]
+async fn a_member_fetches_the_blocks_that_it_missed_though_every_reply_is_late() {
+    let (mut council, lines) = behind_lines(4, |config| config).await;
+    council.stop(3).await;
+    council.commit(0, "meanwhile").await;
+    council.stop(1).await;
+    lines[3].down.delay(Duration::from_millis(2100));
+    council.start_as(wire(&lines, 3, council.config(3)).await, 3, 1);
+    council.wait_for(3, &["meanwhile".into()]).await;
+}
+
+#[tokio::test]
+async fn members_that_wait_for_their_term_greet_each_other_ever_more_seldom() {
+    let (mut council, lines) = behind_lines(4, |config| config).await;
+    let mut waiting = Vec::new();
+    for index in 0..4 {
+        council.stop(index).await;
+        waiting.push(Convened::resume(wire(&lines, index, council.config(index)).await, council.group).unwrap());
+    }
+    for member in &mut waiting {
+        timeout(DEADLINE, member.linked()).await.expect("a member heard too few");
+    }
+    sleep(Duration::from_secs(4)).await;
+    let (before, began) = (lines[0].up.bytes(), tokio::time::Instant::now());
+    sleep(Duration::from_secs(4)).await;
+    let rate = (lines[0].up.bytes() - before) as f64 / began.elapsed().as_secs_f64();
+    assert!(rate < 1000.0, "it sends {rate} bytes a second");
 }
 
 fn stuffing_blocks(config: Config) -> Config {
