@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::frame::Kind;
 use crate::host::Nobody;
 use crate::outbound::{Link, Links};
-use crate::outbox::Outgoing;
+use crate::outbox::{Outbox, Outgoing};
 use crate::shared::Shared;
 use crate::simulator::{self, Arrivals};
 use crate::{CallError, Config, Host, Peer, Topic, inbound, lock};
@@ -105,6 +105,15 @@ impl Endpoint {
 
     /// The same, for a message of any class, which may be [retracted](Self::retract) if it has a topic.
     pub fn send_as(&self, peer: Peer, class: Class, message: Bytes, topic: Option<Topic>) {
+        self.queue(peer, class, message, topic, Outbox::push);
+    }
+
+    /// The same, for one that makes the last about its topic needless. If that is still waiting, and about as long, this takes its place.
+    pub fn send_latest(&self, peer: Peer, class: Class, message: Bytes, topic: Topic) {
+        self.queue(peer, class, message, Some(topic), Outbox::supersede);
+    }
+
+    fn queue(&self, peer: Peer, class: Class, message: Bytes, topic: Option<Topic>, put: fn(&Outbox, Outgoing)) {
         let stamp = self.shared.began.elapsed().as_micros() as u64;
         let config = &self.shared.config;
         if message.len() > config.node.frame {
@@ -119,7 +128,7 @@ impl Endpoint {
         let frame = Outgoing::new(Kind::Message, stamp, message).of_class(class).about(topic);
         let frame = frame.counted_in(&self.shared.queued, &config.scheduler);
         let excess = if is_full { frame.weight() } else { 0 };
-        self.with_link(peer, |link| link.outbox.push(frame));
+        self.with_link(peer, |link| put(&link.outbox, frame));
         self.shed(excess);
     }
 

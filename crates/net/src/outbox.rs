@@ -70,6 +70,11 @@ impl Outgoing {
         self
     }
 
+    /// Whether none of it has left.
+    fn is_whole(&self) -> bool {
+        self.rest.len() == self.header.length as usize
+    }
+
     /// The memory that no claim accounts for. It includes the queue's own, or empty frames would be free.
     pub fn weight(&self) -> usize {
         if self.memory.is_some() { 0 } else { self.header.length as usize + size_of::<Self>() }
@@ -130,6 +135,21 @@ impl Outbox {
         self.offer(frame, usize::MAX);
     }
 
+    /// Puts a message in the place of one about its topic, if its lane has one of which nothing has left.
+    pub fn supersede(&self, mut frame: Outgoing) {
+        let is_stale = |old: &&mut Outgoing| old.topic == frame.topic && old.is_whole();
+        if let Some(Queue { frames, weight, .. }) = lock(&self.contents).lanes.get_mut(&frame.header.lane())
+            && let Some(old) = frames.iter_mut().find(is_stale)
+        {
+            *weight = *weight - old.weight() + frame.weight();
+            // The place has waited since then.
+            frame.header.call = old.header.call;
+            *old = frame;
+            return;
+        }
+        self.push(frame);
+    }
+
     /// Takes back the request or the reply of `call`, if none of it has left.
     pub fn withdraw(&self, call: u64) -> bool {
         self.take_back(|frame| frame.header.call == call && matches!(frame.header.kind, Kind::Request | Kind::Reply))
@@ -151,7 +171,7 @@ impl Outbox {
         let mut taken = 0;
         lock(&self.contents).lanes.retain(|_, Queue { frames, weight, .. }| {
             frames.retain(|frame| {
-                let goes = is_unwanted(frame) && frame.rest.len() == frame.header.length as usize;
+                let goes = is_unwanted(frame) && frame.is_whole();
                 if goes {
                     *weight -= frame.weight();
                     taken += 1;

@@ -314,6 +314,17 @@ async fn a_message_that_is_repeated_while_it_waits_keeps_its_place_and_leaves_on
 }
 
 #[tokio::test]
+async fn the_latest_message_about_a_topic_takes_the_place_of_those_that_wait() {
+    let (mut server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
+    for (length, topic) in [(2, 1), (3, 2), (4, 1), (5, 1), (6, 3)] {
+        node.send_latest(server.peer, Class::Intake, pattern(length * MB), [topic; 32]);
+    }
+    for length in [5, 3, 6] {
+        assert_eq!(server.next().await.1.len(), length * MB);
+    }
+}
+
+#[tokio::test]
 async fn both_ends_of_a_narrow_link_learn_that_it_lags() {
     let (server, narrow) =
         (Server::start(Config::default()), Config { upload: 500_000.try_into().ok(), ..Config::default() });

@@ -11,7 +11,7 @@ use ledgerline_committee::{Class, Committee, PublicKey};
 use ledgerline_ledger::{
     Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Rules, Snapshot, State,
 };
-use ledgerline_net::Topic;
+use ledgerline_net::{Peer, Topic};
 use tokio::sync::watch;
 
 use crate::council::{self, Chamber};
@@ -126,12 +126,23 @@ impl Node {
 
     /// The same, for one of any class, which may be retracted if it has a topic.
     pub(crate) fn send_as(&self, to: &PublicKey, class: Class, message: &Message, topic: Option<Topic>) {
-        if let Some(peer) = self.follower.peer(to).filter(|_| self.tap.lets_out(to, message)) {
+        if let Some(peer) = self.addressee(to, message) {
             self.follower.endpoint().send_as(peer, class, wire::encode(message), topic);
         }
     }
 
-    /// The same to the other members of a committee.
+    /// The same, for one that makes the last about its topic needless.
+    pub(crate) fn send_latest(&self, to: &PublicKey, class: Class, message: &Message, topic: Topic) {
+        if let Some(peer) = self.addressee(to, message) {
+            self.follower.endpoint().send_latest(peer, class, wire::encode(message), topic);
+        }
+    }
+
+    fn addressee(&self, to: &PublicKey, message: &Message) -> Option<Peer> {
+        self.follower.peer(to).filter(|_| self.tap.lets_out(to, message))
+    }
+
+    /// Sends a message to the other members of a committee.
     pub(crate) fn tell_fellows(&self, committee: &Committee, message: &Message) {
         let fellows = committee.members.iter().filter(|member| member.id != self.id());
         fellows.for_each(|member| self.send(&member.id, message));

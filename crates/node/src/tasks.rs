@@ -316,6 +316,10 @@ impl Tasks {
                     send(&Message::Pouch(key.seal(envelope)));
                 }
             }
+            // It is sent again with each upload that comes, and lists them all.
+            Message::Task(Envelope { task, from, to: place, message: message::Message::Present { serial, .. } }) => {
+                self.node.send_latest(to, class, &message, Digest::of("roll call", &(task, from, place, serial)).0);
+            }
             _ => send(&message),
         }
     }
