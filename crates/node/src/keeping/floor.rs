@@ -5,6 +5,7 @@
 //!
 //! A liar can always object. So a fellow owes a member the time for which that has waited, and what the member gains meanwhile
 //! pays it off. The t who are furthest overdrawn are not heeded. All others are, or a crowd that slowed every leader would have all lead at once.
+//! But a member that has waited for nothing as long as any errand lasts gives way only to those who outrank it, until it gains again.
 
 use std::cmp::Reverse;
 use std::sync::{Arc, MutexGuard};
@@ -21,6 +22,7 @@ use super::cargo::PART;
 use super::serve::ABANDONED;
 use super::{Keeper, READYING, TURN, custody_of};
 use crate::lock;
+use crate::seat::Seat;
 
 /// How long a part may take to arrive, from the call to join it.
 pub const COURTESY: Duration = super::ATTEMPTS.saturating_add(READYING);
@@ -29,6 +31,8 @@ pub const COURTESY: Duration = super::ATTEMPTS.saturating_add(READYING);
 pub struct Floor {
     /// By seat.
     accounts: Vec<Account>,
+    /// The fellows whom this member outranks.
+    juniors: Seats,
     /// What all fellows owe together, up to [`ABANDONED`]. At that, parts lengthen nobody's credit, or liars would each have it by turns.
     debt: Duration,
     /// Each claim of this member's that is being answered has a clone.
@@ -64,10 +68,19 @@ fn worth(elements: usize) -> Duration {
     COURTESY.mul_f64(elements as f64 / PART as f64)
 }
 
+fn occasion(seat: &Seat) -> Digest {
+    Digest::of("turn to lead", &seat.tenure.number)
+}
+
 impl Floor {
-    pub fn new(seats: usize) -> Self {
+    fn new(seats: usize) -> Self {
         let (debt, asking, convoys, ended, parts, arrival) = Default::default();
-        Self { accounts: vec![Account::default(); seats], debt, asking, convoys, ended, parts, arrival }
+        Self { accounts: vec![Account::default(); seats], juniors: Seats::default(), debt, asking, convoys, ended, parts, arrival }
+    }
+
+    pub fn of(seat: &Seat) -> Self {
+        let (seats, rank) = (seat.committee.n(), |place| seat.committee.rank(place, &occasion(seat)));
+        Self { juniors: (0..seats).filter(|&fellow| rank(fellow) > rank(seat.place)).collect(), ..Self::new(seats) }
     }
 
     /// Notes that a fellow leads, or may be about to.
@@ -127,8 +140,9 @@ impl Floor {
 
     /// Those whose claims are heeded, and still stand.
     fn claimants(&self, stands: impl Fn(Instant) -> bool) -> Seats {
+        let passed_over = if self.debt < ABANDONED { Seats::default() } else { self.juniors };
         let claims = |&seat: &Place| self.accounts[seat].claimed.is_some_and(&stands);
-        Seats::from_iter((0..self.accounts.len()).filter(claims)).without(self.defaulters())
+        Seats::from_iter((0..self.accounts.len()).filter(claims)).without(self.defaulters()).without(passed_over)
     }
 }
 
@@ -148,7 +162,7 @@ impl Keeper {
         let mut wanted = wants(&node.replica().current())?;
         loop {
             let (began, stretch) = (Instant::now(), self.timing.stretch());
-            let turn = TURN * self.turn_among(self.lacking(&wanted)?.0, &self.occasion());
+            let turn = TURN * self.turn_among(self.lacking(&wanted)?.0, &occasion(&self.seat));
             let pause = if awaited.is_empty() { turn } else { (TURN + turn).mul_f64(stretch) };
             self.unless(|it| wants(it).is_none(), sleep(pause)).await?;
             let still_wanted = wants(&*node.caught_up().await)?;
@@ -171,7 +185,7 @@ impl Keeper {
     }
 
     pub(super) fn consents(&self, caller: &PublicKey, claim: Claim) -> bool {
-        let rank = |seat| self.seat.committee.rank(seat, &self.occasion());
+        let rank = |seat| self.seat.committee.rank(seat, &occasion(&self.seat));
         self.seat.committee.seat_of(caller).is_some_and(|claimant| {
             self.floor_of(claim.is_derived).consents(claimant, rank(claimant) < rank(self.seat.place), claim.previous)
         })
@@ -213,10 +227,6 @@ impl Keeper {
         let (members, lags) = (&self.seat.committee.members, !self.tasks.lags.own().is_zero());
         let is_present = |&seat: &Place| lags || self.tasks.detector.silence(&members[seat].id) < READYING;
         (0..members.len()).filter(|&seat| seat != self.seat.place).filter(is_present).collect()
-    }
-
-    fn occasion(&self) -> Digest {
-        Digest::of("turn to lead", &self.seat.tenure.number)
     }
 }
 

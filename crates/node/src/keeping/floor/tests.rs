@@ -101,6 +101,13 @@ fn liars_who_take_turns_get_one_long_credit_between_them() {
 }
 
 #[test]
+fn after_the_long_credit_a_member_waits_only_for_liars_who_outrank_it() {
+    let mut floor = Floor { juniors: (3..22).collect(), ..Floor::new(22) };
+    let waits = [9, 8, 7, 1, 6].map(|liar| wait(&mut floor, &[liar], PART, 0));
+    assert_eq!(waits, [ABANDONED, Duration::ZERO, Duration::ZERO, COURTESY, Duration::ZERO]);
+}
+
+#[test]
 fn a_leader_whose_loads_reach_the_log_has_the_long_credit_again_after_a_liar() {
     let mut floor = Floor::new(7);
     wait(&mut floor, &[1], PART, 0);
@@ -111,7 +118,7 @@ fn a_leader_whose_loads_reach_the_log_has_the_long_credit_again_after_a_liar() {
 mod open_bugs {
     use super::*;
 
-    /// N15.
+    /// N15. These liars all outrank the member.
     #[test]
     #[should_panic(expected = "liars hold the floor")]
     fn liars_who_take_turns_hold_a_repair_up_no_longer_than_one_can() {
