@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Draw, Rotation, Rules, Snapshot};
+use crate::{Draw, Rotation, Rules, Snapshot, Stage};
 
 /// How much longer than its heartbeat of a second the council leaves after an [idle](Snapshot::is_idle) block, unless an entry comes.
 /// Each of 31 members then still leads once in five minutes.
@@ -13,11 +13,12 @@ const LULL_MS: u64 = 15_000;
 
 impl Snapshot {
     /// Whether nothing has changed for a while, and no job, muster, rotation, handoff or upgrade waits for the log's clock.
+    /// A job that is held waits for people, and may for a month.
     pub fn is_idle(&self) -> bool {
         let state = &self.state;
         self.unchanged_ms() >= LULL_MS
             && state.rules() >= Rules(2)
-            && state.jobs().open().is_empty()
+            && state.jobs().open().iter().all(|job| job.stage == Stage::Held && state.rules() >= Rules(3))
             && matches!(state.draw(), Draw::Made { .. })
             && *state.council().rotation() == Rotation::Resting
             && state.partitions().all(|partition| partition.custodies().count() == 1)

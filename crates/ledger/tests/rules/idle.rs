@@ -27,6 +27,15 @@ fn it_is_not_while_a_muster_or_a_roll_call_is_open() {
 }
 
 #[test]
+fn it_is_while_a_job_waits_for_review_and_no_longer() {
+    let mut log = crate::holds::founded();
+    let job = log.ask(0, Declaration::Review);
+    assert!(after(&log, 60_000).is_idle());
+    (0..2).for_each(|group| _ = log.approve(group, job).unwrap());
+    assert!(!after(&log, 60_000).is_idle());
+}
+
+#[test]
 fn an_idle_state_has_a_few_chances_to_be_certified_and_then_one_in_five_minutes() {
     let log = Log::founded(4, 0);
     let due = |second: &u64| after(&log, second * 1000).is_due(after(&log, second * 1000 - 1000).tip);
