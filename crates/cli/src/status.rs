@@ -7,9 +7,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
-use ledgerline_client::wire::{self, Inventory, Stocked};
+use ledgerline_client::wire::{self, Inventory, NoReply, Probe, Stocked};
 use ledgerline_client::{Backlog, Client, Upgrade, age, alarms, has_left, is_current};
+use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Custody, Derived, Kind, Partition, Roster, Seats, Snapshot};
+use ledgerline_net::{CallError, Peer};
 use ledgerline_query::ColumnSet;
 use serde_json::{Value, json};
 
@@ -69,7 +71,9 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     if !missed.is_empty() {
         output.say(format!("Absent: {}", missed.join(" ")));
     }
-    alarms(home.network(), &current, |id| !state.roster().is_absent(id)).iter().for_each(|alarm| output.say(alarm));
+    let down = if output.json { Vec::new() } else { stopped_councillors(&client).await };
+    let is_there = |id: &PublicKey| !state.roster().is_absent(id) && !down.contains(id);
+    alarms(home.network(), &current, is_there).iter().for_each(|alarm| output.say(alarm));
     let added = Vec::from_iter(state.cities().added(state.position()));
     let added = if added.is_empty() { String::new() } else { format!(" (added: {})", added.join(" ")) };
     if !small.is_empty() {
@@ -85,6 +89,15 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         &rows,
     );
     Ok(())
+}
+
+/// Those that cannot be dialled. A log that has stopped cannot say that they are absent.
+async fn stopped_councillors(client: &Client) -> Vec<PublicKey> {
+    let probe = async |peer: Peer| {
+        let reply = wire::call(client.follower().endpoint(), peer, Probe, GLANCE).await;
+        matches!(reply, Err(NoReply::Link(CallError::Unreachable(_)))).then_some(peer.key)
+    };
+    join_all(client.follower().council().into_iter().map(probe)).await.into_iter().flatten().collect()
 }
 
 pub async fn verdicts(options: &Options) -> anyhow::Result<()> {

@@ -13,11 +13,11 @@ pub fn alarms(network: &Network, current: &Snapshot, is_there: impl Fn(&PublicKe
     let mut alarms = Vec::from_iter(state.partitions().filter_map(|it| too_few_holders(it, &is_there)));
     let council = state.council().members(network);
     let missing = council.iter().filter(|id| !is_there(id)).count();
-    if missing > 0 && missing == (council.len() - 1) / 3 {
-        alarms.push(format!(
-            "The council lacks {missing} of its {} members. One more loss stops the log.",
-            council.len()
-        ));
+    let (size, faults) = (council.len(), (council.len() - 1) / 3);
+    if missing > faults {
+        alarms.push(format!("Alarm: the council lacks {missing} of its {size} members. The log stands until they are back."));
+    } else if missing > 0 && missing == faults {
+        alarms.push(format!("The council lacks {missing} of its {size} members. One more loss stops the log."));
     }
     if state.rules() < Rules::current() {
         alarms.push(format!("Saving and jobs wait: {}.", Holdup::Upgrade(state.rules())));

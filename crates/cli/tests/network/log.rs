@@ -213,3 +213,13 @@ async fn followers_and_clients_get_round_nodes_that_hang() {
         network.signal(Signal::CONT, &[council_member, 5, 6]);
     }
 }
+
+#[test]
+fn status_raises_an_alarm_when_too_many_of_the_council_have_stopped() {
+    let network = Cooperative::up("--nodes 4 --council 4");
+    network.kill(&[1, 2]);
+    eventually("the alarm is raised", || {
+        let printed = network.command().arg("status").output().unwrap().stdout;
+        String::from_utf8_lossy(&printed).contains("Alarm: the council lacks 2 of its 4 members")
+    });
+}
