@@ -15,7 +15,9 @@ pub fn alarms(network: &Network, current: &Snapshot, is_there: impl Fn(&PublicKe
     let missing = council.iter().filter(|id| !is_there(id)).count();
     let (size, faults) = (council.len(), (council.len() - 1) / 3);
     if missing > faults {
-        alarms.push(format!("Alarm: the council lacks {missing} of its {size} members. The log stands until they are back."));
+        alarms.push(format!(
+            "Alarm: the council lacks {missing} of its {size} members. The log stands until they are back."
+        ));
     } else if missing > 0 && missing == faults {
         alarms.push(format!("The council lacks {missing} of its {size} members. One more loss stops the log."));
     }

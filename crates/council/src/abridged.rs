@@ -47,7 +47,12 @@ pub fn fetches(channel: (Sender, Receiver), pieces: &Arc<Pieces>) -> (Abridged<S
 }
 
 /// So many of one member's messages may wait for their pieces `at_once`.
-fn wrap((sender, inner): (Sender, Receiver), pieces: Arc<Pieces>, need: Need, at_once: usize) -> (Abridged<Sender>, Unabridged) {
+fn wrap(
+    (sender, inner): (Sender, Receiver),
+    pieces: Arc<Pieces>,
+    need: Need,
+    at_once: usize,
+) -> (Abridged<Sender>, Unabridged) {
     let places = (0..pieces.seats()).map(|_| Arc::new(Semaphore::new(at_once))).collect();
     let (replay, replayed) = mpsc::unbounded_channel();
     let abridger = Arc::new(Abridger { requests: Requests::new(pieces.seats()).into(), pieces, need, replay });

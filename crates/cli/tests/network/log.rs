@@ -13,7 +13,7 @@ use ledgerline_query::Question;
 use ledgerline_sharing::Seed;
 use rustix::process::Signal;
 
-use crate::harness::{Cooperative, in_time};
+use crate::harness::{Cooperative, eventually, in_time};
 
 pub async fn connect(network: &Cooperative) -> Client {
     let (home, key) = (network.home(), SigningKey::new(&Seed::fresh()));
@@ -219,7 +219,13 @@ fn status_raises_an_alarm_when_too_many_of_the_council_have_stopped() {
     let network = Cooperative::up("--nodes 4 --council 4");
     network.kill(&[1, 2]);
     eventually("the alarm is raised", || {
-        let printed = network.command().arg("status").output().unwrap().stdout;
+        let printed = std::process::Command::new(&network.program)
+            .arg("--network")
+            .arg(network.dir())
+            .arg("status")
+            .output()
+            .unwrap()
+            .stdout;
         String::from_utf8_lossy(&printed).contains("Alarm: the council lacks 2 of its 4 members")
     });
 }

@@ -24,7 +24,12 @@ pub(super) struct Search {
 
 impl Search {
     /// The first node to answer, of those in round after round that are free.
-    pub async fn find(&mut self, endpoint: &Endpoint, mut next_round: impl FnMut() -> Vec<Peer>, is_free: impl Fn(Peer) -> bool) -> Peer {
+    pub async fn find(
+        &mut self,
+        endpoint: &Endpoint,
+        mut next_round: impl FnMut() -> Vec<Peer>,
+        is_free: impl Fn(Peer) -> bool,
+    ) -> Peer {
         let mut due = Instant::now();
         loop {
             tokio::select! {

@@ -68,10 +68,10 @@ impl Log {
         self.tick(TERM_MS);
         self.attend(present);
         self.tick(3_000);
-        self.seat_nominees()
+        self.end_the_term()
     }
 
-    fn seat_nominees(&mut self) -> Vec<u32> {
+    fn end_the_term(&mut self) -> Vec<u32> {
         let nominees = self.nominees();
         nominees.iter().for_each(|&node| self.all_say(node..node + 1, ready(1, &[])));
         self.state.end_block(&self.network, self.now, Some(LastBlock { time_ms: self.now.time_ms, ..LAST }));
@@ -227,7 +227,7 @@ fn a_leaver_is_soon_relieved_by_a_node_that_joins_during_a_change_of_term_and_is
     log.attend(0..4);
     log.tick(3_000);
     log.apply(&log.join(4, 0)).unwrap();
-    assert_eq!(log.seat_nominees(), [0, 1, 2, 3]);
+    assert_eq!(log.end_the_term(), [0, 1, 2, 3]);
     log.tick(1);
     assert!(matches!(log.rotation(), Rotation::RollCall(_)), "the successor is overlooked");
     log.attend(0..4);
@@ -247,7 +247,7 @@ fn a_node_that_joins_and_never_stands_costs_a_council_with_a_leaver_one_roll_cal
     log.tick(1);
     log.attend(0..4);
     log.tick(60_000);
-    assert_eq!(log.seat_nominees(), [0, 1, 2, 3]);
+    assert_eq!(log.end_the_term(), [0, 1, 2, 3]);
     log.tick(TERM_MS / 2);
     assert_eq!(log.rotation(), &Rotation::Resting);
 }

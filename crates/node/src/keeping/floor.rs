@@ -75,7 +75,16 @@ fn occasion(seat: &Seat) -> Digest {
 impl Floor {
     fn new(seats: usize) -> Self {
         let (debt, asking, convoys, ended, parts, arrival) = Default::default();
-        Self { accounts: vec![Account::default(); seats], juniors: Seats::default(), debt, asking, convoys, ended, parts, arrival }
+        Self {
+            accounts: vec![Account::default(); seats],
+            juniors: Seats::default(),
+            debt,
+            asking,
+            convoys,
+            ended,
+            parts,
+            arrival,
+        }
     }
 
     pub fn of(seat: &Seat) -> Self {
