@@ -1,7 +1,7 @@
 //! Timeouts that grow while views fail, and shrink again when they are quick.
 //!
-//! The engine's timeouts are fixed, so it is [its clock](crate::rest) that is slowed. That takes more than f views in a row without a
-//! final block, and so an honest leader's failure: liars can fail only their own.
+//! The engine's timeouts are fixed, so it is [its clock](crate::rest) that is slowed. That takes more than f views without a
+//! final block, in a row or in one turn of the leaders, and so an honest leader's failure: liars can fail only their own.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
@@ -61,6 +61,8 @@ struct Stretch {
     latest: Option<View>,
     /// How many views before that one have ended since the last final block.
     failures: usize,
+    /// The views of the last turn that ran out of time.
+    overruns: Vec<View>,
     /// How long the last final views took.
     sample: VecDeque<Duration>,
 }
@@ -79,7 +81,7 @@ struct View {
 
 impl Stretch {
     fn new(faults: usize, usual: Duration) -> Self {
-        Self { faults, usual, factor: 1, latest: None, failures: 0, sample: VecDeque::new() }
+        Self { faults, usual, factor: 1, latest: None, failures: 0, overruns: Vec::new(), sample: VecDeque::new() }
     }
 
     /// Takes note of a certificate.
@@ -88,24 +90,36 @@ impl Stretch {
         if self.latest.is_none_or(|latest| latest.number < number) {
             let began = self.latest.filter(|latest| latest.number + 1 == number).map(|latest| latest.ended);
             self.failures += usize::from(self.latest.is_some_and(|latest| !latest.is_final));
+            let took_long = |view: &View| view.began.is_some_and(|began| view.ended > began + self.usual * view.factor);
+            self.overruns.extend(self.latest.filter(|latest| !latest.is_final && took_long(latest)));
+            self.overruns.retain(|view| number - view.number <= 3 * self.faults as u64 + 1);
             self.latest = Some(View { number, began, ended: now, factor: self.factor, is_final: false });
             // More time would not have helped a view that was given up early.
             if self.failures > self.faults && began.is_some_and(|began| since(began) > self.usual * self.factor) {
-                self.factor = MAX_STRETCH.min(2 * self.factor);
-                self.sample.clear();
+                self.double();
             }
         }
         if !is_final {
             return;
         }
         self.failures = 0;
+        self.overruns.retain(|view| view.number != number);
         if let Some(view) = self.latest.as_mut().filter(|latest| latest.number == number && !latest.is_final) {
             // It has had time enough after all.
             self.factor = view.factor;
             view.is_final = true;
             self.sample.extend(view.began.map(since));
+            // The log's clock stands unless more than f leaders get their blocks through.
+            if self.overruns.iter().filter(|overrun| overrun.factor >= self.factor).count() > self.faults {
+                self.double();
+            }
             self.shrink();
         }
+    }
+
+    fn double(&mut self) {
+        self.factor = MAX_STRETCH.min(2 * self.factor);
+        self.sample.clear();
     }
 
     fn shrink(&mut self) {
@@ -142,6 +156,12 @@ mod tests {
         let factors = run([[SECOND * 20; 50], [SECOND; 50]].concat());
         assert_eq!(factors[15..50], [8; 35]);
         assert_eq!(factors[50 + SAMPLE..], [1; 50 - SAMPLE]);
+    }
+
+    #[test]
+    fn a_few_leaders_whose_views_pass_do_not_keep_them_too_short_for_the_rest() {
+        let turns = (0..310).map(|view| SECOND * if view % 8 == 0 { 2 } else { 10 });
+        assert_eq!(run(turns)[62..], [4; 248]);
     }
 
     #[test]
