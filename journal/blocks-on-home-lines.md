@@ -48,7 +48,7 @@ The last difference was not traced. By design:
 
 **Not run.** A change of term at 31 seats with a delay, and `make check-narrow-storm` with a council of 31.
 
-**A limit, by reading.** Nobody votes for a block that is over ten seconds old, however long the timeouts are. So the log still stands while a proposal of 1 kB takes longer than that to reach a quorum.
+**Later** it turned out that [very late proposals and replies](bugs/LG9-late-proposals-and-replies.md) still stopped the log.
 
 **Tests that failed on the way.** The first view that passed doubled the timeouts once more, so that is now undone when its block is final.
 The simulator's `narrow-bulk` once left 449 contributions open. The budget of repeats was blamed, but the slow runs that were traced had [another cause](bugs/lists-of-uploads-fill-narrow-lines.md).

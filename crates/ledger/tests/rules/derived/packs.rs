@@ -148,6 +148,17 @@ fn a_retired_pack_is_made_again_only_once_it_cannot_be_rescued() {
 mod open_bugs {
     use super::*;
 
+    /// K83.
+    #[test]
+    #[should_panic(expected = "the draw has ended it")]
+    fn a_pack_that_was_begun_before_a_draw_can_be_finished() {
+        let mut log = with_products();
+        log.apply(&log.indexing(Some(8))).unwrap();
+        assert!(log.due().contains(&Derived::pack(0)));
+        log.epoch(0..4);
+        assert!(log.pack(0, 0..2, ALL).is_ok(), "the draw has ended it");
+    }
+
     /// N1.
     #[test]
     #[should_panic(expected = "its sources are of no use")]

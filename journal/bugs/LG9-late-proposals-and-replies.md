@@ -1,0 +1,21 @@
+# LG9. Slow disks or lines still stopped the log, or its clock
+
+**Status:** fixed for the log. Receipts still wait while its blocks are very late
+
+**Found by** reading the fix of [LG1](LG1-wide-answer-stops-the-log.md). The second row showed in a network of four, in which each sync took 2 s at two nodes.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| No block was made on lines that are 10.2 s long | nobody voted for a block that was over 10 s old, however long the timeouts | it may be older by as much as views have become longer |
+| A block came about every 45 s, and timeouts went from 4 to 8 times their least and back | they grew only after f+1 failures *in a row*, and each view that passed undid that | they also double when more than f views of one turn have run out of time. Liars can fail only f |
+| A member never fetched a missing block if a round trip took over 2 s | the engine forgets a request by then, and drops the reply | a late reply is kept for the engine's next request (`council/src/requests.rs`) |
+| Nominees greeted each other 20 times a second until their term began | a fixed pace | the pause grows to a second, and a first greeting is answered at once |
+
+**Not chosen.** Fetching could have run on the clock that is slowed for views. But the links' rate limits give their times by the true clock, and the fetcher would have waited for those on its own.
+
+**Tests.** In `council/tests/council/lines.rs`: `the_log_goes_on_though_every_proposal_takes_over_ten_seconds_to_cross`, `a_member_fetches_the_blocks_that_it_missed_though_every_reply_is_late`
+and `members_that_wait_for_their_term_greet_each_other_ever_more_seldom`. In `council/src/timeouts.rs`: `a_few_leaders_whose_views_pass_do_not_keep_them_too_short_for_the_rest`.
+
+**Cost.** While timeouts are at their longest, a lying leader can date its block back by 103 s, but never before its parent. Waits are counted by f+1 leaders, so that shortens none. A member keeps up to 4 MB of late replies.
+
+**Limits.** Views last 96 s at most. A new link needs its handshake within 5 s, so a line whose round trip stays over 3 s counts as cut once its links have broken.
