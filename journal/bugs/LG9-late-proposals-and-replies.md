@@ -1,4 +1,4 @@
-# LG9. Slow disks or lines still stopped the log, or its clock
+# LG9. Slow disks or lines still stopped the log
 
 **Status:** fixed for the log. Receipts still wait while its blocks are very late
 
@@ -7,11 +7,24 @@
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | No block was made on lines that are 10.2 s long | nobody voted for a block that was over 10 s old, however long the timeouts | it may be older by as much as views have become longer |
-| A block came about every 45 s, and timeouts went from 4 to 8 times their least and back | they grew only after f+1 failures *in a row*, and each view that passed undid that | they also double when more than f views of one turn have run out of time. Liars can fail only f |
+| Blocks became final only about every 45 s, and timeouts went from 4 to 8 times their least and back | they grew only after f+1 failures *in a row*, and each view that passed undid that | they also double when more than f views of one turn have run out of time. Liars can fail only f |
 | A member never fetched a missing block if a round trip took over 2 s | the engine forgets a request by then, and drops the reply | a late reply is kept for the engine's next request (`council/src/requests.rs`) |
 | Nominees greeted each other 20 times a second until their term began | a fixed pace | the pause grows to a second, and a first greeting is answered at once |
 
 **Not chosen.** Fetching could have run on the clock that is slowed for views. But the links' rate limits give their times by the true clock, and the fetcher would have waited for those on its own.
+
+**Seen.** Four nodes, of which two had slow syncs for 330 s, under one upload after another. One run each, on a crowded machine:
+
+| Each sync | Blocks | Receipts |
+| --- | --- | --- |
+| 2 s, without the second row's fix | 15 | four, of which one took 166 s |
+| 2 s, with it | 17 in the first 310 s | five, in 44 to 90 s |
+| 6 s, of the council's files only, without it | 7 | one after 225 s, and none in the next 125 |
+
+Once the disks were quick again, an upload and a count took 5 s at most.
+
+**Open.** By reading, receipts wait in the last case because nodes seldom take such late blocks for current. That rule keeps a node that is fed old blocks from signing, and was left as it is.
+A mark of the node's own in a block would prove it new at any age, but costs an entry for each node. That was not tried. The expected failure is in `client/src/clock.rs`.
 
 **Tests.** In `council/tests/council/lines.rs`: `the_log_goes_on_though_every_proposal_takes_over_ten_seconds_to_cross`, `a_member_fetches_the_blocks_that_it_missed_though_every_reply_is_late`
 and `members_that_wait_for_their_term_greet_each_other_ever_more_seldom`. In `council/src/timeouts.rs`: `a_few_leaders_whose_views_pass_do_not_keep_them_too_short_for_the_rest`.

@@ -134,4 +134,17 @@ mod tests {
         assert_eq!(after((0..30).map(|second| 5_000 + second * 500)), 0);
         assert_eq!(after([MOST_LEAD_MS + 1; 30]), 0);
     }
+
+    mod open_bugs {
+        use super::*;
+
+        /// LG9.
+        #[test]
+        #[should_panic(expected = "no block looks fresh")]
+        fn blocks_that_are_all_very_late_but_unevenly_are_fresh_enough_to_work_on() {
+            let mut lead = Lead::NONE;
+            (10..40).for_each(|block| lead.note(block * 30_000, block * 30_000 - 40_000 - block % 2 * 6_000));
+            assert!(lead.ms > 0, "no block looks fresh");
+        }
+    }
 }

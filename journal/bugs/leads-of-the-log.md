@@ -1,0 +1,16 @@
+# The last leads on the log
+
+**Found by.** Tests of the log, which saw each once or found it by reading.
+
+| Lead | What came of it |
+| --- | --- |
+| `status` raises no alarm soon after the log has stopped | Fixed. It went by who is absent, which a stopped log cannot say, and its alarm was for exactly f. It now dials the council too. Members that are silent, and do not refuse, still show only by the last block's age, within 11 s |
+| A held job keeps the council from resting, for up to a month | Fixed: under rules 3 the log is idle all the same. A job that waits for an edition, or is postponed, still keeps it awake |
+| A member that can be dialled but cannot dial keeps its seat | Run once each, with eight nodes and a committee of four. With one such member, an upload and a count took under a second. With two, which is over t, an upload had no receipt in 200 s, and one of them, a councillor, stayed present. Once they could dial, an upload took under a second |
+| f dead, and one that cannot be dialled, spoil every resharing | Not run. That is f+1 faulty members |
+| Slow disks | [A bug](LG9-late-proposals-and-replies.md) |
+| One liar with long entries | Held, at [four seats and at 31](../blocks-on-home-lines.md) |
+
+**Tests.** `status_raises_an_alarm_when_too_many_of_the_council_have_stopped` in `cli/tests/network/log.rs`, and `it_is_while_a_job_waits_for_review_and_no_longer` in `ledger/tests/rules/idle.rs`.
+
+**Cost.** Without `--json`, `status` makes a call to each councillor, and waits up to half a second for them.
