@@ -163,7 +163,7 @@ test("a study's figures have their own N, what is withheld says so, and its file
     `name = "Distance"\nformula = "base_pay_cents ~ distance_m"\nwhere = "city = 'akron'"`,
     NOBODY,
   );
-  const { faces, card } = await agreed(job, "few", "heldOut");
+  const { faces, card } = await agreed(job, "heldOut");
   for (const { text } of [faces.result, faces.verify, faces.python]) {
     assert.match(text, /N of pay +N of kept\n.* 224 +withheld\n/);
     assert.match(text, /252 +NULL +withheld +tulsa/);

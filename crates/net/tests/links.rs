@@ -139,6 +139,14 @@ async fn short_messages_arrive_in_order_with_their_senders_key() {
 }
 
 #[tokio::test]
+async fn an_endpoint_reaches_itself_though_its_public_address_is_silent_from_inside() {
+    let server = Server::on(std::net::TcpListener::bind("0.0.0.0:0").unwrap(), Config::default());
+    let router = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let public = Peer { address: router.local_addr().unwrap(), ..server.peer };
+    assert_eq!(server.endpoint.call(public, pattern(9)).await, Ok(pattern(9)));
+}
+
+#[tokio::test]
 async fn concurrent_calls_of_every_length_get_their_own_replies() {
     let (server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
     let mut calls = tokio::task::JoinSet::new();
@@ -311,6 +319,17 @@ async fn a_message_that_is_repeated_while_it_waits_keeps_its_place_and_leaves_on
     }
     node.send_unless_waiting(server.peer, pattern(2 * MB), [2; 32]);
     assert_eq!(server.next().await.1.len(), 2 * MB);
+}
+
+#[tokio::test]
+async fn the_latest_message_about_a_topic_takes_the_place_of_those_that_wait() {
+    let (mut server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
+    for (length, topic) in [(2, 1), (3, 2), (4, 1), (5, 1), (6, 3)] {
+        node.send_latest(server.peer, Class::Intake, pattern(length * MB), [topic; 32]);
+    }
+    for length in [5, 3, 6] {
+        assert_eq!(server.next().await.1.len(), length * MB);
+    }
 }
 
 #[tokio::test]

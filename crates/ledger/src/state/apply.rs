@@ -150,7 +150,16 @@ impl State {
         Arc::make_mut(&mut self.landmarks).pass(height, digest);
     }
 
+    /// The nodes that could be drawn, and have joined since the council's nominees were last chosen.
+    pub(crate) fn unheard_candidates(&self) -> impl Iterator<Item = &crate::Node> {
+        self.roster().candidates().filter(|node| node.joined > self.extension.third.last_nomination)
+    }
+
     pub(crate) fn install(&mut self, council: Council, now_ms: u64) {
+        let has_nominees = |council: &Council| !council.rotation().nominees().is_empty();
+        if self.rules() >= Rules(3) && has_nominees(&council) && !has_nominees(&self.council) {
+            self.extension.third.last_nomination = self.position();
+        }
         (self.council, self.changed_ms) = (Arc::new(council), now_ms);
     }
 
@@ -344,6 +353,8 @@ impl State {
             return Err(Rejection::UnknownVersion(dropped));
         } else if let Some(why) = self.exclusions.bars(version.unwrap_or(self.next()), without_lost) {
             return Err(Rejection::Barred(why));
+        } else if self.may_have_run(network, request) {
+            return Err(Rejection::Barred(crate::Abort::MayHaveRun));
         }
         let (reviewers, present) = (self.reviewers(network), self.present(network, now));
         Arc::make_mut(&mut self.jobs).ask(request.id(network), request, vouchers, &reviewers, present)?;
@@ -364,6 +375,7 @@ impl State {
             return Ok(self.conclude_test(network, now, job, outcome));
         } else if let Answer::Published(_) = outcome.answer {
             Arc::make_mut(&mut self.jobs).keep(outcome.version);
+            self.keep_since(outcome.version, self.jobs.since(&outcome.job));
         }
         Ok(self.close(network, now, outcome.job, Event::Answered(outcome.clone())))
     }
@@ -389,7 +401,8 @@ impl State {
         } else if self.jobs.get(&job).is_some_and(|job| job.analyst == signed.signer && job.is_being_opened()) {
             return Err(Rejection::BeingOpened);
         }
-        let version = Arc::make_mut(&mut self.jobs).withdraw(&job, signed.signer)?;
+        let present = self.present(network, now);
+        let version = Arc::make_mut(&mut self.jobs).withdraw(&job, signed.signer, present)?;
         Ok(self.close(network, now, job, Event::Cancelled { job, version, opened: self.jobs.opened(&job) }))
     }
 
@@ -412,7 +425,8 @@ impl State {
         } else if self.postpone(network, now, job) {
             return Ok(None);
         }
-        let (version, why) = Arc::make_mut(&mut self.jobs).abort(&job, now)?;
+        let present = self.present(network, now);
+        let (version, why) = Arc::make_mut(&mut self.jobs).abort(&job, now, present)?;
         let why = self.with_all_hindrances(&job, why);
         Ok(self.close(network, now, job, Event::Aborted { job, version, why, opened: self.jobs.opened(&job) }))
     }

@@ -32,6 +32,8 @@ pub struct Thin {
     pub dropped: Option<Box<Question>>,
     /// Whether only new drivers counted. The outputs do not say, so it is for whoever knows the edition to set.
     pub counts_only_new: bool,
+    /// Whether it takes in small cities, whose drivers did not count.
+    pub(crate) is_partly_small: bool,
     remedy: &'static str,
 }
 
@@ -46,6 +48,7 @@ impl Thin {
                 pooled: None,
                 dropped: None,
                 counts_only_new: false,
+                is_partly_small: false,
                 remedy,
             };
         }
@@ -70,6 +73,7 @@ impl Thin {
             pooled,
             dropped,
             counts_only_new: false,
+            is_partly_small: false,
             remedy,
         }
     }
@@ -78,7 +82,8 @@ impl Thin {
 impl fmt::Display for Thin {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let trips = if self.counts_only_new { "new trips" } else { "trips" };
-        write!(f, "too few drivers have {trips} in {}; {}", self.names, self.remedy)
+        let small = if self.is_partly_small { ", and trips in small cities make no driver count" } else { "" };
+        write!(f, "too few drivers have {trips} in {}{small}; {}", self.names, self.remedy)
     }
 }
 
@@ -122,7 +127,7 @@ impl Regression {
             (None, Some(_)) => "drop those trips with --thin drop, or leave a factor out",
             (None, None) => "filter those trips out, or widen the selection",
         };
-        Thin { names: names.join(", "), pooled, dropped, counts_only_new: false, remedy }
+        Thin { names: names.join(", "), pooled, dropped, counts_only_new: false, is_partly_small: false, remedy }
     }
 }
 
