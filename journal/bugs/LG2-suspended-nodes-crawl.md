@@ -11,9 +11,9 @@ All peers reported this queue, so the sender took the little that it sent for it
 
 **Fix.** A sender ignores a delay that is longer than the round trip that it measures itself, so its rate does not fall. A receiver goes by the quickest chunk of the last one to two minutes, as LEDBAT does, so the lag ends too.
 
-Stamps from `CLOCK_BOOTTIME` were not built. They would help neither a paused virtual machine nor a slewed clock.
+Stamps from `CLOCK_BOOTTIME` were first left out, since they help neither a paused virtual machine nor a slewed clock. But in one of four later runs the median took 61 s, and ended about when the false lag did. How the lag held it up was not traced. Stamps now count a suspend, so there is no such lag.
 
-**Test.** `delays_that_are_longer_than_their_round_trips_do_not_slow_the_sender` in `net/src/sender.rs`, and `a_clock_that_has_stood_still_is_forgotten_within_two_minutes_and_a_queue_then_shows_again` in `net/src/lag.rs`.
+**Test.** `delays_that_are_longer_than_their_round_trips_do_not_slow_the_sender` in `net/src/sender.rs`, and `a_clock_that_has_stood_still_is_forgotten_within_two_minutes_and_a_queue_then_shows_again` in `net/src/lag.rs`. `net/tests/suspend.rs` has the stamps.
 In the first case the median now took 2.3 s before the suspends and 2.4 s after.
 
-**Cost.** The part of a queue that never drains for two minutes is no longer seen. For that long after a suspend, the node's links still seem to lag.
+**Cost.** The part of a queue that never drains for two minutes is no longer seen. For that long after a virtual machine's pause, its links still seem to lag.

@@ -8,6 +8,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K66. No one commit has passed every long check](K66-unrun-checks.md)
 - [K74. Stallers slow the first job by more than three times](K74-stallers-slow-a-first-job.md)
 - [P50. A node whose `data` had been emptied stays down until somebody came](P50-emptied-data.md)
+- [OP20. With both earlier programs kept, a new node cannot join a network of the first release](OP20-both-earlier-programs.md)
 
 ## Partly fixed
 

@@ -110,7 +110,7 @@ impl Endpoint {
 
     /// The same, for a message of any class, which may be [retracted](Self::retract) if it has a topic.
     pub fn send_as(&self, peer: Peer, class: Class, message: Bytes, topic: Option<Topic>) {
-        let stamp = self.shared.began.elapsed().as_micros() as u64;
+        let stamp = self.shared.stamps.now().as_micros() as u64;
         let config = &self.shared.config;
         if message.len() > config.node.frame {
             let (length, limit) = (message.len(), config.node.frame);

@@ -27,6 +27,7 @@ mod seats;
 mod sender;
 mod shared;
 pub mod simulator;
+mod stamps;
 mod tls;
 mod turnstile;
 mod writer;

@@ -6,12 +6,12 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 use ledgerline_committee::{PublicKey, SigningKey};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
-use tokio::time::Instant;
 
 use crate::lag::Lags;
 use crate::party::Party;
 use crate::quota::Quota;
 use crate::sender::Sender;
+use crate::stamps::Stamps;
 use crate::tls::{Tls, version};
 use crate::turnstile::Turnstile;
 use crate::{Config, Host, Peer};
@@ -22,8 +22,7 @@ pub(crate) struct Shared {
     pub tls: Tls,
     pub sender: Sender,
     pub lags: Arc<Lags>,
-    /// Chunks are stamped with the time since.
-    pub began: Instant,
+    pub stamps: Stamps,
     /// Memory of frames received.
     pub incoming: Arc<Quota>,
     /// Memory of replies not yet sent.
@@ -51,7 +50,7 @@ impl Shared {
         Self {
             sender: Sender::new(&config, lags.clone()),
             lags,
-            began: Instant::now(),
+            stamps: Stamps::new(),
             turnstiles: [config.node, config.client, config.stranger].map(|limits| Turnstile::new(limits.rate)),
             incoming: Quota::of_memory(&config.scheduler),
             replies: Quota::of_memory(&config.scheduler),

@@ -33,7 +33,7 @@ impl Writer {
         let settled = self.unacknowledged.try_update(Relaxed, Relaxed, |bytes| bytes.checked_sub(ack.bytes));
         settled.map_err(|_| io::ErrorKind::InvalidData)?;
         if !self.peer.is_local() {
-            shared.sender.acknowledge(shared.began.elapsed(), self.peer.key, ack);
+            shared.sender.acknowledge(shared.stamps.now(), self.peer.key, ack);
         }
         Ok(())
     }
@@ -66,7 +66,7 @@ impl Writer {
         let mut wire = Vec::new();
         loop {
             shared.sender.ask(self, self.outbox.wanting_turns());
-            let stamp = shared.began.elapsed();
+            let stamp = shared.stamps.now();
             for chunk in self.outbox.take_due() {
                 ChunkHeader { frame: chunk.header, length: chunk.bytes.len() as u16, stamp }.encode(&mut wire);
                 wire.extend_from_slice(&chunk.bytes);

@@ -26,7 +26,9 @@ impl Supervisor {
     /// Returns the command of this program.
     fn install(old: &Recorded, kept: Rules) -> PathBuf {
         let (program, previous) = (old.path("ledgerline"), old.path(&format!("ledgerline-rules-{kept}")));
-        symlink(PROGRAM, &program).unwrap();
+        if !program.exists() {
+            symlink(PROGRAM, &program).unwrap();
+        }
         symlink(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/network/upgrades/stand-in"), previous).unwrap();
         program
     }
@@ -113,6 +115,32 @@ fn a_local_network_is_started_with_this_program_though_the_previous_one_is_kept(
     let started = async { timeout(Duration::from_secs(180), local::restart(&program, &home, &[])).await };
     tokio::runtime::Runtime::new().unwrap().block_on(started).unwrap().unwrap();
     assert!(folders(old.network.dir()).unwrap().iter().all(Folder::is_locked));
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// OP20.
+    #[test]
+    #[should_panic(expected = "the first release refuses the folder")]
+    fn a_node_can_be_restored_into_a_network_of_the_first_release_though_the_second_is_kept_too() {
+        let old = Recorded::unpack("split");
+        let [program, _] = [Rules::FIRST, Rules(2)].map(|kept| Supervisor::install(&old, kept));
+        let (lost, node) = (folders(old.network.dir()).unwrap().swap_remove(0), Folder::new(old.path("restored")));
+        let run = |verb, options: &[&std::ffi::OsStr]| {
+            let mut command = Command::new(&program);
+            assert!(command.args(["node", verb]).arg(node.path()).args(options).status().unwrap().success());
+        };
+        fs::create_dir(node.path()).and_then(|()| fs::copy(lost.identity_path(), node.identity_path())).unwrap();
+        let (charter, vouch) = (lost.charter(), lost.path().join("vouch"));
+        run("init", &["--address=203.0.113.7:7400".as_ref()]);
+        run("join", &["--charter".as_ref(), charter.as_ref(), "--vouch".as_ref(), vouch.as_ref()]);
+        assert_eq!(
+            fs::read_to_string(node.path().join("format")).unwrap().trim(),
+            "5",
+            "the first release refuses the folder"
+        );
+    }
 }
 
 #[test]
