@@ -396,9 +396,12 @@ impl Jobs {
         (weekly.or(since), small_cities)
     }
 
-    /// The small cities of the edition that has this [`Version::since`].
-    pub fn small_cities_in(&self, since: Option<Position>, is_common: bool) -> SmallCities {
-        since.and_then(|since| self.extension.weeks.of(since, is_common)).unwrap_or_default().0
+    /// The small cities of an edition, which is an approved job's unless it can be named.
+    pub fn small_cities_in(&self, version: Position) -> SmallCities {
+        // A list changes only at an edition, so any position since the one before will do for an approved job's.
+        let common = self.version(version);
+        let since = common.map_or(version.0.checked_sub(1).map(Position), |it| it.since);
+        since.and_then(|since| self.extension.weeks.of(since, common.is_some())).unwrap_or_default().0
     }
 
     /// Whether any job has been admitted.
@@ -590,8 +593,10 @@ impl Jobs {
         self.fill_places(present);
     }
 
-    /// Allows for answers of any kind that a decree has dropped: no upload that it has `kept` is new to a later job.
+    /// Allows for answers of any kind that a decree has dropped: no upload that it has `kept` is new to a later job, and no
+    /// job that needs review gets a second version.
     pub(crate) fn assume_answered(&mut self, kept: Version) {
+        self.stop(|job| (!job.is_standard() && job.stage.version().is_none()).then_some(Abort::MayHaveRun));
         self.versions.assume_edition(kept);
         self.extension.used_up = UsedUp::until(kept);
         self.extension.weeks.count_from(self.versions.last_made().0);
@@ -756,11 +761,17 @@ impl Jobs {
     }
 
     /// Checks that `analyst` may cancel a job, and gives back its charge if no work has been done for it. Returns its version.
-    pub(crate) fn withdraw(&mut self, id: &JobId, analyst: PublicKey) -> Result<Option<Position>, Rejection> {
+    pub(crate) fn withdraw(
+        &mut self,
+        id: &JobId,
+        analyst: PublicKey,
+        present: Present,
+    ) -> Result<Option<Position>, Rejection> {
         let job = Some(self.named(id)?).filter(|job| job.analyst == analyst).ok_or(Rejection::NotTheAnalyst)?;
         let version = job.stage.version().map(|version| version.position);
         let has_run = matches!(job.stage, Stage::Running { .. }) || job.began_ms > 0;
-        if !has_run && matches!(job.testing, Testing::Needless | Testing::Due) {
+        let is_repaid = present.rules >= Rules(3) && Accounts::has_refilled(job.request.made_ms, present.unix_ms);
+        if !has_run && !is_repaid && matches!(job.testing, Testing::Needless | Testing::Due) {
             self.accounts.refund(analyst, job.charge_ms);
         }
         Ok(version)
@@ -775,10 +786,15 @@ impl Jobs {
     }
 
     /// Checks that a job is to be refused, and treats it as if it were cancelled. Returns its version, and the reason.
-    pub(crate) fn abort(&mut self, id: &JobId, now: Moment) -> Result<(Option<Position>, Abort), Rejection> {
+    pub(crate) fn abort(
+        &mut self,
+        id: &JobId,
+        now: Moment,
+        present: Present,
+    ) -> Result<(Option<Position>, Abort), Rejection> {
         let job = self.named(id)?;
         let why = job.abort(now).ok_or(Rejection::NotDue)?;
-        Ok((self.withdraw(id, job.analyst)?, why))
+        Ok((self.withdraw(id, job.analyst, present)?, why))
     }
 
     /// Closes a job, and gives its place to the next.
