@@ -119,7 +119,7 @@ impl Endpoint {
     }
 
     fn queue(&self, peer: Peer, class: Class, message: Bytes, topic: Option<Topic>, put: fn(&Outbox, Outgoing)) {
-        let stamp = self.shared.began.elapsed().as_micros() as u64;
+        let stamp = self.shared.stamps.now().as_micros() as u64;
         let config = &self.shared.config;
         if message.len() > config.node.frame {
             let (length, limit) = (message.len(), config.node.frame);
