@@ -9,7 +9,7 @@ import { type Field, type Recipe, lacking, sourcesOf } from "./recipe.ts";
 import { Reader, type Schema } from "./row.ts";
 import { columnsOf } from "./source.ts";
 import { type Skipped, Unusable, attempt, checkSingle } from "./table.ts";
-import { Mismatch, checkColumns, checkIncluded, checkRow, checkSigns } from "./totals.ts";
+import { Mismatch, checkColumns, checkIncluded, checkRow, checkSigns, overrule } from "./totals.ts";
 import { type Trip, pay } from "./trip.ts";
 import { type Sums, total } from "./uber/payments.ts";
 import { type Question, questions } from "./unused.ts";
@@ -53,7 +53,9 @@ export function importTrips(opened: Export, recipe: Recipe, schema: Schema): Imp
   if (open.lacks.length > 0) return open;
   const imported = attempt(() => {
     for (const [, source] of sourcesOf(recipe)) columnsOf(source).forEach((column) => checkSingle(table, column));
-    return open.questions.length > 0 ? open : { ...none, ...readRows(opened, recipe, schema) };
+    return open.questions.length > 0
+      ? open
+      : { ...none, ...readRows(opened, { ...recipe, is_overruled: overrule(table, recipe) }, schema) };
   });
   const disputed = imported instanceof Mismatch ? recipe.fields.total_cents?.column : undefined;
   if (imported instanceof Unusable) return { ...open, refusal: imported.message, disputed };

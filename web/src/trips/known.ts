@@ -4,6 +4,7 @@ import argyle from "../../../crates/trips/recipes/argyle.json";
 import canonical from "../../../crates/trips/recipes/canonical.json";
 import { currencyChecks, dateOrder, guess } from "./guess.ts";
 import { NEEDED, OTHER, type Recipe, sourcesOf, withSource } from "./recipe.ts";
+import { hasStoredDates } from "./swapped-dates.ts";
 import { type Table, filled, find } from "./table.ts";
 import { says } from "./words.ts";
 
@@ -11,7 +12,11 @@ import { says } from "./words.ts";
 export function recipeOf(table: Table): Recipe {
   const known = [canonical, argyle].find(({ marks }) => marks.every((it) => find(table, it) >= 0));
   const count_column = table.header.find((it) => it === (known as Recipe)?.count_column || says(it, "count"));
-  const recipe = { ...(known ? fitted(known, table) : guess(table, OTHER)), count_column };
+  const recipe = {
+    ...(known ? fitted(known, table) : guess(table, OTHER)),
+    count_column,
+    has_stored_dates: hasStoredDates(table),
+  };
   const start = recipe.fields.started_at;
   if (!start?.zone_column) return recipe;
   const zone = filled(table, start.zone_column).length < table.rows.length ? "" : undefined;

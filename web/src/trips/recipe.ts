@@ -33,6 +33,8 @@ export interface Recipe {
   asked?: string;
   ignored?: string[];
   shift_columns?: string[];
+  has_stored_dates?: boolean;
+  is_overruled?: boolean;
   count_column?: string;
   other_starts?: string[];
   fields: Partial<Record<Field, Source>>;

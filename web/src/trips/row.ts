@@ -3,18 +3,26 @@
 import type { Charter } from "../pool/charter.ts";
 import { t, translated } from "../ui/language.ts";
 import { amountIn, standIn } from "./amount.ts";
-import { type Order, dateIn, isDateless, nearsChangeOfClocks, ownOffset, timestamp, wallSeconds } from "./clock.ts";
+import {
+  type Order,
+  dateIn,
+  isDateless,
+  nearsChangeOfClocks,
+  ownOffset,
+  respelt,
+  timestamp,
+  wallSeconds,
+} from "./clock.ts";
 import { dateOrder } from "./guess.ts";
 import { MOST_AT_ONCE } from "./plausible.ts";
 import { type Field, type Recipe, answerTo, has } from "./recipe.ts";
-import { type Source, cellOf, columnIn, columnsOf, partsOf, sumOf, term } from "./source.ts";
+import { type Source, cellOf, columnIn, partsOf, sumOf, term } from "./source.ts";
 import { asMeant } from "./swapped-dates.ts";
 import { type Row, type Table, Unusable, attempt, checkWidth, find, orNaN } from "./table.ts";
-import { addsUp, checkRow } from "./totals.ts";
+import { addsUp } from "./totals.ts";
 import { SERVICES, type Trip } from "./trip.ts";
 import { firstHour, fromHour } from "./twelve-hours.ts";
-import { SLACK_S } from "./unused.ts";
-import { isCompleted, looks, namesOtherMoney, says, slug, usualName } from "./words.ts";
+import { isCompleted, isUndone, looks, namesOtherMoney, says, slug, usualName } from "./words.ts";
 
 /** A clock of twelve hours shows a time again after so long. */
 const HALF_DAY_S = 12 * 3600;
@@ -126,17 +134,9 @@ export class Reader {
     });
   }
 
-  /** A total that only the bare pay comes to outranks the driver's word that the pay includes more. */
   private basePay(): number {
-    const { table, recipe, row } = this;
-    const whole = this.number("base_pay_cents");
-    if (!addsUp(table, recipe, row)) return this.withoutIncluded(whole);
-    const others = this.number("tip_cents") + this.number("bonus_cents");
-    const rest = attempt(() => this.withoutIncluded(whole));
-    return rest instanceof Unusable || attempt(() => checkRow(table, recipe, row, rest + others)) ? whole : rest;
-  }
-
-  private withoutIncluded(pay: number): number {
+    let pay = this.number("base_pay_cents");
+    if (this.recipe.is_overruled && addsUp(this.table, this.recipe, this.row)) return pay;
     const included = (name: Field) =>
       this.field(name, (text, source) => this.ranged(name, this.ownAmount(name, text, source), text));
     if (answerTo(this.recipe, "pay_has_tips")) pay -= included("tip_cents");
@@ -166,7 +166,8 @@ export class Reader {
     const hours = (wallSeconds(start) - orNaN(() => wallSeconds(this.moment("12:00 PM", {})))) / 3600;
     // It may lack its year, or only count the days.
     const days = [0, 6].map((hours) => new Date(1000 * (wallSeconds(start) - 3600 * hours)).getUTCDate());
-    const hasDay = /^\d+$/.test(date) || date.match(/\d+/g)?.some((it) => days.includes(+it));
+    const isDate = [" 2024", "/2024"].some((year) => looks(respelt(date + year), "date"));
+    const hasDay = !isUndone(date) && (!isDate || date.match(/\d+/g)?.some((it) => days.includes(+it)));
     if (isNaN(hours) ? !hasDay : hours < from || hours >= until)
       throw new Unusable(t('"{0}" is not on the date of its row, {1}', text, date));
   }
@@ -206,17 +207,20 @@ export class Reader {
     const added = added_s && (isGiven || added_s.is_told) ? this.added(added_s) : 0;
     return this.field(isGiven ? "duration_s" : "ended_at", (text, source) => {
       const seconds = isGiven ? this.amount("duration_s", text, source) : this.until(start, text, source);
-      const isHeld = !isGiven && added > 0 && this.endsHold(seconds, added);
-      return this.within(isHeld ? seconds : seconds + added, "duration", text);
+      const held = isGiven ? 0 : Math.min(this.heldPickup(seconds), added);
+      return this.within(seconds + added - held, "duration", text);
     });
   }
 
-  /** Whether added time already lies between the start and the end. */
-  private endsHold(span: number, added: number): boolean {
+  /** The added drive to the pickup, if it already lies between the start and the end. */
+  private heldPickup(span: number): number {
     const { duration_s, added_s, started_at } = this.recipe.fields;
+    const drives = partsOf(added_s).filter((it) => says(it.column, "approach"));
+    const drive = drives.reduce((sum, it) => sum + (orNaN(() => term(it, this.table, this.row, "added_s")) || 0), 0);
+    if (drive <= 0 || drive >= span) return 0;
     const length = sumOf(duration_s, this.table, this.row, "duration_s");
-    if (length > 0) return span - length >= added - Math.min(SLACK_S, Math.floor(added / 2));
-    return added < span && says(started_at?.column, "accepted") && columnsOf(added_s).every((it) => says(it, "pickup"));
+    const hasRoom = !says(started_at?.column, "approach") && length > 0 && 4 * (span - length) >= 3 * drive;
+    return says(started_at?.column, "accepted") || hasRoom ? drive : 0;
   }
 
   private added(source: Source): number {

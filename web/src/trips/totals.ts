@@ -4,7 +4,7 @@ import { t } from "../ui/language.ts";
 import { signedIn } from "./amount.ts";
 import { type Recipe, answerTo, dayOf, sourcesOf } from "./recipe.ts";
 import { type Source, cellOf, partsOf, sumOf, term } from "./source.ts";
-import { type Row, type Table, Unusable, cellAt, orNaN } from "./table.ts";
+import { type Row, type Table, Unusable, attempt, cellAt, orNaN } from "./table.ts";
 import { says } from "./words.ts";
 
 export const EARNED = ["base_pay_cents", "tip_cents", "bonus_cents"] as const;
@@ -42,6 +42,16 @@ export const INCLUDED = [
   ["tip_cents", "pay_has_tips"],
   ["bonus_cents", "pay_has_bonus"],
 ] as const;
+
+/** Whether some row adds up, and no ignored amount could square its total with the driver's word that the pay includes more. */
+export function overrule(table: Table, recipe: Recipe): boolean {
+  const said = INCLUDED.filter(([, question]) => answerTo(recipe, question));
+  return table.rows.some((row) => {
+    if (said.length === 0 || !addsUp(table, recipe, row)) return false;
+    const included = said.reduce((sum, [field]) => sum + term(recipe.fields[field]!, table, row, field), 0);
+    return attempt(() => checkRow(table, recipe, row, totalOf(table, recipe, row) - included));
+  });
+}
 
 /** Pay that is said to include tips, where the only ones are added, may include those or others that the file does not give. */
 export function checkIncluded(table: Table, recipe: Recipe) {

@@ -18,6 +18,7 @@ import {
   isUndone,
   looks,
   most,
+  namesOtherMoney,
   says,
   showsStatuses,
   speaksOfOtherMoney,
@@ -26,7 +27,7 @@ import {
 } from "./words.ts";
 
 const DAY_S = 86_400;
-export const SLACK_S = 90;
+const SLACK_S = 90;
 const LONGEST_PICKUP_S = 30 * 60;
 const MOST_STATUSES = 8;
 
@@ -144,7 +145,7 @@ class Column {
     const isVaried = different.length === cells.length || different.length > MOST_STATUSES;
     const areNames = (isUniform || isVaried) && (this.says("describes") || this.says("state") || this.isLabel());
     const isHarmless = this.isFull() && ((isUniform && isUnderstood) || areNames) && !different.every(isUnit);
-    return this.recipe.guessed && !isHarmless ? "status" : undefined;
+    return this.recipe.guessed && (!isHarmless || (isUniform && namesOtherMoney(first))) ? "status" : undefined;
   }
 
   /** The first row in which it is not the trip's length over again. The drive to the pickup may be all that it lacks. */

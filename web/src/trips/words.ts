@@ -45,7 +45,11 @@ export const namesOtherMoney = (text: string) => OTHER_MONEY.test(words(text));
 export function speaksOfOtherMoney(text: string): boolean {
   const isShouted = text.includes(" ") && text === text.toUpperCase();
   const isCode = (word: string) => !isShouted && text.includes(word.toUpperCase() + (word.length === 3 ? "" : "$"));
-  const isTelling = (word: string) => !looks(word, "everyday_word") || isCode(word);
+  const isAbbreviation = (word: string) => /^\w{3}$/.test(word) && text.includes(" ") && !text.includes(`(${word})`);
+  const isTelling = (word: string, at: number, all: string[]) => {
+    const isPlaced = ["in", "en"].includes(all[at - 1]) || all[at + 1]?.startsWith("dollar");
+    return isPlaced || isCode(word) || (!looks(word, "everyday_word") && !isAbbreviation(word));
+  };
   return OTHER_MONEY.test(words(text).split(" ").filter(isTelling).join(" "));
 }
 

@@ -209,6 +209,9 @@ pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError>
 /// The rows that are in doubt are among the trips, unless the driver has said otherwise.
 fn read_rows(export: &Export, schema: &Schema) -> Result<(Imported, Vec<Doubt>), ImportError> {
     let Export { table, recipe, skipped, payments, spans, .. } = export;
+    let mut recipe = recipe.clone();
+    recipe.is_overruled = totals::overrule(table, &recipe);
+    let recipe = &recipe;
     let read = Vec::from_iter(table.rows.iter().map(|row| RowReader { table, row, recipe }.trip(schema)));
     let readable = table.rows.iter().zip(&read).filter_map(|(row, trip)| Some((row, trip.as_ref().ok()?)));
     let doubts = doubts::find(table, recipe, schema, &Vec::from_iter(readable));

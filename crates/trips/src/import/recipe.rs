@@ -56,6 +56,12 @@ pub struct Recipe {
     /// The columns that another reading of the file may have taken for the start.
     #[serde(default)]
     pub(super) other_starts: Vec<String>,
+    /// Whether its table has dates with the year first.
+    #[serde(skip)]
+    pub(super) has_stored_dates: bool,
+    /// Whether its table's totals outrank the driver's word on what the pay includes.
+    #[serde(skip)]
+    pub(super) is_overruled: bool,
     /// By the field's name.
     pub fields: BTreeMap<String, Source>,
     /// The cooperative's names for the file's cities, platforms and services, where they differ.
@@ -77,6 +83,7 @@ impl Recipe {
         let known =
             MARKED.into_iter().map(embedded::<Self>).find(|it| it.marks.iter().all(|mark| table.find(mark).is_some()));
         let mut recipe = known.map_or_else(|| guess(table, Self::other()), |known| known.fitted(table));
+        recipe.has_stored_dates = swapped_dates::has_stored(table);
         let named = recipe.count_column.take();
         recipe.count_column = table.header.iter().find(|&it| Some(it) == named.as_ref() || says(it, "count")).cloned();
         if let Some(start) = recipe.fields.get_mut("started_at")

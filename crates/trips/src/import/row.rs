@@ -4,7 +4,7 @@ use chrono::{DateTime, Datelike, Days, TimeDelta, Timelike};
 use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip};
 
 use super::amount::{amount_in, stand_in};
-use super::clock::{Hint, date_in, is_dateless, nears_change_of_clocks, own_offset, timestamp};
+use super::clock::{Hint, date_in, is_dateless, nears_change_of_clocks, own_offset, respelt, timestamp};
 use super::guess::date_order;
 use super::left_out::NOT_COMPLETED;
 use super::plausible::MOST_AT_ONCE;
@@ -12,8 +12,7 @@ use super::recipe::NOT_DOLLARS;
 use super::swapped_dates::as_meant;
 use super::table::Row;
 use super::twelve_hours::{first_hour, from_hour};
-use super::unused::SLACK_S;
-use super::words::{is_completed, looks, names_other_money, says, slug, usual_name};
+use super::words::{is_completed, is_undone, looks, names_other_money, says, slug, usual_name};
 use super::{Recipe, Source, Table, totals};
 use crate::columns::with_numbers;
 
@@ -88,19 +87,11 @@ impl RowReader<'_> {
         if fills_shift || count > Some(MOST_AT_ONCE) { Err("it is a shift, and not one trip".into()) } else { Ok(()) }
     }
 
-    /// A total that only the bare pay comes to outranks the driver's word that the pay includes more.
     fn base_pay(&self) -> Result<u32, String> {
-        let Self { table, row, recipe } = *self;
-        let whole = self.number(Attribute::BasePay)?;
-        let rest = self.without_included(whole);
-        if rest == Ok(whole) || totals::adds_up(table, recipe, row) != Some(true) {
-            return rest;
+        let mut pay = self.number(Attribute::BasePay)?;
+        if self.recipe.is_overruled && totals::adds_up(self.table, self.recipe, self.row) == Some(true) {
+            return Ok(pay);
         }
-        let others = self.number(Attribute::Tip)? + self.number(Attribute::Bonus)?;
-        Ok(rest.ok().filter(|it| totals::check_row(table, recipe, row, (it + others).into()).is_ok()).unwrap_or(whole))
-    }
-
-    fn without_included(&self, mut pay: u32) -> Result<u32, String> {
         for (question, part, reason) in [
             ("pay_has_tips", Attribute::Tip, "its tip is more than the pay that includes it"),
             ("pay_has_bonus", Attribute::Bonus, "its bonus is more than the pay that includes it"),
@@ -173,7 +164,8 @@ impl RowReader<'_> {
             Err(_) => {
                 let days = [0, 6].map(|hours| (start.local() - TimeDelta::hours(hours)).day());
                 let mut numbers = date.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse::<u32>);
-                date.bytes().all(|it| it.is_ascii_digit()) || numbers.any(|it| days.contains(&it))
+                let is_date = [" 2024", "/2024"].iter().any(|year| looks(&respelt(&format!("{date}{year}")), "date"));
+                !is_undone(date) && (!is_date || numbers.any(|it| days.contains(&it)))
             }
         };
         if agrees { Ok(()) } else { Err(format!("\"{text}\" is not on the date of its row, {date}")) }
@@ -228,23 +220,22 @@ impl RowReader<'_> {
         self.field(if is_given { "duration_s" } else { "ended_at" }, |text, source| {
             let seconds =
                 if is_given { self.amount("duration_s", text, source)? } else { self.until(start, text, source)? };
-            let is_held = !is_given && added > 0 && self.ends_hold(seconds as i128, added as i128);
-            within(if is_held { seconds } else { seconds + added }, Attribute::Duration, text)
+            let held = if is_given { 0 } else { self.held_pickup(seconds as i128).clamp(0, added as i128) as u128 };
+            within(seconds + added - held, Attribute::Duration, text)
         })
     }
 
-    /// Whether added time already lies between the start and the end: they leave room for it beside the row's own length,
-    /// or the row has none, and it is a pickup after accepting.
-    fn ends_hold(&self, span: i128, added: i128) -> bool {
+    /// The added drive to the pickup, if it already lies between the start and the end: they run from accepting, or leave
+    /// room for it beside the row's own length.
+    fn held_pickup(&self, span: i128) -> i128 {
         let Self { table, row, recipe } = *self;
-        match recipe.fields.get("duration_s").and_then(|it| it.sum(table, row, "duration_s")) {
-            Some(length @ 1..) => span - length >= added - SLACK_S.min(added / 2),
-            _ => {
-                added < span
-                    && recipe.column("started_at").is_some_and(|it| says(it, "accepted"))
-                    && recipe.fields["added_s"].columns().all(|it| says(it, "pickup"))
-            }
-        }
+        let parts = recipe.fields.get("added_s").into_iter().flat_map(Source::parts);
+        let drives = parts.filter(|it| it.column.as_deref().is_some_and(|it| says(it, "approach")));
+        let drive: i128 = drives.flat_map(|it| it.term(table, row, "added_s")).sum();
+        let length = || recipe.fields.get("duration_s").and_then(|it| it.sum(table, row, "duration_s")).unwrap_or(0);
+        let starts_at = |what| recipe.column("started_at").is_some_and(|it| says(it, what));
+        let has_room = || !starts_at("approach") && length() > 0 && 4 * (span - length()) >= 3 * drive;
+        if (1..span).contains(&drive) && (starts_at("accepted") || has_room()) { drive } else { 0 }
     }
 
     /// An end without a date is the next time that the clock shows it.

@@ -11,11 +11,21 @@ use super::{Recipe, Table, pattern};
 
 static STORED: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d{4})([/-])(\d\d?)[/-](\d\d?)"));
 
+/// Whether a table has dates with the year first.
+pub fn has_stored(table: &Table) -> bool {
+    table.rows.iter().flat_map(|row| &row.cells).any(|it| STORED.is_match(it))
+}
+
+/// A spreadsheet writes all its dates in one way. If that is in figures, those in words are the driver's own.
+fn in_figures(recipe: &Recipe, cell: &str) -> String {
+    if recipe.has_stored_dates { cell.into() } else { respelt(cell) }
+}
+
 /// One that may be. All stored dates must allow it, and either others were left as text, or a workbook has fewer days than months.
 pub fn example<'a>(table: &'a Table, recipe: &Recipe) -> Option<&'a str> {
     let cells = table.filled(recipe.column("started_on").or(recipe.column("started_at")).filter(|_| recipe.guessed)?);
     let parts = |cell: &'a str| {
-        let text = respelt(cell);
+        let text = in_figures(recipe, cell);
         let parts = STORED.captures(&text)?;
         Some((cell, [parts[3].parse::<u8>().ok()?, parts[4].parse().ok()?], &parts[2] == "/"))
     };
@@ -27,6 +37,8 @@ pub fn example<'a>(table: &'a Table, recipe: &Recipe) -> Option<&'a str> {
 
 /// A cell with its date as the driver meant it.
 pub fn as_meant(recipe: &Recipe, cell: &str) -> String {
-    let text = (recipe.answer("dates_swapped") == Some(true)).then(|| respelt(cell)).filter(|it| STORED.is_match(it));
+    let text = (recipe.answer("dates_swapped") == Some(true))
+        .then(|| in_figures(recipe, cell))
+        .filter(|it| STORED.is_match(it));
     text.map_or(cell.into(), |it| STORED.replace(&it, "$1$2$4$2$3").into())
 }

@@ -6,6 +6,8 @@ use super::words::says;
 use super::{ImportError, Recipe, Source, Table};
 
 pub const EARNED: [&str; 3] = ["base_pay_cents", "tip_cents", "bonus_cents"];
+/// Each field that the pay may include, with the question whether it does.
+const INCLUDED: [(&str, &str); 2] = [("tip_cents", "pay_has_tips"), ("bonus_cents", "pay_has_bonus")];
 /// Each part may have been rounded by itself.
 const SLACK_CENTS: i128 = 2;
 /// So many amounts that are not pay may account for a total, in any combination.
@@ -32,6 +34,15 @@ pub fn all_add_up(table: &Table, recipe: &Recipe) -> bool {
     table.rows.iter().filter_map(|row| adds_up(table, recipe, row)).min() == Some(true)
 }
 
+/// Whether some row shows that, and no ignored amount could square its total with the driver's word that the pay includes more.
+pub fn overrule(table: &Table, recipe: &Recipe) -> bool {
+    let said = Vec::from_iter(INCLUDED.iter().filter(|it| recipe.answer(it.1) == Some(true)).map(|it| it.0));
+    table.rows.iter().filter(|row| !said.is_empty() && adds_up(table, recipe, row) == Some(true)).any(|row| {
+        let included: i128 = said.iter().flat_map(|&it| recipe.fields[it].term(table, row, it)).sum();
+        total(table, recipe, row).is_some_and(|it| check_row(table, recipe, row, it - included).is_err())
+    })
+}
+
 /// Whether it is money that came by hand, which no figure of an app includes.
 fn is_cash(part: &Source) -> bool {
     !part.is_subtracted && part.column.as_deref().is_some_and(|it| says(it, "cash"))
@@ -39,7 +50,7 @@ fn is_cash(part: &Source) -> bool {
 
 /// Pay that is said to include tips, where the only ones are added, may include those or others that the file does not give.
 pub fn check_included(table: &Table, recipe: &Recipe) -> Result<(), ImportError> {
-    for (field, question) in [("tip_cents", "pay_has_tips"), ("bonus_cents", "pay_has_bonus")] {
+    for (field, question) in INCLUDED {
         let mut added = recipe.fields.get(field).filter(|it| it.column.is_none()).into_iter().flat_map(|it| &it.plus);
         if let Some(column) = added.find(|it| !is_cash(it)).and_then(|it| it.column.clone())
             && recipe.answer(question) == Some(true)

@@ -12,14 +12,14 @@ use super::clock::{respelt, time_of_day};
 use super::remarks::is_telling;
 use super::table::Row;
 use super::words::{
-    answers_heading, heads_undone, is_bare_rate, is_completed, is_rate, is_undone, looks, most, says, shows_statuses,
-    speaks_of_other_money, usual_name, words,
+    answers_heading, heads_undone, is_bare_rate, is_completed, is_rate, is_undone, looks, most, names_other_money,
+    says, shows_statuses, speaks_of_other_money, usual_name, words,
 };
 use super::{Recipe, Source, Table, pattern};
 
 const DAY_S: i128 = 86_400;
 /// Times and lengths are often rounded to the minute.
-pub const SLACK_S: i128 = 90;
+const SLACK_S: i128 = 90;
 const LONGEST_PICKUP_S: i128 = 30 * 60;
 /// A column with more different words than these is no status.
 const MOST_STATUSES: usize = 8;
@@ -184,7 +184,7 @@ impl<'a> Column<'a> {
         let are_names = (is_uniform || is_varied) && (self.says("describes") || self.says("state") || self.is_label());
         let is_harmless =
             self.is_full() && (is_uniform && is_understood || are_names) && !different.iter().all(is_unit);
-        (self.recipe.guessed && !is_harmless).then_some("status")
+        (self.recipe.guessed && (!is_harmless || is_uniform && names_other_money(first))).then_some("status")
     }
 
     fn is_label(&self) -> bool {

@@ -104,9 +104,16 @@ pub fn speaks_of_other_money(text: &str) -> bool {
     let is_shouted = text.contains(' ') && text == text.to_uppercase();
     let is_code =
         |word: &str| !is_shouted && text.contains(&(word.to_uppercase() + if word.len() == 3 { "" } else { "$" }));
-    let words = words(text);
-    let telling = words.split(' ').filter(|it| !looks(it, "everyday_word") || is_code(it));
-    OTHER_MONEY.is_match(&Vec::from_iter(telling).join(" "))
+    let is_abbreviation =
+        |word: &str| word.len() == 3 && word.is_ascii() && text.contains(' ') && !text.contains(&format!("({word})"));
+    let all = words(text);
+    let all = Vec::from_iter(all.split(' '));
+    let is_telling = |&at: &usize| {
+        let is_placed =
+            at > 0 && ["in", "en"].contains(&all[at - 1]) || all.get(at + 1).is_some_and(|it| it.starts_with("dollar"));
+        is_placed || is_code(all[at]) || !looks(all[at], "everyday_word") && !is_abbreviation(all[at])
+    };
+    OTHER_MONEY.is_match(&Vec::from_iter((0..all.len()).filter(is_telling).map(|at| all[at])).join(" "))
 }
 
 /// The usual name of a city, a platform, a service or a status: "Chicago, IL" is chicago.
