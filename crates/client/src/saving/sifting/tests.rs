@@ -127,11 +127,7 @@ mod open_bugs {
     #[test]
     #[should_panic(expected = "two trips have one tag")]
     fn trips_that_differ_only_in_their_tips_have_different_tags() {
-        let mut seen = HashMap::new();
-        for tip in 0..1 << 23 {
-            if let Some(o) = seen.insert(tagged("Z", tip, Origin::Columns), tip) {
-                panic!("PAIR {o} {tip}")
-            }
-        }
+        let [one, other] = [2_222_792, 2_761_869].map(|tip| tagged("Z", tip, Origin::Columns));
+        assert_ne!(one, other, "two trips have one tag");
     }
 }
