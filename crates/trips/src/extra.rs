@@ -40,7 +40,7 @@ impl Extra {
             let is_money =
                 (is_total || says(heading, "money")) && !is_bare_rate(heading) && !is_any(&["label", "kind"]);
             let is_status = says(heading, "status") && !is_any(&["count", "measure"]);
-            let is_undone = heads_undone(heading);
+            let is_undone = heads_undone(heading) && !says(heading, "no_money");
             let is_currency = says(heading, "currency");
             Self {
                 position,
@@ -64,7 +64,8 @@ impl Extra {
         if value.is_empty() || is_headed && !is_known && looks(value, "nothing") {
             self.has_gaps = true;
         } else if !is_known && (is_headed || !is_figures(value)) && !is_own_sum() {
-            self.is_currency |= self.harmless.len() <= MOST_BESIDE_CURRENCY && is_plainly_currency(value);
+            self.is_currency |=
+                self.harmless.len() <= MOST_BESIDE_CURRENCY && is_plainly_currency(&self.heading, value);
             if !self.is_status && !self.is_undone && shows_statuses(&self.heading, value) && !looks(value, "nothing") {
                 self.is_status = true;
                 if self.harmless.iter().any(|earlier| self.tells(earlier)) {
@@ -87,7 +88,7 @@ impl Extra {
 
     fn tells(&self, value: &str) -> bool {
         // A time of completion says no more than the row does. A zero may be a no, and a small number a status's code.
-        let is_figure = |it: f64| it > 1e9 || it > 1.0 && !says(&self.heading, "coded");
+        let is_figure = |it: f64| it > 1e6 || it >= 10.0 && !says(&self.heading, "coded");
         let is_time =
             || time_of_day(value).is_some() || looks(value, "date") || value.parse::<f64>().is_ok_and(is_figure);
         let is_done = || {
@@ -106,9 +107,10 @@ impl Extra {
     }
 }
 
-/// Whether it is a currency and hardly anything else.
-fn is_plainly_currency(value: &str) -> bool {
-    is_a_currency(value) && (looks(value, "us_money") || speaks_of_other_money(value))
+/// Whether it is a currency and hardly anything else. Under a heading for names or languages, ron and fr are not.
+fn is_plainly_currency(heading: &str, value: &str) -> bool {
+    let is_for_names = || ["describes", "label", "named"].iter().any(|it| says(heading, it));
+    is_a_currency(value) && (!is_for_names() || looks(value, "us_money") || speaks_of_other_money(value))
 }
 
 fn is_code(value: &str) -> bool {

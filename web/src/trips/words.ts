@@ -71,7 +71,8 @@ export const isUndone = (text: string) =>
 
 /** Whether a cell makes statuses of its whole column, whatever the other words. A state that is no place is a trip's. */
 export const showsStatuses = (heading: string, cell: string) =>
-  (looks(cell, "completed") && !says(heading, "remarks")) || (says(heading, "state") && !looks(cell, "region"));
+  (looks(cell, "completed") && !(says(heading, "remarks") && words(cell) === "done")) ||
+  (says(heading, "state") && !looks(cell, "region"));
 
 /** Whether a heading is for marking the trips that fell through. */
 export const headsUndone = (heading: string) => says(heading, "undone") || isUndone(heading);

@@ -135,7 +135,8 @@ pub fn is_undone(text: &str) -> bool {
 
 /// Whether a cell makes statuses of its whole column, whatever the other words. A state that is no place is a trip's.
 pub fn shows_statuses(heading: &str, cell: &str) -> bool {
-    looks(cell, "completed") && !says(heading, "remarks") || says(heading, "state") && !looks(cell, "region")
+    looks(cell, "completed") && !(says(heading, "remarks") && words(cell) == "done")
+        || says(heading, "state") && !looks(cell, "region")
 }
 
 /// Whether a heading is for marking the trips that fell through.
