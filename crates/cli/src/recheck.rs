@@ -44,6 +44,7 @@ impl Command {
         let jurors = match &accusation {
             Accusation::Proved(_) | Accusation::TwoBallots(_) | Accusation::Breach(_) => Vec::new(),
             Accusation::Sworn { jurors, .. } => jurors.keys().copied().collect(),
+            Accusation::Oaths { jurors, .. } => jurors.keys().copied().collect(),
         };
         let fetching =
             options.within(PATIENCE, "no juror has shown the evidence", is_shown(&client, network, &jurors, finding));

@@ -97,7 +97,7 @@ calls! {
     Probe => Health,
     Mark => Option<Trail>,
     Watch => News,
-    Judge => Option<Signature>,
+    Judge => Option<ledgerline_ledger::Oath>,
     Exhibit => Vec<u8>,
     Bequeath => Option<Vec<u8>>,
     Introduce => bool,

@@ -84,6 +84,7 @@ impl Item {
             Entry::Verdict(Accusation::Proved(_) | Accusation::Breach(_)) => HEAVY,
             Entry::Council(motion) if matches!(motion.statement.speech, Speech::Succeeded(_)) => HEAVY,
             Entry::Verdict(Accusation::Sworn { jurors, .. }) => jurors.len(),
+            Entry::Verdict(Accusation::Oaths { jurors, .. }) => 2 * jurors.len(),
             Entry::Batch(batch) => batch.signatures.len(),
             Entry::Resharing(Attested { signatures, .. })
             | Entry::Outcome(Attested { signatures, .. })
@@ -197,6 +198,7 @@ impl Entry {
             Self::Job(request) if matches!(request.statement.declaration, crate::Declaration::ReviewSince(_)) => {
                 Rules(2)
             }
+            Self::Verdict(Accusation::Oaths { .. }) => Rules(3),
             Self::Council(motion) if matches!(motion.statement.speech, Speech::ShutIn(_)) => Rules(3),
             Self::JointAlarm(_) => Rules(3),
             _ => Rules::FIRST,

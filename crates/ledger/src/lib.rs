@@ -111,7 +111,7 @@ pub use split::Forebear;
 pub use state::{Accepted, Filling, State};
 pub use summary::{Summary, SummaryDue, Update};
 pub use turnout::Turnout;
-pub use verdict::{Accusation, Finding, Named};
+pub use verdict::{Accusation, Finding, Named, Oath};
 pub use version::Version;
 pub use volumes::Volumes;
 pub use warrant::{Breach, Warrant, is_rubbish, is_unknown};

@@ -5,7 +5,9 @@ use std::fmt;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::{Committee, Evidence, Offence, PublicKey, Signature, TwoBallots, Verdict};
+use ledgerline_committee::{
+    Committee, EpochSignature, Evidence, Keys, Member, Offence, PublicKey, Signature, TwoBallots, Verdict,
+};
 use ledgerline_sharing::Digest;
 
 use crate::{Beacon, Breach, Moment, Network, Position, Rejection, Rules, State, Statement};
@@ -15,7 +17,7 @@ use crate::{Beacon, Breach, Moment, Network, Position, Rejection, Rules, State, 
 pub enum Accusation {
     /// Evidence, which speaks for itself, so anybody may post it. It must [be short](Accusation::is_short).
     Proved(Arc<Verdict>),
-    /// The word of t+1 of the culprit's [jury](State::jury), each of whom checked the evidence.
+    /// A jury's word before rules 3, for which signing keys were enough.
     Sworn {
         /// What they found.
         finding: Finding,
@@ -26,6 +28,35 @@ pub enum Accusation {
     TwoBallots(Arc<TwoBallots>),
     /// A council member has signed for work that is plainly bad.
     Breach(Arc<Breach>),
+    /// The word of t+1 of the culprit's [jury](State::jury), each of whom checked the evidence.
+    Oaths {
+        /// What they found.
+        finding: Finding,
+        /// Their oaths on that.
+        jurors: BTreeMap<PublicKey, Oath>,
+    },
+}
+
+/// A juror's signatures on a finding.
+///
+/// Whoever has once had a node keeps its signing key. So the oath takes the key of the juror's seat too, which at most t liars have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Oath {
+    /// It says who swore, long after the state has forgotten the jury.
+    pub(crate) by_node: Signature,
+    by_seat: EpochSignature,
+}
+
+impl Oath {
+    /// Signs a finding's digest.
+    pub fn new(juror: &Keys, finding: &Digest) -> Self {
+        Self { by_node: juror.signing.sign(finding), by_seat: juror.epoch.sign(finding) }
+    }
+
+    /// Whether both signatures are that member's.
+    pub fn is_by(&self, juror: &Member, finding: &Digest) -> bool {
+        juror.id.signed(finding, &self.by_node) && juror.epoch_key.signed(finding, &self.by_seat)
+    }
 }
 
 /// What some evidence shows.
@@ -55,6 +86,21 @@ impl Finding {
         let (culprit, offence) = (ours && is_admitted).then(|| verdict.check())??;
         Some(Self { culprit, offence, evidence: Digest::of("evidence", verdict) })
     }
+
+    /// Checks that t+1 nodes have signed it, whoever they are.
+    fn signed_by<'a>(
+        self,
+        network: &Network,
+        mut jurors: impl ExactSizeIterator<Item = (&'a PublicKey, &'a Signature)>,
+    ) -> Result<Self, Rejection> {
+        let (given, needed) = (jurors.len(), network.parameters().committee_size as usize / 3 + 1);
+        if given < needed {
+            return Err(Rejection::TooFewSignatures { given, needed });
+        }
+        let digest = self.digest(network);
+        let genuine = jurors.all(|(juror, signature)| juror.signed(&digest, signature));
+        genuine.then_some(self).ok_or(Rejection::BadSignature)
+    }
 }
 
 impl Accusation {
@@ -69,7 +115,7 @@ impl Accusation {
             && borsh::object_length(verdict).is_ok_and(|length| length <= Self::MOST_BYTES)
     }
 
-    /// Checks all that needs no state: the evidence, or else that each signature is genuine.
+    /// Checks all that needs no state: the evidence, or else that each node's signature is genuine.
     pub fn check(&self, network: &Network, beacon: &impl Beacon) -> Result<Finding, Rejection> {
         match self {
             Self::Proved(verdict) if !Self::is_short(verdict) => Err(Rejection::TooLarge),
@@ -84,14 +130,9 @@ impl Accusation {
                 let (culprit, offence) = breach.check(network, beacon).ok_or(Rejection::NotProved)?;
                 Ok(Finding { culprit, offence, evidence: Digest::of("evidence", breach) })
             }
-            Self::Sworn { finding, jurors } => {
-                let (given, needed) = (jurors.len(), network.parameters().committee_size as usize / 3 + 1);
-                if given < needed {
-                    return Err(Rejection::TooFewSignatures { given, needed });
-                }
-                let digest = finding.digest(network);
-                let genuine = jurors.iter().all(|(juror, signature)| juror.signed(&digest, signature));
-                genuine.then_some(*finding).ok_or(Rejection::BadSignature)
+            Self::Sworn { finding, jurors } => finding.signed_by(network, jurors.iter()),
+            Self::Oaths { finding, jurors } => {
+                finding.signed_by(network, jurors.iter().map(|(juror, oath)| (juror, &oath.by_node)))
             }
         }
     }
@@ -105,7 +146,7 @@ impl Accusation {
     ) -> Result<(PublicKey, Offence), Rejection> {
         let accused = match self {
             Self::Proved(verdict) => verdict.task.member(verdict.culprit).map(|member| member.id),
-            Self::Sworn { finding, .. } => Some(finding.culprit),
+            Self::Sworn { finding, .. } | Self::Oaths { finding, .. } => Some(finding.culprit),
             Self::TwoBallots(both) => Some(both.voter()),
             Self::Breach(breach) => Some(breach.warrant.signer),
         };
@@ -113,7 +154,17 @@ impl Accusation {
         match self {
             Self::Proved(verdict) if !state.hears(verdict) => return Err(Rejection::Outdated),
             Self::TwoBallots(both) if !state.council().is_about(network, both) => return Err(Rejection::Outdated),
+            Self::Sworn { .. } if state.rules() >= Rules(3) => return Err(Rejection::Outdated),
             Self::Proved(_) | Self::TwoBallots(_) | Self::Breach(_) => {}
+            Self::Oaths { finding, jurors } => {
+                let (jury, digest) = (state.jury(&accused)?, finding.digest(network));
+                for (juror, oath) in jurors {
+                    let seat = jury.seat_of(juror).ok_or(Rejection::NotAMember)?;
+                    if !jury.members[seat].epoch_key.signed(&digest, &oath.by_seat) {
+                        return Err(Rejection::BadSignature);
+                    }
+                }
+            }
             Self::Sworn { jurors, .. } => {
                 let jury = state.jury(&accused)?;
                 jurors.keys().try_for_each(|juror| jury.seat_of(juror).map(drop).ok_or(Rejection::NotAMember))?;

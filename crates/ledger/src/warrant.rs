@@ -109,6 +109,9 @@ fn read_head(entry: &[u8], rules: Rules) -> Result<Option<Item>, NoItem> {
     } else if rules == Rules(2) && matches!(entry, [0, 33..=u8::MAX, ..] | [0, 16 | 27, 10..=u8::MAX, ..]) {
         // The second had 33 and 10.
         return Err(NoItem);
+    } else if rules < Rules(3) && matches!(entry, [0, 8, 4..=u8::MAX, ..]) {
+        // Both had four kinds of accusation.
+        return Err(NoItem);
     }
     let mut reader = Reader { rest: head(entry), ran_out: false };
     match Item::deserialize_reader(&mut reader) {
@@ -139,6 +142,9 @@ fn is_forged(network: &Network, entry: &Entry) -> bool {
         Entry::Verdict(Accusation::Sworn { finding, jurors }) => jurors
             .first_key_value()
             .is_some_and(|(juror, signature)| !juror.signed(&finding.digest(network), signature)),
+        Entry::Verdict(Accusation::Oaths { finding, jurors }) => {
+            jurors.first_key_value().is_some_and(|(juror, oath)| !juror.signed(&finding.digest(network), &oath.by_node))
+        }
         _ => false,
     }
 }

@@ -3,20 +3,19 @@
 //! Whoever holds true evidence keeps it on disk and goes on until the log names the culprit, through lost messages,
 //! redrawn committees and its own restarts. So one honest finder is enough, however long the evidence.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use ledgerline_client::wire::{self, Exhibit, Judge};
-use ledgerline_committee::{Committee, PublicKey, Signature, Verdict};
+use ledgerline_committee::{Committee, PublicKey, Verdict};
 use ledgerline_disk::{FileError, Found};
-use ledgerline_ledger::{Accusation, Entry, Finding, Snapshot, Statement};
+use ledgerline_ledger::{Accusation, Entry, Finding, Oath, Snapshot, Statement};
 use ledgerline_sharing::Digest;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use crate::quorum::Quorum;
 use crate::{Node, NodeError, blocking, lock};
 
 const EVIDENCE: &str = "evidence";
@@ -94,11 +93,12 @@ impl Court {
 
     /// Checks another node's evidence, keeps it, and signs what it shows. The juror then accuses too, so that a liar cannot have it
     /// check evidence against itself for ever.
-    pub async fn judge(self: &Arc<Self>, from: PublicKey, Judge(verdict): Judge) -> Option<Signature> {
+    pub async fn judge(self: &Arc<Self>, from: PublicKey, Judge(verdict): Judge) -> Option<Oath> {
         let current = self.node.replica().current();
         let culprit = verdict.task.member(verdict.culprit)?.id;
         current.state.roster().node(&from).and(current.state.roster().node(&culprit))?;
-        current.state.jury(&culprit).ok()?.seat_of(&self.node.id()).filter(|_| !is_closed(&current, &verdict))?;
+        let jury = current.state.jury(&culprit).ok().filter(|_| !is_closed(&current, &verdict))?;
+        let keys = self.node.keys().behind(&jury.members[jury.seat_of(&self.node.id())?].epoch_key)?;
         let (court, turn) = (self.clone(), self.hearing.clone().acquire_owned().await);
         // All of this happens even if the caller hangs up.
         blocking(move || {
@@ -111,7 +111,7 @@ impl Court {
             let is_only = *lock(&court.sworn).entry((from, culprit)).or_insert(finding.evidence) == finding.evidence;
             let is_kept = is_only && court.keep(&verdict, &finding);
             court.accuse(verdict);
-            is_kept.then(|| court.node.keys().signing.sign(&finding.digest(network)))
+            is_kept.then(|| Oath::new(&keys, &finding.digest(network)))
         })
         .await
     }
@@ -165,21 +165,21 @@ impl Court {
     /// Shows the evidence to the culprit's present jury, until t+1 of them have signed.
     async fn poll_jury(&self, verdict: &Arc<Verdict>, finding: Finding) -> Option<Accusation> {
         let jury: Committee = self.node.replica().current().state.jury(&finding.culprit).ok()?.clone();
-        let mut sworn = Quorum::new(&jury, finding.digest(self.node.network()), jury.t() + 1);
+        let digest = finding.digest(self.node.network());
         let (follower, juror) = (self.node.follower(), |seat: usize| jury.members[seat].id);
         let ask = async |seat: usize| {
             let reply =
                 wire::call(follower.endpoint(), follower.peer(&juror(seat))?, Judge(verdict.clone()), PATIENCE).await;
-            Some((seat, reply.ok()??))
+            Some((juror(seat), reply.ok()?.filter(|oath| oath.is_by(&jury.members[seat], &digest))?))
         };
         // Each call holds a copy of the evidence. Of 2t+1 jurors, t+1 are honest.
         let calls = Vec::from_iter((0..jury.n()).filter(|&seat| juror(seat) != finding.culprit).map(ask));
         let mut replies = stream::iter(calls).buffer_unordered(jury.quorum());
-        while !sworn.is_reached() {
-            sworn.count(replies.next().await?);
+        let mut jurors = BTreeMap::new();
+        while jurors.len() <= jury.t() {
+            jurors.extend(replies.next().await?);
         }
-        let jurors = sworn.signatures::<Vec<_>>().into_iter().map(|(seat, it)| (juror(seat.into()), it)).collect();
-        Some(Accusation::Sworn { finding, jurors })
+        Some(Accusation::Oaths { finding, jurors })
     }
 }
 

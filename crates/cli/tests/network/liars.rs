@@ -76,6 +76,16 @@ liars! {
     a_member_that_shirks_its_turns_stops_nothing: "shirker" => None,
 }
 
+/// One seat lies, and two other nodes have been in its hands before.
+#[test]
+fn a_liar_with_the_signing_keys_of_a_jury_names_nobody() {
+    let network = Cooperative::up(FOUR);
+    network.corrupt(1, "perjurer --with 2,3");
+    let tries = || crate::jobs::logged(&network, [1], "it has sworn falsely").len();
+    eventually("the log has judged its word", || tries() == 2 || !named(&network).is_empty());
+    assert_eq!(named(&network), [].into());
+}
+
 #[test]
 fn members_that_were_named_and_mended_make_up_the_quorum() {
     let (network, mut books) = (Cooperative::up(FOUR), Books::default());

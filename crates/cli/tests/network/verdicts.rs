@@ -100,7 +100,7 @@ async fn long_evidence_that_reaches_one_juror_is_sworn_to_and_can_be_rechecked()
     let framing = Arc::new(Verdict { culprit: 2, ..Verdict::clone(&genuine) });
     assert_eq!((show(3, framing).await, show(3, genuine.clone()).await), (None, None), "a slanderer gets one try");
     let finding = Finding::of(client.network(), &genuine).unwrap();
-    assert!(juror.key.signed(&finding.digest(client.network()), &show(2, genuine).await.unwrap()));
+    assert!(show(2, genuine).await.unwrap().is_by(&keys[0].member(), &finding.digest(client.network())));
 
     eventually("the log has the verdict", || !network.run(&["verdicts"]).ok().is_empty());
     let named = network.run(&["verdicts"]).ok().remove(0);

@@ -1,8 +1,8 @@
 //! Entries that only their signatures give away, so that each costs a check.
 
-use ledgerline_committee::SigningKey;
+use ledgerline_committee::{EpochSecret, Keys, SigningKey};
 use ledgerline_ledger::{
-    Accusation, Batch, Dated, DatedSignature, Entry, Finding, Network, Role, Signed, Snapshot, Vouch,
+    Accusation, Batch, Dated, DatedSignature, Entry, Finding, Network, Oath, Role, Signed, Snapshot, Vouch,
 };
 use ledgerline_sharing::{Digest, Prg, Seed};
 
@@ -12,6 +12,7 @@ pub(crate) fn forgeries(network: &Network, current: &Snapshot) -> impl Iterator<
     let (forger, partition) = (SigningKey::new(&coins.seed()), current.state.partitions().next().cloned());
     // It is well formed, and so is checked to the end.
     let signature = forger.sign(&Digest::default());
+    let oath = Oath::new(&Keys { signing: forger, epoch: EpochSecret::new(&Seed([0; 32])) }, &Digest::default());
     (0..3).cycle().map_while(move |kind| {
         let (partition, novelty) = (partition.as_ref()?, Digest(coins.bytes()));
         let members = &partition.committee.members;
@@ -33,13 +34,13 @@ pub(crate) fn forgeries(network: &Network, current: &Snapshot) -> impl Iterator<
                     .map(|seat| (seat, DatedSignature { made_ms: u64::MAX, signature }))
                     .collect(),
             }),
-            _ => Entry::Verdict(Accusation::Sworn {
+            _ => Entry::Verdict(Accusation::Oaths {
                 finding: Finding {
                     culprit: members[0].id,
                     offence: ledgerline_committee::Offence::WrongProduct,
                     evidence: novelty,
                 },
-                jurors: members[1..].iter().map(|member| (member.id, signature)).collect(),
+                jurors: members[1..].iter().map(|member| (member.id, oath)).collect(),
             }),
         })
     })

@@ -151,8 +151,7 @@ impl Walk {
                     evidence: Digest::default(),
                 };
                 let finding = self.damaged(finding);
-                let jurors = members.iter().map(|key| (key.public(), key.sign(&finding.digest(&self.log.network))));
-                Entry::Verdict(Accusation::Sworn { finding, jurors: jurors.collect() })
+                crate::verdicts::sworn(&self.log, finding, finding, &members)
             }
         })
     }
