@@ -354,7 +354,7 @@ impl Tasks {
         loop {
             let more = |current: &Arc<Snapshot>| (current.state.verdicts().len() > known).then(|| current.clone());
             let current = self.node.replica().until(more).await;
-            current.state.verdicts()[known..].iter().for_each(|named| _ = self.bench().name(named.node));
+            current.state.verdicts()[known..].iter().for_each(|named| self.bench().name(named.node));
             known = current.state.verdicts().len();
         }
     }

@@ -32,15 +32,13 @@ struct Opinion {
 }
 
 impl Bench {
-    /// Notes a checked verdict on a node, which is also a strike. Returns whether it is the first.
-    pub fn name(&self, node: PublicKey) -> bool {
+    /// Notes a checked verdict on a node, which is also a strike.
+    pub fn name(&self, node: PublicKey) {
         let number = self.strike(node);
         let mut opinion = self.opinion();
-        let is_first = opinion.named.insert(node, number).is_none();
-        if is_first {
+        if opinion.named.insert(node, number).is_none() {
             opinion.needed.clear();
         }
-        is_first
     }
 
     /// Whether a member has no turn to conduct: it is among the last t of its committee to be named. If more have been, the

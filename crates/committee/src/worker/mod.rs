@@ -70,7 +70,7 @@ pub enum Event<O> {
         /// This member's result.
         output: O,
     },
-    /// A liar that this node had not yet named. The verdict has been checked, and belongs in the log.
+    /// A liar that this worker had not yet reported. The verdict has been checked, and belongs in the log.
     Verdict(Box<Verdict>),
     /// Enough members answer, but too few trusted ones hold the same inputs: have those made again.
     Lacking,
@@ -138,6 +138,8 @@ pub struct Worker<P: Program> {
     hopeless: BTreeSet<Place>,
     /// Those who have sent a false verdict. Checking one can cost far more than sending it, so they get one try.
     slanderers: BTreeSet<Place>,
+    /// The liars that it has reported. The bench does not say, since the log may never have got an earlier task's evidence.
+    reported: BTreeSet<PublicKey>,
     notices: Notices,
     backlog: Backlog,
     to_self: VecDeque<Message>,
@@ -167,6 +169,7 @@ impl<P: Program> Worker<P> {
             resting: false,
             hopeless: BTreeSet::new(),
             slanderers: BTreeSet::new(),
+            reported: BTreeSet::new(),
             notices: Notices::default(),
             backlog: Backlog::default(),
             to_self: VecDeque::new(),
@@ -479,7 +482,8 @@ impl<P: Program> Worker<P> {
             self.slanderers.extend(Some(from).filter(|&from| from != self.me));
             return;
         }
-        if self.host.bench.name(culprit.id) {
+        self.host.bench.name(culprit.id);
+        if self.reported.insert(culprit.id) {
             self.events.push_back(Event::Verdict(Box::new(verdict.clone())));
         }
         // The fewest senders may be unable to do without a liar, however often it is named.

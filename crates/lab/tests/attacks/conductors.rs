@@ -60,7 +60,7 @@ fn with_named(cast: &Cast, named: &[Place]) -> Stage {
     let mut stage = Stage::multiplying(cast);
     for member in cast.members() {
         let bench = Bench::default();
-        named.iter().for_each(|&place| _ = bench.name(cast.task.committee.members[place].id));
+        named.iter().for_each(|&place| bench.name(cast.task.committee.members[place].id));
         stage.sim.set_bench(member, bench);
     }
     stage
