@@ -26,12 +26,14 @@ fn megabytes(network: &Cooperative, index: usize) -> u64 {
 }
 
 fn restart_with(network: &Cooperative, index: usize, memory_gb: Option<f64>) {
+    stop_and_limit(network, index, Limits { memory_gb, ..Limits::default() });
+    network.local("start", &index.to_string()).ok();
+}
+
+fn stop_and_limit(network: &Cooperative, index: usize, limits: Limits) {
     let folder = folders(network.dir()).unwrap().swap_remove(index);
     network.kill(&[index]);
-    folder
-        .configure(&Config { limits: Limits { memory_gb, ..Limits::default() }, ..folder.config().unwrap() })
-        .unwrap();
-    network.local("start", &index.to_string()).ok();
+    folder.configure(&Config { limits, ..folder.config().unwrap() }).unwrap();
 }
 
 #[test]
@@ -58,6 +60,19 @@ fn sums_that_are_all_on_disk_give_the_same_answer_though_a_member_must_have_them
     question.check(&network, &job, &rows);
     assert!(members[2..].iter().all(|&index| !logged(&network, [index], "sums go to disk").is_empty()));
     assert!(network.run(&["verdicts"]).ok().is_empty());
+}
+
+#[test]
+fn a_member_with_room_for_its_sums_neither_in_memory_nor_on_disk_leaves_the_job_to_the_others() {
+    let ((network, rows), question) = (loaded("--nodes 4 --grace 10m", 500), Quantiles(2));
+    stop_and_limit(&network, 0, Limits { disk_gb: Some(1e-9), ..Limits::default() });
+    network.corrupt(0, &format!("{HONEST} --room 0"));
+    // A member that has just started may be left out of a job.
+    eventually("it gives a job up", || {
+        question.check(&network, &question.begin(&network), &rows);
+        !logged(&network, [0], GIVES_UP).is_empty()
+    });
+    assert!(logged(&network, 1..4, GIVES_UP).is_empty());
 }
 
 #[test]

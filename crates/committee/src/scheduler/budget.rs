@@ -47,7 +47,7 @@ pub struct Share {
     pub floor: usize,
     /// It has up to this while the budget lasts.
     pub room: usize,
-    /// Attempts that others have begun, or have long waited to begin, are joined up to this.
+    /// Attempts that others have begun, or have long waited to begin, are joined up to this. What a disk has no room for stays up to this.
     pub ceiling: usize,
 }
 
@@ -85,8 +85,8 @@ impl Use {
             Self::ClientFrames => [8, 128, 128],
             Self::EarlyWords => [16, 192, 192],
             Self::Finished => [0, 96, 96],
-            Self::Uploads => [8, 64, 64],
-            Self::Results => [0, 96, 96],
+            Self::Uploads => [8, 64, 224],
+            Self::Results => [0, 96, 352],
             Self::Parts => [7, 96, 96],
             Self::SendQueues => [1, 192, 192],
         };
@@ -112,6 +112,7 @@ const _: () = {
     let (jobs, left_by_jobs) = (Use::Work(Class::Job).share(), Use::Finished.share().room + Use::Results.share().room);
     assert!(UNCOUNTED + TOTAL <= NODE);
     assert!(floors + widest <= TOTAL, "each use can reach its ceiling while the others keep their floors");
+    assert!(floors + Use::Uploads.share().ceiling + Use::Results.share().ceiling <= TOTAL, "a full disk strikes both");
     assert!(WINDOW + SLACK <= jobs.room);
     assert!(floors + WINDOW + left_by_jobs <= TOTAL, "what earlier chunks have left hardly narrows the window");
 };

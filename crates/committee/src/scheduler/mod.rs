@@ -97,6 +97,11 @@ impl Scheduler {
         grant
     }
 
+    /// How many bytes a use holds.
+    pub fn held(&self, purpose: Use) -> usize {
+        *self.books().held.of(purpose)
+    }
+
     /// How many more bytes a use has room for.
     pub fn spare(&self, purpose: Use) -> usize {
         self.books().held.spare(purpose, purpose.share().room)

@@ -189,6 +189,9 @@ impl Desk {
         })?;
         self.check_space(&manifest)?;
         let shares = self.attic.stow(shares);
+        if self.attic.overflows() {
+            return Err(Refusal::DiskFull);
+        }
         Ok(Piece { index: piece as usize, papers: Papers { manifest, tags, dealings: Vec::new() }, dealing, shares })
     }
 

@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 
-use ledgerline_committee::budget::Use;
+use ledgerline_committee::budget::{Share, Use};
 use ledgerline_committee::{Grant, Scheduler};
 use ledgerline_disk::{File, Result};
 use ledgerline_engine::Summed;
@@ -105,7 +105,13 @@ impl Attic {
         })
     }
 
-    /// It may block. What the disk does not take stays in memory all the same, for which the node has [another limit](super::pressure).
+    /// Whether the disk has left more in memory than the budget can make way for. A smaller room has a ceiling in proportion.
+    pub fn overflows(&self) -> bool {
+        let Share { room, ceiling, .. } = self.purpose.share();
+        self.scheduler.held(self.purpose) as u64 > ceiling as u64 * (room as u64 - self.unused) / room as u64
+    }
+
+    /// It may block. What the disk does not take stays in memory all the same, so somebody must see whether it [overflows](Self::overflows).
     pub fn stow<T: Stow>(self: &Arc<Self>, result: T) -> Stowed<T> {
         self.place(result).0
     }
@@ -234,6 +240,20 @@ mod tests {
         assert_eq!(std::collections::BTreeSet::from_iter(seen.chunks(8)).len(), 1024);
         file(&attic).file.write_at(8, &[seen[8] ^ 1]).unwrap();
         assert!(one.fetch().is_none() && other.fetch().is_some());
+    }
+
+    #[test]
+    fn beside_a_full_disk_it_overflows_only_beyond_its_ceiling_and_until_that_is_dropped() {
+        for purpose in [Use::Results, Use::Uploads] {
+            let (scheduler, Share { room, ceiling, .. }) = (Scheduler::default(), purpose.share());
+            let attic = Attic::new(scheduler.clone(), purpose, room as u64, scratch_file, || 0);
+            let _within = (scheduler.charge(purpose, ceiling - 8), attic.stow(shares(1, 1)));
+            assert!(!attic.overflows());
+            let beyond = attic.stow(shares(2, 1));
+            assert!(attic.overflows());
+            drop(beyond);
+            assert!(!attic.overflows());
+        }
     }
 
     #[test]

@@ -57,7 +57,7 @@ impl Uploads {
     }
 }
 
-/// Gives up the heaviest job for as long as jobs leave the node short of memory.
+/// Gives up the heaviest job for as long as jobs leave the node short of memory, or their results overflow for want of room on the disk.
 pub(super) async fn watch(jobs: Arc<Jobs>, intake: Arc<Intake>, mut suspects: Suspects) {
     // Simulated nodes share a process.
     if ledgerline_net::simulator::installed().is_some() {
@@ -73,9 +73,9 @@ pub(super) async fn watch(jobs: Arc<Jobs>, intake: Arc<Intake>, mut suspects: Su
         let is_suspect = |given_up| is_short || given_up == Some(Hindrance::Memory);
         suspects.note(works().iter().filter(|it| is_suspect(it.hindrance())).map(|it| it.id).collect()).await;
         let pooled = uploads.explain(intake.pooled_bytes(), Instant::now());
-        let is_for_jobs = || memory::is_short(jobs.memory, pooled);
+        let is_for_jobs = || jobs.attic.overflows() || (is_short && memory::is_short(jobs.memory, pooled));
         let heaviest = works().into_iter().filter(|it| it.hindrance().is_none()).max_by_key(|it| it.request.weight);
-        if let Some(work) = heaviest.filter(|_| is_short && Instant::now() >= next && is_for_jobs()) {
+        if let Some(work) = heaviest.filter(|_| Instant::now() >= next && is_for_jobs()) {
             blocking(memory::give_back).await;
             if is_for_jobs() {
                 work.give_up(Hindrance::Memory);
