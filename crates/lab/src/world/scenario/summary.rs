@@ -46,9 +46,10 @@ impl Scenario {
     }
 
     /// On a calm network a query is asked before its summary is made, after that, and after a repair that erases a driver.
-    pub(super) fn summarising(seats: usize, trips: usize) -> Self {
+    pub(super) fn summarising(liar: Option<Kind>, seats: usize, trips: usize) -> Self {
         let calm = Self::calm(seats, vec![HOME_LINE; seats + 1], SECOND * 360_000);
         let mut scenario = Self { partition_rows: 3 * trips as u64, ..calm };
+        scenario.liars.extend((0..seats / 3).filter_map(|node| Some((node, liar?))));
         scenario.load(trips / 64, 64);
         let ask = |phase| [Step::Phase(phase), ASK, Step::Settle];
         scenario.at(Duration::ZERO, ask("scanned"));
