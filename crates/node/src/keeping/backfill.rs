@@ -3,6 +3,8 @@
 //! Every member reads the same state, so all take up the same batch. Whoever conducted its sealing gathers the signatures. Members
 //! that were left out are then [topped up](super::derived). Nothing of an unfinished batch outlives the process.
 
+mod tries;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -15,6 +17,7 @@ use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::tries::Tries;
 use super::deriving::{Deriving, Step};
 use super::dock::Dock;
 use super::recipe::Due;
@@ -26,9 +29,8 @@ use crate::{blocking, lock};
 
 /// A batch that t+1 members are said to hold is made again only if they have failed for this long to rescue it.
 const FOR_A_RESCUE: Duration = Duration::from_secs(120);
-/// How long the sealing may come to nothing before all is done again. Each time doubles it.
+/// How long the sealing may come to nothing before it is [tried again](tries).
 const FIRST_PATIENCE: Duration = Duration::from_secs(20);
-const LONGEST_PATIENCE: Duration = Duration::from_secs(3600);
 
 /// What each conductor has had sealed.
 #[derive(Default)]
@@ -125,7 +127,7 @@ impl Keeper {
 
     /// Works towards one part after another, and then the sealing, for ever.
     async fn work_through(&self, deriving: &Arc<Deriving>, workers: &mut Vec<Running<Shares>>) {
-        let (sealing, mut patience) = (workers.len(), FIRST_PATIENCE);
+        let (sealing, mut tries) = (workers.len(), Tries::default());
         let (mut wanted, mut begun) = (Vec::from_iter((0..=sealing).map(|step| !deriving.has(step))), None);
         let mut deadline = None;
         loop {
@@ -138,15 +140,17 @@ impl Keeper {
                 begun = Some(next);
             }
             if deadline.is_none() && !wanted[..sealing].contains(&true) {
-                deadline = Some(Instant::now() + patience);
+                deadline = Some(Instant::now() + tries.patience(self.seat.committee.t()));
             }
             let reports = select_all(workers.iter_mut().map(|worker| Box::pin(worker.next())));
             let (report, step) = tokio::select! {
                 biased;
                 () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
                     // The sealing is cheap, so it has a second chance by itself.
-                    wanted[if patience == FIRST_PATIENCE { sealing } else { 0 }..].fill(true);
-                    (begun, deadline, patience) = (None, None, LONGEST_PATIENCE.min(2 * patience));
+                    let first = if tries.is_empty() { sealing } else { 0 };
+                    tries.add(!wanted[sealing]);
+                    wanted[first..].fill(true);
+                    (begun, deadline) = (None, None);
                     continue;
                 }
                 (report, step, _) = reports => (report, step),
