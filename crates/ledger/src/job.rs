@@ -119,11 +119,6 @@ impl Job {
         Lane::of(self.request.weight)
     }
 
-    /// How many members have given it up since it last began to run.
-    pub fn given_up_by(&self) -> usize {
-        self.unable.values().map(|(_, seats)| seats.count()).sum()
-    }
-
     /// Whether it is admitted, and may not begin until it has passed the sums test.
     pub fn awaits_test(&self) -> bool {
         matches!(self.testing, Testing::Due | Testing::Begun)

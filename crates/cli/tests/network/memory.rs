@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_cli::local::folders;
 use ledgerline_committee::SigningKey;
-use ledgerline_ledger::{Entry, Event, Hindrance, Inability, Job, PartitionId, Signed, Snapshot, Volumes};
+use ledgerline_ledger::{Entry, Event, Hindrance, Inability, PartitionId, Signed, Snapshot, Volumes};
 use ledgerline_node::{Config, Limits};
 
 use crate::harness::{Cooperative, eventually, in_time};
@@ -104,6 +104,14 @@ fn a_job_whose_messages_no_link_carries_is_refused_with_the_reason_and_the_next_
     assert_eq!(network.totals(), totals(&rows));
 }
 
+#[test]
+fn and_so_is_one_that_just_t_plus_one_honest_members_find_too_long_as_it_is_opened() {
+    let (network, rows) = loaded("--nodes 4", 500);
+    (0..2).for_each(|index| network.corrupt(index, &format!("{HONEST} --longest 100000")));
+    network.run(&["query", &Quantiles(8).sql(), "--timeout", "600s"]).fails(3, "longer than their links carry");
+    assert_eq!(network.totals(), totals(&rows));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_round_that_a_liar_and_an_honest_member_gave_up_as_it_was_opened_reaches_the_log_once_that_member_can_do_it()
 {
@@ -112,10 +120,8 @@ async fn a_round_that_a_liar_and_an_honest_member_gave_up_as_it_was_opened_reach
     network.kill(&[1]);
     let (client, job) = (connect(&network).await, Quantiles(8).begin(&network));
     eventually("it gives the job up", || !logged(&network, [0], GIVES_UP).is_empty());
-    // The refusal gives the reason of whoever is last to give the job up, so the log must have the member's word first.
-    let is_due = |job: &&Job| job.is_being_opened() && job.given_up_by() == 1;
-    let opened = |now: &Arc<Snapshot>| now.state.jobs().open().iter().find(is_due).map(|it| it.id);
-    let id = in_time("it is given up as it is being opened", client.replica().until(opened)).await;
+    let opened = |now: &Arc<Snapshot>| now.state.jobs().open().iter().find(|it| it.is_being_opened()).map(|it| it.id);
+    let id = in_time("it is being opened", client.replica().until(opened)).await;
 
     let liar = SigningKey::new(&folders(network.dir()).unwrap()[1].identity().unwrap());
     let word = Inability { job: id, partition: PartitionId(0), tenure: 0, hindrance: Hindrance::Memory };
@@ -124,7 +130,9 @@ async fn a_round_that_a_liar_and_an_honest_member_gave_up_as_it_was_opened_reach
     in_time("it is postponed", client.replica().until(|now| now.state.jobs().get(&id)?.postponed_until_ms())).await;
     restart_with(&network, 0, None);
     assert_eq!(network.totals(), totals(&rows));
-    network.run(&["result", &job, "--timeout", "600s"]).fails(3, "it takes more memory than they have");
+    let refused = network.run(&["result", &job, "--timeout", "600s"]);
+    refused.fails(3, "it takes more memory than they have");
+    refused.fails(3, "longer than their links carry");
     let record = client.replica().until(|now| now.state.jobs().finished(&id).map(|it| it.record));
     let (history, index) = Volumes::locate(in_time("the client sees its end", record).await);
     let end = in_time("a node has its end", client.follower().records(history, index, 1)).await.remove(0);
