@@ -176,7 +176,12 @@ impl Rejoin {
         let (client, output) = (home.client(&anonymous()), options.output());
         let work = async {
             client.ready().await;
-            let unknown = || Failure::BadInput(format!("the log has no job {}", self.job));
+            let unknown = || {
+                Failure::BadInput(format!(
+                    "the log has no job {}. If its question timed out on the way, run this with the folder that asked it, which sends it again",
+                    self.job
+                ))
+            };
             let untaken = |why| {
                 let reason = format!("the log has not taken its request: {why}");
                 output.record(&json!({"event": "refused", "reason": reason}));
@@ -210,9 +215,9 @@ impl Asking {
             let drops_thin = is_reviewed && matches!(self.thin, Some(Remedy::Drop));
             let question = if drops_thin { question.clone().dropping_thin() } else { question.clone() };
             if self.explain {
-                return explain(&client, &question, output)
+                return explain(&client, &question, version, output)
                     .await
-                    .map_err(|refusal| refuse(refusal.into(), &question, output));
+                    .map_err(|why| refuse(why, &question, output));
             }
             self.submit(&client, (home, &key), (question.clone(), version), &sent, output).await.map_err(|why| {
                 match (why, plan.class()) {
@@ -402,8 +407,8 @@ async fn follow_fresh(
 }
 
 fn show_earlier(rows: &Rows, since: Option<u64>, earlier: &Earlier, output: Output) {
-    if let Some(since @ 1..) =
-        since.filter(|_| rows.rows.is_empty() && !rows.withheld.is_empty() && rows.withheld_small.is_empty())
+    let has_small = rows.withheld_partly_small || !rows.withheld_small.is_empty();
+    if let Some(since @ 1..) = since.filter(|_| rows.is_all_withheld && !has_small && !rows.withheld_thin().is_empty())
     {
         output.say(format!(
             "\nNo figure is shown. Only drivers who have saved a trip since version {since} are new: earlier answers have \
@@ -507,7 +512,7 @@ fn is_a_mistake(refusal: &Refusal) -> bool {
     match refusal {
         Refusal::OfQuestion { why, .. } => is_a_mistake(why),
         SinglesOut(_) | Extreme(_) | TooFewDrivers(_) | Uncertain(_) | ForeignOutputs => false,
-        TooIntricate | TooLarge { .. } | Refusal::Grid { .. } | TooWide => false,
+        TooIntricate | TooLarge { .. } | Refusal::Grid { .. } | Refusal::Rounding(_) | TooWide => false,
         _ => true,
     }
 }

@@ -353,6 +353,8 @@ impl State {
             return Err(Rejection::UnknownVersion(dropped));
         } else if let Some(why) = self.exclusions.bars(version.unwrap_or(self.next()), without_lost) {
             return Err(Rejection::Barred(why));
+        } else if self.may_have_run(network, request) {
+            return Err(Rejection::Barred(crate::Abort::MayHaveRun));
         }
         let (reviewers, present) = (self.reviewers(network), self.present(network, now));
         Arc::make_mut(&mut self.jobs).ask(request.id(network), request, vouchers, &reviewers, present)?;
@@ -373,6 +375,7 @@ impl State {
             return Ok(self.conclude_test(network, now, job, outcome));
         } else if let Answer::Published(_) = outcome.answer {
             Arc::make_mut(&mut self.jobs).keep(outcome.version);
+            self.keep_since(outcome.version, self.jobs.since(&outcome.job));
         }
         Ok(self.close(network, now, outcome.job, Event::Answered(outcome.clone())))
     }
@@ -398,7 +401,8 @@ impl State {
         } else if self.jobs.get(&job).is_some_and(|job| job.analyst == signed.signer && job.is_being_opened()) {
             return Err(Rejection::BeingOpened);
         }
-        let version = Arc::make_mut(&mut self.jobs).withdraw(&job, signed.signer)?;
+        let present = self.present(network, now);
+        let version = Arc::make_mut(&mut self.jobs).withdraw(&job, signed.signer, present)?;
         Ok(self.close(network, now, job, Event::Cancelled { job, version, opened: self.jobs.opened(&job) }))
     }
 
@@ -421,7 +425,8 @@ impl State {
         } else if self.postpone(network, now, job) {
             return Ok(None);
         }
-        let (version, why) = Arc::make_mut(&mut self.jobs).abort(&job, now)?;
+        let present = self.present(network, now);
+        let (version, why) = Arc::make_mut(&mut self.jobs).abort(&job, now, present)?;
         let why = self.with_all_hindrances(&job, why);
         Ok(self.close(network, now, job, Event::Aborted { job, version, why, opened: self.jobs.opened(&job) }))
     }
