@@ -1,6 +1,6 @@
 # OP11. A node whose `data` was emptied while it ran never recovered
 
-**Status:** partly fixed
+**Status:** fixed, but for P50
 
 **Found by.** A test of the operator's tools.
 
@@ -11,7 +11,7 @@
 **Fix.** It watches those too, and starts again. If only one of them is gone it recovers. If all is, it waits and says what to do, which is [P50](P50-emptied-data.md).
 
 **What failed.** Starting afresh then too, since no disk had come or gone. But `mv data/* NEW_DISK` looks the same, and in a test of the fix the mounts that followed hid 40 acknowledged trips.
-Taking a folder with only `council` in it for an empty one left a node of the simulator's `siege` waiting for good, and was undone. So, by reading, a councillor that makes that folder again within the second still starts afresh.
+Taking a folder with only `council` in it for an empty one left a node of the simulator's `siege` waiting for good, and was undone. [OP16](OP16-deleted-seat.md) has what came of that.
 
 **Test.** `the_data_outlives_the_emptying_of_each_running_member_in_turn` in `network/disks.rs`.
 

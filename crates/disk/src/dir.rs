@@ -79,6 +79,11 @@ impl Dir {
         self.is_in_place()?.then_some(()).ok_or_else(moved)
     }
 
+    /// Whether it is known not to.
+    pub fn is_displaced(&self) -> bool {
+        matches!(self.is_in_place(), Ok(false))
+    }
+
     /// Whether both are reached through one mount of one file system.
     pub fn shares_mount_with(&self, other: &Self) -> bool {
         self.identity.0 == other.identity.0 && self.mount() == other.mount()

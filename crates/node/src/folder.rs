@@ -14,6 +14,7 @@
 //! upgrade                                                  the groups' signatures for a switch that the log could not be told of
 //! lock                                                     held, with its process id, by the node that runs
 //! data-is-mounted                                          there while `data` is on a disk of its own
+//! data-was-emptied                                         there if `data` was emptied under the running node, until it starts
 //! data/                                                    all that it learns; may be lost or rolled back
 //! ```
 

@@ -2,26 +2,33 @@
 //!
 //! A wiped node must start afresh by itself. One that started under a late disk would save trips where the mount then hides them.
 //! So while `data` is on a disk of its own, an empty file says so both in it and beside it.
+//! Files that are moved out from under a running node may be on their way to such a disk, so another notes that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_disk::{Dir, FileError};
 use tokio::time::sleep;
 
 use crate::keyring::EPOCH_KEYS;
+use crate::owner::is_owned;
 use crate::seat::SEATS;
 use crate::{Folder, NodeError, blocking};
 
 const MARK: &str = "data-is-mounted";
+const EMPTIED: &str = "data-was-emptied";
+/// The files that the node keeps open, and syncs without looking whether they still have a name.
+const OPEN_FILES: [&str; 2] = ["log/blocks", "log/vouched"];
 const LOOK: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Data {
     /// It holds what the node has, even if that is nothing.
     Ready,
-    /// It is there and empty, though the node has run.
+    /// It is there, with neither log nor shares nor its owner's mark, though the node has run.
     Empty,
+    /// It lost that mark while the node ran. What it has may have been written since.
+    Emptied,
     /// It was on a disk of its own, and that is not there.
     Unmounted,
 }
@@ -31,11 +38,18 @@ impl Folder {
     pub fn accept_data(&self) -> Result<(), FileError> {
         self.check_owner()?;
         let node = Dir::open(self.path())?;
-        mark(&node, &node.make_folder("data")?)
+        let data = node.make_folder("data")?;
+        if node.has("charter")? && has_run(&node)? {
+            data.make_folder("log")?;
+        }
+        mark(&node, &data)
     }
 }
 
 fn mark(node: &Dir, data: &Dir) -> Result<(), FileError> {
+    if node.has(EMPTIED)? {
+        node.remove(EMPTIED).and_then(|()| node.sync())?;
+    }
     let is_mounted = !data.shares_mount_with(node);
     // The mark inside comes first and goes last, so that a crash in between leaves nothing to wait for.
     for folder in if is_mounted { [data, node] } else { [node, data] } {
@@ -58,7 +72,9 @@ fn examine(node: &Dir) -> Result<Data, FileError> {
     Ok(match () {
         () if is_mount_point || data.has(MARK)? => Data::Ready,
         () if was_mounted => Data::Unmounted,
-        () if data.list()?.is_empty() && has_run(node)? => Data::Empty,
+        () if is_owned(&data)? => Data::Ready,
+        () if !data.has("log")? && !data.has(SEATS)? && has_run(node)? => Data::Empty,
+        () if node.has(EMPTIED)? => Data::Emptied,
         () => Data::Ready,
     })
 }
@@ -79,6 +95,11 @@ pub(crate) async fn await_data(folder: &Folder) -> Result<(), FileError> {
                 "waiting for a disk to be mounted at {}; if it was emptied on purpose, delete that folder",
                 folder.data().display()
             ),
+            Data::Emptied => tracing::error!(
+                "waiting for a disk to be mounted at {}, since files were taken from there; if none is coming, delete {}",
+                folder.data().display(),
+                node.path().join(EMPTIED).display()
+            ),
             Data::Unmounted => tracing::error!(
                 "waiting for the disk that `data` was on; if it is gone for good, delete {}",
                 node.path().join(MARK).display()
@@ -92,22 +113,56 @@ pub(crate) async fn await_data(folder: &Folder) -> Result<(), FileError> {
     mark(node, folder.data_dir()?)
 }
 
-/// Ends when `data`, or a folder in it that the node keeps open, is no longer the one that it opened.
-pub(crate) async fn watch(folder: Folder) -> Result<(), NodeError> {
-    let data = folder.data_dir()?;
-    let mut open = BTreeMap::from([("", data.clone())]);
-    loop {
-        let (data, mut seen) = (data.clone(), open);
-        let look = move || {
-            for name in ["log", SEATS] {
-                if let Ok(Some(inner)) = data.folder(name) {
-                    seen.entry(name).or_insert(inner);
-                }
+/// What a running node has seen in `data`.
+struct Sightings {
+    folder: Folder,
+    data: Dir,
+    folders: BTreeMap<&'static str, Dir>,
+    files: BTreeSet<&'static str>,
+    was_owned: bool,
+}
+
+impl Sightings {
+    /// Looks again, and says whether anything has gone. A call that fails shows nothing.
+    fn misses_any(&mut self) -> bool {
+        match is_owned(&self.data) {
+            Ok(true) => self.was_owned = true,
+            Ok(false) if self.was_owned => {
+                // Whoever deletes the node's folder must not find a new file in it.
+                let noted = self.folder.check_format().and_then(|()| self.folder.dir()?.overwrite(EMPTIED, &[]));
+                _ = noted.inspect_err(|error| tracing::warn!(%error, "cannot note that `data` was emptied"));
+                return true;
             }
-            seen.values().all(|it| !matches!(it.is_in_place(), Ok(false))).then_some(seen)
-        };
-        let Some(seen) = blocking(look).await else { break };
-        open = seen;
+            _ => {}
+        }
+        for name in ["log", SEATS] {
+            if let Ok(Some(inner)) = self.data.folder(name) {
+                self.folders.entry(name).or_insert(inner);
+            }
+        }
+        for name in OPEN_FILES {
+            match self.data.has(name) {
+                Ok(true) => _ = self.files.insert(name),
+                Ok(false) if self.files.contains(name) => return true,
+                _ => {}
+            }
+        }
+        self.folders.values().chain([&self.data]).any(Dir::is_displaced)
+    }
+}
+
+/// Ends when `data`, or anything in it that the node keeps open, is no longer what it opened.
+pub(crate) async fn watch(
+    folder: Folder,
+    misses_a_seat: impl Fn() -> bool + Clone + Send + 'static,
+) -> Result<(), NodeError> {
+    let (data, (folders, files, was_owned)) = (folder.data_dir()?.clone(), Default::default());
+    let mut seen = Sightings { folder, data, folders, files, was_owned };
+    loop {
+        let misses_a_seat = misses_a_seat.clone();
+        let look = move || (!seen.misses_any() && !misses_a_seat()).then_some(seen);
+        let Some(again) = blocking(look).await else { break };
+        seen = again;
         sleep(LOOK).await;
     }
     tracing::warn!("`data` was emptied, moved, deleted, unmounted or mounted over");
@@ -163,6 +218,34 @@ mod tests {
         assert_eq!(examine(node).unwrap(), Data::Ready);
     }
 
+    /// Runs a node's watch, and takes some of its files away after the first look.
+    async fn take_from_under(folder: &Folder, name: &str) {
+        let mut watching = std::pin::pin!(watch(folder.clone(), || false));
+        assert!(tokio::time::timeout(LOOK * 2, &mut watching).await.is_err());
+        std::fs::rename(folder.data().join(name), folder.path().join(name.replace('/', "-"))).unwrap();
+        assert!(matches!(tokio::time::timeout(LOOK * 5, watching).await, Ok(Err(NodeError::Moved))), "{name}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_whose_files_are_moved_away_one_by_one_waits_whatever_it_has_written_meanwhile() {
+        let (_scratch, folder) = node_that_has_run();
+        let (node, data) = (folder.dir().unwrap(), folder.data_dir().unwrap());
+        data.make_folder("council").unwrap();
+        assert_eq!(examine(node).unwrap(), Data::Empty);
+
+        data.create("owner-0", &[]).unwrap();
+        data.make_folder("log").unwrap().create("vouched", &[]).unwrap();
+        for name in ["log/vouched", "log"] {
+            take_from_under(&folder, name).await;
+            await_data(&folder).await.unwrap();
+        }
+        take_from_under(&folder, "owner-0").await;
+        assert_eq!(examine(node).unwrap(), Data::Emptied);
+        node.remove_folder("data").unwrap();
+        await_data(&Folder::new(folder.path().into())).await.unwrap();
+        assert_eq!(examine(node).unwrap(), Data::Ready);
+    }
+
     mod open_bugs {
         use super::*;
 
@@ -181,6 +264,6 @@ mod tests {
         folder.data_dir().unwrap();
         folder.dir().unwrap().set_aside("data").unwrap();
         folder.accept_data().unwrap();
-        assert!(matches!(watch(folder).await, Err(NodeError::Moved)));
+        assert!(matches!(watch(folder, || false).await, Err(NodeError::Moved)));
     }
 }

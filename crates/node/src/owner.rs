@@ -14,6 +14,11 @@ use crate::Folder;
 
 const PREFIX: &str = "owner-";
 
+/// Whether a folder has anybody's mark.
+pub(crate) fn is_owned(folder: &Dir) -> Result<bool, FileError> {
+    Ok(folder.list()?.iter().any(|it| it.name.starts_with(PREFIX)))
+}
+
 /// One node of one network.
 pub struct Owner {
     file: String,

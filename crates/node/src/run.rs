@@ -162,7 +162,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
     tasks.spawn(once_upgraded(node.clone(), switch::await_next(node.clone())));
     tasks.spawn(serve_browsers(node.clone()));
     tasks.spawn(status::serve(node.clone(), parts.jobs.clone()));
-    tasks.spawn(mount::watch(folder.clone()));
+    tasks.spawn(mount::watch(folder.clone(), move || seating.misses_a_store()));
     tasks.spawn(limits::meter(node.clone()));
     tasks.spawn(reach::watch(node.clone(), vouch.clone()));
     tasks.spawn(membership::attend(node.clone(), vouch));

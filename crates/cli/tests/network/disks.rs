@@ -75,6 +75,21 @@ fn the_data_outlives_the_emptying_of_each_running_member_in_turn() {
 }
 
 #[test]
+fn running_members_get_their_shares_back_whichever_folder_of_a_seat_is_deleted() {
+    let (network, books) = apart_from_the_council(4..8, 30);
+    for (index, inner) in [(4, None), (5, Some("shares")), (6, None)] {
+        let mut lost = seat_folder(&network, index);
+        lost.extend(inner);
+        fs::rename(lost, network.dir().join(format!("lost-{index}"))).unwrap();
+        let seats = network.data(index).join("seats");
+        let has_shares = |seat: &String| names_in(&seats.join(seat).join("shares")).len() > 2;
+        eventually("it has shares", || names_in(&seats).iter().any(has_shares));
+        await_no_handoff(&network);
+    }
+    books.check(&network);
+}
+
+#[test]
 fn members_that_have_all_lost_their_epoch_keys_still_hand_their_shares_over() {
     let (network, books) = apart_from_the_council(4..9, 300);
     repaired_after(&network, || lose_keys(&network, &network.members(0), true));

@@ -103,7 +103,10 @@ impl Nodes {
         _ = std::fs::remove_dir(node.path.join("data"));
         if self.network.is_founder(&node.id) {
             // A real engine leaves this, and by it the node knows that its snapshots must be durable.
-            std::fs::create_dir_all(node.path.join("data/council/0")).expect("there is room in memory");
+            // It does so only after its node has made `log`.
+            for folder in ["data/log", "data/council/0"] {
+                std::fs::create_dir_all(node.path.join(folder)).expect("there is room in memory");
+            }
         }
         let disk = self.loses_power.then(|| Disk::new(node.path.clone()));
         kernel::with(|kernel| kernel.machines[index].disk = disk);

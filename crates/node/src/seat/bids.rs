@@ -43,6 +43,9 @@ impl Bids {
     }
 
     pub fn add(&self, bid: Bid, name: Digest) -> Result<()> {
+        if !self.0.has(FOLDER)? {
+            self.0.make_folder(FOLDER)?;
+        }
         self.0.file_to_write(path(bid, name)).map(drop)
     }
 
@@ -59,4 +62,18 @@ impl Bids {
 
 fn path(bid: Bid, name: Digest) -> String {
     format!("{FOLDER}/{}", hex::encode(wire::encode(&(bid, name))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seat_goes_on_bidding_after_the_folder_of_its_bids_is_deleted() {
+        let scratch = tempfile::tempdir().unwrap();
+        let bids = Bids::open(Dir::open(scratch.path()).unwrap()).unwrap();
+        bids.0.remove_folder(FOLDER).unwrap();
+        bids.add(Bid::Load { until_ms: 0 }, Digest::default()).unwrap();
+        assert_eq!(bids.list().unwrap().len(), 1);
+    }
 }

@@ -105,8 +105,11 @@ fn erase_seat(seats: &Dir, tenure: Tenure) -> Result<(), Error> {
 }
 
 /// Opens the store in a seat's folder. One whose key is lost is set aside until Release, since the key may yet be found.
-pub(super) fn open_store(seat: &Dir) -> Result<Store, Error> {
-    let open = || Store::open_in(seat.make_folder(SHARES)?);
+pub(super) fn open_store(seat: &Dir) -> Result<(Store, Dir), Error> {
+    let open = || {
+        let shares = seat.make_folder(SHARES)?;
+        Ok((Store::open_in(shares.clone())?, shares))
+    };
     match open() {
         Err(Error::KeyLost) => {
             let aside = seat.path().join(seat.set_aside(SHARES)?);
@@ -130,16 +133,16 @@ mod tests {
         let (scratch, tenure) = (tempfile::tempdir().unwrap(), Tenure { partition: PartitionId(0), number: 0 });
         let seats = Dir::open(scratch.path()).unwrap();
         let seat = seats.make_folder(tenure.folder_name()).unwrap();
-        open_store(&seat).unwrap().stage(&Digest::default(), &[], &[]).unwrap();
+        open_store(&seat).unwrap().0.stage(&Digest::default(), &[], &[]).unwrap();
         let shares = seat.make_folder(SHARES).unwrap();
         let failing = ["key", "key2"].map(|name| faults::fail(&shares.path().join(name), Call::Read));
         assert!(open_store(&seat).is_err());
         drop(failing);
-        assert_eq!(open_store(&seat).unwrap().staged().unwrap().len(), 1);
+        assert_eq!(open_store(&seat).unwrap().0.staged().unwrap().len(), 1);
 
         let (files, keys) = (shares.list().unwrap(), ["key", "key2"].map(|name| shares.file_to_write(name).unwrap()));
         keys.iter().for_each(|key| key.write_at(40, b"some rot").unwrap());
-        assert_eq!(open_store(&seat).unwrap().staged().unwrap(), []);
+        assert_eq!(open_store(&seat).unwrap().0.staged().unwrap(), []);
         assert_eq!(seat.make_folder("shares.aside-0").unwrap().list().unwrap(), files);
         erase_seat(&seats, tenure).unwrap();
         assert!(seats.list().unwrap().is_empty() && keys.iter().all(|key| key.read().unwrap() == [0; 64]));

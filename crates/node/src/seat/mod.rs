@@ -138,6 +138,8 @@ pub struct Seat {
     /// The shares. A batch's number is its sequence, and its metadata is the papers of its uploads.
     pub store: Store,
     folder: Dir,
+    /// The store's folder, in that one.
+    shares: Dir,
     bids: Bids,
     index: watch::Sender<Index>,
     /// How many of the index's records the store has been brought up to date with.
@@ -175,7 +177,7 @@ impl Seat {
         let seats = node.folder().data_dir()?.make_folder(SEATS)?;
         let folder = seats.make_folder(origin.map_or(tenure, Tenure::from).folder_name())?;
         Owner::new(node.id(), node.network()).claim(&folder)?;
-        let (bids, store) = (Bids::open(folder.clone())?, erasure::open_store(&folder)?);
+        let (bids, (store, shares)) = (Bids::open(folder.clone())?, erasure::open_store(&folder)?);
         let forgotten = node.replica().current().state.partition(tenure.partition).map_or(0, |it| it.forgotten.count());
         let index = watch::Sender::new(Index::after(forgotten));
         let settled = watch::Sender::new(Read { batches: forgotten, resharings: 0 });
@@ -193,6 +195,7 @@ impl Seat {
             format,
             store,
             folder,
+            shares,
             bids,
             index,
             settled,
