@@ -297,8 +297,9 @@ impl Partition {
         now: Moment,
         attested: &Attested<Derivation>,
     ) -> Result<Seats, Rejection> {
-        let Derivation { batch, sources, .. } = &attested.statement;
-        let signers = attested.verify(network, &self.committee, self.committee.quorum())?;
+        let Derivation { tenure, batch, sources, .. } = &attested.statement;
+        let committee = &self.custody(*tenure).ok_or(Rejection::Outdated)?.committee;
+        let signers = attested.verify(network, committee, committee.quorum())?;
         let known = self.row_groups.get(batch.index as usize);
         let next = || sources.as_slice().last().map(|last| self.ungrouped().below(last.end));
         if known.cloned().or_else(next).as_ref() != Some(sources) {
@@ -308,8 +309,8 @@ impl Partition {
         let resharing = attested.statement.resharing();
         if self.retired.sources(batch.number()).is_some() {
             // Its last holders are too few to be of use.
-            let resharing = Resharing { passed_over: (0..self.committee.n()).collect(), ..resharing };
-            self.sitting.reshare(at, now.time_ms, &resharing, signers)?;
+            let resharing = Resharing { passed_over: (0..committee.n()).collect(), ..resharing };
+            self.custody_mut(*tenure)?.reshare(at, now.time_ms, &resharing, signers)?;
         } else {
             self.sitting.hold_derived(at, now, &resharing, signers)?;
         }

@@ -75,7 +75,7 @@ impl State {
         let signers = if let Some(update) = attested.statement.update {
             let summary = self.with_page(network, &attested.statement, update)?;
             self.partition_mut(id)?.summarise(network, (at, now), attested, summary)?
-        } else if tenure == partition.tenure && self.derived_due(partition).contains(&batch) {
+        } else if self.derived_due_from(partition, tenure).contains(&batch) {
             self.partition_mut(id)?.derive(network, at, now, attested)?
         } else {
             return Err(Rejection::Outdated);

@@ -46,6 +46,15 @@ impl State {
         partition.retired.stored_for(&gone).without(&gone).iter().filter_map(Derived::numbered).collect()
     }
 
+    /// What the committee of some tenure may make now. An outgoing one may be the last to have a lost pack's sources.
+    pub fn derived_due_from(&self, partition: &Partition, tenure: u64) -> Vec<Derived> {
+        match partition.outgoing().find(|it| it.tenure == tenure) {
+            Some(outgoing) if outgoing.origin.is_none() => self.lost_packs(partition),
+            None if tenure == partition.tenure => self.derived_due(partition),
+            _ => Vec::new(),
+        }
+    }
+
     fn oldest_job_ms(&self) -> Option<u64> {
         self.jobs.under_way().map(|(job, ..)| job.began_ms).min()
     }

@@ -65,19 +65,24 @@ impl Keeper {
     /// The first batch that is due and has a whole row group. Those that may yet be rescued come last. A summary takes far longer
     /// than any of them, so it comes after those.
     fn next_due(&self, current: &Snapshot) -> Option<Due> {
-        let (partition, _) = custody_of(&self.seat, current).filter(|(it, own)| it.tenure == own.tenure)?;
+        let (partition, own) = custody_of(&self.seat, current)?;
         let of_a_row_group = || {
-            let mut due = Some(current.state.derived_due(partition)).filter(|due| !due.is_empty())?;
+            let mut due = Some(current.state.derived_due_from(partition, own.tenure)).filter(|due| !due.is_empty())?;
             let within_reach = partition.derived_within_reach(current.state.roster());
             due.sort_by_key(|batch| within_reach.contains(batch.number()));
             let old =
                 current.state.indexed_rows_of(partition).map_or(0, |rows| self.seat.index().borrow().before_last(rows));
             due.into_iter().find_map(|batch| {
                 let sources = self.seat.row_group(partition, batch.index)?;
-                (batch.kind != Kind::Pack || sources.is_tidy_below(old)).then_some(Due::OfRowGroup(batch, sources))
+                let can_make = match partition.retired.sources(batch.number()) {
+                    Some(_) => self.seat.index().borrow().has_shared(&sources),
+                    None => batch.kind != Kind::Pack || sources.is_tidy_below(old),
+                };
+                can_make.then_some(Due::OfRowGroup(batch, sources))
             })
         };
-        of_a_row_group().or_else(|| self.seat.next_page(&current.state, partition).map(Due::Page))
+        let page = || (own.tenure == partition.tenure).then(|| self.seat.next_page(&current.state, partition))?;
+        of_a_row_group().or_else(|| page().map(Due::Page))
     }
 
     /// It never ends. A job ends the attempts that are under way, and the parts that are done wait in memory.

@@ -157,6 +157,11 @@ impl Index {
         self.get(id.sequence).is_some_and(|saved| saved.sharing == id.name)
     }
 
+    /// Whether this committee has had a sharing of each of some batches. It has none of those that came to it in a pack.
+    pub fn has_shared(&self, batches: &Ranges) -> bool {
+        batches.iter().all(|number| self.get(number).is_some_and(|saved| saved.sharing != Digest::default()))
+    }
+
     /// Whether the log has ever taken the load that is staged under this name.
     pub fn has_load(&self, name: &Digest) -> bool {
         self.files.contains_key(name)

@@ -61,7 +61,7 @@ impl Scenario {
         let struck = Duration::from_millis(300);
         scenario.at(struck, (0..4).map(harm).chain((0..4).map(Step::Start)));
         let later = SECOND * 30;
-        scenario.at(later, (![0, 2].contains(&(seed % 5))).then_some(Step::GiveUp));
+        scenario.at(later, (![0, 2, 4].contains(&(seed % 5))).then_some(Step::GiveUp));
         scenario.at(later, [Step::Ask(Query::Totals), Step::Settle]);
         scenario.at(later, (0..10).map(|driver| Step::Contribute { driver, trips: 1, repeats: 7 }));
         scenario.at(later, [Step::Settle, Step::CheckPacks, Step::Ask(Query::Medians)]);

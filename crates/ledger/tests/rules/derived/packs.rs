@@ -145,24 +145,27 @@ fn a_retired_pack_is_made_again_only_once_it_cannot_be_rescued() {
     assert_eq!(Vec::from_iter(log.first().holders().iter()), [0, 1, 2]);
 }
 
-mod open_bugs {
-    use super::*;
-
-    /// N1.
-    #[test]
-    #[should_panic(expected = "its sources are of no use")]
-    fn the_outgoing_committee_makes_a_pack_again_that_is_lost_after_a_seat() {
-        let mut log = with_a_pack();
-        log.confirm(0).unwrap();
-        let Entry::Derivation(again) = log.derivation(FIRST, Derived::pack(0), (0..2).into(), ALL) else { panic!() };
-        log.epoch(0..4);
-        for batches in [(2..5).into(), pack(0)] {
-            log.apply(&log.resharing_of(FIRST, [0, 1], batches, ALL)).unwrap();
-        }
-        lose(&mut log, ALL, (0..2).into());
-        log.stride(Stride::Seat).unwrap();
-        lose(&mut log, ALL, (0..2).into());
-        let again = log.signed(FIRST, 0, ALL, Derivation { made_ms: log.now.time_ms, ..again.statement });
-        assert!(log.apply(&Entry::Derivation(again)).is_ok(), "its sources are of no use");
+#[test]
+fn the_outgoing_committee_makes_a_pack_again_that_is_lost_after_a_seat() {
+    let mut log = with_a_pack();
+    log.confirm(0).unwrap();
+    let Entry::Derivation(again) = log.derivation(FIRST, Derived::pack(0), (0..2).into(), ALL) else { panic!() };
+    log.epoch(0..4);
+    for batches in [(2..5).into(), pack(0)] {
+        log.apply(&log.resharing_of(FIRST, [0, 1], batches, ALL)).unwrap();
     }
+    lose(&mut log, ALL, (0..2).into());
+    log.stride(Stride::Seat).unwrap();
+    let again = |log: &mut Log| {
+        let derivation = Derivation { made_ms: log.now.time_ms, ..again.statement.clone() };
+        log.apply(&Entry::Derivation(log.signed(FIRST, 0, ALL, derivation)))
+    };
+    assert_eq!(again(&mut log), Err(Rejection::Outdated));
+    lose(&mut log, ALL, (0..2).into());
+    again(&mut log).unwrap();
+    let loss = lost(&log, 2, 0..2);
+    assert_eq!(exclude(&mut log, loss, 3), Err(Rejection::NotLost));
+    assert_eq!(log.stride(Stride::Release(0)), Err(Rejection::NotReady));
+    log.apply(&log.resharing_of(FIRST, [0, 1], pack(0), ALL)).unwrap();
+    log.stride(Stride::Release(0)).unwrap();
 }
