@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::State;
 use crate::{
     Accumulator, Amendment, Attested, Custody, Derivation, Entry, Event, Filed, Handover, History, Moment, Network,
-    Partition, Record, Rejection, Resharing,
+    Partition, Record, Rejection, Resharing, Rules,
 };
 
 /// The last records of each history, with their times by the log's clock. A history is listed from its committee's first
@@ -33,17 +33,21 @@ impl State {
         !self.extension.unconfirmed.0.contains_key(&history) && self.history(history).is_ok_and(|all| all.count() > 0)
     }
 
-    /// The committees that may amend a history. For a recent volume that is the one that sits in the partition which it falls to.
+    /// The committees that may amend a history. For a volume that is the one that sits in the partition which it falls to.
     pub fn amenders(&self, history: History) -> Vec<&Custody> {
         let custodies = |id| self.partition(id).into_iter().flat_map(Partition::custodies);
         match history {
             History::Partition(id) => custodies(id).collect(),
             History::Custody(id, tenure) => custodies(id).filter(|custody| custody.tenure == tenure).collect(),
-            History::Public(volume) if self.public.recent().contains(&volume) => {
+            History::Public(volume) if (self.first_amendable()..self.public.recent().end).contains(&volume) => {
                 self.keepers_of(volume).take(1).map(|keeper| &keeper.sitting).collect()
             }
             History::Public(_) => Vec::new(),
         }
+    }
+
+    fn first_amendable(&self) -> u64 {
+        if self.rules() < Rules(3) { self.public.recent().start } else { 0 }
     }
 
     pub(super) fn amend(&mut self, network: &Network, attested: &Attested<Amendment>) -> Result<(), Rejection> {

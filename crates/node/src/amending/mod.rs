@@ -6,7 +6,8 @@
 //!
 //! A stand-in names no sharing, so members know those by their papers, and salvage them. Nothing is lost by that, also if the
 //! record was only out of reach. A batch whose shares are gone too gets its blank only after the groups have given it up.
-//! A public record gets a blank, and is lost.
+//! A public record gets a blank, and is lost. Few nodes have an old volume, and all of them may be away. So there a member is stalled
+//! only for records that it has had, and finds damaged.
 
 mod stand_ins;
 
@@ -78,7 +79,7 @@ impl Amending {
 
     /// The histories that this node's committees may amend, each with the committee and the node's place in it.
     fn histories<'a>(&self, state: &'a State) -> Vec<(History, &'a Custody, usize)> {
-        let mut histories = BTreeSet::from_iter(state.public().recent().map(History::Public));
+        let mut histories = BTreeSet::from_iter((0..state.public().recent().end).map(History::Public));
         for (partition, custody, _) in state.custodies_of(self.node.id()) {
             histories.extend([History::Partition(partition.id), History::Custody(partition.id, custody.tenure)]);
         }
@@ -120,7 +121,13 @@ impl Amending {
     /// Takes note of what a book lacks.
     async fn inspect(&self, history: History, current: Arc<Snapshot>) {
         let node = self.node.clone();
-        let gaps = blocking(move || node.log.histories.gaps(history, &current.state)).await;
+        let gaps = blocking(move || {
+            let (books, state) = (&node.log.histories, &current.state);
+            let gaps = books.gaps(history, state)?;
+            let is_old = matches!(history, History::Public(volume) if volume < state.public().recent().start);
+            Some(if is_old && !books.are_damaged(history, &gaps) { Ranges::default() } else { gaps })
+        });
+        let gaps = gaps.await;
         self.node.ailments.note(Duty::Read(history), gaps.is_some());
         let mut wants = lock(&self.wants);
         match (gaps.filter(|gaps| !gaps.is_empty()), wants.get_mut(&history)) {

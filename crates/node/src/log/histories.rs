@@ -209,6 +209,11 @@ impl Histories {
         self.with_buffered(title, |book| book.gaps(count)).ok()
     }
 
+    /// Whether each of some gaps begins at damage, and not merely at the end of what was fetched.
+    pub fn are_damaged(&self, history: History, gaps: &Ranges) -> bool {
+        gaps.as_slice().iter().all(|gap| self.has_lost(Title::Whole(history), gap.start))
+    }
+
     /// Puts other records in the place of a book's, and says whether the disk took them.
     pub fn replace(&self, history: History, base: &Accumulator, records: &[Record]) -> bool {
         let title = Title::Whole(history);
