@@ -32,6 +32,36 @@ impl Dropped {
     }
 }
 
+/// A book that is being written anew, beside a file that cannot be read.
+pub struct Reprint(Frames);
+
+impl Reprint {
+    pub fn file_name(book: &str) -> String {
+        format!("{book}.new")
+    }
+
+    /// Begins after the records that `base` commits to.
+    pub fn begin(dir: &Dir, book: &str, base: &Accumulator) -> Result<Self> {
+        let base = (base.count() > 0).then(|| Page::Base(base.clone()));
+        Frames::replace(dir, &Self::file_name(book), base.as_slice()).map(Self)
+    }
+
+    pub fn append(&mut self, records: Vec<Record>) -> Result<()> {
+        records.into_iter().try_for_each(|record| self.0.append(&Page::Record(record.into())))
+    }
+
+    /// Takes the book's name once it is on disk. The old file, and a `companion` of that, are set aside.
+    pub fn install(self, dir: &Dir, book: &str, companion: &str) -> Result<()> {
+        self.0.sync()?;
+        for name in [companion, book] {
+            if dir.has(name)? {
+                dir.set_aside(name)?;
+            }
+        }
+        dir.rename(Self::file_name(book), book).and_then(|()| dir.sync())
+    }
+}
+
 pub struct Book {
     dir: Dir,
     name: String,

@@ -9,7 +9,7 @@ use std::io::ErrorKind;
 use ledgerline_disk::{Dir, FileError, Result};
 use ledgerline_ledger::{Position, Ranges, Record};
 
-use super::book::{Book, Dropped};
+use super::book::{Book, Dropped, Reprint};
 use super::frames::Frames;
 
 /// How much of a book may be unwritten, and how much unsynced, before it takes no more or is due for a sync.
@@ -82,6 +82,16 @@ impl BufferedBook {
             kept.for_each(|numbered| self.unwritten.insert(numbered));
         }
         Book::open(&self.dir, &self.name, self.dropped.clone())
+    }
+
+    /// Puts a reprint in the place of the book's files, unless they read again. What waits in memory is written to that.
+    pub fn install(&mut self, reprint: Reprint) -> Result<()> {
+        if self.open().is_ok() {
+            // It may have taken later records since.
+            return self.dir.remove(Reprint::file_name(&self.name));
+        }
+        reprint.install(&self.dir, &self.name, &later_name(&self.name))?;
+        self.flush()
     }
 
     /// Closes the book, to be opened without the records at some positions.

@@ -17,7 +17,7 @@ use ledgerline_ledger::{Accumulator, History, PartitionId, Proved, Ranges, Recor
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::book::{Book, Dropped};
+use super::book::{Book, Dropped, Reprint};
 use super::buffered::BufferedBook;
 use super::frames::Unknown;
 use crate::lock;
@@ -65,6 +65,15 @@ impl Title {
         match self {
             Self::Whole(history) => history,
             Self::Latest(id) => History::Partition(id),
+        }
+    }
+
+    /// Stands for the records before its first.
+    pub fn base(self, state: &State) -> Option<Accumulator> {
+        match self {
+            Self::Latest(id) => Some(state.partition(id).ok()?.archived().clone()),
+            Self::Whole(History::Partition(id)) => Some(state.partition(id).ok()?.forgotten.clone()),
+            Self::Whole(_) => Some(Accumulator::default()),
         }
     }
 
@@ -176,12 +185,7 @@ impl Histories {
 
     /// Has a book begin where it should: after what is archived or forgotten, and with what this node has from before a split.
     pub fn prepare(&self, title: Title, state: &State) {
-        let base = match title {
-            Title::Latest(id) => state.partition(id).ok().map(|partition| partition.archived()),
-            Title::Whole(History::Partition(id)) => state.partition(id).ok().map(|partition| &partition.forgotten),
-            Title::Whole(_) => Some(&Accumulator::default()),
-        };
-        base.and_then(|base| self.with_book(title, |book| book.trim(base)));
+        title.base(state).and_then(|base| self.with_book(title, |book| book.trim(&base)));
         if let Some((source, common)) = title.forebear(state)
             && let Some(half) = title.history().partition().and_then(|id| state.partition(id).ok())
             // Either history may have been amended since the split, and what has failed to fit once would do so again.
@@ -221,6 +225,24 @@ impl Histories {
         lock(&self.safe).remove(&title);
         self.grown.send_replace(());
         is_replaced
+    }
+
+    /// The books that are in use, and cannot be opened now.
+    pub fn unreadable(&self) -> Vec<Title> {
+        let mut titles = Vec::from_iter(lock(&self.books).keys().copied());
+        let open = |title| self.with_buffered(title, |book| book.open().map(drop));
+        titles.retain(|&title| open(title).is_err_and(|error| !Unknown::is_cause_of(&error)));
+        titles
+    }
+
+    pub fn begin_reprint(&self, title: Title, base: &Accumulator) -> Result<Reprint> {
+        Reprint::begin(&self.folder, &title.file_name(), base)
+    }
+
+    /// The reprint must have all that the book's files can have had.
+    pub fn install(&self, title: Title, reprint: Reprint) -> Result<()> {
+        let _syncing = lock(&self.syncing);
+        self.with_buffered(title, |book| book.install(reprint))
     }
 
     /// A record that the state has and a book lacks, each in its turn.

@@ -20,6 +20,7 @@ mod loans;
 mod marks;
 mod mending;
 mod peek;
+mod reprints;
 mod saved;
 mod serve;
 mod snapshots;
@@ -359,6 +360,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), NodeError> {
         never = upkeep::repair_histories(&node) => match never {},
         never = upkeep::scrub_histories(&node) => match never {},
         never = volumes::keep(&node) => match never {},
+        never = reprints::run(&node) => match never {},
         never = upkeep::save_snapshots(&node) => match never {},
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Blocks that are damaged at the end of their files look like ones that a power cut tore. This file tells them apart, so that the
 //! node helps no decree to drop what it has vouched for. It is written in place, so it also stands in for blocks that a full disk refuses.
+//! It is kept twice, and both copies are synced, so either will do if the other cannot be read.
 
 use std::sync::{Arc, Mutex};
 
@@ -12,6 +13,8 @@ use ledgerline_sharing::Digest;
 
 use super::frames::{checksum, is_checksum_of};
 use crate::{blocking, lock};
+
+const FILES: [&str; 2] = ["vouched", "vouched.copy"];
 
 type Level = (Era, Position);
 
@@ -24,16 +27,17 @@ pub struct Watermark {
 }
 
 struct Mark {
-    file: Mutex<File>,
+    files: Mutex<[File; 2]>,
     /// What is known to have reached its disk.
     on_disk: Mutex<Level>,
 }
 
 impl Mark {
     fn raise(&self, level: Level) -> Result<()> {
-        let file = lock(&self.file);
+        let files = lock(&self.files);
         if level > *lock(&self.on_disk) {
-            write(&file, level).and_then(|()| file.sync())?;
+            files.iter().try_for_each(|file| write(file, level))?;
+            files.iter().try_for_each(File::sync)?;
             *lock(&self.on_disk) = level;
         }
         Ok(())
@@ -43,15 +47,18 @@ impl Mark {
 impl Watermark {
     /// The caller syncs the folder.
     pub fn open(dir: &Dir) -> Result<Self> {
-        let file = dir.file_to_write("vouched")?;
-        let bytes = file.read()?;
-        let sound = bytes.split_first_chunk().filter(|(sum, level)| is_checksum_of(&Digest(**sum), level));
-        let inherited = sound.and_then(|(_, level)| borsh::from_slice(level).ok());
+        let files = [dir.file_to_write(FILES[0])?, dir.file_to_write(FILES[1])?];
+        let found = files.each_ref().map(read);
+        let levels = found.each_ref().map(|it| it.as_ref().ok().copied().flatten());
+        let inherited = levels[0].max(levels[1]);
         if inherited.is_none() {
-            // This takes its room before the disk is full. If it fails, the next write is no worse off.
-            _ = file.set_length(0).and_then(|()| write(&file, Level::default()));
+            found.into_iter().try_for_each(|it| it.map(drop))?;
         }
-        let mark = Arc::new(Mark { file: Mutex::new(file), on_disk: Mutex::default() });
+        for (file, _) in files.iter().zip(levels).filter(|(_, level)| level.is_none()) {
+            // This takes its room before the disk is full. If it fails, the next write is no worse off.
+            _ = file.set_length(0).and_then(|()| write(file, inherited.unwrap_or_default()));
+        }
+        let mark = Arc::new(Mark { files: Mutex::new(files), on_disk: Mutex::default() });
         Ok(Self { inherited: inherited.unwrap_or_default(), mark, turn: tokio::sync::Mutex::default() })
     }
 
@@ -69,6 +76,13 @@ impl Watermark {
     pub fn raise_here(&self, level: Level) -> Result<()> {
         self.mark.raise(level.max(self.inherited))
     }
+}
+
+/// `None` if the file is new or damaged.
+fn read(file: &File) -> Result<Option<Level>> {
+    let bytes = file.read()?;
+    let sound = bytes.split_first_chunk().filter(|(sum, level)| is_checksum_of(&Digest(**sum), level));
+    Ok(sound.and_then(|(_, level)| borsh::from_slice(level).ok()))
 }
 
 /// It lies within one sector, which no power cut tears.

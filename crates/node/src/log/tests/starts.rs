@@ -23,6 +23,7 @@ use crate::log::{Log, copies};
 
 const SNAPSHOT: u64 = 2;
 const TIP: u64 = 6;
+const VOUCHED: [&str; 2] = ["vouched", "vouched.copy"];
 const BLOCKS: [&str; 2] = ["blocks", "blocks.copy"];
 
 fn key(number: u8) -> PublicKey {
@@ -161,9 +162,10 @@ fn a_node_starts_whole_though_any_one_file_never_reads() {
 
 #[tokio::test]
 async fn a_file_that_cannot_be_read_is_left_alone_unless_another_stands_in_for_it() {
-    let cases: [(&[&str], Option<&str>); 5] = [
+    let cases: [(&[&str], Option<&str>); 6] = [
         (&["blocks"], Some("blocks.copy")),
-        (&["vouched"], None),
+        (&["vouched"], Some("vouched.copy")),
+        (&VOUCHED, None),
         (&["snapshot"], Some("snapshot.copy")),
         (&BLOCKS, None),
         (&["snapshot", "snapshot.copy"], None),
@@ -370,6 +372,18 @@ async fn a_decree_may_drop_a_last_block_that_is_damaged_in_both_files_only_if_th
 }
 
 #[tokio::test]
+async fn a_node_starts_and_knows_what_it_has_vouched_for_though_each_file_of_that_in_turn_never_reads() {
+    let node = Stopped::new();
+    let (log, replica) = node.start().unwrap();
+    assert!(log.can_vouch_for(&replica.current().state).await);
+    BLOCKS.into_iter().for_each(|name| fs::write(node.file(name), []).unwrap());
+    for name in VOUCHED {
+        let _failing = faults::fail(&node.file(name), Call::Read);
+        assert_eq!(node.start().unwrap().0.vouched.inherited.1, Position(TIP), "{name}");
+    }
+}
+
+#[tokio::test]
 async fn a_node_vouches_for_nothing_that_it_cannot_write_down() {
     for call in [Call::Write, Call::Sync] {
         let node = Stopped::new();
@@ -400,22 +414,27 @@ mod open_bugs {
     /// C27. Nothing is left to tell its disk from an old one.
     #[tokio::test]
     #[should_panic(expected = "it helps to drop a block that it had")]
-    async fn a_node_pledges_itself_to_no_decree_that_drops_a_block_of_which_all_three_files_have_lost_every_trace() {
-        let drops = drops_its_last_block(true, &["blocks", "blocks.copy", "vouched"], Vec::clear).await;
+    async fn a_node_pledges_itself_to_no_decree_that_drops_a_block_of_which_all_four_files_have_lost_every_trace() {
+        let drops = drops_its_last_block(true, &[BLOCKS, VOUCHED].concat(), Vec::clear).await;
         assert!(!drops, "it helps to drop a block that it had");
     }
+}
 
-    /// N13. A read that always fails looks like one that fails for now.
-    #[test]
-    #[should_panic(expected = "its blocks pile up")]
-    fn a_node_lets_go_of_its_blocks_though_a_book_never_reads() {
-        let node = Stopped::new();
-        node.start().unwrap().0.histories.append(TITLE, 0, &record(0));
-        let ((log, _), _failing) = (node.start().unwrap(), faults::fail(&node.file(NAME), Call::Read));
-        log.histories.append(TITLE, 1, &record(1));
-        log.rest_on(node.snapshot(TIP));
-        assert!(log.save_snapshot().is_ok(), "its blocks pile up");
-    }
+#[test]
+fn a_node_lets_go_of_its_blocks_once_a_book_that_never_reads_has_been_fetched_anew() {
+    let node = Stopped::new();
+    let (log, _) = node.start().unwrap();
+    std::os::unix::fs::symlink(NAME, node.file(NAME)).unwrap();
+    log.histories.append(TITLE, 1, &record(1));
+    log.rest_on(node.snapshot(TIP));
+    assert!(log.save_snapshot().is_err() && log.histories.unreadable() == [TITLE]);
+
+    let mut reprint = log.histories.begin_reprint(TITLE, &Default::default()).unwrap();
+    reprint.append(vec![record(0)]).unwrap();
+    log.histories.install(TITLE, reprint).unwrap();
+    log.save_snapshot().unwrap();
+    assert_eq!(log.histories.read(TITLE.history(), 0..2), [0, 1].map(record));
+    assert!(node.file(&Dir::name_aside(NAME, 0)).is_symlink());
 }
 
 #[test]
