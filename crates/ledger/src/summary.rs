@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Attested, Derivation, Derived, Exclusions, Kind, Moment, Network, Partition, Position, Ranges, Rejection, Roster,
-    Seats, State,
+    Rules, Seats, State,
 };
 
 /// More than a summary has.
@@ -102,8 +102,11 @@ impl Partition {
 
     /// Whether there is none such, but a rescue could make one.
     pub fn may_rescue_summary(&self, roster: &Roster) -> bool {
-        let is_within_reach = |it: &Summary| it.numbers().without(&self.derived_within_reach(roster)).is_empty();
-        self.summary(roster).is_none() && self.summaries.whole.as_ref().is_some_and(is_within_reach)
+        self.summary(roster).is_none() && self.summaries.whole.as_ref().is_some_and(|it| self.can_reach(it, roster))
+    }
+
+    fn can_reach(&self, summary: &Summary, roster: &Roster) -> bool {
+        summary.numbers().without(&self.derived_within_reach(roster)).is_empty()
     }
 
     /// The generations that anything may yet be read from.
@@ -179,7 +182,12 @@ impl State {
             1 => partition.summary(self.roster()),
             _ => return None,
         };
-        let (from, draft) = match draft {
+        // One that has lost a page would replace a sound generation. And adding rows takes longer than a handoff does.
+        let is_of_use = |draft: &Summary| {
+            let adds_rows = from.is_some_and(|from| from.batches != draft.batches);
+            partition.can_reach(draft, self.roster()) && !(adds_rows && partition.has_confined_summary())
+        };
+        let (from, draft) = match draft.as_ref().filter(|draft| self.rules() < Rules(3) || is_of_use(&draft.1)) {
             Some((None, draft)) => (None, Some(draft)),
             Some((base, draft)) if *base == from.map(|from| from.generation) => (from, Some(draft)),
             _ => (from, None),

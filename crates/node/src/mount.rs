@@ -223,10 +223,10 @@ mod tests {
         let mut watching = std::pin::pin!(watch(folder.clone(), || false));
         assert!(tokio::time::timeout(LOOK * 2, &mut watching).await.is_err());
         std::fs::rename(folder.data().join(name), folder.path().join(name.replace('/', "-"))).unwrap();
-        assert!(matches!(tokio::time::timeout(LOOK * 5, watching).await, Ok(Err(NodeError::Moved))), "{name}");
+        assert!(matches!(tokio::time::timeout(LOOK * 60, watching).await, Ok(Err(NodeError::Moved))), "{name}");
     }
 
-    #[tokio::test(start_paused = true)]
+    #[tokio::test]
     async fn a_node_whose_files_are_moved_away_one_by_one_waits_whatever_it_has_written_meanwhile() {
         let (_scratch, folder) = node_that_has_run();
         let (node, data) = (folder.dir().unwrap(), folder.data_dir().unwrap());

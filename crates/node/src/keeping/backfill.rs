@@ -101,10 +101,17 @@ impl Keeper {
         while !self.has_room_to_spare().await {
             sleep(FIRST_PATIENCE).await;
         }
-        // Or else an analyst could keep a partition from ever getting smaller.
-        let is_pack = due.batch().kind == Kind::Pack;
+        // Or else an analyst could keep a partition from ever getting smaller, or cost it its summary.
+        let kind = due.batch().kind;
+        let cannot_wait = |current: &Snapshot| match kind {
+            Kind::Pack => true,
+            Kind::Summary => {
+                custody_of(&self.seat, current).is_some_and(|(partition, _)| partition.has_confined_summary())
+            }
+            Kind::Columns(_) => false,
+        };
         let deriving = Arc::new(blocking(move || Deriving::new(seat, due)).await);
-        let is_idle = |current: &Snapshot| is_pack || current.state.jobs().under_way().next().is_none();
+        let is_idle = |current: &Snapshot| cannot_wait(current) || current.state.jobs().under_way().next().is_none();
         loop {
             replica.until(|current| is_idle(current).then_some(())).await;
             let mut workers = Vec::from_iter(deriving.parts().map(|step| self.stand_by(step)));

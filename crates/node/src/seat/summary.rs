@@ -134,7 +134,12 @@ impl Seat {
         let subtracted: usize = from.map_or(0, |_| excluded.iter().map(cost).sum());
         let from = from.filter(|_| subtracted <= MOST_SUBTRACTED * group_rows);
         let before = from.map(|from| from.batches.clone()).unwrap_or_default();
-        let batches = index.extended(&before, partition, group_rows);
+        // Adding rows would outlast the handoff.
+        let batches = if partition.has_confined_summary() {
+            before.clone()
+        } else {
+            index.extended(&before, partition, group_rows)
+        };
         let must_subtract = from.is_some() && (subtracted >= group_rows || partition.has_confined_summary());
         let to = Summary { generation: next, batches, exclusions, pages: 0 };
         (to.batches != before || must_subtract).then(|| NextPage { from: from.cloned(), to, packed })

@@ -19,7 +19,31 @@ struct Stored {
     is_counted: bool,
 }
 
+/// The batches in the summary that the first partition's jobs read.
+fn summarised(state: &State) -> Option<Ranges> {
+    Some(state.partitions().next()?.summary(state.roster())?.batches.clone())
+}
+
 impl Run {
+    pub(super) fn await_summary(&self) -> Result<(), Violation> {
+        self.until("a summary was made", summarised).map(drop)
+    }
+
+    /// At full size, an update that adds rows would outlast the handoff.
+    pub(super) fn inherit_summary(&self) -> Result<(), Violation> {
+        let current = self.nodes.council.current();
+        let confined = current.state.partitions().next().filter(|partition| partition.has_confined_summary());
+        let confined = confined.and_then(|partition| current.state.summary_due(&self.nodes.network, partition)?.from);
+        let inherited = |state: &State| state.partitions().all(|it| it.handoffs > 0).then(|| summarised(state));
+        match self.until("the handoff ended", inherited)? {
+            None => Err(Violation::Stuck("a handoff lost the summary".into())),
+            Some(batches) if confined.is_some_and(|confined| confined.batches != batches) => {
+                Err(Violation::Stuck("a handoff waited for rows to be added to the summary".into()))
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
     /// Waits until each partition's summary has all its row groups, if it keeps one, and checks every page on the honest disks.
     pub(super) fn check_summary(&self) -> Result<(), Violation> {
         (0..self.nodes.council.current().state.partitions().len()).try_for_each(|index| {

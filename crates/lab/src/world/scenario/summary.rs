@@ -59,4 +59,18 @@ impl Scenario {
         scenario.at(Duration::ZERO, ask("handed over"));
         scenario
     }
+
+    /// Making a large partition's summary takes longer than its committee keeps all its members.
+    pub(super) fn summary_churn(seats: usize, trips: usize, seed: u64) -> Self {
+        let calm = Self::calm(seats, vec![HOME_LINE; seats + 2], SECOND * 360_000);
+        let mut scenario = Self { partition_rows: 3 * trips as u64, ..calm };
+        scenario.load(trips / 64, 64);
+        scenario.at(Duration::ZERO, [ASK, Step::Settle, Step::AwaitSummary, Step::Phase("repair"), Step::Decimate(1)]);
+        (0..6).for_each(|driver| scenario.at(SECOND * 5 * driver, [Step::Withdraw(driver as usize)]));
+        let (drawn, jobs) = (SECOND * 25, if seed % 2 == 1 { 30 } else { 0 });
+        scenario.at(drawn, [Step::AwaitDraw]);
+        (0..jobs).for_each(|job| scenario.at(drawn + SECOND * 3 * job, [ASK]));
+        scenario.at(drawn + SECOND * 3 * jobs, [Step::InheritSummary]);
+        scenario
+    }
 }

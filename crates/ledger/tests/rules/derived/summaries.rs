@@ -175,6 +175,33 @@ fn one_that_no_job_has_read_for_a_week_is_dropped_at_a_draw() {
     assert_eq!((log.pages_held(), log.first().summary_generations().count()), (0, 0));
 }
 
+#[test]
+fn an_update_that_adds_rows_makes_way_for_one_that_only_subtracts_what_a_draw_erases() {
+    for (end, goes_on) in [(2, true), (3, false)] {
+        let (mut log, saved) = summarised();
+        let withdrawn = withdraw(&mut log, 0, saved);
+        log.summarise(3, 0..end, withdrawn);
+        log.epoch(0..4);
+        assert_eq!(log.state.summary_due(&log.network, log.first()).unwrap().draft.is_some(), goes_on);
+    }
+}
+
+#[test]
+fn an_update_whose_pages_were_left_behind_is_begun_again_from_the_generation_that_was_handed_over() {
+    let (mut log, _) = summarised();
+    let sound = log.summary().unwrap();
+    log.summarise(3, 0..3, Position(0));
+    log.epoch(0..4);
+    (0..3).for_each(|batch| log.carry_in(FIRST, 1, batch, ALL));
+    log.apply(&log.resharing_of(FIRST, [0, 1], sound.numbers(), ALL)).unwrap();
+    for stride in [Stride::Seat, Stride::Release(0)] {
+        log.wait(PATIENCE_MS);
+        log.stride(stride).unwrap();
+    }
+    let due = log.state.summary_due(&log.network, log.first()).unwrap();
+    assert_eq!((due.from, due.draft), (Some(&sound), None));
+}
+
 /// A job reads the summary only in its first minutes.
 #[test]
 fn the_sums_test_is_timed_from_its_own_start() {
