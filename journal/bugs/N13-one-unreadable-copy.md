@@ -1,6 +1,6 @@
 # N13. One unreadable sector beside a sound copy kept a node down
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by.** Reading `docs/log-files.md` against the promises.
 
@@ -11,10 +11,13 @@
 **Fix.** One copy of the snapshot, the blocks, the pledge or a council key will do, and both are written anew. The blocks' second file is not synced, so it may be short: the other file counts only if it reaches
 what the node has vouched for.
 
-**What failed.** Doing without an unreadable `vouched` if both files of blocks read. It matters just when those are short, and a test of the fix brought C31 back with one failed read. It has no copy, so it still stops the start.
+**What failed.** Doing without an unreadable `vouched` if both files of blocks read. It matters just when those are short, and a test of the fix brought C31 back with one failed read.
 
-**What is left.** A book with a sector that never reads cannot be opened, and its node keeps its blocks. Taking that for rot would let a passing failure at a whole committee count towards an amendment. That was not tried.
+**Second fix.** `vouched` has a copy, and both are synced before the node vouches.
 
-**Test.** `a_node_starts_whole_though_any_one_file_never_reads` and the one after it, in the log's `starts.rs`. Its `open_bugs` has the book.
+A book with a sector that never reads could not be opened, and its node kept all later blocks. Taking that for rot would let a passing failure at a whole committee count towards an amendment.
+So the node fetches the whole book, with proofs, into a new file, and only then sets the old one aside (`log/reprints.rs`). If the failure has struck every copy, nobody proves anything and nothing changes.
 
-**Cost.** None.
+**Test.** In the log's `starts.rs`: `a_node_starts_whole_though_any_one_file_never_reads` and the one after it, one for `vouched`, and one for the book. `a_book_that_never_opens_is_fetched_anew_and_set_aside` is in `network/log_files.rs`.
+
+**Cost.** The receipts of a block wait for one more sync, of 48 bytes in place. It was not timed.

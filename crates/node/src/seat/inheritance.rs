@@ -209,8 +209,7 @@ impl Seat {
         wholes.retain(|whole| whole.id.sequence < next);
         let copied = self.store.read_back(numbers.start..next, |_| true)?;
         let mut ids = Vec::from_iter(wholes.iter().map(|it| it.id).filter(|id| !copied.contains(id)));
-        let retired = self.retired();
-        ids.retain(|id| !self.store.has_forgotten(id) && !retired.batches().contains(id.sequence));
+        ids.retain(|id| !self.store.has_forgotten(id));
         ids.retain(|&id| {
             let is_true = self.is_true_sharing(estate, id, |papers| self.range.covers(&papers.manifest.driver));
             is_complete &= is_true.is_some();

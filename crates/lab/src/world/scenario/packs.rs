@@ -47,6 +47,9 @@ impl Scenario {
 
     /// Every member loses a pack before its sources are retired, or after, or after a handoff, or loses those sources. Drivers then send all again.
     pub(super) fn lost_packs(seed: u64) -> Self {
+        if let 5 | 6 = seed {
+            return Self::packs_lost_before_a_release(seed == 5);
+        }
         let calm = Self::calm(4, vec![WIDE_LINE; 4], SECOND * 45);
         let mut scenario = Self { partition_rows: PARTITION_ROWS, ..calm };
         scenario.load_in_pairs();
@@ -61,10 +64,24 @@ impl Scenario {
         let struck = Duration::from_millis(300);
         scenario.at(struck, (0..4).map(harm).chain((0..4).map(Step::Start)));
         let later = SECOND * 30;
-        scenario.at(later, (![0, 2, 4].contains(&(seed % 5))).then_some(Step::GiveUp));
+        scenario.at(later, (![0, 2].contains(&(seed % 5))).then_some(Step::GiveUp));
         scenario.at(later, [Step::Ask(Query::Totals), Step::Settle]);
         scenario.at(later, (0..10).map(|driver| Step::Contribute { driver, trips: 1, repeats: 7 }));
         scenario.at(later, [Step::Settle, Step::CheckPacks, Step::Ask(Query::Medians)]);
+        scenario
+    }
+
+    /// Rows are packed just before a split or just after it, and every member loses the packs at the next Seat.
+    fn packs_lost_before_a_release(are_split: bool) -> Self {
+        let calm = Self::calm(4, vec![WIDE_LINE; 10], SECOND * 45);
+        let mut scenario = Self { founding_nodes: 4, partition_rows: PARTITION_ROWS, ..calm };
+        scenario.load_in_pairs();
+        scenario
+            .at(Duration::ZERO, (4..10).map(Step::Start).chain([Step::AwaitHandoffs(if are_split { 2 } else { 3 })]));
+        scenario.at(Duration::ZERO, [Step::IndexRows(INDEXED_ROWS), Step::AwaitStage(Stage::Retired)]);
+        scenario.at(Duration::ZERO, [Step::AwaitSplittingBlock, Step::AwaitStage(Stage::Succeeded)]);
+        scenario.at(Duration::ZERO, (0..10).map(Step::LoseDerived).chain((0..10).map(Step::Start)));
+        scenario.at(SECOND * 30, [Step::Ask(Query::Totals), Step::Settle, Step::CheckPacks]);
         scenario
     }
 

@@ -165,7 +165,9 @@ fn the_outgoing_committee_makes_a_pack_again_that_is_lost_after_a_seat() {
     again(&mut log).unwrap();
     let loss = lost(&log, 2, 0..2);
     assert_eq!(exclude(&mut log, loss, 3), Err(Rejection::NotLost));
+    log.wait(PATIENCE_MS);
     assert_eq!(log.stride(Stride::Release(0)), Err(Rejection::NotReady));
     log.apply(&log.resharing_of(FIRST, [0, 1], pack(0), ALL)).unwrap();
+    log.wait(PATIENCE_MS);
     log.stride(Stride::Release(0)).unwrap();
 }
