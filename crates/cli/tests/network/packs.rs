@@ -3,6 +3,7 @@
 use serde_json::json;
 
 use crate::decrees::FOUNDERS;
+use crate::exclusions::{trips, withdraw};
 use crate::harness::{Cooperative, Ran, eventually};
 use crate::lost_records::{batches_for, destroy_record};
 use crate::trips::{UNGUARDED, totals};
@@ -61,4 +62,21 @@ fn packed_trips_outlast_their_record_and_are_known_when_sent_again_and_the_group
     (0..4).for_each(|group| _ = sign(group, "all").ok());
     sign(1, "5").fails(3, "begin another");
     assert_eq!(network.status()["indexed_rows"], json!(null));
+}
+
+#[test]
+fn a_driver_whose_withdrawal_is_in_a_pack_can_save_and_withdraw_again() {
+    let network = Cooperative::up(&format!("{UNGUARDED} --partition-rows 8192 --nodes 4 --committee 4 --epoch 20s"));
+    network.load(&trips(&network, 1, "a")).ok();
+    withdraw(&network, "a");
+    let others = Vec::from_iter(network.synthesize(128, 2).into_iter().map(|row| ("b".to_owned(), row.1)));
+    network.load(&others).ok();
+    pack_all_but(&network, "0");
+    let handoffs = || network.status()["partitions"][0]["handoffs"].as_u64().unwrap();
+    let then = handoffs();
+    eventually("the sources are gone", || handoffs() > then + 1);
+
+    network.load(&trips(&network, 3, "a")).ok();
+    withdraw(&network, "a");
+    assert_eq!(network.totals(), totals(&others));
 }

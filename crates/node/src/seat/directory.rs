@@ -24,17 +24,14 @@ fn table_bytes(lines: usize) -> usize {
     size_of::<u32>() + lines * (2 * size_of::<u64>() + size_of::<u32>())
 }
 
-/// The directory of some sources, given the papers of all their uploads in order.
-pub(super) fn encode<'a>(sources: impl Iterator<Item = &'a Saved>, mut papers: &[Papers]) -> Bytes {
+/// The directory of some sources, given how many uploads each has, and the papers of all those in order. `None` unless they add up.
+pub(super) fn encode<'a>(sources: impl Iterator<Item = (&'a Saved, usize)>, mut papers: &[Papers]) -> Option<Bytes> {
     let (mut table, mut body) = (Vec::new(), Vec::new());
-    for &Saved { number, position, ref runs, .. } in sources {
-        let mut left = runs.len();
-        let has_room = |it: &&Papers| left.checked_sub(it.manifest.runs.len()).map(|rest| left = rest).is_some();
-        let own = papers.iter().take_while(has_room).count();
-        body.extend(wire::encode(&papers.split_off(..own).expect("they were just counted")));
+    for (&Saved { number, position, .. }, uploads) in sources {
+        body.extend(wire::encode(&papers.split_off(..uploads)?));
         table.push(Line { number, position, end: body.len() as u32 });
     }
-    [&wire::encode(&table), &body[..]].concat().into()
+    papers.is_empty().then(|| [&wire::encode(&table), &body[..]].concat().into())
 }
 
 /// That of one pack in a snapshot.

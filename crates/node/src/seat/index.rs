@@ -93,6 +93,8 @@ pub struct Index {
     /// It has every record from before this time.
     pub(super) complete_ms: u64,
     drivers: HashMap<PublicKey, Vec<u64>>,
+    /// How many uploads each batch has in this partition's range. Its runs do not tell, since an upload may have none.
+    uploads: Vec<u32>,
     /// The uploads that have no runs, by their drivers and batches.
     empty: HashSet<(PublicKey, u64)>,
     /// Each of this committee's batches and loads, by the name that it is staged under.
@@ -109,12 +111,17 @@ impl Index {
     pub(super) fn after(forgotten: u64) -> Self {
         let (sharing, signers) = Default::default();
         let blank = |number| Saved { number, position: Position(0), sharing, signers, runs: [].into() };
-        Self { batches: (0..forgotten).map(blank).collect(), ..Self::default() }
+        Self { batches: (0..forgotten).map(blank).collect(), uploads: vec![0; forgotten as usize], ..Self::default() }
     }
 
     /// The number of the batch that has each of a driver's uploads. Its length is the driver's next sequence number.
     pub fn uploads_of(&self, driver: &PublicKey) -> &[u64] {
         self.drivers.get(driver).map_or(&[], Vec::as_slice)
+    }
+
+    /// How many uploads a saved batch has.
+    pub(super) fn uploads_in(&self, batch: u64) -> usize {
+        self.uploads[batch as usize] as usize
     }
 
     /// How many rows a driver has saved, padding included.
@@ -204,7 +211,9 @@ impl Index {
                     self.last_blank = Some(batch.number);
                 }
                 let mut runs = Vec::new();
-                for upload in batch.uploads.iter().filter(|upload| range.covers(&upload.driver)) {
+                let uploads = batch.uploads.iter().filter(|upload| range.covers(&upload.driver));
+                self.uploads.push(uploads.clone().count() as u32);
+                for upload in uploads {
                     let numbers = self.drivers.entry(upload.driver).or_default();
                     // Any uploads that its sequence number skips were in batches that are blank now.
                     if let Some(blank) = self.last_blank {

@@ -312,7 +312,10 @@ impl Seat {
             Held { id: saved.id(), position: saved.position.0, shapes }
         };
         let metadata = |saved: &Saved, papers: &Vec<Papers>| match Derived::is_pack(saved.number) {
-            true => Some(directory::encode(self.sources_of(saved.number)?.iter(), papers)),
+            true => {
+                let (sources, index) = (self.sources_of(saved.number)?, self.index.borrow());
+                directory::encode(sources.iter().map(|it| (it, index.uploads_in(it.number))), papers)
+            }
             false => Some(wire::encode(papers)),
         };
         let list = |(saved, papers)| Ok((held(saved), metadata(saved, papers).ok_or(Error::Missing(saved.id()))?));
