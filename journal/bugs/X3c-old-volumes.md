@@ -13,6 +13,8 @@
 Just allowing that would lose data. Every node has a recent volume, but a new committee must fetch an old one, and would blank all of it if its last keepers were away for a grace period.
 So for an old volume a member is stalled only if each of its gaps begins at damage in its own file.
 
+**What failed.** At first the test lost the whole volume. A search that had begun before the amendment went on by the old roots, and so set the amended book aside at every keeper. Each look now reads the state afresh.
+
 **What is left.** A committee that is replaced before it has amended, since its successor cannot fetch beyond the hole. And copies that are all cut short between two records, which look like unfinished fetches.
 
 The rest of X3 stands. A batch with neither record nor shares stops its partition until the groups give it up. To save beside it, members would need the sequence numbers that only it has, and a second upload under one of those would count twice if the batch came back. That is an argument, and nothing was built.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use ledgerline_client::wire::Records;
-use ledgerline_ledger::{History, Partition, Snapshot, State, Volumes};
+use ledgerline_ledger::{History, Partition, State, Volumes};
 use tokio::time::{Instant, timeout};
 
 use super::histories::Title;
@@ -44,7 +44,7 @@ pub async fn keep(node: &Arc<Node>) -> Infallible {
         }
         scrubber.take_turn(node, &wanted).await;
         // One that is lost must not hold up the rest.
-        stream::iter(wanted).for_each_concurrent(SEARCHES, |volume| complete(node, &current, volume)).await;
+        stream::iter(wanted).for_each_concurrent(SEARCHES, |volume| complete(node, volume)).await;
         let seats = |state: &State| Vec::from_iter(state.custodies_of(node.id()).map(|it| (it.0.id, it.1.tenure)));
         _ = timeout(BEAT, node.replica().until(|now| (seats(&now.state) != seats(state)).then_some(()))).await;
     }
@@ -73,17 +73,19 @@ fn is_keeper(node: &Node, state: &State, volume: u64) -> bool {
 }
 
 /// A record of a volume that the disk lacks. This opens it, and from then on it is served.
-async fn next_missing(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) -> Option<u64> {
-    let (node, current) = (node.clone(), current.clone());
+async fn next_missing(node: &Arc<Node>, volume: u64) -> Option<u64> {
+    let node = node.clone();
     let look = move || {
+        // A state from before an amendment would have the amended book set aside.
+        let current = node.replica().current();
         node.log.histories.prepare(Title::volume(volume), &current.state);
         node.log.histories.next_missing(Title::volume(volume), &current.state)
     };
     blocking(look).await
 }
 
-async fn complete(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) {
-    while let Some(from) = next_missing(node, current, volume).await
+async fn complete(node: &Arc<Node>, volume: u64) {
+    while let Some(from) = next_missing(node, volume).await
         && timeout(SEARCH, fetch(node.clone(), Title::volume(volume), from)).await == Ok(true)
     {}
 }
