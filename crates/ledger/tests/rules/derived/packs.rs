@@ -171,3 +171,18 @@ fn the_outgoing_committee_makes_a_pack_again_that_is_lost_after_a_seat() {
     log.wait(PATIENCE_MS);
     log.stride(Stride::Release(0)).unwrap();
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// K83.
+    #[test]
+    #[should_panic(expected = "the draw has ended it")]
+    fn a_pack_that_was_begun_before_a_draw_can_be_finished() {
+        let mut log = with_products();
+        log.apply(&log.indexing(Some(8))).unwrap();
+        assert!(log.due().contains(&Derived::pack(0)));
+        log.epoch(0..4);
+        assert!(log.pack(0, 0..2, ALL).is_ok(), "the draw has ended it");
+    }
+}
