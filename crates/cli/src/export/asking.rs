@@ -70,6 +70,10 @@ pub fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String>
                 quoted(column)
             )]
         }
+        ImportError::MayBeIncluded { column, field, question } => vec![format!(
+            "If the pay includes that column, give --map {} in place of --add. Otherwise give --set {question}=no",
+            quoted(&format!("{field}={column}"))
+        )],
         ImportError::MayBeShifts => vec!["If each row is one trip after all, give --set rows_are_trips=yes".into()],
         ImportError::Doubts(doubts) => ask_about_rows(doubts, output),
         ImportError::LeftOut(lost) => {
@@ -91,7 +95,7 @@ fn choice(ambiguity: &Ambiguity) -> String {
         Ambiguity::Clock(None) => CLOCK.into(),
         Ambiguity::Clock(Some(sample)) => format!("Is {sample:.40} AM or PM? {CLOCK}"),
         Ambiguity::Swapped(sample) => format!(
-            "Your spreadsheet has stored a date as {sample}, with the month in the middle. If it took the days that you typed \
+            "Your spreadsheet has stored a date as {sample} (after a year, the month comes first). If it took the days that you typed \
              for months, give --set dates_swapped=yes, and otherwise --set dates_swapped=no"
         ),
         Ambiguity::Unit { field, column, sample } => {

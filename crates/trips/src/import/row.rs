@@ -1,6 +1,6 @@
 //! One row of an export, as a trip or as the reason why it is none.
 
-use chrono::{DateTime, Datelike, Days, Timelike};
+use chrono::{DateTime, Datelike, Days, TimeDelta, Timelike};
 use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip};
 
 use super::amount::{amount_in, stand_in};
@@ -12,6 +12,7 @@ use super::recipe::NOT_DOLLARS;
 use super::swapped_dates::as_meant;
 use super::table::Row;
 use super::twelve_hours::{first_hour, from_hour};
+use super::unused::SLACK_S;
 use super::words::{is_completed, looks, names_other_money, says, slug, usual_name};
 use super::{Recipe, Source, Table, totals};
 use crate::columns::with_numbers;
@@ -87,15 +88,24 @@ impl RowReader<'_> {
         if fills_shift || count > Some(MOST_AT_ONCE) { Err("it is a shift, and not one trip".into()) } else { Ok(()) }
     }
 
+    /// A total that only the bare pay comes to outranks the driver's word that the pay includes more.
     fn base_pay(&self) -> Result<u32, String> {
-        let mut pay = self.number(Attribute::BasePay)?;
+        let Self { table, row, recipe } = *self;
+        let whole = self.number(Attribute::BasePay)?;
+        let rest = self.without_included(whole);
+        if rest == Ok(whole) || totals::adds_up(table, recipe, row) != Some(true) {
+            return rest;
+        }
+        let others = self.number(Attribute::Tip)? + self.number(Attribute::Bonus)?;
+        Ok(rest.ok().filter(|it| totals::check_row(table, recipe, row, (it + others).into()).is_ok()).unwrap_or(whole))
+    }
+
+    fn without_included(&self, mut pay: u32) -> Result<u32, String> {
         for (question, part, reason) in [
             ("pay_has_tips", Attribute::Tip, "its tip is more than the pay that includes it"),
             ("pay_has_bonus", Attribute::Bonus, "its bonus is more than the pay that includes it"),
         ] {
-            if self.recipe.answer(question) == Some(true)
-                && totals::adds_up(self.table, self.recipe, self.row) != Some(true)
-            {
+            if self.recipe.answer(question) == Some(true) {
                 // A column that was added to the tip or the bonus comes on top of the pay.
                 let included = self
                     .field(part.column(), |text, it| within(self.own_amount(part.column(), text, it)?, part, text))?;
@@ -157,12 +167,16 @@ impl RowReader<'_> {
         }
         // A time with an offset may have been dated in another zone.
         let hours = if own_offset(text).is_some() { -36..36 } else { -12..18 };
-        match self.moment("12:00 PM", &Source::default()) {
-            Ok(noon) if !hours.contains(&(start.local() - noon.local()).num_seconds().div_euclid(3600)) => {
-                Err(format!("\"{text}\" is not on the date of its row, {date}"))
+        let agrees = match self.moment("12:00 PM", &Source::default()) {
+            Ok(noon) => hours.contains(&(start.local() - noon.local()).num_seconds().div_euclid(3600)),
+            // It may lack its year, or only count the days.
+            Err(_) => {
+                let days = [0, 6].map(|hours| (start.local() - TimeDelta::hours(hours)).day());
+                let mut numbers = date.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse::<u32>);
+                date.bytes().all(|it| it.is_ascii_digit()) || numbers.any(|it| days.contains(&it))
             }
-            _ => Ok(()),
-        }
+        };
+        if agrees { Ok(()) } else { Err(format!("\"{text}\" is not on the date of its row, {date}")) }
     }
 
     /// A time, on the row's date unless it has its own.
@@ -214,8 +228,23 @@ impl RowReader<'_> {
         self.field(if is_given { "duration_s" } else { "ended_at" }, |text, source| {
             let seconds =
                 if is_given { self.amount("duration_s", text, source)? } else { self.until(start, text, source)? };
-            within(seconds + added, Attribute::Duration, text)
+            let is_held = !is_given && added > 0 && self.ends_hold(seconds as i128, added as i128);
+            within(if is_held { seconds } else { seconds + added }, Attribute::Duration, text)
         })
+    }
+
+    /// Whether added time already lies between the start and the end: they leave room for it beside the row's own length,
+    /// or the row has none, and it is a pickup after accepting.
+    fn ends_hold(&self, span: i128, added: i128) -> bool {
+        let Self { table, row, recipe } = *self;
+        match recipe.fields.get("duration_s").and_then(|it| it.sum(table, row, "duration_s")) {
+            Some(length @ 1..) => span - length >= added - SLACK_S.min(added / 2),
+            _ => {
+                added < span
+                    && recipe.column("started_at").is_some_and(|it| says(it, "accepted"))
+                    && recipe.fields["added_s"].columns().all(|it| says(it, "pickup"))
+            }
+        }
     }
 
     /// An end without a date is the next time that the clock shows it.
