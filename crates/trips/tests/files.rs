@@ -212,6 +212,74 @@ fn a_time_of_cancellation_refuses_a_parquet_file() {
 }
 
 #[test]
+fn parquet_strings_that_are_plain_bytes_are_read_in_extra_columns_too() {
+    let file =
+        |value| parquet_of([&format!("{HEADER},status"), &format!("{ROW},{value}")], ("status", "binary", "", 0.0));
+    assert!(complaint(file("cancelled")).starts_with("row 1, column \"status\""));
+    assert_eq!(file("completed").unwrap().check().unwrap().rows, 1);
+}
+
+fn with_extra(column: &str, [first, second]: [&str; 2]) -> Result<Reader, ReadError> {
+    csv(format!("{HEADER},{column}\n{ROW},{first}\n{ROW},{second}"))
+}
+
+#[test]
+fn another_currency_refuses_the_file_though_it_is_not_the_first_value() {
+    for column in ["ccy", "zork"] {
+        for values in [["n/a", "MXN"], ["US$", "MX$"], ["$", "€"], ["unknown", "mxn"], ["USD", "ron"], ["", "RON"]] {
+            assert!(complaint(with_extra(column, values)).contains(column), "{values:?}");
+        }
+        assert_eq!(with_extra(column, ["USD", "US$"]).unwrap().check().unwrap().rows, 2);
+    }
+}
+
+#[test]
+fn an_extra_column_that_only_resembles_a_status_or_a_currency_does_no_harm() {
+    for (column, values) in [
+        ("time_taken_s", ["600", ""]),
+        ("trips_completed", ["0", "152"]),
+        ("completed_date", ["20240615", "20240616"]),
+        ("trip_completed", ["true", "true"]),
+        ("language", ["fr", "en"]),
+        ("driver_name", ["ron", "ron"]),
+        ("vehicle_trim", ["RS", "LE"]),
+        ("qa_check", ["passed", "passed"]),
+        ("notes", ["done", ""]),
+        ("http_status", ["200", "200"]),
+        ("status", ["1", "1"]),
+        ("status", ["true", "true"]),
+        ("promo", ["expired", ""]),
+        ("state", ["IL", "Indiana"]),
+        ("currency_iso", ["840", "840"]),
+    ] {
+        assert_eq!(with_extra(column, values).unwrap().check().unwrap().rows, 2);
+    }
+    for (column, values) in [
+        ("trip_completed", ["true", "false"]),
+        ("taken", ["0", "0"]),
+        ("status", ["2", "3"]),
+        ("notes", ["done", "cancelled"]),
+        ("status", ["4", "completed"]),
+        ("status", ["true", ""]),
+        ("estado", ["realizado", "perdido"]),
+        ("aborted_at", ["", "2024-03-01T17:31:00-05:00"]),
+        ("fecha_cancelacion", ["", "2024-03-01"]),
+        ("currency_iso", ["484", "484"]),
+        ("pay_currency", ["Mexican peso", "Mexican peso"]),
+        ("trinkgeld", ["", "$3.00"]),
+    ] {
+        assert!(complaint(with_extra(column, values)).contains(column));
+    }
+}
+
+#[test]
+fn a_title_that_names_another_currency_refuses_the_file() {
+    assert!(
+        complaint(csv(["All amounts in MXN", HEADER, ROW].join("\n"))).starts_with("line 1 names another currency")
+    );
+}
+
+#[test]
 fn a_row_without_its_driver_refuses_the_file() {
     let rows = [HEADER, ROW, &row_with("driver_id", " ")];
     assert!(complaint(csv(rows.join("\n"))).starts_with("line 3, column driver_id: it is empty"));

@@ -54,15 +54,16 @@ export class Odd extends Dice {
   /** Some files, and what their driver says of them. */
   next(): { files: Picked[]; fields: object; answer?: string } {
     const texts = this.chance(0.5) ? [["trips.csv", this.table()]] : this.pick(FIXTURES).map(this.swapCells);
+    if (texts.length > 1 && this.chance(0.1)) texts.push(["own trips.csv", this.table()]);
     const files = texts.map(([name, text]) => ({ name, bytes: this.damage(Buffer.from(this.litter(text))) }));
     const zone = this.chance(0.95) ? { zone: this.pick(["America/Chicago", "America/New_York"]) } : {};
-    const order = this.chance(0.9) && { unit: this.pick(["day-first", "month-first"]) };
-    const has = (heading: RegExp) => heading.test(texts[0][1]) && this.chance(0.9);
+    const order = this.chance(0.97) && { unit: this.pick(["day-first", "month-first"]) };
+    const has = (heading: RegExp) => heading.test(texts[0][1]) && this.chance(0.97);
     const fields = {
       started_at: { ...zone, ...order },
       ...(has(/\b(Date|Fecha)\b/) && { started_on: { ...order } }),
       ...(has(/Distancia[,;"\t|]/) && { distance_m: { unit: "km" } }),
-      ...(has(/Dura(tion|ción)[,;"\t|]/) && { duration_s: { unit: "m:ss" } }),
+      ...(has(/Dura(tion|ción)[,;"\t|]/) && { duration_s: { unit: this.pick(["minutes", "m:ss", "h:mm"]) } }),
       ...(has(/Bonus/) && { pay_has_bonus: { value: "no" } }),
       city: { value: "chicago" },
       platform: { value: "lyft" },
@@ -73,15 +74,15 @@ export class Odd extends Dice {
         leave_out: { value: "20" },
         real_trips: { value: this.pick(["all", "none", "2,4-6"]) },
       }),
-      ...(this.chance(0.9) && {
-        clock: { value: "24-hour" },
+      ...(this.chance(0.97) && {
+        clock: { value: this.pick(["24-hour", "24-hour", "am", "pm", "from-10am"]) },
         dates_swapped: { value: this.chance(0.05) ? "yes" : "no" },
       }),
     };
     return {
-      files: this.chance(0.15) ? [this.zip(files)] : files,
+      files: this.chance(texts.length > 2 ? 0.7 : 0.15) ? [this.zip(files)] : files,
       fields,
-      answer: this.chance(0.9) ? this.pick(["add", "ignore"]) : undefined,
+      answer: this.chance(0.95) ? this.pick(["add", "ignore"]) : undefined,
     };
   }
 

@@ -9,16 +9,18 @@ use serde::Serialize;
 
 use super::amount::{amount_in, own_parts, unit_called};
 use super::clock::{respelt, time_of_day};
+use super::remarks::is_telling;
 use super::table::Row;
 use super::words::{
-    answers_heading, heads_undone, is_bare_rate, is_completed, is_rate, is_undone, looks, most, names_other_money,
-    says, usual_name, words,
+    answers_heading, heads_undone, is_bare_rate, is_completed, is_rate, is_undone, looks, most, says, shows_statuses,
+    speaks_of_other_money, usual_name, words,
 };
 use super::{Recipe, Source, Table, pattern};
 
 const DAY_S: i128 = 86_400;
 /// Times and lengths are often rounded to the minute.
-const SLACK_S: i128 = 90;
+pub const SLACK_S: i128 = 90;
+const LONGEST_PICKUP_S: i128 = 30 * 60;
 /// A column with more different words than these is no status.
 const MOST_STATUSES: usize = 8;
 
@@ -77,7 +79,7 @@ impl<'a> Column<'a> {
         self.cells.iter().any(|cell| looks(cell, what))
     }
 
-    /// The field, if it looks like a status, a service, a platform or a city.
+    /// The field, if it looks like a status, a currency, a service, a platform or a city.
     fn choice(&self) -> Option<&'static str> {
         let is_marked = heads_undone(self.heading);
         let is_done = |cell: &&str| {
@@ -85,10 +87,16 @@ impl<'a> Column<'a> {
             answer.or_else(|| is_completed(self.heading, cell)) == Some(true)
         };
         let is_flag = |cell: &&str| !looks(cell, "digit") || looks(cell, "yes") || looks(cell, "no");
-        let is_status = is_marked || self.says("status") && (most(&self.cells, is_flag) || !self.is_full());
+        let different = HashSet::<&&str>::from_iter(&self.cells);
+        let is_status = is_marked
+            || self.says("status") && (most(&self.cells, is_flag) || !self.is_full())
+            || different.iter().any(|it| shows_statuses(self.heading, it));
         let are_done = || (self.is_full() || is_marked) && self.cells.iter().all(is_done);
-        if is_status && !are_done() || HashSet::<&&str>::from_iter(&self.cells).iter().any(|it| is_undone(it)) {
+        if is_status && !are_done() || different.iter().any(|it| is_undone(it)) {
             return Some("status");
+        }
+        if self.says("currency") && !self.any("fraction") && !different.iter().all(|it| looks(it, "us_money")) {
+            return Some("currency");
         }
         let is_named = |field| field == "service" && self.says(field) && !most(&self.cells, |it| looks(it, "digit"));
         // A pickup may well be in another city than the market's.
@@ -150,7 +158,7 @@ impl<'a> Column<'a> {
 
     /// Beside Ledgerline's own columns, which state a trip whole, a program may write ids, rates and the like.
     fn is_programs_own(&self) -> bool {
-        let is_foreign = names_other_money(self.heading) && (self.says("money") || self.says("total"));
+        let is_foreign = speaks_of_other_money(self.heading) && (self.says("money") || self.says("total"));
         let is_whole = (self.says("numbering") || self.says("count")) && !self.any("fraction");
         let is_known =
             (is_whole || self.says("harmless") || !most(&self.cells, |it| looks(it, "digit"))) && !self.says("money");
@@ -158,7 +166,7 @@ impl<'a> Column<'a> {
     }
 
     /// The field that its words may bear on. They may be a driver's way to mark an offer that they did not take, unless every
-    /// row has the same, or every row has a name that few others share.
+    /// row has the same word and that is understood, or they are names, which all rows share or few do.
     fn text(&self) -> Option<&'static str> {
         if self.says("zone") || most(&self.cells, |it| looks(it, "of_a_time")) {
             return Some("started_at");
@@ -167,10 +175,15 @@ impl<'a> Column<'a> {
         let is_unit = |it: &String| {
             ["distance_m", "duration_s", "tip_cents"].iter().any(|field| unit_called(field, it).is_some())
         };
-        let is_uniform = different.len() == 1 && !names_other_money(self.cells[0]);
+        let (is_uniform, first) = (different.len() == 1, self.cells[0]);
+        let is_understood = ["status", "city", "platform", "service"].iter().any(|it| usual_name(it, first).is_some())
+            || looks(first, "no")
+            || looks(first, "us_money")
+            || self.says("remarks") && !is_telling(first);
         let is_varied = different.len() == self.cells.len() || different.len() > MOST_STATUSES;
-        let are_names = is_varied && (self.says("describes") || self.is_label());
-        let is_harmless = self.is_full() && (is_uniform || are_names) && !different.iter().all(is_unit);
+        let are_names = (is_uniform || is_varied) && (self.says("describes") || self.says("state") || self.is_label());
+        let is_harmless =
+            self.is_full() && (is_uniform && is_understood || are_names) && !different.iter().all(is_unit);
         (self.recipe.guessed && !is_harmless).then_some("status")
     }
 
@@ -223,7 +236,7 @@ impl<'a> Column<'a> {
         self.always(|row, cell| Some(self.since_start(row, cell)? <= self.span(row)?))
     }
 
-    /// The first row in which it is not the trip's length over again. Any length may lie between accepting and the end.
+    /// The first row in which it is not the trip's length over again. The drive to the pickup may be all that it lacks.
     fn uncounted_length(&self) -> Option<&'a Row> {
         let Self { table, recipe, heading, .. } = *self;
         let source = Source::of(table, "added_s", heading);
@@ -238,13 +251,14 @@ impl<'a> Column<'a> {
             let whole = span.or_else(|| Some(sum("duration_s")? + sum("added_s")?))?;
             let mut readings =
                 units.iter().filter_map(|unit| Some(amount_in(table, cell, "added_s", Some(unit)).ok()? as i128));
-            let fits = may_be_part && span.is_some() && readings.clone().max()? <= whole + SLACK_S;
+            let rest = whole - readings.clone().max()?;
+            let fits = may_be_part && span.is_some() && rest >= -SLACK_S && (!may_be_whole || rest <= LONGEST_PICKUP_S);
             let slack = if span.is_some() { SLACK_S } else { 59 };
             Some(fits || may_be_whole && readings.any(|it| (it - whole).abs() <= slack))
         };
         table.rows.iter().find(|row| {
             let cell = table.cell(row, heading);
-            looks(cell, "something") && is_counted(row, cell) != Some(true)
+            (looks(cell, "something") || looks(cell, "worded")) && is_counted(row, cell) != Some(true)
         })
     }
 }
