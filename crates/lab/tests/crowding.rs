@@ -360,3 +360,23 @@ fn a_member_needs_no_room_to_follow_a_crew_only_attempt_and_still_does_if_it_is_
         assert_eq!(node.running(), running);
     }
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// N12. Every member then has the chunk, and so asks no more. After a few such chunks no 2t+1 have the same sharings of all.
+    #[test]
+    #[should_panic(expected = "no sharing is held by all")]
+    fn a_chunk_that_is_summed_again_for_one_late_member_does_not_leave_another_out() {
+        let mut sim = Sim::new(Cast::new(7, &SEED), &SEED, |_| Bulky::default());
+        sim.set_delay(5, TIMEOUT);
+        assert!(sim.finish(&[ME], TIMEOUT * 100));
+        sim.set_delay(5, Duration::ZERO);
+        sim.set_delay(6, TIMEOUT);
+        assert!(sim.finish(&[5], TIMEOUT * 100));
+        sim.run_for(TIMEOUT * 100);
+        let results = &sim.record.results;
+        let is_common = |result| results.iter().all(|held| held.contains(result));
+        assert!(results[ME].iter().any(is_common), "no sharing is held by all");
+    }
+}
