@@ -1,11 +1,11 @@
 //! A job whose name was printed can be found.
 
-use crate::harness::eventually;
+use crate::harness::{Cooperative, eventually};
 use crate::jobs::loaded;
 
-#[test]
-fn a_question_that_a_stopped_council_never_took_is_answered_under_its_name() {
-    let ((network, rows), mut job) = (loaded("--nodes 4 --grace 10m", 200), None);
+/// The name of a question that timed out while the council was stopped.
+fn untaken(network: &Cooperative) -> String {
+    let mut job = None;
     // It is sent only while the last block is fresh.
     eventually("a question has been sent", || {
         network.restart();
@@ -17,6 +17,27 @@ fn a_question_that_a_stopped_council_never_took_is_answered_under_its_name() {
         job.is_some()
     });
     network.restart();
-    let rejoined = network.run(&["result", &job.unwrap(), "--timeout", "180s"]).ok();
+    job.unwrap()
+}
+
+#[test]
+fn a_question_that_a_stopped_council_never_took_is_answered_under_its_name() {
+    let (network, rows) = loaded("--nodes 4 --grace 10m", 200);
+    let rejoined = network.run(&["result", &untaken(&network), "--timeout", "180s"]).ok();
     assert_eq!(rejoined.last().unwrap()["rows"][0][0], rows.len());
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// P51. No node has the request, and only the folder that asked keeps it.
+    #[test]
+    #[should_panic(expected = "a name that was printed is bad input")]
+    fn such_a_question_is_known_without_the_file_that_its_folder_keeps() {
+        let (network, _) = loaded("--nodes 4 --grace 10m", 200);
+        let job = untaken(&network);
+        std::fs::remove_file(network.home().path().join(format!("{job}.request"))).unwrap();
+        let rejoined = network.run(&["result", &job, "--timeout", "180s"]);
+        assert!(!rejoined.stderr.contains("the folder that asked it"), "a name that was printed is bad input");
+    }
 }

@@ -122,6 +122,26 @@ fn a_question_that_is_not_standard_waits_for_two_groups_and_counts_what_came_mea
 }
 
 #[test]
+fn a_signature_for_a_job_that_never_ran_is_refused() {
+    let network = Cooperative::reviewed();
+    let job = Asking::new(&network, &["query", &trimmed(100)]).held();
+    network.run(&["cancel", &job]).ok();
+    network.as_group(0, &["approve", &job]).fails(3, "has ended without running");
+}
+
+#[test]
+fn a_question_is_explained_on_the_version_that_it_names() {
+    let network = Cooperative::reviewed();
+    let rows =
+        |more: &[&str]| network.run(&[&["query", MAIN_JOB, "--explain"], more].concat()).ok()[0]["padded_rows"].clone();
+    let (version, then) = (Asking::new(&network, &["query", MAIN_JOB]).done()["version"].to_string(), rows(&[]));
+    network.load(&network.waited(40..50, 1, "uber")).ok();
+    eventually("the pool has grown", || rows(&[]) != then);
+    assert_eq!(rows(&["--version", &version]), then);
+    network.run(&["query", MAIN_JOB, "--explain", "--version", "1"]).fails(2, "version");
+}
+
+#[test]
 fn a_job_that_waits_says_for_what_and_how_long_and_is_offered_the_last_common_edition() {
     let network = Cooperative::up("--nodes 4 --committee 4 --reviewers 2 --edition 100h");
     network.run(&["query", MAIN_JOB, "--version", "last"]).fails(3, "leave --version out");
