@@ -2,11 +2,12 @@
 
 import { t } from "../ui/language.ts";
 import { signedIn } from "./amount.ts";
-import { type Recipe, dayOf } from "./recipe.ts";
-import { cellOf, partsOf, sumOf, term } from "./source.ts";
+import { type Recipe, answerTo, dayOf, sourcesOf } from "./recipe.ts";
+import { type Source, cellOf, partsOf, sumOf, term } from "./source.ts";
 import { type Row, type Table, Unusable, cellAt, orNaN } from "./table.ts";
+import { says } from "./words.ts";
 
-const EARNED = ["base_pay_cents", "tip_cents", "bonus_cents"] as const;
+export const EARNED = ["base_pay_cents", "tip_cents", "bonus_cents"] as const;
 /** Each part may have been rounded by itself. */
 const SLACKS = [-2, -1, 0, 1, 2];
 const MOST_IGNORED = 10;
@@ -33,13 +34,50 @@ export function allAddUp(table: Table, recipe: Recipe): boolean {
   return found.includes(true) && !found.includes(false);
 }
 
-/** A row's total must be what its trip earned, give or take what the driver has said is not pay, or has added. */
+/** Whether it is money that came by hand, which no figure of an app includes. */
+const isCash = ({ column, is_subtracted }: Source) => !is_subtracted && says(column, "cash");
+
+/** Each field that the pay may include, with the question whether it does. */
+export const INCLUDED = [
+  ["tip_cents", "pay_has_tips"],
+  ["bonus_cents", "pay_has_bonus"],
+] as const;
+
+/** Pay that is said to include tips, where the only ones are added, may include those or others that the file does not give. */
+export function checkIncluded(table: Table, recipe: Recipe) {
+  for (const [field, question] of INCLUDED) {
+    const { column, plus } = recipe.fields[field] ?? {};
+    const added = plus?.find((it) => !isCash(it))?.column;
+    if (added && !column && answerTo(recipe, question) && !allAddUp(table, recipe))
+      throw new Unusable(t("{0} is added on top of the pay, and yet the pay is said to include such amounts", added));
+  }
+}
+
+/** A column is taken off whichever sign it is written with, so it must keep to one. The other would be a refund. */
+export function checkSigns(table: Table, recipe: Recipe) {
+  for (const [field, { plus = [] }] of sourcesOf(recipe)) {
+    for (const { is_subtracted, ...written } of plus) {
+      const has = (sign: number) => table.rows.some((row) => sign * orNaN(() => term(written, table, row, field)) > 0);
+      if (is_subtracted && has(1) && has(-1))
+        throw new Unusable(
+          t(
+            "{0} has amounts of both signs. Write those that are to be taken off with a minus, and add the column",
+            written.column!,
+          ),
+        );
+    }
+  }
+}
+
+/** A row's total must be what its trip earned, give or take what the driver has said is not pay, or has added in cash. */
 export function checkRow(table: Table, recipe: Recipe, row: Row, earned: number) {
   const total = totalOf(table, recipe, row);
   if (isNaN(total)) return;
   const { column, unit } = recipe.fields.total_cents!;
-  const added = EARNED.flatMap((field) => recipe.fields[field]?.plus ?? []).filter((it) => it.is_told);
-  const ignored = [...(recipe.ignored ?? []), ...added.map((it) => it.column)].map((it) =>
+  const added = EARNED.flatMap((field) => recipe.fields[field]?.plus ?? []).filter((it) => it.is_told && isCash(it));
+  // What an app keeps back from its payout is never pay.
+  const isKeptBack = total < earned && says(column, "payout") && added.length === 0;
+  const ignored = [...(isKeptBack ? [] : (recipe.ignored ?? [])), ...added.map((it) => it.column)].map((it) =>
     orNaN(() => signedIn(table, cellAt(table, row, it) || "0", "cents", unit)),
   );
   let gaps = [total - earned];

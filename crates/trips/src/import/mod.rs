@@ -12,10 +12,13 @@ mod guess;
 mod layout;
 mod left_out;
 mod marks;
+mod offsets;
 mod plausible;
 mod recipe;
+mod remarks;
 mod row;
 mod source;
+mod sums;
 mod swapped_dates;
 mod table;
 mod totals;
@@ -47,7 +50,8 @@ pub use self::uber::Sums;
 pub use self::unused::Question;
 pub use self::words::slug;
 pub(crate) use self::words::{
-    answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, words,
+    answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, shows_statuses,
+    speaks_of_other_money, words,
 };
 pub use self::workbook::is_workbook;
 use crate::StrayQuote;
@@ -93,6 +97,8 @@ pub enum ImportError {
     TooWide,
     #[error("row {0} has other headings. Put each table in a file of its own")]
     OtherHeadings(usize),
+    #[error("row {0} says that the pay is not in US dollars. If it is, correct that row")]
+    OtherMoney(usize),
     #[error("it holds no table of trips. Save a spreadsheet as CSV first, in UTF-8")]
     NoTable,
     #[error("it has several tables, and is not Uber's. Choose one at a time")]
@@ -117,6 +123,10 @@ pub enum ImportError {
     NoSum(String),
     #[error("it is not known what to do with {}", Vec::from_iter(.0.iter().map(|it| it.column.as_str())).join(", "))]
     Unused(Vec<Question>),
+    #[error("{column} is added on top of the pay, and yet the pay is said to include such amounts")]
+    MayBeIncluded { column: String, field: &'static str, question: &'static str },
+    #[error("{0} has amounts of both signs. Write those that are to be taken off with a minus, and add the column")]
+    BothSigns(String),
     #[error("in row {row}, {column} is {stated}, but the pay, the tip and the bonus come to {found}")]
     Total { row: usize, column: String, stated: String, found: String },
     #[error(
@@ -179,6 +189,8 @@ pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError>
     if !questions.is_empty() {
         return Err(ImportError::Unused(questions));
     }
+    totals::check_included(table, recipe)?;
+    totals::check_signs(table, recipe)?;
     totals::check_columns(table, recipe)?;
     let (imported, doubts) = read_rows(export, schema)?;
     if let Some(why) = plausible::doubt(&imported.trips) {

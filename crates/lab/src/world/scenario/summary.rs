@@ -46,9 +46,10 @@ impl Scenario {
     }
 
     /// On a calm network a query is asked before its summary is made, after that, and after a repair that erases a driver.
-    pub(super) fn summarising(seats: usize, trips: usize) -> Self {
+    pub(super) fn summarising(liar: Option<Kind>, seats: usize, trips: usize) -> Self {
         let calm = Self::calm(seats, vec![HOME_LINE; seats + 1], SECOND * 360_000);
         let mut scenario = Self { partition_rows: 3 * trips as u64, ..calm };
+        scenario.liars.extend((0..seats / 3).filter_map(|node| Some((node, liar?))));
         scenario.load(trips / 64, 64);
         let ask = |phase| [Step::Phase(phase), ASK, Step::Settle];
         scenario.at(Duration::ZERO, ask("scanned"));
@@ -57,6 +58,20 @@ impl Scenario {
         scenario.at(Duration::ZERO, [Step::Phase("repair"), Step::Withdraw(0), Step::Settle]);
         scenario.at(Duration::ZERO, [Step::Decimate(1), Step::AwaitHandoffs(1), Step::CheckSummary]);
         scenario.at(Duration::ZERO, ask("handed over"));
+        scenario
+    }
+
+    /// Making a large partition's summary takes longer than its committee keeps all its members.
+    pub(super) fn summary_churn(seats: usize, trips: usize, seed: u64) -> Self {
+        let calm = Self::calm(seats, vec![HOME_LINE; seats + 2], SECOND * 360_000);
+        let mut scenario = Self { partition_rows: 3 * trips as u64, ..calm };
+        scenario.load(trips / 64, 64);
+        scenario.at(Duration::ZERO, [ASK, Step::Settle, Step::AwaitSummary, Step::Phase("repair"), Step::Decimate(1)]);
+        (0..6).for_each(|driver| scenario.at(SECOND * 5 * driver, [Step::Withdraw(driver as usize)]));
+        let (drawn, jobs) = (SECOND * 25, if seed % 2 == 1 { 30 } else { 0 });
+        scenario.at(drawn, [Step::AwaitDraw]);
+        (0..jobs).for_each(|job| scenario.at(drawn + SECOND * 3 * job, [ASK]));
+        scenario.at(drawn + SECOND * 3 * jobs, [Step::InheritSummary]);
         scenario
     }
 }
