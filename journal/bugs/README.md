@@ -9,6 +9,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K74. Stallers slow the first job by more than three times](K74-stallers-slow-a-first-job.md)
 - [P50. A node whose `data` had been emptied stays down until somebody came](P50-emptied-data.md)
 - [OP20. With both earlier programs kept, a new node cannot join a network of the first release](OP20-both-earlier-programs.md)
+- [K83. With epochs of seconds, packing may not end](K83-packing-and-short-epochs.md)
 
 ## Partly fixed
 
@@ -36,18 +37,20 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [X3. A decree started beyond a record that nobody had](X3-decree-beyond-the-records.md)
 - [X3b. Members pledged to a start whose records they lacked](X3b-pledges-without-records.md)
 - [FL1, FL25, PG4, N7. A trip counted twice once its start or its app was corrected](FL1-FL25-PG4-N7-corrected-trips.md)
-- [N13. One unreadable sector beside a sound copy kept a node down](N13-one-unreadable-copy.md)
 - [FL26. A fraction of a second made another trip](FL26-fractions-of-a-second.md)
 - [FL27. A trip was acknowledged and not saved, if its tag equalled another's](FL27-equal-tags.md)
-- [N1. A lost pack's trips had to be given up, though their sources were still on disk](N1-lost-pack.md)
 - [N8, N10. Whole fares were saved as pay, and any offset as the driver's clock](N8-N10-fares-and-offsets.md)
 - [N9. Declined offers that had been saved were not pointed out](N9-saved-offers.md)
-- [Lists of uploads filled narrow lines, and receipts took minutes](lists-of-uploads-fill-narrow-lines.md)
-- [AN5. Square roots that cancel were rounded wrongly](AN5-roots-that-cancel.md)
-- [OP11. A node whose `data` was emptied while it ran never recovered](OP11-emptied-while-running.md)
+- [K80. A repair that erased trips lost the summary](K80-repairs-lose-the-summary.md)
+- [X3c. One lost record of an old volume left the others unprovable](X3c-old-volumes.md)
 
 ## Fixed
 
+- [N13. One unreadable sector beside a sound copy kept a node down](N13-one-unreadable-copy.md)
+- [N1. A lost pack's trips had to be given up, though their sources were still on disk](N1-lost-pack.md)
+- [LG8. Lists of uploads filled narrow lines, and receipts took minutes](lists-of-uploads-fill-narrow-lines.md)
+- [AN5. Square roots that cancel were rounded wrongly](AN5-roots-that-cancel.md)
+- [OP11. A node whose `data` was emptied while it ran never recovered](OP11-emptied-while-running.md)
 - [C28: packs whose retirement a decree drops](C28-packs-in-dropped-blocks.md)
 - [KP1. A summary went on counting an upload that was erased](KP1-summary-counts-erased-trips.md)
 - [KP5. A wiped member reported only part of its loss](KP5-half-a-loss.md)
@@ -295,3 +298,24 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [OP17. Behind many home routers, repairs and handoffs never ended](OP17-a-node-dialled-itself.md)
 - [OP18. Members with IPv6 addresses kept drivers with only IPv4 from saving](OP18-addresses-in-ipv6.md)
 - [OP19. Once every node was absent, none could learn its new address](OP19-all-absent-and-moved.md)
+- [AN6. A division by roots that cancel gave 0 for NULL](AN6-errors-that-cancel.md)
+- [D7c. Rounding in an approved sum stood in for a condition](D7c-rounding-for-a-condition.md)
+- [FL29. Real trips were left out as totals or unused rows](FL29-trips-taken-for-totals.md)
+- [FL30. Added columns counted twice](FL30-added-columns-counted-twice.md)
+- [FL31. `load` saved cancelled trips and other currencies](FL31-cancellations-and-currencies-loaded.md)
+- [FL32. Clean files were refused](FL32-clean-files-refused.md)
+- [FL33. Sums, marked rows and moved trips were still saved unasked](FL33-doubtful-rows-saved.md)
+- [FL34. Other inputs of the kinds that had been fixed were still saved wrongly](FL34-second-inputs.md)
+- [FL35. Money and waits were misread, though the file showed it](FL35-money-misread.md)
+- [JB5. The leads that tests of jobs, answers and research left](JB5-leads-about-jobs-and-answers.md)
+- [KP10. A driver whose withdrawal had been packed could neither save nor withdraw](KP10-withdrawals-in-a-pack.md)
+- [LG7. Among silent relays, a follower took minutes to find one that answers](LG7-silent-relays.md)
+- [LG9. Slow disks or lines still stopped the log](LG9-late-proposals-and-replies.md)
+- [LG9. A leaving councillor waited a whole term for a successor that had joined](LG9-leaver-not-relieved.md)
+- [M14. The signing keys of a jury could get an honest node named](M14-jurys-old-keys.md)
+- [M15. A process reported each liar only once](M15-liar-reported-once.md)
+- [M16. Conductors who never posted a derived batch cost pauses that doubled](M16-hoarded-sealings.md)
+- [OP16. A running node whose seat was deleted got no shares](OP16-deleted-seat.md)
+- [Q9a. A job that members had given up stayed open for a month](Q9a-given-up-for-a-month.md)
+- [RS13, RS14. False reasons for withholding, and a job that could run twice](RS13-RS14-false-reasons.md)
+- [The last leads on the log](leads-of-the-log.md)
