@@ -210,13 +210,13 @@ fn disks_that_cannot_be_written_refuse_the_contribution_and_it_is_saved_once_the
     let seat = |index| fs::read_dir(network.data(index).join("seats")).unwrap().next().unwrap().unwrap().path();
     let bids = [0, 1, 2, 3].map(|index| seat(index).join("bids"));
     eventually("no member has a bid", || bids.iter().all(|bids| fs::read_dir(bids).unwrap().count() == 0));
-    bids[..2].iter().for_each(|bids| fs::remove_dir_all(bids).unwrap());
+    bids[..2].iter().for_each(|bids| fs::remove_dir_all(bids).and_then(|()| fs::write(bids, "")).unwrap());
     let ran = network.load(&second);
     ran.fails(3, "the disk cannot be written");
     assert!(ran.lines[0]["error"].is_string());
     assert_eq!(network.totals(), totals(&first));
 
-    bids[..2].iter().for_each(|bids| fs::create_dir(bids).unwrap());
+    bids[..2].iter().for_each(|bids| fs::remove_file(bids).and_then(|()| fs::create_dir_all(bids)).unwrap());
     network.load(&second).ok();
     assert_eq!(network.totals(), totals(first.iter().chain(&second)));
     let has_staged = |index| {
