@@ -110,3 +110,15 @@ fn busy_receivers_after_a_spell_of_light_traffic_do_not_make_a_line_seem_narrow(
     deliver(&mut estimator, 80, 150, HOME / 4.0, 50 * MS);
     assert!(estimator.rate() > 0.8 * HOME, "{}", estimator.rate());
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// N17. Liars could say the same.
+    #[test]
+    #[should_panic(expected = "it is left to TCP")]
+    fn a_sender_slows_down_for_a_queue_that_only_t_peers_report() {
+        let (_, wait) = run(HOME / 5.0, 10_000 * MS, |peer, ack| (peer < LIARS).then_some(ack));
+        assert!(wait < 100 * MS, "it is left to TCP, with a queue of {wait:?}");
+    }
+}
