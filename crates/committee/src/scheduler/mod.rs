@@ -209,7 +209,11 @@ impl Books {
         let (Request { purpose, bytes, .. }, share) = (own.request, own.request.purpose.share());
         let holders = || self.entries.values().filter(|entry| entry.is_held && entry.request.purpose == purpose);
         if urgency.is_suspect {
-            let theirs: usize = holders().filter(|it| it.urgency.is_suspect).map(|it| it.request.bytes).sum();
+            // A conductor's plans come to all members in one order. In any other, each could hold what another waits for.
+            let earlier = self.entries.range(..number).map(|(_, entry)| entry);
+            let waiting = earlier.filter(|it| !it.is_held && it.urgency.is_begun && it.request.purpose == purpose);
+            let theirs: usize =
+                holders().chain(waiting).filter(|it| it.urgency.is_suspect).map(|it| it.request.bytes).sum();
             if theirs > 0 && theirs + bytes > share.room / FOR_SUSPECTS {
                 return false;
             }

@@ -40,6 +40,17 @@ fn members_admit_the_same_attempts_in_whatever_order_they_hear_of_them() {
 }
 
 #[test]
+fn a_suspects_attempts_get_their_memory_as_they_came_whichever_looks_first() {
+    let (scheduler, urgency) = (Scheduler::default(), Urgency { is_begun: true, is_overdue: false, is_suspect: true });
+    let line_up = |rank| scheduler.line_up(Request { bytes: JOBS.share().room / FOR_SUSPECTS, ..attempt(rank) });
+    let mut places = [2, 1, 0].map(|rank| line_up(rank).unwrap());
+    assert_eq!(places.each_mut().map(|place| place.take(urgency)), [true, false, false]);
+    let [first, mut second, mut third] = places;
+    drop(first);
+    assert_eq!([third.take(urgency), second.take(urgency)], [false, true]);
+}
+
+#[test]
 fn a_large_request_is_not_overtaken_by_small_ones_and_is_woken_when_there_is_room() {
     struct Woken(AtomicBool);
     impl Wake for Woken {

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use super::{STALL, Worker};
+use super::{Bench, STALL, Worker};
 use crate::budget::SMALL;
 use crate::scheduler::{Request, Urgency};
 use crate::{Grant, Halt, Place, Plan, Program};
@@ -122,8 +122,7 @@ impl<P: Program> Worker<P> {
     /// A conductor's later attempts have long timeouts, so liars could park theirs for days. Each is borne twice as long as the
     /// last that was ended, so that on any network one has time enough.
     pub(super) fn evict(&mut self, conductor: Place) -> Option<Duration> {
-        let is_suspect =
-            self.following[&conductor].run.as_ref()?.grant.as_ref().map(|_| self.conducts_badly(conductor))?;
+        let is_suspect = self.following[&conductor].run.as_ref()?.grant.as_ref().map(|_| self.is_suspect(conductor))?;
         let following = self.following.get_mut(&conductor).filter(|_| conductor != self.me)?;
         let run = following.run.as_mut()?;
         let due = run.since? + self.host.timeout * STALL * (1 << following.admission.evictions.min(16));
@@ -150,8 +149,14 @@ impl<P: Program> Worker<P> {
         Urgency {
             is_begun: matches!(queued.stage, Stage::Planned(..)),
             is_overdue: self.now >= queued.since + self.host.timeout * PATIENCE,
-            is_suspect: self.conducts_badly(conductor),
+            is_suspect: self.is_suspect(conductor),
         }
+    }
+
+    /// A sole conductor on a narrow line keeps out of its crews, so its attempts are as quick as any.
+    fn is_suspect(&self, conductor: Place) -> bool {
+        let is_only_slow = || self.is_slow(conductor) && !self.consult(conductor, Bench::wastes_turns);
+        self.conducts_badly(conductor) && !(self.program.sole_conductor().is_some() && is_only_slow())
     }
 
     fn admission(&mut self, conductor: Place) -> &mut Admission {
