@@ -23,7 +23,4 @@ At 1 Mbit/s it fails in the same way without that fix. In the slowest runs, memb
 
 **Cost.** If an answer with 2,048 uploads is lost and the conductor does not call again, its repeat takes 32 s.
 
-**Seen on the way, and open.** On one build with this fix, seed 0 of `uneven-repair` took 58 s and 734 MB, where seeds 1 to 3 took 14 s and 390. Its leader had some twenty parts under way at once.
-The last eight never arrived, and the convoy ended ten seconds after they began. That looks like a window that outgrows a part's patience, but was not proved.
-The fix was taken out for that, and later put back. A part has 30 s, and an errand's roll calls list no uploads, so by reading the fix only changes which run a seed gives.
-On the later build, fifteen seeds took 13 to 19 s. Seed 14 carried one errand twice, since one member missed a part that took 8 s. The run of 58 s did not come again, and its cause is not known.
+**Seen on the way.** With this fix the test of `uneven-repair` failed, so it was taken out for a while. It had only changed which run that seed gives, to one with [another bug](slow-leaders-parts-wait-for-each-other.md).
