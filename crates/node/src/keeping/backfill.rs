@@ -3,6 +3,8 @@
 //! Every member reads the same state, so all take up the same batch. Whoever conducted its sealing gathers the signatures. Members
 //! that were left out are then [topped up](super::derived). Nothing of an unfinished batch outlives the process.
 
+mod tries;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -15,6 +17,7 @@ use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::tries::Tries;
 use super::deriving::{Deriving, Step};
 use super::dock::Dock;
 use super::recipe::Due;
@@ -26,9 +29,8 @@ use crate::{blocking, lock};
 
 /// A batch that t+1 members are said to hold is made again only if they have failed for this long to rescue it.
 const FOR_A_RESCUE: Duration = Duration::from_secs(120);
-/// How long the sealing may come to nothing before all is done again. Each time doubles it.
+/// How long the sealing may come to nothing before it is [tried again](tries).
 const FIRST_PATIENCE: Duration = Duration::from_secs(20);
-const LONGEST_PATIENCE: Duration = Duration::from_secs(3600);
 
 /// What each conductor has had sealed.
 #[derive(Default)]
@@ -65,19 +67,24 @@ impl Keeper {
     /// The first batch that is due and has a whole row group. Those that may yet be rescued come last. A summary takes far longer
     /// than any of them, so it comes after those.
     fn next_due(&self, current: &Snapshot) -> Option<Due> {
-        let (partition, _) = custody_of(&self.seat, current).filter(|(it, own)| it.tenure == own.tenure)?;
+        let (partition, own) = custody_of(&self.seat, current)?;
         let of_a_row_group = || {
-            let mut due = Some(current.state.derived_due(partition)).filter(|due| !due.is_empty())?;
+            let mut due = Some(current.state.derived_due_from(partition, own.tenure)).filter(|due| !due.is_empty())?;
             let within_reach = partition.derived_within_reach(current.state.roster());
             due.sort_by_key(|batch| within_reach.contains(batch.number()));
             let old =
                 current.state.indexed_rows_of(partition).map_or(0, |rows| self.seat.index().borrow().before_last(rows));
             due.into_iter().find_map(|batch| {
                 let sources = self.seat.row_group(partition, batch.index)?;
-                (batch.kind != Kind::Pack || sources.is_tidy_below(old)).then_some(Due::OfRowGroup(batch, sources))
+                let can_make = match partition.retired.sources(batch.number()) {
+                    Some(_) => self.seat.index().borrow().has_shared(&sources),
+                    None => batch.kind != Kind::Pack || sources.is_tidy_below(old),
+                };
+                can_make.then_some(Due::OfRowGroup(batch, sources))
             })
         };
-        of_a_row_group().or_else(|| self.seat.next_page(&current.state, partition).map(Due::Page))
+        let page = || (own.tenure == partition.tenure).then(|| self.seat.next_page(&current.state, partition))?;
+        of_a_row_group().or_else(|| page().map(Due::Page))
     }
 
     /// It never ends. A job ends the attempts that are under way, and the parts that are done wait in memory.
@@ -96,10 +103,17 @@ impl Keeper {
         while !self.has_room_to_spare().await {
             sleep(FIRST_PATIENCE).await;
         }
-        // Or else an analyst could keep a partition from ever getting smaller.
-        let is_pack = due.batch().kind == Kind::Pack;
+        // Or else an analyst could keep a partition from ever getting smaller, or cost it its summary.
+        let kind = due.batch().kind;
+        let cannot_wait = |current: &Snapshot| match kind {
+            Kind::Pack => true,
+            Kind::Summary => {
+                custody_of(&self.seat, current).is_some_and(|(partition, _)| partition.has_confined_summary())
+            }
+            Kind::Columns(_) => false,
+        };
         let deriving = Arc::new(blocking(move || Deriving::new(seat, due)).await);
-        let is_idle = |current: &Snapshot| is_pack || current.state.jobs().under_way().next().is_none();
+        let is_idle = |current: &Snapshot| cannot_wait(current) || current.state.jobs().under_way().next().is_none();
         loop {
             replica.until(|current| is_idle(current).then_some(())).await;
             let mut workers = Vec::from_iter(deriving.parts().map(|step| self.stand_by(step)));
@@ -125,7 +139,7 @@ impl Keeper {
 
     /// Works towards one part after another, and then the sealing, for ever.
     async fn work_through(&self, deriving: &Arc<Deriving>, workers: &mut Vec<Running<Shares>>) {
-        let (sealing, mut patience) = (workers.len(), FIRST_PATIENCE);
+        let (sealing, mut tries) = (workers.len(), Tries::default());
         let (mut wanted, mut begun) = (Vec::from_iter((0..=sealing).map(|step| !deriving.has(step))), None);
         let mut deadline = None;
         loop {
@@ -138,15 +152,17 @@ impl Keeper {
                 begun = Some(next);
             }
             if deadline.is_none() && !wanted[..sealing].contains(&true) {
-                deadline = Some(Instant::now() + patience);
+                deadline = Some(Instant::now() + tries.patience(self.seat.committee.t()));
             }
             let reports = select_all(workers.iter_mut().map(|worker| Box::pin(worker.next())));
             let (report, step) = tokio::select! {
                 biased;
                 () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
                     // The sealing is cheap, so it has a second chance by itself.
-                    wanted[if patience == FIRST_PATIENCE { sealing } else { 0 }..].fill(true);
-                    (begun, deadline, patience) = (None, None, LONGEST_PATIENCE.min(2 * patience));
+                    let first = if tries.is_empty() { sealing } else { 0 };
+                    tries.add(!wanted[sealing]);
+                    wanted[first..].fill(true);
+                    (begun, deadline) = (None, None);
                     continue;
                 }
                 (report, step, _) = reports => (report, step),
