@@ -86,15 +86,18 @@ impl Dating {
         (from_ms.abs_diff(to_ms) >= LEAST_JUMP_MS).then_some(jump)
     }
 
-    /// Whether a jump forward is too short to make up for the step back that it passes, or fits it less well than the error that
-    /// this step has ended.
+    /// Whether a jump forward is too short to make up for the step back that it passes. If that step has itself put clocks right, the
+    /// jump must also fit it closely, and better than their error did.
     fn is_an_outage(&self, jump: &Jump) -> bool {
         let passed = self.jumps.iter().rposition(|earlier| jump.length_ms() > 0 && jump.undoes(earlier));
-        let Some(step) = passed else { return false };
+        let Some(step) = passed.filter(|&step| self.jumps[step].length_ms() < 0) else { return false };
         let sum_ms = |jumps: Range<usize>| self.jumps[jumps].iter().map(Jump::length_ms).sum::<i128>();
-        let misfit_ms = (self.jumps[step].length_ms() + jump.length_ms()).abs();
-        let fits_better = |spell: Correction| spell.jumps.contains(&step) && sum_ms(spell.jumps).abs() <= misfit_ms;
-        sum_ms(step..self.jumps.len()) + jump.length_ms() <= -i128::from(LEAST_JUMP_MS)
+        let back_ms = -self.jumps[step].length_ms();
+        // The clocks may have been a little out before.
+        let (misfit_ms, slack_ms) = ((jump.length_ms() - back_ms).abs(), i128::from(LEAST_JUMP_MS) + back_ms / 10);
+        let fits_better =
+            |spell: Correction| spell.jumps.contains(&step) && sum_ms(spell.jumps).abs().min(slack_ms) <= misfit_ms;
+        sum_ms(step..self.jumps.len()) + jump.length_ms() <= -slack_ms
             || self.corrections(jump.first).into_iter().any(fits_better)
     }
 

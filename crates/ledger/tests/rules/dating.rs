@@ -74,7 +74,9 @@ fn an_outage_changes_no_day_and_nor_do_clocks_that_go_wrong_afterwards() {
 fn an_outage_that_passes_a_date_which_wrong_clocks_once_showed_changes_no_day() {
     // In hours: the jumps of the clocks, the time that then passes, and the outage.
     let cases = [(&[6, -6][..], 1, 24), (&[960, -960], 950, 48), (&[960, -961, 1], 950, 48), (&[6, -3, -3], 1, 24)];
-    for (jumps, lived, outage) in cases.into_iter().chain([(&[-960][..], 950, 48), (&[6, -6, 1], 1, 24)]) {
+    for (jumps, lived, outage) in
+        cases.into_iter().chain([(&[-960][..], 950, 48), (&[6, -6, 1], 1, 24), (&[30, -6], 1, 24)])
+    {
         let (mut log, _) = saving_on(&[0]);
         let go = |log: &mut Log, jump: i64, hours: u64| {
             let from_ms = log.now.unix_ms().strict_add_signed(jump * 3_600_000);
@@ -86,6 +88,24 @@ fn an_outage_that_passes_a_date_which_wrong_clocks_once_showed_changes_no_day() 
         go(&mut log, outage, 0);
         let version = log.save(2..3, &[0, 1, 2, 3]);
         assert_eq!(day_in(&log, version, saved), day, "{jumps:?}");
+    }
+}
+
+#[test]
+fn a_batch_gets_its_true_day_though_the_clocks_were_a_little_out_before_they_went_far_wrong() {
+    // In minutes from the truth.
+    for errors in [&[16, -90 * 1440][..], &[-60, 31 * 1440, -120]] {
+        let (mut log, _) = saving_on(&[0]);
+        let (began_ms, noon_ms) = (log.now.unix_ms(), START as u64 * DAY_MS + DAY_MS / 2);
+        live(&mut log, began_ms..noon_ms);
+        let mut saved = Vec::new();
+        for (turn, error) in (1..).zip(errors.iter().chain(&[0])) {
+            let from_ms = noon_ms.strict_add_signed((25 * i64::from(turn - 1) + error) * 60_000);
+            live(&mut log, from_ms..from_ms + 25 * 60_000 + 1);
+            saved.push(log.save(turn..turn + 1, &[0, 1, 2, 3]));
+            log.end_block_of(0);
+        }
+        saved.iter().for_each(|&batch| assert_eq!(day_in(&log, log.state.position(), batch), 0, "{errors:?}"));
     }
 }
 
