@@ -109,13 +109,15 @@ fn members_that_can_write_down_nothing_of_the_log_neither_answer_nor_erase_until
 }
 
 #[test]
-fn a_book_that_never_opens_is_fetched_anew_and_set_aside() {
+fn a_book_and_a_copy_of_vouched_that_never_open_are_replaced() {
     let network = Cooperative::up(&format!("{UNGUARDED} --nodes 4 --committee 4"));
     let rows = load(&network, 1);
     await_snapshots(&network, &FOUNDERS);
     network.kill(&[0]);
     let [book, fellows] = [0, 1].map(|node| network.data(node).join("log/history-partition-0"));
-    fs::remove_file(&book).and_then(|()| std::os::unix::fs::symlink(&book, &book)).unwrap();
+    for path in [&book, &book.with_file_name("vouched.copy")] {
+        fs::remove_file(path).and_then(|()| std::os::unix::fs::symlink(path, path)).unwrap();
+    }
     network.restart();
     eventually("it has the book", || fs::read(&book).is_ok_and(|own| own == fs::read(&fellows).unwrap()));
     assert!(book.with_extension("aside-0").is_symlink());

@@ -47,17 +47,17 @@ impl Mark {
 impl Watermark {
     /// The caller syncs the folder.
     pub fn open(dir: &Dir) -> Result<Self> {
-        let files = [dir.file_to_write(FILES[0])?, dir.file_to_write(FILES[1])?];
-        let found = files.each_ref().map(read);
+        let found = FILES.map(|name| read(&dir.file_to_write(name)?));
         let levels = found.each_ref().map(|it| it.as_ref().ok().copied().flatten());
         let inherited = levels[0].max(levels[1]);
         if inherited.is_none() {
             found.into_iter().try_for_each(|it| it.map(drop))?;
         }
-        for (file, _) in files.iter().zip(levels).filter(|(_, level)| level.is_none()) {
-            // This takes its room before the disk is full. If it fails, the next write is no worse off.
-            _ = file.set_length(0).and_then(|()| write(file, inherited.unwrap_or_default()));
-        }
+        let open = |copy: usize| match levels[copy] {
+            Some(_) => dir.file_to_write(FILES[copy]),
+            None => renew(dir, FILES[copy], inherited.unwrap_or_default()),
+        };
+        let files = [open(0)?, open(1)?];
         let mark = Arc::new(Mark { files: Mutex::new(files), on_disk: Mutex::default() });
         Ok(Self { inherited: inherited.unwrap_or_default(), mark, turn: tokio::sync::Mutex::default() })
     }
@@ -83,6 +83,14 @@ fn read(file: &File) -> Result<Option<Level>> {
     let bytes = file.read()?;
     let sound = bytes.split_first_chunk().filter(|(sum, level)| is_checksum_of(&Digest(**sum), level));
     Ok(sound.and_then(|(_, level)| borsh::from_slice(level).ok()))
+}
+
+/// Writes a copy anew, in another file if that one does not open.
+fn renew(dir: &Dir, name: &str, level: Level) -> Result<File> {
+    let file = dir.file_to_write(name).or_else(|_| dir.remove(name).and_then(|()| dir.file_to_write(name)))?;
+    // This takes its room before the disk is full. If it fails, the next write is no worse off.
+    _ = file.set_length(0).and_then(|()| write(&file, level));
+    Ok(file)
 }
 
 /// It lies within one sector, which no power cut tears.
