@@ -46,7 +46,7 @@ The last difference was not traced. By design:
 - Beyond what proposals carry, a member of 31 gets 4 kB a second into the log in the long run, after 1.5 MB in each term. It was 256 kB, on lines that could carry that.
 - After an outage a short entry is posted again within six seconds, not one.
 
-**Not run.** A change of term at 31 seats with a delay, and `make check-narrow-storm` with a council of 31.
+**Not run.** A change of term at 31 seats with a delay, for want of `netem` in the kernel, and `make check-narrow-storm` with a council of 31.
 
 **Later** it turned out that [very late proposals and replies](bugs/LG9-late-proposals-and-replies.md) still stopped the log.
 

@@ -4,7 +4,7 @@
 
 | Lead | What came of it |
 | --- | --- |
-| `status` raises no alarm soon after the log has stopped | Fixed. It went by who is absent, which a stopped log cannot say, and its alarm was for exactly f. It now dials the council too. Members that are silent, and do not refuse, still show only by the last block's age, within 11 s |
+| `status` raises no alarm soon after the log has stopped | Fixed. It went by who is absent, which a stopped log cannot say, and its alarm was for exactly f. It now dials the council too. A test of that fix found that it missed machines that are off. Silence for 3 s now counts too, once a block is overdue |
 | A held job keeps the council from resting, for up to a month | Fixed: under rules 3 the log is idle all the same. A job that waits for an edition, or is postponed, still keeps it awake |
 | A member that can be dialled but cannot dial keeps its seat | Run once each, with eight nodes and a committee of four. With one such member, an upload and a count took under a second. With two, which is over t, an upload had no receipt in 200 s, and one of them, a councillor, stayed present. Once they could dial, an upload took under a second |
 | f dead, and one that cannot be dialled, spoil every resharing | Not run. That is f+1 faulty members |

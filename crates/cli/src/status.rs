@@ -21,6 +21,8 @@ use crate::{Failure, Home, Options};
 const PATIENCE: Duration = Duration::from_secs(30);
 /// How long a member has to say what it has in stock.
 const GLANCE: Duration = Duration::from_millis(500);
+/// How long a councillor has to answer while the next block is overdue.
+const ROLL_CALL: Duration = Duration::from_secs(3);
 
 pub async fn status(options: &Options) -> anyhow::Result<()> {
     let (home, output) = (options.home()?, options.output());
@@ -71,7 +73,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     if !missed.is_empty() {
         output.say(format!("Absent: {}", missed.join(" ")));
     }
-    let down = if output.json { Vec::new() } else { stopped_councillors(&client).await };
+    let down = if output.json { Vec::new() } else { stopped_councillors(&client, !is_current(&current)).await };
     let is_there = |id: &PublicKey| !state.roster().is_absent(id) && !down.contains(id);
     alarms(home.network(), &current, is_there).iter().for_each(|alarm| output.say(alarm));
     let added = Vec::from_iter(state.cities().added(state.position()));
@@ -91,11 +93,13 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Those that cannot be dialled. A log that has stopped cannot say that they are absent.
-async fn stopped_councillors(client: &Client) -> Vec<PublicKey> {
-    let probe = async |peer: Peer| {
-        let reply = wire::call(client.follower().endpoint(), peer, Probe, GLANCE).await;
-        matches!(reply, Err(NoReply::Link(CallError::Unreachable(_)))).then_some(peer.key)
+/// Those that cannot be dialled, or are silent while a block is overdue. A log that has stopped cannot say that they are absent.
+async fn stopped_councillors(client: &Client, is_overdue: bool) -> Vec<PublicKey> {
+    let patience = if is_overdue { ROLL_CALL } else { GLANCE };
+    let probe = async |peer: Peer| match wire::call(client.follower().endpoint(), peer, Probe, patience).await {
+        Err(NoReply::Link(CallError::Unreachable(_))) => Some(peer.key),
+        Err(NoReply::Late) if is_overdue => Some(peer.key),
+        _ => None,
     };
     join_all(client.follower().council().into_iter().map(probe)).await.into_iter().flatten().collect()
 }

@@ -217,7 +217,8 @@ async fn followers_and_clients_get_round_nodes_that_hang() {
 #[test]
 fn status_raises_an_alarm_when_too_many_of_the_council_have_stopped() {
     let network = Cooperative::up("--nodes 4 --committee 4 --council 4");
-    network.kill(&[1, 2]);
+    network.kill(&[1]);
+    network.signal(Signal::STOP, &[2]);
     eventually("the alarm is raised", || {
         let printed = std::process::Command::new(&network.program)
             .arg("--network")
