@@ -10,3 +10,6 @@
 Neither was built for this. Nothing is lost: the trips stay in their larger form, and jobs read them.
 
 **Test.** `a_pack_that_was_begun_before_a_draw_can_be_finished` in `ledger/tests/rules/derived/packs.rs`, which is expected to fail.
+
+**A bulk load too.** At a load of 580 on 32 cores, with epochs of 8 s, the set-up of a test of splits had 4,600 of 8,000 trips saved after 180 s. Sixteen handoffs and fourteen batches had gone by.
+That each draw ends the batch under way is a guess from those counts.
