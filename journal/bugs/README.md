@@ -10,6 +10,9 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [P50. A node whose `data` had been emptied stays down until somebody came](P50-emptied-data.md)
 - [OP20. With both earlier programs kept, a new node cannot join a network of the first release](OP20-both-earlier-programs.md)
 - [K83. With epochs of seconds, packing may not end](K83-packing-and-short-epochs.md)
+- [KP11. A book that is deleted under a running node is not fetched again](KP11-deleted-book.md)
+- [N12. The median driver with a count under a floor had no answer in five minutes](N12-median-driver-with-a-floor.md)
+- [N17. Some traffic is not paced](N17-what-is-not-paced.md)
 
 ## Partly fixed
 
@@ -319,3 +322,9 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [Q9a. A job that members had given up stayed open for a month](Q9a-given-up-for-a-month.md)
 - [RS13, RS14. False reasons for withholding, and a job that could run twice](RS13-RS14-false-reasons.md)
 - [The last leads on the log](leads-of-the-log.md)
+- [FL36. A file counted twice if two answers about it were corrected at once](FL36-two-answers-corrected.md)
+- [FL37. The fixes of FL30, FL32, FL34 and FL35 misread other files](FL37-fixes-that-misread.md)
+- [M17. A member that does not sign costs each derived batch four seconds](M17-waiting-for-a-braggart.md)
+- [N34. Two ordeals failed, and were put down to load](N34-ordeals-blamed-on-load.md)
+- [N36 to N39. Fault tests that had been changed](N36-N39-changed-fault-tests.md)
+- [A slow leader's parts waited for each other's memory](slow-leaders-parts-wait-for-each-other.md)
