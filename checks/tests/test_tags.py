@@ -31,8 +31,3 @@ def test_a_fraction_of_a_second_makes_no_other_trip(binary: Path, tmp_path: Path
 def test_two_trips_of_one_upload_count_though_their_tags_are_equal(binary: Path, tmp_path: Path) -> None:
     """The pair was found by search, for this key."""
     assert count_after(binary, tmp_path, [row(wait=502, tip=14), row(wait=387, tip=221)]) == 2
-
-
-def test_they_count_in_two_uploads_too(binary: Path, tmp_path: Path) -> None:
-    first, second = row(wait=502, tip=14), row(wait=387, tip=221)
-    assert count_after(binary, tmp_path, [first], [second], [first, second]) == 2

@@ -8,8 +8,10 @@
 
 **Cause.** Only 32 bits tell apart a driver's trips with the same start, platform, length, distance and base pay. The client dropped repeats by their tags.
 
-**Fix.** Within an upload the command compares the trips themselves. Between uploads it has 8 more bits, in a byte that only merged trips had used, so a pair's chance is about 2^-40. It stays 2^-32 beside an earlier release's tag, and on the page, which would leave the second trip out as a rival anyway. No tag of a fixed length can make it zero, and every saved upload has tags of this length.
+**Fix.** Within an upload the command compares the trips themselves. Between uploads, and on the page, each such pair still has a chance of 2^-32. Only longer tags would lower that, and every saved upload has tags of this length.
 
-**Test.** `checks/tests/test_tags.py` counted 1 before, and 2 now, in one upload and in two. `sifting/tests.rs` finds equal tags.
+**Test.** `checks/tests/test_tags.py` counted 1 before, and 2 now. `sifting/tests.rs` finds equal tags.
 
 **Cost.** A second copy of each trip while its upload is tagged.
+
+**Undone.** A fifth byte of the hash was put where only merged trips have their minutes. That changed what the earlier releases' vectors give for a row, which `checks/tests/test_formats.py` forbids.

@@ -1,6 +1,6 @@
 # FL36. A file counted twice if two answers about it were corrected at once
 
-**Status:** fixed
+**Status:** open
 
 **Found by.** A test of drivers' files.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Every sign of a moved trip needed the same distance and base pay, and reordered dates also needed the same half of the day.
 
-**Fix.** Notes are matched by their lengths, their times on a clock of twelve hours and their dates' numbers in any order, which none of those answers changes. If the amounts differ too, it takes three such trips.
+**Tried.** Notes were matched by their lengths, their times on a clock of twelve hours and their dates' numbers in any order, which none of those answers changes. If the amounts differ too, it takes three such trips.
 
-**Test.** `web/test/overlaps.test.ts`, from "AM and the date's order are corrected at once".
+That passed, but came with [a change of tags](FL27-equal-tags.md), and was undone with it.
 
-**Cost.** One or two trips whose start and amounts are both corrected still look like other work.
+One or two trips whose start and amounts are both corrected would still look like other work.

@@ -298,12 +298,6 @@ const DOUBTS: [string, Sent, Sent][] = [
     on("2024-06-03 10:00", "2024-06-04 10:00"),
     on("2024-06-23 10:00", "2024-06-24 10:00"),
   ],
-  ["AM and the date's order are corrected at once", on("2024-03-09 05:30"), on("2024-09-03 17:30")],
-  [
-    "AM and the distances are",
-    on("05:30", "06:30", "07:40"),
-    unnamed(on("17:30", "18:30", "19:40"), { platform: "uber" }, "5"),
-  ],
   ["noon is corrected to the next midnight", on("2024-06-15 12:10"), on("2024-06-16 00:10")],
   ["a lone trip's minutes are corrected", on("17:03"), on("17:30")],
   ["a lone trip's date moves by weeks", on("2024-06-03 10:00"), on("2024-06-30 10:00")],

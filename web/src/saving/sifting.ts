@@ -30,10 +30,7 @@ export function sift(saved: Map<string, number>, file: Map<string, Trip>, others
   const rest = kept.filter((it) => !inFile.has(it.identity));
   const byDay = grouped(rest, dayOf);
   const unsaved = sent.filter((it) => !repeated.has(it.identity));
-  const corrected = new Map([
-    ...moved(unsaved, rest, new Set(repeated.values())),
-    ...[false, true].flatMap((byAmounts) => reordered(unsaved, rest, byAmounts)),
-  ]);
+  const corrected = new Map([...moved(unsaved, rest, new Set(repeated.values())), ...reordered(unsaved, rest)]);
 
   const sifted: Sifted = { fresh: [], saved: new Map(), rivals: new Map(), doubtful: [] };
   for (const { tag, identity } of sent) if (repeated.has(identity)) sifted.saved.set(tag, repeated.get(identity)!);
@@ -136,22 +133,18 @@ function shiftOf(fresh: Set<number>, old: Set<number>, areTyped: boolean): numbe
   return sign * (shifts.find((by) => few.every((it) => many.has(it + by))) ?? NaN);
 }
 
-/** The trips that are saved ones with the numbers of their dates in another order, or in the other half of the day, each with those. */
-function reordered(unsaved: Sent[], rest: Kept[], byAmounts: boolean): [Sent, Kept[]][] {
+/** The trips that are saved ones with the numbers of their dates in another order, each with those. */
+function reordered(unsaved: Sent[], rest: Kept[]): [Sent, Kept[]][] {
   const key = (it: Work) => {
     const numbers = new Date(1000 * it.start).toISOString().slice(2, 10).split("-").sort();
-    return [it.platform, byAmounts && it.amounts, it.span, KEPT.dial(it), numbers].join();
+    return [it.platform, it.amounts, it.span, it.start % DAY_S, numbers].join();
   };
   const alike = grouped(rest, key);
-  const twins = (work: Sent) => {
-    const mayBe = (apart: number) => apart !== 0 && (work.trip.is_typed || (byAmounts && apart % DAY_S === 0));
-    return alike.get(key(work))?.filter((it) => mayBe(it.start - work.start)) ?? [];
-  };
+  const twins = (work: Work) => alike.get(key(work))?.filter((it) => it.start !== work.start) ?? [];
   const found = unsaved.map((it): [Sent, Kept[]] => [it, twins(it)]).filter(([, old]) => old.length > 0);
   const uploads = new Set(found.map(([, old]) => Math.min(...old.map((it) => it.sequence))));
   const lacked = rest.filter((it) => uploads.has(it.sequence)).length;
-  const areEnough = byAmounts || found.length >= NO_CHANCE;
-  return areEnough && 2 * found.length > Math.min(lacked, unsaved.length) ? found : [];
+  return 2 * found.length > Math.min(lacked, unsaved.length) ? found : [];
 }
 
 export const dayOf = (work: Work) => Math.floor(work.start / DAY_S);

@@ -19,9 +19,7 @@ export function tagOf(key: Bytes, platforms: string[], trip: Trip): string {
   view.setUint16(5, Math.max(1, Math.min(trip.span_s ?? trip.duration_s, 0xffff)), true);
   if (trip.shortest_leg_s !== undefined) tag[7] = Math.max(1, Math.min(Math.ceil(trip.shortest_leg_s / 60), 255));
   tag.set(digest("trip's amounts", key, u32(trip.distance_m), u32(trip.base_pay_cents)).subarray(0, 2), 8);
-  const whole = digest("trip's tag", key, encodeTrip({ ...trip, started_at: `${clock}+00:00` }));
-  tag.set(whole.subarray(0, 4), 10);
-  if (trip.span_s === undefined) tag[7] = Math.max(1, whole[4]);
+  tag.set(digest("trip's tag", key, encodeTrip({ ...trip, started_at: `${clock}+00:00` })).subarray(0, 4), 10);
   view.setInt16(14, (ahead[0] === "-" ? -1 : 1) * (60 * Number(ahead.slice(1, 3)) + Number(ahead.slice(4))), true);
   return hex(tag);
 }
@@ -32,15 +30,14 @@ export type Work = ReturnType<typeof workOf>;
 export function workOf(tag: string) {
   const view = new DataView(Uint8Array.from(unhex(tag)).buffer);
   const [start, offset] = [view.getUint32(1, true), view.getInt16(14, true)];
-  const isExport = (view.getUint8(0) & EXPORT) !== 0;
   const platform = view.getUint8(0) & ~(EXPORT | TOLD);
   return {
-    isExport,
+    isExport: (view.getUint8(0) & EXPORT) !== 0,
     isTold: (view.getUint8(0) & TOLD) !== 0,
     platform,
     start,
     span: view.getUint16(5, true),
-    legMinutes: isExport ? view.getUint8(7) : 0,
+    legMinutes: view.getUint8(7),
     amounts: view.getUint16(8),
     instant: offset === NO_OFFSET ? undefined : start - 60 * offset,
     /** The same for equal trips, however they were read. */

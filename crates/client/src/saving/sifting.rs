@@ -6,11 +6,10 @@ use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 
 use chrono::{DateTime, Datelike, Timelike, Weekday};
-use ledgerline_query::{Traits, Trip};
-use ledgerline_sharing::Seed;
+use ledgerline_query::Traits;
 
 use self::moving::{moved, reordered};
-use super::tag::{Tag, Work, has_other_fraction};
+use super::tag::{Tag, Work};
 
 pub(super) const DAY_S: i64 = 86_400;
 /// No two trips that start further apart can overlap: it is more than a span, or than the difference of two offsets.
@@ -31,10 +30,8 @@ pub enum Overlaps {
 }
 
 /// One trip of a file.
-#[derive(Clone, Copy)]
 pub(super) struct Sent<'a> {
     pub index: usize,
-    pub trip: &'a Trip,
     pub tag: Tag,
     /// The first two releases hashed a start with its fraction of a second.
     pub former_tag: Option<Tag>,
@@ -49,25 +46,6 @@ impl Sent<'_> {
     fn is_typed(&self) -> bool {
         self.traits.is_some_and(|it| it.is_typed)
     }
-}
-
-/// A file whose trips also have the tags under which an earlier release saved them with another fraction of a second.
-pub(super) fn with_former_tags<'a, 't>(
-    key: &Seed,
-    saved: impl Iterator<Item = &'t Tag>,
-    file: &[Sent<'a>],
-) -> Vec<Sent<'a>> {
-    let mut earlier = HashMap::<_, Vec<_>>::new();
-    for work in saved.map(Work).filter(|it| !it.is_export() && it.check().is_none()) {
-        earlier.entry(work.outline()).or_default().push(work);
-    }
-    let former_tag = |sent: &Sent| {
-        // Each fraction may fit by chance, so they are tried against one saved trip and no more.
-        let [only] = earlier.get(&Work(&sent.tag).outline())?[..] else { return None };
-        let is_known = sent.identities().any(|it| it == only.identity());
-        (is_known || has_other_fraction(key, sent.trip, only)).then_some(*only.0)
-    };
-    file.iter().map(|sent| Sent { former_tag: former_tag(sent).or(sent.former_tag), ..*sent }).collect()
 }
 
 /// What is to become of a trip. Each but the first has the place of a saved one.
@@ -104,20 +82,15 @@ pub(super) fn sift<P: Copy + Ord + Hash>(
     let all = saved.iter().map(|(tag, &place)| (Work(tag), place));
     let (repeated, mut others): (Vec<_>, Vec<_>) =
         all.partition(|(work, _)| in_file.contains(&work.identity()) || above.contains(work.0));
-    let repeated =
-        HashMap::<_, _>::from_iter(repeated.into_iter().map(|(work, place)| (work.identity(), (work, place))));
-    let place_of = |sent: &Sent| {
-        let &(other, place) = sent.identities().find_map(|it| repeated.get(&it))?;
-        let differs = other.check().zip(Work(&sent.tag).check()).is_some_and(|(a, b)| a != b);
-        if differs { saved.get(&sent.tag).copied() } else { Some(place) }
-    };
+    let repeated = HashMap::<_, _>::from_iter(repeated.into_iter().map(|(work, place)| (work.identity(), place)));
+    let place_of = |sent: &Sent| sent.identities().find_map(|it| repeated.get(&it).copied());
     if !is_attended && file.iter().all(|it| Work(&it.tag).is_plain()) {
         others.retain(|(other, _)| !other.is_plain());
     }
     others.sort_by_key(|(other, _)| other.start());
     let unsaved = Vec::from_iter(file.iter().filter(|it| is_attended && place_of(it).is_none()));
-    let mut moved = moved(&unsaved, &others, &repeated.values().map(|it| it.1).collect());
-    moved.extend([false, true].into_iter().flat_map(|by_amounts| reordered(&unsaved, &others, by_amounts)));
+    let mut moved = moved(&unsaved, &others, &repeated.values().copied().collect());
+    moved.extend(reordered(&unsaved, &others));
     let is_loose = is_attended || others.iter().any(|(other, _)| other.is_export());
 
     let standing = |sent: &Sent| {

@@ -96,14 +96,9 @@ fn shift(new: &BTreeSet<i64>, old: &BTreeSet<i64>, are_typed: bool) -> Option<i6
     shifts.find(|by| few.iter().rev().all(|it| many.contains(&(it + by)))).map(|by| sign * by)
 }
 
-/// The trips that are saved ones with the numbers of their dates in another order, or in the other half of the day, each with that
-/// one's place. If their amounts were read anew too, they must be several. A routine has a few such pairs too,
-/// so they must be most of the new trips, or most of what the file lacks of the uploads that have them.
-pub(super) fn reordered<P: Copy + Ord + Hash>(
-    unsaved: &[&Sent],
-    others: &[(Work, P)],
-    by_amounts: bool,
-) -> Vec<(usize, P)> {
+/// The trips that are saved ones with the numbers of their dates in another order, each with that one's place. A routine has
+/// a few such pairs too, so they must be most of the new trips, or most of what the file lacks of the uploads that have them.
+pub(super) fn reordered<P: Copy + Ord + Hash>(unsaved: &[&Sent], others: &[(Work, P)]) -> Vec<(usize, P)> {
     if unsaved.is_empty() {
         return Vec::new();
     }
@@ -111,19 +106,14 @@ pub(super) fn reordered<P: Copy + Ord + Hash>(
         let date = DateTime::from_timestamp(it.start(), 0).unwrap_or_default();
         let mut numbers = [date.year().unsigned_abs() % 100, date.month(), date.day()];
         numbers.sort_unstable();
-        (it.platform(), by_amounts.then(|| it.amounts()), it.span(), Kept::Dial.of(it), numbers)
+        (it.platform(), it.amounts(), it.span(), it.start() % DAY_S, numbers)
     };
     let mut alike = HashMap::<_, Vec<_>>::new();
     others.iter().for_each(|other| alike.entry(key(other.0)).or_default().push(other));
-    let place = |sent: &Sent| {
-        let work = Work(&sent.tag);
-        // Only notes are read by their driver's word on AM and PM, units and pay.
-        let may_be = |apart: i64| apart != 0 && (sent.is_typed() || by_amounts && apart % DAY_S == 0);
-        alike.get(&key(work))?.iter().filter(|it| may_be(it.0.start() - work.start())).map(|it| it.1).min()
-    };
-    let found = Vec::from_iter(unsaved.iter().filter_map(|it| Some((it.index, place(it)?))));
+    let place =
+        |work: Work| alike.get(&key(work))?.iter().filter(|it| it.0.start() != work.start()).map(|it| it.1).min();
+    let found = Vec::from_iter(unsaved.iter().filter_map(|it| Some((it.index, place(Work(&it.tag))?))));
     let uploads = HashSet::<_>::from_iter(found.iter().map(|it| it.1));
     let lacked = others.iter().filter(|(_, place)| uploads.contains(place)).count();
-    let are_enough = by_amounts || found.len() >= NO_CHANCE;
-    if are_enough && 2 * found.len() > lacked.min(unsaved.len()) { found } else { Vec::new() }
+    if 2 * found.len() > lacked.min(unsaved.len()) { found } else { Vec::new() }
 }
