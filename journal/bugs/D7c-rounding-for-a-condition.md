@@ -1,6 +1,6 @@
 # D7c. Rounding in an approved sum stood in for a condition
 
-- **Status.** Fixed. An odd amount among round or equal ones is still [D7](../../docs/privacy.md#what-remains), and quantiles are not covered.
+- **Status.** Fixed. An odd amount among round or equal ones is still [D7](../../docs/privacy.md#what-remains), and by reasoning a `WHERE` can make the others equal. Quantiles are not covered.
 - **Found by.** A test of [D7b](D7b-lone-bonus.md)'s fix.
 - **How it showed.** Over drivers' totals, `sum(pay // (1 + 20000 * pow(n - 4, 2)))` was one driver's pay exactly. `sum(x - x % 2100)` was 71400, of the one trip above 2100.
 - **Cause.** That fix listed what could be zero on nearly every trip, and missed quotients of totals and the quotient inside a remainder.
@@ -8,9 +8,10 @@
   By reasoning, `(K - x) // 2100` is one constant on all the others, `d // k - d // (k + 1)` picks out one distance, and two logarithms of `1 + K * abs(d - 123457)` differ by a constant but on one trip.
 - **Fix.** A reviewed sum or regression may round only in listed forms, which have no free number to aim with (`query/src/audit/plain.rs`). Those that pass still get D7b's test, as quotients of a subquery's totals now do too.
   The check is made when a question is planned to run, and not in the audit, which must still finish old answers.
+- **What failed.** The first list let any constant be added under a logarithm. With a huge one, the logarithm's first digits are a coarse quotient again.
 - **Test.** The last three of `crates/lab/tests/jobs/amounts.rs`, and three attacks in `checks/prying/overlaps.py`.
 - **Cost.** Some honest questions are refused, such as `sum(duration_s // 3600)` and `avg(tip_cents // (base_pay_cents + 1))`. The refusal says to use `/` or a key.
-  Six cases of the audit's older tests had such a quotient, and now have an allowed one of the same shape.
+  Six cases of the audit's older tests had such a quotient, and now have an allowed one. A second reading found four of those weaker, so two new tests hold that a quotient is a key.
 
 These were set aside on paper.
 

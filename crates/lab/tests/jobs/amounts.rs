@@ -149,7 +149,12 @@ fn rounding_that_could_stand_in_for_a_condition_is_refused() {
     for value in ["pay // (1 + 20000 * pow(n - 4, 2))", "pay // 20000", "pay // (1000 * n - 999)", "pay % 100"] {
         assert!(is_refused(&format!("SELECT sum({value}) FROM {BY_DRIVER}")), "{value}");
     }
-    for term in ["log(1 + 1000000 * abs(distance_m - 123457))", "log1p(1000000 * wait_s)", "log(tip_cents // 700)"] {
+    for term in [
+        "log(1 + 1000000 * abs(distance_m - 123457))",
+        "log1p(1000000 * wait_s)",
+        "log(tip_cents // 700)",
+        "log(tip_cents + 137000000)",
+    ] {
         assert!(is_refused(&format!("base_pay_cents ~ {term}")), "{term}");
     }
 }

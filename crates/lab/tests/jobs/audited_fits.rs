@@ -87,6 +87,25 @@ fn a_rare_trip_that_has_a_wait_a_tip_a_distance_or_another_hour_does() {
 }
 
 #[test]
+fn a_quotient_tells_apart_trips_that_its_column_does_not() {
+    let cases: [(&str, &str, Change, Change); 2] = [
+        ("tip_cents", "tip_cents // 100", |it| it.tip_cents = 2, AS_USUAL),
+        ("surge_pct", "600 // surge_pct", |it| it.surge_pct = 150, |it| it.surge_pct = 300),
+    ];
+    for (column, quotient, common, rare) in cases {
+        let is_fitted = |term: &str, drivers| {
+            let question = regression(&format!("base_pay_cents ~ I({term}) + city"), Classical);
+            fit(&crowds(&[(5, common), (drivers, rare)]), 2, &question).is_ok()
+        };
+        assert_eq!(
+            [is_fitted(column, 2), is_fitted(quotient, 2), is_fitted(quotient, 3)],
+            [true, false, true],
+            "{quotient}"
+        );
+    }
+}
+
+#[test]
 fn trips_that_are_left_out_are_in_no_later_pass() {
     let (formula, within) =
         ("log(base_pay_cents) ~ distance_m + platform", "base_pay_cents ~ wait_s:platform | driver_id");

@@ -123,6 +123,15 @@ fn nothing_is_multiplied_by_an_amount_that_few_drivers_have() {
 }
 
 #[test]
+fn a_product_is_withheld_if_few_drivers_have_one_value_of_a_quotient_in_it() {
+    let trips = crowds(&[(3, AS_USUAL), (4, |it| it.surge_pct = 150), (2, |it| it.surge_pct = 300)]);
+    for (factor, is_shown) in [("surge_pct", true), ("(600 // surge_pct)", false)] {
+        let sql = format!("SELECT count(*), sum(distance_m * {factor}) FROM trips GROUP BY city");
+        assert_eq!(rows(&pool(&trips, 2), &sql).withheld_values.is_empty(), is_shown, "{sql}");
+    }
+}
+
+#[test]
 fn ordinary_questions_need_no_drivers_where_trips_cannot_be_or_do_not_matter() {
     let trips = crowds(&[(4, AS_USUAL), (3, ON_LYFT)]);
     let rate = "sum(base_pay_cents) * 3600 // sum(duration_s + wait_s)";

@@ -12,6 +12,8 @@ const CONVERSIONS: [u128; 4] = [1, 6, 36, 1609];
 /// The least that a quotient may be on a usual trip.
 const FINE: u128 = 5;
 const METRES_A_KILOMETRE: u128 = 1000;
+/// A logarithm's first digits are summed apart. Those of `log(x + c)` are `x` in steps of `c / 2^16`, which must stay under one.
+const MOST_SHIFT: i128 = 10_000;
 
 /// Refuses an analysis that sums any other rounded value. Keys, conditions and quantiles may have any.
 pub(crate) fn check(analysis: &Analysis) -> Result<(), Refusal> {
@@ -71,7 +73,7 @@ impl Reader<'_> {
 
     fn may_be_logged(&self, of: &Expr) -> bool {
         spend(4);
-        let is_a_shift = |side: &Expr| side.as_integer().is_some_and(|by| by > 0);
+        let is_a_shift = |side: &Expr| side.as_integer().is_some_and(|by| (1..=MOST_SHIFT).contains(&by));
         match of {
             Expr::Constant(_) => true,
             Expr::Case(arms) => arms.iter().all(|(_, arm)| self.may_be_logged(arm)),
