@@ -1,24 +1,14 @@
 // The command, `verify`, Python and the page say the same of an answer. The tests go on from each other's editions.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import type { Locator } from "playwright-core";
+import { agreed, files } from "./browser/faces.ts";
 import { ownStage, researcher } from "./browser/stage.ts";
 import { command, crowd, load, python, signAs } from "./support/analysts.ts";
 import { inspect, press, see } from "./support/browser.ts";
 
 const PAY = "SELECT city, median(hourly_pay) AS pay FROM trips GROUP BY city";
 const UNDER_THE_FLOOR = `${PAY} HAVING pay < 2000`;
-const FIELDS =
-  "job version since interim excluded held_out columns key_columns rows withheld withheld_values n coef se";
-const CAVEATS = {
-  few: /too few drivers(:| have)/,
-  old: /too few new drivers(:| have)/,
-  small: /small city is shown only in weekly editions/,
-  heldOut: /sixteen/,
-  interim: /This is an interim answer/,
-};
 
 const versions: number[] = [];
 const ask = async (...words: string[]) => (await stage.network.run(...words)).at(-1);
@@ -32,54 +22,9 @@ const stage = ownStage("--nodes 4 --committee 4 --cities test/fixtures/cities.tx
   }
 });
 
-async function files(place: Locator, name: RegExp) {
-  const found = [];
-  for (const button of await place.getByRole("button", { name }).all()) {
-    const [file] = await Promise.all([place.page().waitForEvent("download"), button.click()]);
-    found.push({ name: file.suggestedFilename(), text: readFileSync(await file.path(), "utf8") });
-  }
-  return found;
-}
-
-async function cardOf(job: string): Promise<Locator> {
-  const page = await researcher(stage);
-  await press(page, "Earlier questions");
-  const card = page.locator("article", { hasText: job });
-  await card.getByText("What it found").evaluate((summary) => ((summary.parentNode as HTMLDetailsElement).open = true));
-  await card.getByText("This page has checked").waitFor();
-  return card;
-}
-
-async function printed(...words: string[]) {
-  const lines = (await command(stage.network, "--json", ...words)).text.trim().split("\n");
-  const answers = lines.map((line) => JSON.parse(line)).filter(({ event }) => ["done", "verified"].includes(event));
-  return { answers, text: (await command(stage.network, ...words)).text };
-}
-
-/** Holds all four to the same fields, and to just these caveats in words. Python lists no interim job. */
-async function agreed(job: string, ...caveats: (keyof typeof CAVEATS)[]) {
-  const exhibit = `${stage.network.dir}/${job}.exhibit`;
-  await stage.network.run("export", job, "--out", exhibit);
-  const card = await cardOf(job);
-  const result = await printed("result", job);
-  const faces: Record<string, typeof result> = {
-    result,
-    verify: await printed("verify", exhibit),
-    page: { answers: (await files(card, /JSON/)).map(({ text }) => JSON.parse(text)), text: await card.innerText() },
-    ...(!caveats.includes("interim") && { python: await python(stage.network, "result", job) }),
-  };
-  const fields = (answer: Record<string, unknown>) => FIELDS.split(" ").map((name) => [name, answer[name] ?? null]);
-  assert.ok(result.answers.length > 0);
-  for (const [face, { answers, text }] of Object.entries(faces)) {
-    const said = Object.entries(CAVEATS).flatMap(([name, words]) => (words.test(text) ? [name] : []));
-    assert.deepEqual([face, said, answers.map(fields)], [face, caveats, result.answers.map(fields)]);
-  }
-  return { faces, card };
-}
-
 test("a table tells a city with no new drivers from a small one, and the page has their last figures", async () => {
-  await agreed((await ask("query", PAY, "--version", String(versions[0]))).job);
-  const { card } = await agreed((await ask("query", PAY)).job, "old", "small");
+  await agreed(stage, (await ask("query", PAY, "--version", String(versions[0]))).job);
+  const { card } = await agreed(stage, (await ask("query", PAY)).job, "old", "small");
   const rows = card.getByRole("group", { name: "As last published" }).locator("tbody tr");
   await rows.first().waitFor();
   assert.deepEqual(await rows.allInnerTexts(), [`boise\t$25.00\t${versions[1]}`, `reno\t$21.00\t${versions[0]}`]);
@@ -91,11 +36,19 @@ test("a figure that a later one has superseded is not the last published", async
   assert.deepEqual(earlier.last_published, []);
 });
 
+test("an answer that HAVING empties is not called used up, nor a city that WHERE rules out thin", async () => {
+  const [none, akron] = [`${PAY} HAVING pay < 1600`, PAY.replace("GROUP", "WHERE city = 'akron' GROUP")];
+  for (const [question, ...caveats] of [[none, "old", "small"], [akron]] as const) {
+    const { faces } = await agreed(stage, (await ask("query", question)).job, ...caveats);
+    for (const { text } of Object.values(faces)) assert.doesNotMatch(text, /last with figures|used the others up/);
+  }
+});
+
 test("a version is advised only if it has a figure for the question", async () => {
   const reno = "SELECT median(hourly_pay) FROM trips WHERE city = 'reno'";
   const [earlier, done] = (await stage.network.run("query", reno)).slice(-2);
   assert.deepEqual([earlier.last_version_with_figures, earlier.weekly_version], [null, versions[0]]);
-  await agreed(done.job, "small");
+  await agreed(stage, done.job, "small");
   assert.deepEqual((await ask("query", reno, "--version", String(versions[0]))).rows, [[2100]]);
 });
 
@@ -105,7 +58,7 @@ test("an interim answer is marked everywhere, has all its rows in its exhibit, a
   await load(stage.network, crowd("akron", 1, 1800));
   const { asked, interim } = await python(stage.network, "interim", quantile(0.75));
   assert.equal((await python(stage.network, "jobs"))[0], asked);
-  const { faces } = await agreed(interim.job, "old", "small", "interim");
+  const { faces } = await agreed(stage, interim.job, "old", "small", "interim");
   assert.deepEqual([interim.rows.length, faces.verify.answers[0].rows], [2, interim.rows]);
 
   const page = await researcher(stage);
@@ -163,12 +116,13 @@ test("a study's figures have their own N, what is withheld says so, and its file
     `name = "Distance"\nformula = "base_pay_cents ~ distance_m"\nwhere = "city = 'akron'"`,
     NOBODY,
   );
-  const { faces, card } = await agreed(job, "heldOut");
+  const { faces, card } = await agreed(stage, job, "heldOut");
   for (const { text } of [faces.result, faces.verify, faces.python]) {
     assert.match(text, /N of pay +N of kept\n.* 224 +withheld\n/);
     assert.match(text, /252 +NULL +withheld +tulsa/);
   }
   assert.match(await card.locator(".bars").innerText(), /^akron\s+[\d.]+\s+N = 133\s+tulsa\s+withheld\s+N = withheld$/);
+  assert.doesNotMatch(faces.page.text, /Answered on every trip/);
   const { version, held_out } = faces.result.answers[0];
   const tables = await files(card, /CSV/);
   assert.deepEqual(
@@ -185,6 +139,15 @@ test("a study with no answer at all is listed as refused, and has no exhibit", a
   assert.equal((await command(stage.network, "result", job)).code, 3);
   assert.equal((await stage.network.run("jobs"))[0].state, "refused");
   assert.equal((await command(stage.network, "export", job, "--out", `${stage.network.dir}/none`)).code, 3);
+});
+
+test("a lone approved answer says that a small city's drivers did not count in it", async () => {
+  await load(stage.network, crowd("reno", 12, 2100), crowd("akron", 3, 900));
+  const asking = ask("query", "SELECT platform, median(tip_cents) FROM trips GROUP BY platform");
+  let held = [];
+  while (held.length === 0) held = await stage.network.run("review");
+  await signAs(stage.network, [0, 1], "approve", held[0].job);
+  await agreed(stage, (await asking).job, "old", "partlySmall");
 });
 
 test("a petition for small cities that another has overtaken is refused", async () => {

@@ -31,13 +31,14 @@ async function eventually(holds: () => Promise<boolean>) {
 }
 
 /** Restarts a node with a page of its own, on the port that it would have as a gateway. Returns a wait for words on that. */
-async function ownPage({ run, dir }: Network, index: number) {
+async function ownPage({ run, dir }: Network, index: number, limit = "") {
   const node = async () => (await run("local", "nodes", dir))[index];
   const [{ pid, address }, settings] = [await node(), `${dir}/nodes/${index}/config.toml`];
   const status = address.replace(/\d+$/, (port: string) => Number(port) + 3);
   process.kill(pid, "SIGKILL");
   await eventually(async () => !(await node()).running);
-  writeFileSync(settings, `status = "${status}"\n${readFileSync(settings, "utf8")}`);
+  const limited = readFileSync(settings, "utf8").replace("[limits]", `[limits]\n${limit}`);
+  writeFileSync(settings, `status = "${status}"\n${limited}`);
   await run("local", "start", dir, String(index));
   const page = await device(browser, PHONE);
   const text = () => page.goto(`http://${status}/`).then(() => page.locator("main > p").first().innerText());
@@ -62,6 +63,15 @@ test("the page names the stopped nodes that a partition's shares are with, and o
     await page.getByRole("row", { name: `${id.slice(0, 12)} partition 0` }).waitFor();
   }
   await inspect(page, "phone-alarms");
+
+  const heir = async () => {
+    const seated: string[] = (await network.run("status"))[0].partitions[0].members;
+    return nodes.findLastIndex(({ id }) => seated.includes(id) && !members.includes(id));
+  };
+  await eventually(async () => (await heir()) >= GATEWAYS);
+  await (
+    await ownPage(network, await heir())
+  )("Too few nodes hold its partition's shares");
 });
 
 test("a full partition is an alarm, and a node that has left in good order is not", async (context) => {
@@ -84,4 +94,17 @@ test("a full partition is an alarm, and a node that has left in good order is no
   await load(network, crowd("miami", 23, 1000));
   await see(page, "refuses uploads beyond 200");
   assert.equal(await page.locator(".notice.good").count(), 0);
+});
+
+test("a node near its limit on disk that has left can be switched off, and the network's page stays green", async (context) => {
+  const { network, page } = await watched(context, "--nodes 4 --committee 4");
+  await network.run("local", "add", network.dir, "1", "--no-council");
+  const says = await ownPage(network, 4, "disk_gb = 1e-9");
+  await says("Near one of its limits");
+  await network.run("local", "leave", network.dir, "4", "--shares-only");
+  await says("can be switched off");
+  await see(page, "5 of 5");
+  process.kill((await network.run("local", "nodes", network.dir))[4].pid, "SIGKILL");
+  await see(page, "4 of 4");
+  await page.locator(".notice.good").waitFor();
 });

@@ -10,10 +10,12 @@ import ledgerline
 def described(answer: ledgerline.Table | ledgerline.Fit) -> dict[str, Any]:
     names = ["job", "version", "since", "interim", "excluded", "held_out"]
     if isinstance(answer, ledgerline.Table):
-        names += ["columns", "key_columns", "rows", "withheld", "withheld_values"]
-        own: dict[str, Any] = {"n": answer.n or None}
+        names += ["columns", "key_columns", "rows", "withheld", "withheld_values", "types", "units"]
+        own: dict[str, Any] = {"n": answer.n or None, "audited": answer.audited or None}
     else:
-        own = {"n": answer.nobs, "coef": answer.params, "se": answer.bse}
+        names += ["aliased", "rounded"]
+        own = {"n": answer.nobs, "coef": answer.params, "se": answer.bse, "r2": answer.rsquared}
+        own |= {"coef_bound": answer.bounds, "se_bound": answer.bse_bounds, "cells": answer.cells or None}
     return {name: getattr(answer, name) for name in names} | own
 
 
