@@ -57,7 +57,8 @@ fn show(brief: &Brief, output: Output) {
     brief.version.iter().for_each(|version| output.say(format!("It names version {version}.")));
     brief.reason.iter().for_each(|reason| output.say(format!("It is held: {}.", plain(reason))));
     if !brief.is_truthful {
-        return output.say("Its request is false, and it would be refused. Do not approve it.\n");
+        let why = brief.refusal.as_deref().unwrap_or("its request is false");
+        return output.say(format!("Do not approve it. It would be refused: {}.\n", plain(why)));
     }
     output.say("\nWhat it asks, and would publish for good:");
     brief.description.iter().for_each(|line| item(line));

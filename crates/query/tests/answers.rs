@@ -297,6 +297,8 @@ fn a_cell_that_where_rules_out_is_not_withheld_for_want_of_drivers() {
     for (key, condition, unasked) in [
         ("city", "city IN ('oslo', 'lima')", json!([["pune"]])),
         ("city", "city = 'lima' OR (city = 'pune' AND wait_s > 0)", json!([["oslo"]])),
+        ("city", "city = 'nowhere'", json!([["lima"], ["oslo"], ["pune"]])),
+        ("platform", "city = 'lima' AND city = 'pune'", json!([["lyft"], ["uber"]])),
         ("platform", "platform = 'uber' AND wait_s > 0", json!([["lyft"]])),
         ("platform", "platform = 'uber' OR wait_s > 0", json!(null)),
     ] {

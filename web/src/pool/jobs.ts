@@ -263,6 +263,7 @@ export interface Brief {
   reason: string | null;
   description: string[];
   is_truthful: boolean;
+  refusal?: string;
   approvers: string[];
   needed: number;
   similar: { job: string; question: Question; difference: string }[];

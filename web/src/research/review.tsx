@@ -36,7 +36,7 @@ function Briefing({ pool, job }: { pool: Pool; job: string }) {
   if (found === undefined) return <Doing work={work}>Comparing it with other questions…</Doing>;
   if (found === null) return <p>It is held no longer.</p>;
   if (!found.is_truthful)
-    return <p class="notice bad">Its request is false, and it would be refused. Do not approve it.</p>;
+    return <p class="notice bad">Do not approve it. It would be refused: {found.refusal ?? "its request is false"}.</p>;
   return (
     <>
       <p>

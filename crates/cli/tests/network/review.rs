@@ -4,8 +4,8 @@ use std::io::{BufRead, BufReader, Lines};
 use std::ops::Range;
 use std::process::{Child, ChildStdout, Stdio};
 
-use ledgerline_client::{Refused, now_ms};
-use ledgerline_ledger::{Declaration, Entry, JobRequest, Signed};
+use ledgerline_client::{Client, Refused, now_ms};
+use ledgerline_ledger::{Declaration, Entry, JobId, JobRequest, Signed};
 use ledgerline_query::{Question, Trip};
 use serde_json::{Value, json};
 
@@ -288,10 +288,44 @@ fn old_trips_stay_old_across_a_handoff_and_the_sums_test_outlives_a_member() {
     assert_eq!(Asking::new(&network, &["query", ALL_BUT_LYFT]).done()["rows"], json!([[960, 96_000]]));
 }
 
+/// Asks without the command, which would plan the question first.
+async fn declare(
+    network: &Cooperative,
+    client: &Client,
+    sql: &str,
+    declaration: Declaration,
+    nonce: u64,
+) -> (JobId, Question) {
+    let request = JobRequest {
+        question: Question::Sql(sql.into()),
+        version: None,
+        made_ms: now_ms(),
+        seen: client.replica().current().state.position(),
+        nonce,
+        weight: 10_000,
+        declaration,
+        without_lost: false,
+    };
+    let request = Signed::new(client.network(), &network.home().key("analyst").unwrap(), request);
+    let asked = (request.id(client.network()), request.statement.question.clone());
+    in_time("the log has the request", client.submit(&Entry::Job(request))).await.unwrap();
+    asked
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reviewers_are_told_why_a_question_that_an_earlier_release_took_would_be_refused() {
+    let network = Cooperative::reviewed();
+    let client = connect(&network).await;
+    let (job, _) = declare(&network, &client, "SELECT sum(duration_s // 600) FROM trips", Declaration::Review, 0).await;
+    let brief = network.run(&["review", &job.to_string()]).ok().remove(0);
+    assert_eq!(brief["is_truthful"], false);
+    assert!(brief["refusal"].as_str().is_some_and(|it| it.contains("a quotient")), "{brief}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_false_class_is_refused() {
     let network = Cooperative::reviewed();
-    let (client, home) = (connect(&network).await, network.home());
+    let client = connect(&network).await;
     let prying = "SELECT sum(wait_s) FROM trips WHERE distance_m <> 7";
     let lies = [
         (prying, Declaration::Rates),
@@ -300,20 +334,7 @@ async fn a_false_class_is_refused() {
         (MAIN_JOB, Declaration::Sums),
     ];
     for (nonce, (sql, declaration)) in (0..).zip(lies) {
-        let (question, made_ms) = (Question::Sql(sql.into()), now_ms());
-        let request = JobRequest {
-            question,
-            version: None,
-            made_ms,
-            seen: client.replica().current().state.position(),
-            nonce,
-            weight: 10_000,
-            declaration,
-            without_lost: false,
-        };
-        let request = Signed::new(client.network(), &home.key("analyst").unwrap(), request);
-        let (job, question) = (request.id(client.network()), request.statement.question.clone());
-        in_time("the log has the request", client.submit(&Entry::Job(request))).await.unwrap();
+        let (job, question) = declare(&network, &client, sql, declaration, nonce).await;
         let answer = in_time("the job ends", client.answer(job, &question, drop)).await;
         assert!(matches!(&answer, Err(Refused::AtHome(reason)) if reason.contains("declares")), "{answer:?}");
     }

@@ -46,6 +46,9 @@ pub struct Brief {
     pub description: Vec<String>,
     /// Whether its request tells the truth about its class. If not, its home will refuse it.
     pub is_truthful: bool,
+    /// Why it cannot be planned, as a question that an earlier release took may not be. It then has no class to tell the truth about.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refusal: Option<String>,
     /// The member groups that have signed for it.
     pub approvers: Vec<String>,
     /// How many must.
@@ -120,9 +123,10 @@ impl Brief {
             let others = others.into_iter().filter(|(_, other, _)| *other != id);
             let similar = plan.as_ref().map(|plan| similar(format.schema(), (&question, plan), others, compared));
             let similar = similar.unwrap_or_default();
-            (plan.ok(), lapse.map(|why| format!("Do not approve it. It would be refused: {why}.")), similar)
+            (plan, lapse.map(|why| format!("Do not approve it. It would be refused: {why}.")), similar)
         })
         .await;
+        let (refusal, plan) = (plan.as_ref().err().map(ToString::to_string), plan.ok());
         let approvers = job.approvers(&current.state.roster().groups().members(network));
         let uses_up = plan.as_ref().and_then(|plan| UsesUp::of(network, &current.state, plan));
         let description = lapse.into_iter().chain(plan.iter().flat_map(Plan::description));
@@ -134,6 +138,7 @@ impl Brief {
             reason: held_because(replica, current, job).await,
             description: description.chain(uses_up.map(|it| it.to_string())).collect(),
             is_truthful: plan.is_some_and(|plan| Declaration::of(&plan) == job.request.declaration),
+            refusal,
             approvers: approvers.iter().map(ToString::to_string).collect(),
             needed: network.parameters().reviewers,
             more_similar: similar.drain(similar.len().min(SHOWN)..).count(),

@@ -154,6 +154,9 @@ fn rounding_that_could_stand_in_for_a_condition_is_refused() {
         "log1p(1000000 * wait_s)",
         "log(tip_cents // 700)",
         "log(tip_cents + 137000000)",
+        "log(6000 + tip_cents + 6000)",
+        "log1p(least(1000000 * wait_s, 9000000))",
+        "log(1 + tip_cents + tip_cents)",
     ] {
         assert!(is_refused(&format!("base_pay_cents ~ {term}")), "{term}");
     }
@@ -167,6 +170,8 @@ fn rates_changes_of_units_and_logarithms_may_be_summed() {
         "round(base_pay_cents / 100)",
         "round(3600 * (base_pay_cents - tip_cents) / duration_s)",
         "distance_m // duration_s",
+        "3600 * distance_m // (1609 * duration_s)",
+        "3600 * (1609 * base_pay_cents - 67 * distance_m) // (1609 * duration_s)",
         "1609 * base_pay_cents // nullif(distance_m, 0)",
         "100 * tip_cents // greatest(base_pay_cents, 1)",
         "1000 * (rider_fare_cents - base_pay_cents) // rider_fare_cents",
@@ -182,6 +187,8 @@ fn rates_changes_of_units_and_logarithms_may_be_summed() {
         "log(greatest(distance_m, 100))",
         "log1p(1000 * tip_cents // base_pay_cents)",
         "log(tip_cents + 50)",
+        "log(1 + tip_cents + bonus_cents)",
+        "log1p(least(tip_cents, 2000))",
         "log(base_pay_cents + tip_cents)",
         "factor(least(duration_s // 3600, 3))",
     ] {

@@ -8,10 +8,11 @@ use crate::budget::spend;
 use crate::{Analysis, Attribute, Expr, Op, Refusal};
 
 /// Times a power of ten, those that change units: per cent, a minute, an hour and a mile.
-const CONVERSIONS: [u128; 4] = [1, 6, 36, 1609];
+const CONVERSIONS: [u128; 4] = [1, 6, 36, METRES_A_MILE];
 /// The least that a quotient may be on a usual trip.
 const FINE: u128 = 5;
 const METRES_A_KILOMETRE: u128 = 1000;
+const METRES_A_MILE: u128 = 1609;
 /// A logarithm's first digits are summed apart. Those of `log(x + c)` are `x` in steps of `c / 2^16`, which must stay under one.
 const MOST_SHIFT: i128 = 10_000;
 
@@ -28,7 +29,7 @@ pub(crate) fn check(analysis: &Analysis) -> Result<(), Refusal> {
 /// A column, or a count if there is none, with its weight.
 type Term = (Option<Attribute>, i128);
 
-/// Columns of one unit that are added or subtracted, each once, and then scaled. Money may have a cost in whole cents a kilometre.
+/// Columns of one unit that are added or subtracted, each once, and then scaled. Money may have a cost in whole cents a kilometre or a mile.
 struct Quantity {
     scale: u128,
     /// About what it is on a usual trip.
@@ -65,27 +66,32 @@ impl Reader<'_> {
         else {
             return false;
         };
-        let converts = |a: u128, b: u128| CONVERSIONS.iter().any(|&by| digits(a) == digits(b.saturating_mul(by)));
-        (converts(above.scale, below.scale) || converts(below.scale, above.scale))
+        let converted = |scale: u128| CONVERSIONS.into_iter().filter_map(move |by| scale.checked_mul(by)).map(digits);
+        converted(above.scale).any(|a| converted(below.scale).any(|b| a == b))
             && above.size / below.size >= FINE
             && !below.subtracts
     }
 
     fn may_be_logged(&self, of: &Expr) -> bool {
         spend(4);
-        let is_a_shift = |side: &Expr| side.as_integer().is_some_and(|by| (1..=MOST_SHIFT).contains(&by));
         match of {
             Expr::Constant(_) => true,
             Expr::Case(arms) => arms.iter().all(|(_, arm)| self.may_be_logged(arm)),
             Expr::Binary(Op::Multiply, sides) => sides.iter().all(|side| self.may_be_logged(side)),
             Expr::Binary(Op::Divide, sides) => self.is_a_rate(sides),
-            Expr::Binary(Op::Add, sides) if let Some(shift) = sides.iter().position(is_a_shift) => {
-                match &sides[1 - shift] {
-                    Expr::Binary(Op::Divide, sides) => self.is_a_rate(sides),
-                    shifted => self.quantity(shifted).is_some_and(|it| it.scale == 1 && !it.subtracts),
-                }
-            }
+            Expr::Binary(Op::Add, _) if let (rest, 1..=MOST_SHIFT) = unshifted(of) => self.may_be_shifted(&rest),
             _ => self.quantity(of).is_some(),
+        }
+    }
+
+    /// Under a logarithm. A scale would make a step of the shift.
+    fn may_be_shifted(&self, of: &Expr) -> bool {
+        spend(4);
+        match of {
+            Expr::Constant(_) => true,
+            Expr::Case(arms) => arms.iter().all(|(_, arm)| self.may_be_shifted(arm)),
+            Expr::Binary(Op::Divide, sides) => self.is_a_rate(sides),
+            _ => self.quantity(of).is_some_and(|it| it.scale == 1 && !it.subtracts),
         }
     }
 
@@ -96,7 +102,9 @@ impl Reader<'_> {
         let goes_with_it = |&(column, weight): &Term| match column {
             Some(Attribute::Distance) if size == usual(Some(Attribute::BasePay)) => {
                 weight.unsigned_abs() <= scale
-                    && weight.unsigned_abs().saturating_mul(METRES_A_KILOMETRE).is_multiple_of(scale)
+                    && [METRES_A_KILOMETRE, METRES_A_MILE]
+                        .iter()
+                        .any(|&metres| weight.unsigned_abs().saturating_mul(metres).is_multiple_of(scale))
             }
             _ => (weight.unsigned_abs(), usual(column)) == (scale, size),
         };
@@ -164,6 +172,17 @@ pub(super) fn is_of_keys(of: &Expr) -> bool {
         Expr::Binary(_, sides) => sides.iter().all(is_of_keys),
         Expr::Case(arms) => arms.iter().all(|(_, arm)| is_of_keys(arm)),
         Expr::Log(inner) | Expr::LogRest(inner) | Expr::Bounded(inner, _) => is_of_keys(inner),
+    }
+}
+
+/// A sum without the constants that are added anywhere in it, and their total.
+fn unshifted(of: &Expr) -> (Expr, i128) {
+    match of {
+        Expr::Binary(Op::Add, sides) => {
+            let [(left, a), (right, b)] = sides.each_ref().map(unshifted);
+            (left.with(Op::Add, right), a.saturating_add(b))
+        }
+        _ => of.as_integer().map_or_else(|| (of.clone(), 0), |shift| (Expr::integer(0), shift)),
     }
 }
 

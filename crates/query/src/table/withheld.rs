@@ -68,7 +68,9 @@ impl<'a> Reasons<'a> {
 fn allowed(key: &Key, filter: &Filter) -> impl Iterator<Item = bool> {
     let filter = Filter::all([filter.clone(), Filter::Within(Scale::City, filter.cities())]);
     // Alternatives never merge with a level, and may be long.
-    let plain = Vec::from_iter(conjuncts(&filter).iter().filter(|it| !matches!(it, Filter::Any(_))).cloned());
+    let plain = Vec::from_iter(
+        conjuncts(&filter).iter().filter(|it| !matches!(it, Filter::Any(any) if !any.is_empty())).cloned(),
+    );
     let meets = move |rows: &Filter| Filter::all(plain.iter().chain([rows]).cloned()) != Filter::NOTHING;
     key.levels.iter().map(move |level| meets(&level.rows))
 }
