@@ -26,7 +26,7 @@ The bounds are taken out of the `WHERE` before it is bound, so no later pass kno
 | A run that is out of order gets its neighbours' day | With an error of one day, nothing says which run is out of order |
 | Note each jump of ten minutes between blocks, and pair a jump with the one that it undoes | Chosen. It takes 24 bytes for each jump or long outage |
 
-What was saved between such a pair is moved by as many days as the second jump, and kept between the dates on either side. That is exact if the true date did not change meanwhile, or if the clocks were out by one whole number of days throughout. The first days are kept, and the pairs are worked out from the latest jump backwards,
+What was saved between such a pair is moved by as many days as the second jump, and kept between the dates on either side. That is exact if the true date did not change meanwhile, or if the clocks were out by one whole number of days throughout. [C33](bugs/C33-midnight-under-wrong-clocks.md) later added parts of days. The first days are kept, and the pairs are worked out from the latest jump backwards,
 so a correction that was itself made by wrong clocks goes when they are put right. A version sees only the jumps before it. Otherwise members of one job could read different batches, and one version would have two answers.
 
 **What is left (C29).** While clocks are still wrong, the log has nothing truer to go by. And a step back to a date that the log has lived through, or to before its founding, is the same in every block whether clocks went wrong or were put right.

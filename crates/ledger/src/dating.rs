@@ -17,6 +17,8 @@ const LEAST_JUMP_MS: u64 = 10 * 60_000;
 const LEAST_LEAP_MS: u64 = 2 * DAY_MS;
 /// How long volunteers have to put their clocks right after a leap.
 const DOUBT_MS: u64 = DAY_MS;
+/// Time zones differ by whole numbers of these, and half of one is less than a jump.
+const QUARTER_MS: u64 = 15 * 60_000;
 
 /// Two consecutive blocks whose dates are far apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -56,12 +58,15 @@ pub(crate) struct Dating {
     /// The last block's date, the log's clock in it, and the first position after it.
     last_block: Option<(u64, u64, Position)>,
     jumps: Arc<Vec<Jump>>,
+    /// The quarter of an hour of the day from each position on, while a jump of the last day may still be undone.
+    quarters: Arc<Vec<(Position, Option<u8>)>>,
 }
 
 impl Dating {
     /// Ends a block. Returns how much of the time that the log's clock has counted turns out never to have passed.
     pub fn note(&mut self, now: Moment, next: Position) -> u64 {
         let jump = self.jump_to(now).map(|jump| Jump { may_undo: !self.is_an_outage(&jump), ..jump });
+        self.note_quarter(now);
         self.last_block = Some((now.unix_ms(), now.time_ms, next));
         let Some(mut jump) = jump else { return 0 };
         let (_, undone) = unwind(&self.jumps, jump);
@@ -74,8 +79,34 @@ impl Dating {
 
     /// Whether the date has leapt lately, or does so in the block that is being applied.
     pub fn doubts(&self, now: Moment) -> bool {
+        self.late_jumps(now).any(|jump| jump.is_a_leap())
+    }
+
+    fn late_jumps(&self, now: Moment) -> impl Iterator<Item = Jump> {
         let jumps = self.jumps.iter().copied().chain(self.jump_to(now)).rev();
-        jumps.take_while(|jump| now.time_ms < jump.time_ms.saturating_add(DOUBT_MS)).any(|jump| jump.is_a_leap())
+        jumps.take_while(move |jump| now.time_ms < jump.time_ms.saturating_add(DOUBT_MS))
+    }
+
+    fn note_quarter(&mut self, now: Moment) {
+        let may_be_undone = |jump: Jump| i128::from(now.time_ms) - i128::from(jump.time_ms) < jump.length_ms().abs();
+        let quarter = self.late_jumps(now).any(may_be_undone).then_some((now.unix_ms() % DAY_MS / QUARTER_MS) as u8);
+        if let Some((_, _, first)) = self.last_block
+            && quarter != self.quarter(first)
+        {
+            let quarters = Arc::make_mut(&mut self.quarters);
+            quarters.pop_if(|(from, _)| *from == first);
+            quarters.push((first, quarter));
+        }
+    }
+
+    fn quarter(&self, at: Position) -> Option<u8> {
+        self.quarters[..self.quarters.partition_point(|&(from, _)| from <= at)].last()?.1
+    }
+
+    /// About the date of the block that has a position, given its day.
+    pub fn date_ms(&self, at: Position, day: u32) -> u64 {
+        let middle_ms = self.quarter(at).map_or(DAY_MS / 2, |it| u64::from(it) * QUARTER_MS + QUARTER_MS / 2);
+        u64::from(day) * DAY_MS + middle_ms
     }
 
     fn jump_to(&self, now: Moment) -> Option<Jump> {
@@ -139,10 +170,16 @@ impl Correction {
         self.away.first..self.back.first
     }
 
-    /// Moves a day by as many as the clocks were out, but not beyond the true dates on either side.
-    pub fn correct(&self, day: u32) -> u32 {
-        let noon_ms = u64::from(day) * DAY_MS + DAY_MS / 2;
-        let moved_ms = noon_ms.saturating_add(self.back.to_ms).saturating_sub(self.back.from_ms);
-        (moved_ms.max(self.away.from_ms).min(self.back.to_ms) / DAY_MS) as u32
+    /// The day of a date that is moved by as much as the clocks were out, but not beyond the true dates on either side.
+    pub fn correct(&self, date_ms: u64) -> u32 {
+        let moved_ms = i128::from(date_ms) - self.error_ms();
+        (moved_ms.max(self.away.from_ms.into()).min(self.back.to_ms.into()) / i128::from(DAY_MS)) as u32
+    }
+
+    /// Either jump may hold an outage too, so the error lies between their lengths. Whole days are the likeliest there.
+    fn error_ms(&self) -> i128 {
+        let (least_ms, day_ms) = (-self.back.length_ms(), i128::from(DAY_MS));
+        let whole_ms = (least_ms + day_ms / 2).div_euclid(day_ms) * day_ms;
+        if (least_ms..=self.away.length_ms()).contains(&whole_ms) { whole_ms } else { least_ms }
     }
 }

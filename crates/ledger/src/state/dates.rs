@@ -10,11 +10,12 @@ use crate::{Job, JobId, Moment, Position, Rules};
 impl State {
     /// Says of a version's batches, by their positions, whether they were saved on one of some days. That never changes.
     pub fn saved_on(&self, days: Days, version: Position) -> impl Fn(Position) -> bool {
-        let corrections = self.extension.third.dating.corrections(version);
+        let dating = &self.extension.third.dating;
+        let corrections = dating.corrections(version);
         move |batch| {
             let noted = self.jobs.intake().day(batch);
             let correction = corrections.iter().find(|it| it.positions().contains(&batch));
-            (days.first..days.end).contains(&correction.map_or(noted, |it| it.correct(noted)))
+            (days.first..days.end).contains(&correction.map_or(noted, |it| it.correct(dating.date_ms(batch, noted))))
         }
     }
 

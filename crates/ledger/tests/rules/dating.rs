@@ -109,6 +109,37 @@ fn a_batch_gets_its_true_day_though_the_clocks_were_a_little_out_before_they_wen
     }
 }
 
+/// The days of batches that are saved so many minutes from midnight, under clocks that are out by so many, and are put right in an outage.
+fn dated_around_midnight<const N: usize>(minutes: [i64; N], error: i64, outage: i64) -> [i64; N] {
+    let (mut log, _) = saving_on(&[0]);
+    let at = |minute: i64| ((START + 1) as u64 * DAY_MS).strict_add_signed(minute * 60_000);
+    let go = |log: &mut Log, from: i64, to: i64| {
+        live(log, at(from)..at(to));
+        live(log, at(to)..at(to) + 1);
+    };
+    let mut now = minutes[0];
+    go(&mut log, -1440, now);
+    let saved = minutes.map(|minute| {
+        go(&mut log, now + error, minute + error);
+        now = minute;
+        let driver = log.first().extent.batches as u32;
+        log.save(driver..driver + 1, &[0, 1, 2, 3])
+    });
+    log.end_block_of(0);
+    go(&mut log, now + outage, now + outage);
+    let version = log.save(99..100, &[0, 1, 2, 3]);
+    saved.map(|batch| day_in(&log, version, batch))
+}
+
+#[test]
+fn midnight_falls_in_its_true_place_though_clocks_were_out_by_part_of_a_day() {
+    for error in [300, -300, 345, -720, 840, 40 * 1440 + 431, -90 * 1440 - 1001] {
+        assert_eq!(dated_around_midnight([-100, -9, 9, 100], error, 0), [0, 0, 1, 1], "{error}");
+    }
+    assert_eq!(dated_around_midnight([-1, 1], 330, 0), [0, 1]);
+    assert_eq!(dated_around_midnight([-100, -1, 1], 40 * 1440, 300), [0, 0, 1]);
+}
+
 #[test]
 fn a_version_keeps_the_days_that_it_was_made_with() {
     let (log, saved) = saving_on(&[0, 40, 0]);
