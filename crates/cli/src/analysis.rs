@@ -139,8 +139,7 @@ impl Named {
         let last =
             client.last_version().await.map_err(|why| Failure::Refused(format!("{why}; leave --version out")))?;
         let current = client.replica().current();
-        if let Some(made_ms) = current.state.jobs().last_edition_ms() {
-            let made = date(made_ms.saturating_sub(current.tip.moment.ahead_ms));
+        if let Some(made) = current.state.last_edition_date_ms(current.tip.moment).map(date) {
             output.say(format!("The last common edition is version {last}, with the trips saved by {made}."));
         }
         Ok(last)

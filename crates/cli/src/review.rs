@@ -95,6 +95,10 @@ pub(crate) async fn approve(
     if !client.hear_of(job).await {
         return Err(not_held(job));
     }
+    // It would be admitted, and use up the drivers who are new, before its home refused it.
+    if let Some(why) = client.briefs(&[job], 0).await.pop().and_then(|brief| brief.refusal) {
+        return Err(Failure::Refused(format!("the job cannot run, so nothing was signed: {why}")));
+    }
     poster.post(&Entry::Approval(Signed::new(client.network(), group, Approval(job)))).await?;
 
     let (current, needed) = (client.replica().current(), client.network().parameters().reviewers as usize);

@@ -198,6 +198,8 @@ impl Job {
         first.check()?;
         if let Home::Screening(_) = &first.home {
             job.own_rounds(Leading::Low).skip(1).take(job.screenings() as usize).try_for_each(|round| round.check())?;
+        } else if let Home::Audit(AuditRound { next: Some(_), .. }) = &first.home {
+            job.own_rounds(Leading::Low).skip(1).try_for_each(|round| round.check())?;
         }
         // Finding the limit works out every round, so none of them is left to take for ever later.
         let limit = job.limit();
@@ -278,7 +280,8 @@ impl Job {
                 return Ok(self.second(&regression, &second, progress.clone()));
             }
             (_, Analysis::Study(study)) if let Some(audit) = &study.audit => {
-                let (pass, home) = AuditRound::new(self.trips(), audit, self.terms);
+                let (pass, home) =
+                    AuditRound::new(self.trips(), audit, self.terms, progress.round).ok_or(ForeignProgress)?;
                 (pass, Home::Audit(home))
             }
             _ => return Err(ForeignProgress),
@@ -323,7 +326,9 @@ impl Job {
                 ..self.whole.as_ref()?.earlier(Progress { abandoned: None, ..later }, rounds - 1)?
             }),
             _ if rounds < later.round && self.query.is_none() => {
-                let Analysis::Regression(regression) = self.plan.analysis() else { return None };
+                let Analysis::Regression(regression) = self.plan.analysis() else {
+                    return Some(Progress { round: rounds, ..later });
+                };
                 let cells = later.cells.get(..rounds.saturating_sub(self.screenings()) as usize)?.to_vec();
                 let fat = later.fat.get(..tests_after(regression, rounds))?.to_vec();
                 Some(Progress { round: rounds, cells, fat, ..later })
@@ -368,6 +373,7 @@ impl Job {
             match (&round.home, self.plan.analysis()) {
                 (Home::Table(table), _) => self.round(&table.plausible_progress(leading)).ok(),
                 (Home::Screening(screening), _) => self.round(&screening.plausible_progress()).ok(),
+                (Home::Audit(audit), _) => self.round(audit.next.as_ref()?).ok(),
                 (Home::Linking(linking), _) => self.round(&linking.plausible_progress(&round.progress)).ok(),
                 (Home::Regression(_), Analysis::Regression(regression))
                     if round.progress.round == self.screenings() =>

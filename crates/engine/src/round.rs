@@ -27,7 +27,7 @@ use crate::values::Rows;
 use crate::{Chunk, ChunkLimit, DerivedCircuit, Lookup, Reader, Run, Summed};
 
 /// Beyond this, a chunk without masks would have only a few dozen rows.
-const MAX_GATES: usize = 4096;
+pub(crate) const MAX_GATES: usize = 4096;
 /// The products for one driver, and those of the home's arithmetic on all its cells, must each fit in one attempt.
 const MAX_IN_ONE_PIECE: usize = 1 << 22;
 /// A chunk's derived columns can be worked out in so many attempts. A handoff undoes those of a chunk that is not summed yet.
@@ -124,6 +124,7 @@ impl Round {
         too_large("products or more to make on a row", gates.unwrap_or(0), room)?;
         let Loads { row, run, driver, .. } = self.loads_if_lacking();
         too_large("sums to take in one round", self.sums(), MAX_SUMS)?;
+        too_large("sums to keep for its audit", self.kept(), 4 * MAX_SUMS)?;
         let most = if row.masks > 0.0 { MOST_GATES } else { MAX_GATES };
         too_large("products a trip to make in one round", row.products, most)?;
         too_large("products a driver", (run + driver).products, MAX_IN_ONE_PIECE)?;
@@ -178,6 +179,15 @@ impl Round {
     /// How many sums each chunk gives.
     pub fn sums(&self) -> usize {
         self.pass.len()
+    }
+
+    /// How many secrets the home's last round has left for this one.
+    pub fn kept(&self) -> usize {
+        match &self.home {
+            Home::Table(round) => round.kept(),
+            Home::Audit(round) => round.kept,
+            _ => 0,
+        }
     }
 
     /// How many subtotals a piece leaves, if its driver has so many runs.
@@ -348,11 +358,11 @@ impl Round {
     ) -> Result<Conclusion, Halt> {
         cx.hurry();
         let masks = &mut Masks::from_stock(cx, stock);
-        if total.len() != self.sums() {
+        if total.len() != self.sums() || kept.len() != self.kept() {
             return Err(Halt::Abstained);
         }
         let mut conclusion = match (&self.home, self.job.plan().analysis()) {
-            (Home::Table(round), _) if kept.len() == round.kept() => round.conclude(cx, total, kept, masks).await,
+            (Home::Table(round), _) => round.conclude(cx, total, kept, masks).await,
             (Home::Regression(round), Analysis::Regression(regression)) => {
                 round.conclude(cx, (regression, &self.progress), total, masks).await
             }
@@ -363,7 +373,7 @@ impl Round {
             (Home::Linking(round), _) => round.conclude(cx, &self.progress, total).await,
             (Home::Gain(round), _) => round.conclude(cx, total, masks).await.map(Conclusion::Done),
             (Home::Audit(round), Analysis::Study(study)) if let Some(audit) = &study.audit => {
-                round.conclude(cx, audit, total).await.map(Conclusion::Done)
+                round.conclude(cx, audit, total, kept).await
             }
             _ => Err(Halt::Abstained),
         }?;

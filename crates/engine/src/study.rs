@@ -33,7 +33,7 @@ pub(crate) struct StudyJob {
     format: Arc<Format>,
     terms: Terms,
     study: Arc<Study>,
-    /// The job whose one round is the audit.
+    /// The job whose rounds are the audit.
     audit: Option<Job>,
     /// The questions as they would run if everything had enough drivers, and as they do if there is no audit.
     plausible: Steps,

@@ -60,6 +60,8 @@ pub(crate) struct Dating {
     jumps: Arc<Vec<Jump>>,
     /// The quarter of an hour of the day from each position on, while a jump of the last day may still be undone.
     quarters: Arc<Vec<(Position, Option<u8>)>>,
+    /// When the last common edition was made, and its block's last position.
+    edition: Option<(Moment, Position)>,
 }
 
 impl Dating {
@@ -75,6 +77,20 @@ impl Dating {
         jump.gained_ms = jump.gained_ms.saturating_sub(unreal_ms);
         Arc::make_mut(&mut self.jumps).push(jump);
         unreal_ms.unsigned_abs()
+    }
+
+    /// Ends a block at a position, given the log's clock at the last common edition.
+    pub fn note_edition(&mut self, now: Moment, at: Position, time_ms: u64) {
+        if self.edition.is_none_or(|(made, _)| made.time_ms != time_ms) {
+            self.edition = Some((Moment { time_ms, ..now }, at));
+        }
+    }
+
+    /// The true date of the last common edition, as far as it is known at a position.
+    pub fn edition_ms(&self, present: Position) -> Option<u64> {
+        let (made, at) = self.edition?;
+        let correction = self.corrections(present).into_iter().find(|it| it.positions().contains(&at));
+        Some(correction.map_or(made.unix_ms(), |it| it.correct(made.unix_ms())))
     }
 
     /// Whether the date has leapt lately, or does so in the block that is being applied.
@@ -103,10 +119,10 @@ impl Dating {
         self.quarters[..self.quarters.partition_point(|&(from, _)| from <= at)].last()?.1
     }
 
-    /// About the date of the block that has a position, given its day.
-    pub fn date_ms(&self, at: Position, day: u32) -> u64 {
+    /// The true day of a position in a spell of wrong clocks, given the day by those.
+    pub fn true_day(&self, spell: &Correction, at: Position, day: u32) -> u32 {
         let middle_ms = self.quarter(at).map_or(DAY_MS / 2, |it| u64::from(it) * QUARTER_MS + QUARTER_MS / 2);
-        u64::from(day) * DAY_MS + middle_ms
+        (spell.correct(u64::from(day) * DAY_MS + middle_ms) / DAY_MS) as u32
     }
 
     fn jump_to(&self, now: Moment) -> Option<Jump> {
@@ -170,10 +186,10 @@ impl Correction {
         self.away.first..self.back.first
     }
 
-    /// The day of a date that is moved by as much as the clocks were out, but not beyond the true dates on either side.
-    pub fn correct(&self, date_ms: u64) -> u32 {
+    /// Moves a date by as much as the clocks were out, but not beyond the true dates on either side.
+    fn correct(&self, date_ms: u64) -> u64 {
         let moved_ms = i128::from(date_ms) - self.error_ms();
-        (moved_ms.max(self.away.from_ms.into()).min(self.back.to_ms.into()) / i128::from(DAY_MS)) as u32
+        moved_ms.max(self.away.from_ms.into()).min(self.back.to_ms.into()) as u64
     }
 
     /// Either jump may hold an outage too, so the error lies between their lengths. Whole days are the likeliest there.

@@ -348,7 +348,7 @@ impl Jobs {
         self.versions.last()
     }
 
-    /// When the last common edition was made, in Unix time.
+    /// When the last common edition was made, by the log's clock.
     pub fn last_edition_ms(&self) -> Option<u64> {
         self.versions.common_ms
     }

@@ -320,6 +320,8 @@ async fn reviewers_are_told_why_a_question_that_an_earlier_release_took_would_be
     let brief = network.run(&["review", &job.to_string()]).ok().remove(0);
     assert_eq!(brief["is_truthful"], false);
     assert!(brief["refusal"].as_str().is_some_and(|it| it.contains("a quotient")), "{brief}");
+    assert_eq!(network.as_group(0, &["approve", &job.to_string()]).code, Some(3));
+    assert_eq!(network.run(&["review", &job.to_string()]).ok()[0]["approvers"], json!([]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

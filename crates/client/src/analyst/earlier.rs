@@ -84,7 +84,7 @@ impl Client {
         let open = jobs.get(&job).filter(|open| open.stage == Stage::Waiting)?;
         let wait = jobs.wait(open, self.network().parameters(), now.time_ms)?;
         let last = jobs.version(offered_version(self.network(), &current.state, open)?)?;
-        let saved_by_ms = jobs.last_edition_ms()?.saturating_sub(now.ahead_ms);
+        let saved_by_ms = current.state.last_edition_date_ms(now)?;
         let question = &open.request.question;
         // A reprint has its edition's trips, at another position.
         let alike = recent(&current).filter(|(_, version)| version.since == last.since);

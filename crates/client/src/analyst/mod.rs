@@ -94,12 +94,18 @@ pub struct Weighed {
     pub declaration: Declaration,
 }
 
-/// Weighs a question as its home will. This computes for some milliseconds.
-pub fn weigh(network: &Network, format: Arc<Format>, question: &Question) -> Result<Weighed, Refusal> {
+/// The job that a question's home will make of it, but for its version's size.
+fn as_at_home(network: &Network, format: Arc<Format>, question: &Question) -> Result<Job, Refusal> {
     let terms = Terms { min_drivers: network.parameters().min_drivers as usize, rows: 1, seed: Digest::default() };
     let plan = Plan::to_run(format.schema(), question, network.parameters().reviewers)?;
-    let declaration = Declaration::of(&plan);
-    let Cost { rounds, products_per_row, products_per_run, .. } = Job::new(format, plan, terms)?.cost();
+    Job::new(format, plan, terms)
+}
+
+/// Weighs a question as its home will. This computes for some milliseconds.
+pub fn weigh(network: &Network, format: Arc<Format>, question: &Question) -> Result<Weighed, Refusal> {
+    let job = as_at_home(network, format, question)?;
+    let declaration = Declaration::of(job.plan());
+    let Cost { rounds, products_per_row, products_per_run, .. } = job.cost();
     let weight = A_ROUND * rounds + products_per_row + products_per_run / ROWS_A_RUN;
     Ok(Weighed { weight: weight.try_into().unwrap_or(u32::MAX), rounds, declaration })
 }

@@ -46,7 +46,7 @@ pub struct Brief {
     pub description: Vec<String>,
     /// Whether its request tells the truth about its class. If not, its home will refuse it.
     pub is_truthful: bool,
-    /// Why it cannot be planned, as a question that an earlier release took may not be. It then has no class to tell the truth about.
+    /// Why it cannot run, as may befall a question that an earlier release took. It then has no class to tell the truth about.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub refusal: Option<String>,
     /// The member groups that have signed for it.
@@ -115,11 +115,11 @@ impl Brief {
         let job = jobs.get(&id).filter(|job| job.stage == Stage::Held)?;
         let (format, question) = (replica.format(job.request.version), job.request.question.clone());
         let others = others.ranked(jobs);
-        let reviewers = network.parameters().reviewers;
+        let own = network.clone();
         let as_asked = replica.format(Some(job.asked));
         let (plan, lapse, mut similar) = blocking(move || {
             let lapse = Plan::check_meaning(as_asked.schema(), format.schema(), &question).err();
-            let plan = Plan::to_run(format.schema(), &question, reviewers);
+            let plan = super::as_at_home(&own, format.clone(), &question).map(|job| job.plan().clone());
             let others = others.into_iter().filter(|(_, other, _)| *other != id);
             let similar = plan.as_ref().map(|plan| similar(format.schema(), (&question, plan), others, compared));
             let similar = similar.unwrap_or_default();

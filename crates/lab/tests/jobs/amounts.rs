@@ -1,6 +1,7 @@
 //! With reviewers, no sum rests on the few drivers who add something to it. Three drivers are enough here.
 
-use ledgerline_query::{Plan, Rows};
+use ledgerline_lab::rehearsal::Rehearsal;
+use ledgerline_query::{Plan, Question, Rows, Schema};
 
 use crate::audited_tables::{AS_USUAL, Change, ON_LYFT, pool};
 use crate::oracle::{self, Trips};
@@ -114,6 +115,23 @@ fn is_refused(text: &str) -> bool {
     alone.is_some()
 }
 
+#[test]
+fn a_study_whose_audit_takes_several_rounds_withholds_just_the_rare_amounts() {
+    let sums = ["base_pay_cents", "tip_cents", "distance_m", "wait_s", "surge_pct", "bonus_cents"]
+        .map(|it| format!("sum({it})"));
+    let texts = [
+        format!("SELECT {} FROM trips GROUP BY city", sums.join(", ")),
+        "SELECT count(*) FROM trips GROUP BY hour(started_at)".into(),
+        "SELECT count(*) FROM trips GROUP BY day(started_at)".into(),
+    ];
+    let surge: Change = |it| it.surge_pct = 170;
+    for (with_a_surge, with_a_bonus, rare) in [(2, 3, 4), (3, 2, 5)] {
+        let pool = reviewed(&paired(&[(with_a_surge, surge), (with_a_bonus, BONUS)]));
+        assert!(pool.job(&study(&texts)).unwrap().cost().rounds > 1 + texts.len());
+        assert_eq!(table(&answer(&pool, &texts), 0).withheld_values, [[0, rare]]);
+    }
+}
+
 /// Each way to add a value up over trips.
 fn summing(value: &str) -> [String; 4] {
     [
@@ -193,5 +211,21 @@ fn rates_changes_of_units_and_logarithms_may_be_summed() {
         "factor(least(duration_s // 3600, 3))",
     ] {
         assert!(!is_refused(&format!("hourly_pay ~ {term}")), "{term}");
+    }
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// RS16. The second release took it.
+    #[test]
+    #[should_panic(expected = "alone: TooLarge")]
+    fn a_lone_table_of_many_amounts_may_have_as_many_cells_as_in_a_study() {
+        let cities = Vec::from_iter((0..512).map(|it| format!("city-{it}")));
+        let mut pool = Rehearsal::new(&Schema::new(cities, vec!["uber".into()]).unwrap());
+        (pool.min_drivers, pool.reviewers) = (10, 2);
+        let sql = "SELECT sum(base_pay_cents), sum(tip_cents), sum(bonus_cents), sum(wait_s) FROM trips GROUP BY city, hour(started_at)";
+        pool.job(&study(&[sql])).expect("in a study");
+        pool.job(&Question::Sql(sql.into())).expect("alone");
     }
 }

@@ -15,8 +15,14 @@ impl State {
         move |batch| {
             let noted = self.jobs.intake().day(batch);
             let correction = corrections.iter().find(|it| it.positions().contains(&batch));
-            (days.first..days.end).contains(&correction.map_or(noted, |it| it.correct(dating.date_ms(batch, noted))))
+            (days.first..days.end).contains(&correction.map_or(noted, |it| dating.true_day(it, batch, noted)))
         }
+    }
+
+    /// When the last common edition was made, in Unix time. Earlier rules kept only the log's clock.
+    pub fn last_edition_date_ms(&self, now: Moment) -> Option<u64> {
+        let by_the_clock = Moment { time_ms: self.jobs.last_edition_ms()?, ..now }.unix_ms();
+        Some(self.extension.third.dating.edition_ms(self.next()).unwrap_or(by_the_clock))
     }
 
     /// The next job that the log should refuse.
@@ -38,6 +44,9 @@ impl State {
     pub(super) fn note_date(&mut self, now: Moment) {
         if self.rules() < Rules(3) {
             return;
+        }
+        if let Some(time_ms) = self.jobs.last_edition_ms() {
+            self.extension.third.dating.note_edition(now, self.position, time_ms);
         }
         let next = self.next();
         let unreal_ms = self.extension.third.dating.note(now, next);

@@ -146,6 +146,24 @@ fn a_version_keeps_the_days_that_it_was_made_with() {
     assert_eq!([saved[1], saved[2]].map(|version| day_in(&log, version, saved[1])), [40, 0]);
 }
 
+#[test]
+fn an_edition_has_its_true_date_whatever_the_clocks_do_before_and_after() {
+    let mut log = crate::holds::founded();
+    let go_to = |log: &mut Log, hours: u64| {
+        let date_ms = START as u64 * DAY_MS + hours * 3_600_000;
+        live(log, date_ms..date_ms + 1);
+    };
+    let hours = |log: &Log| (log.state.last_edition_date_ms(log.now).unwrap() / 3_600_000) as i64 - START * 24;
+    // When it is made by the clocks, what they show next, and the truth. Making one takes 61 minutes.
+    for (made, next, truth) in [(0, &[960, 2][..], 1), (2, &[8], 3), (968, &[9], 9)] {
+        go_to(&mut log, made);
+        crate::small_cities::edition_after(&mut log, 61);
+        log.end_block_of(0);
+        next.iter().for_each(|&later| go_to(&mut log, later));
+        assert_eq!(hours(&log), truth, "{made}");
+    }
+}
+
 /// A log with a lone withdrawal and a held job.
 struct Waiting {
     log: Log,

@@ -304,7 +304,8 @@ impl Program for Conclude {
     }
 
     fn memory(&self) -> usize {
-        self.leg.round.masks() * HELD_FOR_A_MASK + 4 * self.leg.round.sums() * size_of::<u64>()
+        let round = &self.leg.round;
+        round.masks() * HELD_FOR_A_MASK + (4 * round.sums() + round.kept()) * size_of::<u64>()
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Conclusion, Halt> {
