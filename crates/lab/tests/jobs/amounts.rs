@@ -224,7 +224,7 @@ mod open_bugs {
         let cities = Vec::from_iter((0..512).map(|it| format!("city-{it}")));
         let mut pool = Rehearsal::new(&Schema::new(cities, vec!["uber".into()]).unwrap());
         (pool.min_drivers, pool.reviewers) = (10, 2);
-        let sql = "SELECT sum(base_pay_cents), sum(tip_cents), sum(bonus_cents), sum(wait_s) FROM trips GROUP BY city, hour(started_at)";
+        let sql = "SELECT sum(base_pay_cents + tip_cents + bonus_cents), sum(tip_cents + wait_s), sum(bonus_cents) FROM trips GROUP BY city, hour(started_at)";
         pool.job(&study(&[sql])).expect("in a study");
         pool.job(&Question::Sql(sql.into())).expect("alone");
     }
