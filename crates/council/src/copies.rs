@@ -26,6 +26,12 @@ pub fn read(folder: &Dir, name: &str, is_sound: fn(&[u8]) -> bool) -> Result<Fou
     Ok(Found::Sound(bytes))
 }
 
+/// Writes both again if either is absent, or holds anything else.
+pub fn mend(folder: &Dir, name: &str, bytes: &[u8]) -> Result<()> {
+    let holds = |name: &str| Ok(folder.read(name)?.is_some_and(|found| *Zeroizing::new(found) == bytes));
+    if holds(name)? && holds(&second(name))? { Ok(()) } else { write(folder, name, bytes) }
+}
+
 /// Replaces each copy in one step, and waits for the disk. The second is never older than the first, so it can stand in for it.
 pub fn write(folder: &Dir, name: &str, bytes: &[u8]) -> Result<()> {
     folder.replace_privately(second(name), bytes)?;

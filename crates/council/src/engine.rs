@@ -13,6 +13,7 @@ use commonware_cryptography::{Blake3, Digestible};
 use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use commonware_utils::NonZeroDuration;
+use ledgerline_disk::Dir;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::ballots::{Ballots, Caught, Sealed};
@@ -34,7 +35,7 @@ use crate::runtime::Context;
 use crate::storage::{self, BUFFER, FETCH_RETRY, FETCH_TIMEOUT, RETENTION, Storage};
 use crate::term::Endless;
 use crate::timeouts::Timeouts;
-use crate::{CertifiedBlock, Config, Error, GroupKey, Opening, greeting, repair, spread};
+use crate::{CertifiedBlock, Config, Error, GroupKey, Opening, greeting, mending, repair, spread};
 
 // An idle leader may take a whole heartbeat, so each of these is counted from the end of one. None runs during a rest, and all
 // grow together while views fail.
@@ -192,6 +193,7 @@ impl Engine {
             // Not before now: a share on disk says that the journal beside it was kept.
             keys.save(&config.folder)?;
         }
+        tasks.push(spawn(&context, "mending", mending::run(Dir::open(&config.folder)?, keys, bar)));
         tasks.push(self.vote(
             &context,
             Means { opening, scheme, marshal, oracle, position, settled, sent, channels, ballots },

@@ -89,10 +89,18 @@ impl Keyring {
 
     /// Writes the keys durably, whole or not at all, for their owner's eyes only.
     pub fn save(&self, folder: &Path) -> io::Result<()> {
+        Ok(copies::write(&Dir::open(folder)?, FILE, &self.file())?)
+    }
+
+    /// The same, unless both copies have them.
+    pub fn mend(&self, folder: &Dir) -> io::Result<()> {
+        Ok(copies::mend(folder, FILE, &self.file())?)
+    }
+
+    fn file(&self) -> Zeroizing<Vec<u8>> {
         let [lasting, term] = self.both().map(|keys| (keys.outcome.clone(), keys.share.clone()));
         let body = Zeroizing::new(Vec::from((lasting, term).encode()));
-        let file = Zeroizing::new([&checksum(&body)[..], &body].concat());
-        Ok(copies::write(&Dir::open(folder)?, FILE, &file)?)
+        Zeroizing::new([&checksum(&body)[..], &body].concat())
     }
 }
 

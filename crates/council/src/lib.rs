@@ -39,6 +39,7 @@ mod hostile;
 mod informant;
 mod inquiry;
 mod keys;
+mod mending;
 mod mesh;
 mod notary;
 mod outline;

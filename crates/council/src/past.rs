@@ -66,6 +66,11 @@ impl Bar {
         Ok(copies::write(&Dir::open(folder)?, FILE, &encode(&(self, self.checksum())))?)
     }
 
+    /// The same, unless both copies have it.
+    pub fn mend(self, folder: &Dir) -> io::Result<()> {
+        Ok(copies::mend(folder, FILE, &encode(&(self, self.checksum())))?)
+    }
+
     fn checksum(self) -> Digest {
         Digest::of("council bar file", &self)
     }

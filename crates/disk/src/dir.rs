@@ -35,6 +35,14 @@ pub struct Entry {
     pub is_folder: bool,
 }
 
+/// Changes whenever a file is written to, or another takes its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    identity: (u64, u64),
+    length: u64,
+    changed: (i64, i64),
+}
+
 impl Dir {
     /// Opens a folder that must be there.
     pub fn open(path: &Path) -> Result<Self> {
@@ -140,6 +148,18 @@ impl Dir {
     /// Whether anything has this name.
     pub fn has(&self, name: impl AsRef<Path>) -> Result<bool> {
         self.call(Call::Open, name, |path| Ok(if_found(path.symlink_metadata())?.is_some()))
+    }
+
+    /// That of the file which a name leads to, if any.
+    pub fn stamp(&self, name: impl AsRef<Path>) -> Result<Option<Stamp>> {
+        let found = self.call(Call::Open, name, |path| if_found(path.metadata()))?;
+        Ok(found.map(|it| Stamp { identity: identity(&it), length: it.len(), changed: (it.ctime(), it.ctime_nsec()) }))
+    }
+
+    /// Whether a name still leads to an open file. One that was deleted or replaced takes writes and syncs as before, and ends with its handle.
+    pub fn leads_to(&self, name: impl AsRef<Path>, file: &File) -> Result<bool> {
+        let own = file.handle.metadata().map_err(FileError::at(&file.path))?;
+        Ok(self.stamp(name)?.is_some_and(|found| found.identity == identity(&own)))
     }
 
     /// Opens a file to read, unless it is absent.

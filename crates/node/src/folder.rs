@@ -279,11 +279,25 @@ impl Folder {
 
     /// Claims the folder for this process, unless another has it.
     pub(crate) fn try_lock(&self) -> Result<Option<Lock>, FileError> {
+        self.take_lock(std::env::var_os(HEIR).is_some())
+    }
+
+    /// Claims it again if the lock's file was deleted or replaced, or a second process could run on it.
+    pub(crate) fn keep_lock(&self, lock: &mut Lock) {
+        // Whoever deletes the node's folder must not find a new file in it.
+        if self.dir().and_then(Dir::check_place).and_then(|()| self.check_format()).is_ok()
+            && let Ok(Some(again)) = self.take_lock(false)
+        {
+            *lock = again;
+        }
+    }
+
+    fn take_lock(&self, is_inherited: bool) -> Result<Option<Lock>, FileError> {
         let path = self.path.join("lock");
         let claim = || {
-            let file = match std::env::var_os(HEIR) {
-                Some(_) => io::stdin().as_fd().try_clone_to_owned()?.into(),
-                None => File::options().write(true).create(true).truncate(false).open(&path)?,
+            let file = match is_inherited {
+                true => io::stdin().as_fd().try_clone_to_owned()?.into(),
+                false => File::options().write(true).create(true).truncate(false).open(&path)?,
             };
             match file.try_lock() {
                 // One write of a fixed width: a reader never sees half of it, and a full disk has room for it.

@@ -4,7 +4,7 @@
 //! So while `data` is on a disk of its own, an empty file says so both in it and beside it.
 //! Files that are moved out from under a running node may be on their way to such a disk, so another notes that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_disk::{Dir, FileError};
@@ -17,8 +17,6 @@ use crate::{Folder, NodeError, blocking};
 
 const MARK: &str = "data-is-mounted";
 const EMPTIED: &str = "data-was-emptied";
-/// The files that the node keeps open, and syncs without looking whether they still have a name.
-const OPEN_FILES: [&str; 2] = ["log/blocks", "log/vouched"];
 const LOOK: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,7 +116,6 @@ struct Sightings {
     folder: Folder,
     data: Dir,
     folders: BTreeMap<&'static str, Dir>,
-    files: BTreeSet<&'static str>,
     was_owned: bool,
 }
 
@@ -140,24 +137,17 @@ impl Sightings {
                 self.folders.entry(name).or_insert(inner);
             }
         }
-        for name in OPEN_FILES {
-            match self.data.has(name) {
-                Ok(true) => _ = self.files.insert(name),
-                Ok(false) if self.files.contains(name) => return true,
-                _ => {}
-            }
-        }
         self.folders.values().chain([&self.data]).any(Dir::is_displaced)
     }
 }
 
-/// Ends when `data`, or anything in it that the node keeps open, is no longer what it opened.
+/// Ends when `data`, or a folder in it that the node keeps open, is no longer what it opened.
 pub(crate) async fn watch(
     folder: Folder,
     misses_a_seat: impl Fn() -> bool + Clone + Send + 'static,
 ) -> Result<(), NodeError> {
-    let (data, (folders, files, was_owned)) = (folder.data_dir()?.clone(), Default::default());
-    let mut seen = Sightings { folder, data, folders, files, was_owned };
+    let (data, (folders, was_owned)) = (folder.data_dir()?.clone(), Default::default());
+    let mut seen = Sightings { folder, data, folders, was_owned };
     loop {
         let misses_a_seat = misses_a_seat.clone();
         let look = move || (!seen.misses_any() && !misses_a_seat()).then_some(seen);
@@ -222,7 +212,7 @@ mod tests {
     async fn take_from_under(folder: &Folder, name: &str) {
         let mut watching = std::pin::pin!(watch(folder.clone(), || false));
         assert!(tokio::time::timeout(LOOK * 2, &mut watching).await.is_err());
-        std::fs::rename(folder.data().join(name), folder.path().join(name.replace('/', "-"))).unwrap();
+        std::fs::rename(folder.data().join(name), folder.path().join(name)).unwrap();
         assert!(matches!(tokio::time::timeout(LOOK * 60, watching).await, Ok(Err(NodeError::Moved))), "{name}");
     }
 
@@ -234,11 +224,9 @@ mod tests {
         assert_eq!(examine(node).unwrap(), Data::Empty);
 
         data.create("owner-0", &[]).unwrap();
-        data.make_folder("log").unwrap().create("vouched", &[]).unwrap();
-        for name in ["log/vouched", "log"] {
-            take_from_under(&folder, name).await;
-            await_data(&folder).await.unwrap();
-        }
+        data.make_folder("log").unwrap();
+        take_from_under(&folder, "log").await;
+        await_data(&folder).await.unwrap();
         take_from_under(&folder, "owner-0").await;
         assert_eq!(examine(node).unwrap(), Data::Emptied);
         node.remove_folder("data").unwrap();

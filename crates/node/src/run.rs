@@ -31,6 +31,7 @@ use crate::{Folder, Lock, Node, limits, lookout, membership, mount, reach, routi
 /// A process that was just killed holds its folder for a moment longer.
 const LOCK_TRIES: u32 = 500;
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
+const LOCK_LOOK: Duration = Duration::from_secs(10);
 /// A call that fails at the start may not fail again, and nothing may be there to start the node anew.
 const START_TRIES: u32 = 5;
 const START_PAUSE: Duration = Duration::from_secs(1);
@@ -104,7 +105,7 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
 }
 
 async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> Result<Infallible, NodeError> {
-    let lock = lock(&folder).await?;
+    let mut lock = lock(&folder).await?;
     // Every link is a file, and the usual soft limit is lower than the links that strangers alone may hold.
     let most = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
@@ -166,8 +167,12 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
     tasks.spawn(limits::meter(node.clone()));
     tasks.spawn(reach::watch(node.clone(), vouch.clone()));
     tasks.spawn(membership::attend(node.clone(), vouch));
-    while let Some(ended) = tasks.join_next().await {
-        let ended = ended.map_err(|_| NodeError::Panicked)?;
+    loop {
+        let Ok(ended) = tokio::time::timeout(LOCK_LOOK, tasks.join_next()).await else {
+            folder.keep_lock(&mut lock);
+            continue;
+        };
+        let ended = ended.expect("following the log ends only in an error").map_err(|_| NodeError::Panicked)?;
         if let Err(NodeError::Spent) = ended {
             tasks.shutdown().await;
             tokio::select! {
@@ -186,7 +191,6 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
         }
         ended?;
     }
-    unreachable!("following the log ends only in an error")
 }
 
 async fn once_upgraded<F: Future>(node: Arc<Node>, work: F) -> F::Output {

@@ -89,6 +89,7 @@ fn members_that_can_write_down_nothing_of_the_log_neither_answer_nor_erase_until
     for &node in &members {
         _ = fs::remove_file(file(node, "blocks.draft"));
         fs::create_dir(file(node, "blocks.draft")).unwrap();
+        fs::create_dir(file(node, "vouched.draft")).unwrap();
         fs::remove_file(file(node, "vouched")).unwrap();
         std::os::unix::fs::symlink("/dev/full", file(node, "vouched")).unwrap();
     }
@@ -111,7 +112,7 @@ fn members_that_can_write_down_nothing_of_the_log_neither_answer_nor_erase_until
 #[test]
 fn a_book_and_a_copy_of_vouched_that_never_open_are_replaced() {
     let network = Cooperative::up(&format!("{UNGUARDED} --nodes 4 --committee 4"));
-    let rows = load(&network, 1);
+    let mut rows = load(&network, 1);
     await_snapshots(&network, &FOUNDERS);
     network.kill(&[0]);
     let [book, fellows] = [0, 1].map(|node| network.data(node).join("log/history-partition-0"));
@@ -121,7 +122,35 @@ fn a_book_and_a_copy_of_vouched_that_never_open_are_replaced() {
     network.restart();
     eventually("it has the book", || fs::read(&book).is_ok_and(|own| own == fs::read(&fellows).unwrap()));
     assert!(book.with_extension("aside-0").is_symlink());
+    rows.extend(load(&network, 2));
+    await_snapshots(&network, &[0]);
     await_no_handoff(&network);
     network.kill(&[1]);
     assert_eq!(answer(&network)["rows"], totals(&rows));
+}
+
+#[test]
+fn files_that_are_deleted_under_all_running_nodes_at_once_are_back_before_a_restart() {
+    let network = Cooperative::up(&format!("{UNGUARDED} --nodes 4 --committee 4"));
+    let rows = load(&network, 1);
+    let job = answer(&network)["job"].take();
+    await_no_handoff(&network);
+    await_snapshots(&network, &FOUNDERS);
+    let files_of = |node| {
+        let data = network.data(node);
+        let last_in = |folder| data.join(folder).join(names_in(&data.join(folder)).into_iter().max().unwrap());
+        let of_log = ["volume-0", "history-partition-0", "vouched", "vouched.copy", "blocks", "blocks.copy"];
+        let (term, seat) = (last_in("council"), last_in("seats"));
+        let others = [term.join("share"), term.join("share.copy"), seat.join("deed"), data.with_file_name("lock")];
+        Vec::from_iter(of_log.map(|name| data.join("log").join(name)).into_iter().chain(others))
+    };
+    let files = FOUNDERS.map(files_of).concat();
+    let has_all = || files.iter().all(|file| file.exists());
+    eventually("they have their files", has_all);
+    files.iter().for_each(|file| fs::remove_file(file).unwrap());
+    eventually("they have them again", has_all);
+    network.kill(&FOUNDERS);
+    network.restart();
+    assert_eq!(network.run(&["result", job.as_str().unwrap()]).ok().pop().unwrap()["rows"], totals(&rows));
+    load(&network, 2);
 }

@@ -214,7 +214,7 @@ impl Book {
         if !(self.tree.start()..self.end()).contains(&index) {
             return None;
         } else if let Ok(Some(Page::Record(record))) = self.pages.read(self.page_of(index))
-            && self.leaf(index).is_some()
+            && self.leaf(index) == Some(record.leaf())
         {
             self.rotten.remove(&index);
             return Some(*record);
@@ -305,6 +305,19 @@ impl Book {
         self.unsynced = true;
         self.attach();
         Ok(())
+    }
+
+    /// Writes the book again from its open file, which may be the last copy, if that was deleted or replaced. Says whether it was.
+    pub fn keep_name(&mut self) -> Result<bool> {
+        if self.pages.is_named(&self.dir, &self.name)? {
+            return Ok(false);
+        }
+        tracing::warn!(book = self.name, "a book was deleted or replaced, and is written again");
+        self.unsynced = true;
+        if self.dir.has(&self.name)? {
+            self.dir.set_aside(&self.name)?;
+        }
+        self.pages.restore(&self.dir, &self.name).map(|()| true)
     }
 
     /// Begins afresh, and leaves the old file for a person to look at.

@@ -75,13 +75,25 @@ impl BufferedBook {
     }
 
     fn read_files(&mut self) -> Result<Book> {
-        if self.dir.has(later_name(&self.name))? {
-            let later: Vec<(u64, Record)> = Frames::open(&self.dir, &later_name(&self.name))?.read_on()?;
-            self.later = later.iter().map(|(index, _)| *index).collect();
-            let kept = later.into_iter().filter(|(_, record)| !self.dropped.has(record.position));
-            kept.for_each(|numbered| self.unwritten.insert(numbered));
-        }
+        let kept = self.read_later()?.into_iter().filter(|(_, record)| !self.dropped.has(record.position));
+        kept.for_each(|numbered| self.unwritten.insert(numbered));
         Book::open(&self.dir, &self.name, self.dropped.clone())
+    }
+
+    fn read_later(&mut self) -> Result<Vec<(u64, Record)>> {
+        let name = later_name(&self.name);
+        let later = if self.dir.has(&name)? { Frames::open(&self.dir, &name)?.read_on()? } else { Vec::new() };
+        self.later = later.iter().map(|(index, _)| *index).collect();
+        Ok(later)
+    }
+
+    /// Says whether one of its files was deleted or replaced. The next sync then makes up for that.
+    pub fn keep_files(&mut self) -> Result<bool> {
+        let later = self.later.clone();
+        if !later.is_empty() {
+            self.read_later()?;
+        }
+        Ok(self.book.as_mut().map_or(Ok(false), Book::keep_name)? || later != self.later)
     }
 
     /// Puts a reprint in the place of the book's files, unless they read again. What waits in memory is written to that.
@@ -180,17 +192,16 @@ impl BufferedBook {
     }
 
     pub fn end_sync(&mut self, syncing: Syncing, outcome: Result<()>) -> Result<()> {
-        if let Err(error) = &outcome {
+        if outcome.is_err() {
             syncing.written.records.into_iter().for_each(|numbered| self.unwritten.insert(numbered));
-            // A book that somebody has deleted begins afresh.
-            self.book.take_if(|_| error.cause.kind() == ErrorKind::NotFound);
             self.open()?.unsynced = true;
             // At once, since the next process could not know.
             self.flush()?;
         } else if let Some(later) = syncing.later {
             self.later = later.into_iter().map(|(index, _)| index).collect();
         }
-        outcome
+        // The sync went by the name.
+        self.open()?.keep_name().and(outcome)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::wire;
-use ledgerline_disk::{Dir, FileError, Result};
+use ledgerline_disk::{Dir, FileError, Result, Stamp};
 use ledgerline_sharing::Digest;
 
 use super::frames::{Unknown, checksum, is_checksum_of};
@@ -51,6 +51,10 @@ pub fn write(dir: &Dir, name: &str, value: &impl BorshSerialize) -> Result<()> {
     let bytes = wire::encode(value);
     dir.replace(name, &bytes)?;
     dir.replace(second(name), &[&checksum(&bytes).0[..], &bytes].concat())
+}
+
+pub fn stamps(dir: &Dir, name: &str) -> Result<[Option<Stamp>; 2]> {
+    Ok([dir.stamp(name)?, dir.stamp(second(name))?])
 }
 
 pub fn remove(dir: &Dir, name: &str) -> Result<()> {

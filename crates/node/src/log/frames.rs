@@ -65,9 +65,28 @@ impl Frames {
 
     /// Replaces the file with one that has `first` in place of its first `count` frames. The rest is copied, damage and all.
     pub fn replace_front(&mut self, dir: &Dir, name: &str, count: usize, first: &impl BorshSerialize) -> Result<()> {
+        self.copy(dir, name, count, |draft| draft.append(first))
+    }
+
+    /// Whether it still has its name.
+    pub fn is_named(&self, dir: &Dir, name: &str) -> Result<bool> {
+        dir.leads_to(name, &self.file)
+    }
+
+    /// Whether the file is as long as what was written to it.
+    pub fn has_its_length(&self) -> Result<bool> {
+        Ok(self.file.length()? == self.length)
+    }
+
+    /// Goes on in a copy of itself that has its name again. The folder is not synced.
+    pub fn restore(&mut self, dir: &Dir, name: &str) -> Result<()> {
+        self.copy(dir, name, 0, |_| Ok(()))
+    }
+
+    fn copy(&mut self, dir: &Dir, name: &str, count: usize, front: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
         let from = self.start_of(count);
         *self = Self::replace_with(dir, name, |draft| {
-            draft.append(first)?;
+            front(draft)?;
             let to = draft.length;
             for at in (from..self.length).step_by(MAX_VALUE) {
                 draft.file.write_at(at - from + to, &self.bytes(at, MAX_VALUE)?)?;

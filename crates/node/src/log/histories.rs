@@ -276,6 +276,19 @@ impl Histories {
         is_known()
     }
 
+    /// Writes the books again that were deleted or replaced.
+    pub fn keep_files(&self) -> Result<()> {
+        let mut titles = Vec::new();
+        {
+            let (_syncing, mut books) = (lock(&self.syncing), lock(&self.books));
+            for (&title, book) in books.iter_mut() {
+                // After an error, the sync tries again and reports it.
+                titles.extend(book.keep_files().unwrap_or(true).then_some(title));
+            }
+        }
+        self.sync_where(|title, _| titles.contains(&title))
+    }
+
     /// Reads some more of a book back, a little at a time, since appends wait meanwhile.
     pub fn scrub_some(&self, title: Title) {
         (0..SCRUB_STEPS).any(|_| self.with_book(title, |book| book.scrub(SCRUB_STEP)) != Some(false));

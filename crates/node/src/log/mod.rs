@@ -41,7 +41,7 @@ use ledgerline_client::wire::{self, Piece, Update};
 use ledgerline_client::{BadUpdate, Replica, Step, Verified};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::CertifiedBlock;
-use ledgerline_disk::{Dir, FileError};
+use ledgerline_disk::{Dir, FileError, Stamp};
 use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, Decree, Item, Rules, State};
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -67,8 +67,8 @@ pub(crate) struct Log {
     dir: Dir,
     /// Held by whoever moves the replica.
     writer: Mutex<Writer>,
-    /// Held while the snapshot is written. It is taken after `writer`.
-    saving: Mutex<()>,
+    /// How the snapshot's files were left. It is held while they are written, and taken after `writer`.
+    saving: Mutex<Option<[Option<Stamp>; 2]>>,
     /// Whether the disk has all that the replica has. After a failure it is false until the next snapshot is saved.
     is_on_disk: AtomicBool,
     vouched: Watermark,
@@ -254,7 +254,7 @@ impl Log {
         let (previous, step) = (replica.current(), replica.step(&block.block));
         // Time alone can admit a job, in a block that has no entry and so has not been waited for.
         if step.applied.is_empty() && step.reached.state.position() > previous.state.position() && self.is_on_disk() {
-            self.note(writer.blocks.sync());
+            self.note(writer.blocks.sync(&self.dir));
         }
         if !self.is_on_disk() {
             // If this fails too, whatever cannot be undone waits for `remembers`.
@@ -278,7 +278,7 @@ impl Log {
             let is_entry = |bytes: &Bytes| matches!(borsh::from_slice(bytes), Ok(Item::Entry(_)));
             let has_entries = blocks.iter().flat_map(|certified| &certified.block.entries).any(is_entry);
             let written = blocks.iter().try_for_each(|block| writer.blocks.append(block));
-            self.note(written.and_then(|()| if has_entries { writer.blocks.sync() } else { Ok(()) }));
+            self.note(written.and_then(|()| if has_entries { writer.blocks.sync(&self.dir) } else { Ok(()) }));
         }
     }
 
@@ -335,13 +335,24 @@ impl Log {
     }
 
     fn write_snapshot(&self) -> Result<(), FileError> {
-        let _saving = lock(&self.saving);
+        let mut stamps = lock(&self.saving);
         let Some(snapshot) = lock(&self.tail).snapshot() else { return Ok(()) };
         // The records must be safe before the blocks that they came from are gone.
         self.histories.sync()?;
         copies::write(&self.dir, SNAPSHOT, &*snapshot)?;
+        *stamps = Some(copies::stamps(&self.dir, SNAPSHOT)?);
         self.secured.send_replace(snapshot.height);
         Ok(())
+    }
+
+    /// Has each file written again that was deleted or replaced. A restart would lose what only this process still has.
+    fn keep_files(&self) -> Result<(), FileError> {
+        let is_stale = |left| copies::stamps(&self.dir, SNAPSHOT).is_ok_and(|now| now != left);
+        let has_lost_snapshot = lock(&self.saving).is_some_and(is_stale);
+        if has_lost_snapshot || lock(&self.writer).blocks.check(&self.dir).is_err() {
+            self.unsaved.notify_one();
+        }
+        self.histories.keep_files().and(self.vouched.keep_files())
     }
 }
 

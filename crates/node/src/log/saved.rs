@@ -58,8 +58,18 @@ impl BlockFiles {
     }
 
     /// Waits for the first file, which is enough for a power cut. The kernel writes the copy in its own time.
-    pub fn sync(&self) -> Result<()> {
-        self.0.first().map_or(Ok(()), Frames::sync)
+    pub fn sync(&self, dir: &Dir) -> Result<()> {
+        self.0.first().map_or(Ok(()), Frames::sync).and_then(|()| self.check(dir))
+    }
+
+    /// Fails if either file was deleted, replaced or cut.
+    pub fn check(&self, dir: &Dir) -> Result<()> {
+        for (file, name) in self.0.iter().zip(BLOCKS) {
+            if !(file.is_named(dir, name)? && file.has_its_length()?) {
+                return Err(FileError::at(&dir.path().join(name))(std::io::Error::other("it was deleted or replaced")));
+            }
+        }
+        Ok(())
     }
 
     pub fn replace(&mut self, dir: &Dir, blocks: &[CertifiedBlock]) -> Result<()> {

@@ -63,13 +63,19 @@ pub async fn repair_histories(node: &Arc<Node>) -> Infallible {
     }
 }
 
-/// Finds rot in the books while others have good copies.
+/// Finds rot in the books while others have good copies, and files that are gone while this process has their contents.
 pub async fn scrub_histories(node: &Arc<Node>) -> Infallible {
     loop {
         sleep(SCRUB_PAUSE).await;
         let kept = Title::kept_by(&node.id(), &node.replica().current().state);
         let node = node.clone();
-        blocking(move || kept.into_iter().for_each(|title| node.log.histories.scrub_some(title))).await;
+        let scrub = move || {
+            kept.into_iter().for_each(|title| node.log.histories.scrub_some(title));
+            node.log.keep_files()
+        };
+        if let Err(error) = blocking(scrub).await {
+            tracing::warn!(%error, "cannot write a file of the log again");
+        }
     }
 }
 

@@ -15,6 +15,7 @@ use super::frames::{checksum, is_checksum_of};
 use crate::{blocking, lock};
 
 const FILES: [&str; 2] = ["vouched", "vouched.copy"];
+const DRAFT: &str = "vouched.draft";
 
 type Level = (Era, Position);
 
@@ -27,18 +28,32 @@ pub struct Watermark {
 }
 
 struct Mark {
-    files: Mutex<[File; 2]>,
+    dir: Dir,
+    /// Each copy, if it has opened.
+    files: Mutex<[Option<File>; 2]>,
     /// What is known to have reached its disk.
     on_disk: Mutex<Level>,
 }
 
 impl Mark {
     fn raise(&self, level: Level) -> Result<()> {
-        let files = lock(&self.files);
+        let mut files = lock(&self.files);
         if level > *lock(&self.on_disk) {
-            files.iter().try_for_each(|file| write(file, level))?;
-            files.iter().try_for_each(File::sync)?;
+            self.renew_unless(&mut files, level, |file| write(file, level).and_then(|()| file.sync()).is_ok())?;
             *lock(&self.on_disk) = level;
+        }
+        Ok(())
+    }
+
+    /// Puts a new file in the place of each that fails or has lost its name. A stale one could later stand in for the other.
+    fn renew_unless(&self, files: &mut [Option<File>; 2], level: Level, holds: impl Fn(&File) -> bool) -> Result<()> {
+        for (file, name) in files.iter_mut().zip(FILES) {
+            if !file.as_ref().is_some_and(|file| holds(file) && self.dir.leads_to(name, file).unwrap_or(false)) {
+                let draft = self.dir.file_to_write(DRAFT)?;
+                reset(&draft, level).and_then(|()| draft.sync())?;
+                self.dir.rename(DRAFT, name).and_then(|()| self.dir.sync())?;
+                *file = Some(draft);
+            }
         }
         Ok(())
     }
@@ -53,12 +68,14 @@ impl Watermark {
         if inherited.is_none() {
             found.into_iter().try_for_each(|it| it.map(drop))?;
         }
-        let open = |copy: usize| match levels[copy] {
-            Some(_) => dir.file_to_write(FILES[copy]),
-            None => renew(dir, FILES[copy], inherited.unwrap_or_default()),
-        };
-        let files = [open(0)?, open(1)?];
-        let mark = Arc::new(Mark { files: Mutex::new(files), on_disk: Mutex::default() });
+        let files = FILES.map(|name| dir.file_to_write(name).ok());
+        for (file, level) in files.iter().zip(levels) {
+            if let (Some(file), None) = (file, level) {
+                // This takes its room before the disk is full. If it fails, the next write is no worse off.
+                _ = reset(file, inherited.unwrap_or_default());
+            }
+        }
+        let mark = Arc::new(Mark { dir: dir.clone(), files: Mutex::new(files), on_disk: Mutex::default() });
         Ok(Self { inherited: inherited.unwrap_or_default(), mark, turn: tokio::sync::Mutex::default() })
     }
 
@@ -76,6 +93,13 @@ impl Watermark {
     pub fn raise_here(&self, level: Level) -> Result<()> {
         self.mark.raise(level.max(self.inherited))
     }
+
+    /// Writes each copy again that no longer gives what the node has vouched for. This blocks.
+    pub fn keep_files(&self) -> Result<()> {
+        let mut files = lock(&self.mark.files);
+        let level = self.inherited.max(*lock(&self.mark.on_disk));
+        self.mark.renew_unless(&mut files, level, |file| read(file).is_ok_and(|found| found >= Some(level)))
+    }
 }
 
 /// `None` if the file is new or damaged.
@@ -85,12 +109,8 @@ fn read(file: &File) -> Result<Option<Level>> {
     Ok(sound.and_then(|(_, level)| borsh::from_slice(level).ok()))
 }
 
-/// Writes a copy anew, in another file if that one does not open.
-fn renew(dir: &Dir, name: &str, level: Level) -> Result<File> {
-    let file = dir.file_to_write(name).or_else(|_| dir.remove(name).and_then(|()| dir.file_to_write(name)))?;
-    // This takes its room before the disk is full. If it fails, the next write is no worse off.
-    _ = file.set_length(0).and_then(|()| write(&file, level));
-    Ok(file)
+fn reset(file: &File, level: Level) -> Result<()> {
+    file.set_length(0).and_then(|()| write(file, level))
 }
 
 /// It lies within one sector, which no power cut tears.

@@ -102,6 +102,12 @@ impl Seat {
         self.folder.replace(DEED, &wire::encode(&entries)).map(|()| true)
     }
 
+    /// Writes the deed again if it is gone or damaged. This blocks.
+    pub(super) fn mend_deed(&self) -> Result<(), FileError> {
+        let was_written = self.origin.is_none() && *self.has_deed.borrow();
+        if was_written && read(&self.node, self.tenure).is_none() { self.write_deed().map(drop) } else { Ok(()) }
+    }
+
     fn deed(&self) -> Option<Vec<Entry>> {
         let (network, certified) = (self.node.network(), self.node.log.certified()?);
         let pages = Bequest::of(network, &certified, self.tenure.partition, self.tenure.number)?;

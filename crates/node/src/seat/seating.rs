@@ -127,7 +127,7 @@ impl Seating {
         }
     }
 
-    /// Keys are read only at the start. Rot in their files would add up unseen, and cost many seats at one restart.
+    /// Keys are read only at the start, and deeds after a decree. Rot in their files would add up unseen, and cost many seats at one restart.
     async fn mend_keys(&self) -> Infallible {
         loop {
             tokio::time::sleep(MENDING).await;
@@ -137,10 +137,13 @@ impl Seating {
                 // Whoever deletes the node's folder must not find its keys back.
                 node.folder().check_format()?;
                 let own = node.keys().mend();
-                seats.iter().map(|seat| seat.store.mend_key()).fold(own.map_err(Error::from), Result::and)
+                seats
+                    .iter()
+                    .map(|seat| seat.store.mend_key().and(seat.mend_deed().map_err(Error::from)))
+                    .fold(own.map_err(Error::from), Result::and)
             };
             if let Err(error) = blocking(mend).await {
-                tracing::warn!(%error, "cannot mend a key's file");
+                tracing::warn!(%error, "cannot mend the file of a key or a deed");
             }
         }
     }

@@ -10,7 +10,7 @@ use ledgerline_ledger::{Accumulator, Event, JobId, Position, Record, Tree};
 use ledgerline_sharing::Digest;
 use tempfile::TempDir;
 
-use super::{NAME, TITLE, edit, fail_call, record};
+use super::{DISPLACEMENTS, NAME, TITLE, edit, fail_call, record};
 use crate::log::book::{Book, Dropped};
 use crate::log::frames::Frames;
 use crate::log::histories::Histories;
@@ -253,4 +253,40 @@ fn a_record_that_cannot_be_read_for_now_is_no_gap() {
     assert_eq!(book.gaps(4).unwrap(), (3..4).into());
     edit(&disk.book, |bytes| bytes[span(1).end - 1] ^= 1);
     assert_eq!(book.gaps(4).unwrap(), [1, 3].into_iter().collect());
+}
+
+#[test]
+fn a_book_that_is_deleted_or_replaced_is_written_again_though_nothing_is_added() {
+    for harm in DISPLACEMENTS {
+        for name in [NAME, "volume-0.later"] {
+            let disk = Disk::with(2);
+            let histories = disk.start();
+            histories.append(TITLE, 3, &record(3));
+            histories.sync().unwrap();
+            harm(&disk.book.with_file_name(name));
+            histories.keep_files().unwrap();
+            assert!(disk.start().append(TITLE, 2, &record(2)) && disk.holds(4), "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_book_that_has_lost_its_name_is_not_called_synced_before_it_has_that_again() {
+    for harm in DISPLACEMENTS {
+        let disk = Disk::with(2);
+        let histories = disk.start();
+        histories.append(TITLE, 2, &record(2));
+        harm(&disk.book);
+        histories.sync().or_else(|_| histories.sync()).unwrap();
+        assert!(disk.holds(3));
+    }
+}
+
+#[test]
+fn another_book_that_is_copied_over_an_open_one_counts_as_rot() {
+    let (disk, other) = (Disk::with(1), Disk::with(0));
+    other.open().put(0, &record(3)).unwrap();
+    let mut book = disk.open();
+    fs::write(&disk.book, other.bytes()).unwrap();
+    assert_eq!((book.read(0), book.next_missing(&accumulator(1)).unwrap()), (None, Some(0)));
 }

@@ -18,6 +18,10 @@ use super::Title;
 const TITLE: Title = Title::Whole(History::Public(0));
 const NAME: &str = "volume-0";
 
+/// The ways in which an open file loses its name.
+const DISPLACEMENTS: [fn(&Path); 2] =
+    [|path| fs::remove_file(path).unwrap(), |path| fs::remove_file(path).and_then(|()| fs::write(path, [])).unwrap()];
+
 fn record(position: u64) -> Record {
     let opened = vec![7; position as usize % 3];
     let event = Event::Cancelled { job: JobId(Digest::default()), version: None, opened };

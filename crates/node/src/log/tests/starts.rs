@@ -1,8 +1,10 @@
 use std::fs;
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use futures::FutureExt;
 use ledgerline_client::Replica;
 use ledgerline_client::wire::{self, Update};
 use ledgerline_committee::{PublicKey, SigningKey};
@@ -15,7 +17,7 @@ use ledgerline_query::Schema;
 use ledgerline_sharing::{Digest, Seed};
 use tempfile::TempDir;
 
-use super::{NAME, TITLE, edit, fail_call, record};
+use super::{DISPLACEMENTS, NAME, TITLE, edit, fail_call, record};
 use crate::Folder;
 use crate::log::decrees::{bind, read_pledges};
 use crate::log::frames::Frames;
@@ -387,10 +389,57 @@ async fn a_node_starts_and_knows_what_it_has_vouched_for_though_each_file_of_tha
 async fn a_node_vouches_for_nothing_that_it_cannot_write_down() {
     for call in [Call::Write, Call::Sync] {
         let node = Stopped::new();
-        let ((log, replica), failing) = (node.start().unwrap(), faults::fail(&node.file("vouched"), call));
+        let (log, replica) = node.start().unwrap();
+        let failing = ["vouched", "vouched.draft"].map(|name| faults::fail(&node.file(name), call));
         assert!(!log.can_vouch_for(&replica.current().state).await);
         drop(failing);
         assert!(log.can_vouch_for(&replica.current().state).await);
+    }
+}
+
+#[tokio::test]
+async fn a_copy_of_vouched_that_takes_no_writes_gives_way_to_one_that_can_stand_in_for_the_other() {
+    for (call, bad) in [(Call::Write, 0), (Call::Write, 1), (Call::Sync, 0), (Call::Sync, 1)] {
+        let node = Stopped::new();
+        let ((log, replica), failing) = (node.start().unwrap(), faults::fail(&node.file(VOUCHED[bad]), call));
+        assert!(log.can_vouch_for(&replica.current().state).await);
+        drop(failing);
+        fs::remove_file(node.file(VOUCHED[1 - bad])).unwrap();
+        assert_eq!(node.start().unwrap().0.vouched.inherited.1, Position(TIP));
+    }
+}
+
+#[tokio::test]
+async fn a_running_node_writes_all_files_of_its_log_again_that_are_deleted_or_replaced() {
+    let emptying: fn(&Path) = |path| fs::write(path, []).unwrap();
+    for harm in DISPLACEMENTS.into_iter().chain([emptying]) {
+        for names in [["snapshot", "snapshot.copy"], BLOCKS, VOUCHED] {
+            let node = Stopped::new();
+            let (log, replica) = node.start().unwrap();
+            assert!(log.can_vouch_for(&replica.current().state).await);
+            let is_due = || log.keep_files().map(|()| log.unsaved.notified().now_or_never().is_some()).unwrap();
+            assert!(!is_due());
+            names.into_iter().for_each(|name| harm(&node.file(name)));
+            if is_due() {
+                log.save_snapshot().unwrap();
+            }
+            assert_eq!((node.height(), node.start().unwrap().0.vouched.inherited.1), (TIP, Position(TIP)), "{names:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_node_vouches_for_nothing_that_it_has_written_only_to_files_without_a_name() {
+    for harm in DISPLACEMENTS {
+        let node = Stopped::new();
+        BLOCKS.into_iter().for_each(|name| fs::write(node.file(name), []).unwrap());
+        let (log, replica) = node.start().unwrap();
+        BLOCKS.into_iter().chain(VOUCHED).for_each(|name| harm(&node.file(name)));
+        log.take(&replica, node.update(SNAPSHOT + 1..=TIP)).unwrap();
+        assert!(!log.can_vouch_for(&replica.current().state).await);
+        log.save_snapshot().unwrap();
+        assert!(log.can_vouch_for(&replica.current().state).await);
+        assert_eq!((node.height(), node.start().unwrap().0.vouched.inherited.1), (TIP, Position(TIP)));
     }
 }
 
@@ -420,21 +469,42 @@ mod open_bugs {
     }
 }
 
-#[test]
-fn a_node_lets_go_of_its_blocks_once_a_book_that_never_reads_has_been_fetched_anew() {
-    let node = Stopped::new();
+/// The node has a book with one record, which it cannot get at. It gets a second from a block.
+fn lets_go_of_its_blocks_after_a_reprint(node: &Stopped) {
     let (log, _) = node.start().unwrap();
-    std::os::unix::fs::symlink(NAME, node.file(NAME)).unwrap();
+    let has_blocks = || !fs::read(node.file("blocks")).unwrap().is_empty();
     log.histories.append(TITLE, 1, &record(1));
     log.rest_on(node.snapshot(TIP));
-    assert!(log.save_snapshot().is_err() && log.histories.unreadable() == [TITLE]);
+    assert!(log.save_snapshot().is_err() && has_blocks() && log.histories.unreadable() == [TITLE]);
 
     let mut reprint = log.histories.begin_reprint(TITLE, &Default::default()).unwrap();
     reprint.append(vec![record(0)]).unwrap();
     log.histories.install(TITLE, reprint).unwrap();
     log.save_snapshot().unwrap();
-    assert_eq!(log.histories.read(TITLE.history(), 0..2), [0, 1].map(record));
+    assert!(!has_blocks());
+    assert_eq!(node.start().unwrap().0.histories.read(TITLE.history(), 0..2), [0, 1].map(record));
+}
+
+#[test]
+fn a_node_lets_go_of_its_blocks_once_a_book_that_never_opens_has_been_fetched_anew() {
+    let node = Stopped::new();
+    std::os::unix::fs::symlink(NAME, node.file(NAME)).unwrap();
+    lets_go_of_its_blocks_after_a_reprint(&node);
     assert!(node.file(&Dir::name_aside(NAME, 0)).is_symlink());
+}
+
+#[test]
+fn a_node_lets_go_of_its_blocks_once_a_book_that_never_reads_has_been_fetched_anew() {
+    let node = Stopped::new();
+    node.start().unwrap().0.histories.append(TITLE, 0, &record(0));
+    let (whole, bad) = (fs::read(node.file(NAME)).unwrap(), node.file(NAME).metadata().unwrap().ino());
+    // A bad sector stays with its file, whatever that is called.
+    let _failing = faults::inject(node.scratch.path(), move |call, path| match path.metadata() {
+        Ok(file) if call == Call::Read && file.ino() == bad => Err(std::io::Error::other("a bad sector")),
+        _ => Ok(()),
+    });
+    lets_go_of_its_blocks_after_a_reprint(&node);
+    assert!(fs::read(node.file(&Dir::name_aside(NAME, 0))).unwrap() == whole);
 }
 
 #[test]
