@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_ledger::{Amendment, History, PartitionId, Ranges};
+use ledgerline_sharing::Digest;
 
 /// Asks which records of a history a member lacks. It names none until it has long looked for them.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -14,6 +15,19 @@ pub struct StandIns {
     pub partition: PartitionId,
     /// The batches' numbers.
     pub batches: Ranges,
+}
+
+/// Asks any node what is left of its copy of a finished volume. Only one that has had all of it answers.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Glean(pub u64);
+
+/// The answer to [`Glean`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Remains {
+    /// Every record's leaf. They are checked against the volume's root, and each record against its own.
+    pub leaves: Vec<Digest>,
+    /// The records that are absent or damaged there.
+    pub gaps: Ranges,
 }
 
 /// Asks a fellow member to work an amendment out for itself, and to sign it.

@@ -17,7 +17,7 @@ use ledgerline_ledger::{
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
-use crate::amending::{Amend, Gaps, StandIns};
+use crate::amending::{Amend, Gaps, Glean, Remains, StandIns};
 use crate::errands::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Rummage};
 use crate::follower::{Locate, Notice};
 use crate::reach::{DialBack, Knock};
@@ -126,6 +126,7 @@ calls! {
     Confirm => Option<Signature>,
     Locate => Vec<Signed<Notice>>,
     Knock => Option<bool>,
+    Glean => Option<Remains>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.

@@ -86,6 +86,7 @@ impl Parts {
             Request::Piece(call) => answer(call, |call| async move { self.node.log.piece(call) }).await,
             Request::Records(call) => answer(call, |call| log::serve_records(self.node.clone(), call)).await,
             Request::Unproved(call) => answer(call, |call| log::serve_unproved(self.node.clone(), call)).await,
+            Request::Glean(call) => answer(call, |call| log::serve_remains(self.node.clone(), call)).await,
             Request::Secured(call) => answer(call, |call| log::serve_secured(&self.node, call)).await,
             Request::Summon(call) => answer(call, |call| log::pledge(self.node.clone(), call)).await,
             Request::Probe(call) => answer(call, |Probe| async { self.health() }).await,

@@ -11,7 +11,7 @@ use crate::harness::{Cooperative, eventually};
 use crate::trips::{Row, UNGUARDED, totals};
 
 /// Where each of a book's frames lies: a length, a checksum of 32 bytes, and the value.
-fn frames(bytes: &[u8]) -> Vec<Range<usize>> {
+pub fn frames(bytes: &[u8]) -> Vec<Range<usize>> {
     let at = |start: usize| Some(start..start + 36 + u32::from_le_bytes(*bytes[start..].first_chunk()?) as usize);
     std::iter::successors(at(0), |last| at(last.end)).collect()
 }

@@ -7,8 +7,9 @@
 //! A stand-in names no sharing, so members know those by their papers, and salvage them. Nothing is lost by that, also if the
 //! record was only out of reach. A batch whose shares are gone too gets its blank only after the groups have given it up.
 //! A public record gets a blank, and is lost. Few nodes have an old volume, and all of them may be away. So there a member is stalled
-//! only for records that it has had, and finds damaged.
+//! only for records that it has had and finds damaged, or that a quorum of nodes [have had and lost](gleaning).
 
+mod gleaning;
 mod stand_ins;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,7 @@ use ledgerline_ledger::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
+use self::gleaning::Gleaned;
 use crate::seat::{Duty, Seating};
 use crate::{Node, NodeError, blocking, lock};
 
@@ -44,6 +46,7 @@ pub(crate) struct Amending {
     node: Arc<Node>,
     seating: Arc<Seating>,
     wants: Mutex<BTreeMap<History, Want>>,
+    gleaned: Mutex<BTreeMap<History, Arc<Gleaned>>>,
 }
 
 /// What a book lacks.
@@ -67,12 +70,13 @@ struct Amended {
 
 impl Amending {
     pub fn new(node: Arc<Node>, seating: Arc<Seating>) -> Arc<Self> {
-        Arc::new(Self { node, seating, wants: Mutex::default() })
+        Arc::new(Self { node, seating, wants: Mutex::default(), gleaned: Mutex::default() })
     }
 
     pub async fn run(self: Arc<Self>) -> Result<(), NodeError> {
         tokio::select! {
             never = self.watch_books() => match never {},
+            never = self.glean_volumes() => match never {},
             never = self.propose_in_turn() => match never {},
         }
     }
@@ -120,12 +124,15 @@ impl Amending {
 
     /// Takes note of what a book lacks.
     async fn inspect(&self, history: History, current: Arc<Snapshot>) {
-        let node = self.node.clone();
+        let (node, gleaned) = (self.node.clone(), self.gleaned(history, &current.state));
         let gaps = blocking(move || {
             let (books, state) = (&node.log.histories, &current.state);
             let gaps = books.gaps(history, state)?;
-            let is_old = matches!(history, History::Public(volume) if volume < state.public().recent().start);
-            Some(if is_old && !books.are_damaged(history, &gaps) { Ranges::default() } else { gaps })
+            Some(match gleaned {
+                Some(gleaned) => gaps.without(&gaps.without(&gleaned.lost)),
+                None if old_volume(history, state).is_some() && !books.are_damaged(history, &gaps) => Ranges::default(),
+                None => gaps,
+            })
         });
         let gaps = gaps.await;
         self.node.ailments.note(Duty::Read(history), gaps.is_some());
@@ -232,6 +239,7 @@ impl Amending {
             given.extend(self.stand_ins(current, partition, &replaced).await?);
             partition.forgotten.clone()
         } else {
+            given.extend(self.gleaned(history, &current.state).into_iter().flat_map(|it| it.found.clone()));
             given.extend(replaced.iter().zip(repeat(Record::blank_in(history))));
             Accumulator::default()
         };
@@ -264,6 +272,11 @@ impl Amending {
         };
         FuturesUnordered::from_iter(members.into_iter().map(ask))
     }
+}
+
+fn old_volume(history: History, state: &State) -> Option<u64> {
+    let History::Public(volume) = history else { return None };
+    (volume < state.public().recent().start).then_some(volume)
 }
 
 fn union(all: &[Ranges]) -> Ranges {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::wire::Records;
 use ledgerline_disk::{Dir, Result};
-use ledgerline_ledger::{Accumulator, Position, Proved, Ranges, Record, Tree};
+use ledgerline_ledger::{Accumulator, Position, Proved, Ranges, Record, Tree, Volumes};
 use ledgerline_sharing::Digest;
 
 use super::frames::Frames;
@@ -100,6 +100,10 @@ impl Book {
             unsynced: true,
             was_set_aside: false,
         };
+        if !book.pages.has_more() {
+            // Or a fetch that is cut off would look like a loss.
+            dir.remove(book.leaves_name())?;
+        }
         book.read_on().map(|()| book)
     }
 
@@ -305,6 +309,26 @@ impl Book {
         self.unsynced = true;
         self.attach();
         Ok(())
+    }
+
+    fn leaves_name(&self) -> String {
+        format!("{}.leaves", self.name)
+    }
+
+    /// Keeps the leaves of a finished volume in a file of their own, so that what is left of it can be checked whatever is lost.
+    pub fn keep_leaves(&self) -> Result<()> {
+        match (0..Volumes::RECORDS).map(|index| self.tree.leaf(index)).collect::<Option<Vec<_>>>() {
+            Some(leaves) if self.kept_leaves().ok().flatten().as_ref() != Some(&leaves) => {
+                Frames::replace(&self.dir, &self.leaves_name(), &[leaves]).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// What that file has. It shows that this copy was whole once.
+    pub fn kept_leaves(&self) -> Result<Option<Vec<Digest>>> {
+        let name = self.leaves_name();
+        Ok(if self.dir.has(&name)? { Frames::open(&self.dir, &name)?.read_on()?.pop() } else { None })
     }
 
     /// Writes the book again from its open file, which may be the last copy, if that was deleted or replaced. Says whether it was.

@@ -14,6 +14,7 @@ use ledgerline_client::wire::Records;
 use ledgerline_committee::PublicKey;
 use ledgerline_disk::{Dir, FileError, Result};
 use ledgerline_ledger::{Accumulator, History, PartitionId, Proved, Ranges, Record, State, Volumes};
+use ledgerline_sharing::Digest;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -162,6 +163,11 @@ impl Histories {
         put.is_ok_and(|(is_held, is_due)| is_held && (!is_due || self.sync_file(title).is_ok()))
     }
 
+    /// Adds verified records, as far as the disk takes them.
+    pub fn fill(&self, history: History, records: &BTreeMap<u64, Record>) {
+        records.iter().all(|(&index, record)| self.append(Title::Whole(history), index, record));
+    }
+
     /// Whether a book once had a record that it lacks now.
     pub fn has_lost(&self, title: Title, index: u64) -> bool {
         self.has(title) && self.with_book(title, |book| Ok(book.has_lost(index))) == Some(true)
@@ -292,11 +298,17 @@ impl Histories {
     /// Reads some more of a book back, a little at a time, since appends wait meanwhile.
     pub fn scrub_some(&self, title: Title) {
         (0..SCRUB_STEPS).any(|_| self.with_book(title, |book| book.scrub(SCRUB_STEP)) != Some(false));
+        title.is_volume().then(|| self.with_book(title, |book| book.keep_leaves()));
+    }
+
+    /// The leaves of a volume that this node has had whole.
+    pub fn kept_leaves(&self, volume: Title) -> Option<Vec<Digest>> {
+        self.with_book(volume, |book| book.kept_leaves())?
     }
 
     /// Reads a finished volume back, and says whether it is all there. What has rotted is fetched again.
     pub fn scrub(&self, volume: Title) -> bool {
-        _ = self.with_buffered(volume, |book| book.open().map(|book| book.drop_cache()));
+        _ = self.with_buffered(volume, |book| book.open().inspect(|book| book.drop_cache())?.keep_leaves());
         let reads_back = |&index: &u64| self.record(volume, index).is_some();
         (0..Volumes::RECORDS).filter(reads_back).count() as u64 == Volumes::RECORDS
     }
@@ -456,7 +468,6 @@ mod tests {
     use std::path::PathBuf;
 
     use ledgerline_ledger::{Event, JobId, Position};
-    use ledgerline_sharing::Digest;
 
     use super::*;
 

@@ -50,7 +50,7 @@ use self::histories::{Histories, Title};
 use self::marks::Marks;
 pub(crate) use self::peek::peek;
 use self::saved::{BlockFiles, SNAPSHOT, SavedBlocks};
-pub(crate) use self::serve::{serve_records, serve_secured, serve_unproved, serve_update};
+pub(crate) use self::serve::{serve_records, serve_remains, serve_secured, serve_unproved, serve_update};
 use self::snapshots::Candidates;
 use self::tail::Tail;
 use self::watermark::Watermark;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ledgerline_client::amending::{Glean, Remains};
 use ledgerline_client::wire::{Follow, Records, Secured, Unproved, Update};
 use ledgerline_ledger::{History, Proved, Record};
 
@@ -30,6 +31,14 @@ pub async fn serve_records(node: Arc<Node>, request: Records) -> Vec<Proved> {
 
 pub async fn serve_unproved(node: Arc<Node>, Unproved { history, index }: Unproved) -> Option<Record> {
     look_up(node, history, move |histories, title| histories.record(title, index)).await
+}
+
+pub async fn serve_remains(node: Arc<Node>, Glean(volume): Glean) -> Option<Remains> {
+    let (history, current) = (History::Public(volume), node.replica().current());
+    let read = move |histories: &Histories, title| {
+        Some(Remains { gaps: histories.gaps(history, &current.state)?, leaves: histories.kept_leaves(title)? })
+    };
+    look_up(node, history, read).await
 }
 
 /// What `read` finds in the first of the node's books of a history that has it.
