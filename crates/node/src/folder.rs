@@ -108,9 +108,14 @@ impl Folder {
         open_once(&self.data, || self.dir()?.make_folder("data"))
     }
 
+    /// `data`, or if that has been deleted, the folder in which a start makes it again.
+    pub fn data_disk(&self) -> PathBuf {
+        if matches!(self.dir().and_then(|node| node.has("data")), Ok(false)) { self.path.clone() } else { self.data() }
+    }
+
     /// How much more the disk that holds its data has room for.
     pub fn free_bytes(&self) -> std::io::Result<u64> {
-        let disk = rustix::fs::statvfs(self.data())?;
+        let disk = rustix::fs::statvfs(self.data_disk())?;
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
@@ -168,9 +173,13 @@ impl Folder {
     /// Shuts earlier releases out for good. It must come before the node stores, or votes for, anything that they would misread.
     pub(crate) fn raise_format(&self) -> Result<(), FileError> {
         if self.rules()? < Rules::current() {
-            self.keep("format", format_of(Rules::current()).as_bytes())?;
+            self.set_format(Rules::current())?;
         }
         Ok(())
+    }
+
+    pub(crate) fn set_format(&self, rules: Rules) -> Result<(), FileError> {
+        self.keep("format", format_of(rules).as_bytes())
     }
 
     fn format(&self) -> Result<String, FileError> {
@@ -210,9 +219,10 @@ impl Folder {
         // For all that a new node knows, the network has yet to switch. It raises its format when it learns otherwise.
         if !self.dir()?.has("charter")? && !self.dir()?.has("data/log")? {
             let founding = network.founding_rules();
-            self.keep("format", format_of(switch::kept_rules(founding).unwrap_or(founding)).as_bytes())?;
+            self.set_format(switch::kept_rules(founding).next().unwrap_or(founding))?;
         }
-        files::create_charter(&self.charter(), network)
+        files::create_charter(&self.charter(), network)?;
+        switch::match_network(self)
     }
 
     /// Gives a node its network, and a member group's word for it.

@@ -42,6 +42,20 @@ impl Folder {
         }
         mark(&node, &data)
     }
+
+    /// What a node that starts now would wait for, and what to do if that is not coming.
+    pub fn awaited_disk(&self) -> Result<Option<String>, FileError> {
+        let node = self.dir()?;
+        let [data, emptied, mark] = ["data", EMPTIED, MARK].map(|name| node.path().join(name).display().to_string());
+        Ok(Some(match examine(node)? {
+            Data::Ready => return Ok(None),
+            Data::Empty => format!("a disk to be mounted at {data}; if it was emptied on purpose, delete that folder"),
+            Data::Emptied => format!(
+                "a disk to be mounted at {data}, since files were taken from there; if none is coming, delete {emptied}"
+            ),
+            Data::Unmounted => format!("the disk that `data` was on; if it is gone for good, delete {mark}"),
+        }))
+    }
 }
 
 fn mark(node: &Dir, data: &Dir) -> Result<(), FileError> {
@@ -77,32 +91,18 @@ fn examine(node: &Dir) -> Result<Data, FileError> {
     })
 }
 
-fn has_run(node: &Dir) -> Result<bool, FileError> {
+pub(crate) fn has_run(node: &Dir) -> Result<bool, FileError> {
     node.folder(EPOCH_KEYS)?.map_or(Ok(false), |keys| Ok(!keys.list()?.is_empty()))
 }
 
 /// Waits for the disk that `data` may be on, and opens it.
 pub(crate) async fn await_data(folder: &Folder) -> Result<(), FileError> {
     let (node, mut told) = (folder.dir()?, None);
-    loop {
-        let data = examine(node)?;
-        match data {
-            Data::Ready => break,
-            _ if told.replace(data) == Some(data) => {}
-            Data::Empty => tracing::error!(
-                "waiting for a disk to be mounted at {}; if it was emptied on purpose, delete that folder",
-                folder.data().display()
-            ),
-            Data::Emptied => tracing::error!(
-                "waiting for a disk to be mounted at {}, since files were taken from there; if none is coming, delete {}",
-                folder.data().display(),
-                node.path().join(EMPTIED).display()
-            ),
-            Data::Unmounted => tracing::error!(
-                "waiting for the disk that `data` was on; if it is gone for good, delete {}",
-                node.path().join(MARK).display()
-            ),
+    while let Some(awaited) = folder.awaited_disk()? {
+        if told.as_ref() != Some(&awaited) {
+            tracing::error!("waiting for {awaited}");
         }
+        told = Some(awaited);
         sleep(LOOK).await;
     }
     folder.check_owner()?;

@@ -94,7 +94,7 @@ pub async fn found_drafted(folder: &Folder, draft: &Decree) -> Result<GroupKey, 
 /// Runs the node of a folder, from whatever the folder's `data` holds, until something fails that it cannot do without.
 /// When it learns of a decree, or has rested until a month's end, this process runs its command line afresh.
 pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
-    let rules = patiently(async || folder.rules()).await?;
+    let rules = patiently(async || switch::match_network(&folder).and_then(|()| folder.rules())).await?;
     let took_over_ms = switch::run_previous(&folder, rules).await?.then(ledgerline_client::now_ms);
     serve(folder, Arc::new(Untapped), took_over_ms).await
 }

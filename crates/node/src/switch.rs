@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::order::schedule;
 pub use self::previous::{NO_PREVIOUS, previous_program};
-pub(crate) use self::previous::{kept_rules, run_previous};
+pub(crate) use self::previous::{kept_rules, match_network, run_previous};
 use crate::{Node, NodeError};
 
 /// Set for a program that the one before it has started, since the time has come.

@@ -106,8 +106,13 @@ fn charter(folder: &Folder) -> anyhow::Result<(Network, String)> {
 }
 
 fn disk(folder: &Folder) -> anyhow::Result<String> {
+    if let Some(awaited) = folder.awaited_disk()? {
+        bail!("the node waits for {awaited}");
+    }
     folder.check_owner()?;
-    tempfile::tempfile_in(folder.data()).and_then(|file| file.sync_all()).context("cannot write in its data folder")?;
+    tempfile::tempfile_in(folder.data_disk())
+        .and_then(|file| file.sync_all())
+        .context("cannot write in its data folder")?;
     let free = folder.free_bytes()?;
     ensure!(free >= LEAST_FREE_BYTES, "only {} MB are free", free / 1_000_000);
     Ok(format!("{:.1} GB free", free as f64 / 1e9))

@@ -50,3 +50,27 @@ fn another_nodes_disk_is_refused_by_the_doctor_and_leaves_no_mark() {
     let doctor = network.run(&["node", "doctor", path]);
     assert!(doctor.lines.iter().any(|line| line.to_string().contains("another node's")), "{doctor:?}");
 }
+
+#[test]
+fn the_doctor_fails_just_the_data_at_which_a_node_would_wait() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    network.kill(&[0]);
+    let data = network.data(0);
+    let disk = || {
+        let doctor = network.run(&["node", "doctor", data.parent().unwrap().to_str().unwrap()]);
+        doctor.lines.into_iter().find(|line| line["check"] == "disk").unwrap()
+    };
+    let advises = |words: &str| {
+        let disk = disk();
+        assert!(disk["ok"] == false && disk["detail"].as_str().unwrap().contains(words), "{disk}");
+    };
+    fs::remove_dir_all(&data).unwrap();
+    assert!(disk()["detail"].as_str().unwrap().ends_with("free") && !data.exists());
+    fs::create_dir(&data).unwrap();
+    advises("delete that folder");
+    fs::create_dir(data.join("log")).unwrap();
+    for note in ["data-was-emptied", "data-is-mounted"] {
+        fs::write(data.with_file_name(note), "").unwrap();
+        advises(note);
+    }
+}

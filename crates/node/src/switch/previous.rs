@@ -17,7 +17,7 @@ use ledgerline_sharing::Seed;
 use tokio::time::sleep;
 
 use super::{IS_DUE, PATIENCE, POLL, installed, order, probe};
-use crate::{Folder, NodeError, log};
+use crate::{Folder, NodeError, log, mount};
 
 /// Set for a child, to its parent's rules.
 const PARENT: &str = "LEDGERLINE_SUPERVISOR";
@@ -34,16 +34,37 @@ fn program_of(rules: Rules) -> Command {
     Command::new(program)
 }
 
-/// The latest earlier rules, from `earliest` on, whose program is kept beside this one.
-pub(crate) fn kept_rules(earliest: Rules) -> Option<Rules> {
+/// The earlier rules, from `earliest` on, whose programs are kept beside this one, the latest first.
+pub(crate) fn kept_rules(earliest: Rules) -> impl Iterator<Item = Rules> {
     let is_absent =
         |rules| program_of(rules).arg("--version").output().is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
-    (earliest.0..Rules::current().0).rev().map(Rules).find(|&rules| !is_absent(rules))
+    (earliest.0..Rules::current().0).rev().map(Rules).filter(move |&rules| !is_absent(rules))
+}
+
+/// Gives a node that has never met its network the format of the kept program that can speak to that, if there is a choice.
+pub(crate) fn match_network(folder: &Folder) -> Result<(), FileError> {
+    if folder.rules()? == Rules::current() || mount::has_run(folder.dir()?)? {
+        return Ok(());
+    }
+    let network = folder.network()?;
+    let kept = Vec::from_iter(kept_rules(network.founding_rules()));
+    if kept.len() < 2 || log::peek(folder)?.current().tip.height > 0 {
+        return Ok(());
+    }
+    // A client leaves files in its folder.
+    let home = tempfile::tempdir_in(folder.path()).map_err(FileError::at(folder.path()))?;
+    files::create_charter(&home.path().join("charter"), &network)?;
+    files::write_hints(&home.path().join("hints"), &files::read_hints(&folder.hints()))?;
+    let reaches = |&rules: &Rules| {
+        let asked = program_of(rules).arg("--network").arg(home.path()).args(["status", "--timeout", "10s"]).output();
+        asked.is_ok_and(|said| said.status.success())
+    };
+    kept.into_iter().find(reaches).map_or(Ok(()), |rules| folder.set_format(rules))
 }
 
 /// This process's command line, for the earlier program that is kept and can still run on the folder.
 pub fn previous_program(folder: &Folder) -> Option<Command> {
-    let mut command = program_of(kept_rules(folder.rules().ok()?)?);
+    let mut command = program_of(kept_rules(folder.rules().ok()?).next()?);
     command.arg0(installed()).args(std::env::args_os().skip(1));
     Some(command)
 }

@@ -117,15 +117,13 @@ fn a_local_network_is_started_with_this_program_though_the_previous_one_is_kept(
     assert!(folders(old.network.dir()).unwrap().iter().all(Folder::is_locked));
 }
 
-mod open_bugs {
-    use super::*;
-
-    /// OP20.
-    #[test]
-    #[should_panic(expected = "the first release refuses the folder")]
-    fn a_node_can_be_restored_into_a_network_of_the_first_release_though_the_second_is_kept_too() {
-        let old = Recorded::unpack("split");
+#[test]
+fn a_node_that_is_restored_beside_both_earlier_programs_is_run_by_that_of_its_network() {
+    for (spoken, is_up_in_time, format) in [(1, true, "5"), (2, true, "6"), (1, false, "5")] {
+        let old = Recorded::unpack("split").reserved();
         let [program, _] = [Rules::FIRST, Rules(2)].map(|kept| Supervisor::install(&old, kept));
+        let come_up = || fs::write(old.path(&format!("ledgerline-rules-{spoken}.is-spoken")), "").unwrap();
+        is_up_in_time.then(come_up);
         let (lost, node) = (folders(old.network.dir()).unwrap().swap_remove(0), Folder::new(old.path("restored")));
         let run = |verb, options: &[&std::ffi::OsStr]| {
             let mut command = Command::new(&program);
@@ -133,13 +131,14 @@ mod open_bugs {
         };
         fs::create_dir(node.path()).and_then(|()| fs::copy(lost.identity_path(), node.identity_path())).unwrap();
         let (charter, vouch) = (lost.charter(), lost.path().join("vouch"));
-        run("init", &["--address=203.0.113.7:7400".as_ref()]);
+        run("init", &[format!("--address={}", lost.peer().unwrap().address).as_ref()]);
         run("join", &["--charter".as_ref(), charter.as_ref(), "--vouch".as_ref(), vouch.as_ref()]);
-        assert_eq!(
-            fs::read_to_string(node.path().join("format")).unwrap().trim(),
-            "5",
-            "the first release refuses the folder"
-        );
+        if !is_up_in_time {
+            come_up();
+            fs::remove_file(old.path("ledgerline-rules-2")).unwrap();
+            Supervisor::start(&old, Rules(2), &node).awaits("the stand-in runs");
+        }
+        assert_eq!(fs::read_to_string(node.path().join("format")).unwrap().trim(), format);
     }
 }
 
