@@ -124,19 +124,25 @@ fn a_committee_that_has_lost_all_its_books_makes_them_again_beside_a_liar_and_an
     assert_eq!(batches_for(&network, &loads.concat()), 0);
 }
 
-#[test]
-fn a_record_that_is_lost_with_its_shares_costs_that_batch_alone() {
-    let (network, runtime) = (apart(), Runtime::new().unwrap());
-    let ([first, lost, third], files) = save_three(&network, &OTHERS);
+/// Saves three batches, and destroys the second's record and shares.
+fn lose_the_second(network: &Cooperative, runtime: &Runtime) -> [Vec<Row>; 3] {
+    let (loads, files) = save_three(network, &OTHERS);
     network.kill(&network.running());
-    destroy_everywhere(&network);
+    destroy_everywhere(network);
     files.iter().for_each(|file| fs::remove_file(file).unwrap());
     network.restart();
 
-    let client = runtime.block_on(connect(&network));
+    let client = runtime.block_on(connect(network));
     eventually("the log knows of the loss", || {
         client.replica().current().state.partition(PartitionId(0)).is_ok_and(|it| it.holders_of(1).is_empty())
     });
+    loads
+}
+
+#[test]
+fn a_record_that_is_lost_with_its_shares_costs_that_batch_alone() {
+    let (network, runtime) = (apart(), Runtime::new().unwrap());
+    let [first, lost, third] = lose_the_second(&network, &runtime);
     ask(&network, "SELECT count(*) FROM trips", &[]).fails(3, "are left");
     exclude(&network, ["--lost", "0"]).ok();
     ask(&network, "SELECT count(*) FROM trips", &[]).fails(3, "--without-lost");
@@ -186,4 +192,19 @@ fn an_answer_that_every_disk_has_lost_costs_no_other() {
     let result = |done: &Value| network.run(&["result", done["job"].as_str().unwrap(), "--timeout", "180s"]);
     assert_eq!(result(&kept).ok().pop().unwrap()["rows"], kept["rows"]);
     result(&lost).fails(3, "has been lost");
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// X3.
+    #[test]
+    #[should_panic(expected = "it waits for the groups")]
+    fn a_partition_saves_beside_a_batch_that_has_lost_both_record_and_shares() {
+        let (network, runtime) = (apart(), Runtime::new().unwrap());
+        lose_the_second(&network, &runtime);
+        let file = network.file(&trips(&network, 4, "b"));
+        let saved = network.run(&["load", file.to_str().unwrap(), "--timeout", "30s"]);
+        assert!(saved.code != Some(4), "it waits for the groups");
+    }
 }
