@@ -8,5 +8,6 @@
 - **Fix.** A study's audit takes as many rounds as its passes need, and the home keeps the earlier sums unopened. The brief makes the job as its home would, and `approve` signs for none that cannot be made.
 - **Not taken.** A higher limit on a round: its sums are one transfer, which every member holds once for each sender.
 - **Left.** A lone table's audit shares its first round with the table's own sums, and its later rounds are numbered by the digits of its quantiles. As a study of one question it runs, without the trips that are held out.
+  A study that is running at the switch is refused whole if rules 3 forbid one of its sums. To let it run would keep the leak, so the changelog says to let it end first.
 - **Test.** `a_study_whose_audit_takes_several_rounds_withholds_just_the_rare_amounts`, the expected failure beside it, and `reviewers_are_told_why_a_question_that_an_earlier_release_took_would_be_refused`.
 - **Cost.** A round for each million sums, or each thousand combinations of keys other than city, platform and service, over all passes. The home keeps up to 32 MB between them.

@@ -314,8 +314,11 @@ impl Sent {
 async fn give_up(client: &Client, key: &SigningKey, sent: &Cell<Sent>, why: &Holdup) -> Option<String> {
     let mut reason = why.to_string();
     if let Some(job) = sent.get().job() {
-        sent.set(Sent::Cancellation(job));
-        client.give_up(key, job).await.then_some(())?;
+        let before = sent.replace(Sent::Cancellation(job));
+        if !client.give_up(key, job).await {
+            sent.set(before);
+            return None;
+        }
         reason += &format!(". Job {job} is cancelled, and only a decree could undo that");
     }
     Some(reason)

@@ -84,7 +84,7 @@ impl Command {
                 let own = Draft::new(&home, from, draft.members.clone(), draft.unpledged.clone())?;
                 if draft != (Draft { era: draft.era, pedigree: draft.pedigree.clone(), ..own }) {
                     return Err(Failure::Refused("the draft does not start from the log's last block".into()).into());
-                } else if draft.era <= draft.from.state.era() || draft.era.0 > now_ms() + SKEW_MS {
+                } else if !may_follow(draft.era, draft.from.state.era(), now_ms()) {
                     return Err(Failure::Refused("the draft was made by a clock that is wrong".into()).into());
                 }
                 draft
@@ -173,7 +173,7 @@ impl Draft {
             .iter()
             .try_for_each(|&partition| from.state.partition(partition).map(drop))
             .map_err(Failure::bad_input)?;
-        let era = Era(now_ms().max(from.state.era().0 + 1));
+        let era = era_after(from.state.era(), now_ms());
         let (last, endorsed) = certified.map_or((None, None), |it| (it.decreed.clone(), CertifiedBulletin::of(&it)));
         // One that has just made way is not needed, and may have t liars. So all its members must be there.
         let will_pledge = |committee: &Committee| {
@@ -247,5 +247,28 @@ impl Draft {
         let advice = "Start them, and any node that may have records which they lack, and sign again. Draft again if they \
                       hold later blocks, or cannot follow the log to this one";
         Err(Failure::Refused(format!("too few members of {committee} have pledged. {advice}")).into())
+    }
+}
+
+/// The last decree may have been made by clocks that were ahead.
+fn era_after(last: Era, now_ms: u64) -> Era {
+    Era(now_ms.max(last.0 + 1))
+}
+
+fn may_follow(era: Era, last: Era, now_ms: u64) -> bool {
+    last < era && era <= era_after(last, now_ms + SKEW_MS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_draft_is_signed_just_if_its_clock_was_right_whatever_the_last_decrees_was() {
+        let (now_ms, fast_ms) = (100 * SKEW_MS, 200 * SKEW_MS);
+        for last in [Era(0), Era(fast_ms)] {
+            assert!(may_follow(era_after(last, now_ms), last, now_ms));
+            assert!(!may_follow(era_after(last, 2 * fast_ms), last, now_ms) && !may_follow(last, last, now_ms));
+        }
     }
 }

@@ -288,6 +288,19 @@ fn old_trips_stay_old_across_a_handoff_and_the_sums_test_outlives_a_member() {
     assert_eq!(Asking::new(&network, &["query", ALL_BUT_LYFT]).done()["rows"], json!([[960, 96_000]]));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_meets_an_outage_cancels_no_job_that_could_not_be_asked_again() {
+    let network = Cooperative::reviewed();
+    Asking::new(&network, &["query", MAIN_JOB]).done();
+    network.load(&network.waited(40..41, 1, "uber")).ok();
+    let (client, analyst) = (connect(&network).await, network.home().key("analyst").unwrap());
+    for (sql, declaration, is_cancelled) in [(ALL, Declaration::Review, false), (MAIN_JOB, Declaration::Rates, true)] {
+        let (job, _) = declare(&network, &client, sql, declaration, 0).await;
+        assert_eq!(in_time("it is given up", client.give_up(&analyst, job)).await, is_cancelled);
+        assert_eq!(client.catch_up().await.state.jobs().get(&job).is_none(), is_cancelled);
+    }
+}
+
 /// Asks without the command, which would plan the question first.
 async fn declare(
     network: &Cooperative,

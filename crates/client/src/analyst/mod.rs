@@ -193,7 +193,14 @@ impl Client {
     }
 
     /// Cancels a job, and says whether that is how it has ended. It goes by the log, since no committee may be left to confirm it.
+    /// One that [uses up](crate::UsesUp) its drivers is left open, since it could not be asked again.
     pub async fn give_up(&self, analyst: &SigningKey, job: JobId) -> bool {
+        let needs_review = |job: &ledger::Job| !job.request.declaration.is_standard();
+        if self.network().parameters().has_editions()
+            && self.replica().current().state.jobs().get(&job).is_some_and(needs_review)
+        {
+            return false;
+        }
         let cancelling = async {
             _ = self.cancel(analyst, job).await;
             std::future::pending().await
