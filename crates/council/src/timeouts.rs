@@ -79,6 +79,12 @@ struct View {
     is_final: bool,
 }
 
+impl View {
+    fn outlasted(&self, length: Duration) -> bool {
+        self.began.is_some_and(|began| self.ended > began + length)
+    }
+}
+
 impl Stretch {
     fn new(faults: usize, usual: Duration) -> Self {
         Self { faults, usual, factor: 1, latest: None, failures: 0, overruns: Vec::new(), sample: VecDeque::new() }
@@ -90,13 +96,13 @@ impl Stretch {
         if self.latest.is_none_or(|latest| latest.number < number) {
             let began = self.latest.filter(|latest| latest.number + 1 == number).map(|latest| latest.ended);
             self.failures += usize::from(self.latest.is_some_and(|latest| !latest.is_final));
-            let took_long = |view: &View| view.began.is_some_and(|began| view.ended > began + self.usual * view.factor);
+            let took_long = |view: &View| view.outlasted(self.usual * view.factor);
             self.overruns.extend(self.latest.filter(|latest| !latest.is_final && took_long(latest)));
             self.overruns.retain(|view| number - view.number <= 3 * self.faults as u64 + 1);
             self.latest = Some(View { number, began, ended: now, factor: self.factor, is_final: false });
             // More time would not have helped a view that was given up early.
             if self.failures > self.faults && began.is_some_and(|began| since(began) > self.usual * self.factor) {
-                self.double();
+                self.grow();
             }
         }
         if !is_final {
@@ -111,14 +117,20 @@ impl Stretch {
             self.sample.extend(view.began.map(since));
             // The log's clock stands unless more than f leaders get their blocks through.
             if self.overruns.iter().filter(|overrun| overrun.factor >= self.factor).count() > self.faults {
-                self.double();
+                self.grow();
             }
             self.shrink();
         }
     }
 
-    fn double(&mut self) {
-        self.factor = MAX_STRETCH.min(2 * self.factor);
+    /// Doubles them at least. With slow disks a view takes long to fail, however short its timeouts, and would take as long to pass.
+    fn grow(&mut self) {
+        let outlasting = |factor: u32| self.overruns.iter().filter(|it| it.outlasted(2 * self.usual * factor)).count();
+        let mut factor = 2 * self.factor;
+        while factor < MAX_STRETCH && outlasting(factor) > self.faults {
+            factor *= 2;
+        }
+        self.factor = MAX_STRETCH.min(factor);
         self.sample.clear();
     }
 
@@ -162,6 +174,23 @@ mod tests {
     fn a_few_leaders_whose_views_pass_do_not_keep_them_too_short_for_the_rest() {
         let turns = (0..310).map(|view| SECOND * if view % 8 == 0 { 2 } else { 10 });
         assert_eq!(run(turns)[62..], [4; 248]);
+    }
+
+    /// The factors after views of a council of four that fail in so many seconds.
+    fn after_failures<const N: usize>(seconds: [u32; N]) -> [u32; N] {
+        let (mut stretch, mut now) = (Stretch::new(1, SECOND * 3 / 2), SystemTime::UNIX_EPOCH);
+        stretch.note(0, true, now);
+        std::array::from_fn(|index| {
+            now += SECOND * seconds[index];
+            stretch.note(index as u64 + 1, false, now);
+            stretch.factor
+        })
+    }
+
+    #[test]
+    fn they_grow_at_once_to_what_failing_views_take_but_not_for_one_outage() {
+        assert_eq!(after_failures([25, 25, 25]), [1, 1, 16]);
+        assert_eq!(after_failures([600, 3, 3]), [1, 1, 2]);
     }
 
     #[test]
