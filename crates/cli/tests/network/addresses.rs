@@ -124,6 +124,18 @@ async fn one_hint_will_do_after_an_outage_in_which_every_node_has_moved() {
     saves_and_counts(&network, &rows);
 }
 
+#[test]
+fn a_hint_is_kept_while_the_roster_has_only_its_nodes_old_address() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    network.kill(&[0, 3]);
+    let (hint, path) = (renumber(&network, 3), folders(network.dir()).unwrap()[0].hints());
+    fs::write(&path, &hint).unwrap();
+    start(&network, &[0]);
+    let hints = || fs::read_to_string(&path).unwrap();
+    eventually("the node has added its own hints", || hints() != hint);
+    assert!(hints().contains(&hint), "{hint} is gone from {}", hints());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_log_goes_on_when_all_the_council_move_in_turn_within_a_term() {
     let (network, rows) = founders_with_trips();

@@ -70,6 +70,8 @@ struct Usher {
     members: Vec<PublicKey>,
     /// The nodes that the hints on disk name.
     hinted: HashSet<Peer>,
+    /// The muster when it first left any.
+    first_muster: Option<u64>,
     feed: JoinSet<()>,
     bearings: JoinSet<()>,
     failures: u32,
@@ -232,14 +234,24 @@ impl Usher {
     }
 
     /// Notes whom to ask if `data` is lost. The council's may be lost with it, and then this node's fellows have the log.
-    async fn leave_hints(&mut self, node: &Arc<Node>, current: &Snapshot) {
+    ///
+    /// A hint that leads elsewhere than the roster may be the only live one. It stays until its node has answered a new muster.
+    async fn leave_hints(&mut self, node: &Arc<Node>, current: &Arc<Snapshot>) {
         let fellows = current.state.custodies_of(node.id()).flat_map(|(_, custody, _)| &custody.committee.members);
         let fellows = Vec::from_iter(fellows.filter_map(|member| node.follower.peer(&member.id)));
         let peers = HashSet::from_iter([node.follower.council(), fellows].concat());
         if peers != self.hinted {
-            let (path, listed) = (node.folder.hints(), Vec::from_iter(peers.iter().copied()));
+            let (path, mut listed, current) = (node.folder.hints(), peers.clone(), current.clone());
+            let first_muster = *self.first_muster.get_or_insert(current.state.muster());
             self.hinted = peers;
-            if let Err(error) = blocking(move || files::write_hints(&path, &listed)).await {
+            let write = move || {
+                listed.extend(files::read_hints(&path).into_iter().filter(|hint| {
+                    let contact = current.state.roster().node(&hint.key).map(|it| &it.contact);
+                    contact.is_some_and(|it| it.address != hint.address && it.muster <= first_muster)
+                }));
+                files::write_hints(&path, &Vec::from_iter(listed))
+            };
+            if let Err(error) = blocking(write).await {
                 tracing::warn!(%error, "cannot note where other nodes are");
             }
         }
