@@ -41,6 +41,13 @@ pub(crate) struct Lane {
     pub class: Class,
 }
 
+impl Lane {
+    /// Whether its frames are the long messages of committees' work. Every chunk of those is acknowledged.
+    pub fn is_bulk(self) -> bool {
+        self.band > 0 && self.class != Class::Control
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Header {
     pub kind: Kind,

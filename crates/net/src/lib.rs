@@ -12,6 +12,7 @@
 mod config;
 mod endpoint;
 mod error;
+mod flight;
 mod frame;
 mod host;
 mod inbound;

@@ -10,7 +10,7 @@ use ledgerline_committee::budget::Use;
 use ledgerline_committee::{Class, Grant, Scheduler};
 use tokio::sync::Notify;
 
-use crate::frame::{ChunkHeader, Header, Kind, Lane};
+use crate::frame::{Ack, ChunkHeader, Header, Kind, Lane};
 use crate::lock;
 use crate::quota::Claim;
 
@@ -150,6 +150,19 @@ impl Outbox {
         self.push(frame);
     }
 
+    /// Queues an acknowledgement, or adds it to one that waits. So none is lost, and they do not pile up.
+    pub fn acknowledge(&self, ack: Ack) {
+        let frame = Outgoing::new(Kind::Ack, 0, ack.encode().into());
+        if let Some(queue) = lock(&self.contents).lanes.get_mut(&frame.header.lane())
+            && let Some(waiting) = queue.frames.iter_mut().find(|it| it.header.kind == Kind::Ack)
+            && let Some(earlier) = Ack::decode(&waiting.rest)
+        {
+            waiting.rest = Ack { bytes: earlier.bytes + ack.bytes, ..ack }.encode().into();
+            return;
+        }
+        self.push(frame);
+    }
+
     /// Takes back the request or the reply of `call`, if none of it has left.
     pub fn withdraw(&self, call: u64) -> bool {
         self.take_back(|frame| frame.header.call == call && matches!(frame.header.kind, Kind::Request | Kind::Reply))
@@ -215,10 +228,10 @@ impl Outbox {
     }
 
     /// The lanes that have yet to ask for their next turn. The caller asks for them.
-    pub fn wanting_turns(&self) -> Vec<Lane> {
+    pub fn wanting_turns(&self, may_send_bulk: bool) -> Vec<Lane> {
         let lanes = &mut lock(&self.contents).lanes;
         let ask = |(&lane, queue): (_, &mut Queue)| (!std::mem::replace(&mut queue.awaits_turn, true)).then_some(lane);
-        lanes.iter_mut().filter_map(ask).collect()
+        lanes.iter_mut().filter(|(lane, _)| may_send_bulk || !lane.is_bulk()).filter_map(ask).collect()
     }
 
     /// Makes about `enough` bytes due: many short frames, or one piece of a long one. Returns how many, and about how many are left.

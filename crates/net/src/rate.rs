@@ -5,7 +5,7 @@
 //! as fast as the line carries them. As in BBR, the best such rate of late is taken for the line's, and the sender goes a little
 //! under it, and then creeps up until a queue shows again. Delay alone lowers nothing, since a busy receiver causes it too.
 //!
-//! Nothing ever waits for an acknowledgement. Liars who withhold theirs can lower the measure by their part of the traffic, and
+//! Nothing here waits for an acknowledgement. Liars who withhold theirs can lower the measure by their part of the traffic, and
 //! false ones can at worst leave the queue to TCP. See journal/one-sender.md.
 
 #[cfg(test)]

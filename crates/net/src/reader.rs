@@ -24,7 +24,7 @@ const FIRST_ROOM: usize = 4 << 10;
 const ROOM_OF_A_NODE: usize = 512 << 10;
 /// A frame may take as long as each of its chunks may, or as this many. Other lanes must not have it hold memory for ever.
 const STALLS_PER_FRAME: u32 = 20;
-/// The bytes that may wait for a peer, beyond which it is told of no lag and gets no acknowledgement.
+/// The bytes that may wait for a peer, beyond which it is told of no lag.
 const NOTICES: usize = 4 << 10;
 /// Short frames are acknowledged together, once they come to so many bytes or are so late.
 const WORTH_AN_ACK: (u64, Duration) = (8 << 10, Duration::from_millis(80));
@@ -123,8 +123,8 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
         self.measure(Class::Control, frame.standing, delay, Duration::ZERO);
         if frame.standing == Standing::Node {
             self.shared.host.heard(&self.peer.key);
-            self.acknowledge(chunk, delay + now.elapsed(), frame.missing > 0);
         }
+        self.acknowledge(chunk, delay + now.elapsed(), &frame);
         if frame.missing == 0 {
             return Ok(Some(frame));
         }
@@ -132,13 +132,15 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
         Ok(None)
     }
 
-    fn acknowledge(&mut self, chunk: ChunkHeader, delay: Duration, has_sequel: bool) {
+    fn acknowledge(&mut self, chunk: ChunkHeader, delay: Duration, frame: &Incoming) {
         let Some(back) = self.back.filter(|_| !self.peer.is_local()) else { return };
         self.unacknowledged += ChunkHeader::SIZE as u64 + u64::from(chunk.length);
         let ack = Ack { bytes: self.unacknowledged, stamp: chunk.stamp, delay };
-        let is_due =
-            has_sequel || ack.bytes >= WORTH_AN_ACK.0 || (delay >= WORTH_AN_ACK.1 && ack.bytes >= WORTH_AN_ACK.0 / 32);
-        if is_due && back.offer(Outgoing::new(Kind::Ack, 0, ack.encode().into()), NOTICES) {
+        let is_late = delay >= WORTH_AN_ACK.1 && ack.bytes >= WORTH_AN_ACK.0 / 32;
+        let is_due = frame.missing > 0 || ack.bytes >= WORTH_AN_ACK.0 || is_late;
+        // The sender of bulk waits for it, and may be a node that this one has yet to hear of.
+        if frame.header.lane().is_bulk() || (is_due && frame.standing == Standing::Node) {
+            back.acknowledge(ack);
             self.unacknowledged = 0;
         }
     }

@@ -103,7 +103,8 @@ impl Sender {
             let fraction = line.waiting.fraction_of_one(share);
             let bytes = line.waiting.serve(share, band, |(writer, lane)| {
                 let Some(writer) = writer.upgrade() else { return 0 };
-                let (bytes, left) = writer.outbox.take_turn(lane, chunk_at(rate.unwrap_or(USUAL_RATE as f64)));
+                let enough = chunk_at(rate.unwrap_or(USUAL_RATE as f64)).min(writer.longest_turn(lane));
+                let (bytes, left) = writer.outbox.take_turn(lane, enough);
                 writer.outbox.wake();
                 if let (Some(rate), None) = (rate, writer.caller) {
                     let wait = Duration::from_secs_f64(left as f64 / (rate * fraction));

@@ -1,18 +1,19 @@
 //! Writes one link's frames, a chunk of each lane at a time, as the [`Sender`](crate::sender::Sender) gives them turns.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::Standing;
-use crate::frame::{Ack, ChunkHeader};
+use crate::flight::Flight;
+use crate::frame::{Ack, ChunkHeader, LONGEST_CHUNK, Lane, SHORTEST_CHUNK};
 use crate::outbox::Outbox;
 use crate::party::Party;
 use crate::shared::Shared;
+use crate::{Standing, lock};
 
 /// One direction of one connection.
 pub(crate) struct Writer {
@@ -20,18 +21,27 @@ pub(crate) struct Writer {
     pub peer: Party,
     /// The peer's standing, if it opened the link, so that what is written is replies.
     pub caller: Option<Standing>,
-    unacknowledged: AtomicU64,
+    flight: Mutex<Flight>,
+    /// What that had room for when turns were last asked for.
+    room: AtomicUsize,
 }
 
 impl Writer {
     pub fn new(outbox: Arc<Outbox>, peer: Party, caller: Option<Standing>) -> Arc<Self> {
-        Arc::new(Self { outbox, peer, caller, unacknowledged: 0.into() })
+        Arc::new(Self { outbox, peer, caller, flight: Mutex::default(), room: 0.into() })
+    }
+
+    /// The most bytes that a lane should send in one turn.
+    pub fn longest_turn(&self, lane: Lane) -> usize {
+        if lane.is_bulk() { self.room.load(Relaxed).max(SHORTEST_CHUNK) } else { LONGEST_CHUNK }
     }
 
     /// Takes the peer's word that bytes have arrived, unless they were never written.
     pub fn acknowledge(&self, ack: Ack, shared: &Shared) -> io::Result<()> {
-        let settled = self.unacknowledged.try_update(Relaxed, Relaxed, |bytes| bytes.checked_sub(ack.bytes));
-        settled.map_err(|_| io::ErrorKind::InvalidData)?;
+        lock(&self.flight).acknowledge(shared.stamps.now(), ack).ok_or(io::ErrorKind::InvalidData)?;
+        if self.room.load(Relaxed) == 0 {
+            self.outbox.wake();
+        }
         if !self.peer.is_local() {
             shared.sender.acknowledge(shared.stamps.now(), self.peer.key, ack);
         }
@@ -47,6 +57,9 @@ impl Writer {
     ) -> io::Result<()> {
         loop {
             self.write_what_is_due(stream, shared).await?;
+            if self.room.load(Relaxed) == 0 && lock(&self.flight).silence(shared.stamps.now()) >= shared.config.stall {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
             if timeout(shared.config.idle, self.outbox.changed()).await.is_err()
                 && may_close()
                 && self.outbox.is_empty()
@@ -65,17 +78,20 @@ impl Writer {
         // The buffer lives for one burst, so an idle link has none.
         let mut wire = Vec::new();
         loop {
-            shared.sender.ask(self, self.outbox.wanting_turns());
             let stamp = shared.stamps.now();
+            let room = if self.peer.is_local() { usize::MAX } else { lock(&self.flight).room(stamp) };
+            self.room.store(room, Relaxed);
+            shared.sender.ask(self, self.outbox.wanting_turns(room > 0));
             for chunk in self.outbox.take_due() {
                 ChunkHeader { frame: chunk.header, length: chunk.bytes.len() as u16, stamp }.encode(&mut wire);
                 wire.extend_from_slice(&chunk.bytes);
+                let bytes = (ChunkHeader::SIZE + chunk.bytes.len()) as u64;
+                lock(&self.flight).note_written(stamp, bytes, chunk.header.lane().is_bulk());
             }
             if wire.is_empty() {
                 return Ok(());
             }
             shared.sent.fetch_add(wire.len() as u64, Relaxed);
-            self.unacknowledged.fetch_add(wire.len() as u64, Relaxed);
             timeout(shared.config.stall, stream.write_all(&wire)).await??;
             timeout(shared.config.stall, stream.flush()).await??;
             wire.clear();
