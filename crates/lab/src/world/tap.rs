@@ -27,6 +27,8 @@ pub struct Sightings {
     pub messages: u64,
     /// The plans of each task that has had any.
     pub attempts: BTreeMap<Digest, BTreeSet<Digest>>,
+    /// The machine that sent the last of them.
+    pub conductor: usize,
     /// By machine, the nodes that its present process has announced a verdict on.
     pub caught: BTreeMap<usize, BTreeSet<PublicKey>>,
     /// Of the re-sharings and Releases that honest nodes have posted.
@@ -74,6 +76,7 @@ impl Tap for Watcher {
         match message {
             Message::Task(Envelope { task, message: message::Message::Plan(plan), .. }) => {
                 sightings.attempts.entry(*task).or_default().insert(Digest::of("sighted plan", plan));
+                sightings.conductor = self.machine;
             }
             Message::Task(Envelope { message: message::Message::Verdict(verdict), .. }) => {
                 let culprit = verdict.task.member(verdict.culprit).map(|member| member.id);

@@ -22,6 +22,13 @@ impl Scenario {
         scenario.lose(1)
     }
 
+    pub(super) fn interrupted_repair(seats: usize, trips: usize) -> Self {
+        let mut scenario = Self::repair(seats, trips, false);
+        let wait = scenario.steps.iter().position(|it| matches!(it.1, Step::AwaitResharing)).expect("a repair has one");
+        scenario.steps.insert(wait, (scenario.steps[wait].0, Step::CutConductor(6, SECOND * 38)));
+        scenario
+    }
+
     /// There are so many nodes that the council can do without those who are lost.
     pub(super) fn rescue(seats: usize, trips: usize) -> Self {
         let mut scenario = Self::calm(seats, vec![HOME_LINE; 2 * seats + 1], SECOND * 3600);
