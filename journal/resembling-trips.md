@@ -35,5 +35,6 @@ export, all 1,833 were found equal. `earlier-tags.json` keeps that release's tag
 
 ## What is left
 
-A trip that was saved wrongly stays so until its driver withdraws ([N9](bugs/N9-saved-offers.md)). Trips in Ledgerline's own columns whose dates move,
-other than by a swap, count twice if nothing else of their upload comes with them. So do three or more equal trips of a routine that move by whole days, and in those columns a lone trip or equal ones that move by other than twelve hours: each looks just like more work. [More signs](bugs/FL1-FL25-PG4-N7-corrected-trips.md) were added later.
+A trip that was saved wrongly stays so until its driver withdraws ([N9](bugs/N9-saved-offers.md)). In Ledgerline's own columns, trips that start on whole minutes count twice if their dates move,
+other than by a swap, and nothing else of their upload comes with them. So do a lone one, and equal ones, that move by other than twelve hours. A program with a timetable writes just those files for more work, and must keep working.
+In notes, so does a routine that is the lesser part of both files, or one or two of its trips. [More signs](bugs/FL1-FL25-PG4-N7-corrected-trips.md) were added later.

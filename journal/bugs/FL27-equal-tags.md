@@ -15,3 +15,5 @@
 **Cost.** A second copy of each trip while its upload is tagged.
 
 **Undone.** A fifth byte of the hash was put where only merged trips have their minutes. That changed what the earlier releases' vectors give for a row, which `checks/tests/test_formats.py` forbids.
+
+**Why no fix is possible.** The saved tag is all that the client can know of the earlier trip, and there are more trips than tags of any fixed length. An equal tag is also what every trip that is sent again has. To ask the driver would be to ask about each of those, and `load` has nobody to ask.

@@ -10,6 +10,6 @@
 
 **Fix.** Both clients list the saved trips that a file lacks, if it has others of the same upload, platform and day, and say to withdraw and send it again. Nobody else can correct them, since nobody else has the file or can read the shares.
 
-**Test.** `web/test/overlaps.test.ts`, which failed first.
+**Test.** `web/test/overlaps.test.ts`, which failed first. `open_bugs` in `sifting/tests.rs` shows that the earlier reading stays.
 
 **Cost.** A file that begins in the middle of a saved day gets the notice too.

@@ -25,3 +25,6 @@ the files name their apps, and otherwise unless all three are equal, or the 16 b
 
 That changed the format of tags, whose hash went from 56 bits to 48. A sending that corrects both the platform and the start, distance or pay is still taken for other work, since it looks the same as a second app's.
 A third tester changed the app in the file's own column, and those trips counted again too. Each file then names its app, as with two apps at once, and that was left as it is.
+
+**Later.** The driver is now asked if [only the file's app differs](FL1-FL25-PG4-N7-corrected-trips.md), and if the app is corrected [together with any other answers](FL36-two-answers-corrected.md). So they are if three trips or more keep their start and either their length or their amounts.
+What is left is a file that was edited further than that. It then shares no more with the saved trips than a second app's file does, so no fix is possible short of questioning every driver who works for two. `open_bugs` in `sifting/tests.rs` has it.

@@ -34,7 +34,13 @@ for (const { about, picked, zipped, name, fields = {}, ignored, renames, lacks, 
       );
     if (asks) return assert.deepEqual(trips, []);
     assert.deepEqual(
-      [refusal, trips.map(({ span_s, shortest_leg_s, is_platform_told, is_typed, other_starts, ...stored }) => stored)],
+      [
+        refusal,
+        trips.map(
+          ({ span_s, shortest_leg_s, is_platform_told, is_typed, other_starts, rereadings, is_day_told, ...stored }) =>
+            stored,
+        ),
+      ],
       [refused, outcome.trips ?? []],
     );
     if (!refused) assert.deepEqual([skipped, payments], [outcome.skipped, outcome.payments]);

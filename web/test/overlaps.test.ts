@@ -106,9 +106,16 @@ const CASES: [string, Sent, Sent, number, number][] = [
     0,
   ],
   [
-    "a routine has a day that is another's with day and month swapped",
-    notes(["02-01", "02-02", "02-03"].map((day) => `2024-${day} 10:00,uber`)),
-    notes(["03-01", "03-02", "03-03"].map((day) => `2024-${day} 10:00,uber`)),
+    "among other work, a routine has a day that is another's with day and month swapped",
+    notes(["01 10", "02 10", "03 10", "04 13", "05 14", "06 15"].map((it) => `2024-02-${it}:00,uber`)),
+    notes(["01 10", "02 10", "03 10", "04 16", "05 17", "06 18"].map((it) => `2024-03-${it}:00,uber`)),
+    12,
+    0,
+  ],
+  [
+    "a running log has more of a routine",
+    notes(["01", "02", "03"].map((day) => `2024-02-${day} 10:00,uber`)),
+    notes(["01", "02", "03", "04", "05", "06"].map((day) => `2024-02-${day} 10:00,uber`)),
     6,
     0,
   ],
@@ -125,9 +132,9 @@ const CASES: [string, Sent, Sent, number, number][] = [
   ["a file named another app", columns(FIRST), unnamed(columns(FIRST), { platform: "lyft" }), 1, 1],
   [
     "two apps had other trips at once",
-    unnamed(TEN, { platform: "lyft" }),
-    unnamed(TEN, { platform: "uber" }, "4"),
-    2,
+    unnamed(notes(["10:00,uber", "11:00,uber"]), { platform: "lyft" }),
+    unnamed(notes(["10:00,uber", "11:05,uber"]), { platform: "uber" }, "4"),
+    4,
     0,
   ],
   [
@@ -281,6 +288,16 @@ test("trips of one file are not held against each other, whatever its column of 
 
 const on = (...starts: string[]) => notes(starts.map((start) => `${start},uber`));
 const own = (...times: string[]) => columns(...times.map((it) => `2024-06-02T${it}:00-05:00`));
+/** The same file with some of its text replaced, once for each replacement. */
+function edited(sent: Sent, from: string, ...replacements: string[]): Sent {
+  const [[name, text]] = Object.entries(sent.texts);
+  return { ...sent, texts: { [name]: replacements.reduce((text, to) => text.replace(from, to), text) } };
+}
+
+const unlike = (...starts: string[]) => edited(columns(...starts), ",4800,", ",4900,");
+const dateless = (started_on: string, miles: string) =>
+  edited(unnamed(on("17:10", "18:25"), { started_on, platform: "uber" }, miles), "2024-06-02 ", "", "");
+
 const DOUBTS: [string, Sent, Sent][] = [
   ["the file's own app is corrected", uber(APART), notes(["09:00,lyft", "09:30,lyft"])],
   ["AM is corrected to PM in trips that are alike", on("05:30", "06:30"), on("17:30", "18:30")],
@@ -297,6 +314,26 @@ const DOUBTS: [string, Sent, Sent][] = [
     "two equal trips move by weeks",
     on("2024-06-03 10:00", "2024-06-04 10:00"),
     on("2024-06-23 10:00", "2024-06-24 10:00"),
+  ],
+  ["AM and the date's order are corrected at once", on("2024-03-09 05:30"), on("2024-09-03 17:30")],
+  [
+    "AM and the distances are",
+    on("05:30", "06:30", "07:40"),
+    unnamed(on("17:30", "18:30", "19:40"), { platform: "uber" }, "5"),
+  ],
+  ["the app and the distance are", unnamed(TEN, { platform: "lyft" }), unnamed(TEN, { platform: "uber" }, "4")],
+  ["the day that they gave and the distances are", dateless("2024-06-02", "3"), dateless("2024-07-19", "4")],
+  ["an offset and the distance are", columns("2024-06-02T10:00:00Z"), unlike("2024-06-02T10:00:00-05:00")],
+  [
+    "UTC had been written with a local offset, over midnight",
+    unlike("2024-06-02T22:00:00-05:00", "2024-06-03T01:10:00-05:00"),
+    unlike("2024-06-02T17:00:00-05:00", "2024-06-02T20:10:00-05:00"),
+  ],
+  ["a trip that is timed to the second moves", columns("2024-06-02T10:07:41Z"), columns("2024-07-19T05:07:41Z")],
+  [
+    "a routine has other dates",
+    on("2024-06-03 10:00", "2024-06-04 10:00", "2024-06-05 10:00"),
+    on("2024-07-13 10:00", "2024-07-14 10:00", "2024-07-15 10:00"),
   ],
   ["noon is corrected to the next midnight", on("2024-06-15 12:10"), on("2024-06-16 00:10")],
   ["a lone trip's minutes are corrected", on("17:03"), on("17:30")],
@@ -337,6 +374,13 @@ for (const [about, first, second] of DOUBTS) {
     assert.equal(await fares(), saved + trips);
   });
 }
+
+test("a trip that is said to be a saved one stays out once the others are saved", async () => {
+  const [driver, saved] = [await newDriver(), await fares()];
+  await driver.command(unlike("2024-06-02T10:00:00-05:00", "2024-06-02T11:10:00-05:00"));
+  await driver.command(unlike("2024-06-02T13:00:00-05:00", "2024-06-02T14:10:00-05:00"), "--other-trips=0");
+  assert.equal(await fares(), saved + 3);
+});
 
 for (const [about, first, second, kept, leftOut] of CASES) {
   test(about, async () => {

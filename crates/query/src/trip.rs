@@ -103,6 +103,10 @@ pub struct Traits {
     pub is_typed: bool,
     /// The seconds from its start to the other times of its row that another reading may have taken for the start.
     pub other_starts: Vec<i64>,
+    /// The seconds from its start to where other answers about the clock and the dates would have put it.
+    pub rereadings: Vec<i64>,
+    /// Whether its date is the driver's word, and not the file's.
+    pub is_day_told: bool,
 }
 
 /// The kind of work.

@@ -5,6 +5,7 @@ import { eitherLength, unitsOf } from "../trips/amount.ts";
 import { ORDERS } from "../trips/clock.ts";
 import { eitherDate } from "../trips/guess.ts";
 import type { Imported } from "../trips/import.ts";
+import { pastMidnight } from "../trips/nights.ts";
 import { needZone } from "../trips/offsets.ts";
 import { type Field, NEEDED, OTHER, type Recipe, isOutranked, withSource } from "../trips/recipe.ts";
 import { choicesOf } from "../trips/row.ts";
@@ -22,6 +23,7 @@ const names = (): Record<Field, string> => ({
   clock: t("Whether the times are AM or PM"),
   started_on: t("Date, if it is apart"),
   dates_swapped: t("Whether your spreadsheet swapped days and months"),
+  next_day: t("Whether trips after midnight have the evening's date"),
   ended_at: t("End time"),
   duration_s: t("Length of the trip"),
   added_s: t("Time to add, such as the drive to the pickup"),
@@ -46,6 +48,12 @@ const names = (): Record<Field, string> => ({
 });
 /** These have cards of their own. */
 export const OF_ROWS: Field[] = ["real_trips", "leave_out"];
+/** Each finds a cell that shows why its question is asked. */
+const EXAMPLES: Partial<Record<Field, (table: Table, recipe: Recipe) => string | undefined>> = {
+  clock: clockExample,
+  dates_swapped: swappedExample,
+  next_day: (table, recipe) => [...pastMidnight(table, recipe).values()][0],
+};
 const HOURS = Array.from({ length: 11 }, (_, at) => at + 1);
 const OWN_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 const ZONES = [...new Set([OWN_ZONE, ...Intl.supportedValuesOf("timeZone")])];
@@ -124,6 +132,11 @@ function answers(field: Field, schema: Charter): string[][] {
       ["no", t("No, the month is in the middle")],
       ["yes", t("Yes, the day is in the middle")],
     ];
+  if (field === "next_day")
+    return [
+      ["no", t("No, each has its own date")],
+      ["yes", t("Yes, they were on the next day")],
+    ];
   if (field === "clock")
     return [
       ["am", t("All are AM")],
@@ -165,8 +178,7 @@ function Origin({
     else set(OTHER.fields[field] && { ...OTHER.fields[field], plus: source.plus?.filter((it) => it.is_told) });
   };
   const value = choices.length > 0 && source.value ? `value ${source.value}` : isInDoubt ? "?" : "";
-  const example =
-    field === "clock" ? clockExample(table, recipe) : field === "dates_swapped" && swappedExample(table, recipe);
+  const example = EXAMPLES[field]?.(table, recipe);
   const guessedParts = source.plus?.filter((it) => !it.is_told).map((it) => it.column) ?? [];
   return (
     <div class="origin">

@@ -1,11 +1,10 @@
 // Which of a file's trips are new: crates/client/src/saving/sifting.rs, which explains the rules.
 
 import type { Trip } from "../trips/trip.ts";
+import { DAY_S, type Kept, NO_CHANCE, type Sent, grouped, reread } from "./rereading.ts";
 import { type Work, workOf } from "./tag.ts";
 
-const DAY_S = 86_400;
 const ROUNDING_S = 5 * 60;
-const NO_CHANCE = 3;
 const ROUTINE = 3;
 
 /** One file's tags. Each that is not new comes with the sequence number of the upload that has it, or has its rival. */
@@ -18,9 +17,6 @@ export interface Sifted {
   doubtful: string[];
 }
 
-type Sent = Work & { tag: string; trip: Trip };
-type Kept = Work & { sequence: number };
-
 /** `others` are the tags of the trips that the driver says are other work. */
 export function sift(saved: Map<string, number>, file: Map<string, Trip>, others: Set<string>): Sifted {
   const sent = [...file].map(([tag, trip]) => ({ ...workOf(tag), tag, trip }));
@@ -28,9 +24,11 @@ export function sift(saved: Map<string, number>, file: Map<string, Trip>, others
   const inFile = new Set(sent.map((it) => it.identity));
   const repeated = new Map(kept.filter((it) => inFile.has(it.identity)).map((it) => [it.identity, it.sequence]));
   const rest = kept.filter((it) => !inFile.has(it.identity));
-  const byDay = grouped(rest, dayOf);
+  const byDay = grouped(rest, (it) => [dayOf(it)]);
   const unsaved = sent.filter((it) => !repeated.has(it.identity));
-  const corrected = new Map([...moved(unsaved, rest, new Set(repeated.values())), ...reordered(unsaved, rest)]);
+  // The trips that the driver vouches for are signs against the rest, even once they are saved.
+  const signs = sent.filter((it) => !repeated.has(it.identity) || others.has(it.tag));
+  const corrected = new Map([...moved(signs, rest, new Set(repeated.values())), ...reread(signs, rest)]);
 
   const sifted: Sifted = { fresh: [], saved: new Map(), rivals: new Map(), doubtful: [] };
   for (const { tag, identity } of sent) if (repeated.has(identity)) sifted.saved.set(tag, repeated.get(identity)!);
@@ -83,6 +81,7 @@ function startsAlike(a: Work, b: Work): boolean {
 /** What a correction may leave of a start. */
 const KEPT: Record<string, (work: Work) => number | string> = {
   nothing: () => 0,
+  minute: (it) => it.start % 1800,
   date: (it) => dayOf(it),
   timeOfDay: (it) => it.start % DAY_S,
   dial: (it) => it.start % (DAY_S / 2),
@@ -93,10 +92,12 @@ const KEPT: Record<string, (work: Work) => number | string> = {
 function moved(unsaved: Sent[], rest: Kept[], resent: Set<number>): Map<Sent, Kept[]> {
   const found = new Map<Sent, Kept[]>();
   for (const [kept, of] of Object.entries(KEPT)) {
-    const key = (it: Work) => [it.platform, it.amounts, it.span, of(it)].join();
+    const key = (it: Work) => [[it.platform, it.amounts, it.span, of(it)].join()];
     const alike = grouped(rest, key);
     const groups = [...grouped(unsaved, key)].map(([name, fresh]) => ({ fresh, old: alike.get(name) ?? [] }));
-    const pairs = groups.filter(({ fresh, old }) => fresh.length === 1 && old.length === 1).length;
+    const paired = groups.filter(({ fresh, old }) => fresh.length === 1 && old.length === 1);
+    const pairs = paired.length;
+    const isRezoned = areRezoned(paired.map(({ fresh, old }) => [fresh[0].start, old[0].start]));
     for (const { fresh, old } of groups.filter(({ old }) => old.length > 0)) {
       const isPair = fresh.length === 1 && old.length === 1;
       const [starts, saved] = [fresh, old].map((all) => new Set(all.map((it) => it.start).sort((a, b) => a - b)));
@@ -111,6 +112,7 @@ function moved(unsaved: Sent[], rest: Kept[], resent: Set<number>): Map<Sent, Ke
         const isOtherHalf = [-1, 1].some((it) => saved.has(work.start + (it * DAY_S) / 2));
         const isNear = {
           nothing: (isPair && isNotedWithin(1)) || (is_typed && isOtherHalf),
+          minute: isPair && !is_typed && isRezoned,
           date: is_typed ? isPair || (areNoMore && areApart) : isPair && pairs > 1,
           timeOfDay: is_typed ? areNoMore && old.length < ROUTINE : isPair && pairs >= NO_CHANCE && work.isExport,
           dial: isPair && isNotedWithin(7),
@@ -124,6 +126,11 @@ function moved(unsaved: Sent[], rest: Kept[], resent: Set<number>): Map<Sent, Ke
   return found;
 }
 
+/** Whether a program's starts, each beside a saved one in the same minute of another hour, are hardly so by a timetable. */
+const areRezoned = (pairs: number[][]) =>
+  2 * pairs.filter(([fresh]) => fresh % 60 !== 0).length > pairs.length ||
+  pairs.filter(([fresh, old]) => fresh !== old && Math.abs(fresh - old) < DAY_S).length > 1;
+
 /** The seconds, under a day's, by which all the starts of the smaller set have moved, or NaN. Both sets are in order. */
 function shiftOf(fresh: Set<number>, old: Set<number>, areTyped: boolean): number {
   const [few, many, sign] = old.size <= fresh.size ? [[...old], fresh, 1] : [[...fresh], old, -1];
@@ -133,24 +140,4 @@ function shiftOf(fresh: Set<number>, old: Set<number>, areTyped: boolean): numbe
   return sign * (shifts.find((by) => few.every((it) => many.has(it + by))) ?? NaN);
 }
 
-/** The trips that are saved ones with the numbers of their dates in another order, each with those. */
-function reordered(unsaved: Sent[], rest: Kept[]): [Sent, Kept[]][] {
-  const key = (it: Work) => {
-    const numbers = new Date(1000 * it.start).toISOString().slice(2, 10).split("-").sort();
-    return [it.platform, it.amounts, it.span, it.start % DAY_S, numbers].join();
-  };
-  const alike = grouped(rest, key);
-  const twins = (work: Work) => alike.get(key(work))?.filter((it) => it.start !== work.start) ?? [];
-  const found = unsaved.map((it): [Sent, Kept[]] => [it, twins(it)]).filter(([, old]) => old.length > 0);
-  const uploads = new Set(found.map(([, old]) => Math.min(...old.map((it) => it.sequence))));
-  const lacked = rest.filter((it) => uploads.has(it.sequence)).length;
-  return 2 * found.length > Math.min(lacked, unsaved.length) ? found : [];
-}
-
 export const dayOf = (work: Work) => Math.floor(work.start / DAY_S);
-
-function grouped<T, K>(all: T[], key: (it: T) => K): Map<K, T[]> {
-  const groups = new Map<K, T[]>();
-  for (const it of all) (groups.get(key(it)) ?? groups.set(key(it), []).get(key(it))!).push(it);
-  return groups;
-}

@@ -6,7 +6,7 @@ import { ownOffset, respelt, timeOfDay } from "./clock.ts";
 import { type Field, type Recipe, withPart } from "./recipe.ts";
 import type { Source } from "./source.ts";
 import { type Table, filled } from "./table.ts";
-import { allAddUp } from "./totals.ts";
+import { showApart } from "./totals.ts";
 import { isACurrency, isCompleted, isRate, looks, most, namesOtherMoney, says, usualName, words } from "./words.ts";
 
 const SHORT_YEAR_FIRST = /^[1-9]\d[/.-]\d\d?[/.-]\d\d?(\D|$)/;
@@ -42,11 +42,14 @@ export function guess(table: Table, recipe: Recipe): Recipe {
 
 /** The recipe with every other column of tips or incentives, if the table's own totals bear that out. */
 function withPartsOfTotal(table: Table, recipe: Recipe, free: string[]): Recipe | undefined {
+  const parts: Source[] = [];
   for (const column of free.filter((it) => !isRate(it) && (says(it, "tip_cents") || says(it, "incentive")))) {
     const field = says(column, "tip_cents") ? "tip_cents" : "bonus_cents";
-    recipe = withPart(recipe, field, sourceOf(table, field, column));
+    const part = sourceOf(table, field, column);
+    recipe = withPart(recipe, field, part);
+    if (filled(table, column).some((it) => !looks(it, "zero"))) parts.push(part);
   }
-  return allAddUp(table, recipe) ? recipe : undefined;
+  return parts.length > 0 && parts.every((it) => showApart(table, recipe, it)) ? recipe : undefined;
 }
 
 /** These stay, whatever the driver then says of the currency. */

@@ -4,13 +4,15 @@ import { t } from "../ui/language.ts";
 import { type Doubt, doubtsOf, isReal } from "./doubts.ts";
 import type { Export } from "./export.ts";
 import { unagreed } from "./left-out.ts";
+import { pastMidnight } from "./nights.ts";
 import { countsShifts, doubt, mayBeShifts } from "./plausible.ts";
-import { type Field, type Recipe, lacking, sourcesOf } from "./recipe.ts";
+import { type Field, type Recipe, answerTo, dayOf, lacking, sourcesOf } from "./recipe.ts";
+import { rereadings } from "./rereadings.ts";
 import { Reader, type Schema } from "./row.ts";
 import { columnsOf } from "./source.ts";
 import { type Skipped, Unusable, attempt, checkSingle } from "./table.ts";
 import { Mismatch, checkColumns, checkIncluded, checkRow, checkSigns, overrule } from "./totals.ts";
-import { type Trip, pay } from "./trip.ts";
+import { type Trip, pay, wallClock } from "./trip.ts";
 import { type Sums, total } from "./uber/payments.ts";
 import { type Question, questions } from "./unused.ts";
 
@@ -53,9 +55,10 @@ export function importTrips(opened: Export, recipe: Recipe, schema: Schema): Imp
   if (open.lacks.length > 0) return open;
   const imported = attempt(() => {
     for (const [, source] of sourcesOf(recipe)) columnsOf(source).forEach((column) => checkSingle(table, column));
-    return open.questions.length > 0
-      ? open
-      : { ...none, ...readRows(opened, { ...recipe, is_overruled: overrule(table, recipe) }, schema) };
+    if (open.questions.length > 0) return open;
+    const next_day_rows = new Set(answerTo(recipe, "next_day") ? pastMidnight(table, recipe).keys() : []);
+    const settled = { ...recipe, is_overruled: overrule(table, recipe), next_day_rows };
+    return { ...none, ...readRows(opened, settled, schema) };
   });
   const disputed = imported instanceof Mismatch ? recipe.fields.total_cents?.column : undefined;
   if (imported instanceof Unusable) return { ...open, refusal: imported.message, disputed };
@@ -127,5 +130,7 @@ function withTraits(
     is_platform_told: stated.platform() !== trip.platform,
     is_typed: !!recipe.guessed,
     other_starts: told.otherStarts(trip.started_at),
+    rereadings: rereadings(table, table.rows[at], recipe, wallClock(trip).getTime() / 1000),
+    is_day_told: dayOf(recipe, table, table.rows[at]) === "",
   };
 }

@@ -2,19 +2,27 @@
 
 import canonical from "../../../crates/trips/recipes/canonical.json";
 import other from "../../../crates/trips/recipes/other.json";
-import { dateIn, isDateless } from "./clock.ts";
+import { type Order, dateIn, isDateless } from "./clock.ts";
+import { pastMidnight } from "./nights.ts";
 import { needZone } from "./offsets.ts";
 import { type Source, cellOf, lacksUnit, partsOf } from "./source.ts";
 import { swappedExample } from "./swapped-dates.ts";
 import { type Row, type Table, filled, find } from "./table.ts";
-import { allAddUp } from "./totals.ts";
+import { showApart } from "./totals.ts";
 import { isClockOpen } from "./twelve-hours.ts";
 import { looks, most, says } from "./words.ts";
 
 const OPTIONAL = ["started_on", "ended_at", "added_s", "status", "total_cents"] as const;
 
 type Answer =
-  "pay_has_tips" | "pay_has_bonus" | "rows_are_trips" | "clock" | "dates_swapped" | "real_trips" | "leave_out";
+  | "pay_has_tips"
+  | "pay_has_bonus"
+  | "rows_are_trips"
+  | "clock"
+  | "dates_swapped"
+  | "next_day"
+  | "real_trips"
+  | "leave_out";
 
 export type Field = keyof typeof canonical.fields | (typeof OPTIONAL)[number] | Answer;
 
@@ -35,6 +43,7 @@ export interface Recipe {
   shift_columns?: string[];
   has_stored_dates?: boolean;
   is_overruled?: boolean;
+  next_day_rows?: Set<number>;
   count_column?: string;
   other_starts?: string[];
   fields: Partial<Record<Field, Source>>;
@@ -58,6 +67,11 @@ export function withPart(recipe: Recipe, field: Field, part: Source): Recipe {
   const value = source.value ?? (source.column ? undefined : OTHER.fields[field]?.value);
   const isApart = source.column || part.is_subtracted || field === "tip_cents" || field === "bonus_cents";
   return withSource(recipe, field, isApart ? { ...source, value, plus: [...plus, part] } : { ...part, plus, value });
+}
+
+export function orderOf({ fields: { started_at, started_on } }: Recipe): Order {
+  const isSaid = (order: Order) => [started_at?.unit, started_on?.unit].includes(order);
+  return (["day-first", "year-first"] as const).find(isSaid) ?? "month-first";
 }
 
 /** A row's date, as it is written. */
@@ -86,13 +100,16 @@ export function isOutranked({ fields }: Recipe, table: Table, field: Field): boo
 /** The questions of yes or no that matter and are not settled, or whose answer is neither. */
 function openAnswers(recipe: Recipe, table: Table): Field[] {
   const pay = recipe.fields.base_pay_cents?.column;
-  const isBare = !recipe.guessed || (says(pay, "base") && !says(pay, "inclusive")) || allAddUp(table, recipe);
+  const isBare = !recipe.guessed || (says(pay, "base") && !says(pay, "inclusive"));
   const mayInclude = (field: Field) =>
-    !isBare && filled(table, recipe.fields[field]?.column ?? "").some((cell) => !looks(cell, "zero"));
+    !isBare &&
+    filled(table, recipe.fields[field]?.column ?? "").some((cell) => !looks(cell, "zero")) &&
+    !showApart(table, recipe, recipe.fields[field]!);
   const asked: [Answer, boolean][] = [
     ["pay_has_tips", mayInclude("tip_cents")],
     ["pay_has_bonus", mayInclude("bonus_cents")],
     ["dates_swapped", swappedExample(table, recipe) !== undefined],
+    ["next_day", pastMidnight(table, recipe).size > 0],
     ["rows_are_trips", false],
   ];
   const open = asked.filter(([it, matters]) => (matters || has(recipe, it)) && answerTo(recipe, it) === undefined);

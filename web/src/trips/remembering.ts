@@ -26,7 +26,7 @@ function layoutOf({ table, recipe }: Export): string {
 
 /** What was said of one file's hours, its days or its rows may be wrong for the next, and is not kept. */
 export function remembering(answers: Answers = [], opened: Export, recipe: Recipe): Answers {
-  const { clock, rows_are_trips, dates_swapped, real_trips, leave_out, started_on, ...rest } = recipe.fields;
+  const { clock, rows_are_trips, dates_swapped, next_day, real_trips, leave_out, started_on, ...rest } = recipe.fields;
   const fields = started_on?.column ? { ...rest, started_on: { ...started_on, value: undefined } } : rest;
   const layout = layoutOf(opened);
   const latest: Answers = [[layout, { ...recipe, fields }]];

@@ -4,7 +4,6 @@ import type { Charter } from "../pool/charter.ts";
 import { t, translated } from "../ui/language.ts";
 import { amountIn, standIn } from "./amount.ts";
 import {
-  type Order,
   dateIn,
   isDateless,
   nearsChangeOfClocks,
@@ -12,10 +11,11 @@ import {
   respelt,
   timestamp,
   wallSeconds,
+  wallText,
 } from "./clock.ts";
 import { dateOrder } from "./guess.ts";
 import { MOST_AT_ONCE } from "./plausible.ts";
-import { type Field, type Recipe, answerTo, has } from "./recipe.ts";
+import { type Field, type Recipe, answerTo, has, orderOf } from "./recipe.ts";
 import { type Source, cellOf, columnIn, partsOf, sumOf, term } from "./source.ts";
 import { asMeant } from "./swapped-dates.ts";
 import { type Row, type Table, Unusable, attempt, checkWidth, find, orNaN } from "./table.ts";
@@ -172,8 +172,18 @@ export class Reader {
       throw new Unusable(t('"{0}" is not on the date of its row, {1}', text, date));
   }
 
-  /** A time, on the row's date unless it has its own. */
+  /** One of the row's times, on the day that the driver means. */
   private moment(cell: string, source: Source): string {
+    const written = this.asWritten(cell, source);
+    return this.recipe.next_day_rows?.has(this.row.place.row) ? this.dayAfter(written) : written;
+  }
+
+  private dayAfter(time: string): string {
+    return this.time(wallText(wallSeconds(time) + 2 * HALF_DAY_S), {});
+  }
+
+  /** A time, on the row's date unless it has its own. */
+  private asWritten(cell: string, source: Source): string {
     const written = asMeant(this.recipe, cell);
     const first = firstHour(this.recipe);
     const text = first === undefined ? written : fromHour(written, first);
@@ -188,16 +198,14 @@ export class Reader {
   }
 
   private time(text: string, { column = "" }: Source, utc?: string): string {
-    const { started_at, started_on } = this.recipe.fields;
-    const isSaid = (order: Order) => [started_at?.unit, started_on?.unit].includes(order);
-    const order = (["day-first", "year-first"] as const).find(isSaid) ?? "month-first";
+    const { started_at } = this.recipe.fields;
     const [zone, offset] = [this.cell(started_at?.zone_column) || started_at?.zone, ownOffset(text)];
     // Nobody who is paid in dollars has a clock that shows UTC.
     if (offset === 0 && (utc ?? zone) === undefined && !this.recipe.own_columns)
       throw new Unusable(t('"{0}" is in UTC, and the time zone is not known', text));
     if (offset === undefined && says(column, "utc"))
       throw new Unusable(t('"{0}" is not the time on your clock. If it is in UTC, put a Z after it', text));
-    return timestamp(text, order, utc, zone);
+    return timestamp(text, orderOf(this.recipe), utc, zone);
   }
 
   private duration(start: string): number {
@@ -237,7 +245,11 @@ export class Reader {
     const [isDated, began] = [!isDateless(end), wallSeconds(start)];
     const today = since(isDated ? end : `${start.slice(0, 10)} ${end}`);
     const tomorrow = new Date(Date.parse(start.slice(0, 10)) + 86_400_000).toISOString().slice(0, 10);
-    const length = Math.max(0, isDated || today >= 0 ? today : since(`${tomorrow} ${end}`));
+    let length = Math.max(0, isDated || today >= 0 ? today : since(`${tomorrow} ${end}`));
+    if (isDated && today < 0 && answerTo(this.recipe, "next_day")) {
+      const overnight = since(this.dayAfter(this.time(end, source)));
+      if (overnight > 0 && overnight < HALF_DAY_S) length = overnight;
+    }
     if (!isDated && length >= HALF_DAY_S)
       throw new Unusable(t('"{0}" is 12 hours or more after the start. Add AM or PM, or a date', end));
     // In November the clock shows one hour twice.

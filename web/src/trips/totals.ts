@@ -28,10 +28,11 @@ export function addsUp(table: Table, recipe: Recipe, row: Row): boolean | undefi
   return isNaN(gap) ? undefined : SLACKS.includes(gap);
 }
 
-/** Whether some rows show that, and none shows otherwise. */
-export function allAddUp(table: Table, recipe: Recipe): boolean {
-  const found = table.rows.map((row) => addsUp(table, recipe, row));
-  return found.includes(true) && !found.includes(false);
+/** Whether that shows a column to come on top of the pay: some row with an amount in it adds up, and no row fails to. */
+export function showApart(table: Table, recipe: Recipe, part: Source): boolean {
+  const sums = table.rows.map((row) => addsUp(table, recipe, row));
+  const hasAmount = (row: Row) => !SLACKS.includes(orNaN(() => term(part, table, row, "cents")) || 0);
+  return !sums.includes(false) && table.rows.some((row, at) => sums[at] && hasAmount(row));
 }
 
 /** Whether it is money that came by hand, which no figure of an app includes. */
@@ -57,8 +58,9 @@ export function overrule(table: Table, recipe: Recipe): boolean {
 export function checkIncluded(table: Table, recipe: Recipe) {
   for (const [field, question] of INCLUDED) {
     const { column, plus } = recipe.fields[field] ?? {};
-    const added = plus?.find((it) => !isCash(it))?.column;
-    if (added && !column && answerTo(recipe, question) && !allAddUp(table, recipe))
+    if (column || !answerTo(recipe, question)) continue;
+    const added = plus?.find((it) => !isCash(it) && !showApart(table, recipe, it))?.column;
+    if (added)
       throw new Unusable(t("{0} is added on top of the pay, and yet the pay is said to include such amounts", added));
   }
 }

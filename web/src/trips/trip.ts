@@ -28,6 +28,10 @@ export interface Trip {
   is_typed?: boolean;
   /** Nor the seconds from its start to the other times of its row that could be taken for the start. */
   other_starts?: number[];
+  /** Nor those to where other answers about the clock and the dates would have put it. */
+  rereadings?: number[];
+  /** Nor whether its date is the driver's word. */
+  is_day_told?: boolean;
 }
 
 export const pay = (trip: Trip) => trip.base_pay_cents + trip.tip_cents + trip.bonus_cents;

@@ -8,7 +8,10 @@ import { type Look, looks } from "./words.ts";
 
 const BARE = /(?:^| )(0?[1-9]|1[0-2])(?::\d\d?){1,2}$/;
 const ANSWER = /^(?:from-([1-9]|1[0-2]))?([ap])m$/;
-const NOON_S = 12 * 3600;
+export const NOON_S = 12 * 3600;
+
+/** Whether the driver's word on the clock bears on a time. */
+export const isBare = (text: string) => BARE.test(text);
 
 /** The first of the twelve hours in which the driver says that such times lie. */
 export function firstHour(recipe: Recipe): number | undefined {

@@ -1,5 +1,6 @@
 // The sheets of an Excel workbook as CSV: crates/trips/src/import/workbook.rs. The page fetches this only for a workbook.
 
+import { zipSync } from "fflate";
 import { type Color, dateToSerial } from "hucre";
 import { type Cell, type CellValue, type Sheet, readXlsx } from "hucre/xlsx";
 import CELLS from "../../../crates/trips/recipes/cells.json";
@@ -19,6 +20,8 @@ const BEYOND =
   /<(?:\w+:)?c\s[^<>]{0,200}?\br=["'](?:(?:[D-Z][A-Z]|[A-Z]{3,})\d+|[A-Z]+\d{6,})["'][^<>/]{0,200}>\s*<[^/]/;
 /** The program that wrote it left its formulas for a spreadsheet to work out. */
 const UNCALCULATED = /\sfullCalcOnLoad=["'](1|true)["']/;
+/** No text can be read in a row of fewer points. */
+const LEAST_HEIGHT = 6;
 const BLACK = { rgb: "000000", theme: 1, indices: [0, 8, 64] };
 const WHITE = { rgb: "FFFFFF", theme: 0, indices: [1, 9, 65] };
 const DAY_S = 86_400;
@@ -54,7 +57,10 @@ export async function sheetsOf(bytes: Uint8Array): Promise<Map<string, { bytes: 
     const [unpack, write] = [allowance(), allowance()];
     const parts = entries(bytes, (it) => !it.name.startsWith("xl/media/") && unpack(it.originalSize));
     if (parts.some((part) => BEYOND.test(new TextDecoder().decode(part.bytes)))) throw tooLarge();
-    const { sheets, dateSystem } = await readXlsx(bytes, { readStyles: true, range: RANGE });
+    const { sheets, dateSystem } = await readXlsx(withFlatRowsHidden(parts) ?? bytes, {
+      readStyles: true,
+      range: RANGE,
+    });
     const main = new TextDecoder().decode(parts.find(({ name }) => name === "xl/workbook.xml")!.bytes);
     const settings = { is1904: dateSystem === "1904", isUncalculated: UNCALCULATED.test(main) };
     const offered = sheets.flatMap((sheet) => {
@@ -70,6 +76,23 @@ export async function sheetsOf(bytes: Uint8Array): Promise<Map<string, { bytes: 
     if (error instanceof Unusable) throw error;
     throw new Unusable(t("the workbook is damaged. Open it in your spreadsheet, and save it again"));
   }
+}
+
+/** The workbook with those rows hidden that are too low to be read, if it has any. The reader passes on only some heights. */
+function withFlatRowsHidden(parts: { name: string; bytes: Uint8Array }[]): Uint8Array | undefined {
+  let hasAny = false;
+  const marked = parts.map(({ name, bytes }) => {
+    if (!name.endsWith(".xml")) return [name, bytes];
+    const xml = new TextDecoder().decode(bytes);
+    const usual = /<(?:\w+:)?sheetFormatPr\s[^<>]*?\bdefaultRowHeight=["']([^"']*)/.exec(xml)?.[1];
+    const mark = (row: string, opening: string, attributes: string) => {
+      if (!(parseFloat(/\sht=["']([^"']*)/.exec(attributes)?.[1] ?? usual ?? "") < LEAST_HEIGHT)) return row;
+      hasAny = true;
+      return `${opening} hidden="1"${attributes.replace(/\shidden=["']\w*["']/, "")}`;
+    };
+    return [name, new TextEncoder().encode(xml.replace(/(<(?:\w+:)?row)\b([^<>]*)/g, mark))];
+  });
+  return hasAny ? zipSync(Object.fromEntries(marked), { level: 0 }) : undefined;
 }
 
 /** Down to the last row that has any. */
@@ -105,9 +128,7 @@ function marksOf(sheet: Sheet): Omit<Marks, "merged"> {
     const mark = markOf(cell);
     if (mark) cells.set(column, (cells.get(column) ?? new Map()).set(row + 1, mark));
   }
-  const hidden = new Set(
-    [...(sheet.rowDefs ?? [])].filter(([, it]) => it.hidden || it.height! < 2).map(([row]) => row + 1),
-  );
+  const hidden = new Set([...(sheet.rowDefs ?? [])].filter(([, it]) => it.hidden).map(([row]) => row + 1));
   // A scale shades every cell by its size, and so marks none.
   const rules =
     sheet.conditionalRules?.filter(({ type }) => !["colorScale", "dataBar", "iconSet"].includes(type)) ?? [];

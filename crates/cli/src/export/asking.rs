@@ -98,6 +98,11 @@ fn choice(ambiguity: &Ambiguity) -> String {
             "Your spreadsheet has stored a date as {sample} (after a year, the month comes first). If it took the days that you typed \
              for months, give --set dates_swapped=yes, and otherwise --set dates_swapped=no"
         ),
+        Ambiguity::Night { row, sample } => format!(
+            "Row {row} starts at {sample:.40}, next to an evening's trip of the same date. If such trips were after midnight, \
+             on the day after their date, give --set next_day=yes, and otherwise --set next_day=no. Any that were \
+             sent before keep their date until you withdraw them"
+        ),
         Ambiguity::Unit { field, column, sample } => {
             let (question, units): (_, &[&str]) = match field.rsplit('_').next() {
                 Some("at" | "on") => (

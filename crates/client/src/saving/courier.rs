@@ -201,7 +201,8 @@ impl Courier {
             tokio::select! {
                 biased;
                 outcome = self.save(partition, &committee, driver, &trips, &file, overlaps) => {
-                    let rivals = file.iter().zip(driver.sift(&file, overlaps)).filter(|it| matches!(it.1, Standing::Rival(_)));
+                    let standings = driver.sift(&replica.current().state, &file, overlaps);
+                    let rivals = file.iter().zip(standings).filter(|it| matches!(it.1, Standing::Rival(_)));
                     driver.above.extend(file.iter().map(|it| it.tag).filter(|_| *overlaps != Overlaps::Unattended));
                     return Ok((outcome?, rivals.map(|it| it.0.index).collect()));
                 }
@@ -240,7 +241,7 @@ impl Courier {
                 self.secure(driver, Secured { era: current.state.era(), position: current.state.position() }).await;
                 return Err(ContributeError::Refused(Refusal::Revoked));
             }
-            let standings = driver.sift(file, overlaps);
+            let standings = driver.sift(&current.state, file, overlaps);
             let doubtful = file.iter().zip(&standings).filter(|it| matches!(it.1, Standing::Doubtful(_)));
             let doubtful = Vec::from_iter(doubtful.map(|it| it.0.index));
             if !doubtful.is_empty() {

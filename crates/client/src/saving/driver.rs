@@ -9,12 +9,12 @@ use std::collections::{HashMap, HashSet};
 use bytes::Bytes;
 use chrono::NaiveDateTime;
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Enrolment, Era, Exclusions, Partition, Position, State};
+use ledgerline_ledger::{Enrolment, Era, Exclusions, Partition, Position, Rules, State};
 use ledgerline_query::{Origin, Schema, Trip};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
 use super::missing::missing;
-use super::sifting::{Overlaps, Sent, Standing, sift};
+use super::sifting::{Overlaps, Sent, Standing, sift, with_former_tags};
 use super::tag::{Tag, tag};
 use super::{Filing, TAG_BYTES};
 
@@ -92,15 +92,15 @@ impl Driver {
     pub(super) fn tag_file<'a>(
         &self,
         schema: &Schema,
-        trips: &[Trip],
+        trips: &'a [Trip],
         origin: &'a Origin,
     ) -> (Vec<Sent<'a>>, Vec<(Tag, Trip)>) {
         let mut seen = HashSet::new();
-        let tagged = |(index, given): (usize, &Trip)| {
+        let tagged = |(index, given): (usize, &'a Trip)| {
             let trip = Trip { started_at: given.started_at.in_whole_seconds(), ..given.clone() };
             let tag = self.tag(schema, &trip, origin, index);
             let former_tag = (trip != *given).then(|| self.tag(schema, given, origin, index));
-            let sent = Sent { index, tag, former_tag, traits: origin.traits(index) };
+            let sent = Sent { index, trip: given, tag, former_tag, traits: origin.traits(index) };
             seen.insert((tag, trip.clone())).then_some((sent, (tag, trip)))
         };
         trips.iter().enumerate().filter_map(tagged).unzip()
@@ -112,8 +112,9 @@ impl Driver {
     }
 
     /// Which of a file's trips are new.
-    pub(super) fn sift(&self, file: &[Sent], overlaps: &Overlaps) -> Vec<Standing<Position>> {
-        sift(&self.saved, &self.above, file, overlaps)
+    pub(super) fn sift(&self, state: &State, file: &[Sent], overlaps: &Overlaps) -> Vec<Standing<Position>> {
+        let former = self.saved.iter().filter(|(_, at)| state.rules_at(**at) < Rules(3)).map(|(tag, _)| tag);
+        sift(&self.saved, &self.above, &with_former_tags(&self.tagging, former, file), overlaps)
     }
 
     /// The tags of an upload of `rows` rows, as its papers have them.

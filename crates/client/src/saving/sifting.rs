@@ -1,14 +1,18 @@
 //! Which of a file's trips are new, by their [tags](super::tag) and those that the driver has saved.
 
+mod fractions;
 mod moving;
+mod rereading;
 
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 
 use chrono::{DateTime, Datelike, Timelike, Weekday};
-use ledgerline_query::Traits;
+use ledgerline_query::{Traits, Trip};
 
-use self::moving::{moved, reordered};
+pub(super) use self::fractions::with_former_tags;
+use self::moving::moved;
+use self::rereading::reread;
 use super::tag::{Tag, Work};
 
 pub(super) const DAY_S: i64 = 86_400;
@@ -16,6 +20,8 @@ pub(super) const DAY_S: i64 = 86_400;
 const REACH_S: i64 = 2 * DAY_S;
 /// How far off a time in a driver's notes may be.
 const ROUNDING_S: i64 = 5 * 60;
+/// So many trips do not come again by chance, each at its time of day and with its figures.
+const NO_CHANCE: usize = 3;
 
 /// What to do with a trip that differs from every saved one, and yet may be the same work as one of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,8 +36,11 @@ pub enum Overlaps {
 }
 
 /// One trip of a file.
+#[derive(Clone, Copy)]
 pub(super) struct Sent<'a> {
     pub index: usize,
+    /// As the file has it.
+    pub trip: &'a Trip,
     pub tag: Tag,
     /// The first two releases hashed a start with its fraction of a second.
     pub former_tag: Option<Tag>,
@@ -88,9 +97,11 @@ pub(super) fn sift<P: Copy + Ord + Hash>(
         others.retain(|(other, _)| !other.is_plain());
     }
     others.sort_by_key(|(other, _)| other.start());
-    let unsaved = Vec::from_iter(file.iter().filter(|it| is_attended && place_of(it).is_none()));
+    // The trips that the driver vouches for are signs against the rest, even once they are saved.
+    let is_vouched = |sent: &Sent| matches!(overlaps, Overlaps::Others(told) if told.contains(&sent.index));
+    let unsaved = Vec::from_iter(file.iter().filter(|it| is_attended && (is_vouched(it) || place_of(it).is_none())));
     let mut moved = moved(&unsaved, &others, &repeated.values().copied().collect());
-    moved.extend(reordered(&unsaved, &others));
+    moved.extend(reread(&unsaved, &others));
     let is_loose = is_attended || others.iter().any(|(other, _)| other.is_export());
 
     let standing = |sent: &Sent| {
@@ -103,7 +114,7 @@ pub(super) fn sift<P: Copy + Ord + Hash>(
         let near = later.take_while(|(other, _)| other.start() <= work.start() + reach);
         let closest = near.filter_map(|&(other, place)| against(sent, other, place, is_attended)).min();
         match (closest.or(moved.get(&sent.index).copied().map(Standing::Doubtful)), overlaps) {
-            (_, Overlaps::Others(told)) if told.contains(&sent.index) => Standing::New,
+            _ if is_vouched(sent) => Standing::New,
             (Some(Standing::Doubtful(place)), Overlaps::Others(_) | Overlaps::Unattended) => Standing::Rival(place),
             (standing, _) => standing.unwrap_or(Standing::New),
         }
@@ -126,7 +137,8 @@ fn against<P>(sent: &Sent, other: Work, place: P, is_attended: bool) -> Option<S
         let is_at_once = instants.map_or(work.start() == other.start(), |(a, b)| a == b);
         let is_equal = instants.is_none() && work.digest() == other.digest();
         let is_it = is_at_once && (has_same_amounts || work.span() == other.span());
-        (is_at_once && (is_attended || is_equal) || is_alike_at_once, is_it)
+        let is_rezoned = is_attended && work.start() == other.start() && starts_alike(work, other);
+        (is_at_once && (is_attended || is_equal) || is_alike_at_once || is_rezoned, is_it)
     } else {
         let shared = work.end().min(other.end()) - work.start().max(other.start());
         // Two merged trips can have a leg in common, though it is a small part of either. It ends within both, so the

@@ -24,15 +24,21 @@ pub(super) fn tag(key: &Seed, schema: &Schema, trip: &Trip, origin: &Origin, ind
     let (kind, span) = exported
         .map_or((0, trip.duration_s), |it| (if it.is_platform_told { EXPORT | TOLD } else { EXPORT }, it.span_s));
     let offset = if *origin == Origin::Zoneless { NO_OFFSET } else { trip.started_at.offset_minutes() };
-    let stored = Trip { started_at: trip.started_at.without_offset(), ..trip.clone() };
     let mut tag = [kind | platform; TAG_BYTES];
     tag[1..5].copy_from_slice(&(trip.started_at.local().and_utc().timestamp() as u32).to_le_bytes());
     tag[5..7].copy_from_slice(&(span.clamp(1, u16::MAX.into()) as u16).to_le_bytes());
     tag[7] = exported.and_then(|it| it.shortest_leg_s).map_or(0, |leg| leg.div_ceil(60).clamp(1, 255) as u8);
     tag[8..10].copy_from_slice(&Digest::of("trip's amounts", &(key, trip.distance_m, trip.base_pay_cents)).0[..2]);
-    tag[10..14].copy_from_slice(&Digest::of("trip's tag", &(key, stored)).0[..4]);
+    tag[10..14].copy_from_slice(&digest(key, trip));
     tag[14..].copy_from_slice(&offset.to_le_bytes());
     tag
+}
+
+/// A tag's hash of the whole trip.
+pub(super) fn digest(key: &Seed, trip: &Trip) -> [u8; 4] {
+    let stored = Trip { started_at: trip.started_at.without_offset(), ..trip.clone() };
+    let [a, b, c, d, ..] = Digest::of("trip's tag", &(key, stored)).0;
+    [a, b, c, d]
 }
 
 /// What a tag says.
@@ -96,5 +102,12 @@ impl Work<'_> {
         identity[0] = self.platform();
         identity[5..8].fill(0);
         identity
+    }
+
+    /// That without the hash of the whole trip.
+    pub fn outline(self) -> Tag {
+        let mut outline = self.identity();
+        outline[10..14].fill(0);
+        outline
     }
 }

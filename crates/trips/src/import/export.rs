@@ -8,8 +8,8 @@ use super::uber::{self, Sums};
 use super::unpacking::Unpacked;
 use super::words::is_completed;
 use super::{
-    ImportError, Place, Question, Recipe, Skipped, Source, Table, layout, marks, remarks, swapped_dates, twelve_hours,
-    unused,
+    ImportError, Place, Question, Recipe, Skipped, Source, Table, layout, marks, nights, remarks, swapped_dates,
+    twelve_hours, unused,
 };
 
 /// A file's name, and what it holds.
@@ -40,6 +40,8 @@ pub enum Ambiguity<'a> {
     Clock(Option<&'a str>),
     /// Whether a spreadsheet has taken days for months.
     Swapped(&'a str),
+    /// Whether a start is on the day after its date.
+    Night { row: usize, sample: &'a str },
 }
 
 /// The rides or deliveries that make one row.
@@ -157,6 +159,8 @@ impl Export {
         }
         let swapped = swapped_dates::example(table, recipe).filter(|_| recipe.answer("dates_swapped").is_none());
         found.extend(swapped.map(Ambiguity::Swapped));
+        let night = nights::past_midnight(table, recipe).pop_first().filter(|_| recipe.answer("next_day").is_none());
+        found.extend(night.map(|(row, sample)| Ambiguity::Night { row, sample }));
         found
     }
 

@@ -66,14 +66,16 @@ pub fn guess(table: &Table, mut recipe: Recipe) -> Recipe {
 
 /// The recipe with every other column of tips or incentives, if the table's own totals bear that out.
 fn with_parts_of_total(table: &Table, recipe: &Recipe, free: &[&String]) -> Option<Recipe> {
-    let mut fuller = recipe.clone();
+    let (mut fuller, mut parts) = (recipe.clone(), Vec::new());
     for column in free.iter().filter(|it| !is_rate(it)) {
         let field = if says(column, "tip_cents") { "tip_cents" } else { "bonus_cents" };
         if says(column, "tip_cents") || says(column, "incentive") {
-            fuller.add(field, Source::of(table, field, column));
+            let part = Source::of(table, field, column);
+            fuller.add(field, part.clone());
+            parts.extend(table.filled(column).iter().any(|it| !looks(it, "zero")).then_some(part));
         }
     }
-    totals::all_add_up(table, &fuller).then_some(fuller)
+    (!parts.is_empty() && parts.iter().all(|it| totals::show_apart(table, &fuller, it))).then_some(fuller)
 }
 
 /// These stay, whatever the driver then says of the currency.

@@ -12,10 +12,12 @@ mod guess;
 mod layout;
 mod left_out;
 mod marks;
+mod nights;
 mod offsets;
 mod plausible;
 mod recipe;
 mod remarks;
+mod rereadings;
 mod row;
 mod source;
 mod sums;
@@ -211,6 +213,9 @@ fn read_rows(export: &Export, schema: &Schema) -> Result<(Imported, Vec<Doubt>),
     let Export { table, recipe, skipped, payments, spans, .. } = export;
     let mut recipe = recipe.clone();
     recipe.is_overruled = totals::overrule(table, &recipe);
+    if recipe.answer("next_day") == Some(true) {
+        recipe.next_day_rows = nights::past_midnight(table, &recipe).into_keys().collect();
+    }
     let recipe = &recipe;
     let read = Vec::from_iter(table.rows.iter().map(|row| RowReader { table, row, recipe }.trip(schema)));
     let readable = table.rows.iter().zip(&read).filter_map(|(row, trip)| Some((row, trip.as_ref().ok()?)));
@@ -242,7 +247,7 @@ fn read_rows(export: &Export, schema: &Schema) -> Result<(Imported, Vec<Doubt>),
             }
         }
     }
-    let traits = |(&index, trip)| traits(export, schema, index, trip);
+    let traits = |(&index, trip)| traits(export, recipe, schema, index, trip);
     imported.origin = Origin::Export { traits: used.iter().zip(&imported.trips).map(traits).collect() };
     imported.skipped.sort_by(|a, b| a.place.cmp(&b.place));
     imported.payments = payments
@@ -252,16 +257,19 @@ fn read_rows(export: &Export, schema: &Schema) -> Result<(Imported, Vec<Doubt>),
 }
 
 /// A trip that rests on the driver's word may come again with another word, and so is known by its time, as an export's is.
-fn traits(export: &Export, schema: &Schema, index: usize, trip: &Trip) -> Option<Traits> {
-    let Export { table, recipe, spans, untold, .. } = export;
+fn traits(export: &Export, recipe: &Recipe, schema: &Schema, index: usize, trip: &Trip) -> Option<Traits> {
+    let Export { table, spans, untold, .. } = export;
     let stated = RowReader { table, row: &table.rows[index], recipe: untold };
+    let told = RowReader { recipe, ..stated };
     let span = spans.as_ref().map(|spans| &spans[index]);
     (!recipe.own_columns || stated.trip(schema).as_ref() != Ok(trip)).then(|| Traits {
         span_s: span.map_or(trip.duration_s, |it| it.seconds),
         shortest_leg_s: span.and_then(|it| it.shortest_leg_s),
         is_platform_told: stated.platform(schema) != Some(&trip.platform),
         is_typed: recipe.guessed,
-        other_starts: RowReader { recipe, ..stated }.other_starts(trip.started_at),
+        other_starts: told.other_starts(trip.started_at),
+        rereadings: rereadings::rereadings(&told, trip.started_at.local()),
+        is_day_told: recipe.day(table, told.row).is_empty(),
     })
 }
 

@@ -1,6 +1,6 @@
 //! Where each field of a trip is to be found in some kind of export.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 
@@ -8,7 +8,7 @@ use super::clock::{Order, date_in, is_dateless};
 use super::guess::{currency_checks, date_order, guess};
 use super::table::Row;
 use super::words::{looks, most, says};
-use super::{ImportError, Source, Table, embedded, offsets, swapped_dates, totals, twelve_hours};
+use super::{ImportError, Source, Table, embedded, nights, offsets, swapped_dates, totals, twelve_hours};
 use crate::columns::{COLUMNS, STARTED_AT};
 
 /// The first whose marks a table has is taken.
@@ -19,8 +19,16 @@ const MARKED: [&str; 2] = [include_str!("../../recipes/canonical.json"), include
 /// was completed; and all that it earned, as a check.
 const OPTIONAL: [&str; 5] = ["started_on", "ended_at", "added_s", "status", "total_cents"];
 /// What a driver may have to answer of the whole table.
-const ANSWERS: [&str; 7] =
-    ["pay_has_tips", "pay_has_bonus", "rows_are_trips", "clock", "dates_swapped", "real_trips", "leave_out"];
+const ANSWERS: [&str; 8] = [
+    "pay_has_tips",
+    "pay_has_bonus",
+    "rows_are_trips",
+    "clock",
+    "dates_swapped",
+    "next_day",
+    "real_trips",
+    "leave_out",
+];
 
 pub(super) const NOT_DOLLARS: &str = "the pay is not in US dollars";
 
@@ -62,6 +70,9 @@ pub struct Recipe {
     /// Whether its table's totals outrank the driver's word on what the pay includes.
     #[serde(skip)]
     pub(super) is_overruled: bool,
+    /// The rows that the driver says began on the day after their date.
+    #[serde(skip)]
+    pub(super) next_day_rows: BTreeSet<usize>,
     /// By the field's name.
     pub fields: BTreeMap<String, Source>,
     /// The cooperative's names for the file's cities, platforms and services, where they differ.
@@ -198,14 +209,17 @@ impl Recipe {
     /// The questions of yes or no that matter and are not settled, or whose answer is neither.
     fn open_answers(&self, table: &Table) -> Vec<&'static str> {
         let pay_says = |what| self.column("base_pay_cents").is_some_and(|it| says(it, what));
-        let is_bare = !self.guessed || pay_says("base") && !pay_says("inclusive") || totals::all_add_up(table, self);
+        let is_bare = !self.guessed || pay_says("base") && !pay_says("inclusive");
         let may_include = |field| {
-            !is_bare && self.column(field).is_some_and(|it| table.filled(it).iter().any(|cell| !looks(cell, "zero")))
+            !is_bare
+                && self.column(field).is_some_and(|it| table.filled(it).iter().any(|cell| !looks(cell, "zero")))
+                && !totals::show_apart(table, self, &self.fields[field])
         };
         let asked = [
             ("pay_has_tips", may_include("tip_cents")),
             ("pay_has_bonus", may_include("bonus_cents")),
             ("dates_swapped", swapped_dates::example(table, self).is_some()),
+            ("next_day", !nights::past_midnight(table, self).is_empty()),
             ("rows_are_trips", false),
         ];
         let is_open = |&(name, matters): &(&str, bool)| (matters || self.has(name)) && self.answer(name).is_none();

@@ -171,8 +171,22 @@ impl RowReader<'_> {
         if agrees { Ok(()) } else { Err(format!("\"{text}\" is not on the date of its row, {date}")) }
     }
 
-    /// A time, on the row's date unless it has its own.
+    /// One of the row's times, on the day that the driver means.
     fn moment(&self, text: &str, source: &Source) -> Result<Timestamp, String> {
+        let written = self.as_written(text, source)?;
+        if self.is_of_next_day() { self.day_after(written) } else { Ok(written) }
+    }
+
+    fn is_of_next_day(&self) -> bool {
+        self.recipe.next_day_rows.contains(&self.row.place.row)
+    }
+
+    fn day_after(&self, time: Timestamp) -> Result<Timestamp, String> {
+        self.time(&format!("{:?}", time.local() + Days::new(1)), &Source::default(), None)
+    }
+
+    /// A time, on the row's date unless it has its own.
+    fn as_written(&self, text: &str, source: &Source) -> Result<Timestamp, String> {
         let text = &as_meant(self.recipe, text);
         let text = &first_hour(self.recipe).map_or(text.into(), |first| from_hour(text, first));
         let utc = self.filled(source.utc_column.as_ref());
@@ -246,7 +260,9 @@ impl RowReader<'_> {
         let since =
             |text: &str| self.time(text, source, None).map(|time| u128::try_from(seconds(time) - seconds(start)).ok());
         let (date, is_dated) = (start.local().date(), !is_dateless(end));
-        let length = if is_dated {
+        let length = if is_dated && self.recipe.answer("next_day") == Some(true) && since(end)?.is_none() {
+            since(&self.day_after(self.time(end, source, None)?)?.to_string())?.filter(|&it| it < HALF_DAY_S)
+        } else if is_dated {
             since(end)?
         } else if let Some(length) = since(&format!("{date} {end}"))? {
             Some(length)

@@ -29,9 +29,11 @@ pub fn adds_up(table: &Table, recipe: &Recipe, row: &Row) -> Option<bool> {
     Some((parts.sum::<Option<i128>>()? - total).abs() <= SLACK_CENTS)
 }
 
-/// Whether some rows show that, and none shows otherwise.
-pub fn all_add_up(table: &Table, recipe: &Recipe) -> bool {
-    table.rows.iter().filter_map(|row| adds_up(table, recipe, row)).min() == Some(true)
+/// Whether that shows a column to come on top of the pay: some row with an amount in it adds up, and no row fails to.
+pub fn show_apart(table: &Table, recipe: &Recipe, part: &Source) -> bool {
+    let sums = Vec::from_iter(table.rows.iter().filter_map(|row| Some((row, adds_up(table, recipe, row)?))));
+    let has_amount = |row| part.term(table, row, "cents").is_ok_and(|it| it.abs() > SLACK_CENTS);
+    sums.iter().all(|it| it.1) && sums.iter().any(|it| has_amount(it.0))
 }
 
 /// Whether some row shows that, and no ignored amount could square its total with the driver's word that the pay includes more.
@@ -52,9 +54,9 @@ fn is_cash(part: &Source) -> bool {
 pub fn check_included(table: &Table, recipe: &Recipe) -> Result<(), ImportError> {
     for (field, question) in INCLUDED {
         let mut added = recipe.fields.get(field).filter(|it| it.column.is_none()).into_iter().flat_map(|it| &it.plus);
-        if let Some(column) = added.find(|it| !is_cash(it)).and_then(|it| it.column.clone())
-            && recipe.answer(question) == Some(true)
-            && !all_add_up(table, recipe)
+        if recipe.answer(question) == Some(true)
+            && let Some(part) = added.find(|it| !is_cash(it) && !show_apart(table, recipe, it))
+            && let Some(column) = part.column.clone()
         {
             return Err(ImportError::MayBeIncluded { column, field, question });
         }

@@ -8,10 +8,15 @@ use super::clock::time_of_day;
 use super::words::looks;
 use super::{Recipe, Table, pattern};
 
-const NOON_S: i64 = 12 * 3600;
+pub const NOON_S: i64 = 12 * 3600;
 
 static BARE: LazyLock<Regex> = LazyLock::new(|| pattern(r"(^| )(0?[1-9]|1[0-2])(:\d\d?){1,2}$"));
 static ANSWER: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(?:from-([1-9]|1[0-2]))?([ap])m$"));
+
+/// Whether the driver's word on the clock bears on a time.
+pub fn is_bare(text: &str) -> bool {
+    BARE.is_match(text)
+}
 
 /// The first of the twelve hours in which the driver says that such times lie.
 pub fn first_hour(recipe: &Recipe) -> Option<u32> {

@@ -12,6 +12,9 @@ use super::marks::{Mark, Marks};
 /// These shade every cell by its size, and so mark none.
 const SCALES: [&str; 3] = ["colorScale", "dataBar", "iconSet"];
 
+/// No text can be read in a row of fewer points.
+const LEAST_HEIGHT: f64 = 6.0;
+
 /// The name by which the text between elements is visited, and of its one attribute.
 const TEXT: &str = "#text";
 
@@ -82,7 +85,7 @@ fn comments_of(workbook: &[u8], sheet: &str) -> Option<String> {
 
 /// Adds the hidden rows, the comments and the conditional formats of the sheet at an index.
 pub fn add_marks(workbook: &[u8], sheet: usize, marks: &mut Marks) -> Option<()> {
-    let (mut row, mut ranges) = (0, String::new());
+    let (mut row, mut ranges, mut usual_height) = (0, String::new(), LEAST_HEIGHT);
     let rows_of = |range: &str| {
         let number = |cell: &str| cell.trim_start_matches(|it: char| !it.is_ascii_digit()).parse().ok();
         let (first, last) = range.split_once(':').unwrap_or((range, range));
@@ -93,11 +96,12 @@ pub fn add_marks(workbook: &[u8], sheet: usize, marks: &mut Marks) -> Option<()>
         visit(workbook, &comments, &["comment"], |_, it| _ = marks.noted.insert(*rows_of(it.get("ref")).start()))?;
     }
     add_cell_marks(workbook, &part, marks)?;
-    visit(workbook, &part, &["row", "conditionalFormatting", "cfRule"], |name, it| match name {
+    visit(workbook, &part, &["sheetFormatPr", "row", "conditionalFormatting", "cfRule"], |name, it| match name {
+        "sheetFormatPr" => usual_height = it.get("defaultRowHeight").parse().unwrap_or(usual_height),
         "row" => {
             row = it.get("r").parse().unwrap_or(row + 1);
             marks.hidden.extend(
-                (it.is_set("hidden") || it.get("ht").parse().is_ok_and(|points: f64| points < 2.0)).then_some(row),
+                (it.is_set("hidden") || it.get("ht").parse().unwrap_or(usual_height) < LEAST_HEIGHT).then_some(row),
             );
         }
         "conditionalFormatting" => ranges = it.get("sqref").into(),

@@ -5,11 +5,9 @@ use std::hash::Hash;
 
 use chrono::{DateTime, Datelike};
 
-use super::{DAY_S, Sent};
+use super::{DAY_S, NO_CHANCE, Sent};
 use crate::saving::tag::Work;
 
-/// So many trips do not come again by chance, each at its time of day and with its length and amounts.
-const NO_CHANCE: usize = 3;
 /// So many that are alike, at one time of day, are a habit.
 const ROUTINE: usize = 3;
 
@@ -19,6 +17,8 @@ enum Kept {
     /// The hour and the minute on a clock of twelve hours.
     Dial,
     TimeOfDay,
+    /// The minute and the second, which no other offset changes.
+    Minute,
     Date,
     AllButTheYear,
     Nothing,
@@ -30,6 +30,7 @@ impl Kept {
         match self {
             Self::Dial => work.start() % (DAY_S / 2),
             Self::TimeOfDay => work.start() % DAY_S,
+            Self::Minute => work.start() % 1800,
             Self::Date => work.start() / DAY_S,
             Self::AllButTheYear => i64::from(32 * date.month() + date.day()) * DAY_S + work.start() % DAY_S,
             Self::Nothing => 0,
@@ -45,14 +46,16 @@ pub(super) fn moved<P: Copy + Ord + Hash>(
     resent: &HashSet<P>,
 ) -> HashMap<usize, P> {
     let mut found = HashMap::new();
-    for kept in [Kept::Nothing, Kept::Date, Kept::TimeOfDay, Kept::Dial, Kept::AllButTheYear] {
+    for kept in [Kept::Nothing, Kept::Minute, Kept::Date, Kept::TimeOfDay, Kept::Dial, Kept::AllButTheYear] {
         let key = |it: Work| (it.platform(), it.amounts(), it.span(), kept.of(it));
         let mut alike = HashMap::<_, (Vec<_>, Vec<_>)>::new();
         unsaved.iter().for_each(|sent| alike.entry(key(Work(&sent.tag))).or_default().0.push(sent));
         for other in others.iter().take_while(|_| !unsaved.is_empty()) {
             alike.entry(key(other.0)).and_modify(|it| it.1.push(other));
         }
-        let pairs = alike.values().filter(|(new, old)| new.len() == 1 && old.len() == 1).count();
+        let pairs = alike.values().filter(|(new, old)| new.len() == 1 && old.len() == 1);
+        let pairs = Vec::from_iter(pairs.map(|(new, old)| [Work(&new[0].tag).start(), old[0].0.start()]));
+        let (are_rezoned, pairs) = (are_rezoned(&pairs), pairs.len());
         for (new, old) in alike.values().filter(|(_, old)| !old.is_empty()) {
             let [starts, saved]: [BTreeSet<_>; 2] =
                 [new.iter().map(|it| Work(&it.tag).start()).collect(), old.iter().map(|it| it.0.start()).collect()];
@@ -71,6 +74,7 @@ pub(super) fn moved<P: Copy + Ord + Hash>(
                             let is_other_half = [-1, 1].iter().any(|it| saved.contains(&(start + it * DAY_S / 2)));
                             is_pair && is_noted_within(1) || is_typed && is_other_half
                         }
+                        Kept::Minute => is_pair && !is_typed && are_rezoned,
                         Kept::Date if is_typed => is_pair || are_no_more && are_apart,
                         Kept::Date => is_pair && pairs > 1,
                         Kept::TimeOfDay if is_typed => are_no_more && old.len() < ROUTINE,
@@ -86,6 +90,13 @@ pub(super) fn moved<P: Copy + Ord + Hash>(
     found
 }
 
+/// Whether a program's starts, each beside a saved one in the same minute of another hour, are hardly so by a timetable.
+/// They are timed to the second, or several have moved by under a day.
+fn are_rezoned(pairs: &[[i64; 2]]) -> bool {
+    2 * pairs.iter().filter(|[new, _]| new % 60 != 0).count() > pairs.len()
+        || pairs.iter().filter(|[new, old]| (1..DAY_S).contains(&(new - old).abs())).count() > 1
+}
+
 /// The seconds, under a day's, by which all the starts of the smaller set have moved. Those of notes must be several. A program
 /// may write equal trips at even steps, so its starts must all have moved by twelve hours.
 fn shift(new: &BTreeSet<i64>, old: &BTreeSet<i64>, are_typed: bool) -> Option<i64> {
@@ -94,26 +105,4 @@ fn shift(new: &BTreeSet<i64>, old: &BTreeSet<i64>, are_typed: bool) -> Option<i6
     let may_be = |by: &i64| are_typed && few.len() > 1 || by.abs() == DAY_S / 2 && few.len() == many.len();
     let mut shifts = many.range(first - DAY_S + 1..first + DAY_S).map(|it| it - first).filter(may_be);
     shifts.find(|by| few.iter().rev().all(|it| many.contains(&(it + by)))).map(|by| sign * by)
-}
-
-/// The trips that are saved ones with the numbers of their dates in another order, each with that one's place. A routine has
-/// a few such pairs too, so they must be most of the new trips, or most of what the file lacks of the uploads that have them.
-pub(super) fn reordered<P: Copy + Ord + Hash>(unsaved: &[&Sent], others: &[(Work, P)]) -> Vec<(usize, P)> {
-    if unsaved.is_empty() {
-        return Vec::new();
-    }
-    let key = |it: Work| {
-        let date = DateTime::from_timestamp(it.start(), 0).unwrap_or_default();
-        let mut numbers = [date.year().unsigned_abs() % 100, date.month(), date.day()];
-        numbers.sort_unstable();
-        (it.platform(), it.amounts(), it.span(), it.start() % DAY_S, numbers)
-    };
-    let mut alike = HashMap::<_, Vec<_>>::new();
-    others.iter().for_each(|other| alike.entry(key(other.0)).or_default().push(other));
-    let place =
-        |work: Work| alike.get(&key(work))?.iter().filter(|it| it.0.start() != work.start()).map(|it| it.1).min();
-    let found = Vec::from_iter(unsaved.iter().filter_map(|it| Some((it.index, place(Work(&it.tag))?))));
-    let uploads = HashSet::<_>::from_iter(found.iter().map(|it| it.1));
-    let lacked = others.iter().filter(|(_, place)| uploads.contains(place)).count();
-    if 2 * found.len() > lacked.min(unsaved.len()) { found } else { Vec::new() }
 }

@@ -6,9 +6,10 @@ use ledgerline_sharing::Seed;
 use super::*;
 use crate::saving::tag::tag;
 
-fn tagged(offset: &str, tip_cents: u32, origin: Origin) -> Tag {
-    let schema = Schema::new(vec!["boston".into()], vec!["lyft".into()]).unwrap();
-    let trip = Trip {
+const KEY: Seed = Seed([1; 32]);
+
+fn trip(offset: &str, tip_cents: u32) -> Trip {
+    Trip {
         started_at: format!("2024-03-01T17:30:00{offset}").parse().unwrap(),
         city: "boston".into(),
         platform: "lyft".into(),
@@ -21,15 +22,23 @@ fn tagged(offset: &str, tip_cents: u32, origin: Origin) -> Tag {
         bonus_cents: 0,
         rider_fare_cents: None,
         surge_pct: 100,
-    };
-    tag(&Seed([1; 32]), &schema, &trip, &origin, 0)
+    }
+}
+
+fn tagged(offset: &str, tip_cents: u32, origin: Origin) -> Tag {
+    tag_of(&trip(offset, tip_cents), origin)
+}
+
+fn tag_of(trip: &Trip, origin: Origin) -> Tag {
+    let schema = Schema::new(vec!["boston".into()], vec!["lyft".into(), "uber".into()]).unwrap();
+    tag(&KEY, &schema, trip, &origin, 0)
 }
 
 fn standing(saved: Tag, tag: Tag, overlaps: Overlaps) -> Standing<u8> {
     sift(
         &HashMap::from([(saved, 7)]),
         &HashSet::new(),
-        &[Sent { index: 0, tag, former_tag: None, traits: None }],
+        &[Sent { index: 0, trip: &trip("Z", 0), tag, former_tag: None, traits: None }],
         &overlaps,
     )[0]
 }
@@ -67,14 +76,23 @@ fn a_driver_is_asked_about_a_trip_whose_offset_is_corrected() {
     assert_eq!(standing(saved, corrected, Overlaps::Ask), Standing::Doubtful(7));
 }
 
+/// How a load finds a trip that an earlier release saved, by how each one's start ends and by its tip.
+fn standing_to_former(saved: &str, sent: &str, tip_cents: u32) -> Standing<u8> {
+    let [saved, former, tag] =
+        [(saved, 0), (sent, tip_cents), ("Z", tip_cents)].map(|(end, tip)| tagged(end, tip, Origin::Columns));
+    let file = [Sent { index: 0, trip: &trip(sent, tip_cents), tag, former_tag: Some(former), traits: None }];
+    let file = with_former_tags(&KEY, [saved].iter(), &file);
+    sift(&HashMap::from([(saved, 7)]), &HashSet::new(), &file, &Overlaps::Unattended)[0]
+}
+
 #[test]
 fn a_trip_that_an_earlier_release_tagged_with_its_fraction_of_a_second_is_known_again() {
-    let [former, tag] = [".250-05:00", "-05:00"].map(|end| tagged(end, 0, Origin::Columns));
-    let file = [Sent { index: 0, tag, former_tag: Some(former), traits: None }];
-    assert_eq!(
-        sift(&HashMap::from([(former, 7)]), &HashSet::new(), &file, &Overlaps::Unattended),
-        [Standing::Saved(7)]
-    );
+    for [saved, sent] in
+        [[".250Z"; 2], [".123456789Z"; 2], [".250Z", "Z"], [".250Z", ".3Z"], [".123456Z", ".123Z"], ["Z", ".5Z"]]
+    {
+        assert_eq!(standing_to_former(saved, sent, 0), Standing::Saved(7), "{saved} and {sent}");
+        assert_eq!(standing_to_former(saved, sent, 1), Standing::New);
+    }
 }
 
 mod open_bugs {
@@ -83,9 +101,35 @@ mod open_bugs {
     /// FL26. Its hash differs just as a late tip's would.
     #[test]
     #[should_panic(expected = "it counts twice")]
-    fn such_a_trip_is_known_to_a_load_without_its_fraction() {
-        let [former, whole] = [".250-05:00", "-05:00"].map(|end| tagged(end, 0, Origin::Columns));
-        assert_ne!(standing(former, whole, Overlaps::Unattended), Standing::New, "it counts twice");
+    fn such_a_trip_is_known_to_a_load_without_any_of_its_microseconds() {
+        assert_ne!(standing_to_former(".123456Z", "Z", 0), Standing::New, "it counts twice");
+    }
+
+    /// N9. Only a withdrawal takes the earlier reading back.
+    #[test]
+    #[should_panic(expected = "the misreading stays")]
+    fn a_better_reading_of_a_saved_trip_takes_its_place() {
+        let [misread, right] = [0, 200].map(|tip| tagged("-05:00", tip, Origin::Columns));
+        assert_ne!(standing(misread, right, Overlaps::Ask), Standing::Rival(7), "the misreading stays");
+    }
+
+    fn assert_is_noticed(corrected: &Trip) {
+        let (saved, corrected) = (tagged("Z", 0, Origin::Columns), tag_of(corrected, Origin::Columns));
+        assert_ne!(standing(saved, corrected, Overlaps::Ask), Standing::New, "it counts twice");
+    }
+
+    /// N7. A program may as well have written two equal trips.
+    #[test]
+    #[should_panic(expected = "it counts twice")]
+    fn a_lone_trip_in_our_own_columns_whose_hour_is_corrected_is_asked_about() {
+        assert_is_noticed(&Trip { started_at: "2024-03-01T18:30:00Z".parse().unwrap(), ..trip("Z", 0) });
+    }
+
+    /// U4. A driver may work for two apps at once.
+    #[test]
+    #[should_panic(expected = "it counts twice")]
+    fn a_lone_trip_whose_app_and_pay_are_corrected_in_its_file_is_asked_about() {
+        assert_is_noticed(&Trip { platform: "uber".into(), base_pay_cents: 700, ..trip("Z", 0) });
     }
 
     /// FL27.

@@ -1,0 +1,73 @@
+// One file is sent twice, with any answers about it each time. None of its trips may pass for new work.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { sift } from "../src/saving/sifting.ts";
+import { tagOf } from "../src/saving/tag.ts";
+import type { Trip } from "../src/trips/trip.ts";
+import { Dice } from "./support/dice.ts";
+import { byPage } from "./support/importers.ts";
+import { startNetwork } from "./support/network.ts";
+import { schema } from "./support/reading.ts";
+
+const LINES = ["Date,Start,Duration,Distance,Pay,Tip", "3/9/2024,11:20,20,3,10,2", "3/9/2024,12:15,25,4,12,3"];
+
+/** As the page has them, and as the command does. */
+function answers(dice: Dice) {
+  const values = {
+    clock: dice.pick(["am", "pm", "from-6pm", "24-hour"]),
+    next_day: dice.pick(["yes", "no"]),
+    pay_has_tips: dice.pick(["yes", "no"]),
+    platform: dice.pick(["uber", "lyft"]),
+    added_s: dice.pick(["0", "300"]),
+    city: "chicago",
+    service: "ride",
+    currency: "usd",
+  };
+  const zone = dice.pick(["America/Chicago", "America/Denver"]);
+  const order = dice.pick(["month-first", "day-first"]);
+  const unit = dice.pick(["miles", "km"]);
+  const said = Object.entries(values);
+  return {
+    fields: {
+      ...Object.fromEntries(said.map(([field, value]) => [field, { value }])),
+      started_at: { zone },
+      started_on: { unit: order },
+      distance_m: { unit },
+    },
+    options: [
+      ...said.map((it) => `--set=${it.join("=")}`),
+      `--timezone=${zone}`,
+      `--map=started_on=Date:${order}`,
+      `--map=distance_m=Distance:${unit}`,
+    ],
+  };
+}
+
+test("the page knows a file again, whichever answers are corrected", () => {
+  const dice = new Dice(1);
+  for (let left = 1000; left > 0; left--) {
+    const rows = 1 + dice.below(2);
+    const files = [{ name: "notes.csv", bytes: Buffer.from(LINES.slice(0, 1 + rows).join("\n")) }];
+    const said = [answers(dice).fields, answers(dice).fields];
+    const [first, second] = said.map((fields) => {
+      const trips: Trip[] = byPage({ files, fields }).trips;
+      return new Map(trips.map((trip) => [tagOf(new Uint8Array(32), schema.platforms, trip), trip]));
+    });
+    const { fresh } = sift(new Map([...first.keys()].map((tag) => [tag, 0])), second, new Set());
+    assert.deepEqual([second.size, fresh], [rows, []], JSON.stringify(said));
+  }
+});
+
+test("so does the command", async (context) => {
+  const network = await startNetwork("--nodes 4 --committee 4 --version-gap 0 --reviewers 0 --min-drivers 1");
+  context.after(() => network.stop());
+  const [dice, file] = [new Dice(2), network.write("notes.csv", LINES.join("\n"))];
+  const keys = ["01", "02", "03"].map((byte) => network.write(`${byte}.key`, `${byte.repeat(32)}\n`));
+  const sendings = keys.map(async (key) => {
+    for (const { options } of Array.from({ length: 6 }, () => answers(dice)))
+      await network.run("contribute", file, "--key", key, "--other-trips=none", ...options);
+  });
+  await Promise.all(sendings);
+  assert.deepEqual((await network.run("query", "SELECT count(*) FROM trips")).at(-1).rows, [[2 * keys.length]]);
+});
