@@ -10,7 +10,7 @@ import { byPage } from "./support/importers.ts";
 import { startNetwork } from "./support/network.ts";
 import { schema } from "./support/reading.ts";
 
-const LINES = ["Date,Start,Duration,Distance,Pay,Tip", "3/9/2024,11:20,20,3,10,2", "3/9/2024,12:15,25,4,12,3"];
+const LINES = ["Date,Start,Minutes,Distance,Pay,Tip", "3/9/2024,11:20,20,3,10,2", "3/9/2024,12:15,25,4,12,3"];
 
 /** As the page has them, and as the command does. */
 function answers(dice: Dice) {

@@ -54,7 +54,8 @@ function against(a: Sent, b: Work): "rival" | "doubtful" | undefined {
   const ifAlike = hasSameAmounts && startsAlike(a, b) ? "doubtful" : undefined;
   if (a.platform !== b.platform) return hasSameAmounts && startsTogether && (a.isTold || b.isTold) ? "rival" : ifAlike;
   if (!a.isExport && !b.isExport) {
-    if (b.instant === undefined ? a.start !== b.start : a.instant !== b.instant) return ifAlike;
+    if (b.instant === undefined ? a.start !== b.start : a.instant !== b.instant)
+      return a.start === b.start && startsAlike(a, b) ? "doubtful" : ifAlike;
     return hasSameAmounts || a.span === b.span ? "rival" : "doubtful";
   }
   const mayBeStacked = a.trip.is_typed && !hasSameAmounts && a.span !== b.span;
