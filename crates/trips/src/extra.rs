@@ -39,7 +39,8 @@ impl Extra {
             let is_total = says(heading, "total") && !is_any(&["length", "harmless", "count", "numbering"]);
             let is_money =
                 (is_total || says(heading, "money")) && !is_bare_rate(heading) && !is_any(&["label", "kind"]);
-            let is_status = says(heading, "status") && !is_any(&["count", "measure"]);
+            let is_status = (says(heading, "status") || answers_heading(heading, "yes").is_some())
+                && !is_any(&["count", "measure"]);
             let is_undone = heads_undone(heading) && !says(heading, "no_money");
             let is_currency = says(heading, "currency");
             Self {
@@ -110,7 +111,10 @@ impl Extra {
 /// Whether it is a currency and hardly anything else. Under a heading for names or languages, ron and fr are not.
 fn is_plainly_currency(heading: &str, value: &str) -> bool {
     let is_for_names = || ["describes", "label", "named"].iter().any(|it| says(heading, it));
-    is_a_currency(value) && (!is_for_names() || looks(value, "us_money") || speaks_of_other_money(value))
+    let is_some_dollar =
+        value.strip_suffix('$').is_some_and(|it| (1..=3).contains(&it.len()) && it.chars().all(char::is_alphabetic));
+    is_some_dollar && !is_for_names()
+        || is_a_currency(value) && (!is_for_names() || looks(value, "us_money") || speaks_of_other_money(value))
 }
 
 fn is_code(value: &str) -> bool {

@@ -276,6 +276,8 @@ fn an_extra_column_that_only_resembles_a_status_or_a_currency_does_no_harm() {
         ("currency_iso", ["484", "484"]),
         ("pay_currency", ["Mexican peso", "Mexican peso"]),
         ("trinkgeld", ["", "$3.00"]),
+        ("fulfilled", ["true", "false"]),
+        ("denom", ["Mex$", "Mex$"]),
     ] {
         assert!(complaint(with_extra(column, values)).contains(column));
     }
@@ -408,4 +410,15 @@ fn lines_that_end_in_a_bare_carriage_return_are_not_taken_for_one_header() {
     }
     let noted = format!("{HEADER},\"a\r\nnote\"\r\n{ROW},\r\n");
     assert_eq!(csv(noted).unwrap().check().unwrap().rows, 1);
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// FL16. It looks like any further column of a few words, which `load` promises to pass over.
+    #[test]
+    #[should_panic(expected = "it is saved")]
+    fn a_status_in_unknown_words_refuses_a_load() {
+        assert!(with_extra("ergebnis", ["fertig", "abgebrochen"]).and_then(Reader::check).is_err(), "it is saved");
+    }
 }

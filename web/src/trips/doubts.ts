@@ -1,12 +1,13 @@
 // Rows that can be read as trips, though arithmetic or their looks speak against it: crates/trips/src/import/doubts.rs.
 
 import { t } from "../ui/language.ts";
+import { standIn } from "./amount.ts";
 import { timeOfDay } from "./clock.ts";
 import { type Field, type Recipe, saidOf, withSource } from "./recipe.ts";
 import { Reader, type Schema } from "./row.ts";
 import { cellOf, sumOf } from "./source.ts";
 import { type Summand, sumsAmong } from "./sums.ts";
-import { type Row, type Table, Unusable, attempt } from "./table.ts";
+import { type Row, type Table, Unusable, attempt, cellAt, orNaN } from "./table.ts";
 import { EARNED } from "./totals.ts";
 import { type Trip, hourlyPay, pay } from "./trip.ts";
 import { looks } from "./words.ts";
@@ -29,8 +30,11 @@ export function doubtsOf(table: Table, recipe: Recipe, schema: Schema, read: Rea
   );
   const reasons = read.map(({ row, trip }) => {
     const sign = table.signs.get(row.place.row);
-    if (!guessed)
-      return (shift_columns && shiftLength(trip, trip.service === "delivery" ? SHIFT_S / 2 : SHIFT_S)) ?? sign;
+    if (!guessed) {
+      const count = cellAt(table, row, recipe.count_column);
+      const isShort = trip.service === "delivery" || (count && orNaN(() => standIn(count, "count")) > 1);
+      return (shift_columns && shiftLength(trip, isShort ? SHIFT_S / 2 : SHIFT_S)) ?? sign;
+    }
     const isTotal = sums.has(row.place.row) || row.cells.some((it) => looks(it, "mentions_total"));
     return isTotal
       ? t("it looks like a total of other rows")

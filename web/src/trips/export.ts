@@ -62,6 +62,7 @@ export function openExport(picked: Picked[]): Export {
   const unread = zipped.filter((path) => !isWanted(path) && /^[^.]/.test(baseName(path)));
   if (tables.length + unread.length > 1)
     throw new Unusable(t("it has several tables, and is not Uber's. Choose one at a time"));
+  if (unread.length > 0) throw new Unusable(t("the zip is not Uber's. Unpack it first"));
   const [table] = tables;
   if (!table?.rows.length)
     throw new Unusable(t("it holds no table of trips. Save a spreadsheet as CSV first, in UTF-8"));

@@ -36,7 +36,7 @@ export function guess(table: Table, recipe: Recipe): Recipe {
     (it) => says(it, "zone") && most(filled(table, it), (cell) => cell.includes("/") && !cell.startsWith("Etc/")),
   );
   fields.started_at &&= { ...fields.started_at, zone_column };
-  const guessed = { ...recipe, fields, other_starts, checks: currencyChecks(table) };
+  const guessed = { ...recipe, fields, other_starts, checks: currencyChecks(table, true) };
   return withPartsOfTotal(table, guessed, free) ?? guessed;
 }
 
@@ -53,11 +53,14 @@ function withPartsOfTotal(table: Table, recipe: Recipe, free: string[]): Recipe 
 }
 
 /** These stay, whatever the driver then says of the currency. */
-export function currencyChecks(table: Table): Recipe["checks"] {
+export function currencyChecks(table: Table, isNotes: boolean): Recipe["checks"] {
   const [, [pattern]] = HEADINGS.fields.find(([field]) => field === "currency")!;
   const named = fitting(table, "currency", pattern, table.header);
-  const areCurrencies = (cells: string[]) => cells.length > 0 && cells.every(isACurrency);
-  const columns = table.header.filter((it) => named.includes(it) || areCurrencies(filled(table, it)));
+  // Sterling may be a town, so in notes such a column is asked about as any other is.
+  const isPlain = (cell: string) => !isNotes || !looks(cell, "everyday_word") || /^[A-Z]{3}$/.test(cell);
+  const hasCurrencies = (column: string, cells = filled(table, column)) =>
+    cells.every(isACurrency) && cells.some((it) => isPlain(it) || says(column, "currency"));
+  const columns = table.header.filter((it) => named.includes(it) || hasCurrencies(it));
   return columns.map((column) => ({ column, allowed: ["usd", ""], otherwise: "the pay is not in US dollars" }));
 }
 

@@ -11,7 +11,8 @@ import { says } from "./words.ts";
 /** The recipe for a table, which may yet lack some fields. */
 export function recipeOf(table: Table): Recipe {
   const known = [canonical, argyle].find(({ marks }) => marks.every((it) => find(table, it) >= 0));
-  const count_column = table.header.find((it) => it === (known as Recipe)?.count_column || says(it, "count"));
+  const counts = table.header.filter((it) => it === (known as Recipe)?.count_column || says(it, "count"));
+  const count_column = counts.sort((a, b) => filled(table, b).length - filled(table, a).length).at(0);
   const recipe = {
     ...(known ? fitted(known, table) : guess(table, OTHER)),
     count_column,
@@ -32,5 +33,5 @@ function fitted(known: Recipe, table: Table): Recipe {
     if (NEEDED.includes(field) || find(table, source.column!) >= 0) fields[field] = source;
   }
   fields.started_at = { ...fields.started_at, unit: dateOrder(filled(table, fields.started_at!.column!)) };
-  return { ...known, fields, checks: known.own_columns ? currencyChecks(table) : known.checks };
+  return { ...known, fields, checks: known.own_columns ? currencyChecks(table, false) : known.checks };
 }

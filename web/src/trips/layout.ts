@@ -2,6 +2,7 @@
 
 import { t } from "../ui/language.ts";
 import { respelt, timeOfDay } from "./clock.ts";
+import { FEWEST_COLUMNS } from "./header.ts";
 import type { Field, Recipe } from "./recipe.ts";
 import { cellOf, sumOf } from "./source.ts";
 import { type Row, type Table, attempt, checkWidth } from "./table.ts";
@@ -113,9 +114,10 @@ class Line {
     const isFigure = (it: string) => it.startsWith("#") || isAmount(it) || looks(respelt(it), "date") || isTime(it);
     const isWorded = (it: string) => looks(it, "worded") && !looks(respelt(it), "date") && !isTime(it);
     const fields: Field[] = [...SUMMED, "started_on", "started_at", "ended_at"];
-    const hasWords = fields.map(this.cell).some(isWorded);
-    const isCaption =
-      !filled.some(isFigure) || (hasWords && this.times() === 0 && this.isBlank() && !this.isCalledTotal());
+    const worded = fields.map(this.cell).filter(isWorded).length;
+    // Headings may have the hour at which a shift began.
+    const hasWords = (worded > 0 && this.times() === 0) || worded >= FEWEST_COLUMNS;
+    const isCaption = !filled.some(isFigure) || (hasWords && this.isBlank() && !this.isCalledTotal());
     return isCaption ? filled.join(" ") : undefined;
   }
 

@@ -31,9 +31,11 @@ function withoutTotals(rows: Summand[]): Summand[] {
       const slack = end - first;
       if (!(slack >= 2)) return false;
       const gap = (it: "metres" | "seconds") => Math.abs(before[end][it] - before[first][it] - row[it]);
+      const isNear = (parts: number) => row.metres > 0 && parts * (gap("metres") - slack) <= row.metres;
       return (
-        (row.metres > 0 && gap("metres") <= slack) ||
-        (gap("seconds") <= slack && (row.metres === 0 || 10 * gap("metres") <= row.metres || slack > 2)) ||
+        isNear(50) ||
+        (slack > 2 && (isNear(10) || row.seconds + slack >= before[end].seconds - before[first].seconds)) ||
+        (gap("seconds") <= slack && (row.metres === 0 || isNear(10))) ||
         [first, end - 1].some((it) => row.start && rows[it].start === row.start)
       );
     };

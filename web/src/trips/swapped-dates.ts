@@ -6,6 +6,7 @@ import { type Recipe, answerTo } from "./recipe.ts";
 import { type Table, filled } from "./table.ts";
 
 const STORED = /^(\d{4})([/-])(\d\d?)[/-](\d\d?)/;
+const YEARLESS = /^\d\d?[/.-]\d\d?\.?( |$)/;
 
 export const hasStoredDates = ({ rows }: Table) => rows.some(({ cells }) => cells.some((it) => STORED.test(it)));
 
@@ -24,7 +25,8 @@ export function swappedExample(table: Table, recipe: Recipe): string | undefined
   const first = stored.find(({ month, day }) => month !== day);
   if (!first || stored.some(({ day }) => day > 12)) return undefined;
   const isMonthly = first.isWorkbooks && days.size < months.size;
-  return isMonthly || dateOrder(cells) !== undefined ? dateIn(first.cell) : undefined;
+  const hasText = dateOrder(cells) !== undefined || cells.some((it) => YEARLESS.test(it));
+  return isMonthly || hasText ? dateIn(first.cell) : undefined;
 }
 
 /** A cell with its date as the driver meant it. */

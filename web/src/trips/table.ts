@@ -2,10 +2,11 @@
 
 import Papa from "papaparse";
 import { t } from "../ui/language.ts";
+import { unitCalled } from "./amount.ts";
 import { timeOfDay } from "./clock.ts";
 import { FEWEST_COLUMNS, findHeader } from "./header.ts";
 import { strayQuote } from "./quoting.ts";
-import { isAmount, looks } from "./words.ts";
+import { isAmount, looks, words } from "./words.ts";
 
 const MOST_COLUMNS = 1000;
 /** A number whose mark can only be a decimal one. */
@@ -151,21 +152,38 @@ function fromCsv(file: string, whole: string): Table {
   return { ...table, marks: [...marks].join("") };
 }
 
-/** The first row with no time in it that has several of the headings, or several words where other rows have figures. */
+/** The first row with several of the headings, or with no time and words that may head the columns of figures. */
 function otherHeadings(table: Table): number | undefined {
   const hasFigures = table.header.map((column) => {
     const cells = filled(table, column);
     return 2 * cells.filter((it) => /\d/.test(it)).length >= Math.max(1, cells.length);
   });
-  const isHeadings = ({ cells }: Row) => {
+  const first = table.rows.find(({ cells }) => cells.some((it) => /\d/.test(it)))?.place.row ?? 0;
+  const isHeadings = ({ cells, place }: Row) => {
     const misplaced = new Set(cells.filter((cell, at) => hasFigures[at] && /^[^\d#]\D*$/.test(cell)));
     const shared = new Set(cells.map((cell) => find(table, cell)).filter((at) => at >= 0));
-    return Math.max(shared.size, misplaced.size) >= FEWEST_COLUMNS && cells.every((cell) => isNaN(timeOfDay(cell)));
+    const isRenaming =
+      cells.some((cell, at) => hasFigures[at] && misplaced.has(cell) && renames(table, at, cell)) &&
+      place.row > first &&
+      !cells.some(isAmount);
+    return (
+      shared.size >= FEWEST_COLUMNS ||
+      ((isRenaming || misplaced.size >= FEWEST_COLUMNS) && cells.every((cell) => isNaN(timeOfDay(cell))))
+    );
   };
   const found = [...table.rows, ...table.totals].filter(isHeadings).map(({ place }) => place.row);
   // Words below the last figures head nothing.
   const last = table.rows.findLast(({ cells }) => cells.some((it) => /\d/.test(it)))?.place.row ?? 0;
   return found.filter((row) => row <= last).sort((a, b) => a - b)[0];
+}
+
+/** Whether a word is another column's heading, or a unit that this column's does not name. */
+function renames(table: Table, column: number, word: string): boolean {
+  const unit = (word: string) => unitCalled("distance_m", word) ?? unitCalled("duration_s", word);
+  const named = unit(words(word));
+  return named
+    ? !words(table.header[column]).split(" ").map(unit).includes(named)
+    : ![-1, column].includes(find(table, word));
 }
 
 function push(table: Table, row: number, written: string[]) {

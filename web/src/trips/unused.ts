@@ -119,7 +119,7 @@ class Column {
     if (this.columnOf("duration_s") === heading) return length();
     if (most(cells, (it) => looks(respelt(it), "date"))) return this.repeatsTheDate() ? undefined : "started_on";
     if (most(cells, (it) => !isNaN(timeOfDay(it)))) {
-      if (this.isTimeWithinTrips() || !length()) return undefined;
+      if (this.isFull() && (this.isTimeWithinTrips() || !length())) return undefined;
       return this.columnOf("ended_at") ? "started_at" : "ended_at";
     }
     if (this.says("money")) return money;
@@ -143,7 +143,9 @@ class Column {
       looks(first, "us_money") ||
       (this.says("remarks") && !isTelling(first));
     const isVaried = different.length === cells.length || different.length > MOST_STATUSES;
-    const areNames = (isUniform || isVaried) && (this.says("describes") || this.says("state") || this.isLabel());
+    const hasMarks = (["mark", "yes", "no"] as const).some(this.any);
+    const areNames =
+      (isUniform || isVaried) && !hasMarks && (this.says("describes") || this.says("state") || this.isLabel());
     const isHarmless = this.isFull() && ((isUniform && isUnderstood) || areNames) && !different.every(isUnit);
     return this.recipe.guessed && (!isHarmless || (isUniform && namesOtherMoney(first))) ? "status" : undefined;
   }

@@ -138,12 +138,18 @@ function marksOf(sheet: Sheet): Omit<Marks, "merged"> {
   return { cells, hidden, noted, ruled: ranges.map(([first, last = first]) => [first, last]) };
 }
 
-function markOf({ richText = [], style: { font = {}, fill } = {} }: Cell): string | undefined {
-  if (font.strikethrough || richText.some((it) => it.font?.strikethrough)) return STRUCK;
+function markOf({
+  richText = [],
+  style: { font = {}, fill, border = {}, numFmt = "" } = {},
+}: Cell): string | undefined {
+  const isCrossed = border.diagonal && (border.diagonalDown || border.diagonalUp);
+  if (isCrossed || font.strikethrough || richText.some((it) => it.font?.strikethrough)) return STRUCK;
   const ground = fill?.type === "pattern" && fill.pattern !== "none" ? fill.fgColor : undefined;
   const colours = [unless(BLACK, font.color), unless(WHITE, ground)];
   const isPatterned = fill && (fill.type === "gradient" || !["none", "solid"].includes(fill.pattern));
-  const style = [font.bold, font.italic, font.underline, isPatterned, richText.length].map(Boolean);
+  const style = [font.bold, font.italic, font.underline, isPatterned || numFmt.startsWith(";"), richText.length].map(
+    Boolean,
+  );
   if (colours.some(Boolean)) return JSON.stringify([COLOURED, colours, style]);
   return style.includes(true) ? JSON.stringify(style) : undefined;
 }
@@ -165,7 +171,9 @@ function text(value: CellValue, cell: Cell | undefined, { is1904, isUncalculated
   // A formula that no spreadsheet has worked out must not pass for an empty cell, nor for the zero that stands in for it.
   const isZero = value === 0 || value === "0" || (value instanceof Date && dateToSerial(value, is1904) === 0);
   if (cell?.formula !== undefined && (value === null || (isUncalculated && isZero))) return "#FORMULA!";
-  if (typeof value === "number") return number(value, format);
+  // The reader takes some formats of times for those of numbers, such as hh"h"mm.
+  if (typeof value === "number")
+    return /^[dmyhs][dmyhs\W]*$/.test(codesOf(format)) ? moment(value, format, is1904) : number(value, format);
   if (value instanceof Date) return moment(dateToSerial(value, is1904), format, is1904);
   return String(value ?? "");
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 use ledgerline_query::{Schema, Service, Trip};
 use serde::Serialize;
 
+use super::amount::stand_in;
 use super::clock::time_of_day;
 use super::row::RowReader;
 use super::sums::{Summand, sums_among};
@@ -29,8 +30,9 @@ pub struct Doubt {
 pub fn find(table: &Table, recipe: &Recipe, schema: &Schema, read: &[(&Row, &Trip)]) -> BTreeMap<usize, String> {
     if !recipe.guessed {
         let reason = |&(row, trip): &(&Row, &Trip)| {
-            // An app's own record of one delivery is seldom as long as a ride may be.
-            let most_s = if trip.service == Service::Delivery { SHIFT_S / 2 } else { SHIFT_S };
+            // An app's own record of a delivery or a batch is seldom as long as a ride may be.
+            let count = recipe.count_column.as_ref().and_then(|it| stand_in(table.cell(row, it), "count").ok());
+            let most_s = if trip.service == Service::Delivery || count > Some(1) { SHIFT_S / 2 } else { SHIFT_S };
             let length = shift_length(trip, most_s).filter(|_| recipe.shift_columns.is_some()).map(String::from);
             Some((row.place.row, length.or_else(|| table.signs.get(&row.place.row).cloned())?))
         };

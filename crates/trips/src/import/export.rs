@@ -72,6 +72,9 @@ impl Export {
         if tables.len() + unpacked.unread > 1 {
             return Err(ImportError::Several);
         }
+        if unpacked.unread > 0 {
+            return Err(ImportError::OtherZip);
+        }
         let mut table = tables.pop().filter(|table| !table.rows.is_empty()).ok_or(ImportError::NoTable)?;
         let mut recipe = Recipe::of(&table);
         if recipe.guessed {

@@ -60,7 +60,7 @@ pub fn guess(table: &Table, mut recipe: Recipe) -> Recipe {
         };
         start.zone_column = free.iter().copied().find(has_zones).cloned();
     }
-    recipe.checks = currency_checks(table);
+    recipe.checks = currency_checks(table, true);
     with_parts_of_total(table, &recipe, &free).unwrap_or(recipe)
 }
 
@@ -79,7 +79,7 @@ fn with_parts_of_total(table: &Table, recipe: &Recipe, free: &[&String]) -> Opti
 }
 
 /// These stay, whatever the driver then says of the currency.
-pub(super) fn currency_checks(table: &Table) -> Vec<Check> {
+pub(super) fn currency_checks(table: &Table, is_notes: bool) -> Vec<Check> {
     let check = |column: &String| Check {
         column: column.clone(),
         allowed: vec!["usd".into(), String::new()],
@@ -87,7 +87,12 @@ pub(super) fn currency_checks(table: &Table) -> Vec<Check> {
     };
     let has_currencies = |column| {
         let cells = table.filled(column);
-        !cells.is_empty() && cells.iter().all(|it| is_a_currency(it))
+        // Sterling may be a town, so in notes such a column is asked about as any other is.
+        let is_plain = |cell: &&str| {
+            !is_notes || !looks(cell, "everyday_word") || cell.len() == 3 && **cell == cell.to_uppercase()
+        };
+        cells.iter().all(|it| is_a_currency(it))
+            && (cells.iter().any(is_plain) || !cells.is_empty() && says(column, "currency"))
     };
     table.header.iter().filter(|it| is_currency(it) || has_currencies(it)).map(check).collect()
 }

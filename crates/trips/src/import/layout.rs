@@ -6,6 +6,7 @@ use super::clock::{respelt, time_of_day};
 use super::table::Row;
 use super::words::{is_amount, looks};
 use super::{Recipe, Table};
+use crate::header::FEWEST_COLUMNS;
 
 const MONEY: [&str; 4] = ["base_pay_cents", "tip_cents", "bonus_cents", "total_cents"];
 /// What a row of totals adds up, the pay first.
@@ -136,9 +137,10 @@ impl Line<'_> {
         let is_worded =
             |cell: &str| looks(cell, "worded") && !looks(&respelt(cell), "date") && time_of_day(cell).is_none();
         let fields = SUMMED.iter().chain(&["started_on", "started_at", "ended_at"]);
-        let has_words = fields.map(|it| self.cell(it)).any(is_worded);
-        let is_caption = !filled.iter().any(is_figure)
-            || has_words && self.times() == 0 && self.is_blank() && !self.is_called_total();
+        let worded = fields.filter(|it| is_worded(self.cell(it))).count();
+        // Headings may have the hour at which a shift began.
+        let has_words = worded > 0 && self.times() == 0 || worded >= FEWEST_COLUMNS;
+        let is_caption = !filled.iter().any(is_figure) || has_words && self.is_blank() && !self.is_called_total();
         is_caption.then(|| filled.join(" "))
     }
 }

@@ -14,7 +14,7 @@ pub struct Mark {
     pub colours: [Option<[u8; 3]>; 2],
     /// Whether it is bold, italic and underlined.
     pub emphasis: [bool; 3],
-    /// Whether its fill is hatched or graded.
+    /// Whether its fill is hatched or graded, or its format shows nothing.
     pub is_patterned: bool,
     /// Whether parts of its text have fonts of their own.
     pub is_rich: bool,

@@ -78,6 +78,8 @@ pub enum ImportError {
     NotUbers(String),
     #[error("a spreadsheet has rewritten its dates and times, such as \"{0}\". Give the export as it came")]
     Resaved(String),
+    #[error("the zip is not Uber's. Unpack it first")]
+    OtherZip,
     #[error("the zip is damaged")]
     Zip,
     #[error("its tables are over {} MB", unpacking::MOST_MEGABYTES)]

@@ -96,7 +96,8 @@ impl Recipe {
         let mut recipe = known.map_or_else(|| guess(table, Self::other()), |known| known.fitted(table));
         recipe.has_stored_dates = swapped_dates::has_stored(table);
         let named = recipe.count_column.take();
-        recipe.count_column = table.header.iter().find(|&it| Some(it) == named.as_ref() || says(it, "count")).cloned();
+        let counts = table.header.iter().rev().filter(|&it| Some(it) == named.as_ref() || says(it, "count"));
+        recipe.count_column = counts.max_by_key(|it| table.filled(it).len()).cloned();
         if let Some(start) = recipe.fields.get_mut("started_at")
             && let Some(zones) = &start.zone_column
         {
@@ -115,7 +116,7 @@ impl Recipe {
         self.fields
             .retain(|field, it| !OPTIONAL.contains(&field.as_str()) || it.columns().any(|it| table.find(it).is_some()));
         if self.own_columns {
-            self.checks = currency_checks(table);
+            self.checks = currency_checks(table, false);
         }
         let start = self.fields.entry("started_at".into()).or_default();
         start.unit = start.column.as_ref().and_then(|column| date_order(&table.filled(column))).map(String::from);

@@ -47,7 +47,7 @@ impl<'a> Running<'a> {
     }
 
     /// Whether a row has the pay of several just above or below it, and their start, their distance, or their length.
-    /// Two have a third's length by chance too often, so they must also have about its distance.
+    /// A total may have those rounded, or with the time between trips. Two rows come near a third by chance, so they must come nearer.
     fn is_total(&self, at: usize) -> bool {
         let row = self.rows[at];
         let [cents, metres, seconds] = [row.cents, row.metres, row.seconds].map(i128::from);
@@ -57,8 +57,10 @@ impl<'a> Running<'a> {
             let gap = |figure: usize, own: i128| (self.before[end][figure] - self.before[first][figure] - own).abs();
             // Each was rounded by itself.
             let slack = (end - first) as i128;
-            metres > 0 && gap(1, metres) <= slack
-                || gap(2, seconds) <= slack && (metres == 0 || 10 * gap(1, metres) <= metres || slack > 2)
+            let is_near = |parts: i128| metres > 0 && parts * (gap(1, metres) - slack) <= metres;
+            is_near(50)
+                || slack > 2 && (is_near(10) || seconds + slack >= self.before[end][2] - self.before[first][2])
+                || gap(2, seconds) <= slack && (metres == 0 || is_near(10))
                 || [first, end - 1].iter().any(|&it| row.start.is_some() && self.rows[it].start == row.start)
         })
     }

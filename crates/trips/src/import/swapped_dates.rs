@@ -10,6 +10,7 @@ use super::guess::date_order;
 use super::{Recipe, Table, pattern};
 
 static STORED: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d{4})([/-])(\d\d?)[/-](\d\d?)"));
+static YEARLESS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d\d?[/.-]\d\d?\.?( |$)"));
 
 /// Whether a table has dates with the year first.
 pub fn has_stored(table: &Table) -> bool {
@@ -32,7 +33,8 @@ pub fn example<'a>(table: &'a Table, recipe: &Recipe) -> Option<&'a str> {
     let stored = Vec::from_iter(cells.iter().copied().filter_map(parts));
     let [months, days] = [0, 1].map(|at| BTreeSet::from_iter(stored.iter().map(|it| it.1[at])));
     let &(first, _, is_workbooks) = stored.iter().find(|it| it.1[0] != it.1[1]).filter(|_| days.last() <= Some(&12))?;
-    (is_workbooks && days.len() < months.len() || date_order(&cells).is_some()).then(|| date_in(first))
+    let has_text = date_order(&cells).is_some() || cells.iter().any(|it| YEARLESS.is_match(it));
+    (is_workbooks && days.len() < months.len() || has_text).then(|| date_in(first))
 }
 
 /// A cell with its date as the driver meant it.

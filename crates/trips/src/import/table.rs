@@ -7,9 +7,10 @@ use regex_lite::{Captures, Regex};
 use serde::Serialize;
 use serde_json::Value;
 
+use super::amount::unit_called;
 use super::clock::time_of_day;
 use super::left_out::{BLANK, TOTALS};
-use super::words::{is_amount, looks};
+use super::words::{is_amount, looks, words};
 use super::{ImportError, Skipped, pattern};
 use crate::columns::{COLUMNS, is_currency};
 use crate::header::{self, Header};
@@ -165,23 +166,39 @@ impl Table {
         table.other_headings().map_or(Ok(table), |row| Err(ImportError::OtherHeadings(row)))
     }
 
-    /// The first row with no time in it that has several of the headings, or several words where other rows have figures.
+    /// The first row that has several of the headings, or no time and several words where other rows have figures, or that
+    /// gives a column of figures another meaning.
     fn other_headings(&self) -> Option<usize> {
         let has_digit = |cell: &str| cell.bytes().any(|it| it.is_ascii_digit());
         let has_figures = Vec::from_iter(self.header.iter().map(|it| {
             let cells = self.filled(it);
             2 * cells.iter().filter(|it| has_digit(it)).count() >= cells.len().max(1)
         }));
+        let first = self.rows.iter().find(|row| row.cells.iter().any(|it| has_digit(it)))?.place.row;
         let is_headings = |row: &&Row| {
             let is_word = |cell: &&String| !cell.is_empty() && !has_digit(cell) && !cell.starts_with('#');
             let misplaced = row.cells.iter().zip(&has_figures).filter(|it| *it.1).map(|it| it.0).filter(is_word);
             let shared = BTreeSet::from_iter(row.cells.iter().filter_map(|cell| self.find(cell)));
-            shared.len().max(BTreeSet::from_iter(misplaced).len()) >= header::FEWEST_COLUMNS
-                && row.cells.iter().all(|cell| time_of_day(cell).is_none())
+            let mut columns = (0..has_figures.len()).zip(&row.cells);
+            let renames = columns.any(|(at, cell)| has_figures[at] && is_word(&cell) && self.renames(at, cell))
+                && row.place.row > first
+                && !row.cells.iter().any(|cell| is_amount(cell));
+            shared.len() >= header::FEWEST_COLUMNS
+                || (renames || BTreeSet::from_iter(misplaced).len() >= header::FEWEST_COLUMNS)
+                    && row.cells.iter().all(|cell| time_of_day(cell).is_none())
         };
         // Words below the last figures head nothing.
         let last = self.rows.iter().rfind(|row| row.cells.iter().any(|it| has_digit(it)))?.place.row;
         self.rows.iter().chain(&self.totals).filter(is_headings).map(|it| it.place.row).min().filter(|&it| it <= last)
+    }
+
+    /// Whether a word is another column's heading, or a unit that this column's does not name.
+    fn renames(&self, column: usize, word: &str) -> bool {
+        let unit = |word: &str| ["distance_m", "duration_s"].iter().find_map(|it| Some(&unit_called(it, word)?.name));
+        match unit(&words(word)) {
+            Some(new) => words(&self.header[column]).split(' ').all(|it| unit(it) != Some(new)),
+            None => self.find(word).is_some_and(|at| at != column),
+        }
     }
 
     fn push(&mut self, row: usize, cells: Vec<String>) {

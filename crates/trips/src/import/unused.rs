@@ -141,7 +141,7 @@ impl<'a> Column<'a> {
             (!self.repeats_the_date()).then_some("started_on")
         } else if most(&self.cells, |it| time_of_day(it).is_some()) {
             let field = if self.recipe.column("ended_at").is_some() { "started_at" } else { "ended_at" };
-            (!self.is_time_within_trips() && length().is_some()).then_some(field)
+            (!self.is_full() || !self.is_time_within_trips() && length().is_some()).then_some(field)
         } else if self.says("money") {
             Some(money)
         } else if self.says("length") || self.has_units_of("added_s") && !self.says("harmless") {
@@ -181,7 +181,10 @@ impl<'a> Column<'a> {
             || looks(first, "us_money")
             || self.says("remarks") && !is_telling(first);
         let is_varied = different.len() == self.cells.len() || different.len() > MOST_STATUSES;
-        let are_names = (is_uniform || is_varied) && (self.says("describes") || self.says("state") || self.is_label());
+        let has_marks = ["mark", "yes", "no"].iter().any(|it| self.any(it));
+        let are_names = (is_uniform || is_varied)
+            && !has_marks
+            && (self.says("describes") || self.says("state") || self.is_label());
         let is_harmless =
             self.is_full() && (is_uniform && is_understood || are_names) && !different.iter().all(is_unit);
         (self.recipe.guessed && (!is_harmless || is_uniform && names_other_money(first))).then_some("status")

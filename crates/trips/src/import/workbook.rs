@@ -153,18 +153,20 @@ fn cells(
     Ok((cells, marks))
 }
 
-fn mark(Style { font, fill, .. }: &Style) -> Mark {
+fn mark(Style { font, fill, borders, number_format, .. }: &Style) -> Mark {
     let unless =
         |plain, colour: Option<Color>| colour.map(|it| [it.red, it.green, it.blue]).filter(|it| *it != [plain; 3]);
     let is_patterned = fill.as_ref().is_some_and(|it| !matches!(it.pattern, FillPattern::None | FillPattern::Solid));
     let fill = fill.as_ref().filter(|it| it.pattern != FillPattern::None).and_then(|it| it.foreground_color);
+    let is_crossed = borders.as_ref().is_some_and(|it| it.diagonal_down.is_visible() || it.diagonal_up.is_visible());
+    let is_blanked = number_format.as_ref().is_some_and(|it| it.format_code.starts_with(';'));
     Mark {
-        is_struck: font.as_ref().is_some_and(|it| it.strikethrough),
+        is_struck: is_crossed || font.as_ref().is_some_and(|it| it.strikethrough),
         colours: [unless(0, font.as_ref().and_then(|it| it.color)), unless(255, fill)],
         emphasis: font.as_ref().map_or([false; 3], |it| {
             [it.weight == FontWeight::Bold, it.style == FontStyle::Italic, it.underline != UnderlineStyle::None]
         }),
-        is_patterned,
+        is_patterned: is_patterned || is_blanked,
         is_rich: false,
     }
 }

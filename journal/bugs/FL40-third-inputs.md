@@ -1,0 +1,28 @@
+# FL40. Further inputs of the kinds that had been fixed were still saved wrongly
+
+**Status:** fixed
+
+**Found by.** A hundred new files, several of each kind, in other languages and layouts. The last row is from a test of drivers' notes.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| ✔ and ✘ under Delivery, yes and no under Pickup, an X among order numbers and "Aeropuerto +4.00" were passed over | A heading of names excused any cells that all differ | Not if one is a symbol, an answer or an amount |
+| A time of cancellation, 17:44, was passed over in a trip of 18 minutes | It could be the length again | A time that only some rows have is always asked about |
+| A total with 14 miles for 13.9, and its own start and length, doubled the pay | One more figure had to add up exactly | The distance may be off by a fiftieth. For three rows it may by a tenth, or the length be any longer |
+| Under second headings with a time among them, pay and tip changed places | Such a row was taken for an empty one | It refuses the file, or in unknown words puts the rest in doubt |
+| A row with only "km", or two headings swapped, led to the question whether the rest were trips. They were, and would be misread | It was a caption | It is a second table |
+| December 8 was saved beside "13/8" | Text without a year was no date | It is asked about |
+| A template's 00:00, beside its usual pay, made 05:05 the morning | It showed a clock of 24 hours | Midnight itself shows none |
+| Rows that were crossed by a border, or blanked by a format, were saved | Those were no marks | They are asked about |
+| The page read times in the formats `hh"h"mm` and `mm` as numbers, and the command did not | Its library does | The format decides |
+| Argyle's shift was saved if another column of counts was empty, or as four rides in 150 minutes | The first such column was taken, and only deliveries were doubted at 90 minutes | The fullest is, and batches are doubted too |
+| Notes in a zip were to be saved as CSV | It was told as an empty file | It says to unpack them |
+| `load` passed `false` under `fulfilled`, and `Mex$` | The heading was in another list, and the sign in none | Any status as a heading counts, and so do any letters before a dollar sign |
+| A note "cop", or the town of Sterling, left its trips out as other money, even with `--ignore` | Any column of currencies' names outranked the driver | In notes, one of everyday words is asked about instead |
+
+**Test.** The cases of `crates/trips/tests/exports/tables.json` from "no heading of names excuses", and `crates/trips/tests/files.rs`. Two older cases had "Km" for their caption, which now refuses the file, so they have another word.
+
+**Cost.** One more answer for such files.
+
+**What passes still.** `load` promises to pass over further columns, so it knows statuses and money by their words: `abgebrochen` under `ergebnis`, and 1.50 under `trinkgeld`, pass. It takes `NULL` for an id, which is any text.
+In notes, a remark in unknown words within a column of names passes, such as "Ann (3 extra)". So does a row of averages that has a date and a start.
