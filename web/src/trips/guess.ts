@@ -6,7 +6,7 @@ import { ownOffset, respelt, timeOfDay } from "./clock.ts";
 import { type Field, type Recipe, withPart } from "./recipe.ts";
 import type { Source } from "./source.ts";
 import { type Table, filled } from "./table.ts";
-import { allAddUp } from "./totals.ts";
+import { showApart } from "./totals.ts";
 import { isACurrency, isCompleted, isRate, looks, most, namesOtherMoney, says, usualName, words } from "./words.ts";
 
 const SHORT_YEAR_FIRST = /^[1-9]\d[/.-]\d\d?[/.-]\d\d?(\D|$)/;
@@ -36,25 +36,31 @@ export function guess(table: Table, recipe: Recipe): Recipe {
     (it) => says(it, "zone") && most(filled(table, it), (cell) => cell.includes("/") && !cell.startsWith("Etc/")),
   );
   fields.started_at &&= { ...fields.started_at, zone_column };
-  const guessed = { ...recipe, fields, other_starts, checks: currencyChecks(table) };
+  const guessed = { ...recipe, fields, other_starts, checks: currencyChecks(table, true) };
   return withPartsOfTotal(table, guessed, free) ?? guessed;
 }
 
 /** The recipe with every other column of tips or incentives, if the table's own totals bear that out. */
 function withPartsOfTotal(table: Table, recipe: Recipe, free: string[]): Recipe | undefined {
+  const parts: Source[] = [];
   for (const column of free.filter((it) => !isRate(it) && (says(it, "tip_cents") || says(it, "incentive")))) {
     const field = says(column, "tip_cents") ? "tip_cents" : "bonus_cents";
-    recipe = withPart(recipe, field, sourceOf(table, field, column));
+    const part = sourceOf(table, field, column);
+    recipe = withPart(recipe, field, part);
+    if (filled(table, column).some((it) => !looks(it, "zero"))) parts.push(part);
   }
-  return allAddUp(table, recipe) ? recipe : undefined;
+  return parts.length > 0 && parts.every((it) => showApart(table, recipe, it)) ? recipe : undefined;
 }
 
 /** These stay, whatever the driver then says of the currency. */
-export function currencyChecks(table: Table): Recipe["checks"] {
+export function currencyChecks(table: Table, isNotes: boolean): Recipe["checks"] {
   const [, [pattern]] = HEADINGS.fields.find(([field]) => field === "currency")!;
   const named = fitting(table, "currency", pattern, table.header);
-  const areCurrencies = (cells: string[]) => cells.length > 0 && cells.every(isACurrency);
-  const columns = table.header.filter((it) => named.includes(it) || areCurrencies(filled(table, it)));
+  // Sterling may be a town, so in notes such a column is asked about as any other is.
+  const isPlain = (cell: string) => !isNotes || !looks(cell, "everyday_word") || /^[A-Z]{3}$/.test(cell);
+  const hasCurrencies = (column: string, cells = filled(table, column)) =>
+    cells.every(isACurrency) && cells.some((it) => isPlain(it) || says(column, "currency"));
+  const columns = table.header.filter((it) => named.includes(it) || hasCurrencies(it));
   return columns.map((column) => ({ column, allowed: ["usd", ""], otherwise: "the pay is not in US dollars" }));
 }
 
