@@ -1,6 +1,6 @@
 # H10. On very narrow links a rescue is carried more than once
 
-**Status:** partly fixed
+**Status:** fixed down to 150 kbit/s, and open at 60. The last section has the present state
 
 **Found by.** A run of the simulator on narrow links. Who ran it is not on record.
 
@@ -40,3 +40,34 @@ An errand waits a fifth of a second longer for a member that hangs. One that han
 **Second reader.** Tried replays of that entry, and two leaders who both give way, by reading, and ran top-ups under a `misleader`. After the fourth fix, ran stallers and dawdlers, and fresh seeds at 150, of which two in three did not end.
 
 With the [later pacer](../filling-links-in-jobs.md) and the resting council, seeds 12 to 23 at 150 kbit/s had one rescue that did not end, and one that took over twice its bytes. Seeds 0 to 7 had neither.
+
+## A bound on what each link has on its way
+
+**How it showed again.** A change to the length of tags made the test at 250 kbit/s fail. Eight seeds of sixteen took over twice the bytes, so it had passed by its traces alone.
+
+**Cause.** The first parcels left at the rate of a wide line, and filled the kernel's buffers on every link. In the run that was traced, at 150 kbit/s, a muster was called while the first part was under way,
+the committee was drawn again, and all was dealt anew. The costly seeds at 250 all had more tasks than the others, as such a run has.
+
+**Fix.** A link has no more bulk on its way than its peer has acknowledged in about the last second, and 4 kB (`net/src/flight.rs`). Every chunk of bulk is acknowledged, and acknowledgements that wait are added up, not dropped.
+A link whose peer acknowledges nothing for 30 s is closed, as it was when a write stalled.
+
+| Lines | Seeds | Before | After |
+| --- | --- | --- | --- |
+| 250 kbit/s | 0 to 15 | 165 to 448 s, 21 to 57 MB | 166 to 213 s, 21 to 27 MB |
+| 150 | 0 to 7 | see above | 322 to 378 s, 28 to 34 MB |
+| 60, with 400 trips | 0 to 2 | the analyst gave up | it gave up twice, and one did not end |
+
+**Tried, and wrong guesses.**
+
+- A floor of 16 kB, which is about TCP's first window. One seed of four did not end at 150.
+- Credit that lasts for a second and is then gone. Four medians on lines of 50 Mbit/s took 21.5 s, where they had taken 17.4. Credit now fades.
+- Short frames behind the last chunk counted as bulk that was owed. A link was then closed as silent when its next parcel came, and two seeds of sixteen took 399 and 495 s.
+- A window that goes by delay, as in LEDBAT, was not built. It would give way to anybody else's queue in the same modem.
+
+**Tests.** `a_slow_rescue_ends_with_under_twice_its_bytes`, an expected failure until now, demands it of four seeds at 150. `net/src/flight.rs` has a model of one link.
+
+**Cost.** After a rest, a long message takes a round trip for each doubling from 4 kB. TCP begins at about 14 kB, but the simulator has no slow start, and so shows more than that difference.
+There, on 50 Mbit/s and 60 ms, four medians took 18.3 s where they had taken 17.4, and a receipt 0.64 s as before. One run each. An idle node sends no bulk.
+
+**What is left.** At 60 kbit/s, from the 56th to the 243rd second of one run, the rescue had 2.3 MB of the lines. Replies, such as blocks and papers, had 5.2, and word of lags 2.7.
+Receivers fetched the same papers from all four holders, and the committee was still drawn again. Asking fewer holders would let t liars hold a load up for longer, and was not tried.

@@ -32,3 +32,16 @@ and `members_that_wait_for_their_term_greet_each_other_ever_more_seldom`. In `co
 **Cost.** While timeouts are at their longest, a lying leader can date its block back by 103 s, but never before its parent. Waits are counted by f+1 leaders, so that shortens none. A member keeps up to 4 MB of late replies.
 
 **Limits.** Views last 96 s at most. A new link needs its handshake within 5 s, so a line whose round trip stays over 3 s counts as cut once its links have broken.
+
+## Three minutes without a block
+
+With syncs of 6 s in the council's files at two of four, each view took 24 s to fail, whatever its timeouts. They doubled once a view, so the first block came after 183 s.
+They now grow at once to what more than f of the turn's failed views took. Liars and one outage cannot make that many long.
+
+| One run of 330 s each | First block | Longest gap after it | Receipts |
+| --- | --- | --- | --- |
+| before | 183 s | 80 s | none |
+| after | 98 s | 96 s, when one view failed | one after 96 s, and no second |
+
+The test is `they_grow_at_once_to_what_failing_views_take_but_not_for_one_outage` in `council/src/timeouts.rs`. It costs a longer wait for a view that fails meanwhile.
+Receipts stay open. Blocks were 24 to 30 s apart, and a committee's signatures count for 15 s, so by reading a longer bound on freshness alone would not bring them.

@@ -16,4 +16,14 @@
 
 **Cost.** After a liar's three minutes, an honest leader may be joined by one of better rank, or by any if its first load takes over 35 s.
 
-**N16.** A leader that is out of reach for over 5 s cannot be told from a dead one. If it comes back, two carry the same batches for an entry or two. Nothing more was tried.
+**N16.** A leader that is out of reach for over 5 s cannot be told from a dead one. If it comes back, two carry the same batches for an entry or two.
+
+The simulator's `interrupted-repair` now shows it, with seven members and 16,000 trips. A calm repair moved 221 MB. After cuts of 12 and 18 s the leader was not replaced, since links lagged, and it moved 263 and 277.
+After cuts of 30 and 38 s it was, and the repair moved 582 and 445 MB. One run each. Little of that came of two leaders at once. The first leader's parts were lost, and all that its successor had carried without it was then dealt again.
+
+| Tried | Outcome |
+| --- | --- |
+| A leader asks for the floor again after a gap in its view of the log | left out. In both runs with a successor, its convoy had failed within a second of its return, or before |
+| A member that misses more than t fellows heeds all their claims | the two no longer led at once, but the repair moved 526 MB. Left out |
+
+Only a successor that waited for a leader who may be dead would spare that. The expected failure is `a_repair_is_carried_once_though_its_leader_is_replaced_and_comes_back` in `lab/tests/world.rs`.
