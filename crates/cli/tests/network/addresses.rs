@@ -124,8 +124,8 @@ async fn one_hint_will_do_after_an_outage_in_which_every_node_has_moved() {
     saves_and_counts(&network, &rows);
 }
 
-#[test]
-fn a_hint_is_kept_while_the_roster_has_only_its_nodes_old_address() {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hint_is_kept_while_the_roster_has_only_its_nodes_old_address() {
     let network = Cooperative::up("--nodes 4 --committee 4");
     network.kill(&[0, 3]);
     let (hint, path) = (renumber(&network, 3), folders(network.dir()).unwrap()[0].hints());
