@@ -47,6 +47,8 @@ pub enum Query {
     FilteredMedian,
     /// Its home has far more to do than a partition of few trips has to hand over.
     Quartiles,
+    /// It has many chunks for few trips.
+    Sixteenths,
     /// It reads a summary, and any trip that is missing or extra shows in it.
     CountedQuartiles,
     /// A regression with a filter. This and those below read derived columns.
@@ -64,6 +66,11 @@ impl Query {
             Self::Slope => {
                 let (formula, filter) = ("tip_cents ~ 0 + distance_m".into(), Some("duration_s >= 600".into()));
                 return Question::Regression { formula, filter, errors: StandardErrors::Classical };
+            }
+            Self::Sixteenths => {
+                let quantile = |nth| format!(", quantile_disc(hourly_pay, {})", f64::from(nth) / 16.0);
+                let quantiles = String::from_iter((1..16).map(quantile));
+                return Question::Sql(format!("SELECT hour(started_at){quantiles} FROM trips GROUP BY 1"));
             }
             Self::TakeRate => {
                 "SELECT sum(1000 * (rider_fare_cents - base_pay_cents) // rider_fare_cents), \
@@ -94,7 +101,9 @@ impl Query {
         match self {
             Self::Totals | Self::FilteredMedian | Self::Slope | Self::TakeRate | Self::TipsByDriver => None,
             Self::Medians | Self::CountedQuartiles => Some(Value::Text(trip.city.clone())),
-            Self::Quartiles => trip.started_at.local().format("%H").to_string().parse().ok().map(Value::Integer),
+            Self::Quartiles | Self::Sixteenths => {
+                trip.started_at.local().format("%H").to_string().parse().ok().map(Value::Integer)
+            }
         }
     }
 
@@ -137,10 +146,12 @@ impl Query {
             let sum = |column: fn(&Trip) -> u32| Value::Integer(cell.iter().map(|trip| i128::from(column(trip))).sum());
             let mut rates = Vec::from_iter(cell.iter().map(|trip| trip.hourly_pay()));
             rates.sort_unstable();
-            let quartile = |which: usize| Value::Integer(rates[(which * rates.len()).div_ceil(4) - 1].into());
+            let sixteenth = |which: usize| Value::Integer(rates[(which * rates.len()).div_ceil(16) - 1].into());
+            let quartile = |which: usize| sixteenth(4 * which);
             match self {
                 Self::Totals => vec![sum(|_| 1), sum(|trip| trip.distance_m), sum(|trip| trip.base_pay_cents)],
                 Self::Quartiles => key.into_iter().chain([1, 2, 3].map(quartile)).collect(),
+                Self::Sixteenths => key.into_iter().chain((1..16).map(sixteenth)).collect(),
                 Self::CountedQuartiles => key.into_iter().chain([sum(|_| 1)]).chain([1, 2, 3].map(quartile)).collect(),
                 _ => key.into_iter().chain([quartile(2)]).collect(),
             }

@@ -1,0 +1,53 @@
+//! Jobs that meet late members, restarts and repairs.
+
+use std::time::Duration;
+
+use super::{Dice, HOME_LINE, Query, SECOND, Scenario, Step, WIDE_LINE};
+
+impl Scenario {
+    /// All nodes are on the council, and their lines are narrowed once every member holds the trips.
+    fn stocked(seats: usize, nodes: usize, epoch: Duration, trips: usize, kbit_s: u64) -> Self {
+        let mut scenario = Self { council: nodes, ..Self::calm(seats, vec![(HOME_LINE.0, WIDE_LINE.1); nodes], epoch) };
+        scenario.load(trips / 20, 20);
+        scenario.at(Duration::ZERO, [Step::AwaitHonestHolders, Step::NarrowNodes(kbit_s)]);
+        scenario
+    }
+
+    /// The phase "calm" has the same job without pauses.
+    pub(super) fn latecomers(seats: usize, trips: usize, kbit_s: u64, dice: &mut Dice) -> Self {
+        const PAUSES: usize = 16;
+        let mut scenario = Self::stocked(seats, seats, SECOND * 3600, trips, kbit_s);
+        let (mut time, job) = (SECOND * 20, || Step::Ask(Query::Sixteenths));
+        scenario.at(time, [Step::Phase("calm"), job(), Step::Settle, Step::Phase("late"), job()]);
+        for member in (0..seats).cycle().take(PAUSES) {
+            scenario.at(time, [Step::Pause(member, true)]);
+            time += SECOND + dice.up_to(SECOND * 2);
+            scenario.at(time, [Step::Pause(member, false)]);
+        }
+        scenario.at(time, [Step::Settle]);
+        scenario
+    }
+
+    /// The jobs keep the links lagging, which lengthens every timeout.
+    pub(super) fn restarted_senders(trips: usize, kbit_s: u64, dice: &mut Dice) -> Self {
+        let mut scenario = Self::stocked(4, 7, SECOND * 600, trips, kbit_s);
+        let asked = SECOND * 540;
+        scenario
+            .at(asked, [Step::Phase("jobs"), Step::Ask(Query::TakeRate), Step::Ask(Query::TakeRate), Step::AwaitDraw]);
+        let killed = asked + SECOND * 4 + dice.up_to(SECOND * 4);
+        scenario.at(killed, [Step::FirstMembers(0..2, Step::Kill)]);
+        let handoff = [Step::FirstMembers(0..2, Step::Start), Step::Phase("handoff"), Step::AwaitResharing];
+        scenario.at(killed + SECOND * 2, handoff.into_iter().chain([Step::NarrowNodes(WIDE_LINE.1 * 1000)]));
+        scenario
+    }
+
+    /// The phase "rest" is what is left of the repair after its job.
+    pub(super) fn job_amid_repair(seats: usize, trips: usize, kbit_s: u64) -> Self {
+        let mut scenario = Self { council: seats, ..Self::stocked(seats, seats + 1, SECOND * 3600, trips, kbit_s) };
+        let job = |phase| [Step::Phase(phase), Step::Ask(Query::Medians), Step::Settle];
+        scenario.at(SECOND * 20, job("first").into_iter().chain(job("calm")));
+        scenario.at(SECOND * 20, [Step::Phase("draw"), Step::Decimate(1), Step::AwaitDraw]);
+        scenario.at(SECOND * 30, job("repair").into_iter().chain([Step::Phase("rest"), Step::AwaitResharing]));
+        scenario
+    }
+}
