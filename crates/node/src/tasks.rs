@@ -35,6 +35,8 @@ const QUIET: Duration = Duration::from_secs(6);
 /// A node that is so far behind the log takes part in nothing, for its committees may have been released and captured.
 /// A busy node's state can be many seconds old, and it must not drop out for that.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(60);
+/// A member whose link has broken is missed after so long. No lag lengthens this, since one that has restarted has nothing on its way.
+const DESERTION: Duration = Duration::from_secs(30);
 /// Messages from one place that may wait for one worker. Their bytes count against the sender's link meanwhile.
 const INBOX: usize = 1024;
 /// More than a message has besides its note and its parcel.
@@ -119,6 +121,7 @@ pub(crate) struct Running<O> {
     again: watch::Sender<Pace>,
     news: Arc<Notify>,
     aftermath: watch::Receiver<Aftermath>,
+    missed: watch::Receiver<Vec<Place>>,
     roll: Arc<Mutex<Vec<Place>>>,
 }
 
@@ -147,6 +150,11 @@ impl<O> Running<O> {
     /// What becomes of this member's own attempt at the others, once it has its result.
     pub fn aftermath(&self) -> watch::Receiver<Aftermath> {
         self.aftermath.clone()
+    }
+
+    /// Whom the worker has [missed](Worker::missed) for [`DESERTION`].
+    pub fn missed(&self) -> watch::Receiver<Vec<Place>> {
+        self.missed.clone()
     }
 
     /// The places in the last plan that this member has made. No other can have its result.
@@ -216,11 +224,12 @@ impl Tasks {
         let ((inbox, deliveries), (reporter, reports)) = (mpsc::unbounded_channel(), mpsc::channel(REPORTS));
         let (again, orders) = watch::channel(Pace::InTurn);
         let (chronicle, aftermath) = watch::channel(None);
+        let (missing, missed) = watch::channel(Vec::new());
         let room = (0..task.places()).map(|_| Arc::new(Semaphore::new(INBOX))).collect();
         let (address, is_errand) = ((task.id(), place), program.sole_conductor().is_some());
         let route = Arc::new(Route { task: task.clone(), inbox, room, lost: Mutex::default(), is_errand });
         let (tasks, running) =
-            (self.clone(), Running { reports, again, news: Arc::default(), aftermath, roll: Arc::default() });
+            (self.clone(), Running { reports, again, news: Arc::default(), aftermath, missed, roll: Arc::default() });
         let is_rescue = program.fewest_holders(task.source()) < task.source().quorum();
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
         let Some(keys) = self.keys_for(&task, place, is_rescue) else { return running };
@@ -254,6 +263,7 @@ impl Tasks {
                 waiting: Turns::default(),
                 reporter,
                 chronicle,
+                missing,
                 roll,
                 timeout,
                 computing,
@@ -397,6 +407,7 @@ struct Driver<P: Program> {
     waiting: Turns<PublicKey, Delivery>,
     reporter: mpsc::Sender<Report<P::Output>>,
     chronicle: watch::Sender<Aftermath>,
+    missing: watch::Sender<Vec<Place>>,
     roll: Arc<Mutex<Vec<Place>>>,
     /// On a machine that is not busy.
     timeout: Duration,
@@ -451,6 +462,8 @@ impl<P: Program> Driver<P> {
                 let due = if stretch > 1.0 { due.min(Instant::now() + TELLING) } else { due };
                 let aftermath = self.worker.aftermath();
                 self.chronicle.send_if_modified(|known| std::mem::replace(known, aftermath) != *known);
+                let missed = self.worker.missed(DESERTION);
+                self.missing.send_if_modified(|known| std::mem::replace(known, missed) != *known);
                 (self, deliveries, due)
             };
             (self, deliveries, due) = tasks.threads.compute(gives_way, step).await;

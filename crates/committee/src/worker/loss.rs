@@ -3,6 +3,8 @@
 //!
 //! A liar can break only its own links, and abstain only for itself. Both are ways of stalling, and earn the same strike.
 
+use std::time::Duration;
+
 use ledgerline_sharing::Digest;
 
 use super::{Run, STALL, Worker};
@@ -19,6 +21,7 @@ impl<P: Program> Worker<P> {
         let places: Vec<_> =
             (0..self.task.places()).filter(|&place| place != self.me && self.node(place) == *node).collect();
         places.iter().for_each(|&place| self.conducting.strike_off(place));
+        places.iter().for_each(|&place| _ = self.lost.entry(place).or_insert(self.now));
         for run in self.following.values_mut().filter_map(|following| following.run.as_mut()) {
             let was_alive = run.is_alive();
             run.lost.retain(|place| !places.contains(place));
@@ -30,6 +33,12 @@ impl<P: Program> Worker<P> {
         if self.following.values().all(|following| following.tickets.serials().next().is_none()) {
             self.volunteer();
         }
+    }
+
+    /// Those whose links have broken, and who have since said nothing in this task for some time, in which this member's own attempt
+    /// got no further. They may have restarted, and so forgotten the task.
+    pub fn missed(&self, time: Duration) -> Vec<Place> {
+        self.lost.iter().filter(|(_, since)| **since + time <= self.now).map(|(&place, _)| place).collect()
     }
 
     /// Learns that a member takes no further part in an attempt of its own, or of this one's.

@@ -141,6 +141,8 @@ pub struct Worker<P: Program> {
     /// The liars that it has reported. The bench does not say, since the log may never have got an earlier task's evidence.
     reported: BTreeSet<PublicKey>,
     notices: Notices,
+    /// Those whose links have broken since it last heard from them. Each has when, or when its own attempt last got further.
+    lost: BTreeMap<Place, Duration>,
     backlog: Backlog,
     to_self: VecDeque<Message>,
     events: VecDeque<Event<P::Output>>,
@@ -171,6 +173,7 @@ impl<P: Program> Worker<P> {
             slanderers: BTreeSet::new(),
             reported: BTreeSet::new(),
             notices: Notices::default(),
+            lost: BTreeMap::new(),
             backlog: Backlog::default(),
             to_self: VecDeque::new(),
             events: VecDeque::new(),
@@ -189,6 +192,7 @@ impl<P: Program> Worker<P> {
             self.now = now;
             self.busy_since.get_or_insert(now);
             self.host.bench.hear(sender);
+            self.lost.remove(&envelope.from);
             let size = envelope.size();
             self.handle(envelope.from, envelope.message, size);
         }
@@ -424,6 +428,7 @@ impl<P: Program> Worker<P> {
         }
         if effects.progress {
             (run.since, run.waited) = (None, 0);
+            self.lost.values_mut().filter(|_| conductor == self.me).for_each(|since| *since = self.now);
         }
         // A note has the length that its step calls for, whoever made it.
         let length = effects.sends.iter().map(|(_, message)| message.note_len()).max().unwrap_or(0);
