@@ -34,6 +34,29 @@ pub struct Sightings {
     pub calls: Models,
     /// Why nodes have stopped by themselves.
     pub failures: Vec<String>,
+    /// `None` while all answer roll calls on time.
+    pub lateness: Option<Lateness>,
+}
+
+/// Makes one member late for each roll call, as if it had to wait for memory. Transfers need little, and are spared.
+#[derive(Default)]
+pub struct Lateness {
+    /// By task.
+    seats: BTreeMap<Digest, usize>,
+    /// By roll call.
+    answers: BTreeMap<Digest, usize>,
+}
+
+impl Lateness {
+    /// The one that is given unasked, and that to the first call.
+    const HELD_BACK: usize = 2;
+
+    fn holds_back(&mut self, Envelope { task, from, to, message }: &Envelope) -> bool {
+        let message::Message::Present { serial, .. } = message else { return false };
+        let call = Digest::of("late answer", &(task, to, serial));
+        self.seats.get(task).is_some_and(|seats| usize::from(call.0[0]) % seats == *from)
+            && *self.answers.entry(call).and_modify(|count| *count += 1).or_insert(1) <= Self::HELD_BACK
+    }
 }
 
 pub struct Watcher {
@@ -79,6 +102,9 @@ impl Tap for Watcher {
                 let culprit = verdict.task.member(verdict.culprit).map(|member| member.id);
                 sightings.caught.entry(self.machine).or_default().extend(culprit);
             }
+            Message::Task(envelope) if sightings.lateness.as_mut().is_some_and(|it| it.holds_back(envelope)) => {
+                return false;
+            }
             _ => {}
         }
         self.inner.lets_out(to, message)
@@ -103,6 +129,9 @@ impl Tap for Watcher {
     }
 
     fn joined(&self, task: &Arc<Task>, place: Place, keys: &Arc<Keys>) {
+        if let Some(lateness) = lock(&self.sightings).lateness.as_mut().filter(|_| task.senders.is_none()) {
+            lateness.seats.insert(task.id(), task.committee.n());
+        }
         self.inner.joined(task, place, keys);
     }
 

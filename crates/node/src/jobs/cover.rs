@@ -111,8 +111,17 @@ impl Cover {
             |start| (start..chunks).find(|&at| !holders.contains_key(&Term::Chunk(at).slot())).unwrap_or(chunks);
         let mut covers =
             Vec::from_iter(starts.chain([0]).filter_map(|start| Self::new(chunks, room, start, reach(start), wanted)));
+        if let Wanted::Baton = wanted {
+            covers.iter_mut().for_each(|cover| cover.reach = cover.common_reach(offers, quorum));
+        }
         covers.sort_by_key(|cover| (Reverse(cover.reach), cover.start));
         covers.into_iter().find_map(|cover| cover.name(offers, quorum))
+    }
+
+    /// How far one and the same quorum hold it. Each chunk may have left other members out.
+    fn common_reach(self, offers: &[&[Input]], quorum: usize) -> usize {
+        let is_held = |&reach: &usize| Self { reach, ..self }.name(offers, quorum).is_some();
+        self.start + Vec::from_iter(self.start + 1..=self.reach).partition_point(is_held)
     }
 
     /// Picks a sharing for each of its terms.
@@ -168,8 +177,13 @@ impl Sums {
     pub async fn covers(&self, index: usize) {
         tokio::select! {
             _ = self.chunks[index].first() => {}
-            _ = self.batons.find(|baton| baton.cut == self.cut && baton.reach > index) => {}
+            () = self.carries(index) => {}
         }
+    }
+
+    /// Waits for a baton that stands for a chunk.
+    pub async fn carries(&self, index: usize) {
+        self.batons.find(|baton| baton.cut == self.cut && baton.reach > index).await;
     }
 
     /// The first piece whose subtotals a baton of this reach has.
@@ -340,6 +354,21 @@ mod tests {
             &[Baton(3), Child(0)],
         ];
         assert!(!wrong.into_iter().any(is_total));
+    }
+
+    #[test]
+    fn batons_add_up_chunks_that_have_each_left_another_member_out() {
+        let offer = |member: usize, batons: &[Term]| {
+            let chunks = (0..9).filter(|chunk| chunk / 2 % 4 != member).map(Chunk);
+            inputs(&Vec::from_iter([Cut(9), Room(0)].into_iter().chain(chunks).chain(batons.iter().copied())))
+        };
+        let choose = |batons: &[Term], wanted| {
+            let offers = [0, 1, 2, 3].map(|member| offer(member, batons));
+            Cover::read(&Cover::choose(&offers.each_ref().map(Vec::as_slice), 3, wanted)?, wanted)
+        };
+        let reach = |batons: &[Term]| choose(batons, Wanted::Baton).map(|cover| cover.reach);
+        assert_eq!([reach(&[]), reach(&[Baton(2)]), reach(&[Baton(2), Baton(6)])], [2, 4, 8].map(Some));
+        assert_eq!([6, 8].map(|reach| choose(&[Baton(reach)], Wanted::Total(0)).is_some()), [false, true]);
     }
 
     /// Two long drivers, of whom the first is closed in two parts and has fewer subtotals, and then whole drivers.

@@ -40,6 +40,9 @@ const REDONE_AT_ONCE: usize = 2;
 const OVERTAKEN: usize = 2 * CHUNKS_OF_A_JOB;
 /// How long a member waits for a baton from its fellows before it sums the chunks again.
 const CATCH_UP: Duration = Duration::from_secs(3);
+/// How long it tries for a baton that reaches further than its last, and how long it pauses before each try.
+const STRIDE: Duration = Duration::from_secs(10);
+const BREATH: Duration = Duration::from_millis(250);
 
 pub(super) struct Summing {
     post: Arc<Post>,
@@ -278,8 +281,44 @@ impl Summing {
             self.post.excuses.withdraw();
             if backoff.is_due() {
                 children.iter().for_each(|child| drop(child.refill()));
-                self.redo(0..self.chunks.len()).await;
+                let work = &self.post.work;
+                tokio::select! {
+                    biased;
+                    // The home has had its totals by then.
+                    () = work.until_logged(work.last_logged() + 1) => {}
+                    () = self.reunite() => {}
+                }
+                // Whoever asked meanwhile had not seen the outcome.
+                again.notified().now_or_never();
             }
+        }
+    }
+
+    /// Gets a quorum the same sums. If chunks have only left different members out, batons add them up a stretch at a time, each
+    /// from those who hold that stretch. Summing all again is for sharings that liars claim, and too few honest members hold.
+    async fn reunite(&self) {
+        while self.sums.carried() < self.chunks.len() && timeout(STRIDE, self.carry_further()).await.is_ok() {
+            if self.sums.carried() == self.chunks.len() {
+                // The home needs time to find it.
+                return sleep(STRIDE).await;
+            }
+        }
+        tracing::info!(job = ?self.post.work.id.0, round = self.leg.number, "summing every chunk again");
+        self.redo(0..self.chunks.len()).await;
+    }
+
+    async fn carry_further(&self) {
+        let reach = self.sums.carried();
+        let ask = async {
+            loop {
+                sleep(BREATH + self.post.turn(&Digest::of("turn to carry further", &reach))).await;
+                self.sums.batons.refill().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.sums.carries(reach) => {}
+            () = ask => {}
         }
     }
 

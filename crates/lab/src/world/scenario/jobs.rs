@@ -13,18 +13,10 @@ impl Scenario {
         scenario
     }
 
-    /// The phase "calm" has the same job without pauses.
-    pub(super) fn latecomers(seats: usize, trips: usize, kbit_s: u64, dice: &mut Dice) -> Self {
-        const PAUSES: usize = 16;
+    pub(super) fn latecomers(seats: usize, trips: usize, kbit_s: u64) -> Self {
         let mut scenario = Self::stocked(seats, seats, SECOND * 3600, trips, kbit_s);
-        let (mut time, job) = (SECOND * 20, || Step::Ask(Query::Sixteenths));
-        scenario.at(time, [Step::Phase("calm"), job(), Step::Settle, Step::Phase("late"), job()]);
-        for member in (0..seats).cycle().take(PAUSES) {
-            scenario.at(time, [Step::Pause(member, true)]);
-            time += SECOND + dice.up_to(SECOND * 2);
-            scenario.at(time, [Step::Pause(member, false)]);
-        }
-        scenario.at(time, [Step::Settle]);
+        let job = |phase| [Step::Phase(phase), Step::Ask(Query::Sixteenths), Step::Settle];
+        scenario.at(SECOND * 20, job("calm").into_iter().chain([Step::BeLate]).chain(job("late")));
         scenario
     }
 
