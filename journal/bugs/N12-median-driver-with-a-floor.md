@@ -1,6 +1,6 @@
 # N12. The median driver with a count under a floor had no answer in five minutes
 
-**Status:** open. The job ends and is right, but it can take three times as long as it need.
+**Status:** partly fixed. No chunk is summed again for the total's sake. One that left a member out is still summed once more for that member.
 
 **Found by** a run at the reference, which was cut off. 160 s had been forecast, and the logs were not kept.
 
@@ -30,4 +30,27 @@ The nodes were busy whenever they were looked at. The loss is work that is done 
 Summing again first the chunks that had left somebody out was built, and left out, since no run could show that it helps. Pausing one or two of seven members by turns, through jobs of 5 and 23 chunks, never reached step 4, and no round waited 12 s for its total.
 So it may take a shortage of memory. Two things were not tried: waiting for everybody in an attempt that mends a chunk, which could take a node over 1 GB; and making no masks beside a job, which now begins when that is three minutes old.
 
-**Test.** `a_chunk_that_is_summed_again_for_one_late_member_does_not_leave_another_out`, in `lab/tests/crowding.rs`, shows step 2 and is expected to fail. Without the second late member all seven hold one sharing.
+## Repeated, and fixed
+
+A pause stalls the attempts that a member is in, where a shortage of memory makes it late only for roll calls. So the scenario `latecomers` holds back one member's first answers to each roll call. That reached step 4 at once with seven seats, and in two seeds of four with four.
+Step 4 was dearer than it looked. It went on after the round was over, beside the next. And a second plan for a chunk, from a member that was in the first, reads as a failure, so all seven fell back to ordinary attempts for the rest of the job.
+
+A baton now reaches as far as any one quorum holds the same sharings, where it used to fail unless one held them all. A member that is asked for the total again first asks for batons, each of which goes on from the last with another quorum.
+It sums all chunks again only if none gets further in 10 s, or if it has a whole one and is still asked. It stops when the log has the round.
+
+    ledgerline-lab world --scenario latecomers --committee 7 --trips 12000 --kbit 50000 --seed 0
+
+| | Wait, s | MB | Attempts | Members that fell back |
+| --- | --- | --- | --- | --- |
+| nobody late | 17.6 | 374 | 22 | 0 |
+| before | 104.1 | 1,882 | 66 | 7 |
+| now | 74.7 | 898 | 45 | 0 |
+
+Summing the scarce chunks first was not taken up again: it would still have had the job fall back. The reference was not run again.
+
+**Cost.** Liars who claim a thin sharing hold a round up for 10 s more each time that it is asked for again, and for as long again for each chunk by which they let a baton grow.
+
+**What is left.** A member that missed one chunk has it summed again, since a baton lacks what the next round goes on from. Here nearly every chunk leaves somebody out, and at the reference a quarter did.
+
+**Tests.** `chunks_that_have_left_different_members_out_are_added_up_and_not_summed_again` in `lab/tests/world.rs`, and `batons_add_up_chunks_that_have_each_left_another_member_out` in `node/src/jobs/cover.rs`.
+`a_chunk_that_is_summed_again_for_one_late_member_does_not_leave_another_out`, in `lab/tests/crowding.rs`, shows step 2 and is expected to fail.

@@ -364,7 +364,7 @@ fn a_member_needs_no_room_to_follow_a_crew_only_attempt_and_still_does_if_it_is_
 mod open_bugs {
     use super::*;
 
-    /// N12. Every member then has the chunk, and so asks no more. After a few such chunks no 2t+1 have the same sharings of all.
+    /// N12. Every member then has the chunk, and so asks no more. After a few such chunks it takes batons to add them up.
     #[test]
     #[should_panic(expected = "no sharing is held by all")]
     fn a_chunk_that_is_summed_again_for_one_late_member_does_not_leave_another_out() {
