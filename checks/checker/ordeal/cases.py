@@ -276,26 +276,55 @@ def clocks_put_right(run, rng):
     return (lacking, done["excluded"]) == (0, []), f"a count of what was saved by {soon} lacks {lacking}, and lists {done['excluded']}"
 
 
+def state_of(run, job):
+    return next((it["state"] for it in run.listing()["lines"] if it["job"] == job), None)
+
+
+@contextmanager
+def stuck_job(run):
+    """A running job, which cannot go on until the block ends."""
+    need(run.demand("P19", "every partition has n holders", run.is_whole), "a partition is short")
+    paused = members(run)[:3]
+    [it.signal(signal.SIGSTOP) for it in paused]
+    out = run.ask(MEDIANS, run.analysts[0], "--detach")
+    job = need(event(out, "admitted"), out["stderr"])["job"]
+    need(run.demand("P17", "the job runs", lambda _: state_of(run, job) == "running"), "the job never began")
+    yield job
+    [it.signal(signal.SIGCONT) for it in paused]
+    need(run.demand("P19", "every partition has n holders", run.is_whole), "a partition is short")
+
+
+def hasten(run, leap, minutes):
+    """Has the log make a block at each of so many minutes ahead. It takes steps of under ten for time that has passed."""
+    for minute in minutes:
+        leap(minute / 60)
+        need(run.demand("P17", "the log moves", lambda _: run.look()), "no status")
+
+
 @case(nodes=12)
 def overdue_job(run, rng):
     """P16, P44: a job that cannot go on is refused after four hours, and not before. It stays refused, and its lane is free."""
     with calendar(run, rng) as leap:
-        need(run.demand("P19", "every partition has n holders", run.is_whole), "a partition is short")
-        paused = members(run)[:3]
-        [it.signal(signal.SIGSTOP) for it in paused]
-        out = run.ask(MEDIANS, run.analysts[0], "--detach")
-        job = need(event(out, "admitted"), out["stderr"])["job"]
-        state = lambda: next((it["state"] for it in run.listing()["lines"] if it["job"] == job), None)  # noqa: E731
-        need(run.demand("P17", "the job runs", lambda _: state() == "running"), "the job never began")
-        leap(3.9)
-        time.sleep(15)
-        early = state()
-        leap(4.1)
-        run.demand("P44", "the job is refused", lambda _: state() == "refused")
-        [it.signal(signal.SIGCONT) for it in paused]
-        need(run.demand("P19", "every partition has n holders", run.is_whole), "a partition is short")
+        with stuck_job(run) as job:
+            hasten(run, leap, range(9, 235, 9))
+            time.sleep(15)
+            early = state_of(run, job)
+            hasten(run, leap, [240, 246])
+            run.demand("P44", "the job is refused", lambda _: state_of(run, job) == "refused")
         codes = run.ask(MEDIANS, run.analysts[0], timeout=PATIENCE)["exit"], run.collect(job)["exit"]
     return (early, codes) == ("running", (0, 3)), f"it is {early} after 3.9 hours. Later a new job and its `result` exit with {codes}"
+
+
+@case(nodes=12)
+def job_amid_a_jump(run, rng):
+    """C35: a running job is answered, though all clocks were a day ahead for a moment."""
+    with calendar(run, rng) as leap:
+        with stuck_job(run) as job:
+            hasten(run, leap, [24 * 60])
+            time.sleep(10)
+            leap(0)
+        code = run.collect(job, timeout=PATIENCE)["exit"]
+    return code == 0, f"its `result` exits with {code}"
 
 
 def holds(binary, name):

@@ -78,6 +78,12 @@ impl Dating {
         jumps.take_while(|jump| now.time_ms < jump.time_ms.saturating_add(DOUBT_MS)).any(|jump| jump.is_a_leap())
     }
 
+    /// How far the log's clock jumps in the block that is being applied. No work was done in that time, if it passed at all.
+    pub fn skipped_ms(&self, now: Moment) -> u64 {
+        let before = self.jump_to(now).and(self.last_block);
+        before.map_or(0, |(_, before_ms, _)| now.time_ms.saturating_sub(before_ms))
+    }
+
     fn jump_to(&self, now: Moment) -> Option<Jump> {
         let (from_ms, before_ms, first) = self.last_block?;
         let (to_ms, time_ms) = (now.unix_ms(), now.time_ms);

@@ -12,7 +12,7 @@ use crate::review::Reviewers;
 use crate::room::Tenant;
 use crate::small_cities::{SmallCityList, Weeks};
 use crate::study::UsedUp;
-use crate::sums::{SumsTests, Testing};
+use crate::sums::{LONGEST_TEST_MS, SumsTests, Testing};
 use crate::version::{Issue, Queue, Versions};
 use crate::{
     Abort, Accounts, Approval, Declaration, Extent, Inability, JobId, JobRequest, Lane, Milestone, Moment, Opening,
@@ -151,7 +151,12 @@ impl Job {
 
     fn begin(&mut self, time_ms: u64) {
         self.began_ms = time_ms;
-        self.deadline_ms = Some(time_ms.saturating_add(LEAST_RUN_MS + 2 * self.charge_ms));
+        self.deadline_ms = Some(time_ms.saturating_add(self.longest_run_ms()));
+    }
+
+    /// That of its test, while it waits for one.
+    fn longest_run_ms(&self) -> u64 {
+        if self.testing == Testing::Begun { LONGEST_TEST_MS } else { LEAST_RUN_MS + 2 * self.charge_ms }
     }
 
     /// Whether somebody may know more of its answer than the log does.
@@ -712,6 +717,14 @@ impl Jobs {
         let unadmitted = self.open.iter_mut().filter(|job| job.stage.version().is_none());
         for deadline_ms in unadmitted.filter_map(|job| job.deadline_ms.as_mut()) {
             *deadline_ms = moved(deadline_ms.saturating_sub(LONGEST_HOLD_MS)).saturating_add(LONGEST_HOLD_MS);
+        }
+    }
+
+    /// Puts off the deadlines of admitted jobs. None gets more time than if it began now, as some may have.
+    pub(crate) fn prolong_runs(&mut self, ms: u64, now: Moment) {
+        for job in self.open.iter_mut().filter(|job| job.stage.version().is_some()) {
+            let latest_ms = now.time_ms.saturating_add(job.longest_run_ms());
+            job.deadline_ms = job.deadline_ms.map(|deadline_ms| deadline_ms.saturating_add(ms).min(latest_ms));
         }
     }
 

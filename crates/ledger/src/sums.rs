@@ -13,7 +13,7 @@ use crate::job::Present;
 use crate::{Job, JobId, Moment, PartitionId, Rules, Stage};
 
 /// A job whose test takes longer is refused, and makes way.
-const LONGEST_TEST_MS: u64 = 600_000;
+pub(crate) const LONGEST_TEST_MS: u64 = 600_000;
 
 /// Where an admitted job stands with the sums test.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -23,9 +23,13 @@ impl State {
         self.jobs.to_abort(now, |job| self.spares(job, now))
     }
 
-    /// Whether a job goes on waiting to be admitted, whatever its deadline.
+    /// Whether a job goes on whatever its deadline. That of an admitted job is put off when a block that jumps ends.
     pub(super) fn spares(&self, job: &Job, now: Moment) -> bool {
-        self.believed(now).is_none() && job.stage.version().is_none() && job.stopped().is_none()
+        let is_in_doubt = match job.stage.version() {
+            None => self.believed(now).is_none(),
+            Some(_) => self.extension.third.dating.skipped_ms(now) > 0,
+        };
+        is_in_doubt && job.stopped().is_none()
     }
 
     /// The moment, if a month-long wait may end by it.
@@ -33,10 +37,15 @@ impl State {
         (!self.extension.third.dating.doubts(now)).then_some(now)
     }
 
-    /// Ends a block, once that has taken its last position. Month-long waits get back the time that never passed.
+    /// Ends a block, once that has taken its last position. Month-long waits get back the time that never passed,
+    /// and admitted jobs all that was skipped.
     pub(super) fn note_date(&mut self, now: Moment) {
         if self.rules() < Rules(3) {
             return;
+        }
+        let skipped_ms = self.extension.third.dating.skipped_ms(now);
+        if skipped_ms > 0 {
+            Arc::make_mut(&mut self.jobs).prolong_runs(skipped_ms, now);
         }
         let next = self.next();
         let unreal_ms = self.extension.third.dating.note(now, next);

@@ -6,7 +6,7 @@ use ledgerline_query::Days;
 use crate::exclusions::{is_excluded, withdraw};
 use crate::fixture::*;
 use crate::jobs::weighing;
-use crate::schedule::abort_all;
+use crate::schedule::{HEAVY, HOUR_MS, abort_all, ask};
 
 const DAY_MS: u64 = 86_400_000;
 /// Day 0 of these tests.
@@ -208,6 +208,34 @@ fn clocks_that_fall_behind_for_a_moment_make_no_wait_longer() {
 #[test]
 fn waits_that_run_out_in_an_outage_end_a_day_after_it() {
     waits_end_after(&[31 * 24, 23, 2]);
+}
+
+#[test]
+fn a_running_job_has_its_four_hours_however_the_date_jumps() {
+    for jumps in [&[24, -24][..], &[3, -3], &[-24, 24], &[31 * 24, -31 * 24], &[24, -24, 48, -48], &[5]] {
+        let (mut log, _) = saving_on(&[0]);
+        let job = ask(&mut log, 0, HEAVY).unwrap();
+        log.run_for(2 * HOUR_MS);
+        log.go_round();
+        for hours in jumps {
+            log.now = log.now.next(log.now.round, log.now.unix_ms().strict_add_signed(hours * 3_600_000));
+            assert_eq!(log.apply(&Entry::Abort(job)), Err(Rejection::NotDue), "{jumps:?}");
+            log.go_round();
+        }
+        log.run_for(2 * HOUR_MS - 300_000);
+        assert_eq!(abort_all(&mut log), [], "{jumps:?}");
+        log.run_for(600_000);
+        assert_eq!(abort_all(&mut log), [(job, Abort::Overdue)], "{jumps:?}");
+    }
+}
+
+#[test]
+fn a_job_that_begins_as_the_date_jumps_gains_no_time() {
+    let (mut log, _) = saving_on(&[0]);
+    log.now.time_ms += DAY_MS;
+    let job = ask(&mut log, 0, HEAVY).unwrap();
+    log.run_for(4 * HOUR_MS + 300_000);
+    assert_eq!(abort_all(&mut log), [(job, Abort::Overdue)]);
 }
 
 mod open_bugs {

@@ -121,6 +121,16 @@ impl Log {
         (0..self.network.council_size()).for_each(|seat| self.end_block_of(seat));
     }
 
+    /// Lets time pass in which the log goes on, with blocks too close for a jump. The last is yet to be ended.
+    pub fn run_for(&mut self, ms: u64) {
+        let end_ms = self.now.time_ms + ms;
+        for time_ms in (self.now.time_ms..end_ms).step_by(500_000) {
+            self.now.time_ms = time_ms;
+            self.state.end_block(&self.network, self.now, None);
+        }
+        self.now.time_ms = end_ms;
+    }
+
     pub fn vouch(&self, group: u32, key: PublicKey, role: Role) -> Signed<Vouch> {
         Signed::new(&self.network, &self::key("group", group), Vouch { key, role })
     }

@@ -18,7 +18,7 @@ fn seen_by_liars_alone(log: &mut Log) -> JobId {
 
 /// Lets time pass, and returns the jobs that are refused then.
 fn pass(log: &mut Log, ms: u64) -> Vec<(JobId, Abort)> {
-    log.now.time_ms += ms;
+    log.run_for(ms);
     log.go_round();
     abort_all(log)
 }
