@@ -10,12 +10,19 @@ use crate::{Job, JobId, Moment, Position, Rules};
 impl State {
     /// Says of a version's batches, by their positions, whether they were saved on one of some days. That never changes.
     pub fn saved_on(&self, days: Days, version: Position) -> impl Fn(Position) -> bool {
-        let corrections = self.extension.third.dating.corrections(version);
+        let dating = &self.extension.third.dating;
+        let corrections = dating.corrections(version);
         move |batch| {
             let noted = self.jobs.intake().day(batch);
             let correction = corrections.iter().find(|it| it.positions().contains(&batch));
-            (days.first..days.end).contains(&correction.map_or(noted, |it| it.correct(noted)))
+            (days.first..days.end).contains(&correction.map_or(noted, |it| dating.true_day(it, batch, noted)))
         }
+    }
+
+    /// When the last common edition was made, in Unix time. Earlier rules kept only the log's clock.
+    pub fn last_edition_date_ms(&self, now: Moment) -> Option<u64> {
+        let by_the_clock = Moment { time_ms: self.jobs.last_edition_ms()?, ..now }.unix_ms();
+        Some(self.extension.third.dating.edition_ms(self.next()).unwrap_or(by_the_clock))
     }
 
     /// The next job that the log should refuse.
@@ -46,6 +53,9 @@ impl State {
         let skipped_ms = self.extension.third.dating.skipped_ms(now);
         if skipped_ms > 0 {
             Arc::make_mut(&mut self.jobs).prolong_runs(skipped_ms, now);
+        }
+        if let Some(time_ms) = self.jobs.last_edition_ms() {
+            self.extension.third.dating.note_edition(now, self.position, time_ms);
         }
         let next = self.next();
         let unreal_ms = self.extension.third.dating.note(now, next);
