@@ -332,6 +332,17 @@ fn a_sums_job_is_admitted_before_its_test_and_runs_only_once_that_has_passed() {
 }
 
 #[test]
+fn an_outage_takes_nothing_from_a_sums_tests_ten_minutes() {
+    let mut log = founded();
+    let job = log.ask(0, Sums);
+    let refusals = [0, 5, 30, 4, 1].map(|minutes| {
+        log.let_pass(minutes);
+        log.state.to_abort(log.now)
+    });
+    assert_eq!(refusals, [None, None, None, None, Some(job)]);
+}
+
+#[test]
 fn a_job_that_fails_the_test_is_refused_and_its_edition_serves_others() {
     let mut log = founded();
     let job = log.ask(0, Sums);
