@@ -92,7 +92,7 @@ enum Act {
         /// Switch at this time instead, whoever is ready: in UTC, as 2027-03-01T04:00:00Z. A network of the first release needs one
         #[arg(long, value_name = "TIME")]
         at: Option<humantime::Timestamp>,
-        /// If the log has stopped: a copy of any node's data/log/snapshot, which says who the groups are. It needs a time too
+        /// If the log has stopped: a copy of any node's data/log/snapshot, with its blocks beside it. They say who the groups are. It needs a time too
         #[arg(long, value_name = "FILE")]
         snapshot: Option<PathBuf>,
         petition: PathBuf,

@@ -247,7 +247,7 @@ fn open(
 }
 
 /// Tries again after an error that the system gave, unless it takes a person to put it right.
-async fn patiently<T, F>(attempt: impl Fn() -> F) -> Result<T, FileError>
+pub(crate) async fn patiently<T, F>(attempt: impl Fn() -> F) -> Result<T, FileError>
 where
     F: Future<Output = Result<T, FileError>>,
 {

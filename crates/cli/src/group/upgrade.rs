@@ -43,7 +43,7 @@ pub(super) async fn sign(
     let current = if is_for_volunteers { client.replica().current() } else { client.ready().await };
     if is_for_volunteers && !has_stopped && age(current.tip) > RECENT {
         let advice = "this folder does not show who today's groups are; run `status` on it with the old program, and sign \
-             again. If the log has stopped, give a copy of a node's data/log/snapshot with --snapshot";
+             again. If the log has stopped, give a copy of a node's data/log/snapshot with --snapshot, and its blocks beside it";
         return Err(Failure::BadInput(advice.into()));
     }
     let rules = begun.map_or(current.state.rules().next().max(Rules::current()), |(rules, _)| rules);
@@ -65,9 +65,14 @@ pub(super) async fn sign(
     carry_out(poster, &kind(petition.resolved.clone()), &petition, output).await
 }
 
-/// Brings the client up to a copy of a node's snapshot.
+/// Brings the client up to a copy of a node's snapshot, and through the blocks beside that.
 fn take_snapshot(client: &Client, path: &Path) -> Result<(), Failure> {
     let snapshot = Some(files::read(path).map_err(Failure::bad_input)?);
     let taken = client.replica().take(wire::Update { snapshot, ..Default::default() });
-    taken.map_err(|why| Failure::BadInput(format!("cannot use {}: {why}", path.display())))
+    taken.map_err(|why| Failure::BadInput(format!("cannot use {}: {why}", path.display())))?;
+    for block in ledgerline_node::blocks_beside(path).map_err(Failure::bad_input)? {
+        // A node, too, passes over any that are not of its log.
+        _ = client.replica().take(wire::Update { blocks: vec![block], ..Default::default() });
+    }
+    Ok(())
 }

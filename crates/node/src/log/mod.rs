@@ -48,6 +48,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 pub(crate) use self::decrees::{hear_decree, pledge};
 use self::histories::{Histories, Title};
 use self::marks::Marks;
+pub use self::peek::blocks_beside;
 pub(crate) use self::peek::peek;
 use self::saved::{BlockFiles, SNAPSHOT, SavedBlocks};
 pub(crate) use self::serve::{serve_records, serve_remains, serve_secured, serve_unproved, serve_update};

@@ -1,6 +1,9 @@
 //! Reading the log of a folder that another process may be running on.
 
+use std::path::Path;
+
 use ledgerline_client::Replica;
+use ledgerline_council::CertifiedBlock;
 use ledgerline_disk::{Dir, Result};
 
 use super::saved::{self, SavedBlocks};
@@ -22,4 +25,10 @@ pub(crate) fn peek(folder: &Folder) -> Result<Replica> {
         verified.blocks.iter().for_each(|certified| replica.publish(replica.step(&certified.block)));
     }
     Ok(replica)
+}
+
+/// The blocks that lie beside a copy of a node's snapshot, in order. They have yet to be verified.
+pub fn blocks_beside(snapshot: &Path) -> Result<Vec<CertifiedBlock>> {
+    let dir = Dir::open(&snapshot.with_file_name("."))?;
+    Ok(if dir.has("blocks")? { SavedBlocks::read(&dir)?.iter().cloned().collect() } else { Vec::new() })
 }

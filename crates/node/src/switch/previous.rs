@@ -17,6 +17,7 @@ use ledgerline_sharing::Seed;
 use tokio::time::sleep;
 
 use super::{IS_DUE, PATIENCE, POLL, installed, order, probe};
+use crate::run::patiently;
 use crate::{Folder, NodeError, log, mount};
 
 /// Set for a child, to its parent's rules.
@@ -79,20 +80,40 @@ pub(crate) async fn run_previous(folder: &Folder, rules: Rules) -> Result<bool, 
         std::process::exit(HANDS_BACK);
     } else if is_set(IS_DUE) {
         return Ok(true);
-    } else if is_ordered(folder).unwrap_or(false) {
-        return Ok(false);
     }
-    let Some(command) = previous_program(folder) else {
-        tracing::info!(
-            "no earlier program is kept beside this one, so this node meets only those that have changed to it"
-        );
-        return Ok(false);
-    };
-    let program = command.get_program().into();
-    supervise(folder, command.into()).await.map(|()| true).map_err(|error| NodeError::Previous(program, error))
+    loop {
+        // Each turn opens `data` afresh. The first release would run on a bare mount point, and this one adopt what it left there.
+        let folder = &Folder::new(folder.path().into());
+        patiently(|| mount::await_data(folder)).await?;
+        patiently(async || match_log(folder)).await?;
+        if folder.rules()? == Rules::current() || is_ordered(folder).unwrap_or(false) {
+            return Ok(false);
+        }
+        let Some(command) = previous_program(folder) else {
+            tracing::info!(
+                "no earlier program is kept beside this one, so this node meets only those that have changed to it"
+            );
+            return Ok(false);
+        };
+        let program = command.get_program().into();
+        if supervise(folder, command.into()).await.map_err(|error| NodeError::Previous(program, error))? {
+            return Ok(true);
+        }
+    }
 }
 
-async fn supervise(folder: &Folder, mut command: tokio::process::Command) -> io::Result<()> {
+/// Raises the format of a folder that was made again around a `data` of later rules.
+fn match_log(folder: &Folder) -> Result<(), FileError> {
+    match log::peek(folder).map(|replica| replica.current()) {
+        Ok(saved) if saved.tip.height > 0 && saved.state.rules() > folder.rules()? => {
+            folder.set_format(saved.state.rules())
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Says whether it has ended the child for the switch, and not because `data` has left its place.
+async fn supervise(folder: &Folder, mut command: tokio::process::Command) -> io::Result<bool> {
     #[cfg(target_os = "linux")]
     #[allow(unsafe_code)]
     // SAFETY: the closure makes one system call, and allocates nothing.
@@ -102,15 +123,16 @@ async fn supervise(folder: &Folder, mut command: tokio::process::Command) -> io:
     }
     let mut child = command.env(PARENT, Rules::current().to_string()).kill_on_drop(true).spawn()?;
     tracing::info!("the previous release runs this node until the switch");
-    tokio::select! {
+    let is_due = tokio::select! {
         ended = child.wait() => {
             let ended = ended?;
-            return if ended.code() == Some(HANDS_BACK) { Ok(()) } else { Err(io::Error::other(ended.to_string())) };
+            return if ended.code() == Some(HANDS_BACK) { Ok(true) } else { Err(io::Error::other(ended.to_string())) };
         }
-        () = agreed_time(folder) => {}
-        () = others_have_switched(folder) => {}
-    }
-    child.kill().await
+        () = agreed_time(folder) => true,
+        () = others_have_switched(folder) => true,
+        _ = mount::watch(folder.clone(), || false) => false,
+    };
+    child.kill().await.map(|()| is_due)
 }
 
 /// Whether the time in the groups' file has come. It is an error if the groups have changed so that the log would refuse the file,

@@ -143,6 +143,43 @@ fn a_node_that_is_restored_beside_both_earlier_programs_is_run_by_that_of_its_ne
 }
 
 #[test]
+fn the_previous_program_runs_only_while_data_is_in_its_place() {
+    let old = Recorded::unpack("job").reserved();
+    let (node, disk) = (folders(old.network.dir()).unwrap().swap_remove(0), old.path("disk"));
+    // One step puts the disk or the bare mount point there.
+    let point_at = |folder: &PathBuf| {
+        symlink(folder, old.path("link")).and_then(|()| fs::rename(old.path("link"), node.data())).unwrap()
+    };
+    let bare = old.path("bare");
+    fs::rename(node.data(), &disk).and_then(|()| fs::create_dir(&bare)).unwrap();
+    point_at(&bare);
+    let supervisor = Supervisor::start(&old, Rules::FIRST, &node);
+    let count = |words| fs::read_to_string(&supervisor.log).unwrap().matches(words).count();
+    for runs in 0..2 {
+        eventually("it waits or runs", || count("waiting for a disk") > runs || count("the stand-in runs") > runs);
+        assert_eq!((count("the stand-in runs"), fs::read_dir(&bare).unwrap().count()), (runs, 0));
+        point_at(&disk);
+        eventually("it runs", || count("the stand-in runs") > runs);
+        point_at(&bare);
+    }
+}
+
+#[test]
+fn a_folder_that_is_made_again_around_data_from_after_the_switch_is_run_by_this_program() {
+    let old = Recorded::unpack("job").reserved();
+    old.start(0..4);
+    (0..3).for_each(|group| old.sign(group));
+    eventually("it has saved the switch", || old.certified_at(0).state.rules() == Rules::current());
+    old.network.kill(&old.network.running());
+    let node = folders(old.network.dir()).unwrap().swap_remove(0);
+    fs::write(node.path().join("format"), "6\n").unwrap();
+    let supervisor = Supervisor::start(&old, Rules(2), &node);
+    let has_child = || fs::read_to_string(&supervisor.log).unwrap().contains("the stand-in runs");
+    eventually("a program runs", || node.is_locked() || has_child());
+    assert!(!has_child() && old.formats()[0] == 7);
+}
+
+#[test]
 fn a_node_that_has_looked_in_vain_for_the_previous_program_survives_a_broken_link() {
     let old = Recorded::unpack_under(Rules(2), "rotation").reserved();
     old.start(0..1);
