@@ -6,5 +6,5 @@
 - **Cause.** A client cancels its job when the trips are out of reach, so that its refusal is the job's one fate. But admission had used up every upload.
 - **Fix.** With editions, neither the command nor Python cancels a job that needs review. A held one is spared too, since its last signature could cross the cancellation.
 - **Not taken.** To give the uploads back if nothing was opened. A study opens its audit first, so that would seldom help.
-- **Test.** `a_client_that_meets_an_outage_cancels_no_job_that_could_not_be_asked_again`.
+- **Test.** `a_client_that_meets_an_outage_cancels_no_job_that_could_not_be_asked_again`. The first case now gets its answer.
 - **Cost.** If the trips are really lost, such a job waits like a detached one, until the groups give them up or its deadline comes.
