@@ -1,6 +1,7 @@
 //! With reviewers, no sum rests on the few drivers who add something to it. Three drivers are enough here.
 
-use ledgerline_query::{Plan, Rows};
+use ledgerline_lab::rehearsal::Rehearsal;
+use ledgerline_query::{Plan, Question, Rows, Schema};
 
 use crate::audited_tables::{AS_USUAL, Change, ON_LYFT, pool};
 use crate::oracle::{self, Trips};
@@ -114,6 +115,23 @@ fn is_refused(text: &str) -> bool {
     alone.is_some()
 }
 
+#[test]
+fn a_study_whose_audit_takes_several_rounds_withholds_just_the_rare_amounts() {
+    let sums = ["base_pay_cents", "tip_cents", "distance_m", "wait_s", "surge_pct", "bonus_cents"]
+        .map(|it| format!("sum({it})"));
+    let texts = [
+        format!("SELECT {} FROM trips GROUP BY city", sums.join(", ")),
+        "SELECT count(*) FROM trips GROUP BY hour(started_at)".into(),
+        "SELECT count(*) FROM trips GROUP BY day(started_at)".into(),
+    ];
+    let surge: Change = |it| it.surge_pct = 170;
+    for (with_a_surge, with_a_bonus, rare) in [(2, 3, 4), (3, 2, 5)] {
+        let pool = reviewed(&paired(&[(with_a_surge, surge), (with_a_bonus, BONUS)]));
+        assert!(pool.job(&study(&texts)).unwrap().cost().rounds > 1 + texts.len());
+        assert_eq!(table(&answer(&pool, &texts), 0).withheld_values, [[0, rare]]);
+    }
+}
+
 /// Each way to add a value up over trips.
 fn summing(value: &str) -> [String; 4] {
     [
@@ -154,6 +172,9 @@ fn rounding_that_could_stand_in_for_a_condition_is_refused() {
         "log1p(1000000 * wait_s)",
         "log(tip_cents // 700)",
         "log(tip_cents + 137000000)",
+        "log(6000 + tip_cents + 6000)",
+        "log1p(least(1000000 * wait_s, 9000000))",
+        "log(1 + tip_cents + tip_cents)",
     ] {
         assert!(is_refused(&format!("base_pay_cents ~ {term}")), "{term}");
     }
@@ -167,6 +188,8 @@ fn rates_changes_of_units_and_logarithms_may_be_summed() {
         "round(base_pay_cents / 100)",
         "round(3600 * (base_pay_cents - tip_cents) / duration_s)",
         "distance_m // duration_s",
+        "3600 * distance_m // (1609 * duration_s)",
+        "3600 * (1609 * base_pay_cents - 67 * distance_m) // (1609 * duration_s)",
         "1609 * base_pay_cents // nullif(distance_m, 0)",
         "100 * tip_cents // greatest(base_pay_cents, 1)",
         "1000 * (rider_fare_cents - base_pay_cents) // rider_fare_cents",
@@ -182,9 +205,27 @@ fn rates_changes_of_units_and_logarithms_may_be_summed() {
         "log(greatest(distance_m, 100))",
         "log1p(1000 * tip_cents // base_pay_cents)",
         "log(tip_cents + 50)",
+        "log(1 + tip_cents + bonus_cents)",
+        "log1p(least(tip_cents, 2000))",
         "log(base_pay_cents + tip_cents)",
         "factor(least(duration_s // 3600, 3))",
     ] {
         assert!(!is_refused(&format!("hourly_pay ~ {term}")), "{term}");
+    }
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// RS16. The second release took it.
+    #[test]
+    #[should_panic(expected = "alone: TooLarge")]
+    fn a_lone_table_of_many_amounts_may_have_as_many_cells_as_in_a_study() {
+        let cities = Vec::from_iter((0..512).map(|it| format!("city-{it}")));
+        let mut pool = Rehearsal::new(&Schema::new(cities, vec!["uber".into()]).unwrap());
+        (pool.min_drivers, pool.reviewers) = (10, 2);
+        let sql = "SELECT sum(base_pay_cents + tip_cents + bonus_cents), sum(tip_cents + wait_s), sum(bonus_cents) FROM trips GROUP BY city, hour(started_at)";
+        pool.job(&study(&[sql])).expect("in a study");
+        pool.job(&Question::Sql(sql.into())).expect("alone");
     }
 }
