@@ -113,6 +113,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [The log's files under faults that strike every node](log-files.md)
 - [The long checks of the first release](earlier-checks.md)
 - [The long checks of the second release](long-checks.md)
+- [The long checks of the third release](third-checks.md)
 - [The memory of errands](memory-of-errands.md)
 - [The planner's passes, and standard questions](planner-passes.md)
 - [The reference, measured](reference-runs.md)

@@ -5,12 +5,23 @@ from pathlib import Path
 
 import pytest
 
-RECORD = Path(__file__).parents[3] / "docs/reliability.md"
+ROOT = Path(__file__).parents[3]
+
+
+def runs():
+    """Each is some parts, their commit and their result."""
+    table = (ROOT / "docs/reliability.md").read_text().split("## Every part of `make check`")[1].split("\n## ")[0]
+    return re.findall(r"^\| (`.*?) \| (.*?) \| (.*?) \|$", table, re.MULTILINE)
+
+
+def test_the_record_has_every_long_check_once():
+    makefile = (ROOT / "Makefile").read_text().replace("\\\n", "")
+    lists = re.findall(r"(?:CHECKS :=|\$\(CHECKS\)) ([^)\n]+)", makefile)
+    recorded = [part for parts, _, _ in runs() for part in re.findall(r"`(.*?)`", parts)]
+    assert sorted(recorded) == sorted([*" ".join(lists).split(), "planted", "narrow-storm", "hour"])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parts take many hours, and some fail")
 def test_one_commit_has_passed_every_long_check():
-    table = RECORD.read_text().split("## Every part of `make check`")[1].split("\n## ")[0]
-    runs = re.findall(r"^\| `.*? \| (.*?) \| (.*?) \|$", table, re.MULTILINE)
-    commits, results = zip(*runs)
+    _, commits, results = zip(*runs())
     assert len(set(commits)) == 1 and set(results) == {"passed"}
