@@ -10,6 +10,6 @@
 - **Wrong guess.** That the job was too large for epochs of a minute. It had not begun.
 - **Elsewhere,** by reading: members take jobs up again from the log after a restart. Only errands are joined by a call that is made once.
 - **Test.** `a_handoff_ends_within_three_minutes_of_its_senders_restart_though_jobs_keep_the_links_lagging`, in `lab/tests/world.rs`. Seeds 0 and 3 took 208 and 232 s, and now 84 and 77, most of which their bytes need.
-- **On processes,** with `upload_mbit_s = 1`, 1,500 trips and four heavy jobs, the handoff had not ended 330 s after the restart, in both of two runs. With the fix, in the lab's nodes, the batches were across within 130 s in all of five. Without a restart the handoff ended in 50 s. The first check was not run again.
+- **On processes,** with `upload_mbit_s = 1`, 1,500 trips and four heavy jobs, the handoff had not ended 330 s after the restart, in both of two runs. With the fix it ended in 95, 119 and 138 s. In five runs of the lab's nodes the batches were across within 130 s, and Seat then waited up to a minute for the running jobs. Without a restart the handoff ended in 50 s. The first check was not run again.
 - **What is left.** By reading, a member's last message can arrive after its link has broken. If it is also back before anything more is sent to it, it is not missed, and the part waits as before.
 - **Cost.** If a step takes over 30 s, and a member that is needed has only lost its link, one load is carried again.
