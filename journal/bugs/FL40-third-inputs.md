@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by.** A hundred new files, several of each kind, in other languages and layouts. The last row is from a test of drivers' notes.
+**Found by.** A hundred new files, several of each kind, in other languages and layouts. The last four rows are from a test of drivers' notes.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
@@ -18,11 +18,17 @@
 | Argyle's shift was saved if another column of counts was empty, or as four rides in 150 minutes | The first such column was taken, and only deliveries were doubted at 90 minutes | The fullest is, and batches are doubted too |
 | Notes in a zip were to be saved as CSV | It was told as an empty file | It says to unpack them |
 | `load` passed `false` under `fulfilled`, and `Mex$` | The heading was in another list, and the sign in none | Any status as a heading counts, and so do any letters before a dollar sign |
-| A note "cop", or the town of Sterling, left its trips out as other money, even with `--ignore` | Any column of currencies' names outranked the driver | In notes, one of everyday words is asked about instead |
+| A note "cop", or the town of Sterling, left its trips out as other money, even with `--ignore` | Any column of currencies' names outranked the driver | In notes, one of everyday words is asked about instead, unless every row has one code in capitals |
+| 24-Jun-15 and 24-Jun-16 were saved in 2015 and 2016 | The day always came before a named month | The order is asked if that gives more years than days, or one day before 2020 |
+| A Currency column of `$` left every row out | Only USD passed | The driver is asked for the currency |
+| 140 of 20,000 made-up trips with round figures were asked about as totals | Pay and distance add up by chance | A row with a time of its own between its neighbours must add up in its length too. That leaves 54, and none before or after with unrounded figures |
 
 **Test.** The cases of `crates/trips/tests/exports/tables.json` from "no heading of names excuses", and `crates/trips/tests/files.rs`. Two older cases had "Km" for their caption, which now refuses the file, so they have another word.
+
+**Wrong guess.** A line break counted as a symbol at first, which put a question to addresses of two lines.
 
 **Cost.** One more answer for such files.
 
 **What passes still.** `load` promises to pass over further columns, so it knows statuses and money by their words: `abgebrochen` under `ergebnis`, and 1.50 under `trinkgeld`, pass. It takes `NULL` for an id, which is any text.
 In notes, a remark in unknown words within a column of names passes, such as "Ann (3 extra)". So does a row of averages that has a date and a start.
+A driver who gives one service for a file of several apps has it saved for all. A title such as "Driving in Sterling" reads like "Figures in sterling", and still refuses its file.

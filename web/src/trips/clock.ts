@@ -15,6 +15,9 @@ const DAY = 24 * 60 * MINUTE;
 const MAX_OFFSET_MINUTES = 14 * 60;
 
 /** Which number comes first in a date such as 12/11/24. Its name serves as the date's unit. */
+/** Such as 24-Jun-15, either of whose numbers could be the year. */
+export const SHORT_NAMED = /^(\d\d)([ /-][A-Za-z]{3,}\.?[ /-])(\d\d)\b/;
+
 export const ORDERS = ["month-first", "day-first", "year-first"] as const;
 
 export type Order = (typeof ORDERS)[number];
@@ -97,7 +100,8 @@ export function timeOfDay(text: string): number {
 
 /** Rewrites such as 6/1/24 7:00 PM. */
 function yearFirst(text: string, order: Order): string | undefined {
-  const [, a, b, c, shown, minute, second = "", half] = LOOSE.exec(respelt(text)) ?? [];
+  const sorted = order === "year-first" ? text.replace(SHORT_NAMED, "$3$2$1") : text;
+  const [, a, b, c, shown, minute, second = "", half] = LOOSE.exec(respelt(sorted)) ?? [];
   if (!a || (half && (+shown < 1 || +shown > 12))) return undefined;
   const [year, month, day] =
     a.length === 4 || order === "year-first" ? [a, b, c] : order === "day-first" ? [c, b, a] : [c, a, b];

@@ -2,7 +2,7 @@
 
 import HEADINGS from "../../../crates/trips/recipes/headings.json";
 import { ownParts, unitCalled, unitsOf } from "./amount.ts";
-import { ownOffset, respelt, timeOfDay } from "./clock.ts";
+import { SHORT_NAMED, ownOffset, respelt, timeOfDay } from "./clock.ts";
 import { type Field, type Recipe, withPart } from "./recipe.ts";
 import type { Source } from "./source.ts";
 import { type Table, filled } from "./table.ts";
@@ -55,13 +55,19 @@ function withPartsOfTotal(table: Table, recipe: Recipe, free: string[]): Recipe 
 /** These stay, whatever the driver then says of the currency. */
 export function currencyChecks(table: Table, isNotes: boolean): Recipe["checks"] {
   const [, [pattern]] = HEADINGS.fields.find(([field]) => field === "currency")!;
-  const named = fitting(table, "currency", pattern, table.header);
+  const named = table.header.filter((it) => RegExp(pattern).test(words(it)));
   // Sterling may be a town, so in notes such a column is asked about as any other is.
-  const isPlain = (cell: string) => !isNotes || !looks(cell, "everyday_word") || /^[A-Z]{3}$/.test(cell);
+  const isPlain = (cell: string) => !isNotes || !looks(cell, "everyday_word");
+  const isCode = (cells: string[]) =>
+    cells.length === table.rows.length && new Set(cells).size === 1 && /^[A-Z]{3}$/.test(cells[0]);
   const hasCurrencies = (column: string, cells = filled(table, column)) =>
-    cells.every(isACurrency) && cells.some((it) => isPlain(it) || says(column, "currency"));
+    cells.every(isACurrency) && (isCode(cells) || cells.some((it) => isPlain(it) || says(column, "currency")));
   const columns = table.header.filter((it) => named.includes(it) || hasCurrencies(it));
-  return columns.map((column) => ({ column, allowed: ["usd", ""], otherwise: "the pay is not in US dollars" }));
+  return columns.map((column) => ({
+    column,
+    allowed: ["usd", "", ...(isNotes ? ["$"] : [])],
+    otherwise: "the pay is not in US dollars",
+  }));
 }
 
 /** The columns that fit one of a field's patterns. One in another currency gives way to any that is not. */
@@ -89,6 +95,9 @@ function couldGive(table: Table, field: Field, column: string): boolean {
       const kinds = new Set(cells.filter((it) => isCompleted(column, it)).map((it) => says(it, "accepted")));
       return cells.length > 0 && kinds.size < 2 && cells.every((it) => isCompleted(column, it) !== undefined);
     }
+    case "currency":
+      // Pesos have that sign too, so the driver must say.
+      return !cells.includes("$");
     case "service":
       return cells.length > 0 && cells.every((it) => usualName(field, it));
     default:
@@ -136,6 +145,7 @@ function unitOf(table: Table, field: Field, heading: string, cells: string[]): s
 
 /** Empty unless the dates allow just one order. */
 export function dateOrder(written: string[]): string | undefined {
+  if (mayBeginWithYears(written)) return "";
   const cells = written.map(respelt);
   const pairs = cells.map((cell) => /^(\d\d?)[/.-](\d\d?)[/.-]/.exec(cell)).filter((it) => it !== null);
   const beyond = (at: number) => pairs.some((pair) => Number(pair[at]) > 12);
@@ -144,6 +154,13 @@ export function dateOrder(written: string[]): string | undefined {
   if (beyond(1) === beyond(2) || (beyond(1) && mayBeYears)) return "";
   const day = beyond(1) ? 1 : 2;
   return hasTurned(pairs.map((it) => [+it[day], +it[3 - day]])) ? "" : day === 1 ? "day-first" : "month-first";
+}
+
+/** Spreadsheets write 15-Jun-24. That reading is in doubt if it gives one day of several years, or of a year before 2020. */
+function mayBeginWithYears(cells: string[]): boolean {
+  const dates = cells.map((cell) => SHORT_NAMED.exec(cell)).filter((it) => it !== null);
+  const [days, years] = [1, 3].map((at) => [...new Set(dates.map((it) => +it[at]))]);
+  return days.length < years.length || (days.length === 1 && years[0] < 20 && days[0] > years[0]);
 }
 
 /** Whether some of these days and months is far from the dates that are certain, and would be among them the other way round. */

@@ -17,6 +17,16 @@ export function sumsAmong(all: Summand[]): number[] {
   return all.filter((it) => !rest.has(it)).map(({ row }) => row);
 }
 
+/** Whether a row has a time of its own between its neighbours', as a trip has. It is then a total only if all of it adds up. */
+function isInTurn(above: Summand | undefined, row: Summand, below: Summand | undefined): boolean {
+  const follows = (a: Summand, b: Summand) => {
+    const pause = (Date.parse(`${b.start}Z`) - Date.parse(`${a.start}Z`)) / 1000 - a.seconds;
+    return pause >= 0 && pause < 3600;
+  };
+  if (!above || !below) return false;
+  return (follows(above, row) && follows(row, below)) || (follows(below, row) && follows(row, above));
+}
+
 /** A total has the pay of several rows just above or below it, and their start, their distance or their length. */
 function withoutTotals(rows: Summand[]): Summand[] {
   const before = [{ cents: 0, metres: 0, seconds: 0 }];
@@ -31,6 +41,7 @@ function withoutTotals(rows: Summand[]): Summand[] {
       const slack = end - first;
       if (!(slack >= 2)) return false;
       const gap = (it: "metres" | "seconds") => Math.abs(before[end][it] - before[first][it] - row[it]);
+      if (isInTurn(rows[at - 1], row, rows[at + 1])) return gap("metres") <= slack && gap("seconds") <= slack;
       const isNear = (parts: number) => row.metres > 0 && parts * (gap("metres") - slack) <= row.metres;
       return (
         isNear(50) ||

@@ -23,6 +23,8 @@ static LOOSE: LazyLock<Regex> = LazyLock::new(|| {
 static REWRITES: LazyLock<Vec<(Regex, &str)>> =
     LazyLock::new(|| CELLS.rewrites.iter().map(|(from, to)| (pattern(from), to.as_str())).collect());
 static NAMED_MONTH: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d\d?) ([a-z]{3,}) (\d{4}|\d\d)([ ,]|$)"));
+/// Such as 24-Jun-15, either of whose numbers could be the year.
+pub static SHORT_NAMED: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d\d)([ /-][A-Za-z]{3,}\.?[ /-])(\d\d)\b"));
 static CLOCK: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"(?:^|\dt|\d,? )(\d\d?):(\d\d?)(?::(\d\d))? ?(?:([ap])\.? ?m?\.?$)?"));
 static AFTER_DATE: LazyLock<Regex> = LazyLock::new(|| pattern(r"(T|,? )\d\d?:\d"));
@@ -165,7 +167,7 @@ pub fn time_of_day(text: &str) -> Option<i64> {
 
 /// Rewrites such as 6/1/24 7:00 PM.
 fn year_first(text: &str, order: Order) -> Option<String> {
-    let text = respelt(text);
+    let text = respelt(&SHORT_NAMED.replace(text, if order == Order::Year { "$3$2$1" } else { "$0" }));
     let parts = LOOSE.captures(&text)?;
     let (year, month, day) = match (&parts[1], &parts[2], &parts[3]) {
         (year, month, day) if year.len() == 4 || order == Order::Year => (year, month, day),

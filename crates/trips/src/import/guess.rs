@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use regex_lite::Regex;
 
 use super::amount::{own_parts, unit_called, units_of};
-use super::clock::{Order, own_offset, respelt, time_of_day};
+use super::clock::{Order, SHORT_NAMED, own_offset, respelt, time_of_day};
 use super::recipe::{Check, NOT_DOLLARS, Recipe};
 use super::words::{
     HEADINGS, is_a_currency, is_completed, is_rate, looks, most, names_other_money, says, usual_name, words,
@@ -82,14 +82,15 @@ fn with_parts_of_total(table: &Table, recipe: &Recipe, free: &[&String]) -> Opti
 pub(super) fn currency_checks(table: &Table, is_notes: bool) -> Vec<Check> {
     let check = |column: &String| Check {
         column: column.clone(),
-        allowed: vec!["usd".into(), String::new()],
+        allowed: ["usd", ""].into_iter().chain(is_notes.then_some("$")).map(String::from).collect(),
         otherwise: NOT_DOLLARS.into(),
     };
     let has_currencies = |column| {
         let cells = table.filled(column);
         // Sterling may be a town, so in notes such a column is asked about as any other is.
+        let is_uniform = cells.len() == table.rows.len() && cells.iter().all(|it| *it == cells[0]);
         let is_plain = |cell: &&str| {
-            !is_notes || !looks(cell, "everyday_word") || cell.len() == 3 && **cell == cell.to_uppercase()
+            !is_notes || !looks(cell, "everyday_word") || is_uniform && cell.len() == 3 && **cell == cell.to_uppercase()
         };
         cells.iter().all(|it| is_a_currency(it))
             && (cells.iter().any(is_plain) || !cells.is_empty() && says(column, "currency"))
@@ -123,6 +124,8 @@ fn could_give(table: &Table, field: &str, column: &str) -> bool {
             !cells.is_empty() && kinds.len() < 2 && cells.iter().all(|it| is_completed(column, it).is_some())
         }
         "service" => !cells.is_empty() && cells.iter().all(|it| usual_name(field, it).is_some()),
+        // Pesos have that sign too, so the driver must say.
+        "currency" => !cells.contains(&"$"),
         // Under "Tip?" a 1 is a yes.
         _ => !column.contains('?') || !cells.iter().all(|it| looks(it, "yes") || looks(it, "no")),
     }
@@ -177,6 +180,9 @@ fn unit(table: &Table, field: &str, heading: &str, cells: &[&str]) -> &'static s
 
 /// Empty unless the dates allow just one order. A default could be overturned by a longer file, which would then count twice.
 pub fn date_order(cells: &[&str]) -> Option<&'static str> {
+    if may_begin_with_years(cells) {
+        return Some("");
+    }
     let cells = Vec::from_iter(cells.iter().map(|cell| respelt(cell)));
     let pairs: Vec<_> = cells.iter().filter_map(|cell| YEAR_LAST.captures(cell)).collect();
     let beyond = |at: usize| pairs.iter().any(|pair| pair[at].parse().is_ok_and(|it: u8| it > 12));
@@ -188,6 +194,13 @@ pub fn date_order(cells: &[&str]) -> Option<&'static str> {
         (false, true) if !has_turned(&numbers(2)) => Order::Month.name(),
         _ => "",
     })
+}
+
+/// Spreadsheets write 15-Jun-24. That reading is in doubt if it gives one day of several years, or of a year before 2020.
+fn may_begin_with_years(cells: &[&str]) -> bool {
+    let dates = Vec::from_iter(cells.iter().filter_map(|cell| SHORT_NAMED.captures(cell)));
+    let [days, years] = [1, 3].map(|at| BTreeSet::from_iter(dates.iter().flat_map(|it| it[at].parse::<u8>())));
+    days.len() < years.len() || days.len() == 1 && years.first() < Some(&20) && days.first() > years.first()
 }
 
 /// Whether some of these days and months is far from the dates that are certain, and would be among them the other way round.

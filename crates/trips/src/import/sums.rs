@@ -46,6 +46,17 @@ impl<'a> Running<'a> {
         Self { by_cents: before.iter().zip(0..).map(|(sums, at)| (sums[0], at)).collect(), rows, before }
     }
 
+    /// Whether a row has a time of its own between its neighbours', as a trip has. It is then a total only if all of it adds up.
+    fn is_in_turn(&self, at: usize) -> bool {
+        let Some([above, row, below]) = at.checked_sub(1).and_then(|it| self.rows.get(it..it + 3)) else {
+            return false;
+        };
+        let follows = |a: &Summand, b: &Summand| {
+            a.start.zip(b.start).is_some_and(|(from, to)| (0..3600).contains(&((to - from).num_seconds() - a.seconds)))
+        };
+        follows(above, row) && follows(row, below) || follows(below, row) && follows(row, above)
+    }
+
     /// Whether a row has the pay of several just above or below it, and their start, their distance, or their length.
     /// A total may have those rounded, or with the time between trips. Two rows come near a third by chance, so they must come nearer.
     fn is_total(&self, at: usize) -> bool {
@@ -57,6 +68,9 @@ impl<'a> Running<'a> {
             let gap = |figure: usize, own: i128| (self.before[end][figure] - self.before[first][figure] - own).abs();
             // Each was rounded by itself.
             let slack = (end - first) as i128;
+            if self.is_in_turn(at) {
+                return gap(1, metres) <= slack && gap(2, seconds) <= slack;
+            }
             let is_near = |parts: i128| metres > 0 && parts * (gap(1, metres) - slack) <= metres;
             is_near(50)
                 || slack > 2 && (is_near(10) || seconds + slack >= self.before[end][2] - self.before[first][2])
