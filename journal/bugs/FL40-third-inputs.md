@@ -1,6 +1,6 @@
 # FL40. Further inputs of the kinds that had been fixed were still saved wrongly
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by.** A hundred new files, several of each kind, in other languages and layouts. The last four rows are from a test of drivers' notes.
 
@@ -25,7 +25,7 @@
 
 **Test.** The cases of `crates/trips/tests/exports/tables.json` from "no heading of names excuses", and `crates/trips/tests/files.rs`. Two older cases had "Km" for their caption, which now refuses the file, so they have another word.
 
-**Wrong guess.** A line break counted as a symbol at first, which put a question to addresses of two lines.
+**Wrong guess.** A line break counted as a symbol at first, which put a question to addresses of two lines. And the wider test for totals doubted unrounded trips too, until rows in their turn were spared.
 
 **Cost.** One more answer for such files.
 
