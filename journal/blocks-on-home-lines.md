@@ -46,7 +46,22 @@ The last difference was not traced. By design:
 - Beyond what proposals carry, a member of 31 gets 4 kB a second into the log in the long run, after 1.5 MB in each term. It was 256 kB, on lines that could carry that.
 - After an outage a short entry is posted again within six seconds, not one.
 
-**Not run.** A change of term at 31 seats with a delay, for want of `netem` in the kernel, and `make check-narrow-storm` with a council of 31.
+**After all the fixes,** on nine cores of a crowded machine, with an optimised debug build. One run each:
+
+| Run | Outcome |
+| --- | --- |
+| `of_31`, with ten honest, dead and stuffing | the 800 took 3, 5 and 10 s, and the 1 MiB 19, 13 and 58 s. No batch took over 13.4 s |
+| The narrow storm: `checker soak --rounds 1 --committee 7 --nodes 100 --council 31 --pace 3 10 4 --faults exodus --mbit 20 --seed 1` | no violation, with 41,817 trips and 24 jobs. Every partition was whole 64 s after the loss. A first try, on four saturated cores, was stopped after ten minutes |
+| 31 nodes, all on the council, with uplinks of 10 Mbit/s and 60 ms each way through a TUN device | two terms of 75 s turned in 176 s. Meanwhile 39 uploads took 1.0 to 4.1 s. With ten nodes killed, twelve took 1.0 to 4.5 s |
+| The same, tried first beside a build, seven simulations and other networks on those cores | **no term turned in 283 s,** an upload had no receipt in 60, and a last `status` gave no state. Its logs were not kept, so that it was only the load is a guess |
+
+Ten nodes with a council of seven and uplinks of 20 Mbit/s, side by side with 49f3c0c's release build:
+
+| | 49f3c0c | After |
+| --- | --- | --- |
+| `load` of five trips, 30 times: least, median and most | 0.11, 0.16, 0.38 s | 0.13, 0.17, 0.33 s |
+| an idle councillor sends, over 120 s: the mean of seven | 1,984 bytes a second | 2,060 |
+| any other idle node: the mean of three | 643 | 653 |
 
 **Later** it turned out that [very late proposals and replies](bugs/LG9-late-proposals-and-replies.md) still stopped the log.
 

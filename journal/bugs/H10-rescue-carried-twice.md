@@ -57,6 +57,8 @@ A link whose peer acknowledges nothing for 30 s is closed, as it was when a writ
 | 150 | 0 to 7 | see above | 322 to 378 s, 28 to 34 MB |
 | 60, with 400 trips | 0 to 2 | the analyst gave up | it gave up twice, and one did not end |
 
+Ten real nodes, each with an address and an uplink of 250 kbit/s, lost two of a committee of four. A count of 1,650 trips came after 250 s, and was right. On 49f3c0c none had come after 400 s and twice the bytes. One run each.
+
 **Tried, and wrong guesses.**
 
 - A floor of 16 kB, which is about TCP's first window. One seed of four did not end at 150.
