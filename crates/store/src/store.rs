@@ -206,6 +206,19 @@ impl Store {
         })
     }
 
+    /// The sequence numbers of all the `wanted` sharings that can be found now, in order. It reads each segment's directory once.
+    pub fn sequences_of(&self, wanted: impl Fn(&BatchId) -> bool) -> Result<Vec<u64>, Error> {
+        let (all, mut sequences) = (0..=u64::MAX, Vec::new());
+        let segments = lock(&self.catalogue).overlapping(&all);
+        for segment in segments.chunks(1) {
+            let survey = Survey::of(segment, &all)?;
+            let survey = lock(&self.catalogue).sift(survey);
+            sequences.extend(survey.batches.into_keys().filter(&wanted).map(|id| id.sequence));
+        }
+        sequences.sort_unstable();
+        self.vault.check_alive().map(|()| sequences)
+    }
+
     /// Takes hold of exactly these sharings of these batches, each named once, for reading.
     pub fn snapshot(&self, batches: &[BatchId]) -> Result<Snapshot, Error> {
         let sequences = batches.iter().map(|batch| batch.sequence);

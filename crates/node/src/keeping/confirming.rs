@@ -13,7 +13,7 @@ use ledgerline_ledger::{Confirmation, Derived, Entry, History, Partition, Ranges
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep};
 
-use super::audit::{Depth, lacking};
+use super::audit::lacking;
 use super::{Keeper, TURN, custody_of};
 use crate::lock;
 
@@ -89,7 +89,7 @@ impl Keeper {
         self.seat.reach(&current).await;
         let own = self.ready(&current).contains(&word.batch).then(|| self.confirmation(&current, word.batch))??;
         (Confirmation { made_ms: word.made_ms, ..own } == word).then_some(())?;
-        if !lacking(&self.seat, Ranges::from_iter([word.batch.number()]), Depth::Scrub).await?.is_empty() {
+        if !lacking(&self.seat, Ranges::from_iter([word.batch.number()])).await?.is_empty() {
             self.seat.doubt();
             return None;
         }

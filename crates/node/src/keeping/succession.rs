@@ -12,7 +12,7 @@ use ledgerline_ledger::{
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::audit::{Depth, lacking};
+use super::audit::{lacking, unlisted};
 use super::floor::COURTESY;
 use super::{Keeper, TURN, custody_of};
 use crate::siren::Siren;
@@ -227,8 +227,7 @@ impl Keeper {
         self.seat.reach(&current).await;
         let (partition, _) = custody_of(&self.seat, &current).filter(|it| self.lower(it.0) == handover.lower)?;
         let (signers, batches) = partition.demands(handover.stride, current.state.roster())?;
-        let holds =
-            signers.tenure == handover.tenure && lacking(&self.seat, batches.clone(), Depth::Listing).await?.is_empty();
+        let holds = signers.tenure == handover.tenure && unlisted(&self.seat, &batches).await?.is_empty();
         let holds = holds && (handover.stride == Stride::Seat || !self.awaits_top_up(&current, signers, &batches));
         match handover.stride {
             Stride::Seat if holds => self.await_lasting_draw().await,
@@ -274,7 +273,7 @@ impl Keeper {
         loop {
             self.unread.notified().await;
             let (began, all) = (Instant::now(), Ranges::from(0..self.seat.index().borrow().batches.len() as u64));
-            let (retired, lacked) = (self.seat.retired(), lacking(&self.seat, all.clone(), Depth::Scrub).await);
+            let (retired, lacked) = (self.seat.retired(), lacking(&self.seat, all.clone()).await);
             if lacked.as_ref().is_none_or(|lacked| !lacked.is_empty()) {
                 self.seat.doubt();
             }

@@ -236,3 +236,19 @@ fn a_large_batch_is_staged_a_few_columns_at_a_time_and_not_at_all_if_one_cannot_
     stage(elements.len()).and_then(|()| store.commit(id, 0)).unwrap();
     assert!(store.snapshot(&[id]).unwrap().elements().unwrap()[..] == elements);
 }
+
+#[test]
+fn all_that_is_held_is_listed_with_one_look_at_each_segment() {
+    use ledgerline_disk::faults;
+
+    let (folder, (sender, calls)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
+    let store = Store::open(&folder).unwrap();
+    let held =
+        |sequence| crate::Held { id: Sample::new(sequence, 0, 0).id, position: sequence, shapes: Default::default() };
+    let batches = Vec::from_iter((0..2000).map(|sequence| (held(sequence), [0])));
+    store.stage_together(&batches, &[]).and_then(|()| store.commit(held(0).id, 0)).unwrap();
+    store.forget([held(0).id]);
+    let _watching = faults::inject(folder.path(), move |call, _| sender.send(call).map_err(std::io::Error::other));
+    assert!(store.sequences_of(|id| id.sequence < 1999).unwrap().into_iter().eq(1..1999));
+    assert_eq!(calls.try_iter().filter(|&call| call == faults::Call::Open).count(), 1);
+}
