@@ -19,7 +19,7 @@ use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
 pub use self::order::schedule;
-pub use self::previous::{NO_PREVIOUS, previous_program};
+pub use self::previous::{NO_PREVIOUS, previous_program, serving_program};
 pub(crate) use self::previous::{kept_rules, match_network, run_previous};
 use crate::{Node, NodeError};
 

@@ -11,7 +11,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
 use ledgerline_client::{Client, files, when_to_switch};
 use ledgerline_ledger::{Entry, Role, Rules, Signed, Vouch};
-use ledgerline_node::{Address, Config, Folder, previous_program};
+use ledgerline_node::{Address, Config, Folder, previous_program, serving_program};
 use serde_json::json;
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
@@ -171,7 +171,7 @@ fn join(folder: &Folder, charter: &Path, vouch: &Path, output: Output) -> anyhow
 
 /// Until the network switches, only the previous program can speak to it. So that runs this command, if it is kept.
 async fn hand_to_previous(folder: &Folder) -> std::io::Result<()> {
-    if let (Some(mut program), Ok(network)) = (previous_program(folder), folder.network()) {
+    if let (Some(mut program), Ok(network)) = (serving_program(folder), folder.network()) {
         let client = Client::start(network.into(), &anonymous(), None, files::read_hints(&folder.hints()));
         if tokio::time::timeout(Duration::from_secs(15), runs_another_release(&client)).await == Ok(true) {
             return Err(program.exec());

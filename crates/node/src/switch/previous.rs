@@ -65,9 +65,18 @@ pub(crate) fn match_network(folder: &Folder) -> Result<(), FileError> {
 
 /// This process's command line, for the earlier program that is kept and can still run on the folder.
 pub fn previous_program(folder: &Folder) -> Option<Command> {
-    let mut command = program_of(kept_rules(folder.rules().ok()?).next()?);
+    kept_rules(folder.rules().ok()?).next().map(same_command)
+}
+
+/// The same for the one that serves the node in the end, since each hands it to any earlier one.
+pub fn serving_program(folder: &Folder) -> Option<Command> {
+    kept_rules(folder.rules().ok()?).last().map(same_command)
+}
+
+fn same_command(rules: Rules) -> Command {
+    let mut command = program_of(rules);
     command.arg0(installed()).args(std::env::args_os().skip(1));
-    Some(command)
+    command
 }
 
 /// Has an earlier release run the node until the switch, if the folder's `rules` allow that and its program is kept.
