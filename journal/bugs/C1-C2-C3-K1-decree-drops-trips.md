@@ -34,6 +34,8 @@ A second reader tried to refute this, and could not. The new committee could wit
 with the committees alone. The receipt could be restored when its holders come back, but versions that were made meanwhile lack it. The statement was too narrow, though. Seat waits only for a grace period, so a committee that is
 so slow counts as having no quorum. And the word of any one committee suffices, so a decree that does without that one can drop another partition's draw, which its answers do not list.
 
+The answers cannot even say that it has happened. The groups and the pledgers hold the same bytes in both cases, so a notice would have to go on every answer after every decree. It would tell nobody anything, and bring no trip back.
+
 **A handoff in the dropped blocks** (C2). If the groups go on without a committee that is alive, under a council that is alive too, it may hand its partition over and erase its shares.
 That cannot be prevented, since it must erase and cannot know of the decree. So it is mended.
 

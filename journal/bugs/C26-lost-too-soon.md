@@ -42,4 +42,6 @@ A petition with `--unrescued` is void for those batches if an heir has shown its
 
 **What is left.** Groups that insist can give up batches whose heirs are switched off, or wait for `accept-term`. To the log that is the same as there being no heir, in which case it must let them. So no fix is possible.
 
+Nor can the log take such an heir back afterwards. By then versions have been answered without those batches, and drivers have been told to send the trips again, which would count twice. The heir's members have also erased their shares once the search ended.
+
 **Tests.** `rules/heirs.rs` has `batches_that_heirs_may_bring_are_not_lost_while_later_ones_are`, which failed without each of the two rules, and an expected failure for what is left.

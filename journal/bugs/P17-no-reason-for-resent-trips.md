@@ -10,4 +10,6 @@
 
 **Fix.** The command gives that reason, and says to add nodes.
 
-**Test.** `cli/tests/network/giving_up.rs`, which goes on to the receipt.
+**What is left.** The wait itself. A receipt says that 2t+1 members hold the trips, of whom t may lie. Here over t are known to have lied, and nothing shows that a named node is honest again. Nothing was built for that.
+
+**Test.** `cli/tests/network/giving_up.rs`, which goes on to the receipt, and has an expected failure for the wait.

@@ -15,10 +15,40 @@ So for an old volume a member is stalled only if each of its gaps begins at dama
 
 **What failed.** At first the test lost the whole volume. A search that had begun before the amendment went on by the old roots, and so set the amended book aside at every keeper. Each look now reads the state afresh.
 
-**What is left.** A committee that is replaced before it has amended, since its successor cannot fetch beyond the hole. And copies that are all cut short between two records, which look like unfinished fetches.
-
-The rest of X3 stands. A batch with neither record nor shares stops its partition until the groups give it up. To save beside it, members would need the sequence numbers that only it has, and a second upload under one of those would count twice if the batch came back. That is an argument, and nothing was built.
-
 **Test.** `a_record_that_all_keepers_of_an_old_volume_have_lost_costs_no_other_and_one_that_is_away_is_waited_for` in `network/volumes.rs`.
 
 **Cost.** A member looks at the gaps of its old volumes every two seconds, in memory.
+
+## A committee that never had the record
+
+That left two cases: a committee that is replaced before it has amended, and copies that are all cut between two records. Each looks like an unfinished fetch. Clients read the history from its end, so such a hole hid every earlier job too.
+
+| Option | Outcome |
+| --- | --- |
+| Take records on the word of t+1 former keepers | Not built. The state does not know who those were, and any t+1 liars could forge an answer |
+| Have the handoff wait for the amendment | Not built. A lost volume would then cost a partition its trips |
+| Keep a finished volume's leaves in a second file | **Chosen.** They fit the root whatever else is lost, and prove each record that is left |
+
+Whoever shows the leaves has had the whole volume, or lies. So a record is lost if 2t+1 such nodes say that they lack it, and nobody hands it over for 30 s and a grace period (`amending/gleaning.rs`).
+A node whose book is gone deletes the leaves too, or a second fetch that is cut off would look like a loss.
+
+**Test.** `a_committee_amends_old_volumes_that_are_cut_short_or_that_only_its_predecessors_have_with_a_hole`, which failed without the fix.
+
+**Cost.** 16 kB for each volume, and a new call, which a stalled member makes of every node each 15 s. If every honest keeper of all three committees is away for that long, 2t+1 liars can have a record blanked.
+
+**What is left.** With fewer such nodes, the committee sees just what it would if the keepers were away. A blank cannot be undone, so it waits.
+
+## The rest of X3
+
+**A batch with neither record nor shares stops its partition** until the groups give it up. A build was tried that blanks the record as soon as the log knows of no holder.
+Three batches of six trips were saved, and the second's record and files taken away. New trips were sent, and then the files were put back.
+
+| | New trips | Once the files were back |
+| --- | --- | --- |
+| as it is | no receipt in 90 s | all 18 trips were counted |
+| with the early blank | saved | the job was refused 20 s later, since the batch still had no holder |
+
+So that trades a wait for acknowledged trips, and was left out. The expected failure is in `network/lost_records.rs`.
+
+**A decree can cost public records that only damaged nodes had.** A build was tried in which a member does not go to the decree's start without them. The council was wiped, three members had old logs, one of those was down, and the fourth had lost its volume.
+As it is, the decree came into force, and the log no longer had the job. With the change, two tries got too few pledges, so there was no log at all. No disk had the record in either run, so waiting could not bring it back. That was left out too.

@@ -147,3 +147,20 @@ fn a_regression_is_exact_with_trips_subtracted_even_where_a_scan_takes_stripes()
         assert_eq!(coefficients(job.plan().finish(&outputs).unwrap()), wanted, "{rows} rows");
     }
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// KP12.
+    #[test]
+    #[should_panic(expected = "it scans")]
+    fn a_median_by_city_is_looked_up_though_there_is_only_one() {
+        let schema = ledgerline_query::Schema::new(vec![CITIES[0].into()], oracle::schema().platforms().into());
+        let mut pool = Rehearsal::new(&schema.unwrap());
+        pool.contribute("driver", &[paying(2000, CITIES[0])]).unwrap();
+        let pages = pool.summarise();
+        let pool = (pool, pages);
+        assert!(looked_up(&pool, "SELECT median(hourly_pay) FROM trips")[0]);
+        assert!(looked_up(&pool, BY_CITY)[0], "it scans");
+    }
+}
