@@ -156,3 +156,36 @@ fn a_network_whose_log_has_stopped_switches_by_a_file_that_the_groups_sign() {
     assert_eq!(network.totals(), totals(&rows));
     assert_eq!(network.status()["rules"], Rules::current().next().0);
 }
+
+#[test]
+fn a_group_that_was_admitted_after_a_stopped_logs_last_snapshot_can_sign_its_upgrade() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    let path = |name: &str| network.dir().join(name).to_str().unwrap().to_owned();
+    let (log, copy) = (network.data(0).join("log"), network.dir().join("copy"));
+    fs::create_dir(&copy).unwrap();
+    let mut newest = 0;
+    eventually("a copy of the log has an admission in its blocks alone", || {
+        let Ok(snapshot) = fs::read(log.join("snapshot")) else { return false };
+        newest += 1;
+        let made = network.run(&["key", "new", &path(&format!("keys/group-{}.key", 3 + newest))]).ok().remove(0);
+        let group = made.as_object().unwrap().values().next().unwrap().as_str().unwrap();
+        for signer in 0..=(3 + newest) / 2 {
+            network
+                .run(&["group", "--key", &path(&format!("keys/group-{signer}.key")), "admit", group, &path(group)])
+                .ok();
+        }
+        let key = hex::decode(group).unwrap();
+        let is_unchanged = || fs::read(log.join("snapshot")).unwrap() == snapshot;
+        eventually("the node has that block", || {
+            fs::copy(log.join("blocks"), copy.join("blocks")).unwrap();
+            fs::read(copy.join("blocks")).unwrap().windows(key.len()).any(|it| it == key) || !is_unchanged()
+        });
+        fs::write(copy.join("snapshot"), &snapshot).unwrap();
+        is_unchanged()
+    });
+    network.kill(&network.running());
+    _ = fs::remove_file(network.dir().join("checkpoint"));
+    let (key, snapshot) = (path(&format!("keys/group-{}.key", 3 + newest)), path("copy/snapshot"));
+    let options = ["--at", "2999-01-01T00:00:00Z", "--snapshot", &snapshot];
+    network.run(&[&["group", "--key", &key, "upgrade", &path("petition")], &options[..]].concat()).ok();
+}
