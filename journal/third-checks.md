@@ -4,7 +4,7 @@ The aim was one commit that passes all of `make check` ([K66](bugs/K66-unrun-che
 [docs/reliability.md](../docs/reliability.md) lists those that were not run. The table that it had before is in [earlier-checks.md](earlier-checks.md#every-part-of-make-check).
 
 Each ran once, on 3c62f0e6 with seed 1, and with the nodes' folders in memory. `planted` and `privacy` had the dev profile, and the rest a release build. The checker needed no change.
-Four to eight parts ran at once, beside builds, and the cores were saturated throughout. The load is the highest of the whole machine, which has 32 cores.
+Up to eight parts ran at once, beside builds, and the cores were saturated until the last few minutes. The load is the highest of the whole machine, which has 32 cores.
 
 | Part | Seconds | Load | Result |
 | --- | --- | --- | --- |
@@ -44,6 +44,9 @@ Four to eight parts ran at once, beside builds, and the cores were saturated thr
 | `prying` | 2553 | 449 | passed |
 | `planted`, in the simulator | 302 | 234 | passed |
 | `planted`, on real nodes | 1236 | 449 | passed |
+| `epochs-4` | 449 | 234 | passed |
+| `cuts-4` | 463 | 234 | passed |
+| `churn` | 452 | 234 | passed |
 
 ## The failures
 
