@@ -52,7 +52,7 @@ Up to eight parts ran at once, beside builds, and the cores were saturated until
 
 All five broke progress alone. That `cities`, `withdrawals` and `ordeal-mixed` would pass on idle cores is a guess: none was run again.
 
-- **`clocks`.** A running job was refused when the council's clocks went a day ahead: [C35](bugs/C35-jobs-ended-by-a-jump.md). The part passed on a dev build of the fix, 074f2aaa.
+- **`clocks`.** A running job was refused when the council's clocks went a day ahead: [C36](bugs/C36-jobs-ended-by-a-jump.md). The part passed on a dev build of the fix, 074f2aaa.
 - **`cities`.** A median by city did seven rounds in 18 s, and needed 188 s for the next five. After each handoff the new home concludes all earlier rounds again, one by one, and by the tenth that filled most of a tenure.
   It ended later, with the right answer. This is K20, though each round alone fits an epoch. Handing over the home's last conclusion might end it, and was not tried.
 - **`withdrawals`.** The same, for three quantiles that had got through eleven rounds in eleven minutes. The 31 jobs that were then open were not judged.

@@ -317,7 +317,7 @@ def overdue_job(run, rng):
 
 @case(nodes=12)
 def job_amid_a_jump(run, rng):
-    """C35: a running job is answered, though all clocks were a day ahead for a moment."""
+    """C36: a running job is answered, though all clocks were a day ahead for a moment."""
     with calendar(run, rng) as leap:
         with stuck_job(run) as job:
             hasten(run, leap, [24 * 60])

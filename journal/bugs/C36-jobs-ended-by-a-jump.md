@@ -1,4 +1,4 @@
-# C35. Clocks that were ahead for a moment, or a night's outage, ended every running job
+# C36. Clocks that were ahead for a moment, or a night's outage, ended every running job
 
 - **Status.** Fixed.
 - **Found by.** `make check-clocks` on 3c62f0e6, and separately a test of the core with shifted clocks.
