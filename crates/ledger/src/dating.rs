@@ -19,6 +19,8 @@ const LEAST_LEAP_MS: u64 = 2 * DAY_MS;
 const DOUBT_MS: u64 = DAY_MS;
 /// Time zones differ by whole numbers of these, and half of one is less than a jump.
 const QUARTER_MS: u64 = 15 * 60_000;
+/// No zone is this far from UTC.
+const BEYOND_ZONES_MS: i128 = 15 * 3_600_000;
 
 /// Two consecutive blocks whose dates are far apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -198,10 +200,15 @@ impl Correction {
         moved_ms.max(self.away.from_ms.into()).min(self.back.to_ms.into()) as u64
     }
 
-    /// Either jump may hold an outage too, so the error lies between their lengths. Whole days are the likeliest there.
+    /// Either jump may hold an outage too, so the error lies between their lengths. Whole days are the likeliest there, unless
+    /// it may be a time zone.
     fn error_ms(&self) -> i128 {
         let (least_ms, day_ms) = (-self.back.length_ms(), i128::from(DAY_MS));
         let whole_ms = (least_ms + day_ms / 2).div_euclid(day_ms) * day_ms;
-        if (least_ms..=self.away.length_ms()).contains(&whole_ms) { whole_ms } else { least_ms }
+        if least_ms.abs() >= BEYOND_ZONES_MS && (least_ms..=self.away.length_ms()).contains(&whole_ms) {
+            whole_ms
+        } else {
+            least_ms
+        }
     }
 }

@@ -133,13 +133,13 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
     }
 
     fn acknowledge(&mut self, chunk: ChunkHeader, delay: Duration, frame: &Incoming) {
-        let Some(back) = self.back.filter(|_| !self.peer.is_local()) else { return };
+        let Some(back) = self.back else { return };
         self.unacknowledged += ChunkHeader::SIZE as u64 + u64::from(chunk.length);
         let ack = Ack { bytes: self.unacknowledged, stamp: chunk.stamp, delay };
         let is_late = delay >= WORTH_AN_ACK.1 && ack.bytes >= WORTH_AN_ACK.0 / 32;
         let is_due = frame.missing > 0 || ack.bytes >= WORTH_AN_ACK.0 || is_late;
-        // The sender of bulk waits for it, and may be a node that this one has yet to hear of.
-        if frame.header.lane().is_bulk() || (is_due && frame.standing == Standing::Node) {
+        // The sender of bulk waits for it, and may be a node that this one has yet to hear of, or that a forwarder makes look local.
+        if frame.header.lane().is_bulk() || (is_due && frame.standing == Standing::Node && !self.peer.is_local()) {
             back.acknowledge(ack);
             self.unacknowledged = 0;
         }

@@ -146,6 +146,15 @@ async fn an_endpoint_reaches_itself_though_its_public_address_is_silent_from_ins
     assert_eq!(server.endpoint.call(public, pattern(9)).await, Ok(pattern(9)));
 }
 
+/// A link to the unspecified address is on loopback for its receiver alone, as one through `ssh -R` is.
+#[tokio::test]
+async fn bulk_reaches_a_node_behind_a_forwarder_on_its_own_machine() {
+    let (mut server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
+    let public = Peer { address: (Ipv4Addr::UNSPECIFIED, server.peer.address.port()).into(), ..server.peer };
+    node.send_as(public, Class::Job, pattern(MB), None);
+    assert!(server.next().await.1 == pattern(MB));
+}
+
 #[tokio::test]
 async fn concurrent_calls_of_every_length_get_their_own_replies() {
     let (server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));

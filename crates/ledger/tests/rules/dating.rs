@@ -155,7 +155,7 @@ fn an_edition_has_its_true_date_whatever_the_clocks_do_before_and_after() {
     };
     let hours = |log: &Log| (log.state.last_edition_date_ms(log.now).unwrap() / 3_600_000) as i64 - START * 24;
     // When it is made by the clocks, what they show next, and the truth. Making one takes 61 minutes.
-    for (made, next, truth) in [(0, &[960, 2][..], 1), (2, &[8], 3), (968, &[9], 9)] {
+    for (made, next, truth) in [(0, &[960, 2][..], 1), (2, &[8], 3), (968, &[9], 9), (33, &[21], 21)] {
         go_to(&mut log, made);
         crate::small_cities::edition_after(&mut log, 61);
         log.end_block_of(0);
