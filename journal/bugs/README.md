@@ -8,14 +8,15 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K66. No one commit has passed every long check](K66-unrun-checks.md)
 - [K74. Stallers slow the first job by more than three times](K74-stallers-slow-a-first-job.md)
 - [P50. A node whose `data` had been emptied stays down until somebody came](P50-emptied-data.md)
-- [OP20. With both earlier programs kept, a new node cannot join a network of the first release](OP20-both-earlier-programs.md)
 - [K83. With epochs of seconds, packing may not end](K83-packing-and-short-epochs.md)
-- [KP11. A book that is deleted under a running node is not fetched again](KP11-deleted-book.md)
-- [N12. The median driver with a count under a floor had no answer in five minutes](N12-median-driver-with-a-floor.md)
-- [N17. Some traffic is not paced](N17-what-is-not-paced.md)
+- [K82. In a large network jobs nearly always wait for a partition under repair](K82-repairs-slow-jobs.md)
+- [KP12. With one city, a median by city reads no summary](KP12-one-city-has-no-summary.md)
+- [N4, N5, N8, N10. What nothing in a file shows](N4-N5-N8-N10-what-no-file-shows.md)
 
 ## Partly fixed
 
+- [N12. The median driver with a count under a floor had no answer in five minutes](N12-median-driver-with-a-floor.md)
+- [N17. Some traffic is not paced](N17-what-is-not-paced.md)
 - [C26. After a decree, an analyst whose time ran out was told that trips could be given up](C26-lost-too-soon.md)
 - [D7, D11, D12. An odd trip among regular ones, a large upload's average pay, and the city of a city's tenth driver](D11-D12-what-editions-leave.md)
 - [C27. A damaged last block looks torn](C27-damaged-last-block.md)
@@ -46,9 +47,12 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [N9. Declined offers that had been saved were not pointed out](N9-saved-offers.md)
 - [K80. A repair that erased trips lost the summary](K80-repairs-lose-the-summary.md)
 - [X3c. One lost record of an old volume left the others unprovable](X3c-old-volumes.md)
+- [FL40. Further inputs of the kinds that had been fixed were still saved wrongly](FL40-third-inputs.md)
 
 ## Fixed
 
+- [OP20. With both earlier programs kept, a new node could not join a network of the first release](OP20-both-earlier-programs.md)
+- [KP11. A book that was deleted under a running node was lost at its next start](KP11-deleted-book.md)
 - [N13. One unreadable sector beside a sound copy kept a node down](N13-one-unreadable-copy.md)
 - [N1. A lost pack's trips had to be given up, though their sources were still on disk](N1-lost-pack.md)
 - [LG8. Lists of uploads filled narrow lines, and receipts took minutes](lists-of-uploads-fill-narrow-lines.md)
@@ -322,9 +326,23 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [Q9a. A job that members had given up stayed open for a month](Q9a-given-up-for-a-month.md)
 - [RS13, RS14. False reasons for withholding, and a job that could run twice](RS13-RS14-false-reasons.md)
 - [The last leads on the log](leads-of-the-log.md)
-- [FL36. A file counted twice if two answers about it were corrected at once](FL36-two-answers-corrected.md)
+- [FL36. A file counted twice if several answers about it were corrected at once](FL36-two-answers-corrected.md)
 - [FL37. The fixes of FL30, FL32, FL34 and FL35 misread other files](FL37-fixes-that-misread.md)
 - [M17. A member that does not sign costs each derived batch four seconds](M17-waiting-for-a-braggart.md)
 - [N34. Two ordeals failed, and were put down to load](N34-ordeals-blamed-on-load.md)
 - [N36 to N39. Fault tests that had been changed](N36-N39-changed-fault-tests.md)
 - [A slow leader's parts waited for each other's memory](slow-leaders-parts-wait-for-each-other.md)
+- [C33. Clocks that were out by part of a day misdated the trips around midnight](C33-midnight-under-wrong-clocks.md)
+- [C34. After clocks had been wrong, an edition's date was false](C34-editions-misdated.md)
+- [C35. After a decree under fast clocks, no other could be signed](C35-no-decree-after-a-fast-one.md)
+- [C36. Clocks that were ahead for a moment, or a night's outage, ended every running job](C36-jobs-ended-by-a-jump.md)
+- [FL38. Nights, partial totals and flat rows were saved wrongly](FL38-nights-totals-and-flat-rows.md)
+- [FL39. A trip was saved though its driver had said that it was a saved one](FL39-answered-trips-saved-after-all.md)
+- [JB6. A short outage made the command cancel a study that could not be asked again](JB6-study-cancels-itself.md)
+- [KP13. With very many small batches, listing the store outlasted a request for Seat or Release](KP13-listing-outlasts-a-request.md)
+- [OP21. Before a switch, a node ran on the bare mount point of a late disk](OP21-late-disk-under-the-previous-program.md)
+- [RS15. Ordinary logarithms and rates were refused by their spelling, and two reasons were false](RS15-refused-by-their-spelling.md)
+- [RS16. D7b's fix made studies within the limits too large, and reviewers could sign for those](RS16-audits-outgrew-a-round.md)
+- [A node overwrote a live hint with dead addresses](hints-overwritten.md)
+- [Seventeen promises were weakened between bc11aa1 and 49f3c0c](promises-weakened-in-the-second-release.md)
+- [A handoff, and all newer jobs, stood still after two senders had restarted](restarted-senders-stall-a-handoff.md)
