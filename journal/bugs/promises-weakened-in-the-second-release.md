@@ -1,5 +1,7 @@
 # Seventeen promises were weakened between bc11aa1 and 49f3c0c
 
+**Status:** each is fixed, listed or chosen.
+
 **Found by** a comparison of the two releases' documents. Each was then traced to its commit, to tell a limit that hides a failure from a choice. [The list](../../docs/promise-list.md) keeps the stronger words of all.
 
 | Promise | The limit | Outcome |
