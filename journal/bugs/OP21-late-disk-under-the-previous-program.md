@@ -15,6 +15,9 @@
 | A folder that was made again around a `data` of rules 3 never started while the old program was kept | the program was chosen by `format` alone | the format is first raised to the rules of the log on disk |
 | `group upgrade --snapshot` refused a group that had just been admitted | it read no blocks, though `node upgrade` does | it verifies and takes the blocks beside the snapshot |
 
-**Test.** In `network/upgrades/previous.rs`, `the_previous_program_runs_only_while_data_is_in_its_place` and the one after it. The last in `network/switching.rs` has the new group.
+**Second fix.** A test of this fix found two gaps. A slow `mv data/* NEW_DISK` went unseen, since the first release leaves no owner's mark whose going shows it. The new program now leaves one.
+And after `rm -r data` the node waited for a disk, since the child had made the folder again for its votes. That is told from a mount point that somebody has made by the two folders' times of birth. Where the file system keeps none, the node waits and says what to do.
+
+**Test.** In `network/upgrades/previous.rs`, `the_previous_program_runs_only_while_data_is_in_its_place` and the two after it. The last in `network/switching.rs` has the new group.
 
 **Cost.** Until the switch, a start reads the log once more.

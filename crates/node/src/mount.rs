@@ -18,6 +18,8 @@ use crate::{Folder, NodeError, blocking};
 const MARK: &str = "data-is-mounted";
 const EMPTIED: &str = "data-was-emptied";
 const LOOK: Duration = Duration::from_secs(1);
+/// The longest by which a kernel dates files.
+const CLOCK_TICK: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Data {
@@ -111,6 +113,15 @@ pub(crate) async fn await_data(folder: &Folder) -> Result<(), FileError> {
     mark(node, folder.data_dir()?)
 }
 
+/// The first release makes a deleted `data` again, on its way to `council`. A mount point that somebody has made is older than that.
+pub(crate) fn accept_remade(folder: &Folder) -> Result<(), FileError> {
+    let Some(data) = folder.dir()?.folder("data")? else { return Ok(()) };
+    let born = |name| data.path().join(name).metadata().and_then(|it| it.created()).ok();
+    let gap = born(".").zip(born("council")).and_then(|(outer, inner)| inner.duration_since(outer).ok());
+    let is_remade = folder.data_dir()?.is_displaced() && gap.is_some_and(|gap| gap <= CLOCK_TICK);
+    if is_remade && examine(folder.dir()?)? == Data::Empty { data.make_folder("log").map(drop) } else { Ok(()) }
+}
+
 /// What a running node has seen in `data`.
 struct Sightings {
     folder: Folder,
@@ -142,21 +153,23 @@ impl Sightings {
 }
 
 /// Ends when `data`, or a folder in it that the node keeps open, is no longer what it opened.
-pub(crate) async fn watch(
+pub(crate) fn watch(
     folder: Folder,
     misses_a_seat: impl Fn() -> bool + Clone + Send + 'static,
-) -> Result<(), NodeError> {
-    let (data, (folders, was_owned)) = (folder.data_dir()?.clone(), Default::default());
-    let mut seen = Sightings { folder, data, folders, was_owned };
-    loop {
-        let misses_a_seat = misses_a_seat.clone();
-        let look = move || (!seen.misses_any() && !misses_a_seat()).then_some(seen);
-        let Some(again) = blocking(look).await else { break };
-        seen = again;
-        sleep(LOOK).await;
+) -> impl Future<Output = Result<(), NodeError>> {
+    let was_owned = folder.data_dir().and_then(is_owned).unwrap_or(false);
+    async move {
+        let mut seen = Sightings { data: folder.data_dir()?.clone(), folder, folders: BTreeMap::new(), was_owned };
+        loop {
+            let misses_a_seat = misses_a_seat.clone();
+            let look = move || (!seen.misses_any() && !misses_a_seat()).then_some(seen);
+            let Some(again) = blocking(look).await else { break };
+            seen = again;
+            sleep(LOOK).await;
+        }
+        tracing::warn!("`data` was emptied, moved, deleted, unmounted or mounted over");
+        Err(NodeError::Moved)
     }
-    tracing::warn!("`data` was emptied, moved, deleted, unmounted or mounted over");
-    Err(NodeError::Moved)
 }
 
 #[cfg(test)]

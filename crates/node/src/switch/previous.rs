@@ -104,10 +104,13 @@ pub(crate) async fn run_previous(folder: &Folder, rules: Rules) -> Result<bool, 
             );
             return Ok(false);
         };
+        // The mark shows when `data` is being emptied.
+        patiently(async || folder.checked_vouch().map_or(Ok(()), |_| folder.claim_data())).await?;
         let program = command.get_program().into();
         if supervise(folder, command.into()).await.map_err(|error| NodeError::Previous(program, error))? {
             return Ok(true);
         }
+        patiently(async || mount::accept_remade(folder)).await?;
     }
 }
 
@@ -130,6 +133,7 @@ async fn supervise(folder: &Folder, mut command: tokio::process::Command) -> io:
         use rustix::process::{Signal, set_parent_process_death_signal};
         command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?));
     }
+    let moved = mount::watch(folder.clone(), || false);
     let mut child = command.env(PARENT, Rules::current().to_string()).kill_on_drop(true).spawn()?;
     tracing::info!("the previous release runs this node until the switch");
     let is_due = tokio::select! {
@@ -139,7 +143,7 @@ async fn supervise(folder: &Folder, mut command: tokio::process::Command) -> io:
         }
         () = agreed_time(folder) => true,
         () = others_have_switched(folder) => true,
-        _ = mount::watch(folder.clone(), || false) => false,
+        _ = moved => false,
     };
     child.kill().await.map(|()| is_due)
 }

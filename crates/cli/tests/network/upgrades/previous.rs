@@ -13,6 +13,7 @@ use ledgerline_ledger::{Entry, Resolution, Resolved, Rules};
 use ledgerline_node::Folder;
 use tokio::time::timeout;
 
+use crate::handoffs::names_in;
 use crate::harness::{PROGRAM, eventually};
 use crate::recorded::Recorded;
 
@@ -177,6 +178,33 @@ fn a_folder_that_is_made_again_around_data_from_after_the_switch_is_run_by_this_
     let has_child = || fs::read_to_string(&supervisor.log).unwrap().contains("the stand-in runs");
     eventually("a program runs", || node.is_locked() || has_child());
     assert!(!has_child() && old.formats()[0] == 7);
+}
+
+#[test]
+fn the_previous_program_runs_again_on_data_that_was_deleted_and_not_on_data_that_is_being_moved() {
+    let old = Recorded::unpack("job").reserved();
+    let (node, disk, remade) =
+        (folders(old.network.dir()).unwrap().swap_remove(0), old.path("disk"), old.path("remade"));
+    fs::rename(node.data(), &disk).and_then(|()| symlink(&disk, node.data())).unwrap();
+    let supervisor = Supervisor::start(&old, Rules::FIRST, &node);
+    let count = |words| fs::read_to_string(&supervisor.log).unwrap().matches(words).count();
+    let runs_after = |turns| {
+        eventually("it waits or runs", || count("waiting for a disk") + count("the stand-in runs") >= turns);
+        count("the stand-in runs")
+    };
+    assert_eq!(runs_after(1), 1);
+    eventually("a folder is made in one go, as the first release does", || {
+        _ = fs::remove_dir_all(&remade);
+        fs::create_dir_all(remade.join("council")).unwrap();
+        let [outer, inner] = [".", "council"].map(|name| remade.join(name).metadata().unwrap().created().unwrap());
+        inner < outer + Duration::from_millis(5)
+    });
+    symlink(&remade, old.path("link")).and_then(|()| fs::rename(old.path("link"), node.data())).unwrap();
+    assert_eq!(runs_after(2), 2);
+
+    let mark = names_in(&remade).into_iter().find(|name| name.starts_with("owner-")).unwrap();
+    fs::remove_file(remade.join(mark)).unwrap();
+    assert_eq!(runs_after(3), 2);
 }
 
 #[test]
