@@ -26,7 +26,9 @@ that starts below. Detecting is enough: any node that has the block can give it 
 Two other ways were thought through, and not built. A mark of the last block's height could reach the disk before an empty block does, and a node would then refuse sound decrees after a plain power cut.
 Writing the copy only after the first file's sync would make any trace in it a proof, but misses files that are cut short, and the doubt would need a file anyway to outlast the next start.
 
-**What is left.** Both files and both [copies](N13-one-unreadable-copy.md) of the mark lose the block, or the files do before this program has vouched for anything. Such a disk is the same as one that never had the block, so no fix is possible.
+**Third fix.** A folder of an earlier release has no mark, and nor has one that lost both copies. It stayed unguarded until its next vouch. Such a start now sets the mark to all that the node has.
+
+**What is left.** Both files and both [copies](N13-one-unreadable-copy.md) of the mark lose the block between two starts, or the files do before this program's first. Such a disk is the same as one that never had the block, so no fix is possible.
 
 **Test.** `node/src/log/tests/starts.rs` has four harms to both files, with and without a vouch, and an expected failure for what is left. The earlier expected failure had empty blocks and no vouch. A decree may rightly drop those, so the blocks now have entries.
 

@@ -138,6 +138,11 @@ impl Log {
             tracing::warn!(%error, "starting from the blocks' other copy");
         }
         log.note(log.write_snapshot().and_then(|()| log.rewrite_blocks(&mut lock(&log.writer))));
+        if log.vouched.was_lost {
+            let state = &replica.current().state;
+            // If this fails, the next vouch makes up for it.
+            _ = log.vouched.raise_here((state.era(), state.position()));
+        }
         Ok(log)
     }
 

@@ -22,6 +22,8 @@ type Level = (Era, Position);
 pub struct Watermark {
     /// What earlier runs of the node vouched for. This run's state is never behind what it has vouched for itself.
     pub inherited: Level,
+    /// Whether neither copy said, as after an earlier release. The node may then have vouched for all that it has.
+    pub was_lost: bool,
     mark: Arc<Mark>,
     /// Those who wait for the disk do so here, and not each on a thread.
     turn: tokio::sync::Mutex<()>,
@@ -76,7 +78,12 @@ impl Watermark {
             }
         }
         let mark = Arc::new(Mark { dir: dir.clone(), files: Mutex::new(files), on_disk: Mutex::default() });
-        Ok(Self { inherited: inherited.unwrap_or_default(), mark, turn: tokio::sync::Mutex::default() })
+        Ok(Self {
+            inherited: inherited.unwrap_or_default(),
+            was_lost: inherited.is_none(),
+            mark,
+            turn: tokio::sync::Mutex::default(),
+        })
     }
 
     /// Waits until the disk has this level, or a higher one.

@@ -385,6 +385,17 @@ async fn a_node_starts_and_knows_what_it_has_vouched_for_though_each_file_of_tha
     }
 }
 
+#[test]
+fn a_node_that_finds_no_word_of_what_it_has_vouched_for_takes_that_to_be_all_it_has() {
+    let node = Stopped::new();
+    VOUCHED.into_iter().for_each(|name| fs::remove_file(node.file(name)).unwrap());
+    node.start().unwrap();
+    BLOCKS.into_iter().for_each(|name| edit(&node.file(name), Vec::clear));
+    let ((log, replica), mut decree) = (node.start().unwrap(), node.decree());
+    (decree.from, decree.restart.position) = (node.snapshot(TIP - 1).checkpoint(), Position(TIP - 1));
+    assert!(bind(&log, &replica, decree).is_none() && bind(&log, &replica, node.decree()).is_some());
+}
+
 #[tokio::test]
 async fn a_node_vouches_for_nothing_that_it_cannot_write_down() {
     for call in [Call::Write, Call::Sync] {
