@@ -44,22 +44,39 @@ function answers(dice: Dice) {
   };
 }
 
+type Tagged = Map<string, Trip>;
+
+const tagged = (trips: Trip[]): Tagged =>
+  new Map(trips.map((trip) => [tagOf(new Uint8Array(32), schema.platforms, trip), trip]));
+
+const freshAfter = (first: Tagged, second: Tagged) =>
+  sift(new Map([...first.keys()].map((tag) => [tag, 0])), second, new Set()).fresh;
+
 test("the page knows a file again, whichever answers are corrected", () => {
   const dice = new Dice(1);
   for (let left = 1000; left > 0; left--) {
     const rows = 1 + dice.below(2);
     const files = [{ name: "notes.csv", bytes: Buffer.from(LINES.slice(0, 1 + rows).join("\n")) }];
     const said = [answers(dice).fields, answers(dice).fields];
-    const [first, second] = said.map((fields) => {
-      const trips: Trip[] = byPage({ files, fields }).trips;
-      return new Map(trips.map((trip) => [tagOf(new Uint8Array(32), schema.platforms, trip), trip]));
-    });
-    const { fresh } = sift(new Map([...first.keys()].map((tag) => [tag, 0])), second, new Set());
+    const [first, second] = said.map((fields) => tagged(byPage({ files, fields }).trips));
+    const fresh = freshAfter(first, second);
     assert.deepEqual([second.size, fresh], [rows, []], JSON.stringify(said));
   }
 });
 
-test("so does the command", async (context) => {
+test("another day is new work, though two of its three trips began at the same hours", () => {
+  const [first, second] = [
+    ["15", "19:10", "10"],
+    ["20", "20:30", "14"],
+  ].map(([day, last, pay]) => {
+    const lines = ["Start,Minutes,Miles,Pay", ...["17:00", "18:00", last].map((it) => `${it},20,3,${pay}`)];
+    const fields = { ...answers(new Dice(1)).fields, started_on: { value: `2024-06-${day}` } };
+    return tagged(byPage({ files: [{ name: "day.csv", bytes: Buffer.from(lines.join("\n")) }], fields }).trips);
+  });
+  assert.equal(freshAfter(first, second).length, 3);
+});
+
+test("the command knows a file again, whichever answers are corrected", async (context) => {
   const network = await startNetwork("--nodes 4 --committee 4 --version-gap 0 --reviewers 0 --min-drivers 1");
   context.after(() => network.stop());
   const [dice, file] = [new Dice(2), network.write("notes.csv", LINES.join("\n"))];

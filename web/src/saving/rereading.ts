@@ -36,7 +36,7 @@ const ANSWERS: Likeness = {
 const DIAL: Likeness = {
   keys: (work) => [`${dialOf(work)}`],
   holds: ANSWERS.holds,
-  areEnough: (found, lacked, unsaved) => 2 * Math.min(found, lacked) > Math.max(lacked, unsaved),
+  areEnough: (found, lacked, unsaved) => 4 * Math.min(found, lacked) > 3 * Math.max(lacked, unsaved),
 };
 
 const ROUTINE: Likeness = {

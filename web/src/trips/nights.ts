@@ -1,11 +1,12 @@
 // Notes that keep an evening's date for the trips after midnight: crates/trips/src/import/nights.rs.
 
-import { ownOffset, timeOfDay, timestamp } from "./clock.ts";
-import { type Recipe, dayOf, orderOf } from "./recipe.ts";
+import { ownOffset, timeOfDay } from "./clock.ts";
+import { type Recipe, dayOf } from "./recipe.ts";
 import { cellOf } from "./source.ts";
-import { asMeant } from "./swapped-dates.ts";
-import { type Table, orNaN } from "./table.ts";
+import type { Table } from "./table.ts";
 import { NOON_S, firstHour, fromHour } from "./twelve-hours.ts";
+
+const LONGEST_PAUSE_S = 8 * 3600;
 
 interface Start {
   row: number;
@@ -22,21 +23,27 @@ export function pastMidnight(table: Table, recipe: Recipe): Map<number, string> 
     const cell = cellOf(recipe.fields.started_at, table, row);
     const seconds = timeOfDay(first === undefined ? cell : fromHour(cell, first));
     if (isNaN(seconds) || ownOffset(cell) !== undefined) return [];
-    return [{ row: row.place.row, day: dayOf(recipe, table, row), cell, seconds }];
+    return [{ row: row.place.row, day: unpadded(dayOf(recipe, table, row)), cell, seconds }];
   });
-  if (starts.slice(1).reduce((sum, own, at) => sum + step(recipe, starts[at], own), 0) < 0) starts.reverse();
-  let isNight = false;
-  const found = starts.filter(({ day, seconds }, at) => {
-    isNight = starts[at - 1]?.day === day && (isNight || seconds + NOON_S < starts[at - 1].seconds);
-    return isNight && seconds < NOON_S;
+  const days: Start[][] = [];
+  starts.forEach((it, at) => (starts[at - 1]?.day === it.day ? days.at(-1)!.push(it) : days.push([it])));
+  const usual = days.reduce((sum, day) => sum + direction(day), 0);
+  const found = days.flatMap((day) => {
+    if ((direction(day) || usual) < 0) day.reverse();
+    let isNight = false;
+    return day.slice(1).filter(({ seconds }, at) => {
+      const step = seconds - day[at].seconds;
+      isNight = step + 2 * NOON_S < LONGEST_PAUSE_S || (isNight && Math.abs(step) < LONGEST_PAUSE_S / 2);
+      return isNight && seconds < NOON_S;
+    });
   });
   return new Map(found.sort((a, b) => a.row - b.row).map(({ row, cell }) => [row, cell]));
 }
 
-/** Whether a row is later than the one above it, as a sign. A leap within one date may go either way round the clock. */
-function step(recipe: Recipe, above: Start, own: Start): number {
-  const date = ({ day }: Start) =>
-    orNaN(() => Date.parse(timestamp(`${asMeant(recipe, day)} 12:00`, orderOf(recipe), undefined, "UTC"))) || 0;
-  if (above.day !== own.day) return Math.sign(date(own) - date(above));
-  return Math.abs(own.seconds - above.seconds) > NOON_S ? 0 : Math.sign(own.seconds - above.seconds);
+const unpadded = (day: string) => day.replace(/(^|[^a-zA-Z\d])0*/g, " ");
+
+/** Negative if a day's latest rows come first. A leap may go either way round the clock, and shows nothing. */
+function direction(day: Start[]): number {
+  const steps = day.slice(1).map((it, at) => it.seconds - day[at].seconds);
+  return steps.reduce((sum, step) => sum + (Math.abs(step) <= NOON_S ? Math.sign(step) : 0), 0);
 }

@@ -158,17 +158,19 @@ function otherHeadings(table: Table): number | undefined {
     const cells = filled(table, column);
     return 2 * cells.filter((it) => /\d/.test(it)).length >= Math.max(1, cells.length);
   });
-  const first = table.rows.find(({ cells }) => cells.some((it) => /\d/.test(it)))?.place.row ?? 0;
+  const hasTime = (cells: string[]) => cells.some((cell) => !isNaN(timeOfDay(cell)));
+  const isTrip = ({ cells }: Row) => cells.some(isAmount) && hasTime(cells);
+  const [firstTrip, lastTrip] = [table.rows.find(isTrip), table.rows.findLast(isTrip)];
   const isHeadings = ({ cells, place }: Row) => {
     const misplaced = new Set(cells.filter((cell, at) => hasFigures[at] && /^[^\d#]\D*$/.test(cell)));
     const shared = new Set(cells.map((cell) => find(table, cell)).filter((at) => at >= 0));
-    const isRenaming =
-      cells.some((cell, at) => hasFigures[at] && misplaced.has(cell) && renames(table, at, cell)) &&
-      place.row > first &&
-      !cells.some(isAmount);
+    const isBetween = firstTrip && firstTrip.place.row <= place.row && place.row < lastTrip!.place.row;
+    const isNew = (cell: string, at: number) =>
+      /^[^\d#]\D*$/.test(cell) && isAmount(firstTrip!.cells[at] ?? "") && renames(table, at, cell);
+    const isRenaming = isBetween && cells.slice(0, table.header.length).some(isNew) && !cells.some(isAmount);
     return (
-      shared.size >= FEWEST_COLUMNS ||
-      ((isRenaming || misplaced.size >= FEWEST_COLUMNS) && cells.every((cell) => isNaN(timeOfDay(cell))))
+      (shared.size >= FEWEST_COLUMNS && !isTrip({ cells, place })) ||
+      ((isRenaming || misplaced.size >= FEWEST_COLUMNS) && !hasTime(cells))
     );
   };
   const found = [...table.rows, ...table.totals].filter(isHeadings).map(({ place }) => place.row);

@@ -166,26 +166,32 @@ impl Table {
         table.other_headings().map_or(Ok(table), |row| Err(ImportError::OtherHeadings(row)))
     }
 
-    /// The first row that has several of the headings, or no time and several words where other rows have figures, or that
-    /// gives a column of figures another meaning.
+    /// The first row that is no trip and has several of the headings, or no time and several words where other rows have figures,
+    /// or that lies between trips and gives a column of amounts another meaning.
     fn other_headings(&self) -> Option<usize> {
         let has_digit = |cell: &str| cell.bytes().any(|it| it.is_ascii_digit());
         let has_figures = Vec::from_iter(self.header.iter().map(|it| {
             let cells = self.filled(it);
             2 * cells.iter().filter(|it| has_digit(it)).count() >= cells.len().max(1)
         }));
-        let first = self.rows.iter().find(|row| row.cells.iter().any(|it| has_digit(it)))?.place.row;
+        let is_trip = |row: &&Row| {
+            row.cells.iter().any(|it| is_amount(it)) && row.cells.iter().any(|it| time_of_day(it).is_some())
+        };
+        let trips = self.rows.iter().find(is_trip).zip(self.rows.iter().rfind(is_trip));
         let is_headings = |row: &&Row| {
             let is_word = |cell: &&String| !cell.is_empty() && !has_digit(cell) && !cell.starts_with('#');
             let misplaced = row.cells.iter().zip(&has_figures).filter(|it| *it.1).map(|it| it.0).filter(is_word);
             let shared = BTreeSet::from_iter(row.cells.iter().filter_map(|cell| self.find(cell)));
-            let mut columns = (0..has_figures.len()).zip(&row.cells);
-            let renames = columns.any(|(at, cell)| has_figures[at] && is_word(&cell) && self.renames(at, cell))
-                && row.place.row > first
-                && !row.cells.iter().any(|cell| is_amount(cell));
-            shared.len() >= header::FEWEST_COLUMNS
-                || (renames || BTreeSet::from_iter(misplaced).len() >= header::FEWEST_COLUMNS)
-                    && row.cells.iter().all(|cell| time_of_day(cell).is_none())
+            let has_time = || row.cells.iter().any(|cell| time_of_day(cell).is_some());
+            let has_amount = || row.cells.iter().any(|cell| is_amount(cell));
+            let renames = trips.is_some_and(|(first, last)| {
+                let mut columns = (0..self.header.len()).zip(&row.cells).zip(&first.cells);
+                (first.place.row..last.place.row).contains(&row.place.row)
+                    && columns.any(|((at, cell), above)| is_word(&cell) && is_amount(above) && self.renames(at, cell))
+            });
+            shared.len() >= header::FEWEST_COLUMNS && !is_trip(row)
+                || (renames && !has_amount() || BTreeSet::from_iter(misplaced).len() >= header::FEWEST_COLUMNS)
+                    && !has_time()
         };
         // Words below the last figures head nothing.
         let last = self.rows.iter().rfind(|row| row.cells.iter().any(|it| has_digit(it)))?.place.row;

@@ -89,7 +89,8 @@ impl Likeness {
         let are_enough = match self {
             Self::Answers | Self::BothFigures => true,
             Self::Routine | Self::OneFigure => found.len().min(lacked) >= NO_CHANCE,
-            Self::Dial => 2 * found.len().min(lacked) > lacked.max(unsaved.len()),
+            // Notes have round times, of which two days may well share half.
+            Self::Dial => 4 * found.len().min(lacked) > 3 * lacked.max(unsaved.len()),
         };
         if are_enough && 2 * found.len() > lacked.min(unsaved.len()) { found } else { Vec::new() }
     }
