@@ -77,7 +77,7 @@ export class Odd extends Dice {
       ...(this.chance(0.97) && {
         clock: { value: this.pick(["24-hour", "24-hour", "am", "pm", "from-10am"]) },
         dates_swapped: { value: this.chance(0.05) ? "yes" : "no" },
-        next_day: { value: "yes" },
+        next_day: { value: texts[0][1].length % 2 ? "yes" : "no" },
       }),
     };
     return {
