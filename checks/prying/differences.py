@@ -102,7 +102,9 @@ def a_newcomer_among_trips_that_are_sent_again(analyst):
 
 
 def holders(network):
-    return len(network.status()["partitions"][0]["holders"])
+    """None while a node is absent, since that counts again from its return until it reports a loss."""
+    status = network.status()
+    return None if status["absent"] else len(status["partitions"][0]["holders"])
 
 
 def behind_lost_trips(analyst, is_all_lost):

@@ -192,6 +192,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [R4. A late call can cost a member its place in an attempt](R4-overtaken-call.md)
 - [S1. A power cut just after a split lost both halves](S1-power-cut-after-split.md)
 - [T1. A local network could get a port that browsers refuse](T1-refused-port.md)
+- [T2. Tests took an absence for the report of a loss](T2-absence-taken-for-a-loss.md)
 - [U1. `contribute` saved other values than the file had](U1-other-values.md)
 - [U2. Parquet that had to be refused was saved](U2-parquet-unchecked.md)
 - [U3. `load` drew the line between a malformed file and a spoilt run wrongly](U3-malformed-or-spoilt.md)

@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use ledgerline_committee::SealKey;
+use ledgerline_ledger::PartitionId;
 use ledgerline_query::Format;
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::{Field, Fp};
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
 use crate::books::await_full_strength;
 use crate::handoffs::{await_no_handoff, leave};
 use crate::harness::{Cooperative, Ran, eventually};
+use crate::log::connect;
 use crate::remains::steal;
 use crate::splitting::{await_division, grow};
 use crate::trips::{Row, UNGUARDED};
@@ -184,10 +187,21 @@ fn lose_disks(count: usize) -> (Cooperative, Vec<Row>) {
     await_no_handoff(&network);
     exclude(&network, ["--lost", "0"]).fails(3, "to be lost");
     wipe(&network, count);
-    eventually("the log shows the loss", || {
-        network.status()["partitions"][0]["holders"].as_array().unwrap().len() == 4 - count
-    });
+    await_loss(&network, 4 - count);
     (network, lost)
+}
+
+/// Waits until all but so many members have reported their loss. `status` also leaves out the absent, who count
+/// again from their return until their report.
+fn await_loss(network: &Cooperative, left: usize) {
+    let runtime = Runtime::new().unwrap();
+    let client = runtime.block_on(connect(network));
+    eventually("the log shows the loss", || {
+        let current = client.replica().current();
+        let partition = current.state.partition(PartitionId(0)).unwrap();
+        let held_by_under = |needed| partition.scarce(needed, |committee| (0..committee.n()).collect());
+        held_by_under(left).is_empty() && !held_by_under(left + 1).is_empty()
+    });
 }
 
 /// Sends the lost trips again, and has all that there is handed over.
@@ -220,9 +234,7 @@ fn the_petition_of_an_earlier_loss_is_refused_in_a_later_one() {
     load(&network, &lost);
     await_full_strength(&network);
     wipe(&network, 3);
-    eventually("the log shows the loss", || {
-        network.status()["partitions"][0]["holders"].as_array().unwrap().len() == 1
-    });
+    await_loss(&network, 1);
     exclude_by(&network, ["--lost", "0"], &petition).fails(3, "begin another");
     exclude(&network, ["--lost", "0"]).ok();
     check(&network, &["--without-lost"], &[]);
