@@ -1,6 +1,6 @@
 # C1, C2, C3, K1. A decree dropped acknowledged trips, stranded a committee, and left two logs
 
-**Status:** fixed, but for a rest of C1 where no fix is possible
+**Status:** fixed, but for a rest of C1, which was [narrowed later](C1b-receipts-of-a-stranded-network.md)
 
 **Found by.** The review of the council at db05a7c (C1, C2, C3). The project had already admitted K1.
 

@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use crate::handoffs::{await_no_handoff, names_in};
 use crate::harness::{Cooperative, eventually, in_time};
 use crate::log::{connect, request};
-use crate::trips::{Row, UNGUARDED, totals};
+use crate::trips::{Row, UNGUARDED, rows_of, totals};
 
 pub const FOUNDERS: [usize; 4] = [0, 1, 2, 3];
 pub const OTHERS: [usize; 4] = [4, 5, 6, 7];
@@ -593,6 +593,49 @@ fn a_committee_takes_its_seat_only_once_a_quorum_of_the_last_has_its_draw_on_dis
     );
     is_lagging.store(false, SeqCst);
     assert!(leaving.wait().unwrap().success());
+}
+
+/// A network whose only committee has vanished, so that others are drawn. Also gives its trips, and those who have them.
+async fn stranded() -> (Cooperative, Vec<Row>, Vec<usize>) {
+    let network = apart();
+    let early = network.synthesize(20, 1);
+    network.load(&early).ok();
+    network.local("add", "4 --no-council").ok();
+    await_no_handoff(&network);
+    let (client, members) = (connect(&network).await, network.members(0));
+    network.kill(&members);
+    let is_drawn = |now: &Arc<Snapshot>| {
+        let custodies = now.state.partitions().flat_map(|it| it.custodies());
+        let serving = Vec::from_iter(custodies.map(|it| now.state.roster().serving(&it.committee).count()));
+        (serving.contains(&0) && serving.contains(&4)).then_some(())
+    };
+    in_time("others are drawn", client.replica().until(is_drawn)).await;
+    (network, early, members)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn saving_goes_on_once_the_groups_have_given_up_the_trips_of_a_committee_that_has_vanished() {
+    let (network, early, _) = stranded().await;
+    crate::exclusions::exclude(&network, ["--lost", "0"]).ok();
+    network.load(&early).ok();
+}
+
+/// The committee is away while others are drawn. Then those are away, and it pledges itself to the last block that it saw.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_committee_whose_draw_no_pledger_has_seen_gives_no_receipt_that_a_decree_drops() {
+    let (network, early, members) = stranded().await;
+    let late = network.synthesize(20, 2);
+    let loaded = network.run(&["load", network.file(&late).to_str().unwrap(), "--timeout", "30s"]);
+    let receipts = loaded.lines.iter().filter(|line| line["position"].is_u64());
+    let acknowledged = early.iter().chain(receipts.flat_map(|line| rows_of(line, &late)));
+
+    lose_council(&network);
+    start(&network, &[&FOUNDERS[..], &members].concat());
+    recover(&network, "");
+    network.restart();
+    assert_eq!(network.totals(), totals(acknowledged));
+    network.load(&late).ok();
+    assert_eq!(network.totals(), totals(early.iter().chain(&late)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

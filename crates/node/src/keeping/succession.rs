@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use ledgerline_client::errands::Approve;
 use ledgerline_client::securing::await_any_quorum;
-use ledgerline_committee::{PublicKey, Signature};
+use ledgerline_committee::{Committee, PublicKey, Signature};
 use ledgerline_ledger::{
-    Custody, Entry, Extent, Handover, History, Partition, Ranges, Seats, Signed, Snapshot, Statement, Stride,
+    Custody, Entry, Extent, Handover, History, Partition, Ranges, Seats, Signed, Snapshot, State, Statement, Stride,
 };
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -57,6 +57,15 @@ fn is_routine(partition: &Partition, current: &Snapshot) -> bool {
     let (committee, roster) = (&partition.committee, current.state.roster());
     roster.serving(committee).count() + committee.t() / 3 >= committee.n()
         && partition.demands(Stride::Seat, roster).is_some_and(|(_, bulk)| !bulk.is_empty())
+}
+
+/// Whether every committee has enough members away to pledge themselves to a decree that knows nothing of these blocks, and some trips
+/// can be neither read nor rescued. That ends when members come back, or when the groups give those trips up.
+fn is_stranded(state: &State) -> bool {
+    let present =
+        |it: &Committee| Seats::from_iter((0..it.n()).filter(|&seat| !state.roster().is_absent(&it.members[seat].id)));
+    state.partitions().all(|it| present(&it.committee).count() <= it.committee.t())
+        && state.partitions().any(|it| !it.scarce(it.committee.t() + 1, present).is_empty())
 }
 
 impl Keeper {
@@ -182,7 +191,8 @@ impl Keeper {
     }
 
     /// Waits until no decree can drop this committee's draw. One that did would not ask for its pledges, and so could drop its
-    /// receipts and its shares. If no committee in the network has a quorum to see to that, they must be replaced all the same.
+    /// receipts and its shares. If no committee in the network has a quorum to see to that, they must be replaced all the same,
+    /// unless the network [is stranded](is_stranded).
     async fn await_lasting_draw(&self) {
         let (seat, node, current) = (&self.seat, &self.seat.node, self.seat.node.replica().current());
         let are_gone = |now: &Arc<Snapshot>| {
@@ -195,8 +205,9 @@ impl Keeper {
             biased;
             () = node.replica().until(are_gone) => {}
             () = sleep_until(self.since + patience) => {}
-            () = await_any_quorum(&current.state, seat.tenure.partition.0 as usize, ask) => {}
+            () = await_any_quorum(&current.state, seat.tenure.partition.0 as usize, ask) => return,
         }
+        node.replica().until(|now| (!is_stranded(&now.state)).then_some(())).await;
     }
 
     async fn try_stride(&self, stride: Stride) -> bool {
