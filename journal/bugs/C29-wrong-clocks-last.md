@@ -20,7 +20,7 @@ For a day after a leap of two days or more, no withdrawal's, held job's or postp
 
 The first draft noted a block's date before an edition that the same block made. A later jump could then have changed that edition's days.
 
-**Left.** Clocks that stay a month ahead for over a day still end those waits. A version that is made under wrong clocks keeps its days, and so does what rules 2 misdated, or clocks that were wrong for longer than they were wrong by.
+**Left.** Clocks that stay a month ahead for over a day still end those waits. A version that is made under wrong clocks keeps its days, and so do clocks that were wrong from the founding. [C37](C37-long-and-old-spells.md) has long spells, and what rules 2 misdated.
 A job's charge goes by the days as first noted.
 
 **Tests.** The ledger's `dating.rs`, which also has expected failures for what is left, and the case `clocks_put_right` on real nodes.

@@ -46,6 +46,13 @@ impl Jump {
         self.length_ms() >= LEAST_LEAP_MS.into()
     }
 
+    /// Whether it goes as far the other way as an earlier one. Nothing else shows clocks that were wrong for longer than they were wrong by.
+    /// Short outages are too common for that.
+    fn mirrors(&self, earlier: &Self) -> bool {
+        self.length_ms().abs() >= BEYOND_ZONES_MS
+            && (self.length_ms() + earlier.length_ms()).abs() < LEAST_JUMP_MS.into()
+    }
+
     /// Whether it goes back into the time that an earlier one skipped, or forward over the time from which that went back.
     fn undoes(&self, earlier: &Self) -> bool {
         self.may_undo
@@ -153,11 +160,29 @@ impl Dating {
         let fits_better =
             |spell: Correction| spell.jumps.contains(&step) && sum_ms(spell.jumps).abs().min(slack_ms) <= misfit_ms;
         sum_ms(step..self.jumps.len()) + jump.length_ms() <= -slack_ms
-            || self.corrections(jump.first).into_iter().any(fits_better)
+            || self.undoings(jump.first).into_iter().any(fits_better)
     }
 
     /// What was known to be misdated when a version was made.
     pub fn corrections(&self, version: Position) -> Vec<Correction> {
+        let mut corrections = self.undoings(version);
+        let jumps = self.jumps.iter().copied().enumerate().take_while(|(_, jump)| jump.first <= version);
+        let others = Vec::from_iter(jumps.filter(|(at, _)| !corrections.iter().any(|it| it.jumps.contains(at))));
+        let mut open: Vec<(usize, Jump)> = Vec::new();
+        for (at, back) in others {
+            match open.iter().rposition(|(_, away)| back.mirrors(away)) {
+                Some(found) => {
+                    let (first, away) = open.split_off(found)[0];
+                    corrections.push(Correction { away, back, jumps: first..at + 1 });
+                }
+                None => open.push((at, back)),
+            }
+        }
+        corrections
+    }
+
+    /// The spells that a later jump has [undone](Jump::undoes).
+    fn undoings(&self, version: Position) -> Vec<Correction> {
         let mut jumps = &self.jumps[..self.jumps.partition_point(|jump| jump.first <= version)];
         let mut corrections = Vec::new();
         while let Some((&last, earlier)) = jumps.split_last() {

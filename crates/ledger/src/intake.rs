@@ -1,5 +1,7 @@
 //! What was saved on each day. That gives `saved_at` its meaning, and lets a job be charged for only the days that it reads.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Declaration, Extent, Position};
@@ -40,6 +42,15 @@ impl DailyIntake {
             logbooks: saved.logbooks.saturating_sub(later.iter().map(|run| run.logbooks).sum()),
         });
         self.0 = earlier.into_iter().chain(later).collect();
+    }
+
+    /// The runs whose day is out of order between their neighbours', each with the day that it was saved on or after. The last run's
+    /// neighbour is the date given. Where two in a row are so, either may be the right one, and both are left out.
+    pub(crate) fn misdated(&self, unix_ms: u64, next: Position) -> Vec<(Range<Position>, u32)> {
+        let days = Vec::from_iter(self.0.iter().map(|run| run.day).chain([(unix_ms / DAY_MS) as u32]));
+        let is_astray = |at: usize| matches!(days.get(at.wrapping_sub(1)..at + 2), Some(&[before, day, after]) if before <= after && !(before..=after).contains(&day));
+        let alone = (1..self.0.len()).filter(|&at| is_astray(at) && !is_astray(at - 1) && !is_astray(at + 1));
+        alone.map(|at| (self.0[at].first..self.0.get(at + 1).map_or(next, |run| run.first), days[at - 1])).collect()
     }
 
     /// The day of the block that saved the batch at a position.

@@ -12,8 +12,10 @@ impl State {
     pub fn saved_on(&self, days: Days, version: Position) -> impl Fn(Position) -> bool {
         let dating = &self.extension.third.dating;
         let corrections = dating.corrections(version);
+        let redated = if self.rules_at(version) < Rules(3) { &[][..] } else { &self.extension.third.redated };
         move |batch| {
-            let noted = self.jobs.intake().day(batch);
+            let redated = redated.iter().find(|(positions, _)| positions.contains(&batch));
+            let noted = redated.map_or_else(|| self.jobs.intake().day(batch), |&(_, day)| day);
             let correction = corrections.iter().find(|it| it.positions().contains(&batch));
             (days.first..days.end).contains(&correction.map_or(noted, |it| dating.true_day(it, batch, noted)))
         }

@@ -12,6 +12,8 @@ pub(crate) struct Third {
     /// The [`crate::Version::since`] of each approved job that has an answer, by its version.
     pub sinces: std::sync::Arc<std::collections::BTreeMap<crate::Position, crate::Position>>,
     pub dating: Dating,
+    /// What rules 2 saved under wrong clocks, with the day that later versions give it.
+    pub redated: Vec<(std::ops::Range<crate::Position>, u32)>,
     /// Only where there are editions.
     pub uploaders: std::sync::Arc<crate::uploaders::Uploaders>,
     /// When an heir last showed its deed.

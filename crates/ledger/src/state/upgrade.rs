@@ -101,19 +101,20 @@ impl State {
         self.extension.ended.push((ended, self.next()));
         (self.extension.rules, self.extension.proposal) = (rules, None);
         if ended < Rules(3) && rules >= Rules(3) {
-            self.begin_rules_3();
+            self.begin_rules_3(now);
         }
         let opened = Arc::make_mut(&mut self.jobs).restart(now);
         Ok(self.publish(Event::Upgraded { rules, opened }))
     }
 
     /// Works out what earlier rules did not keep, and mends what they kept wrongly.
-    fn begin_rules_3(&mut self) {
+    fn begin_rules_3(&mut self, now: Moment) {
         self.mend_exclusions();
         self.keep_recent_sinces();
         if let Some(&(Rules::FIRST, first_switch)) = self.extension.ended.first() {
             let saved = self.extent();
             Arc::make_mut(&mut self.jobs).extension.intake.mend(first_switch, saved);
         }
+        self.extension.third.redated = self.jobs.intake().misdated(now.unix_ms(), self.next());
     }
 }

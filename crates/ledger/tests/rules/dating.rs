@@ -6,7 +6,9 @@ use ledgerline_query::Days;
 use crate::exclusions::{is_excluded, withdraw};
 use crate::fixture::*;
 use crate::jobs::weighing;
+use crate::resolutions::resolve;
 use crate::schedule::{HEAVY, HOUR_MS, abort_all, ask};
+use crate::upgrades::{old_log, switch};
 
 const DAY_MS: u64 = 86_400_000;
 /// Day 0 of these tests.
@@ -22,7 +24,10 @@ fn live(log: &mut Log, dates_ms: std::ops::Range<u64>) {
 
 /// A log that saves a batch on each of some days by its own clocks, a minute later in the day each time.
 fn saving_on(days: &[i64]) -> (Log, Vec<Position>) {
-    let mut log = Log::founded(4, 0);
+    save_on(Log::founded(4, 0), days)
+}
+
+fn save_on(mut log: Log, days: &[i64]) -> (Log, Vec<Position>) {
     // Two months without an outage, in which no wrong date can seem right.
     live(&mut log, (START - 60) as u64 * DAY_MS..START as u64 * DAY_MS);
     let save = |(minute, day): (u32, &i64)| {
@@ -138,6 +143,59 @@ fn midnight_falls_in_its_true_place_though_clocks_were_out_by_part_of_a_day() {
     }
     assert_eq!(dated_around_midnight([-1, 1], 330, 0), [0, 1]);
     assert_eq!(dated_around_midnight([-100, -1, 1], 40 * 1440, 300), [0, 0, 1]);
+}
+
+/// The days of batches that rules 2 saved, after a switch on some day. Earlier versions must keep theirs.
+fn dated_after_a_switch(days: &[i64], day: i64) -> Vec<i64> {
+    let mut log = old_log();
+    switch(&mut log);
+    let (mut log, saved) = save_on(log, days);
+    let earlier = log.state.position();
+    log.now = log.now.next(log.now.round, (START + day) as u64 * DAY_MS + HOUR_MS);
+    resolve(&mut log, Resolution::Upgrade { rules: Rules(3), not_before_ms: 0 }, &[0, 1, 2]).unwrap();
+    let later = log.save(99..100, &[0, 1, 2, 3]);
+    let days_in = |version| Vec::from_iter(saved.iter().map(|&batch| day_in(&log, version, batch)));
+    assert_eq!(days_in(earlier), days);
+    days_in(later)
+}
+
+#[test]
+fn the_switch_mends_a_day_that_rules_2_noted_out_of_order_unless_its_neighbour_may_be_the_wrong_one() {
+    assert_eq!(dated_after_a_switch(&[0, 40, 0, 1], 50), [0, 0, 0, 1]);
+    assert_eq!(dated_after_a_switch(&[-1, 0, -40, 0], 1), [-1, 0, 0, 0]);
+    assert_eq!(dated_after_a_switch(&[0, 40], 0), [0, 0]);
+    for kept in [&[0, 3, 50][..], &[0, 10, 5, 12], &[0, 1, 0, 1]] {
+        assert_eq!(dated_after_a_switch(kept, 50), kept);
+    }
+}
+
+/// Each jump of the clocks is followed by a batch, and by some time, both in hours. Gives the batches' days.
+fn dated_after_jumps<const N: usize>(steps: [(i64, u64); N]) -> [i64; N] {
+    let (mut log, _) = saving_on(&[0]);
+    let saved = steps.map(|(jump, lived)| {
+        let from_ms = log.now.unix_ms().strict_add_signed(jump * HOUR_MS as i64 + 60_000);
+        live(&mut log, from_ms..from_ms + 1);
+        let driver = log.first().extent.batches as u32;
+        let saved = log.save(driver..driver + 1, &[0, 1, 2, 3]);
+        log.run_for(lived * HOUR_MS);
+        log.end_block_of(0);
+        saved
+    });
+    saved.map(|batch| day_in(&log, log.state.position(), batch))
+}
+
+#[test]
+fn a_batch_gets_its_true_day_though_the_clocks_were_wrong_for_longer_than_they_were_wrong_by() {
+    assert_eq!(dated_after_jumps([(24, 72), (-24, 0)]), [0, 3]);
+    assert_eq!(dated_after_jumps([(-24, 72), (24, 0)]), [0, 3]);
+    assert_eq!(dated_after_jumps([(960, 720), (48, 1200), (-960, 0)]), [0, 32, 82]);
+}
+
+#[test]
+fn an_outage_that_is_as_long_as_an_error_of_the_clocks_changes_no_day() {
+    assert_eq!(dated_after_jumps([(24, 72), (-24, 1), (24, 0)]), [1, 4, 4]);
+    assert_eq!(dated_after_jumps([(24, 1), (-24, 72), (24, 0)]), [0, 0, 4]);
+    assert_eq!(dated_after_jumps([(24, 72), (-24, 72), (24, 0)]), [0, 3, 7]);
 }
 
 #[test]
@@ -298,7 +356,7 @@ mod open_bugs {
     /// C29. The blocks are the same as if right clocks had just fallen behind.
     #[test]
     #[should_panic(expected = "it keeps its day")]
-    fn a_batch_gets_its_true_day_after_clocks_were_forty_days_ahead_for_sixty() {
+    fn a_batch_gets_its_true_day_after_clocks_were_forty_days_ahead_from_the_founding() {
         assert_eq!(super::dated(&[0, -40]), [-40, -40], "it keeps its day");
     }
 }

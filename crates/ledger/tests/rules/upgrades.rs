@@ -12,7 +12,7 @@ const MAJORITY: &[u32] = &[0, 1, 2];
 const QUORUM: &[u8] = &[0, 1, 2];
 
 /// A log of the first release, in which everybody signs as that did.
-fn old_log() -> Log {
+pub fn old_log() -> Log {
     let network = Network::founded_under(charter(4, 0), Rules::FIRST).unwrap().under(Rules::FIRST);
     Log { state: State::founding(&network), network, ..Log::empty(4, 0) }.filled()
 }
