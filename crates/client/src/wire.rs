@@ -127,6 +127,7 @@ calls! {
     Locate => Vec<Signed<Notice>>,
     Knock => Option<bool>,
     Glean => Option<Remains>,
+    Collect => Option<Letter>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.
@@ -245,6 +246,15 @@ pub struct Bequeath {
     pub term: u32,
     /// For this nominee's eyes only.
     pub letter: Letter,
+}
+
+/// A nominee that cannot be dialled asks a sitting member for its letter, or brings the acknowledgement.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Collect {
+    /// The term that is to sit.
+    pub term: u32,
+    /// A call that has this gets no letter.
+    pub acknowledgement: Option<Vec<u8>>,
 }
 
 /// Asks how a node is doing.

@@ -101,6 +101,9 @@ impl Parts {
             Request::Judge(call) => answer(call, |call| self.tasks.court.judge(from, call)).await,
             Request::Exhibit(call) => answer(call, |call| self.tasks.court.exhibit(call)).await,
             Request::Bequeath(call) => answer(call, |call| council::read_letter(&self.node, from, call)).await,
+            Request::Collect(call) => {
+                answer(call, |call| async move { council::serve_letter(&self.node, from, call) }).await
+            }
             Request::Introduce(call) => answer(call, |call| self.intake.introduce(from, call)).await,
             Request::Offer(call) => answer(call, |call| self.intake.offer(call)).await,
             Request::Inquire(call) => answer(call, |call| self.intake.inquire(call)).await,

@@ -4,15 +4,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::Backoff;
 use ledgerline_client::reach::DialBack;
-use ledgerline_client::wire::{self, Bequeath};
-use ledgerline_committee::PublicKey;
 use ledgerline_council::{Convened, Inheritance, Predecessor, Successor};
 use ledgerline_ledger::{Council, Entry, Motion, Readiness, Rotation, Rules, Signed, Snapshot, Speech, Statement};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
+use super::letters::{self, RESEND};
 use super::{attach, settings, sitting_members};
 use crate::{Node, NodeError, blocking, lock};
 
@@ -20,8 +18,6 @@ use crate::{Node, NodeError, blocking, lock};
 const OUTSIDERS_WAIT: Duration = Duration::from_secs(1);
 /// How long a nominee waits to hear whether its port is open.
 const KNOCKING: Duration = DialBack::PATIENCE.saturating_add(Duration::from_secs(1));
-/// The pause before a letter is sent again.
-const RESEND: Backoff = Backoff::from_millis(25, 1000);
 
 /// Starts this node's duties at the step that `current` has reached.
 pub(super) fn begin(node: &Arc<Node>, current: &Arc<Snapshot>, duties: &mut JoinSet<()>) {
@@ -34,6 +30,7 @@ pub(super) fn begin(node: &Arc<Node>, current: &Arc<Snapshot>, duties: &mut Join
             }
             if nominees.iter().any(|nominee| nominee.id == node.id()) {
                 duties.spawn(duty().perform(Duty::succeed));
+                duties.spawn(duty().perform(Duty::collect));
             }
         }
         Rotation::Closing { .. } if council.has(node.network(), &node.id()) => {
@@ -41,13 +38,6 @@ pub(super) fn begin(node: &Arc<Node>, current: &Arc<Snapshot>, duties: &mut Join
         }
         Rotation::Resting | Rotation::Closing { .. } => {}
     }
-}
-
-/// Hands a sitting member's letter to this node as a nominee, and gives the acknowledgement.
-pub async fn read_letter(node: &Node, from: PublicKey, Bequeath { term, letter }: Bequeath) -> Option<Vec<u8>> {
-    node.replica().current().state.council().has(node.network(), &from).then_some(())?;
-    let mut successor = node.chamber.successor.clone().lock_owned().await;
-    blocking(move || successor.as_mut().filter(|(mine, _)| *mine == term)?.1.read(&from, &letter)).await
 }
 
 #[derive(Clone)]
@@ -112,14 +102,15 @@ impl Duty {
         let nominees: Vec<_> = nominees.map(|nominee| nominee.id).collect();
         let (mut predecessor, letters) = blocking(move || Predecessor::deal(&sitting, term, &nominees)).await?;
 
-        let (deadline, mut posts) = (Instant::now() + council.dealers_patience(), JoinSet::new());
-        for (to, letter) in letters {
-            posts.spawn(deliver(node.clone(), to, Bequeath { term, letter }, council.dealers_patience()));
-        }
-        while let Ok(Some(Ok((by, acknowledgement)))) = timeout_at(deadline, posts.join_next()).await {
+        for (by, acknowledgement) in letters::send(node, term, letters, council.dealers_patience()).await {
             predecessor.acknowledged(&by, &acknowledgement);
         }
         Ok(Some(Speech::Dealt(predecessor.record())))
+    }
+
+    async fn collect(self) -> Done {
+        letters::collect(&self.node, self.council().issued(), self.council().members(self.node.network())).await;
+        Ok(None)
     }
 
     /// Gets this node's share of the next term, saves it, and waits for that term's links.
@@ -178,18 +169,5 @@ impl Duty {
             }
             states.changed().await.expect("the node holds the sender");
         }
-    }
-}
-
-/// Sends a letter until it is acknowledged.
-async fn deliver(node: Arc<Node>, to: PublicKey, call: Bequeath, patience: Duration) -> (PublicKey, Vec<u8>) {
-    let mut pause = RESEND;
-    loop {
-        if let Some(peer) = node.follower.peer(&to)
-            && let Ok(Some(acknowledgement)) = wire::call(node.follower.endpoint(), peer, call.clone(), patience).await
-        {
-            return (to, acknowledgement);
-        }
-        pause.wait().await;
     }
 }

@@ -6,21 +6,22 @@
 mod bearings;
 mod duties;
 mod engine;
+mod letters;
 mod ports;
 mod referee;
 mod seats;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use ledgerline_council::{Config, Convened, Council, Member, Successor};
 use ledgerline_disk::FileError;
 use ledgerline_ledger::{Councillor, Decree, Era, State};
 use tokio::sync::watch;
 
-pub(crate) use self::duties::read_letter;
 pub use self::engine::Engine;
+pub(crate) use self::letters::{read_letter, serve_letter};
 pub(crate) use self::seats::run;
 use crate::{Folder, Node, NodeError, lock};
 
@@ -35,6 +36,8 @@ pub(crate) struct Chamber {
     /// This node as a nominee, by term: while it reads its letters, and then once it has its share.
     successor: Arc<tokio::sync::Mutex<Option<(u32, Successor)>>>,
     incoming: Mutex<Option<(u32, Convened)>>,
+    /// This node as a dealer, for as long as it waits for acknowledgements.
+    outbox: Mutex<Weak<letters::Outbox>>,
     breaches: referee::Breaches,
     ports: ports::Ports,
     /// Beats when the seat delivers a fresh block, and when the council's members change.
