@@ -83,8 +83,11 @@ fn examine(node: &Dir) -> Result<Data, FileError> {
     };
     // Behind a link, the folder above may be one that this user cannot open.
     let is_mount_point = Dir::open(&data.path().join("..")).is_ok_and(|above| !data.shares_mount_with(&above));
+    let is_mounted = is_mount_point || data.has(MARK)?;
     Ok(match () {
-        () if is_mount_point || data.has(MARK)? => Data::Ready,
+        // This may be the very disk that was emptied. Its device's number does not outlast a reboot.
+        () if is_mounted && was_mounted && node.has(EMPTIED)? && !is_owned(&data)? => Data::Emptied,
+        () if is_mounted => Data::Ready,
         () if was_mounted => Data::Unmounted,
         () if is_owned(&data)? => Data::Ready,
         () if !data.has("log")? && !data.has(SEATS)? && has_run(node)? => Data::Empty,

@@ -74,3 +74,24 @@ fn the_doctor_fails_just_the_data_at_which_a_node_would_wait() {
         advises(note);
     }
 }
+
+#[test]
+fn a_node_waits_at_a_disk_of_its_own_that_was_emptied_under_it_and_not_at_its_first_or_one_with_its_files() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    network.kill(&[0]);
+    let data = network.data(0);
+    let waits = || {
+        let doctor = network.run(&["node", "doctor", data.parent().unwrap().to_str().unwrap()]);
+        doctor.lines.iter().any(|line| line["detail"].as_str().unwrap().contains("the node waits"))
+    };
+    let [moved, mounted, emptied] = ["moved", "data-is-mounted", "data-was-emptied"].map(|it| data.with_file_name(it));
+    let look_mounted = || fs::write(data.join("data-is-mounted"), "").unwrap();
+    fs::rename(&data, &moved).and_then(|()| fs::create_dir(&data)).and_then(|()| fs::write(emptied, "")).unwrap();
+    look_mounted();
+    assert!(!waits(), "its first disk");
+    fs::write(mounted, "").unwrap();
+    assert!(waits(), "the disk that was emptied");
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(moved, &data)).unwrap();
+    look_mounted();
+    assert!(!waits(), "the disk with its files");
+}
