@@ -66,6 +66,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [OP9. A node computed with another's shares](OP9-another-nodes-data.md)
 - [PR2. An erasure refused versions that held none of its trips](PR2-erasure-refuses-too-much.md)
 - [C1, C2, C3, K1. A decree dropped acknowledged trips, stranded a committee, and left two logs](C1-C2-C3-K1-decree-drops-trips.md)
+- [C1b. Crashes alone let a decree drop a new committee's receipts](C1b-receipts-of-a-stranded-network.md)
 - [C4. One relay, with no key, could fork a node or a client for good](C4-relay-forks-a-follower.md)
 - [C5, K47. Council members with old disks voted at once, and the log forked](C5-K47-old-council-disks.md)
 - [C6, H5. One group could make the state too large to fetch, and then could not be expelled](C6-H5-state-without-bound.md)
@@ -302,7 +303,9 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [An upload that waited while sequence numbers were given out again counted twice](uploads-outlive-their-numbers.md)
 - [A withdrawal from a full batch hung if its committee restarted](withdrawal-hangs-after-restarts.md)
 - [LG10: a restarted councillor's entry overtook its token](LG10-an-entry-overtook-the-token.md)
+- [LG11. With f councillors dead and one that could not be dialled, no term turned](LG11-dead-and-undiallable.md)
 - [C32. The fix of C29 misdated trips after an outage, and gave waits the wrong time back](C32-outages-taken-for-clocks.md)
+- [C37. Trips kept a wrong day if rules 2 had noted it, or if the clocks were wrong for long](C37-long-and-old-spells.md)
 - [OP17. Behind many home routers, repairs and handoffs never ended](OP17-a-node-dialled-itself.md)
 - [OP18. Members with IPv6 addresses kept drivers with only IPv4 from saving](OP18-addresses-in-ipv6.md)
 - [OP19. Once every node was absent, none could learn its new address](OP19-all-absent-and-moved.md)
@@ -342,6 +345,8 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [JB6. A short outage made the command cancel a study that could not be asked again](JB6-study-cancels-itself.md)
 - [KP13. With very many small batches, listing the store outlasted a request for Seat or Release](KP13-listing-outlasts-a-request.md)
 - [OP21. Before a switch, a node ran on the bare mount point of a late disk](OP21-late-disk-under-the-previous-program.md)
+- [OP22. A node did not wait when a disk of its own was emptied under it](OP22-own-disk-emptied.md)
+- [OP23, OP24. An earlier program judged what this one should have](OP23-OP24-earlier-programs.md)
 - [RS15. Ordinary logarithms and rates were refused by their spelling, and two reasons were false](RS15-refused-by-their-spelling.md)
 - [RS16. D7b's fix made studies within the limits too large, and reviewers could sign for those](RS16-audits-outgrew-a-round.md)
 - [A node overwrote a live hint with dead addresses](hints-overwritten.md)

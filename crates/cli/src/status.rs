@@ -1,6 +1,7 @@
 //! `ledgerline status` and `ledgerline verdicts`
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -123,7 +124,9 @@ pub async fn verdicts(options: &Options) -> anyhow::Result<()> {
 pub async fn look(options: &Options, home: &Home, client: &Client) -> anyhow::Result<Arc<Snapshot>> {
     let Ok(current) = options.within(PATIENCE, "", client.ready()).await else {
         let waited = humantime::format_duration(options.timeout.unwrap_or(PATIENCE));
-        return Err(Failure::Late(format!("gave up after {waited}: {}", unreachable(client).await)).into());
+        return Err(
+            Failure::Late(format!("gave up after {waited}: {}", unreachable(client, &home.hints()).await)).into()
+        );
     };
     home.remember(client);
     if !is_current(&current) {
@@ -174,9 +177,13 @@ pub(crate) async fn runs_another_release(client: &Client) -> bool {
 }
 
 /// Says that a client cannot see the log, and why if it is the nodes' version.
-pub async fn unreachable(client: &Client) -> String {
+pub async fn unreachable(client: &Client, hints: &Path) -> String {
     let silent = "no node could show the log as it was within the last epoch; is the network running?";
-    client.other_release().await.map_or(silent.into(), |why| why.to_string())
+    client.other_release().await.map_or(format!("{silent} {}", advise_a_hint(hints)), |why| why.to_string())
+}
+
+pub fn advise_a_hint(hints: &Path) -> String {
+    format!("If the nodes have moved, add a running one's ID@ADDRESS to {}", hints.display())
 }
 
 /// An absent member's disk may be gone, whatever it last said.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ledgerline_committee::{Committee, PublicKey};
-use ledgerline_ledger::{Network, Partition, Rules, Snapshot, State};
+use ledgerline_ledger::{Network, Partition, Snapshot, State};
 
 use crate::Holdup;
 
@@ -21,9 +21,7 @@ pub fn alarms(network: &Network, current: &Snapshot, is_there: impl Fn(&PublicKe
     } else if missing > 0 && missing == faults {
         alarms.push(format!("The council lacks {missing} of its {size} members. One more loss stops the log."));
     }
-    if state.rules() < Rules::current() {
-        alarms.push(format!("Saving and jobs wait: {}.", Holdup::Upgrade(state.rules())));
-    }
+    alarms.extend(Holdup::of_rules(state).map(|holdup| format!("Saving and jobs wait: {holdup}.")));
     let turnout = state.turnout(network);
     if !turnout.is_met() {
         alarms.push(format!(

@@ -17,7 +17,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use crate::home::anonymous;
-use crate::status::unreachable;
+use crate::status::{advise_a_hint, unreachable};
 use crate::{Failure, Output};
 
 /// Less than this, and the log itself may soon have no room.
@@ -46,6 +46,13 @@ impl Chart {
     fn say(&mut self, check: &str, outcome: anyhow::Result<String>) {
         self.note(check, outcome.map(|text| ((), text)));
     }
+
+    fn conclude(self) -> Result<(), Failure> {
+        match self.failed {
+            0 => Ok(()),
+            failed => Err(Failure::Refused(format!("{failed} of the checks found a problem"))),
+        }
+    }
 }
 
 pub async fn examine(folder: &Folder, patience: Duration, output: Output) -> Result<(), Failure> {
@@ -63,7 +70,7 @@ pub async fn examine(folder: &Folder, patience: Duration, output: Output) -> Res
     if let Some(network) = network {
         let key = folder.identity().map_or_else(|_| anonymous(), |seed| SigningKey::new(&seed));
         let client = Client::start(Arc::new(network), &key, None, files::read_hints(&folder.hints()));
-        if let Some(current) = chart.note("network", reach(&client, patience).await) {
+        if let Some(current) = chart.note("network", reach(folder, &client, patience).await) {
             chart.say("clock", clock(&current));
             if let Some(config) = config.filter(|_| folder.is_locked()) {
                 chart.say("reached", reached(folder, &client).await);
@@ -74,10 +81,16 @@ pub async fn examine(folder: &Folder, patience: Duration, output: Output) -> Res
             chart.say("roster", standing(folder, client.network(), &current));
         }
     }
-    match chart.failed {
-        0 => Ok(()),
-        failed => Err(Failure::Refused(format!("{failed} of the checks found a problem"))),
+    chart.conclude()
+}
+
+/// What this program asks of `data` before it starts an earlier one, whose doctor knows nothing of that. It prints only a problem.
+pub fn examine_data(folder: &Folder, output: Output) -> Result<(), Failure> {
+    let mut chart = Chart { output, failed: 0 };
+    if let Err(problem) = data(folder) {
+        chart.say("disk", Err(problem));
     }
+    chart.conclude()
 }
 
 fn key(folder: &Folder) -> anyhow::Result<String> {
@@ -105,11 +118,15 @@ fn charter(folder: &Folder) -> anyhow::Result<(Network, String)> {
     Ok((network, text))
 }
 
-fn disk(folder: &Folder) -> anyhow::Result<String> {
+fn data(folder: &Folder) -> anyhow::Result<()> {
     if let Some(awaited) = folder.awaited_disk()? {
         bail!("the node waits for {awaited}");
     }
-    folder.check_owner()?;
+    Ok(folder.check_owner()?)
+}
+
+fn disk(folder: &Folder) -> anyhow::Result<String> {
+    data(folder)?;
     tempfile::tempfile_in(folder.data_disk())
         .and_then(|file| file.sync_all())
         .context("cannot write in its data folder")?;
@@ -162,12 +179,15 @@ async fn reached(folder: &Folder, client: &Client) -> anyhow::Result<String> {
         Reachability::Unreachable(_) => {
             bail!("other nodes cannot reach it at {address}, so it gets no seats; check the firewall and the router")
         }
-        Reachability::Unknown => bail!("too few other nodes replied when they were asked to dial it"),
+        Reachability::Unknown => {
+            let advice = advise_a_hint(&folder.hints());
+            bail!("too few other nodes replied when they were asked to dial it. {advice}, and restart this node")
+        }
     }
 }
 
-async fn reach(client: &Client, patience: Duration) -> anyhow::Result<(Arc<Snapshot>, String)> {
-    ensure!(timeout(patience, client.ready()).await.is_ok(), unreachable(client).await);
+async fn reach(folder: &Folder, client: &Client, patience: Duration) -> anyhow::Result<(Arc<Snapshot>, String)> {
+    ensure!(timeout(patience, client.ready()).await.is_ok(), unreachable(client, &folder.hints()).await);
     // The clock is held against a new block.
     _ = timeout(patience.min(Duration::from_millis(CLOCK_SLACK_MS)), client.follower().wake()).await;
     let current = client.replica().current();

@@ -109,7 +109,7 @@ impl Command {
             }
             Self::Run { folder } => match ledgerline_node::run(Folder::new(folder)).await? {},
             Self::Doctor { folder } => {
-                hand_to_previous(&Folder::new(folder.clone())).await?;
+                hand_to_previous(&Folder::new(folder.clone()), output).await?;
                 doctor::examine(&Folder::new(folder), options.timeout.unwrap_or(Duration::from_secs(15)), output)
                     .await?;
             }
@@ -170,11 +170,12 @@ fn join(folder: &Folder, charter: &Path, vouch: &Path, output: Output) -> anyhow
 }
 
 /// Until the network switches, only the previous program can speak to it. So that runs this command, if it is kept.
-async fn hand_to_previous(folder: &Folder) -> std::io::Result<()> {
+async fn hand_to_previous(folder: &Folder, output: Output) -> anyhow::Result<()> {
     if let (Some(mut program), Ok(network)) = (serving_program(folder), folder.network()) {
+        doctor::examine_data(folder, output)?;
         let client = Client::start(network.into(), &anonymous(), None, files::read_hints(&folder.hints()));
         if tokio::time::timeout(Duration::from_secs(15), runs_another_release(&client)).await == Ok(true) {
-            return Err(program.exec());
+            return Err(program.exec().into());
         }
     }
     Ok(())

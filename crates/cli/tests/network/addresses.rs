@@ -183,8 +183,8 @@ async fn a_founder_that_is_restored_from_its_key_votes_again_in_the_first_term()
     saves_and_counts(&network, &rows);
 }
 
-/// Puts a stopped node behind a router that forwards its own port, and not the council's.
-async fn shut_in(network: &Cooperative, index: usize) {
+/// Puts a stopped node behind a router that forwards nothing. Returns its addresses outside and inside.
+fn wall_in(network: &Cooperative, index: usize) -> (SocketAddr, SocketAddr) {
     let folder = folders(network.dir()).unwrap().swap_remove(index);
     let outside = folder.peer().unwrap().address;
     renumber(network, index);
@@ -192,6 +192,12 @@ async fn shut_in(network: &Cooperative, index: usize) {
     folder
         .configure(&Config { address: Address::Ip(outside), listen: Some(inside), ..folder.config().unwrap() })
         .unwrap();
+    (outside, inside)
+}
+
+/// The same, with a router that forwards the node's own port, and not the council's.
+async fn shut_in(network: &Cooperative, index: usize) {
+    let (outside, inside) = wall_in(network, index);
     let router = tokio::net::TcpListener::bind(outside).await.unwrap();
     tokio::spawn(async move {
         while let Ok((mut caller, _)) = router.accept().await {
@@ -215,4 +221,36 @@ async fn councillors_whose_council_ports_are_closed_are_told_so_and_make_way() {
     in_time("both have made way", client.replica().until(are_out)).await;
     let doctor = || network.run(&["node", "doctor", folders[2].path().to_str().unwrap(), "--timeout", "180s"]).lines;
     eventually("it is told", || doctor().iter().any(|it| it["detail"].to_string().contains("cannot reach its port")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_councillor_is_replaced_though_another_cannot_be_dialled_and_then_that_one_is() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --epoch 30s");
+    network.local("add", "3").ok();
+    let (client, folders) = (connect(&network).await, folders(network.dir()).unwrap());
+    let sits = |now: &Snapshot, index: usize| now.state.council().has(client.network(), &folders[index].id().unwrap());
+    let mut sitting = (0..7).filter(|&index| sits(&client.replica().current(), index));
+    let faulty = [sitting.next().unwrap(), sitting.next().unwrap()];
+    network.kill(&faulty);
+    wall_in(&network, faulty[0]);
+    start(&network, &faulty[..1]);
+    let are_out = |now: &Arc<Snapshot>| (!faulty.iter().any(|&index| sits(now, index))).then_some(());
+    in_time("both have made way", client.replica().until(are_out)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn once_every_node_has_moved_the_doctor_and_status_say_where_a_hint_is_needed() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    let folder = folders(network.dir()).unwrap().swap_remove(0);
+    network.kill(&FOUNDERS);
+    let [hint, ..] = FOUNDERS.map(|index| renumber(&network, index));
+    let advises = || {
+        let doctor = network.run(&["node", "doctor", folder.path().to_str().unwrap(), "--timeout", "10s"]);
+        doctor.lines.iter().any(|it| it["detail"].as_str().unwrap().contains(folder.hints().to_str().unwrap()))
+    };
+    assert!(advises(), "where no node answers");
+    network.run(&["status", "--timeout", "1s"]).fails(4, network.home().hints().to_str().unwrap());
+    fs::write(folder.hints(), hint).unwrap();
+    start(&network, &[0]);
+    assert!(advises(), "where only its own node answers");
 }

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::Backlog;
 use crate::wire::{self, Health, NoReply, Probe};
-use crate::{Client, age, held_because, is_current, is_fresh};
+use crate::{Client, age, held_because, is_current, is_fresh, when_to_switch};
 
 /// How long trips may be out of reach before a job is refused, once the log has waited its grace for their holders.
 const OUTAGE: Duration = Duration::from_secs(10);
@@ -44,11 +44,17 @@ pub enum Holdup {
     #[error(transparent)]
     Release(CallError),
     #[error(
-        "nothing is saved or computed until the member groups switch the log from rules {0} to rules {current}; see \
-         `ledgerline group upgrade`",
+        "nothing is saved or computed until the member groups switch the log from rules {0} to rules {current}. If they have \
+         sent the volunteers a file, that happens at its time. Otherwise they give `ledgerline group upgrade` with this program",
         current = Rules::current()
     )]
     Upgrade(Rules),
+    #[error(
+        "nothing is saved or computed until the log switches to rules {} {}, as the member groups have signed",
+        Rules::current(),
+        when_to_switch(*due_ms)
+    )]
+    Switch { due_ms: u64 },
     #[error("only {answering} members of partition {partition} answer, and {needed} must")]
     Quorum { partition: PartitionId, answering: usize, needed: usize },
     #[error(
@@ -89,6 +95,15 @@ pub enum Holdup {
     Working,
 }
 
+impl Holdup {
+    /// What a log under earlier rules waits for.
+    pub(crate) fn of_rules(state: &State) -> Option<Self> {
+        let due_ms = state.proposal().and_then(|it| it.due_ms);
+        let holdup = due_ms.map_or(Self::Upgrade(state.rules()), |due_ms| Self::Switch { due_ms });
+        (state.rules() < Rules::current()).then_some(holdup)
+    }
+}
+
 /// What may yet become of stranded trips. Only the last speaks of giving them up, since that cannot be undone.
 #[derive(Debug, thiserror::Error)]
 pub enum Outlook {
@@ -120,8 +135,8 @@ impl Client {
         let jobs = current.state.jobs();
         if !is_fresh(current.tip) {
             return self.other_release().await.unwrap_or(Holdup::Council);
-        } else if current.state.rules() < Rules::current() {
-            return Holdup::Upgrade(current.state.rules());
+        } else if let Some(holdup) = Holdup::of_rules(&current.state) {
+            return holdup;
         } else if let Some(open) = job.and_then(|job| jobs.get(&job))
             && let Some(reason) = held_because(self.replica(), &current, open).await
         {

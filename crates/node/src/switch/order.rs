@@ -8,17 +8,20 @@ use ledgerline_ledger::{Rejection, Resolved, Rules};
 
 use crate::{Folder, log};
 
-const FILE: &str = "upgrade";
+/// The second release obeys any file that is called just `upgrade`, whatever its rules and its signers.
+fn file_name() -> String {
+    format!("upgrade-{}", Rules::current())
+}
 
 /// Has a node leave an earlier release at the time that the groups have signed for, if its log would take their signatures.
 pub fn schedule(folder: &Folder, upgrade: &Resolved) -> Result<(), FileError> {
     check(folder, upgrade)?;
-    folder.dir()?.replace(FILE, &wire::encode(upgrade))
+    folder.dir()?.replace(file_name(), &wire::encode(upgrade))
 }
 
 /// What has been scheduled, unless that is left over from an earlier switch.
 pub(super) fn scheduled(folder: &Folder) -> Option<Resolved> {
-    let kept = files::read::<Resolved>(&folder.path().join(FILE)).ok();
+    let kept = files::read::<Resolved>(&folder.path().join(file_name())).ok();
     kept.filter(|it| it.resolution.as_upgrade().is_some_and(|(rules, _)| rules == Rules::current()))
 }
 

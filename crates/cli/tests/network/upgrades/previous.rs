@@ -71,12 +71,13 @@ fn a_file_that_the_log_would_not_take_is_refused_and_ends_no_program() {
     schedule(2).fails(2, "groups must sign");
 
     // As if a group had been admitted since the node was given it.
-    files::replace(&node.path().join("upgrade"), &wire::encode(&overdue(&old, Rules::current(), 2))).unwrap();
+    files::replace(&node.path().join("upgrade-3"), &wire::encode(&overdue(&old, Rules::current(), 2))).unwrap();
     let supervisor = Supervisor::start(&old, Rules(2), &node);
     supervisor.awaits("the previous release runs on");
     supervisor.awaits("the stand-in runs");
     assert!(!node.is_locked());
     schedule(3).ok();
+    assert!(!node.path().join("upgrade").exists(), "the second release would obey it, even without a majority");
     eventually("this program runs the node", || node.is_locked());
 }
 
@@ -214,4 +215,14 @@ fn a_node_that_has_looked_in_vain_for_the_previous_program_survives_a_broken_lin
     old.network.signal(rustix::process::Signal::PIPE, &[0]);
     std::thread::sleep(Duration::from_secs(1));
     assert_eq!(old.network.running(), [0]);
+}
+
+#[test]
+fn the_doctor_judges_data_before_it_would_hand_over_to_the_previous_program() {
+    let old = Recorded::unpack_under(Rules(2), "verdict").reserved();
+    let (program, node) = (Supervisor::install(&old, Rules(2)), folders(old.network.dir()).unwrap().swap_remove(0));
+    fs::remove_dir_all(node.data()).and_then(|()| fs::create_dir(node.data())).unwrap();
+    let doctor = Command::new(program).args(["node", "doctor"]).arg(node.path()).output().unwrap();
+    let said = String::from_utf8(doctor.stdout).unwrap();
+    assert!(doctor.status.code() == Some(3) && said.starts_with("PROBLEM disk"), "{said}");
 }
