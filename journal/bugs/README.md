@@ -22,6 +22,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [C27. A damaged last block looks torn](C27-damaged-last-block.md)
 - [D13. Trips that were lost and sent again counted as new](D13-lost-trips-count-as-new.md)
 - [D14. Editions break the letter of P33, P35, P37 and P39](D14-editions-break-four-promises.md)
+- [D15. Exclusions that changed nothing counted towards the ten](D15-exclusions-that-hide-nobody.md)
 - [H1. One standard question takes every node past 4 GB](H1-kept-sums.md)
 - [H8. One committee without its quorum stops every job until its partition has moved](H8-jobs-wait-for-a-rescue.md)
 - [H10. On very narrow links a rescue is carried more than once](H10-rescue-carried-twice.md)

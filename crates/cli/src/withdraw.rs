@@ -55,7 +55,7 @@ impl Command {
 
 /// Says what pending exclusions wait for.
 pub(crate) fn waiting(state: &State, gap: u32) -> String {
-    let more = gap as usize - state.exclusions().pending().len();
+    let more = gap as usize - state.exclusions().crowd(state.rules());
     format!(
         "So that nobody's trips stand out by their absence, this takes effect once {more} more drivers have withdrawn or \
          been excluded, or within a month."

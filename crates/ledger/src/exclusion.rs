@@ -177,6 +177,10 @@ impl Removal {
         self.saved.contains(saved.start()) && self.saved.contains(saved.end())
     }
 
+    fn meets(&self, saved: &RangeInclusive<Position>) -> bool {
+        self.saved.start() <= saved.end() && saved.start() <= self.saved.end()
+    }
+
     fn is_for_good(&self) -> bool {
         *self.saved.end() == FOR_GOOD
     }
@@ -266,6 +270,15 @@ impl Exclusions {
     /// The drivers whose exclusions wait for others.
     pub fn pending(&self) -> &BTreeSet<PublicKey> {
         &self.pending
+    }
+
+    /// How many of those hide each other. An exclusion that meets one in effect may leave out nothing more, and so hides nobody.
+    pub fn crowd(&self, rules: Rules) -> usize {
+        let counts = |driver: &&PublicKey| {
+            let (in_effect, waiting): (Vec<_>, Vec<_>) = self.removals(driver).partition(|it| it.effective.is_some());
+            rules < Rules(3) || waiting.iter().any(|it| !in_effect.iter().any(|other| other.meets(&it.saved)))
+        };
+        self.pending.iter().filter(counts).count()
     }
 
     /// Why a job cannot run on a version, if it cannot.
@@ -375,9 +388,9 @@ impl Exclusions {
     }
 
     /// Gives effect to the pending exclusions, if they are of `gap` drivers or one has waited long enough by a time that is believed.
-    pub(crate) fn settle(&mut self, at: Position, now: Option<Moment>, gap: usize) {
+    pub(crate) fn settle(&mut self, (at, rules): (Position, Rules), now: Option<Moment>, gap: usize) {
         let due_ms = self.pending_since_ms.saturating_add(LONGEST_WAIT_MS);
-        if self.pending.len() >= gap || now.is_some_and(|now| now.time_ms >= due_ms) {
+        if self.crowd(rules) >= gap || now.is_some_and(|now| now.time_ms >= due_ms) {
             for driver in std::mem::take(&mut self.pending) {
                 self.drivers.get_mut(&driver).into_iter().flatten().for_each(|it| _ = it.effective.get_or_insert(at));
                 self.changed = at;

@@ -65,7 +65,8 @@ impl State {
             }
         }
         let believed = self.believed(now);
-        Arc::make_mut(&mut self.exclusions).settle(at, believed, network.parameters().version_gap as usize);
+        let rules = self.rules();
+        Arc::make_mut(&mut self.exclusions).settle((at, rules), believed, network.parameters().version_gap as usize);
         self.recount_contributors(network);
         self.stop_barred_jobs();
         Ok(())
@@ -108,7 +109,7 @@ impl State {
             let tenure = partition.incoming()?.tenure;
             before.get(partition.id.0 as usize).is_none_or(|it| it.custody(tenure).is_none()).then_some(tenure)
         };
-        exclusions.settle(at, self.believed(now), network.parameters().version_gap as usize);
+        exclusions.settle((at, self.rules()), self.believed(now), network.parameters().version_gap as usize);
         exclusions.erase(self.rules(), self.jobs.open(), |job| self.extension.postponed.contains_key(&job.id), drawn);
         self.exclusions = exclusions.into();
         crate::summary::confine(&mut self.partitions, &self.exclusions);

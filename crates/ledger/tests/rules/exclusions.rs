@@ -145,6 +145,34 @@ fn exclusions_wait_for_enough_distinct_drivers_and_never_change_an_earlier_versi
 }
 
 #[test]
+fn drivers_who_are_left_out_already_are_no_cover_for_a_withdrawal() {
+    type Step = fn(&mut Log, u32, Position);
+    let revoked: Step = |log, who, _| _ = exclude(log, Target::Driver(driver(who)), 3).unwrap();
+    let withdrawn: Step = |log, who, saved| _ = withdraw(log, who, saved);
+    for (first, again) in [(revoked, withdrawn), (withdrawn, revoked)] {
+        let mut log = Log::founded(4, 3);
+        let saved = log.save(0..6, ALL);
+        (0..3).for_each(|who| first(&mut log, who, saved));
+        (0..2).for_each(|who| again(&mut log, who, saved));
+        withdraw(&mut log, 3, saved);
+        withdraw(&mut log, 4, saved);
+        assert!(!is_excluded(&log, 3, saved));
+        withdraw(&mut log, 5, saved);
+        assert!(is_excluded(&log, 3, saved) && log.state.exclusions().pending().is_empty());
+    }
+}
+
+#[test]
+fn drivers_who_withdraw_their_later_uploads_count_again() {
+    let mut log = Log::founded(4, 3);
+    for _ in 0..2 {
+        let saved = log.save(0..3, ALL);
+        (0..3).for_each(|who| _ = withdraw(&mut log, who, saved));
+        assert!(is_excluded(&log, 0, saved));
+    }
+}
+
+#[test]
 fn a_lone_withdrawal_takes_effect_after_a_month() {
     let mut log = Log::founded(4, 10);
     let saved = log.save(0..1, ALL);
@@ -502,6 +530,20 @@ fn an_edition_gets_its_routine_questions_after_a_loss() {
 
 mod open_bugs {
     use super::*;
+
+    /// D15.
+    #[test]
+    #[should_panic(expected = "two versions differ by one driver")]
+    fn drivers_whose_trips_were_lost_are_no_cover_for_a_withdrawal() {
+        let mut log = Log::founded(4, 3);
+        let (gone, kept) = (log.save(0..3, ALL), log.save(3..9, ALL));
+        lose(&mut log, &[0, 1, 2], (0..1).into());
+        give_up(&mut log, 0..1).unwrap();
+        for (who, saved) in [(0, gone), (1, gone), (3, kept)] {
+            withdraw(&mut log, who, saved);
+        }
+        assert!(!is_excluded(&log, 3, kept), "two versions differ by one driver");
+    }
 
     /// K56.
     #[test]
