@@ -348,6 +348,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [OP21. Before a switch, a node ran on the bare mount point of a late disk](OP21-late-disk-under-the-previous-program.md)
 - [OP22. A node did not wait when a disk of its own was emptied under it](OP22-own-disk-emptied.md)
 - [OP23, OP24. An earlier program judged what this one should have](OP23-OP24-earlier-programs.md)
+- [OP25. At its first start, a node replaced the first release's blocks that it could not read](OP25-unread-blocks-of-an-earlier-release.md)
 - [RS15. Ordinary logarithms and rates were refused by their spelling, and two reasons were false](RS15-refused-by-their-spelling.md)
 - [RS16. D7b's fix made studies within the limits too large, and reviewers could sign for those](RS16-audits-outgrew-a-round.md)
 - [A node overwrote a live hint with dead addresses](hints-overwritten.md)

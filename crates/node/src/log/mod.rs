@@ -130,9 +130,9 @@ impl Log {
         decrees::obey(&log, replica)?;
         replay()?;
         if let Some(error) = unread {
-            // The other file may be short after a power cut, and both are about to be replaced.
-            let state = &replica.current().state;
-            if (state.era(), state.position()) < log.vouched.inherited {
+            // The other file may be short after a power cut, and both are about to be replaced. Earlier releases raise no mark.
+            let (state, is_marked) = (&replica.current().state, !log.vouched.was_lost && node.rules()? >= Rules(3));
+            if !is_marked || (state.era(), state.position()) < log.vouched.inherited {
                 return Err(error);
             }
             tracing::warn!(%error, "starting from the blocks' other copy");
@@ -141,7 +141,7 @@ impl Log {
         if log.vouched.was_lost {
             let state = &replica.current().state;
             // If this fails, the next vouch makes up for it.
-            _ = log.vouched.raise_here((state.era(), state.position()));
+            _ = log.vouched.restore((state.era(), state.position()));
         }
         Ok(log)
     }

@@ -72,9 +72,9 @@ impl Watermark {
         }
         let files = FILES.map(|name| dir.file_to_write(name).ok());
         for (file, level) in files.iter().zip(levels) {
-            if let (Some(file), None) = (file, level) {
+            if let (Some(file), None, Some(inherited)) = (file, level, inherited) {
                 // This takes its room before the disk is full. If it fails, the next write is no worse off.
-                _ = reset(file, inherited.unwrap_or_default());
+                _ = reset(file, inherited);
             }
         }
         let mark = Arc::new(Mark { dir: dir.clone(), files: Mutex::new(files), on_disk: Mutex::default() });
@@ -84,6 +84,12 @@ impl Watermark {
             mark,
             turn: tokio::sync::Mutex::default(),
         })
+    }
+
+    /// Makes a mark that [was lost](Self::was_lost) again. Until then, a start that fails leaves it lost for the next.
+    pub fn restore(&self, level: Level) -> Result<()> {
+        lock(&self.mark.files).iter().flatten().for_each(|file| _ = reset(file, level));
+        self.raise_here(level)
     }
 
     /// Waits until the disk has this level, or a higher one.

@@ -185,6 +185,22 @@ async fn a_file_that_cannot_be_read_is_left_alone_unless_another_stands_in_for_i
 }
 
 #[test]
+fn blocks_that_cannot_be_read_are_left_alone_if_nothing_says_how_far_the_node_has_vouched() {
+    let never_marked = |node: &Stopped| VOUCHED.into_iter().for_each(|name| fs::remove_file(node.file(name)).unwrap());
+    let run_by_the_first_release = |node: &Stopped| node.folder().set_format(ledgerline_ledger::Rules::FIRST).unwrap();
+    for prepare in [never_marked, run_by_the_first_release] {
+        let node = Stopped::new();
+        prepare(&node);
+        fs::remove_file(node.file("blocks.copy")).unwrap();
+        for name in ["snapshot", "blocks", "blocks"] {
+            let _failing = [name, "snapshot.copy"].map(|name| faults::fail(&node.file(name), Call::Read));
+            assert!(node.start().is_err(), "{name}");
+        }
+        assert_eq!(node.height(), TIP);
+    }
+}
+
+#[test]
 fn a_snapshot_needs_no_second_copy_and_is_not_held_back_by_an_old_one() {
     let node = Stopped::new();
     fs::remove_file(node.file("snapshot.copy")).unwrap();
