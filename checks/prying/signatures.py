@@ -30,7 +30,8 @@ def a_branch_for_a_later_city(analyst: Analyst) -> bool:
         network.lines("group", "--key", key, "add-cities", LATER, network.folder / "petition")
     analyst.pool.contribute(regulars(analyst, city=LATER, duration_s=USUAL_S))
     lone = plant(analyst, city=LATER, duration_s=USUAL_S + 1)
-    network.approve(job)
+    if not network.approve(job):
+        raise Held(network.lines("review", job)[0]["refusal"])
     lines = [json.loads(line) for line in network.run("result", job).stdout.splitlines()]
     if lines[-1]["event"] == "refused":
         raise Held(lines[-1]["reason"])

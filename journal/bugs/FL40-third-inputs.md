@@ -30,5 +30,5 @@
 **Cost.** One more answer for such files.
 
 **What passes still.** `load` promises to pass over further columns, so it knows statuses and money by their words: `abgebrochen` under `ergebnis`, and 1.50 under `trinkgeld`, pass. It takes `NULL` for an id, which is any text.
-In notes, a remark in unknown words within a column of names passes, such as "Ann (3 extra)". So does a row of averages that has a date and a start.
-A driver who gives one service for a file of several apps has it saved for all. A title such as "Driving in Sterling" reads like "Figures in sterling", and still refuses its file.
+In notes, a remark in unknown words within a column of names passes, such as "Ann (3 extra)". [FL43](FL43-nights-headings-and-stacks.md) has a try at that, and the fix for a dated row of averages.
+One service for several apps was [fixed later](FL42-one-service-for-all-apps.md). A title such as "Driving in Sterling" reads like "Figures in sterling", and still refuses its file.

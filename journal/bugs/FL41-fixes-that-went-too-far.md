@@ -13,4 +13,4 @@
 
 **Test.** The cases of `crates/trips/tests/exports/tables.json` from "a night ends at a long pause", and `web/test/corrections.test.ts`.
 
-**Cost.** A file that runs backwards is asked about if no day's hours show that. A trip at 02:30, written under the date on which the clocks skip that hour, is still left out and listed.
+**Cost.** A file that runs backwards is asked about if no day's hours show that. A trip at 02:30, written under the date on which the clocks skip that hour, was still left out and listed. These fixes brought [FL43](FL43-nights-headings-and-stacks.md).

@@ -15,4 +15,4 @@ A node that sees the council endorse another state than its own, for the same bl
 `misdated_trips_get_their_day_and_a_node_with_a_state_of_its_own_takes_the_certified_one` opens a network that the two earlier programs spoilt.
 The first recording of it had no node astray: the one that was stopped early ended with the others' snapshot. It is now restarted between a snapshot and the switch.
 
-**Cost.** None was measured. Wrong answers that are in the log already stay there.
+**Cost.** None was measured. Wrong answers that are in the log already stay there, [with a caveat](RS18-misdated-answers-verified.md).

@@ -48,6 +48,9 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K80. A repair that erased trips lost the summary](K80-repairs-lose-the-summary.md)
 - [X3c. One lost record of an old volume left the others unprovable](X3c-old-volumes.md)
 - [FL40. Further inputs of the kinds that had been fixed were still saved wrongly](FL40-third-inputs.md)
+- [FL41. The fixes of FL36, FL38 and FL40 refused, moved or doubted real trips](FL41-fixes-that-went-too-far.md)
+- [FL42. One service was saved for all the apps of a file](FL42-one-service-for-all-apps.md)
+- [FL43. The fixes of FL41 let misreadings through again, and real trips were left out as harmless](FL43-nights-headings-and-stacks.md)
 
 ## Fixed
 
@@ -343,6 +346,8 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [OP21. Before a switch, a node ran on the bare mount point of a late disk](OP21-late-disk-under-the-previous-program.md)
 - [RS15. Ordinary logarithms and rates were refused by their spelling, and two reasons were false](RS15-refused-by-their-spelling.md)
 - [RS16. D7b's fix made studies within the limits too large, and reviewers could sign for those](RS16-audits-outgrew-a-round.md)
+- [RS17. `approve` signed for jobs that their home would refuse](RS17-signatures-for-doomed-jobs.md)
+- [RS18. Answers that OP1 had spoilt were shown and verified as exact](RS18-misdated-answers-verified.md)
 - [A node overwrote a live hint with dead addresses](hints-overwritten.md)
 - [Seventeen promises were weakened between bc11aa1 and 49f3c0c](promises-weakened-in-the-second-release.md)
 - [A handoff, and all newer jobs, stood still after two senders had restarted](restarted-senders-stall-a-handoff.md)

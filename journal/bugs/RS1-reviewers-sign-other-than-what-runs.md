@@ -15,4 +15,4 @@
 - **What failed.** A first form added the formula of each question with arithmetic on aggregates. That put formulas in the example study's brief, which a test forbids.
   Such arithmetic now gets letters and sentences, as that on trips does. Only a key of over six classes brings the formula.
 - **Test.** `crates/query/tests/descriptions.rs` compares random questions with all that differ from them in one part. `checks/tests/test_signatures.py` mounts the attack.
-- **Cost.** Such a job must be asked and signed again, even some whose list of cities is only worded anew. If it is signed all the same, it spends its edition.
+- **Cost.** Such a job must be asked and signed again, even some whose list of cities is only worded anew. If an earlier program [signs it](RS17-signatures-for-doomed-jobs.md) all the same, it spends its edition.

@@ -140,8 +140,8 @@ impl Session {
                     _ = tell_postponed.send(reason.to_string());
                 }
             };
-            let answer = client.answer_on(job, version, &question, note).await.map_err(refused)?;
-            let mut found = found(job, &client.caveats(job, version).interim(is_interim), &answer);
+            let (answer, caveats) = client.answer_on(job, version, &question, note).await.map_err(refused)?;
+            let mut found = found(job, &caveats.interim(is_interim), &answer);
             found["earlier"] = json!(client.earlier(&question, version, &answer).await);
             Ok(found.to_string())
         };

@@ -132,6 +132,9 @@ test("a study's figures have their own N, what is withheld says so, and its file
   assert.ok(tables[0].text.includes(`,224,withheld,Kept,${job},${version},`) && tables[0].text.includes(held_out));
   const [{ state, reason }] = await stage.network.run("jobs");
   assert.deepEqual([state, reason], ["done", 'some questions of the study were refused: ["Nobody"]']);
+  const refusal = /== Nobody\n\nIt is refused: .*/.exec(faces.result.text)![0];
+  const verified = await command(stage.network, "verify", `${stage.network.dir}/${job}.exhibit`);
+  assert.deepEqual([verified.code, verified.text.includes(refusal)], [0, true]);
 });
 
 test("a study with no answer at all is listed as refused, and has no exhibit", async () => {

@@ -76,6 +76,23 @@ test("another day is new work, though two of its three trips began at the same h
   assert.equal(freshAfter(first, second).length, 3);
 });
 
+test("a day's notes are known again though they have grown, and their date and their pay are corrected", () => {
+  const day = (trips: number, minute: string, date: string, pay: number) => {
+    const rows = Array.from({ length: trips }, (_, at) => `${13 + at}:${minute},20,3,${pay}`);
+    const fields = { ...answers(new Dice(1)).fields, started_on: { value: date } };
+    const bytes = Buffer.from(["Start,Minutes,Miles,Pay", ...rows].join("\n"));
+    return tagged(byPage({ files: [{ name: "day.csv", bytes }], fields }).trips);
+  };
+  for (const [before, after, minute] of [
+    [6, 8, "03"],
+    [3, 4, "00"],
+    [3, 9, "03"],
+  ] as const) {
+    const fresh = freshAfter(day(before, minute, "2024-06-16", 12), day(after, minute, "2024-06-15", 10));
+    assert.equal(fresh.length, after - before);
+  }
+});
+
 test("the command knows a file again, whichever answers are corrected", async (context) => {
   const network = await startNetwork("--nodes 4 --committee 4 --version-gap 0 --reviewers 0 --min-drivers 1");
   context.after(() => network.stop());

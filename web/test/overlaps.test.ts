@@ -2,7 +2,7 @@
 // is lost, and the driver is told of every trip that is left out.
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { type TestContext, after, before, test } from "node:test";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { Pool } from "../src/pool/pool.ts";
 import { Courier, InDoubt } from "../src/saving/courier.ts";
@@ -47,6 +47,10 @@ function notes(trips: string[], zone = "America/Chicago"): Sent {
     said: SAID,
   };
 }
+
+const on = (...starts: string[]) => notes(starts.map((start) => `${start},uber`));
+/** A trip at ten on some days of a month. */
+const routine = (month: string, days: string) => on(...days.split(" ").map((day) => `${month}-${day} 10:00`));
 
 function columns(...starts: string[]): Sent {
   const header =
@@ -114,8 +118,8 @@ const CASES: [string, Sent, Sent, number, number][] = [
   ],
   [
     "a running log has more of a routine",
-    notes(["01", "02", "03"].map((day) => `2024-02-${day} 10:00,uber`)),
-    notes(["01", "02", "03", "04", "05", "06"].map((day) => `2024-02-${day} 10:00,uber`)),
+    routine("2024-02", "01 02 03"),
+    routine("2024-02", "01 02 03 04 05 06"),
     6,
     0,
   ],
@@ -197,15 +201,30 @@ async function newDriver() {
     await courier.contribute(importTrips(opened, recipe, charter).trips, () => {});
     return courier.leftOut.length;
   };
+  const send = withKey(`${hex(secret)}\n${enrolment}`);
   const command = async (sent: Sent, ...answers: string[]) => {
-    const key = network.write("driver.key", `${hex(secret)}\n${enrolment}\n`);
     const said = sent.zone ? ["--timezone", sent.zone, "--set", "service=ride"] : [];
     said.push(...Object.entries(sent.said ?? {}).flatMap((it) => ["--set", it.join("=")]));
-    return (
-      (await network.run("contribute", ...write(sent), "--key", key, ...said, ...answers)).at(-1).left_out?.length ?? 0
-    );
+    return (await send(write(sent), ...said, ...answers)).at(-1).left_out?.length ?? 0;
   };
   return { page, command };
+}
+
+/** A new driver, in a browser. */
+async function onPhone(context: TestContext) {
+  const browser = await launch();
+  context.after(() => browser.close());
+  const page = await device(browser, PHONE);
+  await join(page, network);
+  const choose = (sent: Sent) => page.getByLabel("Your export").setInputFiles(write(sent));
+  const contribute = (sent: Sent, trips: string) => choose(sent).then(() => press(page, `Contribute ${trips}`));
+  return { page, choose, contribute };
+}
+
+/** The command, with a new driver's key unless one is given. */
+function withKey(text = hex(randomBytes(32))) {
+  const key = network.write(`${written++}.key`, `${text}\n`);
+  return (files: string[], ...said: string[]) => network.run("contribute", ...files, "--key", key, ...said);
 }
 
 async function fares(): Promise<number> {
@@ -214,14 +233,7 @@ async function fares(): Promise<number> {
 }
 
 test("the driver's page lists the trips that it leaves out", async (context) => {
-  const browser = await launch();
-  context.after(() => browser.close());
-  const page = await device(browser, PHONE);
-  await join(page, network);
-  const contribute = async (sent: Sent, trips: string) => {
-    await page.getByLabel("Your export").setInputFiles(write(sent));
-    await press(page, `Contribute ${trips}`);
-  };
+  const { page, contribute } = await onPhone(context);
   await contribute(uber("0 0 5 20, 30 30 35 50"), "2 trips");
   await see(page, "2 trips saved");
   await contribute(uber(APART, { tipped: "30" }), "1 new trip");
@@ -233,8 +245,8 @@ test("the driver's page lists the trips that it leaves out", async (context) => 
 });
 
 test("the command lists every row of a merged trip that it leaves out", async () => {
-  const key = network.write("merged.key", `${hex(randomBytes(32))}\n`);
-  const send = (legs: string) => network.run("contribute", ...write(uber(legs, courier)), "--key", key);
+  const command = withKey();
+  const send = (legs: string) => command(write(uber(legs, courier)));
   await send("0 0 5 40, 30 30 35 50");
   const lines = await send("0 0 5 40, 30 30 35 50, 45 45 48 90");
   assert.deepEqual(
@@ -244,8 +256,7 @@ test("the command lists every row of a merged trip that it leaves out", async ()
 });
 
 test("a row of one of several files is asked about, and answered for, by the name of its file", async () => {
-  const key = network.write("several.key", `${hex(randomBytes(32))}\n`);
-  const send = (files: string[], ...said: string[]) => network.run("contribute", ...files, "--key", key, ...said);
+  const send = withKey();
   const [ride, delivery] = [uber("0 0 5 20", { tipped: "0" }).texts, uber("60 65 70 85", courier).texts];
   await send(write(uber("0 0 5 20")));
   await send(write(unnamed(TEN, {}, "4")), "--timezone=US/Central", "--set=service=ride", "--set=platform=uber");
@@ -262,19 +273,15 @@ test("a row of one of several files is asked about, and answered for, by the nam
 
 test("a saved trip that a file no longer counts is pointed out", async (context) => {
   const [first, second] = [uber(APART), uber("0 0 5 20, 60 60 65 80")];
-  const key = network.write("missing.key", `${hex(randomBytes(32))}\n`);
-  const send = async (sent: Sent) => (await network.run("contribute", ...write(sent), "--key", key)).at(-1).missing;
+  const command = withKey();
+  const send = async (sent: Sent) => (await command(write(sent))).at(-1).missing;
   assert.deepEqual([await send(first), await send(second)], [undefined, ["2024-06-02 09:30:00"]]);
   assert.equal(await send(uber("200 200 205 220")), undefined);
 
-  const browser = await launch();
-  context.after(() => browser.close());
-  const page = await device(browser, PHONE);
-  await join(page, network);
-  await page.getByLabel("Your export").setInputFiles(write(first));
-  await press(page, "Contribute 3 trips");
+  const { page, choose, contribute } = await onPhone(context);
+  await contribute(first, "3 trips");
   await see(page, "3 trips saved");
-  await page.getByLabel("Your export").setInputFiles(write(second));
+  await choose(second);
   await see(page, "not among this file's: 2024-06-02 09:30.");
 });
 
@@ -286,7 +293,6 @@ test("trips of one file are not held against each other, whatever its column of 
   assert.equal(await fares(), saved + 2);
 });
 
-const on = (...starts: string[]) => notes(starts.map((start) => `${start},uber`));
 const own = (...times: string[]) => columns(...times.map((it) => `2024-06-02T${it}:00-05:00`));
 /** The same file with some of its text replaced, once for each replacement. */
 function edited(sent: Sent, from: string, ...replacements: string[]): Sent {
@@ -310,11 +316,7 @@ const DOUBTS: [string, Sent, Sent][] = [
   ["equal trips move by an hour, over midnight", on("22:00", "23:05"), on("23:00", "2024-06-03 00:05")],
   ["equal trips move by different hours", on("13:10", "14:25"), on("15:10", "17:25")],
   ["one of two equal trips is sent again with another hour", on("13:10", "14:25"), on("16:25")],
-  [
-    "two equal trips move by weeks",
-    on("2024-06-03 10:00", "2024-06-04 10:00"),
-    on("2024-06-23 10:00", "2024-06-24 10:00"),
-  ],
+  ["two equal trips move by weeks", routine("2024-06", "03 04"), routine("2024-06", "23 24")],
   ["AM and the date's order are corrected at once", on("2024-03-09 05:30"), on("2024-09-03 17:30")],
   [
     "AM and the distances are",
@@ -330,28 +332,16 @@ const DOUBTS: [string, Sent, Sent][] = [
     unlike("2024-06-02T17:00:00-05:00", "2024-06-02T20:10:00-05:00"),
   ],
   ["a trip that is timed to the second moves", columns("2024-06-02T10:07:41Z"), columns("2024-07-19T05:07:41Z")],
-  [
-    "a routine has other dates",
-    on("2024-06-03 10:00", "2024-06-04 10:00", "2024-06-05 10:00"),
-    on("2024-07-13 10:00", "2024-07-14 10:00", "2024-07-15 10:00"),
-  ],
-  [
-    "a routine comes again a month on",
-    on("2024-02-01 10:00", "2024-02-02 10:00", "2024-02-03 10:00"),
-    on("2024-03-01 10:00", "2024-03-02 10:00", "2024-03-03 10:00"),
-  ],
+  ["a routine has other dates", routine("2024-06", "03 04 05"), routine("2024-07", "13 14 15")],
+  ["a routine comes again a month on", routine("2024-02", "01 02 03"), routine("2024-03", "01 02 03")],
   ["noon is corrected to the next midnight", on("2024-06-15 12:10"), on("2024-06-16 00:10")],
   ["a lone trip's minutes are corrected", on("17:03"), on("17:30")],
   ["a lone trip's date moves by weeks", on("2024-06-03 10:00"), on("2024-06-30 10:00")],
-  [
-    "a routine's year is corrected",
-    on("2023-01-20 10:00", "2023-01-21 10:00"),
-    on("2024-01-20 10:00", "2024-01-21 10:00"),
-  ],
+  ["a routine's year is corrected", routine("2023-01", "20 21"), routine("2024-01", "20 21")],
   ["day and month are swapped", on("2024-03-09 10:00"), on("2024-09-03 10:00")],
   [
     "they are swapped throughout a routine",
-    on("2024-01-02 10:00", "2024-01-03 10:00", "2024-01-04 10:00"),
+    routine("2024-01", "02 03 04"),
     on("2024-02-01 10:00", "2024-03-01 10:00", "2024-04-01 10:00"),
   ],
   [
@@ -359,11 +349,7 @@ const DOUBTS: [string, Sent, Sent][] = [
     on("2023-01-20 10:00", "2023-01-20 11:00", "2023-01-21 12:00"),
     on("2024-01-20 10:00", "2024-01-20 11:00", "2024-01-21 12:00"),
   ],
-  [
-    "a longer order began in the same minute",
-    TEN,
-    { ...TEN, texts: { "notes.csv": TEN.texts["notes.csv"].replace(",20,3,", ",35,6,") } },
-  ],
+  ["a longer order began in the same minute", TEN, edited(TEN, ",20,3,", ",35,6,")],
 ];
 
 for (const [about, first, second] of DOUBTS) {

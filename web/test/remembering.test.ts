@@ -34,3 +34,27 @@ test("AM or PM is asked each time", () => {
 test("nothing holds for other headings", () => {
   assert.equal(remembered(answers, open(`${HEADER},Tip`, "7/13/2024,17:30,20,3,10,2,1")), undefined);
 });
+
+test("a kind of work is remembered for its app, and for no other", () => {
+  const on = (app: string) => open("Start,Minutes,Miles,Pay,App", `2024-06-15 17:30,20,3,10,${app}`);
+  const recipe = told(on("Lyft"), { ...fields, started_at: { zone: "America/Chicago" } });
+  const kept = remembering([], on("Lyft"), recipe);
+  const read = (app: string, answers = kept) => importTrips(on(app), remembered(answers, on(app))!, schema);
+  assert.equal(read("Lyft").trips[0].service, "ride");
+  assert.deepEqual(read("DoorDash").lacks, ["service"]);
+  assert.deepEqual(read("DoorDash", [[kept[0][0], recipe]]).lacks, ["service"], "as an earlier release kept it");
+});
+
+test("what an empty status means is asked each time", () => {
+  const opened = open(
+    "Start,Minutes,Miles,Pay,Status",
+    "2024-06-15 17:30,20,3,10,",
+    "2024-06-15 18:30,25,4,9,declined",
+  );
+  const recipe = told(opened, { ...fields, started_at: { zone: "America/Chicago" }, status: { value: "completed" } });
+  const again = remembered(remembering([], opened, recipe), opened)!;
+  assert.deepEqual(
+    [recipe, again].map((it) => importTrips(opened, it, schema).trips.length),
+    [1, 0],
+  );
+});

@@ -393,14 +393,14 @@ async fn follow_fresh(
     told.notify_one();
     let Some(Awaited { question, is_interim }) = awaited else { return Ok(()) };
     let mut waiting = Waiting::new(output, job);
-    let answer = client.answer_on(job, version, question, move |headway| waiting.show(headway)).await?;
+    let (answer, caveats) = client.answer_on(job, version, question, move |headway| waiting.show(headway)).await?;
     let earlier = client.earlier(question, version, &answer).await;
     if earlier != Earlier::default() {
         let mut record = json!(earlier);
         record["event"] = "earlier".into();
         output.record(&record);
     }
-    let caveats = client.caveats(job, version).interim(is_interim);
+    let caveats = caveats.interim(is_interim);
     show(json!({"event": "done", "job": job.to_string()}), question, &answer, &caveats, output);
     if let Answer::Rows(rows) = &answer {
         show_earlier(rows, since, &earlier, output);

@@ -158,7 +158,7 @@ fn is_local(client: &Client) -> bool {
 /// How many times longer than estimated the latest jobs took.
 async fn pace(client: &Client, state: &State) -> Option<f64> {
     let took = |Listed { question, asked_ms, standing, .. }: Listed| match standing {
-        Standing::Answered { version, answer: Answer::Published(_), at_ms } => {
+        Standing::Answered { version, answer: Answer::Published(_), at_ms, .. } => {
             let (job, estimate, _) =
                 estimate(client, state, &question, Some(version), state.jobs().version(version)?.extent, 0).ok()?;
             // Nothing says what stock or derived columns it found, and those can change a wait a hundredfold.

@@ -36,7 +36,7 @@ pub struct Mapping {
     /// Leave a column unread, such as Tolls
     #[arg(long = "ignore", value_name = "COLUMN")]
     ignored: Vec<String>,
-    /// Give a field one value wherever the file has none, such as city=chicago or currency=usd
+    /// Give a field one value wherever the file has none, such as city=chicago, currency=usd or, for one app, service:Lyft=ride
     #[arg(long = "set", value_name = "FIELD=VALUE", value_parser = pair)]
     values: Vec<(String, String)>,
     /// Read the file's name for a city, platform, service or status as the cooperative's, such as "New York City=new-york"
@@ -123,7 +123,11 @@ impl Mapping {
             }
         }
         for (field, value) in &self.values {
-            export.tell(field.clone(), Source { value: Some(value.clone()), ..Source::default() })?;
+            let (field, said) = match field.strip_prefix("service:") {
+                Some(app) => ("service", Source { by_app: [(app.into(), value.clone())].into(), ..Source::default() }),
+                None => (field.as_str(), Source { value: Some(value.clone()), ..Source::default() }),
+            };
+            export.tell(field.into(), said)?;
         }
         export.tell("started_at".into(), Source { zone: self.timezone.clone(), ..Source::default() })?;
         export.recipe.renames.extend(self.renames.iter().cloned());

@@ -56,8 +56,7 @@ fn show(brief: &Brief, output: Output) {
     output.say(format!("Job {job}\nAsked by {analyst}:\n  {}", words(&brief.question)));
     brief.version.iter().for_each(|version| output.say(format!("It names version {version}.")));
     brief.reason.iter().for_each(|reason| output.say(format!("It is held: {}.", plain(reason))));
-    if !brief.is_truthful {
-        let why = brief.refusal.as_deref().unwrap_or("its request is false");
+    if let Some(why) = brief.objection() {
         return output.say(format!("Do not approve it. It would be refused: {}.\n", plain(why)));
     }
     output.say("\nWhat it asks, and would publish for good:");
@@ -96,7 +95,7 @@ pub(crate) async fn approve(
         return Err(not_held(job));
     }
     // It would be admitted, and use up the drivers who are new, before its home refused it.
-    if let Some(why) = client.briefs(&[job], 0).await.pop().and_then(|brief| brief.refusal) {
+    if let Some(why) = client.briefs(&[job], 0).await.first().and_then(Brief::objection) {
         return Err(Failure::Refused(format!("the job cannot run, so nothing was signed: {why}")));
     }
     poster.post(&Entry::Approval(Signed::new(client.network(), group, Approval(job)))).await?;

@@ -243,19 +243,20 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
 
 /// A job's question and answer, or why it has none, given where the public history has its request and its end.
 async fn ending(node: &Arc<Node>, [asked, ended]: [u64; 2]) -> Option<Result<(Question, Caveats, Answer), Refused>> {
-    let outcome = match anywhere(node, ended).await?.event {
+    let end = anywhere(node, ended).await?;
+    let outcome = match end.event {
         Event::Answered(outcome) => outcome,
         Event::Aborted { why, .. } => return Some(Err(Refused::Aborted(why))),
         _ => return Some(Err(Refused::Cancelled)),
     };
     let Event::Asked(request) = anywhere(node, asked).await?.event else { return None };
     let turn = TURN.acquire().await;
-    let state = &node.replica().current().state;
-    let schema = state.cities().schema(node.network(), outcome.version);
-    let caveats = Caveats::of(node.network(), state, outcome.job, outcome.version);
+    let current = node.replica().current();
+    let schema = current.state.cities().schema(node.network(), outcome.version);
+    let caveats = Caveats::of(node.network(), &current.state, outcome.job, outcome.version);
     let finish = move || {
-        let caveats = caveats.interim(is_interim(&request.statement));
         let plan = Plan::new(&schema, &request.statement.question)?;
+        let caveats = caveats.interim(is_interim(&request.statement)).answered(&current.state, &plan, end.position);
         let answer = metered(FINISHING, || Ok::<_, Refusal>(caveats.finish(plan, outcome.answer)))??;
         Ok((request.statement.question, caveats, answer))
     };

@@ -154,15 +154,6 @@ mod open_bugs {
         assert!(is_asked_about(["6/15/2024 17:00,40,9,21", "6/16/2024 17:00,35,8,19"]), "it is saved as it stands");
     }
 
-    /// FL40. The driver can give only one service for a file that has no column of them.
-    #[test]
-    #[should_panic(expected = "it is saved as a ride")]
-    fn an_order_of_uber_eats_is_no_ride_whatever_is_said_of_its_file() {
-        let lines = ["Start,Minutes,Miles,Pay,App", "2024-06-15 10:00,20,3,10,Uber Eats"];
-        let imported = read(&json!({"lines": lines, "fields": tables()[0]["fields"]}), &expected().0);
-        assert_ne!(json!(imported.ok())["trips"][0]["service"], "ride", "it is saved as a ride");
-    }
-
     /// FL40. It reads like "Figures in sterling".
     #[test]
     #[should_panic(expected = "OtherMoney")]

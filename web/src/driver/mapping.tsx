@@ -17,6 +17,7 @@ import { clockExample } from "../trips/twelve-hours.ts";
 import { t } from "../ui/language.ts";
 import { Choice } from "../ui/parts.tsx";
 import { named } from "../ui/words.ts";
+import { Services } from "./services.tsx";
 
 const names = (): Record<Field, string> => ({
   started_at: t("Start time"),
@@ -167,7 +168,7 @@ function Origin({
   const isInDoubt = !isNeeded && source.column === undefined && isOpen;
   const options = [
     ...(isInDoubt ? [["?", t("Choose…")]] : []),
-    ["", isNeeded ? t("Choose…") : t("Not in this file")],
+    ["", source.by_app ? t("By the app") : isNeeded ? t("Choose…") : t("Not in this file")],
     ...choices.map(([value, name]) => [`value ${value}`, name]),
     ...columns.map((column) => [`column ${column}`, t("Column “{0}” ({1})", column, sample(column))]),
   ];
@@ -190,7 +191,16 @@ function Origin({
           onChoose={choose}
         />
       )}
+      {field === "service" && <Services {...{ table, recipe, onChange }} />}
       {example && <p class="faint">{t("Such as {0}.", example)}</p>}
+      {example && field === "next_day" && (
+        <p class="faint">
+          {t(
+            "A yes moves just these rows, so correct the dates in the file if they are not the right ones: {0}.",
+            [...pastMidnight(table, recipe).keys()].join(", "),
+          )}
+        </p>
+      )}
       {source.unit !== undefined && (
         <Unit name={names()[field]} {...{ recipe, onChange, table, field }} part={source} />
       )}

@@ -126,7 +126,7 @@ function answeredBy({ table, recipe: known }: Export, earlier?: Recipe) {
   const columns = [known, { ...earlier, ignored: known.ignored }].flatMap((it) => questions(table, it));
   const isChanged = (field: Field) => {
     const [said, guessed] = [earlier.fields[field], known.fields[field]];
-    const differs = (["column", "value", "unit"] as const).some((part) => said?.[part] !== guessed?.[part]);
+    const differs = (["column", "value", "by_app", "unit"] as const).some((part) => said?.[part] !== guessed?.[part]);
     return differs && !columns.some(({ column }) => column === said?.column);
   };
   const changed = (Object.keys({ ...known.fields, ...earlier.fields }) as Field[]).filter(isChanged);

@@ -82,6 +82,7 @@ export interface Caveats {
   since: number | null;
   counts_only_new: boolean;
   interim: boolean;
+  may_be_misdated?: boolean;
   excluded: Excluded[];
 }
 

@@ -5,6 +5,7 @@ import type { Work } from "./tag.ts";
 
 export const DAY_S = 86_400;
 export const NO_CHANCE = 3;
+const ROUND_S = 5 * 60;
 
 export type Sent = Work & { tag: string; trip: Trip };
 export type Kept = Work & { sequence: number };
@@ -15,7 +16,8 @@ interface Likeness {
   /** The keys of the saved trips that a new one may be, beside its own. */
   sought?(work: Sent): string[];
   holds(work: Sent, other: Work): boolean;
-  areEnough?(found: number, lacked: number, unsaved: number): boolean;
+  /** Of those that are found, so many begin at an `odd` time, which is not round. */
+  areEnough?(found: number, lacked: number, unsaved: number, odd: number): boolean;
 }
 
 const dialOf = (work: Work) => work.start % (DAY_S / 2);
@@ -36,7 +38,12 @@ const ANSWERS: Likeness = {
 const DIAL: Likeness = {
   keys: (work) => [`${dialOf(work)}`],
   holds: ANSWERS.holds,
-  areEnough: (found, lacked, unsaved) => 4 * Math.min(found, lacked) > 3 * Math.max(lacked, unsaved),
+  areEnough(found, lacked, unsaved, odd) {
+    const shared = Math.min(found, lacked);
+    const isWhole = shared === Math.min(lacked, unsaved);
+    const quarters = isWhole || odd > 0 ? 2 : 3;
+    return 4 * shared > quarters * Math.max(lacked, unsaved) || (isWhole && odd >= NO_CHANCE);
+  },
 };
 
 const ROUTINE: Likeness = {
@@ -71,7 +78,8 @@ function find({ keys, sought, holds, areEnough }: Likeness, unsaved: Sent[], res
   const uploads = new Set(found.map(([, [twin]]) => twin.sequence));
   const lacked = rest.filter((it) => uploads.has(it.sequence)).length;
   const areMost = 2 * found.length > Math.min(lacked, unsaved.length);
-  return areMost && (areEnough?.(found.length, lacked, unsaved.length) ?? true) ? found : [];
+  const odd = found.filter(([{ start }]) => start % ROUND_S !== 0).length;
+  return areMost && (areEnough?.(found.length, lacked, unsaved.length, odd) ?? true) ? found : [];
 }
 
 /** The trips of such a file, each with the saved one that it may be. */

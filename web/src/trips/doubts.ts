@@ -35,7 +35,8 @@ export function doubtsOf(table: Table, recipe: Recipe, schema: Schema, read: Rea
       const isShort = trip.service === "delivery" || (count && orNaN(() => standIn(count, "count")) > 1);
       return (shift_columns && shiftLength(trip, isShort ? SHIFT_S / 2 : SHIFT_S)) ?? sign;
     }
-    const isTotal = sums.has(row.place.row) || row.cells.some((it) => looks(it, "mentions_total"));
+    const isTotal =
+      sums.has(row.place.row) || row.cells.some((it) => looks(it, "mentions_total") || looks(it, "total"));
     return isTotal
       ? t("it looks like a total of other rows")
       : (impossibility(trip) ?? sign ?? unreadCell(table, recipe, row));

@@ -3,7 +3,7 @@
 import { t } from "../ui/language.ts";
 import { type Doubt, doubtsOf, isReal } from "./doubts.ts";
 import type { Export } from "./export.ts";
-import { unagreed } from "./left-out.ts";
+import { twin, unagreed } from "./left-out.ts";
 import { pastMidnight } from "./nights.ts";
 import { countsShifts, doubt, mayBeShifts } from "./plausible.ts";
 import { type Field, type Recipe, answerTo, dayOf, lacking, sourcesOf } from "./recipe.ts";
@@ -94,7 +94,9 @@ function readRows(opened: Export, recipe: Recipe, schema: Schema) {
     const trip = disowned.has(row.place.row) ? new Unusable(t("you have said that it is no trip")) : all[at];
     const key = JSON.stringify(trip);
     if (trip instanceof Unusable || used.has(key)) {
-      const reason = trip instanceof Unusable ? trip.message : t("it repeats another row");
+      const differs = () =>
+        recipe.guessed && table.rows[used.get(key)!.at].cells.some((it, at) => it !== row.cells[at]);
+      const reason = trip instanceof Unusable ? trip.message : differs() ? twin() : t("it repeats another row");
       for (const place of spans?.[at].places ?? [row.place]) skipped.push({ ...place, reason });
     } else {
       checkRow(table, recipe, row, pay(trip));

@@ -12,13 +12,17 @@ const MONEY: Field[] = ["base_pay_cents", "tip_cents", "bonus_cents", "total_cen
 /** What a row of totals adds up, the pay first. */
 const SUMMED: Field[] = ["base_pay_cents", "tip_cents", "bonus_cents", "distance_m", "duration_s"];
 
+const inOrder = (a: Row, b: Row) => a.place.row - b.place.row;
 const isTime = (cell: string) => !isNaN(timeOfDay(cell));
 
 /** Sets aside totals and unused rows by a first guess at the columns, and notes the rows that are short or under a caption. */
 export function sortRows(table: Table, recipe: Recipe) {
   const above = new Above();
   let caption: string | undefined;
-  for (const row of table.rows.splice(0)) {
+  const rows = table.rows.splice(0);
+  for (const row of table.totals.splice(0))
+    (isTime(cellOf(recipe.fields.started_at, table, row)) ? rows : table.totals).push(row);
+  for (const row of rows.sort(inOrder)) {
     const figures = SUMMED.map((field) => sumOf(recipe.fields[field], table, row, field) || 0);
     const line = new Line(table, recipe, row);
     const words = line.caption();
@@ -27,7 +31,7 @@ export function sortRows(table: Table, recipe: Recipe) {
       caption = t('it is under the line "{0}"', words);
       table.blanks.push(row.place.row);
       table.remarks.push({ row: row.place.row, text: words });
-    } else if (line.isCalledTotal() || (above.comeTo(figures) && line.isUndated())) table.totals.push(row);
+    } else if (line.isTotal(above, figures)) table.totals.push(row);
     else if (line.isBlank()) table.blanks.push(row.place.row);
     else {
       const sign = row.cells.length < table.header.length ? attempt(() => checkWidth(table, row))?.message : caption;
@@ -37,6 +41,7 @@ export function sortRows(table: Table, recipe: Recipe) {
       above.push(figures);
     }
   }
+  table.totals.sort(inOrder);
 }
 
 /** The running sums of the rows that were kept. */
@@ -88,6 +93,19 @@ class Line {
     return (
       this.row.cells.some(saysSo) &&
       (this.isUndated() || saysSo(this.cell("started_at")) || saysSo(this.cell("started_on")))
+    );
+  }
+
+  /** One with a start may be a trip to a store called Total, unless its distance or its length adds up with its money. */
+  isTotal(above: Above, figures: number[]): boolean {
+    const [pay, tip, bonus, metres, seconds] = figures;
+    const addsUp = () =>
+      (metres !== 0 && above.comeTo([pay, tip, bonus, metres, 0])) ||
+      (seconds !== 0 && above.comeTo([pay, tip, bonus, 0, seconds]));
+    return (
+      this.isCalledTotal() ||
+      (above.comeTo(figures) && this.isUndated()) ||
+      (this.row.cells.some((it) => looks(it, "total")) && addsUp())
     );
   }
 

@@ -2,12 +2,17 @@
 
 import { t, translated } from "../ui/language.ts";
 import { timeOfDay } from "./clock.ts";
-import { type Recipe, saidOf } from "./recipe.ts";
+import { type Recipe, renamed, saidOf } from "./recipe.ts";
 import { cellOf, sumOf } from "./source.ts";
 import { type Row, type Skipped, type Table, cellAt } from "./table.ts";
 import { isCompleted } from "./words.ts";
 
 const FEW = 3;
+
+export const twin = () =>
+  t(
+    "it has the time and the figures of another row, so they would count once. If both are orders, make one row of them",
+  );
 
 /** The reasons by which no work is lost. */
 const harmless = ({ checks = [] }: Recipe) => [
@@ -21,10 +26,10 @@ const harmless = ({ checks = [] }: Recipe) => [
 ];
 
 /** Each word of the column of statuses, the empty one too, and whether it is known to mean a completed trip or not to. */
-export function statusesOf(table: Table, { fields, renames = {} }: Recipe): Map<string, boolean | undefined> {
-  const { column, value = "" } = fields.status ?? {};
+export function statusesOf(table: Table, recipe: Recipe): Map<string, boolean | undefined> {
+  const { column, value = "" } = recipe.fields.status ?? {};
   const words = new Set(column === undefined ? [] : table.rows.map((row) => cellAt(table, row, column)));
-  const meaning = (word: string) => isCompleted(column, Object.hasOwn(renames, word) ? renames[word] : word);
+  const meaning = (word: string) => isCompleted(column, renamed(recipe, word));
   return new Map([...words].map((word) => [word, meaning(word || value)]));
 }
 
@@ -32,7 +37,8 @@ export function statusesOf(table: Table, { fields, renames = {} }: Recipe): Map<
 export function unagreed(table: Table, recipe: Recipe, trips: number, skipped: Skipped[]): Skipped[] {
   const reasons = harmless(recipe);
   const lost = skipped.filter(({ reason }) => !reasons.includes(reason));
-  const isUnderstood = ![...statusesOf(table, recipe).values()].includes(undefined);
+  const isUnderstood =
+    ![...statusesOf(table, recipe).values()].includes(undefined) && lost.every((it) => it.reason !== twin());
   const few =
     isUnderstood && !hasOddTotal(table, recipe, lost) ? Math.max(1, Math.min(trips / 5, FEW), trips / 100) : 0;
   const said = saidOf(recipe, "leave_out") ?? "";

@@ -5,6 +5,7 @@ import other from "../../../crates/trips/recipes/other.json";
 import { type Order, dateIn, isDateless } from "./clock.ts";
 import { pastMidnight } from "./nights.ts";
 import { needZone } from "./offsets.ts";
+import { servicesOf } from "./services.ts";
 import { type Source, cellOf, lacksUnit, partsOf } from "./source.ts";
 import { swappedExample } from "./swapped-dates.ts";
 import { type Row, type Table, filled, find } from "./table.ts";
@@ -80,7 +81,12 @@ export function dayOf({ fields }: Recipe, table: Table, row: Row): string {
   return dateIn(isDateless(start) ? cellOf(fields.started_on, table, row) : start);
 }
 
-export const has = ({ fields }: Recipe, field: Field) => (fields[field]?.column ?? fields[field]?.value) !== undefined;
+export const has = ({ fields }: Recipe, field: Field) =>
+  (fields[field]?.column ?? fields[field]?.value ?? fields[field]?.by_app) !== undefined;
+
+/** What the driver calls one of the file's names. */
+export const renamed = ({ renames = {} }: Recipe, text: string) =>
+  Object.hasOwn(renames, text) ? renames[text] : text;
 
 /** The driver's answer to one of the questions about the whole table, in lower case. */
 export const saidOf = ({ fields }: Recipe, question: Answer) => fields[question]?.value?.toLowerCase();
@@ -121,13 +127,14 @@ export function lacking(recipe: Recipe, table: Table): Field[] {
   const { fields } = recipe;
   const lacksDates = most(filled(table, fields.started_at?.column ?? ""), isDateless);
   const isOpen = (field: Field, source: Source) => {
-    const { column, value, zone, is_told } = source;
+    const { column, value, by_app, zone, is_told } = source;
     if (column === undefined) return false;
-    if (find(table, column) < 0) return is_told || value === undefined;
+    if (find(table, column) < 0) return is_told || (value ?? by_app) === undefined;
     return lacksUnit(source, table, field) || zone === "" || (field === "started_at" && needZone(table, recipe));
   };
   const isLacking = (field: Field) => {
     if (isOutranked(recipe, table, field)) return false;
+    if (field === "service" && servicesOf(table, recipe).some(([, it]) => it === undefined)) return true;
     if (has(recipe, field)) return partsOf(fields[field]).some((part) => isOpen(field, part));
     return fields[field] !== undefined || NEEDED.includes(field) || (field === "started_on" && lacksDates);
   };

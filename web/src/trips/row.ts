@@ -15,7 +15,8 @@ import {
 } from "./clock.ts";
 import { dateOrder } from "./guess.ts";
 import { MOST_AT_ONCE } from "./plausible.ts";
-import { type Field, type Recipe, answerTo, has, orderOf } from "./recipe.ts";
+import { type Field, type Recipe, answerTo, has, orderOf, renamed } from "./recipe.ts";
+import { appIn, saidOfApp } from "./services.ts";
 import { type Source, cellOf, columnIn, partsOf, sumOf, term } from "./source.ts";
 import { asMeant } from "./swapped-dates.ts";
 import { type Row, type Table, Unusable, attempt, checkWidth, find, orNaN } from "./table.ts";
@@ -91,7 +92,7 @@ export class Reader {
       if (cell !== undefined && !allowed.includes(cell.toLowerCase())) throw new Unusable(translated(otherwise));
     }
     const status = (text: string, { column }: Source) => {
-      const isDone = isCompleted(column, this.renamed(text));
+      const isDone = isCompleted(column, renamed(this.recipe, text));
       if (isDone === undefined) throw new Unusable(t('it is not known whether "{0}" means completed', text));
       return isDone;
     };
@@ -110,7 +111,8 @@ export class Reader {
   }
 
   private text(source: Source): string {
-    const { value, words, unmatched } = source;
+    const { by_app, words, unmatched } = source;
+    const value = (by_app && saidOfApp(source, appIn(this.table, this.recipe, this.row))) ?? source.value;
     const cell = cellOf(source, this.table, this.row);
     const meaning = words?.find(([word]) => cell.toLowerCase().includes(word))?.[1];
     return meaning ?? (cell === "" ? value : unmatched) ?? cell;
@@ -172,29 +174,31 @@ export class Reader {
       throw new Unusable(t('"{0}" is not on the date of its row, {1}', text, date));
   }
 
-  /** One of the row's times, on the day that the driver means. */
-  private moment(cell: string, source: Source): string {
-    const written = this.asWritten(cell, source);
-    return this.recipe.next_day_rows?.has(this.row.place.row) ? this.dayAfter(written) : written;
+  /** A dated time of the row's, on the day that the driver means. */
+  private onItsDay(text: string, source: Source, utc?: string): string {
+    const isOfNext = this.recipe.next_day_rows?.has(this.row.place.row) && ownOffset(text) === undefined;
+    return isOfNext ? this.time(this.dayAfter(text), source) : this.time(text, source, utc);
   }
 
-  private dayAfter(time: string): string {
-    return this.time(wallText(wallSeconds(time) + 2 * HALF_DAY_S), {});
+  /** The driver's clock may have skipped that time on the day before, so their zone is left out of it. */
+  private dayAfter(text: string): string {
+    const zone = ownOffset(text) === undefined ? "UTC" : undefined;
+    return wallText(wallSeconds(timestamp(text, orderOf(this.recipe), undefined, zone)) + 2 * HALF_DAY_S);
   }
 
   /** A time, on the row's date unless it has its own. */
-  private asWritten(cell: string, source: Source): string {
+  private moment(cell: string, source: Source): string {
     const written = asMeant(this.recipe, cell);
     const first = firstHour(this.recipe);
     const text = first === undefined ? written : fromHour(written, first);
     const utc = this.cell(source.utc_column) || undefined;
-    if (!has(this.recipe, "started_on") || !isDateless(text)) return this.time(text, source, utc);
+    if (!has(this.recipe, "started_on") || !isDateless(text)) return this.onItsDay(text, source, utc);
     const whole = this.field("started_on", (date, dates) => {
       if (!cellOf(dates, this.table, this.row) && dateOrder([date]) === "")
         throw new Unusable(t('"{0}" could be two dates. Write it as 2024-03-01', date));
       return `${dateIn(asMeant(this.recipe, date))} ${text}`;
     });
-    return this.time(whole, source, utc);
+    return this.onItsDay(whole, source, utc);
   }
 
   private time(text: string, { column = "" }: Source, utc?: string): string {
@@ -243,11 +247,12 @@ export class Reader {
     const seconds = (time: string) => Math.floor(Date.parse(time) / 1000);
     const since = (text: string) => seconds(this.time(text, source)) - seconds(start);
     const [isDated, began] = [!isDateless(end), wallSeconds(start)];
-    const today = since(isDated ? end : `${start.slice(0, 10)} ${end}`);
+    const mayBeOvernight = isDated && answerTo(this.recipe, "next_day") && !(orNaN(() => since(end)) >= 0);
+    const today = mayBeOvernight ? 0 : since(isDated ? end : `${start.slice(0, 10)} ${end}`);
     const tomorrow = new Date(Date.parse(start.slice(0, 10)) + 86_400_000).toISOString().slice(0, 10);
     let length = Math.max(0, isDated || today >= 0 ? today : since(`${tomorrow} ${end}`));
-    if (isDated && today < 0 && answerTo(this.recipe, "next_day")) {
-      const overnight = since(this.dayAfter(this.time(end, source)));
+    if (mayBeOvernight) {
+      const overnight = since(this.dayAfter(end));
       if (overnight > 0 && overnight < HALF_DAY_S) length = overnight;
     }
     if (!isDated && length >= HALF_DAY_S)
@@ -258,18 +263,13 @@ export class Reader {
     return length;
   }
 
-  private renamed(text: string): string {
-    const { renames = {} } = this.recipe;
-    return Object.hasOwn(renames, text) ? renames[text] : text;
-  }
-
   private choice(name: Field): string {
     return this.field(name, (text) => {
-      const renamed = this.renamed(text);
-      const found = [renamed, slug(renamed), usualName(name, renamed) ?? ""].find((wanted) =>
+      const ours = renamed(this.recipe, text);
+      const found = [ours, slug(ours), usualName(name, ours) ?? ""].find((wanted) =>
         choicesOf(name, this.schema)?.includes(wanted),
       );
-      if (renamed !== text || !found) this.strangers.set(text, name);
+      if (ours !== text || !found) this.strangers.set(text, name);
       if (!found) throw new Unusable(t('the cooperative does not list "{0}"', text));
       return found;
     });

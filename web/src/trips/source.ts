@@ -10,6 +10,7 @@ export interface Source {
   plus?: Source[];
   is_subtracted?: boolean;
   value?: string;
+  by_app?: Record<string, string>;
   /** Empty while the driver has yet to say. So is `zone`. */
   unit?: string;
   unit_column?: string;

@@ -14,7 +14,18 @@ export interface Summand {
 export function sumsAmong(all: Summand[]): number[] {
   const day = ({ start }: Summand) => Number(start.slice(0, 10).replaceAll("-", ""));
   const rest = new Set(withoutTotals(withoutTotals(withoutTotals(all)).sort((a, b) => day(a) - day(b))));
+  const left = all.filter((it) => rest.has(it));
+  if (isAverage(left[0], left.slice(1))) rest.delete(left[0]);
+  if (isAverage(left.at(-1)!, left.slice(0, -1))) rest.delete(left.at(-1)!);
   return all.filter((it) => !rest.has(it)).map(({ row }) => row);
+}
+
+/** Whether a row has the mean pay, distance and length of three or more others, and the very pay of none. */
+function isAverage(row: Summand, others: Summand[]): boolean {
+  const isWithin = (slack: number, of: "cents" | "metres" | "seconds") =>
+    Math.abs(others.reduce((sum, it) => sum + it[of] - row[of], 0)) <= slack * others.length;
+  const isMean = isWithin(2, "cents") && isWithin(81, "metres") && isWithin(30, "seconds");
+  return others.length > 2 && isMean && others.every((it) => it.cents !== row.cents);
 }
 
 /** Whether a row has a time of its own between its neighbours', as a trip has. It is then a total only if all of it adds up. */

@@ -161,15 +161,16 @@ function otherHeadings(table: Table): number | undefined {
   const hasTime = (cells: string[]) => cells.some((cell) => !isNaN(timeOfDay(cell)));
   const isTrip = ({ cells }: Row) => cells.some(isAmount) && hasTime(cells);
   const [firstTrip, lastTrip] = [table.rows.find(isTrip), table.rows.findLast(isTrip)];
+  const hasAmounts = table.header.map((column, at) => hasFigures[at] && filled(table, column).some(isAmount));
   const isHeadings = ({ cells, place }: Row) => {
     const misplaced = new Set(cells.filter((cell, at) => hasFigures[at] && /^[^\d#]\D*$/.test(cell)));
     const shared = new Set(cells.map((cell) => find(table, cell)).filter((at) => at >= 0));
     const isBetween = firstTrip && firstTrip.place.row <= place.row && place.row < lastTrip!.place.row;
-    const isNew = (cell: string, at: number) =>
-      /^[^\d#]\D*$/.test(cell) && isAmount(firstTrip!.cells[at] ?? "") && renames(table, at, cell);
+    const isNew = (cell: string, at: number) => /^[^\d#]\D*$/.test(cell) && hasAmounts[at] && renames(table, at, cell);
     const isRenaming = isBetween && cells.slice(0, table.header.length).some(isNew) && !cells.some(isAmount);
+    const headsFigures = [...misplaced].some((cell) => find(table, cell) >= 0);
     return (
-      (shared.size >= FEWEST_COLUMNS && !isTrip({ cells, place })) ||
+      (shared.size >= FEWEST_COLUMNS && (headsFigures || !isTrip({ cells, place }))) ||
       ((isRenaming || misplaced.size >= FEWEST_COLUMNS) && !hasTime(cells))
     );
   };

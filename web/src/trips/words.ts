@@ -31,7 +31,7 @@ export const says = (heading: string | undefined, what: Saying) => SAYS[what].te
 export const looks = (cell: string, what: Look) => LOOKS[what].test(cell.toLowerCase());
 
 /** Whether a cell is a number, or has dollars in it. */
-export const isAmount = (cell: string) => looks(cell, "number") || looks(cell, "dollars");
+export const isAmount = (cell: string) => (looks(cell, "number") && !looks(cell, "half_day")) || looks(cell, "dollars");
 
 /** Whether a heading is that of a share or a rate, such as $/mile. */
 export const isRate = (heading: string) => says(heading.replaceAll("/", " per "), "rate");

@@ -27,9 +27,9 @@ function marks({ job, version, interim, study }: Source): Record<string, Cell> {
   return study ? { question: study.name, job, version, held_out: study.held_out } : {};
 }
 
-function fields({ job, version, since, counts_only_new, interim, excluded, study }: Source) {
+function fields({ job, version, since, counts_only_new, interim, excluded, may_be_misdated, study }: Source) {
   const interim_version = interim ? version : undefined;
-  return { job, version, since, counts_only_new, interim, interim_version, excluded, ...study };
+  return { job, version, since, counts_only_new, interim, interim_version, excluded, may_be_misdated, ...study };
 }
 
 /** The CSV is for spreadsheets. The JSON has the exact fractions and labels, as the command prints them. */

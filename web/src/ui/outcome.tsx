@@ -155,6 +155,12 @@ export function Outcome({
               {t("This is an interim answer, on older trips. The fresh one is listed apart, under the same question.")}
             </p>
           )}
+          {state.may_be_misdated && (
+            <p class="notice bad">
+              Do not rely on this answer. The release that gave it could misdate the trips that were saved before the
+              network's first upgrade, so saved_at may have chosen the wrong ones. Ask again.
+            </p>
+          )}
           {"questions" in state.answer ? (
             "study" in question && (
               <StudyAnswers study={state.answer} asked={question.study} source={{ ...state, job }} />

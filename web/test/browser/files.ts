@@ -186,6 +186,27 @@ export function files(stage: Stage) {
     await hasSaved(2, 50, 20);
   });
 
+  it("is asked for the kind of work on each app, and next week only for a new app's", async () => {
+    const { page, choose, answer, canSend, send } = await driverOf(2022);
+    const notes = (...apps: string[]) =>
+      choose([
+        "City,Currency,Start,Minutes,Miles,Pay,App",
+        ...apps.map((app, at) => `Honolulu,USD,2022-06-15 ${13 + at}:00,${20 + at},${3 + at},${10 + at},${app}`),
+      ]);
+    await notes("Uber", "Uber Eats");
+    await answer("Your work on “Uber”", "Ride");
+    assert.ok(!(await canSend()));
+    await answer("Your work on “Uber Eats”", "Delivery");
+    await inspect(page, "phone-services");
+    await send(2);
+    await page.reload();
+    await notes("Uber", "Uber Eats", "Lyft");
+    await see(page, "Still needed: kind of work");
+    assert.equal(await page.getByRole("combobox", { name: "Your work on “Uber Eats”" }).inputValue(), "delivery");
+    await answer("Your work on “Lyft”", "Ride");
+    await send("1 new");
+  });
+
   it("keeps the trips that have no cash tip, and is asked about a row that adds up others", async () => {
     const { page, notes, send, hasSaved } = await driverOf(2010);
     await notes("Minutes,Miles,Base,Cash tip", "06-15 09:00,30,5,11,", "06-15 10:00,20,4,9,5", "06-15 09:00,80,9,20,5");
@@ -195,6 +216,58 @@ export function files(stage: Stage) {
     await press(page, "None of these is a trip");
     await send(2);
     await hasSaved(2, 50, 25);
+  });
+
+  it("corrects the app in their notes, and is asked whether that is another trip", async () => {
+    const { page, choose, send, hasSaved } = await driverOf(2023);
+    const on = (app: string) =>
+      choose(["City,App,Service,Currency,Start,Minutes,Miles,Pay", `Honolulu,${app},ride,USD,2023-06-15 13:00,20,4,9`]);
+    await on("Lyft");
+    await send(1);
+    await on("Uber");
+    await press(page, /^(Contribute|Check that they are saved)/);
+    await see(page, "Have you sent these before?");
+    await press(page, "Go on, and leave these out");
+    await see(page, "1 trip left out");
+    await hasSaved(1, 20, 9);
+  });
+
+  it("is asked about miles to the pickup, and about money under a heading of distance", async () => {
+    const { page, notes, answer, canSend, send, hasSaved } = await driverOf(2024);
+    await notes("Minutes,Miles,Pay,Miles to pickup,Long distance", "06-15 13:00,20,4,9,2,5.00");
+    await answer(/^Column “Long distance”/, "Add it to the pay");
+    assert.ok(!(await canSend()));
+    await answer(/^Column “Miles to pickup”/, "Add it to the distance");
+    await see(page, "$42.00");
+    await send(1);
+    await hasSaved(1, 20, 14);
+  });
+
+  it("keeps rows that end early, a cash tip that no total has, and the trips of a merged date", async () => {
+    const { page, notes, answer, send, hasSaved } = await driverOf(2025);
+    await notes("Minutes,Miles,Base pay,Tip,Total,Cash tip", "06-15 13:00,30,5,8,2,10,5", "06-15 14:00,30,6,9,3,12");
+    await answer(/^Column “Cash tip”/, "It is a tip on top of the pay");
+    await page.getByRole("checkbox", { name: "Row 3" }).check();
+    await press(page, "The ticked rows are trips");
+    await send(2);
+    await hasSaved(2, 60, 27);
+    await pick(page, "../crates/trips/tests/exports/workbooks/merged-date.xlsx");
+    await see(page, "See the 3 trips");
+  });
+
+  it("sends one file from two tabs at once, and has the receipt for its trips", async () => {
+    const { page, notes, hasSaved } = await driverOf(2026);
+    await notes("Minutes,Miles,Pay", "06-15 13:00,30,5,11", "06-15 14:00,20,4,9");
+    const tabs = [page, await page.context().newPage()];
+    await tabs[1].goto(page.url());
+    await pick(tabs[1], `${stage.network.dir}/2026.csv`);
+    await Promise.all(tabs.map((tab) => see(tab, "Contribute 2 trips")));
+    await Promise.all(tabs.map((tab) => press(tab, /^(Contribute|Check that they are saved)/)));
+    await Promise.all(tabs.map((tab) => see(tab, "The volunteers have signed for")));
+    await page.reload();
+    await press(page, "Receipts");
+    await page.getByRole("heading", { name: "2 trips", exact: true }).first().waitFor();
+    await hasSaved(2, 50, 20);
   });
 
   it("cannot send shifts or a total that is off, and is warned of a trip that is hard to believe", async () => {

@@ -98,11 +98,22 @@ fn choice(ambiguity: &Ambiguity) -> String {
             "Your spreadsheet has stored a date as {sample} (after a year, the month comes first). If it took the days that you typed \
              for months, give --set dates_swapped=yes, and otherwise --set dates_swapped=no"
         ),
-        Ambiguity::Night { row, sample } => format!(
-            "Row {row} starts at {sample:.40}, next to an evening's trip of the same date. If such trips were after midnight, \
+        Ambiguity::Night { ref rows, sample } => format!(
+            "Row {} starts at {sample:.40}, next to an evening's trip of the same date. If such trips were after midnight, \
              on the day after their date, give --set next_day=yes, and otherwise --set next_day=no. Any that were \
-             sent before keep their date until you withdraw them"
+             sent before keep their date until you withdraw them. A yes moves just these rows, so correct the dates in the \
+             file if they are not the right ones: {}",
+            rows[0],
+            Vec::from_iter(rows.iter().map(usize::to_string)).join(",")
         ),
+        Ambiguity::Services(ref apps) => {
+            let option = |app| format!("--set {}", quoted(&format!("service:{app}=KIND")));
+            format!(
+                "What kind of work did you do on each app? Give {}, where KIND is ride, delivery, grocery or parcel. If one \
+                 app had several kinds, add a column headed Service",
+                Vec::from_iter(apps.iter().take(MOST_LISTED).map(option)).join(" ")
+            )
+        }
         Ambiguity::Unit { field, column, sample } => {
             let (question, units): (_, &[&str]) = match field.rsplit('_').next() {
                 Some("at" | "on") => (

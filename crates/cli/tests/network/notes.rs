@@ -45,6 +45,26 @@ fn nothing_is_saved_until_each_column_is_answered_for_and_a_dry_run_ends_as_the_
 }
 
 #[test]
+fn the_service_is_asked_for_each_app_that_one_for_the_whole_file_may_not_be_true_of() {
+    let network = up();
+    let table = ["Start,Minutes,Miles,Pay,App", "2024-06-01 13:00,20,3,10,Uber", "2024-06-01 14:00,25,4,9,Uber Eats"];
+    send(&network, &table, SAID).fails(2, "Give --set 'service:Uber Eats=KIND',");
+    send(&network, &table, &format!("{SAID} --set service:ubereats=delivery")).ok();
+    let pay =
+        network.run(&["query", "SELECT service, sum(base_pay_cents) FROM trips GROUP BY service ORDER BY 2"]).ok();
+    assert_eq!(pay.last().unwrap()["rows"], json!([["delivery", 900], ["ride", 1000]]));
+}
+
+#[test]
+fn a_days_notes_are_known_again_though_they_have_grown_and_two_answers_are_corrected() {
+    let network = up();
+    let day = ["Start,Minutes,Miles,Pay,Tip", "17:03,21,3,11,2", "17:41,18,2,9,1", "18:17,26,4,14,3", "18:52,14,1,8,2"];
+    send(&network, &day[..4], &format!("{SAID} --set started_on=2024-06-16 --set pay_has_tips=no")).ok();
+    let again = send(&network, &day, &format!("{SAID} --set started_on=2024-06-15 --set pay_has_tips=yes"));
+    again.fails(2, "--other-trips 2,3,4");
+}
+
+#[test]
 fn a_trip_that_resembles_a_saved_one_is_left_out_if_it_must_be_the_same_work_and_else_is_asked_about() {
     let network = up();
     let left_out = |ran: Ran| ran.ok().last().unwrap()["left_out"].clone();

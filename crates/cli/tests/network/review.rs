@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::process::{Child, ChildStdout, Stdio};
 
 use ledgerline_client::{Client, Refused, now_ms};
-use ledgerline_ledger::{Declaration, Entry, JobId, JobRequest, Signed};
+use ledgerline_ledger::{Approval, Declaration, Entry, JobId, JobRequest, Signed};
 use ledgerline_query::{Question, Trip};
 use serde_json::{Value, json};
 
@@ -335,6 +335,36 @@ async fn reviewers_are_told_why_a_question_that_an_earlier_release_took_would_be
     assert!(brief["refusal"].as_str().is_some_and(|it| it.contains("a quotient")), "{brief}");
     assert_eq!(network.as_group(0, &["approve", &job.to_string()]).code, Some(3));
     assert_eq!(network.run(&["review", &job.to_string()]).ok()[0]["approvers"], json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_signed_for_a_false_class_or_for_a_meaning_that_an_added_city_has_changed() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --spare-cities 1");
+    let client = connect(&network).await;
+    let tips = "SELECT city, sum(tip_cents) FROM trips WHERE distance_m > 7";
+    let (of_all, of_some) = (format!("{tips} GROUP BY city"), format!("{tips} AND city > 'm' GROUP BY city"));
+    let mut jobs = Vec::new();
+    for (nonce, sql) in (0..).zip([MAIN_JOB, &of_some, &of_all]) {
+        jobs.push(declare(&network, &client, sql, Declaration::Review, nonce).await);
+    }
+    (0..3).for_each(|group| _ = crate::cities::sign(&network, group, "tulsa").ok());
+    let sign = |(job, _): &(JobId, Question)| {
+        let job = &job.to_string();
+        let code = network.as_group(0, &["approve", job]).code;
+        (code, network.run(&["review", job]).ok()[0]["approvers"].as_array().unwrap().len())
+    };
+    assert_eq!(Vec::from_iter(jobs.iter().map(sign)), [(Some(3), 0), (Some(3), 0), (Some(0), 1)]);
+
+    // An earlier program would sign all the same.
+    network.load(&network.waited(0..10, 1, "uber")).ok();
+    let (lapsed, question) = &jobs[1];
+    for group in 0..2 {
+        let key = network.home().key(&format!("group-{group}")).unwrap();
+        let approval = Entry::Approval(Signed::new(client.network(), &key, Approval(*lapsed)));
+        in_time("the log has the signature", client.submit(&approval)).await.unwrap();
+    }
+    let answer = in_time("the job ends", client.answer(*lapsed, question, drop)).await;
+    assert!(matches!(&answer, Err(Refused::AtHome(reason)) if reason.contains("a city was added")), "{answer:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -28,6 +28,9 @@ pub struct Caveats {
     pub interim: bool,
     /// The uploads that the version leaves out.
     pub excluded: Vec<serde_json::Value>,
+    /// Whether its bounds on `saved_at` may have chosen the wrong trips.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_misdated: bool,
     #[serde(skip)]
     small_cities: SmallCities,
 }
@@ -42,6 +45,7 @@ impl Caveats {
             counts_only_new: network.parameters().has_editions() && since != Some(Position(0)),
             interim: false,
             excluded: excluded(state, version),
+            may_be_misdated: false,
             small_cities: state.jobs().small_cities_in(version),
         }
     }
@@ -50,6 +54,12 @@ impl Caveats {
     #[must_use]
     pub fn interim(self, interim: bool) -> Self {
         Self { interim, ..self }
+    }
+
+    /// The same for the answer to a plan that the log has at a position.
+    #[must_use]
+    pub fn answered(self, state: &State, plan: &Plan, position: Position) -> Self {
+        Self { may_be_misdated: state.may_have_misdated(plan.days(), position), ..self }
     }
 
     /// The answer that the job's outcome amounts to.

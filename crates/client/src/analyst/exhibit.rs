@@ -93,7 +93,7 @@ impl Exhibit {
         };
         let [
             Some(Record { event: Event::Asked(request), .. }),
-            Some(Record { event: Event::Answered(outcome), time_ms, .. }),
+            Some(Record { event: Event::Answered(outcome), time_ms, position }),
         ] = records.map(verify)
         else {
             return Err(BadExhibit::Records);
@@ -105,7 +105,9 @@ impl Exhibit {
         let caveats = caveats.interim(is_interim(&request.statement));
         let (analyst, question) = (request.signer, request.statement.question);
         let schema = certified.state.cities().schema(network, outcome.version);
-        let answer = caveats.finish(Plan::new(&schema, &question).map_err(Refused::from)?, outcome.answer)?;
+        let plan = Plan::new(&schema, &question).map_err(Refused::from)?;
+        let caveats = caveats.answered(&certified.state, &plan, position);
+        let answer = caveats.finish(plan, outcome.answer)?;
         if let Err(why @ Refused::InFull(_)) = check_whole(&answer) {
             return Err(why.into());
         }

@@ -51,6 +51,8 @@ pub enum Standing {
         answer: Answer,
         /// When, in Unix time.
         at_ms: u64,
+        /// Where the log has it.
+        position: Position,
     },
     /// Its analyst gave it up, after its admission at this version or else before any.
     Cancelled(Option<Position>),
@@ -202,7 +204,7 @@ pub(super) fn knows(current: &Snapshot, job: JobId) -> bool {
 fn end_in(record: Record) -> Option<(JobId, Standing)> {
     Some(match record.event {
         Event::Answered(Outcome { job, version, answer }) => {
-            (job, Standing::Answered { version, answer, at_ms: record.time_ms })
+            (job, Standing::Answered { version, answer, at_ms: record.time_ms, position: record.position })
         }
         Event::Cancelled { job, version, .. } => (job, Standing::Cancelled(version)),
         Event::Aborted { job, version, why, .. } => (job, Standing::Aborted(version, why)),

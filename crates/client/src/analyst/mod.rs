@@ -284,7 +284,7 @@ impl Client {
         match self.ending(job).await {
             Standing::Answered { version, .. } if !is_recent => Ok(version),
             Standing::Cancelled(Some(version)) | Standing::Aborted(Some(version), _) => Ok(version),
-            ended => Err(match answer_in(ended)? {
+            ended => Err(match answer_in(ended)?.0 {
                 ledger::Answer::Refused(reason) => Refused::AtHome(reason),
                 ledger::Answer::Published(_) => Refusal::ForeignOutputs.into(),
             }),
@@ -300,24 +300,24 @@ impl Client {
         question: &Question,
         report: impl FnMut(Headway),
     ) -> Result<Answer, Refused> {
-        self.answer_on(job, self.admission(job).await?, question, report).await
+        self.answer_on(job, self.admission(job).await?, question, report).await.map(|(answer, _)| answer)
     }
 
-    /// The same for a caller that has made the job's version known. An answer on any other is never given for it.
+    /// The same with its caveats, for a caller that has made the job's version known. An answer on any other is never given for it.
     pub async fn answer_on(
         &self,
         job: JobId,
         version: Position,
         question: &Question,
         report: impl FnMut(Headway),
-    ) -> Result<Answer, Refused> {
+    ) -> Result<(Answer, Caveats), Refused> {
         let era = self.replica().current().state.era();
         let is_dropped = |now: &Arc<Snapshot>| {
             now.state.council().restarts().iter().any(|it| it.era > era && it.position < version).then_some(())
         };
         let (format, question) = (self.replica().format(Some(version)), question.clone());
         let plan = blocking(move || Plan::new(format.schema(), &question)).await?;
-        let answer = tokio::select! {
+        let (answer, position) = tokio::select! {
             biased;
             () = self.replica().until(is_dropped) => return Err(Refused::Dropped),
             ended = self.ending(job) => match ended {
@@ -326,9 +326,9 @@ impl Client {
             },
             never = self.watch(job, report) => match never {},
         };
+        let caveats = self.caveats(job, version).answered(&self.replica().current().state, &plan, position);
         // A large regression takes long to solve, and its caller may have a deadline.
-        let caveats = self.caveats(job, version);
-        blocking(move || caveats.finish(plan, answer)).await
+        blocking(move || Ok((caveats.finish(plan, answer)?, caveats))).await
     }
 
     /// Those of a job that is admitted at a version.
@@ -337,9 +337,9 @@ impl Client {
     }
 }
 
-fn answer_in(ended: Standing) -> Result<ledger::Answer, Refused> {
+fn answer_in(ended: Standing) -> Result<(ledger::Answer, Position), Refused> {
     match ended {
-        Standing::Answered { answer, .. } => Ok(answer),
+        Standing::Answered { answer, position, .. } => Ok((answer, position)),
         Standing::Aborted(_, why) => Err(Refused::Aborted(why)),
         Standing::Cancelled(_) | Standing::Open(_) => Err(Refused::Cancelled),
     }

@@ -7,6 +7,8 @@ use ledgerline_query::{Answer, Rows, Value};
 use super::Caveats;
 
 const MOST_LISTED: usize = 12;
+const MISDATED: &str = "Do not rely on this answer. The release that gave it could misdate the trips that were saved before \
+                        the network's first upgrade, so saved_at may have chosen the wrong ones. Ask again.";
 
 /// A table's titles and its rows, with the N of each figure that has one. What is withheld says so.
 pub fn printed_table(table: &Rows) -> (Vec<String>, Vec<Vec<String>>) {
@@ -45,6 +47,9 @@ impl Caveats {
         let mut notes = Vec::new();
         if self.interim {
             notes.push(format!("This is an interim answer: it has no trip saved after version {}.", self.version));
+        }
+        if self.may_be_misdated {
+            notes.push(MISDATED.into());
         }
         if let Answer::Rows(table) = answer {
             notes.extend(self.on_withholding(table));

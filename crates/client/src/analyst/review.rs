@@ -46,7 +46,8 @@ pub struct Brief {
     pub description: Vec<String>,
     /// Whether its request tells the truth about its class. If not, its home will refuse it.
     pub is_truthful: bool,
-    /// Why it cannot run, as may befall a question that an earlier release took. It then has no class to tell the truth about.
+    /// Why it cannot run, as may befall a question that an earlier release took, or whose meaning an added city has changed.
+    /// It then has no class to tell the truth about.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub refusal: Option<String>,
     /// The member groups that have signed for it.
@@ -117,19 +118,20 @@ impl Brief {
         let others = others.ranked(jobs);
         let own = network.clone();
         let as_asked = replica.format(Some(job.asked));
-        let (plan, lapse, mut similar) = blocking(move || {
-            let lapse = Plan::check_meaning(as_asked.schema(), format.schema(), &question).err();
-            let plan = super::as_at_home(&own, format.clone(), &question).map(|job| job.plan().clone());
+        let (plan, mut similar) = blocking(move || {
+            let plan = super::as_at_home(&own, format.clone(), &question).and_then(|job| {
+                Plan::check_meaning(as_asked.schema(), format.schema(), &question).map(|()| job.plan().clone())
+            });
             let others = others.into_iter().filter(|(_, other, _)| *other != id);
             let similar = plan.as_ref().map(|plan| similar(format.schema(), (&question, plan), others, compared));
             let similar = similar.unwrap_or_default();
-            (plan, lapse.map(|why| format!("Do not approve it. It would be refused: {why}.")), similar)
+            (plan, similar)
         })
         .await;
         let (refusal, plan) = (plan.as_ref().err().map(ToString::to_string), plan.ok());
         let approvers = job.approvers(&current.state.roster().groups().members(network));
         let uses_up = plan.as_ref().and_then(|plan| UsesUp::of(network, &current.state, plan));
-        let description = lapse.into_iter().chain(plan.iter().flat_map(Plan::description));
+        let description = plan.iter().flat_map(Plan::description);
         Some(Self {
             job: id.to_string(),
             analyst: job.analyst.to_string(),
@@ -144,6 +146,11 @@ impl Brief {
             more_similar: similar.drain(similar.len().min(SHOWN)..).count(),
             similar,
         })
+    }
+
+    /// Why its home would refuse it, once it had been approved.
+    pub fn objection(&self) -> Option<&str> {
+        (!self.is_truthful).then(|| self.refusal.as_deref().unwrap_or("its request is false"))
     }
 }
 

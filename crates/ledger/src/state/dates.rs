@@ -19,6 +19,15 @@ impl State {
         }
     }
 
+    /// Whether the answer at a position may have read other trips than those of its days. Under rules 2 a node could give the
+    /// first release's batches any day up to that of the switch, and nothing records which.
+    pub fn may_have_misdated(&self, days: Days, answered: Position) -> bool {
+        let Some(&(Rules::FIRST, switch)) = self.extension.ended.first() else { return false };
+        let day = self.jobs.intake().day(Position(switch.0 - 1));
+        let takes_all_or_none = days.first == 0 && day < days.end || day < days.first;
+        self.rules_at(answered) == Rules(2) && !takes_all_or_none
+    }
+
     /// When the last common edition was made, in Unix time. Earlier rules kept only the log's clock.
     pub fn last_edition_date_ms(&self, now: Moment) -> Option<u64> {
         let by_the_clock = Moment { time_ms: self.jobs.last_edition_ms()?, ..now }.unix_ms();

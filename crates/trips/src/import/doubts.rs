@@ -42,7 +42,8 @@ pub fn find(table: &Table, recipe: &Recipe, schema: &Schema, read: &[(&Row, &Tri
     let sums = &sums_among(trips) | &sums_of_offers(table, recipe, schema, read.len());
     let mut found = BTreeMap::new();
     for (row, trip) in read {
-        let is_total = sums.contains(&row.place.row) || row.cells.iter().any(|it| looks(it, "mentions_total"));
+        let is_total = sums.contains(&row.place.row)
+            || row.cells.iter().any(|it| looks(it, "mentions_total") || looks(it, "total"));
         let sign = table.signs.get(&row.place.row).cloned().or_else(|| unread_cell(table, recipe, row));
         found.extend(
             is_total.then_some(TOTAL).or(impossibility(trip)).or(sign.as_deref()).map(|it| (row.place.row, it.into())),

@@ -8,8 +8,8 @@ use super::uber::{self, Sums};
 use super::unpacking::Unpacked;
 use super::words::is_completed;
 use super::{
-    ImportError, Place, Question, Recipe, Skipped, Source, Table, layout, marks, nights, remarks, swapped_dates,
-    twelve_hours, unused,
+    ImportError, Place, Question, Recipe, Skipped, Source, Table, layout, marks, nights, remarks, services,
+    swapped_dates, twelve_hours, unused,
 };
 
 /// A file's name, and what it holds.
@@ -40,8 +40,10 @@ pub enum Ambiguity<'a> {
     Clock(Option<&'a str>),
     /// Whether a spreadsheet has taken days for months.
     Swapped(&'a str),
-    /// Whether a start is on the day after its date.
-    Night { row: usize, sample: &'a str },
+    /// Whether the starts of some rows are on the day after their date.
+    Night { rows: Vec<usize>, sample: &'a str },
+    /// The kind of work on each of these apps.
+    Services(Vec<&'a str>),
 }
 
 /// The rides or deliveries that make one row.
@@ -105,6 +107,7 @@ impl Export {
             *source = Source { value, zone, zone_column, is_told: true, ..mapped };
         }
         source.value = said.value.or(source.value.take());
+        source.by_app.extend(said.by_app);
         source.unit = said.unit.or(source.unit.take());
         source.zone = said.zone.or(source.zone.take());
         said.plus.into_iter().try_for_each(|part| self.add(&field, part))
@@ -162,8 +165,10 @@ impl Export {
         }
         let swapped = swapped_dates::example(table, recipe).filter(|_| recipe.answer("dates_swapped").is_none());
         found.extend(swapped.map(Ambiguity::Swapped));
-        let night = nights::past_midnight(table, recipe).pop_first().filter(|_| recipe.answer("next_day").is_none());
-        found.extend(night.map(|(row, sample)| Ambiguity::Night { row, sample }));
+        let night = nights::past_midnight(table, recipe);
+        let sample = night.values().next().filter(|_| recipe.answer("next_day").is_none());
+        found.extend(sample.map(|&sample| Ambiguity::Night { rows: night.keys().copied().collect(), sample }));
+        found.extend(Some(services::open_apps(table, recipe)).filter(|it| !it.is_empty()).map(Ambiguity::Services));
         found
     }
 
@@ -174,7 +179,7 @@ impl Export {
         };
         let meaning = |word: &str| {
             let word = value.as_deref().filter(|_| word.is_empty()).unwrap_or(word);
-            is_completed(column, self.recipe.renames.get(word).map_or(word, String::as_str))
+            is_completed(column, self.recipe.renamed(word))
         };
         let words = BTreeSet::from_iter(self.table.rows.iter().map(|row| self.table.cell(row, column)));
         words.into_iter().map(|word| (word, meaning(word))).collect()

@@ -19,7 +19,13 @@ type Figures = [i128; SUMMED.len()];
 pub fn sort_rows(table: &mut Table, recipe: &Recipe) {
     let mut above = Above { sums: vec![Figures::default()], by_pay: HashMap::new() };
     let mut caption = None;
-    for mut row in std::mem::take(&mut table.rows) {
+    let (mut rows, called) = (std::mem::take(&mut table.rows), std::mem::take(&mut table.totals));
+    let (timed, others): (Vec<_>, _) =
+        called.into_iter().partition(|row| time_of_day(recipe.cell(table, row, "started_at")).is_some());
+    table.totals = others;
+    rows.extend(timed);
+    rows.sort_by_key(|row| row.place.row);
+    for mut row in rows {
         let figures =
             SUMMED.map(|field| recipe.fields.get(field).and_then(|it| it.sum(table, &row, field)).unwrap_or(0));
         let line = Line { table, recipe, row: &row };
@@ -29,7 +35,7 @@ pub fn sort_rows(table: &mut Table, recipe: &Recipe) {
             caption = Some(format!("it is under the line \"{text}\""));
             table.blanks.push(row.place.row);
             table.remarks.push((row.place.row, text));
-        } else if line.is_called_total() || above.come_to(figures) && line.is_undated() {
+        } else if line.is_total(&above, figures) {
             table.totals.push(row);
         } else if line.is_blank() {
             table.blanks.push(row.place.row);
@@ -42,6 +48,7 @@ pub fn sort_rows(table: &mut Table, recipe: &Recipe) {
             above.push(figures);
         }
     }
+    table.totals.sort_by_key(|row| row.place.row);
 }
 
 /// The running sums of the rows that were kept.
@@ -111,6 +118,18 @@ impl Line<'_> {
         let says_so = |cell: &str| looks(cell, "mentions_total");
         self.row.cells.iter().any(|it| says_so(it))
             && (self.is_undated() || says_so(self.cell("started_at")) || says_so(self.cell("started_on")))
+    }
+
+    /// One with a start may be a trip to a store called Total, unless its distance or its length adds up with its money.
+    fn is_total(&self, above: &Above, figures: Figures) -> bool {
+        let [pay, tip, bonus, metres, seconds] = figures;
+        let adds_up = || {
+            metres != 0 && above.come_to([pay, tip, bonus, metres, 0])
+                || seconds != 0 && above.come_to([pay, tip, bonus, 0, seconds])
+        };
+        self.is_called_total()
+            || above.come_to(figures) && self.is_undated()
+            || self.row.cells.iter().any(|it| looks(it, "total")) && adds_up()
     }
 
     fn is_blank(&self) -> bool {

@@ -7,6 +7,8 @@ use super::{Export, Imported, Skipped};
 
 pub const NOT_COMPLETED: &str = "the trip was not completed";
 pub const REPEATED: &str = "it repeats another row";
+pub const TWIN: &str = "it has the time and the figures of another row, so they would count once. \
+     If both are orders, make one row of them";
 pub const TOTALS: &str = "it is a row of totals";
 pub const BLANK: &str = "it holds no trip";
 pub const DISOWNED: &str = "you have said that it is no trip";
@@ -16,14 +18,14 @@ const HARMLESS: [&str; 6] = [NOT_COMPLETED, REPEATED, TOTALS, BLANK, DISOWNED, O
 const FEW: usize = 3;
 
 /// All such rows, if the driver has yet to agree: they are more than a few, some status is not understood, or one may be a
-/// total that does not add up.
+/// total that does not add up, or half of a stack.
 pub fn unagreed(export: &Export, Imported { trips, skipped, .. }: &Imported) -> Vec<Skipped> {
     let is_checked =
         |reason: &str| reason != NOT_DOLLARS && export.recipe.checks.iter().any(|it| it.otherwise == reason);
     let lost = Vec::from_iter(
         skipped.iter().filter(|it| !HARMLESS.contains(&&*it.reason) && !is_checked(&it.reason)).cloned(),
     );
-    let is_understood = export.statuses().values().all(Option::is_some);
+    let is_understood = export.statuses().values().all(Option::is_some) && lost.iter().all(|it| it.reason != TWIN);
     let few = if is_understood && !has_odd_total(export, &lost) {
         (trips.len() / 5).clamp(1, FEW).max(trips.len() / 100)
     } else {

@@ -19,6 +19,7 @@ mod recipe;
 mod remarks;
 mod rereadings;
 mod row;
+mod services;
 mod source;
 mod sums;
 mod swapped_dates;
@@ -32,7 +33,7 @@ mod words;
 mod workbook;
 mod workbook_xml;
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use ledgerline_query::{Origin, Schema, Traits, Trip};
 use regex_lite::Regex;
@@ -223,14 +224,18 @@ fn read_rows(export: &Export, schema: &Schema) -> Result<(Imported, Vec<Doubt>),
     let readable = table.rows.iter().zip(&read).filter_map(|(row, trip)| Some((row, trip.as_ref().ok()?)));
     let doubts = doubts::find(table, recipe, schema, &Vec::from_iter(readable));
     let mut imported = Imported { skipped: skipped.clone(), ..Imported::default() };
-    let (mut used, mut seen) = (Vec::new(), HashSet::new());
+    let (mut used, mut seen) = (Vec::new(), HashMap::new());
     for (index, (row, trip)) in table.rows.iter().zip(read).enumerate() {
         let places = spans.as_ref().map_or_else(|| vec![row.place.clone()], |spans| spans[index].places.clone());
         let kept = |trip: Trip| {
             if doubts.contains_key(&row.place.row) && doubts::is_real(recipe, row.place.row) == Some(false) {
                 return Err(left_out::DISOWNED.into());
             }
-            if seen.insert(trip.clone()) { Ok(trip) } else { Err(left_out::REPEATED.into()) }
+            match *seen.entry(trip.clone()).or_insert(index) {
+                first if first == index => Ok(trip),
+                first if recipe.guessed && table.rows[first].cells != row.cells => Err(left_out::TWIN.into()),
+                _ => Err(left_out::REPEATED.into()),
+            }
         };
         match trip.and_then(kept) {
             Ok(trip) => {

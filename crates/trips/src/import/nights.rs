@@ -2,17 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use super::clock::{own_offset, time_of_day};
+use super::clock::{Hint, own_offset, time_of_day, timestamp};
+use super::swapped_dates::as_meant;
 use super::table::Row;
 use super::twelve_hours::{NOON_S, first_hour, from_hour};
 use super::{Recipe, Table};
 
-/// Between an evening's last trip and the night's first. The night's own trips are closer.
+/// Between an evening's last trip and the night's first. After dawn, half of that ends the night.
 const LONGEST_PAUSE_S: i64 = 8 * 3600;
+const DAWN_S: i64 = 6 * 3600;
 
 struct Start<'a> {
     row: usize,
-    day: &'a str,
+    /// The midnight at which its date begins, or else the date as it is written.
+    day: Result<i64, &'a str>,
     cell: &'a str,
     /// Since midnight.
     seconds: i64,
@@ -23,30 +26,47 @@ pub fn past_midnight<'a>(table: &'a Table, recipe: &Recipe) -> BTreeMap<usize, &
     let start = |row: &'a Row| {
         let cell = Some(recipe.cell(table, row, "started_at")).filter(|it| own_offset(it).is_none())?;
         let seconds = time_of_day(&first_hour(recipe).map_or(cell.into(), |first| from_hour(cell, first)))?;
-        Some(Start { row: row.place.row, day: recipe.day(table, row), cell, seconds })
+        let date = recipe.day(table, row);
+        let midnight = timestamp(&format!("{} 00:00", as_meant(recipe, date)), recipe.date_order(), Hint::Zone("UTC"));
+        let day = midnight.map(|it| it.local().and_utc().timestamp()).or(Err(date));
+        Some(Start { row: row.place.row, day, cell, seconds })
     };
     let starts = Vec::from_iter(table.rows.iter().take_while(|_| recipe.guessed).filter_map(start));
-    let days = Vec::from_iter(starts.chunk_by(|a, b| parts(a.day).eq(parts(b.day))));
-    let usual: i64 = days.iter().copied().map(direction).sum();
-    let mut found = BTreeMap::new();
-    for day in days {
-        let mut in_turn = Vec::from_iter(day);
-        if (direction(day), usual) < (0, 0) {
-            in_turn.reverse();
-        }
-        let mut is_night = false;
-        for pair in in_turn.windows(2) {
-            let step = pair[1].seconds - pair[0].seconds;
-            is_night = step + 2 * NOON_S < LONGEST_PAUSE_S || is_night && step.abs() < LONGEST_PAUSE_S / 2;
-            found.extend((is_night && pair[1].seconds < NOON_S).then_some((pair[1].row, pair[1].cell)));
-        }
+    let days = Vec::from_iter(starts.chunk_by(|a, b| a.day == b.day));
+    let hours: i64 = days.iter().copied().map(direction).sum();
+    let dates: i64 = days.windows(2).filter_map(|it| between(&it[0][0], &it[1][0])).map(i64::signum).sum();
+    let is_backward = (hours, dates) < (0, 0);
+    // One step back may be a trip that was noted late.
+    let is_surely_backward = hours < -1 || days.windows(2).any(|it| turns_at_midnight(it[0], it[1]));
+    let night = |day: &'_ [Start<'a>]| {
+        let own = direction(day);
+        let down = if is_surely_backward && own <= 0 { Vec::new() } else { night_in(day.iter()) };
+        let up = if is_backward || own < 0 { night_in(day.iter().rev()) } else { Vec::new() };
+        if down.is_empty() || !up.is_empty() && own <= 0 { up } else { down }
+    };
+    days.into_iter().flat_map(night).collect()
+}
+
+/// The rows that follow an evening through midnight, with their cells.
+fn night_in<'a: 'b, 'b>(in_turn: impl Iterator<Item = &'b Start<'a>>) -> Vec<(usize, &'a str)> {
+    let (mut is_night, mut found) = (false, Vec::new());
+    for pair in Vec::from_iter(in_turn).windows(2) {
+        let step = pair[1].seconds - pair[0].seconds;
+        let goes_on = pair[1].seconds < DAWN_S || step.abs() < LONGEST_PAUSE_S / 2;
+        is_night = step + 2 * NOON_S < LONGEST_PAUSE_S || is_night && goes_on;
+        found.extend((is_night && pair[1].seconds < NOON_S).then_some((pair[1].row, pair[1].cell)));
     }
     found
 }
 
-/// Those of a date, without their padding.
-fn parts(day: &str) -> impl Iterator<Item = &str> {
-    day.split(|it: char| !it.is_ascii_alphanumeric()).map(|it| it.trim_start_matches('0'))
+/// The seconds from one to the other, as they are dated.
+fn between(from: &Start, to: &Start) -> Option<i64> {
+    Some(to.day.ok()? + to.seconds - from.day.ok()? - from.seconds)
+}
+
+/// Whether a date has only the end of the evening that is listed below it, and so nights have their own dates.
+fn turns_at_midnight(day: &[Start], below: &[Start]) -> bool {
+    day.iter().all(|it| between(&below[0], it).is_some_and(|it| (0..LONGEST_PAUSE_S).contains(&it)))
 }
 
 /// Negative if a day's latest rows come first. A leap may go either way round the clock, and shows nothing.

@@ -22,7 +22,7 @@ pub fn need_zone(table: &Table, recipe: &Recipe) -> bool {
         let offset = own_offset(start).filter(|&it| it != 0)?;
         let name = Some(recipe.cell(table, row, "city")).filter(|it| !it.is_empty());
         let name = name.or(recipe.fields.get("city")?.value.as_deref())?;
-        let city = usual_name("city", recipe.renames.get(name).map_or(name, String::as_str))?;
+        let city = usual_name("city", recipe.renamed(name))?;
         let (zone, _) = ZONES.iter().find(|(_, cities)| cities.iter().any(|it| it == city))?;
         let mut own = SEASONS.iter().flat_map(|it| timestamp(it, Order::Month, Hint::Zone(zone)));
         Some(own.all(|it| i64::from(it.offset_minutes()) != offset))

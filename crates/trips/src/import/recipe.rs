@@ -8,7 +8,7 @@ use super::clock::{Order, date_in, is_dateless};
 use super::guess::{currency_checks, date_order, guess};
 use super::table::Row;
 use super::words::{looks, most, says};
-use super::{ImportError, Source, Table, embedded, nights, offsets, swapped_dates, totals, twelve_hours};
+use super::{ImportError, Source, Table, embedded, nights, offsets, services, swapped_dates, totals, twelve_hours};
 use crate::columns::{COLUMNS, STARTED_AT};
 
 /// The first whose marks a table has is taken.
@@ -181,6 +181,11 @@ impl Recipe {
         self.said(question).filter(|it| it == "yes" || it == "no").map(|it| it == "yes")
     }
 
+    /// What the driver calls one of the file's names.
+    pub(super) fn renamed<'a>(&'a self, text: &'a str) -> &'a str {
+        self.renames.get(text).map_or(text, String::as_str)
+    }
+
     /// A field's own cell in a row.
     pub(super) fn cell<'a>(&self, table: &Table, row: &'a Row, field: &str) -> &'a str {
         self.fields.get(field).map_or("", |it| it.cell(table, row))
@@ -193,7 +198,7 @@ impl Recipe {
     }
 
     pub(super) fn has(&self, field: &str) -> bool {
-        self.fields.get(field).is_some_and(|it| it.column.is_some() || it.value.is_some())
+        self.fields.get(field).is_some_and(|it| it.column.is_some() || it.has_value())
     }
 
     /// Whether a field is a length that no row needs, since an end gives all of it.
@@ -240,12 +245,14 @@ impl Recipe {
             OPTIONAL.into_iter().filter(|&it| self.fields.contains_key(it) || it == "started_on" && lacks_dates);
         let wanted = needed.into_iter().chain(in_doubt);
         let mut unsaid: Vec<_> = wanted.filter(|&field| !is_mapped(field)).map(String::from).collect();
+        let lacks_services = self.has("service") && !services::open_apps(table, self).is_empty();
+        unsaid.extend(lacks_services.then(|| "the service of each app".into()));
         unsaid.extend(self.open_answers(table).into_iter().map(|it| format!("{it} (yes or no)")));
         unsaid.extend(twelve_hours::is_open(table, self).then(|| "clock (AM or PM)".into()));
         let read = self.fields.iter().filter(|(field, _)| !self.is_outranked(table, field));
         for (field, source) in read.flat_map(|(field, source)| source.parts().map(move |part| (field, part))) {
             let Some(column) = &source.column else { continue };
-            if table.find(column).is_none() && source.value.is_none() {
+            if table.find(column).is_none() && !source.has_value() {
                 return Err(ImportError::MissingColumn(column.clone()));
             }
             if source.lacks_unit(table, field) {

@@ -13,7 +13,7 @@ use super::swapped_dates::as_meant;
 use super::table::Row;
 use super::twelve_hours::{first_hour, from_hour};
 use super::words::{is_completed, is_undone, looks, names_other_money, says, slug, usual_name};
-use super::{Recipe, Source, Table, totals};
+use super::{Recipe, Source, Table, services, totals};
 use crate::columns::with_numbers;
 
 /// A clock of twelve hours shows a time again after so long.
@@ -72,7 +72,7 @@ impl RowReader<'_> {
             }
         }
         let status = |text: &str, source: &Source| {
-            is_completed(source.column.as_deref().unwrap_or_default(), self.renamed(text))
+            is_completed(source.column.as_deref().unwrap_or_default(), self.recipe.renamed(text))
                 .ok_or_else(|| format!("it is not known whether \"{text}\" means completed"))
         };
         if self.recipe.has("status") && !self.field("status", status)? {
@@ -113,8 +113,11 @@ impl RowReader<'_> {
     fn text<'a>(&'a self, source: &'a Source) -> &'a str {
         let cell = source.cell(self.table, self.row);
         let meaning = source.words.iter().find(|(word, _)| cell.to_lowercase().contains(word));
-        let stand_in = if cell.is_empty() { &source.value } else { &source.unmatched };
-        meaning.map(|(_, meaning)| meaning).or(stand_in.as_ref()).map_or(cell, String::as_str)
+        let stand_in = match cell {
+            "" => services::said_in(self.table, self.recipe, self.row, source).or(source.value.as_ref()),
+            _ => source.unmatched.as_ref(),
+        };
+        meaning.map(|(_, meaning)| meaning).or(stand_in).map_or(cell, String::as_str)
     }
 
     fn is_in_dollars(&self) -> bool {
@@ -171,27 +174,27 @@ impl RowReader<'_> {
         if agrees { Ok(()) } else { Err(format!("\"{text}\" is not on the date of its row, {date}")) }
     }
 
-    /// One of the row's times, on the day that the driver means.
-    fn moment(&self, text: &str, source: &Source) -> Result<Timestamp, String> {
-        let written = self.as_written(text, source)?;
-        if self.is_of_next_day() { self.day_after(written) } else { Ok(written) }
+    /// A dated time of the row's, on the day that the driver means.
+    fn on_its_day(&self, text: &str, source: &Source, utc: Option<&str>) -> Result<Timestamp, String> {
+        if self.recipe.next_day_rows.contains(&self.row.place.row) && own_offset(text).is_none() {
+            return self.time(&self.day_after(text)?, source, None);
+        }
+        self.time(text, source, utc)
     }
 
-    fn is_of_next_day(&self) -> bool {
-        self.recipe.next_day_rows.contains(&self.row.place.row)
-    }
-
-    fn day_after(&self, time: Timestamp) -> Result<Timestamp, String> {
-        self.time(&format!("{:?}", time.local() + Days::new(1)), &Source::default(), None)
+    /// The driver's clock may have skipped that time on the day before, so their zone is left out of it.
+    fn day_after(&self, text: &str) -> Result<String, String> {
+        let hint = if own_offset(text).is_some() { Hint::Nothing } else { Hint::Zone("UTC") };
+        Ok(format!("{:?}", timestamp(text, self.recipe.date_order(), hint)?.local() + Days::new(1)))
     }
 
     /// A time, on the row's date unless it has its own.
-    fn as_written(&self, text: &str, source: &Source) -> Result<Timestamp, String> {
+    fn moment(&self, text: &str, source: &Source) -> Result<Timestamp, String> {
         let text = &as_meant(self.recipe, text);
         let text = &first_hour(self.recipe).map_or(text.into(), |first| from_hour(text, first));
         let utc = self.filled(source.utc_column.as_ref());
         if !self.recipe.has("started_on") || !is_dateless(text) {
-            return self.time(text, source, utc);
+            return self.on_its_day(text, source, utc);
         }
         let whole = self.field("started_on", |date, dates| {
             if dates.cell(self.table, self.row).is_empty() && date_order(&[date]) == Some("") {
@@ -200,7 +203,7 @@ impl RowReader<'_> {
             let date = &as_meant(self.recipe, date);
             Ok(format!("{} {text}", date_in(date)))
         })?;
-        self.time(&whole, source, utc)
+        self.on_its_day(&whole, source, utc)
     }
 
     fn time(&self, text: &str, source: &Source, utc: Option<&str>) -> Result<Timestamp, String> {
@@ -260,8 +263,8 @@ impl RowReader<'_> {
         let since =
             |text: &str| self.time(text, source, None).map(|time| u128::try_from(seconds(time) - seconds(start)).ok());
         let (date, is_dated) = (start.local().date(), !is_dateless(end));
-        let length = if is_dated && self.recipe.answer("next_day") == Some(true) && since(end)?.is_none() {
-            since(&self.day_after(self.time(end, source, None)?)?.to_string())?.filter(|&it| it < HALF_DAY_S)
+        let length = if is_dated && self.recipe.answer("next_day") == Some(true) && !matches!(since(end), Ok(Some(_))) {
+            since(&self.day_after(end)?)?.filter(|&it| it < HALF_DAY_S)
         } else if is_dated {
             since(end)?
         } else if let Some(length) = since(&format!("{date} {end}"))? {
@@ -280,13 +283,9 @@ impl RowReader<'_> {
         Ok(length)
     }
 
-    fn renamed<'a>(&'a self, text: &'a str) -> &'a str {
-        self.recipe.renames.get(text).map_or(text, String::as_str)
-    }
-
     fn choice(&self, name: &str, known: &[String]) -> Result<usize, String> {
         self.field(name, |text, _| {
-            let renamed = self.renamed(text);
+            let renamed = self.recipe.renamed(text);
             let find = |wanted: &str| known.iter().position(|it| it == wanted);
             let unknown = || format!("the cooperative does not list \"{text}\"");
             find(renamed)

@@ -1,5 +1,7 @@
 //! Where one field of a trip comes from.
 
+use std::collections::BTreeMap;
+
 use serde::Deserialize;
 
 use super::Table;
@@ -21,6 +23,8 @@ pub struct Source {
     pub is_subtracted: bool,
     /// What stands in where there is no column, or the cell is empty. It is in the field's own unit, and not in `unit`.
     pub value: Option<String>,
+    /// For the service, what stands in before that in the rows of each app.
+    pub by_app: BTreeMap<String, String>,
     /// One of `recipes/units.json`. Without any, a number must be whole. Empty while the driver has yet to say.
     pub unit: Option<String>,
     /// The column that names each row's unit.
@@ -50,6 +54,11 @@ impl Source {
     /// It, and what is added to it.
     pub fn parts(&self) -> impl Iterator<Item = &Self> {
         std::iter::once(self).chain(&self.plus)
+    }
+
+    /// Whether anything stands in for its cells.
+    pub(super) fn has_value(&self) -> bool {
+        self.value.is_some() || !self.by_app.is_empty()
     }
 
     /// All that it reads.

@@ -15,6 +15,7 @@ pub struct Summand {
 }
 
 /// The rows that add up their neighbours: as they stand, then without those that were found, and then day by day.
+/// The first or the last of the rest may be their average.
 pub fn sums_among(mut rows: Vec<Summand>) -> HashSet<usize> {
     let mut found = HashSet::new();
     for is_by_day in [false, false, true] {
@@ -25,7 +26,21 @@ pub fn sums_among(mut rows: Vec<Summand>) -> HashSet<usize> {
         found.extend((0..rows.len()).filter(|&at| sums.is_total(at)).map(|at| rows[at].row));
         rows.retain(|it| !found.contains(&it.row));
     }
+    rows.sort_by_key(|it| it.row);
+    let ends = [rows.split_first(), rows.split_last()].into_iter().flatten();
+    found.extend(ends.filter(|(row, others)| is_average(row, others)).map(|(row, _)| row.row));
     found
+}
+
+/// Whether a row has the mean pay, distance and length of three or more others, as a sheet rounds them. One that has
+/// another's very pay is rather a routine's.
+fn is_average(row: &Summand, others: &[Summand]) -> bool {
+    let count = others.len() as i128;
+    let is_within = |slack: i128, of: fn(&Summand) -> i64| {
+        others.iter().map(|it| i128::from(of(it)) - i128::from(of(row))).sum::<i128>().abs() <= slack * count
+    };
+    let is_mean = is_within(2, |it| it.cents) && is_within(81, |it| it.metres) && is_within(30, |it| it.seconds);
+    count > 2 && is_mean && others.iter().all(|it| it.cents != row.cents)
 }
 
 /// Running sums, by which a run of rows with some pay is found at once.

@@ -178,6 +178,8 @@ impl Table {
             row.cells.iter().any(|it| is_amount(it)) && row.cells.iter().any(|it| time_of_day(it).is_some())
         };
         let trips = self.rows.iter().find(is_trip).zip(self.rows.iter().rfind(is_trip));
+        let has_amounts = |at: usize| has_figures[at] && self.filled(&self.header[at]).into_iter().any(is_amount);
+        let has_amounts = Vec::from_iter((0..self.header.len()).map(has_amounts));
         let is_headings = |row: &&Row| {
             let is_word = |cell: &&String| !cell.is_empty() && !has_digit(cell) && !cell.starts_with('#');
             let misplaced = row.cells.iter().zip(&has_figures).filter(|it| *it.1).map(|it| it.0).filter(is_word);
@@ -185,11 +187,12 @@ impl Table {
             let has_time = || row.cells.iter().any(|cell| time_of_day(cell).is_some());
             let has_amount = || row.cells.iter().any(|cell| is_amount(cell));
             let renames = trips.is_some_and(|(first, last)| {
-                let mut columns = (0..self.header.len()).zip(&row.cells).zip(&first.cells);
+                let mut columns = (0..self.header.len()).zip(&row.cells);
                 (first.place.row..last.place.row).contains(&row.place.row)
-                    && columns.any(|((at, cell), above)| is_word(&cell) && is_amount(above) && self.renames(at, cell))
+                    && columns.any(|(at, cell)| has_amounts[at] && is_word(&cell) && self.renames(at, cell))
             });
-            shared.len() >= header::FEWEST_COLUMNS && !is_trip(row)
+            let heads_figures = || misplaced.clone().any(|cell| self.find(cell).is_some());
+            shared.len() >= header::FEWEST_COLUMNS && (heads_figures() || !is_trip(row))
                 || (renames && !has_amount() || BTreeSet::from_iter(misplaced).len() >= header::FEWEST_COLUMNS)
                     && !has_time()
         };

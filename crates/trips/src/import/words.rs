@@ -80,9 +80,9 @@ pub fn looks(cell: &str, what: &str) -> bool {
     LOOKS[what].is_match(&cell.to_lowercase())
 }
 
-/// Whether a cell is a number, or has dollars in it.
+/// Whether a cell is a number, or has dollars in it. 5pm is none.
 pub fn is_amount(cell: &str) -> bool {
-    looks(cell, "number") || looks(cell, "dollars")
+    looks(cell, "number") && !looks(cell, "half_day") || looks(cell, "dollars")
 }
 
 /// Whether a heading is that of a share or a rate, such as $/mile.

@@ -80,3 +80,26 @@ fn misdated_trips_get_their_day_and_a_node_with_a_state_of_its_own_takes_the_cer
     old.check_old_versions();
     old.check_resent_trips();
 }
+
+#[test]
+fn an_answer_that_was_given_while_trips_were_misdated_says_so_and_no_other_does() {
+    let old = Recorded::unpack_under(SECOND, "spoilt").reserved();
+    let spoilt = old.certified_at(0);
+    let doubts = |first, end| spoilt.state.may_have_misdated(Days { first, end }, spoilt.state.position());
+    assert!(doubts(1, u32::MAX) && doubts(0, 1) && !doubts(0, 99_999) && !doubts(99_999, u32::MAX));
+
+    old.start(0..5);
+    old.network.local("upgrade", "--timeout 180s").ok();
+    let sql = "SELECT count(*) FROM trips WHERE saved_at >= '2020-01-01'";
+    let wrong = old.network.run(&["jobs"]).ok().into_iter().find(|it| it.to_string().contains(sql)).unwrap();
+    let unbounded = &old.told.answers.last().unwrap().result;
+    let right = last(&old.network, &["query", sql, "--version", &wrong["version"].to_string()]);
+    let path = old.path("new exhibit");
+    for (asked, caveat) in [(&wrong, json!(true)), (unbounded, json!(null)), (&right, json!(null))] {
+        let (job, exhibit) = (asked["job"].as_str().unwrap(), path.to_str().unwrap());
+        last(&old.network, &["export", job, "--out", exhibit]);
+        for command in [["result", job], ["verify", exhibit]] {
+            assert_eq!(last(&old.network, &command)["may_be_misdated"], caveat, "{command:?} of {asked}");
+        }
+    }
+}

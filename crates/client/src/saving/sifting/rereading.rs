@@ -10,6 +10,8 @@ use chrono::{DateTime, Datelike};
 use super::{DAY_S, NO_CHANCE, Sent};
 use crate::saving::tag::Work;
 
+const ROUND_S: i64 = 5 * 60;
+
 type Key = [i64; 4];
 
 /// What a new trip may have in common with a saved one.
@@ -89,11 +91,20 @@ impl Likeness {
         let are_enough = match self {
             Self::Answers | Self::BothFigures => true,
             Self::Routine | Self::OneFigure => found.len().min(lacked) >= NO_CHANCE,
-            // Notes have round times, of which two days may well share half.
-            Self::Dial => 4 * found.len().min(lacked) > 3 * lacked.max(unsaved.len()),
+            Self::Dial => {
+                let is_odd = |it: &&&Sent| Work(&it.tag).start() % ROUND_S != 0 && twin(it).is_some();
+                share_hours(found.len().min(lacked), unsaved.iter().filter(is_odd).count(), [lacked, unsaved.len()])
+            }
         };
         if are_enough && 2 * found.len() > lacked.min(unsaved.len()) { found } else { Vec::new() }
     }
+}
+
+/// Whether two lists of trips share more times of day than two days would. Those may well share half, if none is `odd` and all round.
+fn share_hours(shared: usize, odd: usize, [one, other]: [usize; 2]) -> bool {
+    let is_whole = shared == one.min(other);
+    let quarters = if is_whole || odd > 0 { 2 } else { 3 };
+    4 * shared > quarters * one.max(other) || is_whole && odd >= NO_CHANCE
 }
 
 /// The trips of such a file, each with the place of the saved one that it may be.
