@@ -18,6 +18,6 @@ The page also remembered the service of a week on Lyft for the next week, on Doo
 | Take it for the apps that are mostly for that service, and ask about the others | Chosen. The table of six apps only saves questions: it gives no trip its service, and an app that it lacks is asked about. |
 
 **Test.** The cases of `crates/trips/tests/exports/tables.json` from "one service does not answer for several apps", which hold both importers; `network/notes.rs`; `web/test/remembering.test.ts`; and `web/test/browser/files.ts`.
-Two cases of `expected.json` saved Lyft as deliveries beside DoorDash, and now say that of Lyft.
+Two cases of `expected.json` saved Lyft as deliveries beside DoorDash, and now say that of Lyft. The same file in `journeys.ts` now has rides on Lyft.
 
 **Cost.** A question for each app where there was one for the file, and once more for answers that an earlier page remembered. Two kinds of work under one name still need a column, as the command says.

@@ -349,6 +349,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [RS16. D7b's fix made studies within the limits too large, and reviewers could sign for those](RS16-audits-outgrew-a-round.md)
 - [RS17. `approve` signed for jobs that their home would refuse](RS17-signatures-for-doomed-jobs.md)
 - [RS18. Answers that OP1 had spoilt were shown and verified as exact](RS18-misdated-answers-verified.md)
+- [RS19. A ranking, a fit's cells and a study's words misled, and a key was refused](RS19-ranks-cells-and-bands.md)
 - [A node overwrote a live hint with dead addresses](hints-overwritten.md)
 - [Seventeen promises were weakened between bc11aa1 and 49f3c0c](promises-weakened-in-the-second-release.md)
 - [A handoff, and all newer jobs, stood still after two senders had restarted](restarted-senders-stall-a-handoff.md)

@@ -78,6 +78,9 @@ pub struct Rows {
     /// Those of them that WHERE plainly rules out, so that no drivers could have filled them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub withheld_unasked: Vec<Vec<Value>>,
+    /// The keys of each row that LIMIT or OFFSET has cut though a figure that orders it is withheld. It may belong among the rows.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub withheld_unranked: Vec<Vec<Value>>,
     /// Whether something else that is withheld takes in a small city beside others, so that some of its drivers did not count.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub withheld_partly_small: bool,

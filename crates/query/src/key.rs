@@ -2,7 +2,7 @@
 
 use crate::budget::spend;
 use crate::expr::{COPY, MAX_CHOICES};
-use crate::{Attribute, Expr, Filter, MAX_DRIVER_ROWS, Ranges, Refusal, Scale, Schema, Service, Value};
+use crate::{Attribute, Expr, Filter, MAX_DRIVER_ROWS, Op, Ranges, Refusal, Scale, Schema, Service, Value};
 
 /// Every cell costs the home an enough-drivers test. This is 512 cities by 24 hours.
 pub(crate) const MAX_CELLS: usize = 12_288;
@@ -39,10 +39,29 @@ impl Key {
                 let null = bounds.is_nullable.then(|| (Value::Null, of.known().negated()));
                 (bounds.low..=bounds.high).map(level).chain(null).collect()
             }
-            None => return Err(Refusal::Key(name)),
+            None => return Self::relabelled(name, of),
         };
         spend(COPY * choices.len());
         Ok(Self { name, levels: choices.into_iter().map(|(label, rows)| Level { label, rows }).collect() })
+    }
+
+    /// Few values may lie far apart, as those of `x // 500 * 500` do. They are another key's under other labels.
+    fn relabelled(name: String, of: &Expr) -> Result<Self, Refusal> {
+        let Expr::Binary(op @ (Op::Add | Op::Subtract | Op::Multiply), sides) = of else {
+            return Err(Refusal::Key(name));
+        };
+        let constants = sides.each_ref().map(|side| side.as_integer().map(Value::Integer));
+        let fits = of.bounds(MAX_DRIVER_ROWS).magnitude() >> 61 == 0;
+        let Some(constant) = constants.iter().position(Option::is_some).filter(|_| fits) else {
+            return Err(Refusal::Key(name));
+        };
+        let mut key = Self::new(name, &sides[1 - constant])?;
+        for Level { label, .. } in &mut key.levels {
+            let [left, right] = constants.each_ref().map(|side| side.as_ref().unwrap_or(label));
+            *label = left.with(*op, right);
+        }
+        key.levels.sort_by(|a, b| a.label.cmp(&b.label));
+        Ok(key)
     }
 
     /// The position of each level, if each is one position of this scale.

@@ -245,7 +245,7 @@ impl Plan {
             }
             _ => return Err(Refusal::ForeignOutputs),
         };
-        let cells = if regression.drops_thin { audit.cells(fat) } else { Vec::new() };
+        let cells = if regression.drops_thin { self.wording.within(&audit.cells(fat)) } else { Vec::new() };
         Ok(Fit { cells, ..regression.finish(sums, regression.absorbs_drivers)? })
     }
 }

@@ -209,7 +209,7 @@ impl Table {
             match cell.filter(Cell::has_a_row) {
                 None => withheld.push(at),
                 Some(cell) if cell.meets(&self.having.of)? => {
-                    published.push((cell.fields(self.order.iter().map(|sort| &sort.by))?, cell))
+                    published.push((cell.fields(self.order.iter().map(|sort| &sort.by))?, (at, cell)))
                 }
                 Some(_) => {}
             }
@@ -222,7 +222,14 @@ impl Table {
         });
         let (mut rows, mut withheld_values, mut n) = (Vec::new(), Vec::new(), Vec::new());
         let columns = || self.columns.iter().map(|(_, column)| column);
-        for (_, cell) in published.into_iter().skip(self.offset).take(self.limit) {
+        let mut unranked = Vec::new();
+        for (rank, (_, (at, cell))) in published.into_iter().enumerate() {
+            if rank < self.offset || rank - self.offset >= self.limit {
+                if self.order.iter().any(|sort| cell.lacks(&sort.by.measures)) {
+                    unranked.push(self.grouping.labels(at).into_iter().map(written).collect());
+                }
+                continue;
+            }
             let thin = columns().enumerate().filter(|(_, column)| cell.lacks(&column.measures));
             withheld_values.extend(thin.map(|(column, _)| [rows.len(), column]));
             rows.push(cell.fields(columns())?.into_iter().map(written).collect());
@@ -246,6 +253,7 @@ impl Table {
             withheld: labels(&|_| true, reasons.other_years()),
             withheld_small: labels(&is_small, Vec::new()),
             withheld_unasked: labels(&|at| reasons.is_unasked(at), reasons.other_years()),
+            withheld_unranked: unranked,
             withheld_partly_small: is_partly_small,
             is_all_withheld: withheld.len() == cells.len(),
             withheld_values,

@@ -325,3 +325,62 @@ fn what_mixes_small_cities_with_others_says_that_they_did_not_count() {
         assert_eq!(refusal.to_string().contains("small cities"), mixes, "{refusal}");
     }
 }
+
+#[test]
+fn a_row_that_a_limit_cuts_is_named_if_what_ranks_it_is_withheld() {
+    let unranked = |rest: &str| {
+        let lyft = "sum(tip_cents) FILTER (WHERE platform = 'lyft') AS tips";
+        let plan = sql(&format!("SELECT city, count(*) AS n, {lyft} FROM trips GROUP BY city {rest}")).unwrap();
+        let Analysis::Table(table) = plan.analysis() else { unreachable!() };
+        let mut cells = table.without_tests(&vec![Some(vec![1; table.measures.len()]); 3]);
+        cells[2].as_mut().unwrap()[1..].fill(None);
+        json!(plan.finish(&Outputs::AuditedCells { fat: Vec::new(), cells }).unwrap())["withheld_unranked"].clone()
+    };
+    for rest in ["ORDER BY tips DESC LIMIT 1", "ORDER BY tips NULLS FIRST LIMIT 2 OFFSET 1"] {
+        assert_eq!(unranked(rest), json!([["pune"]]), "{rest}");
+    }
+    for rest in ["ORDER BY tips", "ORDER BY city LIMIT 1"] {
+        assert_eq!(unranked(rest), json!(null), "{rest}");
+    }
+}
+
+#[test]
+fn a_key_may_have_few_values_that_lie_far_apart() {
+    let levels = |key: &str| {
+        let plan = sql(&format!("SELECT {key}, count(*) FROM trips GROUP BY 1")).ok()?;
+        let Analysis::Table(table) = plan.analysis() else { unreachable!() };
+        Some(Vec::from_iter(table.grouping.keys()[0].levels.iter().map(|it| (json!(it.label), it.rows.clone()))))
+    };
+    let band = "least(rider_fare_cents // 500, 20)";
+    for band in [band, "rider_fare_cents // 500"] {
+        for (key, times, plus) in [(format!("{band} * 500"), 500, 0), (format!("250 - 500 * ({band})"), -500, 250)] {
+            let relabel =
+                |(label, rows): (serde_json::Value, _)| (json!(label.as_i64().map(|it| it * times + plus)), rows);
+            let mut expected = Vec::from_iter(levels(band).unwrap().into_iter().map(relabel));
+            expected.sort_by_key(|it| it.0.as_i64().unwrap_or(i64::MAX));
+            assert!(levels(&key) == Some(expected), "{key}");
+        }
+    }
+    assert!(levels("tip_cents * 2").is_none());
+}
+
+#[test]
+fn the_cells_of_a_fit_have_its_where() {
+    let (formula, filter) = ("tip_cents ~ 1".into(), Some("wait_s < 5 OR wait_s > 9 -- odd".into()));
+    let question = Question::Regression { formula, filter, errors: StandardErrors::Classical }.dropping_thin();
+    let plan = Plan::to_run(&Schema::new(vec!["oslo".into()], vec!["uber".into()]).unwrap(), &question, 2).unwrap();
+    let Analysis::Regression(regression) = plan.analysis() else { unreachable!() };
+    let fat = vec![true; regression.audit.as_ref().unwrap().grid.atoms().len()];
+    let fit = plan.finish(&Outputs::AuditedSums { fat, sums: Some(vec![12; 3]) }).unwrap();
+    assert_eq!(json!(fit)["cells"], json!(["(wait_s < 5 OR wait_s > 9 -- odd\n) AND (true)"]));
+}
+
+mod open_bugs {
+    /// RS19.
+    #[test]
+    #[should_panic(expected = "combinations of keys other than city")]
+    fn a_table_may_have_all_its_cells_without_the_city() {
+        let keys = "hour(started_at), isodow(started_at), least(tip_cents // 100, 20)";
+        super::sql(&format!("SELECT {keys}, count(*) FROM trips GROUP BY ALL")).map(drop).unwrap();
+    }
+}

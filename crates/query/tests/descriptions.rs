@@ -144,3 +144,12 @@ fn an_added_city_voids_only_the_questions_whose_meaning_it_changes() {
         }
     }
 }
+
+#[test]
+fn a_study_says_that_it_fits_a_plain_logarithm_and_publishes_the_number_of_clusters() {
+    let formula = "log(base_pay_cents) ~ duration_s".into();
+    let question = study(&Question::Regression { formula, filter: None, errors: StandardErrors::Cluster });
+    let words = Plan::new(&schema(2), &question).unwrap().description().join(" ");
+    assert!(words.contains("how the logarithm of the base pay depends") && !words.contains("over 65536"), "{words}");
+    assert!(words.contains("publishes the number of drivers"), "{words}");
+}

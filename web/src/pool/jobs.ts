@@ -37,6 +37,7 @@ export interface Rows {
   /** Those that the question's WHERE rules out. */
   withheld_unasked?: Value[][];
   /** Whether something else that is withheld takes in a small city beside others. */
+  withheld_unranked?: Value[][];
   withheld_partly_small?: boolean;
   /** The row and the column of each value that too few drivers feed. */
   withheld_values: [number, number][];

@@ -127,6 +127,7 @@ function Cells(answer: Shown) {
       {rows.length === 0 && <p class="notice">{t("The answer has no rows.")}</p>}
       {thin.length > 0 && <Withheld cells={thin} meanings={meanings} why={source?.counts_only_new ? "old" : "few"} />}
       {small.length > 0 && <Withheld cells={small} meanings={meanings} why="small" />}
+      {answer.withheld_unranked && <Withheld cells={answer.withheld_unranked} meanings={meanings} why="unranked" />}
       {answer.withheld_partly_small && <p class="faint">{t("Trips in small cities made no driver count here.")}</p>}
       {answer.audited && thin.length + answer.withheld_values.length > 0 && (
         <p class="faint">
@@ -173,13 +174,16 @@ function Bars({ answer, numbers, texts }: { answer: Shown; numbers: number[]; te
   );
 }
 
-function Withheld({ cells, meanings, why }: { cells: Value[][]; meanings?: Meanings; why: "few" | "old" | "small" }) {
+type Why = "few" | "old" | "small" | "unranked";
+
+function Withheld({ cells, meanings, why }: { cells: Value[][]; meanings?: Meanings; why: Why }) {
   const keys = cells.map((keys) => keys.map((key) => label(String(key ?? "NULL"), meanings)).join("/"));
   const names = keys.join(", ") || t("the whole answer");
   const sentences = {
     few: t("Withheld, because too few drivers have such trips: {0}.", names),
     old: t("Withheld, because too few new drivers have such trips: {0}.", names),
     small: t("Withheld, because a small city is shown only in weekly editions: {0}.", names),
+    unranked: t("These rows may belong in the answer, but what ranks them is withheld: {0}.", names),
   };
   const all = <p class="faint">{sentences[why]}</p>;
   if (cells.length <= MOST_WITHHELD) return all;

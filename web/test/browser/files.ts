@@ -187,11 +187,11 @@ export function files(stage: Stage) {
   });
 
   it("is asked for the kind of work on each app, and next week only for a new app's", async () => {
-    const { page, choose, answer, canSend, send } = await driverOf(2022);
+    const { page, choose, answer, canSend, send } = await driverOf(2032);
     const notes = (...apps: string[]) =>
       choose([
         "City,Currency,Start,Minutes,Miles,Pay,App",
-        ...apps.map((app, at) => `Honolulu,USD,2022-06-15 ${13 + at}:00,${20 + at},${3 + at},${10 + at},${app}`),
+        ...apps.map((app, at) => `Honolulu,USD,2032-06-15 ${13 + at}:00,${20 + at},${3 + at},${10 + at},${app}`),
       ]);
     await notes("Uber", "Uber Eats");
     await answer("Your work on “Uber”", "Ride");
@@ -219,9 +219,9 @@ export function files(stage: Stage) {
   });
 
   it("corrects the app in their notes, and is asked whether that is another trip", async () => {
-    const { page, choose, send, hasSaved } = await driverOf(2023);
+    const { page, choose, send, hasSaved } = await driverOf(2033);
     const on = (app: string) =>
-      choose(["City,App,Service,Currency,Start,Minutes,Miles,Pay", `Honolulu,${app},ride,USD,2023-06-15 13:00,20,4,9`]);
+      choose(["City,App,Service,Currency,Start,Minutes,Miles,Pay", `Honolulu,${app},ride,USD,2033-06-15 13:00,20,4,9`]);
     await on("Lyft");
     await send(1);
     await on("Uber");
@@ -233,7 +233,7 @@ export function files(stage: Stage) {
   });
 
   it("is asked about miles to the pickup, and about money under a heading of distance", async () => {
-    const { page, notes, answer, canSend, send, hasSaved } = await driverOf(2024);
+    const { page, notes, answer, canSend, send, hasSaved } = await driverOf(2034);
     await notes("Minutes,Miles,Pay,Miles to pickup,Long distance", "06-15 13:00,20,4,9,2,5.00");
     await answer(/^Column “Long distance”/, "Add it to the pay");
     assert.ok(!(await canSend()));
@@ -244,7 +244,7 @@ export function files(stage: Stage) {
   });
 
   it("keeps rows that end early, a cash tip that no total has, and the trips of a merged date", async () => {
-    const { page, notes, answer, send, hasSaved } = await driverOf(2025);
+    const { page, notes, answer, send, hasSaved } = await driverOf(2035);
     await notes("Minutes,Miles,Base pay,Tip,Total,Cash tip", "06-15 13:00,30,5,8,2,10,5", "06-15 14:00,30,6,9,3,12");
     await answer(/^Column “Cash tip”/, "It is a tip on top of the pay");
     await page.getByRole("checkbox", { name: "Row 3" }).check();
@@ -256,11 +256,11 @@ export function files(stage: Stage) {
   });
 
   it("sends one file from two tabs at once, and has the receipt for its trips", async () => {
-    const { page, notes, hasSaved } = await driverOf(2026);
+    const { page, notes, hasSaved } = await driverOf(2036);
     await notes("Minutes,Miles,Pay", "06-15 13:00,30,5,11", "06-15 14:00,20,4,9");
     const tabs = [page, await page.context().newPage()];
     await tabs[1].goto(page.url());
-    await pick(tabs[1], `${stage.network.dir}/2026.csv`);
+    await pick(tabs[1], `${stage.network.dir}/2036.csv`);
     await Promise.all(tabs.map((tab) => see(tab, "Contribute 2 trips")));
     await Promise.all(tabs.map((tab) => press(tab, /^(Contribute|Check that they are saved)/)));
     await Promise.all(tabs.map((tab) => see(tab, "The volunteers have signed for")));

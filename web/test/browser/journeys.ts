@@ -89,6 +89,7 @@ export function journeys(stage: Stage) {
       Currency: "US dollars",
       City: "Always New York",
       "Kind of work": "Always Delivery",
+      "Your work on “Lyft”": "Ride",
       "Whether the pay includes the tip": "No",
       "Column “Notes” (twice, that night)": "Ignore it",
     };
@@ -111,7 +112,7 @@ export function journeys(stage: Stage) {
     const told =
       "--timezone America/New_York --set city=new-york --set service=delivery --set currency=usd " +
       "--map started_at=When:month-first --set pay_has_tips=no --set clock=24-hour " +
-      "--ignore Notes --set leave_out=5";
+      "--ignore Notes --set leave_out=5 --set service:Lyft=ride";
     const lines = await stage.network.run("contribute", `${EXPORTS}/own.csv`, "--key", key, ...told.split(" "));
     assert.deepEqual(lines.slice(-2), [
       { event: "read", trips: 4, skipped: 5 },

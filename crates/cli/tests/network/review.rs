@@ -339,10 +339,10 @@ async fn reviewers_are_told_why_a_question_that_an_earlier_release_took_would_be
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nothing_is_signed_for_a_false_class_or_for_a_meaning_that_an_added_city_has_changed() {
-    let network = Cooperative::up("--nodes 4 --committee 4 --spare-cities 1");
+    let network = Cooperative::up("--nodes 4 --committee 4 --spare-cities 1 --reviewers 2");
     let client = connect(&network).await;
     let tips = "SELECT city, sum(tip_cents) FROM trips WHERE distance_m > 7";
-    let (of_all, of_some) = (format!("{tips} GROUP BY city"), format!("{tips} AND city > 'm' GROUP BY city"));
+    let (of_all, of_some) = (format!("{tips} GROUP BY city"), format!("{tips} OR city = 'tulsa' GROUP BY city"));
     let mut jobs = Vec::new();
     for (nonce, sql) in (0..).zip([MAIN_JOB, &of_some, &of_all]) {
         jobs.push(declare(&network, &client, sql, Declaration::Review, nonce).await);

@@ -81,6 +81,11 @@ impl Caveats {
             "" => "The answer is withheld: a small city is shown only in weekly editions.".into(),
             _ => format!("Withheld, since a small city is shown only in weekly editions: {names}."),
         }));
+        let unranked = listed(&Vec::from_iter(&table.withheld_unranked));
+        notes
+            .extend(unranked.map(|names| {
+                format!("These rows may belong in the answer, but what ranks them is withheld: {names}.")
+            }));
         if table.withheld_partly_small {
             notes.push("Trips in small cities made no driver count here.".into());
         }

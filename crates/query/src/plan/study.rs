@@ -239,7 +239,7 @@ impl Study {
                 Err(reason) => Err(reason.clone()),
                 Ok(QuestionOutputs { outputs, cells }) => match plan.finish(outputs) {
                     Ok(Answer::Fit(mut fit)) => {
-                        fit.cells.extend(cells.iter().cloned());
+                        fit.cells.extend(plan.wording.within(cells));
                         Ok(Answer::Fit(fit))
                     }
                     // That is the caller's budget, and says nothing of the question.

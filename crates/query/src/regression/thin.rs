@@ -132,6 +132,14 @@ impl Regression {
 }
 
 impl Wording {
+    /// Each of some conditions, on the trips that the question chooses.
+    pub(crate) fn within(&self, cells: &[String]) -> Vec<String> {
+        let Some(filter) = &self.filter else { return cells.to_vec() };
+        // A comment would take the bracket with it.
+        let end = if filter.contains("--") { "\n" } else { "" };
+        cells.iter().map(|cell| format!("({filter}{end}) AND ({cell})")).collect()
+    }
+
     fn pooled(&self, levels: &BTreeMap<usize, Vec<Value>>) -> Option<Question> {
         let Self { formula, filter, factors, errors } = self;
         let mut edits = BTreeMap::new();

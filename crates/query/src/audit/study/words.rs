@@ -10,9 +10,12 @@ use crate::ratio::Ratio;
 use crate::shown::Shown;
 use crate::tree::Sign;
 use crate::{
-    Analysis, Attribute, Expr, Filter, Grouping, Key, Measure, Op, Ranges, Regression, Scale, Schema, StandardErrors,
-    Subquery, Table, Value,
+    Analysis, Attribute, Expr, Filter, Grouping, Key, LOG_FRACTION_BITS, Measure, Op, Ranges, Regression, Scale,
+    Schema, StandardErrors, Subquery, Table, Value,
 };
+
+/// A logarithm is kept as so many times itself.
+const LOG_SCALE: i128 = 1 << LOG_FRACTION_BITS;
 
 /// A key with more levels than this is described by what it reads.
 const LISTED_LEVELS: usize = 6;
@@ -154,6 +157,7 @@ impl<'a> Glossary<'a> {
             let block = regression.blocks.iter().rfind(|block| block.first_number.is_some_and(|first| first <= at));
             match block.map_or(regression.scale, |block| block.scale) {
                 1 => self.amount(of),
+                LOG_SCALE if let Expr::Log(inner) = of => format!("the logarithm of {}", self.amount(inner)),
                 scale => format!("{} over {scale}", self.amount(of)),
             }
         }));
@@ -169,7 +173,8 @@ impl<'a> Glossary<'a> {
             StandardErrors::Classical => "",
             StandardErrors::Hc1 => " For robust errors it does the same for each of them times the residual.",
             StandardErrors::Cluster => {
-                " For clustered errors it does the same for each driver's total of each of them times the residual."
+                " For clustered errors it does the same for each driver's total of each of them times the residual, \
+                 and publishes the number of drivers."
             }
         };
         format!(
@@ -313,7 +318,9 @@ impl<'a> Glossary<'a> {
                 let arm = |(rows, arm): &(Filter, Expr)| format!("{}{}", self.amount(arm), self.only(rows));
                 Vec::from_iter(arms.iter().map(arm)).join("; ")
             }
-            (Expr::Log(inner) | Expr::LogRest(inner), _) => format!("the logarithm of {}", self.amount(inner)),
+            (Expr::Log(inner) | Expr::LogRest(inner), _) => {
+                format!("{LOG_SCALE} times the logarithm of {}", self.amount(inner))
+            }
         };
         self.define(meaning)
     }
