@@ -35,3 +35,34 @@ Nor does a baton have what a chunk leaves for the next round, so after a handoff
 
 **Second reader.** Tried plans that mix batons and pieces on paper, and had two long drivers closed by city through nine handoffs on processes. No liar was run then.
 Two long drivers have since been closed through handoffs with a liar that starts attempts without end, and with one that changes values and was named. Both answers were DuckDB's.
+
+## Every new home concluded every round again
+
+**Found by** [the long checks](../third-checks.md#the-failures) `cities` and `withdrawals`, with epochs of 20 s. A median did seven rounds in 18 s, and needed 188 s for the next five.
+
+**Cause.** A round's conclusion takes the secret ranks that the one before left. A new home [could no longer recall those](../paired-counts.md), so it got every round's totals again, and concluded them one by one. By the tenth round that filled a tenure.
+It did so even for a regression, whose rounds leave no secret.
+
+**Fix.** From its draw, an incoming home takes the latest ranks from the sitting one, at a baton's pace (`node/src/jobs/ranks.rs`). They are a function of the version, so any sharing will do, and the transfer is the proved one that batons use.
+One task serves all rounds, so a home that was itself still catching up passes on how far it had come. A round that takes no secret waits for no earlier one.
+
+A member still joins the earlier rounds for any fellow who asks, and asks itself once the log has gained no round for 20 s. So liars who leave the ranks with too few honest members cost a tenure 20 s, and it then goes as it did before.
+
+| Not built | Why |
+| --- | --- |
+| Taking the ranks only at Seat | in the simulator the Release came 0.3 s later, and erases the keys |
+| Falling back only when a conclusion finds its inputs lacking | members without the ranks do not answer its roll call, so it might never find that |
+
+| `world --scenario relay --trips 200` | Before | After |
+| --- | --- | --- |
+| `--kbit 1000 --epoch 10`, seeds 0 to 3: rounds concluded again | 8 | 1 |
+| `--kbit 1000 --epoch 20`, seeds 0 to 2: wait, s | 79, 33, 86 | 32, 49, 51 |
+| `--kbit 300 --epoch 30`, seeds 0 to 2: wait, s | 207, 197, 293 | 116, 116, 121 |
+
+That job has three rounds. In three of 15 such runs with handoffs it took longer. Two of those met one more handoff.
+`cities` then passed, once, in the dev profile on four cores that it shared with tests. Of members' 2,026 conclusions, 77 were of rounds that the log had.
+
+**Tests.** `a_new_home_goes_on_from_the_old_ones_ranks_and_does_not_conclude_its_rounds_again` in `world.rs`. `a_job_goes_on_through_handoff_after_handoff_from_where_it_was` demanded that some round was concluded again, and now demands that ranks were handed over.
+`a_job_outlives_its_whole_home_and_the_other_partition_goes_on` still demands the former. No test aims at the 20 s.
+
+**Cost.** Up to one transfer a round during a handoff, of an element for each figure, or of a study's audit so far. A new home waits up to 3 s for the last. Tasks are named by the rules, so no earlier release meets this one.

@@ -107,7 +107,7 @@ fn a_job_goes_on_through_handoff_after_handoff_from_where_it_was() {
     });
     let resumed = logged(&network, 0..6, "summing a round");
     assert!(resumed.iter().any(|it| it["carried"].as_u64() > Some(0)), "no committee went on from a baton");
-    assert!(logged(&network, 0..6, "a round is over").iter().any(|it| it["is_new"] == false));
+    assert!(!logged(&network, 0..6, "the home is handed its ranks").is_empty(), "no home went on from another's ranks");
     assert!(network.run(&["verdicts"]).ok().is_empty());
 }
 

@@ -9,13 +9,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_committee::Committee;
+use ledgerline_committee::{Committee, Place};
 use ledgerline_ledger::{Custody, Snapshot};
+use ledgerline_sharing::Digest;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use super::cover::{Baton, ReceiveBaton, SendSums, Sums};
 use super::post::Post;
+use super::slot::Slot;
 use super::work::{Duty, Leg, supervise};
 use crate::tasks::{Pace, Report, Running};
 
@@ -27,6 +29,14 @@ const YOUTH: Duration = Duration::from_secs(60);
 
 /// Takes batons from the partition's earlier committees and gives them to its later ones, for as long as the post lasts.
 pub(super) async fn relay(post: &Arc<Post>) {
+    with_partners(post, |tenure, committee| each_round(post.clone(), tenure, committee)).await;
+}
+
+/// Keeps up an exchange with each committee that the post takes over from, or hands over to.
+pub(super) async fn with_partners<F>(post: &Post, exchange: impl Fn(u64, Committee) -> F)
+where
+    F: Future<Output = ()> + Send + 'static,
+{
     let (mut states, mut tasks) = (post.work.node.replica().watch(), JoinSet::new());
     let mut partners = BTreeMap::<u64, AbortHandle>::new();
     loop {
@@ -38,8 +48,8 @@ pub(super) async fn relay(post: &Arc<Post>) {
                 && (other.tenure > post.tenure || (other.tenure < post.tenure && post.is_heir))
         };
         for other in partition.custodies().filter(is_partner) {
-            let each_round = || tasks.spawn(each_round(post.clone(), other.tenure, other.committee.clone()));
-            partners.entry(other.tenure).or_insert_with(each_round);
+            let begin = || tasks.spawn(exchange(other.tenure, other.committee.clone()));
+            partners.entry(other.tenure).or_insert_with(begin);
         }
         tokio::select! {
             _ = states.changed() => {}
@@ -48,7 +58,7 @@ pub(super) async fn relay(post: &Arc<Post>) {
     }
 }
 
-/// A new home needs every round's totals again, so every round has its baton.
+/// A home without its [ranks](super::ranks) needs every round's totals again, so every round has its baton.
 async fn each_round(post: Arc<Post>, tenure: u64, committee: Committee) {
     let (mut tasks, mut unseen) = (JoinSet::new(), 0);
     loop {
@@ -63,7 +73,7 @@ async fn each_round(post: Arc<Post>, tenure: u64, committee: Committee) {
         }
         tasks.spawn(post.work.clone().while_needed(round, async move {
             if tenure < post.tenure {
-                return inherit(&post, &leg, receive(&post, &leg, tenure, &other)).await;
+                return inherit(&post, &*post.batons(round), receive(&post, &leg, tenure, &other)).await;
             }
             // A round that reads a summary is soon summed again, so only a scan is passed on.
             let _giving = give(&post, &leg, post.sums(&*post.rows(&leg, None).await, &leg), tenure, &other);
@@ -72,22 +82,52 @@ async fn each_round(post: Arc<Post>, tenure: u64, committee: Committee) {
     }
 }
 
+/// Where an incoming committee's member puts what it is handed.
+pub(super) trait Heir {
+    type Legacy;
+
+    /// Waits until there may be more to take than it has.
+    async fn wants(&self);
+
+    fn last_taken(&self) -> Option<Digest>;
+
+    fn take(&self, name: Digest, conductor: Place, legacy: Self::Legacy);
+}
+
+impl Heir for Slot<Baton> {
+    type Legacy = Baton;
+
+    async fn wants(&self) {
+        if self.results().iter().any(|(_, baton)| baton.is_whole) {
+            std::future::pending().await
+        }
+    }
+
+    fn last_taken(&self) -> Option<Digest> {
+        self.results().last().map(|last| last.0)
+    }
+
+    fn take(&self, name: Digest, conductor: Place, baton: Baton) {
+        self.keep(name, conductor, baton);
+    }
+}
+
 /// Takes one baton after another. Each member leaves it to those before it, in an order that the last baton picks.
-async fn inherit(post: &Post, leg: &Leg, mut running: Running<Baton>) {
-    let (batons, mut pause, mut is_seated) = (post.batons(leg.number), FIRST_PAUSE, false);
+pub(super) async fn inherit<H: Heir>(post: &Post, heir: &H, mut running: Running<H::Legacy>) {
+    let (mut pause, mut is_seated) = (FIRST_PAUSE, false);
     let youth = YOUTH.min(Duration::from_millis(post.work.node.network().parameters().epoch_ms / 8));
     let sits = |current: &Arc<Snapshot>| post.sits(current).then_some(());
     loop {
         let due = async {
+            heir.wants().await;
             tokio::select! {
                 () = sleep(pause.max(youth.saturating_sub(post.work.began.elapsed()))) => {}
                 () = post.work.node.replica().until(sits), if !is_seated => is_seated = true,
             }
-            sleep(post.turn(&batons.results().last().map_or(post.work.id.0, |last| last.0))).await;
+            sleep(post.turn(&heir.last_taken().unwrap_or(post.work.id.0))).await;
         };
-        let is_wanted = !batons.results().iter().any(|(_, baton)| baton.is_whole);
         let mut report = tokio::select! {
-            () = due, if is_wanted => None,
+            () = due => None,
             report = running.next() => Some(report),
         };
         if report.is_none() {
@@ -95,7 +135,7 @@ async fn inherit(post: &Post, leg: &Leg, mut running: Running<Baton>) {
             report = Some(running.next().await);
         }
         if let Some(Report::Done { name, conductor, output }) = report {
-            batons.keep(name, conductor, output);
+            heir.take(name, conductor, output);
             pause = LONGEST_PAUSE.min(pause * 3 / 2);
         }
     }

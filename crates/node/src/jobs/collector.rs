@@ -8,6 +8,7 @@ use ledgerline_client::wire::Message;
 use ledgerline_committee::{Committee, Place};
 use ledgerline_ledger::PartitionId;
 use ledgerline_sharing::Shares;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -27,6 +28,8 @@ pub(super) struct Collector {
     pub leg: Arc<Leg>,
     pub order: Order,
     pub pace: Pace,
+    /// While this is false it asks for no total, and only joins those who do.
+    pub is_needed: watch::Receiver<bool>,
 }
 
 impl Collector {
@@ -53,11 +56,19 @@ impl Collector {
         let (len, children) = (self.leg.round.sums(), self.tree.children(partition).len());
         let program = ReceiveTotal { len, children, attic: self.work.attic.clone() };
         let running = self.work.tasks.stand_by(task, self.place, program);
-        if total.is_empty() {
+        let mut is_needed = self.is_needed.clone();
+        let is_put_off = !*is_needed.borrow();
+        if total.is_empty() && !is_put_off {
             running.conduct_at(self.pace);
         }
+        let ask = async {
+            if is_put_off && is_needed.wait_for(|&it| it).await.is_ok() && total.is_empty() {
+                drop(total.refill());
+            }
+            self.keep_ordering(&senders, total).await;
+        };
         let again = || self.send(&senders, 0..senders.n(), Order { again: true, ..self.order.clone() });
-        tokio::join!(total.fill(&self.work, running, self.pace, again), self.keep_ordering(&senders, total));
+        tokio::join!(total.fill(&self.work, running, self.pace, again), ask);
     }
 
     /// Tells t+1 members at a time, so that each hears from an honest one at once, and from this one before long.

@@ -126,12 +126,22 @@ impl Cover {
 
     /// Picks a sharing for each of its terms.
     fn name(self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        let (slots, places) = (Vec::from_iter(self.slots()), BTreeMap::from_iter(self.slots().zip(0..)));
-        let placed = |input: &Input| Some(Input { slot: *places.get(&input.slot)?, ..*input });
-        let offers = Vec::from_iter(offers.iter().map(|offer| Vec::from_iter(offer.iter().filter_map(placed))));
-        let chosen = one_of_each(slots.len(), &Vec::from_iter(offers.iter().map(Vec::as_slice)), quorum)?;
-        Some(chosen.into_iter().map(|input| Input { slot: slots[input.slot], ..input }).collect())
+        one_of_these(self.slots(), offers, quorum)
     }
+}
+
+/// Picks a sharing for each of some slots.
+pub(super) fn one_of_these(
+    slots: impl IntoIterator<Item = usize>,
+    offers: &[&[Input]],
+    quorum: usize,
+) -> Option<Vec<Input>> {
+    let slots = Vec::from_iter(slots);
+    let places = BTreeMap::from_iter(slots.iter().copied().zip(0..));
+    let placed = |input: &Input| Some(Input { slot: *places.get(&input.slot)?, ..*input });
+    let offers = Vec::from_iter(offers.iter().map(|offer| Vec::from_iter(offer.iter().filter_map(placed))));
+    let chosen = one_of_each(slots.len(), &Vec::from_iter(offers.iter().map(Vec::as_slice)), quorum)?;
+    Some(chosen.into_iter().map(|input| Input { slot: slots[input.slot], ..input }).collect())
 }
 
 /// One round's sums over the first chunks of a partition.

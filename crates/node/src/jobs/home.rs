@@ -1,8 +1,8 @@
 //! The home's part in a job: order each round, add up the partitions' totals, open what the round publishes, and in the
 //! end post the outcome.
 //!
-//! What a round opens goes in the log too. A new home, or a restarted member, takes up the log's last round at once. Beside
-//! that it gets the earlier rounds' totals again, and concludes those again for what the home keeps in secret.
+//! What a round opens goes in the log too. A new home, or a restarted member, takes up the log's last round at once. Unless
+//! it is handed the [ranks](super::ranks) for that, it gets the earlier rounds' totals again, and concludes those again.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -17,13 +17,16 @@ use ledgerline_engine::{Conclusion, Progress};
 use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Opening, Outcome, PartitionId, Rejection, Rules};
 use ledgerline_query::{Outputs, Plan, Refusal, Sums};
 use ledgerline_sharing::Shares;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::attic::Stowed;
 use super::ballot::Ballot;
 use super::collector::Collector;
 use super::masks::Supply;
+use super::post::Post;
+use super::ranks::Ranks;
 use super::shelf::{HELD_FOR_A_MASK, Shelf};
 use super::slot::Slot;
 use super::stock::Stock;
@@ -36,10 +39,27 @@ use crate::tasks::Pace;
 const POSTING_TURN: Duration = Duration::from_millis(500);
 /// How soon a member looks again whether its disk takes the log.
 const FOR_THE_DISK: Duration = Duration::from_secs(1);
+/// How long the log may gain no round before a member goes for the rounds that it had no need of.
+const STANDSTILL: Duration = Duration::from_secs(20);
 /// What a log entry has room for, beside its signatures.
 const MOST_OUTPUT_BYTES: usize = ledgerline_council::MAX_ENTRY_BYTES - (16 << 10);
 
-pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>, stock: Arc<Stock>, pace: Pace) {
+/// A member's part, from its committee's draw to its release.
+pub(super) async fn play(post: Arc<Post>, ballot: Arc<Ballot>, stock: Arc<Stock>, pace: Pace) {
+    let (ranks, replica) = (Ranks::new(post.clone()), post.work.node.replica());
+    let pace = if post.is_heir { Pace::InTurn } else { pace };
+    let tenure = async {
+        replica.until(|current| post.sits(current).then_some(())).await;
+        tokio::select! {
+            biased;
+            () = replica.until(|current| (!post.sits(current)).then_some(())) => {}
+            () = sit(post.work.clone(), ballot, stock, ranks.clone(), pace) => {}
+        }
+    };
+    tokio::join!(tenure, ranks.relay());
+}
+
+async fn sit(work: Arc<Work>, ballot: Arc<Ballot>, stock: Arc<Stock>, ranks: Arc<Ranks>, pace: Pace) {
     let behind = (pace == Pace::Behind).then(|| work.last_logged());
     // Clients take an answer for the home's word that no decree can drop the job.
     while !work.node.log.remembers(&work.node.replica().current().state).await {
@@ -47,7 +67,7 @@ pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>, stock: Arc<Stock>
     }
     // Planning is the same at every member, and so is a panic in it.
     let vetted = AssertUnwindSafe(vet(&work)).catch_unwind().await.unwrap_or_else(|_| Err("planning it failed".into()));
-    let (refusal, home) = (vetted.err(), &Arc::new(Home { work, ballot, stock, behind }));
+    let (refusal, home) = (vetted.err(), &Arc::new(Home { work, ballot, stock, ranks, behind }));
     if let Some(reason) = refusal {
         return home.finish(0, Answer::Refused(reason)).await;
     }
@@ -121,6 +141,7 @@ struct Home {
     work: Arc<Work>,
     ballot: Arc<Ballot>,
     stock: Arc<Stock>,
+    ranks: Arc<Ranks>,
     /// The last round that was under way before this node started.
     behind: Option<u32>,
 }
@@ -135,8 +156,11 @@ enum Sequel {
 impl Home {
     /// Returns the last round's number, and its outputs.
     async fn compute(self: &Arc<Self>, tree: &Tree, tasks: &mut JoinSet<()>) -> (u32, Result<Outputs, Refusal>) {
+        let footing = self.ranks.resume().await;
+        let (alarm, has_stalled) = watch::channel(false);
+        tasks.spawn(self.clone().until_standstill().map(move |()| _ = alarm.send(true)));
         let (mut round, progress) = self.work.next_logged(0).await;
-        let (mut previous, mut sequel) = (None, Sequel::Round(progress, None));
+        let mut sequel = Sequel::Round(progress, None);
         loop {
             let (progress, after) = match sequel {
                 Sequel::Round(progress, after) => (progress, after),
@@ -151,15 +175,15 @@ impl Home {
                 tasks.spawn(self.clone().record(milestone.clone()));
             }
             self.work.gauge.note(round, 0, 0);
-            previous.take_if(|_| round == progress.first_needed());
-            let (leg, conclusion) = (self.work.leg(round, progress).await, Slot::new());
+            let (leg, conclusion) = (self.work.leg(round, progress).await, self.ranks.before(round + 1));
             if let Err(refusal) = &leg.fits {
                 // What has been opened is published all the same.
                 self.work.until_logged(round).await;
                 return (round, Err(refusal.clone()));
             }
             let order = Order { job: self.work.id, round, after, again: false };
-            let part = self.clone().round(tree.clone(), leg, order, previous, conclusion.clone());
+            let is_needed = if round < footing { has_stalled.clone() } else { watch::channel(true).1 };
+            let part = self.clone().round(tree.clone(), leg, order, is_needed, conclusion.clone());
             tasks.spawn(self.work.clone().while_needed(round, part));
             (round, sequel) = tokio::select! {
                 biased;
@@ -167,8 +191,12 @@ impl Home {
                 sequel = self.sequel(round, &conclusion) => (round + 1, sequel),
                 () = supervise(tasks) => unreachable!("it only panics"),
             };
-            previous = Some(conclusion);
         }
+    }
+
+    /// Too few may hold the ranks that this member was handed, and the others may be unable to get theirs without it.
+    async fn until_standstill(self: Arc<Self>) {
+        while timeout(STANDSTILL, self.work.until_logged(self.work.last_logged() + 1)).await.is_ok() {}
     }
 
     async fn sequel(&self, round: u32, conclusion: &Slot<Conclusion>) -> Sequel {
@@ -187,7 +215,7 @@ impl Home {
         tree: Tree,
         leg: Arc<Leg>,
         order: Order,
-        previous: Option<Arc<Slot<Conclusion>>>,
+        is_needed: watch::Receiver<bool>,
         conclusion: Arc<Slot<Conclusion>>,
     ) {
         let (work, committee, place, round) = (&self.work, &self.ballot.committee, self.ballot.seat, leg.number);
@@ -195,8 +223,17 @@ impl Home {
         let (began, mut tasks, branches) = (Instant::now(), JoinSet::new(), tree.branches());
         let task = work.task(&leg, Duty::Conclude(tree.digest()), committee, None);
         let masks = Supply::new(work, &leg, (committee, place), &self.stock, pace == Pace::InTurn, &mut tasks);
-        let collector =
-            Collector { work: work.clone(), tree, committee: committee.clone(), place, leg: leg.clone(), order, pace };
+        let collector = Collector {
+            work: work.clone(),
+            tree,
+            committee: committee.clone(),
+            place,
+            leg: leg.clone(),
+            order,
+            pace,
+            is_needed,
+        };
+        let previous = (leg.round.kept() > 0).then(|| self.ranks.before(round));
         let totals = collector.start(branches.clone(), &mut tasks);
         let conclude = async {
             join_all(branches.iter().zip(&totals).map(|(&branch, total)| self.until_summed(branch, round, total)))
@@ -267,7 +304,7 @@ impl Home {
     }
 }
 
-/// The home's own task. Its inputs are exactly one total for each branch of the tree, and then the last round's conclusion.
+/// The home's own task. Its inputs are exactly one total for each branch of the tree, and then the last round's conclusion, if that kept anything.
 /// One more may follow: a lot of masks.
 #[derive(Clone)]
 struct Conclude {

@@ -5,7 +5,7 @@
 //!
 //! Nothing here outlives the process but [what a node has begun](wariness) or [been short of memory in](pressure), and nothing is agreed beyond what the log says. Every task of a job stays open until
 //! the job ends, and each member keeps at a task until it has a result of its own. What was opened goes in the log, and
-//! what was summed is passed to each new committee as a [baton](baton). Where that is lost too, it is worked out again.
+//! what was summed is passed to each new committee as a [baton](baton), and so are the home's [ranks](ranks). Where that is lost too, it is worked out again.
 
 pub(crate) mod attic;
 mod ballot;
@@ -25,6 +25,7 @@ mod pieces;
 mod post;
 mod pressure;
 mod rack;
+mod ranks;
 mod readiness;
 mod scattered;
 mod shelf;
@@ -210,7 +211,7 @@ impl Jobs {
                 work.give_up(Hindrance::Memory);
             }
             for (partition, custody, _) in current.state.custodies_of(self.node.id()) {
-                let is_home = partition.id == home && custody.tenure == partition.tenure;
+                let is_home = partition.id == home;
                 let parts = [is_home.then_some(Part::Home), has_rows(partition, version).then_some(Part::Partition)];
                 for part in parts.into_iter().flatten() {
                     let part = work.hindrance().map_or(part, Part::Unable);
@@ -247,8 +248,8 @@ impl Jobs {
             Part::Home => {
                 let stock = self.stocks.of(&custody.committee);
                 let ballot = Arc::new(Ballot::new(work.node.clone(), work.id, custody.committee.clone()));
-                let playing =
-                    playing.spawn(contained(work.clone(), from, home::play(work.clone(), ballot.clone(), stock, pace)));
+                let role = home::play(Post::new(work.clone(), partition, custody), ballot.clone(), stock, pace);
+                let playing = playing.spawn(contained(work.clone(), from, role));
                 Role { mailbox: Mailbox::Home(ballot), playing }
             }
             Part::Partition => {

@@ -99,7 +99,9 @@ impl Summing {
     pub async fn run(mut self, tree: Tree, order: Order, again: Arc<Notify>) {
         let (Post { work, committee, place, partition, .. }, mut tasks) = (&*self.post, JoinSet::new());
         let (work, committee, leg) = (work.clone(), committee.clone(), self.leg.clone());
-        let collector = Collector { work, tree: tree.clone(), committee, place: *place, leg, order, pace: self.pace };
+        let (_, is_needed) = watch::channel(true);
+        let collector =
+            Collector { work, tree: tree.clone(), committee, place: *place, leg, order, pace: self.pace, is_needed };
         let children = collector.start(tree.children(*partition), &mut tasks);
         let lacking = self.open_chunks(&mut tasks);
         let loan = self.loan.take();

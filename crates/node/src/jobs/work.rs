@@ -63,10 +63,10 @@ pub(super) struct Leg {
     /// Whether a member could keep what it makes, given what the earlier rounds opened.
     pub fits: Result<(), Refusal>,
     /// Commits to the job, its version, the progress that the round follows, and its layout.
-    name: Digest,
+    pub name: Digest,
 }
 
-/// The tasks of one round. A digest is that of the [`Tree`], so that sums over different ranges of drivers never meet.
+/// The tasks of a job. A digest is that of the [`Tree`], so that sums over different ranges of drivers never meet.
 #[derive(Clone, Copy, borsh::BorshSerialize)]
 pub(super) enum Duty {
     Chunk { partition: PartitionId, tenure: u64, cut: Digest, index: usize },
@@ -75,6 +75,7 @@ pub(super) enum Duty {
     Transfer(PartitionId, Digest),
     Masks,
     Conclude(Digest),
+    Ranks { from: u64, to: u64 },
 }
 
 impl Work {
@@ -283,7 +284,16 @@ impl Work {
 
     /// One of a round's tasks.
     pub fn task(&self, leg: &Leg, duty: Duty, committee: &Committee, senders: Option<&Committee>) -> Arc<Task> {
-        let (network, work) = (self.node.network().id_with_rules(), Digest::of("work of a job", &(leg.name, duty)));
+        self.task_within(leg.name, duty, committee, senders)
+    }
+
+    /// A task whose inputs say which round they are of.
+    pub fn task_of_all_rounds(&self, duty: Duty, committee: &Committee, senders: Option<&Committee>) -> Arc<Task> {
+        self.task_within(Digest::of("try at a job", &(self.id, self.began_ms)), duty, committee, senders)
+    }
+
+    fn task_within(&self, scope: Digest, duty: Duty, committee: &Committee, senders: Option<&Committee>) -> Arc<Task> {
+        let (network, work) = (self.node.network().id_with_rules(), Digest::of("work of a job", &(scope, duty)));
         Arc::new(Task { network, work, committee: committee.clone(), senders: senders.cloned() })
     }
 }
