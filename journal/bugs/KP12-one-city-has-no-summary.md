@@ -1,6 +1,6 @@
 # KP12. With one city, a median by city reads no summary
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A test of keeping on 49f3c0c, which saw it without a control.
 
@@ -8,6 +8,8 @@
 
 **Cause.** By reading: `Expr::case` folds a column with one value into a constant, so `Key::cities` does not know it for the city.
 
-**Left to try.** Having `cities_of_cells` take a key with one level for none. It was not built, since it gains only speed.
+**Fix.** `cities_of_cells` passes over any key whose one level has every row.
 
-**Test.** `open_bugs` in `lab/tests/jobs/summaries.rs`, which has the control too.
+**Cost.** None.
+
+**Test.** `a_median_by_city_is_looked_up_though_there_is_only_one` in `lab/tests/jobs/summaries.rs`, which was the expected failure. It holds each total against a scan's, also where the summary has a city that the version lacks.

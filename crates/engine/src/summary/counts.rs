@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_query::{Attribute, Expr, Filter, Measure, PageKind, Scale, Schema, SummaryPage, Table};
+use ledgerline_query::{Attribute, Expr, Filter, Key, Measure, PageKind, Scale, Schema, SummaryPage, Table};
 use ledgerline_sharing::{Field, Fp};
 
 use super::{Read, Reads};
@@ -66,7 +66,10 @@ fn weights(counting: Counting, radix: usize) -> Arc<Vec<Vec<(usize, Fp)>>> {
 
 /// Each cell's cities, if a table tells trips apart by nothing else.
 fn cities_of_cells(table: &Table, schema: &Schema) -> Option<Vec<Vec<usize>>> {
-    let cells = match (&table.subquery, table.grouping.keys()) {
+    // A key that has one value tells nothing apart. The only city is such a one.
+    let is_constant = |key: &Key| matches!(&key.levels[..], [only] if only.rows == Filter::EVERYTHING);
+    let keys = Vec::from_iter(table.grouping.keys().iter().filter(|key| !is_constant(key)));
+    let cells = match (&table.subquery, &keys[..]) {
         (None, []) => vec![Vec::from_iter(0..schema.places())],
         (None, [key]) => key.cities()?,
         _ => return None,

@@ -148,19 +148,18 @@ fn a_regression_is_exact_with_trips_subtracted_even_where_a_scan_takes_stripes()
     }
 }
 
-mod open_bugs {
-    use super::*;
-
-    /// KP12.
-    #[test]
-    #[should_panic(expected = "it scans")]
-    fn a_median_by_city_is_looked_up_though_there_is_only_one() {
-        let schema = ledgerline_query::Schema::new(vec![CITIES[0].into()], oracle::schema().platforms().into());
-        let mut pool = Rehearsal::new(&schema.unwrap());
-        pool.contribute("driver", &[paying(2000, CITIES[0])]).unwrap();
-        let pages = pool.summarise();
-        let pool = (pool, pages);
-        assert!(looked_up(&pool, "SELECT median(hourly_pay) FROM trips")[0]);
-        assert!(looked_up(&pool, BY_CITY)[0], "it scans");
+#[test]
+fn a_median_by_city_is_looked_up_though_there_is_only_one() {
+    let schema = ledgerline_query::Schema::new(vec![CITIES[0].into()], oracle::schema().platforms().into());
+    let before = schema.unwrap().with_spare(1).unwrap();
+    // The summary may be of a later version, which has a second.
+    for schema in [before.clone(), before.clone().with_cities(["later".into()]).unwrap()] {
+        let mut pool = Rehearsal::new(&schema);
+        let trips = schema.cities().iter().zip(2000..).map(|(city, cents)| paying(cents, city));
+        pool.contribute("driver", &Vec::from_iter(trips)).unwrap();
+        let (pages, terms) = (pool.summarise(), Terms { min_drivers: 1, rows: 100, seed: Digest::default() });
+        let plan = Plan::to_run(&before, &Question::Sql(BY_CITY.into()), 0).unwrap();
+        let job = Job::new(Format::new(&before).into(), plan, terms).unwrap();
+        assert_eq!(rounds(&(pool, pages), &job), [true; 3]);
     }
 }
