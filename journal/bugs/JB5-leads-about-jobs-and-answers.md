@@ -16,7 +16,7 @@
 | `cancel` may seldom find a study between two rounds | Eight studies of twelve medians were cancelled midway on a busy machine, in 0.2 to 3.9 s. |
 | A study without reviewers may be refused for room that it does not need | Four tables of 7,200 cells were answered in one study, as were two of which one had three quartiles. Larger ones were not tried. |
 | The page lists only the oldest 20 held jobs | By reading, it lists them all, 20 at a time. |
-| One caller can fill the file of cities that drivers ask for | Not run. The counts are advice that anybody can inflate, the refusal says whom to ask, and [the guide](../../docs/web.md) gives the limit. |
+| One caller can fill the file of cities that drivers ask for | [JB7](JB7-one-caller-fills-the-cities.md) |
 | A reviewed regression of 50,000 trips may stall | The example study has one, and [ended on 400,000 trips](AN2-AN3-undeclared-memory.md). |
 | Postponed jobs and lost batches may give a trip away | Not run. |
 | `since` is forgotten; routine questions after a loss; milestones that are too long; robust passes; a brief's hidden classes; twenty contributors | [RS14](RS13-RS14-false-reasons.md), [its own file](routine-questions-after-a-loss.md), [AN4](JB1-AN4-tables-too-long-for-the-log.md), [its own file](robust-passes-unchecked.md), [RS1](RS1-reviewers-sign-other-than-what-runs.md) and [JB3](JB3-withdrawals-block-an-edition.md) |

@@ -30,7 +30,7 @@ const MAX_CONNECTIONS: usize = 256;
 /// The longest request.
 pub const MAX_BODY: usize = 1 << 20;
 /// One caller's requests a second, and how many it may make at once. An upload makes one for each member.
-const RATE: NonZeroU32 = NonZeroU32::new(50).unwrap();
+const RATE: u32 = 50;
 const BURST: NonZeroU32 = NonZeroU32::new(300).unwrap();
 /// Beyond this many callers, those that have gone quiet are forgotten.
 const CALLERS: usize = 1 << 14;
@@ -80,11 +80,28 @@ pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Caller(IpAddr);
 
-type Rates = Arc<DefaultKeyedRateLimiter<IpAddr>>;
+/// How often each caller may do something.
+#[derive(Clone)]
+pub struct Rates(Arc<DefaultKeyedRateLimiter<IpAddr>>);
+
+impl Rates {
+    /// Once in each period, and so many times at once.
+    pub fn new(period: Duration, burst: NonZeroU32) -> Self {
+        Self(RateLimiter::keyed(Quota::with_period(period).expect("a period has a length").allow_burst(burst)).into())
+    }
+
+    /// Counts one more time, if the caller has one left.
+    pub fn admits(&self, Caller(address): Caller) -> bool {
+        if self.0.len() > CALLERS {
+            self.0.retain_recent();
+        }
+        self.0.check_key(&address).is_ok()
+    }
+}
 
 /// Serves `routes` for ever.
 pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
-    let rates = Rates::new(RateLimiter::keyed(Quota::per_second(RATE).allow_burst(BURST)));
+    let rates = Rates::new(Duration::from_secs(1) / RATE, BURST);
     let (routes, room) = (routes.layer(DefaultBodyLimit::max(MAX_BODY)), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
     let doorway = Doorway::new(MAX_CONNECTIONS);
     loop {
@@ -117,12 +134,11 @@ async fn limit(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    if rates.len() > CALLERS {
-        rates.retain_recent();
+    let caller = Caller(caller(peer, request.headers()));
+    if !rates.admits(caller) {
+        return Err(Problem::hurried());
     }
-    let caller = caller(peer, request.headers());
-    rates.check_key(&caller).map_err(|_| Problem::hurried())?;
-    request.extensions_mut().insert(Caller(caller));
+    request.extensions_mut().insert(caller);
     timeout(PATIENCE, next.run(request)).await.map_err(|_| Problem::unavailable("it took too long"))
 }
 

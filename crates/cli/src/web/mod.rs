@@ -143,7 +143,7 @@ async fn routes(home: &Home, pages: Option<&Path>, gateways: &Gateways, options:
     let desk = Arc::new(Desk::open(home)?);
     let routes = Router::new()
         .route("/v1/enrol", post(desk::enrol).with_state(desk))
-        .route("/v1/cities", post(cities::ask).with_state(home.path().join(cities::FILE)))
+        .route("/v1/cities", cities::route(home.path().join(cities::FILE)))
         .layer(CorsLayer::permissive());
     let Some(pages) = pages else { return Ok(routes) };
     if !pages.join("index.html").exists() {
