@@ -40,6 +40,8 @@ pub struct Rehearsal {
     pub copies: u64,
     /// Those of the edition. The first run is saved at position 1, the next at 2, and so on.
     pub small_cities: ledgerline_query::SmallCities,
+    /// Runs the whole committee's attempt at a chunk, given the memory that each member declares for it.
+    pub meter: fn(usize, &mut dyn FnMut()),
     format: Arc<Format>,
     columns: Arc<Vec<Vec<Fp>>>,
     /// So many of the first rows have their derived columns.
@@ -93,6 +95,7 @@ impl Rehearsal {
             forgetting: usize::MAX,
             copies: 1,
             small_cities: Default::default(),
+            meter: |_, attempt| attempt(),
             format,
             columns,
             derived_rows: 0,
@@ -220,7 +223,12 @@ impl Rehearsal {
                 let first = cuts[..chunk].iter().map(|(rows, ..)| rows.len()).sum();
                 let inputs = (before(chunk), &made[cut.2.pieces(chunk)]);
                 let earlier = stage.products;
-                made.push(self.sum_chunk(&mut stage, &round, (first, cut), inputs, &mut partitions));
+                let (runs, mut result) = (Vec::from_iter(cut.1.iter().map(|run| run.0)), Vec::new());
+                let declared = if inputs.0.is_some() { round.memory(&runs) } else { round.memory_afresh(&runs) };
+                (self.meter)(declared, &mut || {
+                    result = self.sum_chunk(&mut stage, &round, (first, cut), inputs, &mut partitions)
+                });
+                made.push(result);
                 most_products = most_products.max(stage.products - earlier);
             }
             summed = made;
