@@ -162,10 +162,8 @@ fn sole_signer(entry: &Entry) -> Option<PublicKey> {
 mod tests {
     use ledgerline_committee::{EpochKey, SigningKey};
     use ledgerline_ledger::{
-        Charter, Contact, CouncilSeat, Dialled, Holding, Network, Parameters, PartitionId, Position, Reached, Role,
-        Signed, Statement, Vouch,
+        Contact, Dialled, Holding, Network, PartitionId, Position, Reached, Role, Signed, Statement, Vouch,
     };
-    use ledgerline_query::Schema;
 
     use super::*;
 
@@ -175,27 +173,8 @@ mod tests {
 
     /// Keys 0 to 3 are the founders, and 4 and 5 the groups.
     fn replica() -> Replica {
-        let seat = |number| CouncilSeat { id: key(number).public(), address: ([127, 0, 0, 1], 1).into() };
-        let parameters = Parameters {
-            committee_size: 4,
-            epoch_ms: 1000,
-            grace_ms: 1000,
-            min_drivers: 1,
-            version_gap: 0,
-            edition_ms: 0,
-            reviewers: 0,
-            founding_nodes: 9999,
-            partition_rows: 1 << 22,
-        };
-        let charter = Charter {
-            schema: Schema::new(vec!["oakland".into()], vec!["lyft".into()]).unwrap(),
-            parameters,
-            groups: vec![key(4).public(), key(5).public()],
-            enrolment: key(6).public(),
-            council: (0..4).map(seat).collect(),
-            council_key: [0; 96],
-        };
-        Replica::new(Network::new(charter).unwrap().into())
+        let id = |number| key(number).public();
+        Replica::new(crate::fixture::network([0, 1, 2, 3].map(id), [0; 96], vec![id(4), id(5)], id(6)))
     }
 
     fn contact(network: &Network, group: u32, node: u32, serial: u64) -> Entry {

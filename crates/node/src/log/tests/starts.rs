@@ -12,8 +12,7 @@ use ledgerline_council::{Block, CertifiedBlock, Header, Notary, Stage};
 use ledgerline_disk::faults::{self, Call};
 use ledgerline_disk::{Dir, Result};
 use ledgerline_ledger::{CertifiedSnapshot, Endorsed, Entry, Item, Role, Signed, Snapshot, Statement, Vouch};
-use ledgerline_ledger::{Charter, CouncilSeat, Decree, Era, Network, Parameters, Position, Restart};
-use ledgerline_query::Schema;
+use ledgerline_ledger::{Decree, Era, Network, Position, Restart};
 use ledgerline_sharing::{Digest, Seed};
 use tempfile::TempDir;
 
@@ -33,26 +32,7 @@ fn key(number: u8) -> PublicKey {
 }
 
 pub fn network(notary: &Notary) -> Arc<Network> {
-    let parameters = Parameters {
-        committee_size: 4,
-        epoch_ms: 1000,
-        grace_ms: 1000,
-        min_drivers: 1,
-        version_gap: 0,
-        edition_ms: 0,
-        reviewers: 0,
-        founding_nodes: 4,
-        partition_rows: 1 << 22,
-    };
-    let charter = Charter {
-        schema: Schema::new(vec!["oakland".into()], vec!["lyft".into()]).unwrap(),
-        parameters,
-        groups: vec![key(9)],
-        enrolment: key(9),
-        council: (0..4).map(|it| CouncilSeat { id: key(it), address: ([127, 0, 0, 1], 1).into() }).collect(),
-        council_key: notary.group_key().0,
-    };
-    Network::new(charter).unwrap().into()
+    crate::fixture::network([0, 1, 2, 3].map(key), notary.group_key().0, vec![key(9)], key(9))
 }
 
 /// The folder of a stopped node that has a snapshot, and some blocks after it.
