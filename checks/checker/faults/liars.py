@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 from ..network import GRACE, eventually
 from ..questions import Query
+from ..stage import Stage
 from .crashes import kill_while_recovering, killed
 
 # These lie only on the council.
@@ -67,6 +68,14 @@ def lying(stage, *kinds):
     finally:
         with killed(stage, liars):
             stage.record.add("repented", nodes=[nodes[liar]["id"] for liar in liars])
+    replace_the_named(stage)
+
+
+def replace_the_named(stage: Stage) -> None:
+    """Adds just enough nodes for 2t+1 to be unnamed. With fewer, P61 forbids the receipts for repeats that the run demands."""
+    if (count := 2 * stage.network.t + 1 - len(stage.alive() - stage.named())) > 0:
+        stage.record.add("strike", how="add", count=count)
+        stage.network.add(count)
 
 
 @contextmanager
