@@ -10,7 +10,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [P50. A node whose `data` had been emptied stays down until somebody came](P50-emptied-data.md)
 - [K83. With epochs of seconds, packing may not end](K83-packing-and-short-epochs.md)
 - [K82. In a large network jobs nearly always wait for a partition under repair](K82-repairs-slow-jobs.md)
-- [KP12. With one city, a median by city reads no summary](KP12-one-city-has-no-summary.md)
 - [N4, N5, N8, N10. What nothing in a file shows](N4-N5-N8-N10-what-no-file-shows.md)
 
 ## Partly fixed
@@ -340,6 +339,8 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [FL38. Nights, partial totals and flat rows were saved wrongly](FL38-nights-totals-and-flat-rows.md)
 - [FL39. A trip was saved though its driver had said that it was a saved one](FL39-answered-trips-saved-after-all.md)
 - [JB6. A short outage made the command cancel a study that could not be asked again](JB6-study-cancels-itself.md)
+- [KP12. With one city, a median by city reads no summary](KP12-one-city-has-no-summary.md)
+- [JB7. One caller could fill the file of cities that drivers ask for](JB7-one-caller-fills-the-cities.md)
 - [KP13. With very many small batches, listing the store outlasted a request for Seat or Release](KP13-listing-outlasts-a-request.md)
 - [OP21. Before a switch, a node ran on the bare mount point of a late disk](OP21-late-disk-under-the-previous-program.md)
 - [RS15. Ordinary logarithms and rates were refused by their spelling, and two reasons were false](RS15-refused-by-their-spelling.md)
