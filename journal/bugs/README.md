@@ -10,7 +10,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [P50. A node whose `data` had been emptied stays down until somebody came](P50-emptied-data.md)
 - [K83. With epochs of seconds, packing may not end](K83-packing-and-short-epochs.md)
 - [K82. In a large network jobs nearly always wait for a partition under repair](K82-repairs-slow-jobs.md)
-- [KP12. With one city, a median by city reads no summary](KP12-one-city-has-no-summary.md)
 - [N4, N5, N8, N10. What nothing in a file shows](N4-N5-N8-N10-what-no-file-shows.md)
 
 ## Partly fixed
@@ -49,6 +48,9 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K80. A repair that erased trips lost the summary](K80-repairs-lose-the-summary.md)
 - [X3c. One lost record of an old volume left the others unprovable](X3c-old-volumes.md)
 - [FL40. Further inputs of the kinds that had been fixed were still saved wrongly](FL40-third-inputs.md)
+- [FL41. The fixes of FL36, FL38 and FL40 refused, moved or doubted real trips](FL41-fixes-that-went-too-far.md)
+- [FL42. One service was saved for all the apps of a file](FL42-one-service-for-all-apps.md)
+- [FL43. The fixes of FL41 let misreadings through again, and real trips were left out as harmless](FL43-nights-headings-and-stacks.md)
 
 ## Fixed
 
@@ -344,6 +346,8 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [FL38. Nights, partial totals and flat rows were saved wrongly](FL38-nights-totals-and-flat-rows.md)
 - [FL39. A trip was saved though its driver had said that it was a saved one](FL39-answered-trips-saved-after-all.md)
 - [JB6. A short outage made the command cancel a study that could not be asked again](JB6-study-cancels-itself.md)
+- [KP12. With one city, a median by city reads no summary](KP12-one-city-has-no-summary.md)
+- [JB7. One caller could fill the file of cities that drivers ask for](JB7-one-caller-fills-the-cities.md)
 - [KP13. With very many small batches, listing the store outlasted a request for Seat or Release](KP13-listing-outlasts-a-request.md)
 - [OP21. Before a switch, a node ran on the bare mount point of a late disk](OP21-late-disk-under-the-previous-program.md)
 - [OP22. A node did not wait when a disk of its own was emptied under it](OP22-own-disk-emptied.md)
@@ -351,6 +355,9 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [OP25. At its first start, a node replaced the first release's blocks that it could not read](OP25-unread-blocks-of-an-earlier-release.md)
 - [RS15. Ordinary logarithms and rates were refused by their spelling, and two reasons were false](RS15-refused-by-their-spelling.md)
 - [RS16. D7b's fix made studies within the limits too large, and reviewers could sign for those](RS16-audits-outgrew-a-round.md)
+- [RS17. `approve` signed for jobs that their home would refuse](RS17-signatures-for-doomed-jobs.md)
+- [RS18. Answers that OP1 had spoilt were shown and verified as exact](RS18-misdated-answers-verified.md)
+- [RS19. A ranking, a fit's cells and a study's words misled, and a key was refused](RS19-ranks-cells-and-bands.md)
 - [A node overwrote a live hint with dead addresses](hints-overwritten.md)
 - [Seventeen promises were weakened between bc11aa1 and 49f3c0c](promises-weakened-in-the-second-release.md)
 - [A handoff, and all newer jobs, stood still after two senders had restarted](restarted-senders-stall-a-handoff.md)
