@@ -55,6 +55,10 @@ The last difference was not traced. By design:
 | 31 nodes, all on the council, with uplinks of 10 Mbit/s and 60 ms each way through a TUN device | two terms of 75 s turned in 176 s. Meanwhile 39 uploads took 1.0 to 4.1 s. With ten nodes killed, twelve took 1.0 to 4.5 s |
 | The same, tried first beside a build, seven simulations and other networks on those cores | **no term turned in 283 s,** an upload had no receipt in 60, and a last `status` gave no state. Its logs were not kept, so that it was only the load is a guess |
 
+A later run of 31 at 10 Mbit/s, with under two cores for all, was watched through `status`. Blocks came throughout. By the positions, two resharings had all their records and ran out of time, and the third seated its term, after 115 s and
+250 s of processor time in all. That third took about 110, or 3.5 a node. With one core for all, no term had turned 125 s after the roll call, when the run was stopped, and the log still grew.
+A resharing has 9 s at first, and each doubling repeats the work. So starved cores would explain that run. Nothing was changed, so by that figure 31 nodes that share under a core cannot finish even in the longest time, 144 s.
+
 Ten nodes with a council of seven and uplinks of 20 Mbit/s, side by side with 49f3c0c's release build:
 
 | | 49f3c0c | After |
