@@ -353,6 +353,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [OP22. A node did not wait when a disk of its own was emptied under it](OP22-own-disk-emptied.md)
 - [OP23, OP24. An earlier program judged what this one should have](OP23-OP24-earlier-programs.md)
 - [OP25. At its first start, a node replaced the first release's blocks that it could not read](OP25-unread-blocks-of-an-earlier-release.md)
+- [OP26. A node started on a `data` that had only empty folders left](OP26-only-folders-left.md)
 - [RS15. Ordinary logarithms and rates were refused by their spelling, and two reasons were false](RS15-refused-by-their-spelling.md)
 - [RS16. D7b's fix made studies within the limits too large, and reviewers could sign for those](RS16-audits-outgrew-a-round.md)
 - [RS17. `approve` signed for jobs that their home would refuse](RS17-signatures-for-doomed-jobs.md)

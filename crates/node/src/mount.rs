@@ -17,6 +17,8 @@ use crate::{Folder, NodeError, blocking};
 
 const MARK: &str = "data-is-mounted";
 const EMPTIED: &str = "data-was-emptied";
+/// In a `data` that the node has taken for its own though it was empty.
+const AFRESH: &str = "begun-afresh";
 const LOOK: Duration = Duration::from_secs(1);
 /// The longest by which a kernel dates files.
 const CLOCK_TICK: Duration = Duration::from_millis(10);
@@ -39,8 +41,8 @@ impl Folder {
         self.check_owner()?;
         let node = Dir::open(self.path())?;
         let data = node.make_folder("data")?;
-        if node.has("charter")? && has_run(&node)? {
-            data.make_folder("log")?;
+        if (node.has("charter")? || data.has("log")?) && has_run(&node)? {
+            begin(&node, &data)?;
         }
         mark(&node, &data)
     }
@@ -92,8 +94,30 @@ fn examine(node: &Dir) -> Result<Data, FileError> {
         () if is_owned(&data)? => Data::Ready,
         () if !data.has("log")? && !data.has(SEATS)? && has_run(node)? => Data::Empty,
         () if node.has(EMPTIED)? => Data::Emptied,
+        () if is_hollow(node, &data)? => Data::Empty,
         () => Data::Ready,
     })
+}
+
+/// Whether a node that has run has no file of its own in `data`. Some ways of moving files leave their folders behind.
+fn is_hollow(node: &Dir, data: &Dir) -> Result<bool, FileError> {
+    Ok(has_run(node)? && !(is_owned(data)? || data.has(AFRESH)? || has_files(data, "log")? || has_files(data, SEATS)?))
+}
+
+fn has_files(above: &Dir, name: &str) -> Result<bool, FileError> {
+    let Some(folder) = above.folder(name)? else { return Ok(false) };
+    for entry in folder.list()? {
+        if !entry.is_folder || has_files(&folder, &entry.name)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Leaves enough in `data` that no later start takes it for empty.
+fn begin(node: &Dir, data: &Dir) -> Result<(), FileError> {
+    data.make_folder("log")?;
+    if is_hollow(node, data)? { data.create(AFRESH, &[]) } else { Ok(()) }
 }
 
 pub(crate) fn has_run(node: &Dir) -> Result<bool, FileError> {
@@ -112,7 +136,7 @@ pub(crate) async fn await_data(folder: &Folder) -> Result<(), FileError> {
     }
     folder.check_owner()?;
     // Or a start that fails after this would leave an empty folder for the next to wait at.
-    folder.data_dir()?.make_folder("log")?;
+    begin(node, folder.data_dir()?)?;
     mark(node, folder.data_dir()?)
 }
 
@@ -122,7 +146,7 @@ pub(crate) fn accept_remade(folder: &Folder) -> Result<(), FileError> {
     let born = |name| data.path().join(name).metadata().and_then(|it| it.created()).ok();
     let gap = born(".").zip(born("council")).and_then(|(outer, inner)| inner.duration_since(outer).ok());
     let is_remade = folder.data_dir()?.is_displaced() && gap.is_some_and(|gap| gap <= CLOCK_TICK);
-    if is_remade && examine(folder.dir()?)? == Data::Empty { data.make_folder("log").map(drop) } else { Ok(()) }
+    if is_remade && examine(folder.dir()?)? == Data::Empty { begin(folder.dir()?, &data) } else { Ok(()) }
 }
 
 /// What a running node has seen in `data`.
@@ -205,6 +229,17 @@ mod tests {
         folder.dir().unwrap().remove_folder("data").unwrap();
         waiting.await.unwrap();
         assert_eq!(examine(folder.dir().unwrap()).unwrap(), Data::Ready);
+    }
+
+    #[test]
+    fn folders_whose_files_have_all_been_moved_away_may_be_waiting_for_a_disk_too() {
+        let (_scratch, folder) = node_that_has_run();
+        let (node, data) = (folder.dir().unwrap(), folder.data_dir().unwrap());
+        data.make_folder("log").unwrap();
+        let seat = data.make_folder(SEATS).unwrap().make_folder("0").unwrap();
+        assert_eq!(examine(node).unwrap(), Data::Empty);
+        seat.create("key", &[1]).unwrap();
+        assert_eq!(examine(node).unwrap(), Data::Ready, "an earlier release leaves no owner's mark");
     }
 
     #[cfg(target_os = "linux")]
