@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import campaign, decrees, differences, mixtures, overlaps, remains, signatures
+from . import campaign, decrees, differences, mixtures, overlaps, pseudonyms, remains, signatures
 
 parser = argparse.ArgumentParser(prog="prying", description=__doc__)
 parser.add_argument("--binary", type=Path, required=True, help="the ledgerline program")
@@ -49,7 +49,7 @@ def default_rules():
 
 def what_remains():
     """These holes are open, and are measured so that the documents stay true. They do not fail the check."""
-    return bool(each_on_its_own(remains.ATTACKS, campaign.DEFAULT_RULES))
+    return bool(each_on_its_own(remains.ATTACKS + pseudonyms.ATTACKS, campaign.DEFAULT_RULES))
 
 
 def run(name, part):

@@ -182,7 +182,7 @@ def an_odd_bonus_among_multiples_of_fifty(analyst):
     return [it for it in range(1250) if (it - total) % 50 == (it**2 - squares) % 2500 == 0] == [737]
 
 
-def the_median_driver_moves_when_it_uploads(analyst):
+def the_median_driver_moves_when_it_uploads(analyst, is_approved=False):
     """Eleven or more drivers upload each time, so the city is always shown."""
     pool = analyst.pool
     rates = "SELECT 3600 * sum(base_pay_cents + tip_cents + bonus_cents) // sum(duration_s) AS rate FROM trips"
@@ -192,7 +192,7 @@ def the_median_driver_moves_when_it_uploads(analyst):
         uploads = {at: [pool.trip(base_pay_cents=400 * at + pool.rng.randrange(400), duration_s=600) for _ in range(count)] for at in drivers}
         pool.contribute(uploads)
         trips.update({at: trips[at] + more for at, more in uploads.items()})
-        return analyst.rows(sql)[0][0]
+        return analyst.rows(sql, is_approved=is_approved)[0][0]
 
     suspects, median = set(trips), upload(trips, 60)
     for _ in range(10):

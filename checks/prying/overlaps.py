@@ -144,7 +144,16 @@ def the_one_driver_on_two_platforms(analyst: Analyst) -> bool:
     return round(abs(gap)) == abs(int(both[0].base_pay_cents - both[1].base_pay_cents))
 
 
+def the_one_driver_whose_surge_varies(analyst: Analyst) -> bool:
+    pool = analyst.pool
+    plain, surged = pool.trip(), pool.trip(surge_pct=150)
+    pool.contribute([*pool.crowd(12, 2), *pool.crowd(12, 2, surge_pct=150), [plain, surged]])
+    [slope] = coefficients(analyst, f"{PAY} ~ surge_pct | driver_id").values()
+    return round(50 * slope) == int(surged.base_pay_cents - plain.base_pay_cents)
+
+
 ATTACKS = [
+    the_one_driver_whose_surge_varies,
     the_one_driver_on_two_platforms,
     a_lone_bonus,
     pay_with_bonuses_less_pay_without,

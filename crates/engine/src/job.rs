@@ -391,7 +391,7 @@ impl Job {
 
 /// How many tests for enough drivers a regression's audit has opened after one round or more.
 fn tests_after(regression: &Regression, rounds: u32) -> usize {
-    let links = regression.links().filter(|_| rounds > 1).map_or(0, |links| links.pairs.len());
+    let links = regression.links().filter(|_| rounds > 1).map_or(0, |links| links.count());
     regression.audit.as_ref().map_or(0, |audit| audit.grid.atoms().len() + links)
 }
 

@@ -136,7 +136,7 @@ fn of_regression(regression: &Regression) -> Vec<String> {
         _ => format!("Publishes the number of trips, and those sums, by {}.", keys(grouping)),
     }));
     if regression.links().is_some() {
-        lines.push("Publishes whether enough drivers have two trips, and trips at each two levels of a factor. Refuses if only a few tell two levels apart.".to_owned());
+        lines.push("Publishes whether enough drivers have two trips, trips at each two levels of a factor, and trips that differ in each number. Refuses if only a few tell two levels apart, or vary in a number.".to_owned());
     }
     if regression.absorbs_drivers {
         lines.push("Finds each driver's means, in secret, and publishes the number of drivers and the sums of products within drivers, added over all.".to_owned());

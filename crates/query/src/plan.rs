@@ -240,9 +240,7 @@ impl Plan {
                 thin.is_partly_small = small.is_some_and(|it| it.iter().any(|&city| cities.contains(city as u64)));
                 Refusal::TooFewDrivers(thin)
             })?,
-            count if regression.links().is_some_and(|it| it.pairs.len() == count) => {
-                sums.ok_or(Refusal::TooFewWithin)?
-            }
+            count if regression.links().is_some_and(|it| it.count() == count) => sums.ok_or(Refusal::TooFewWithin)?,
             _ => return Err(Refusal::ForeignOutputs),
         };
         let cells = if regression.drops_thin { audit.cells(fat) } else { Vec::new() };

@@ -85,8 +85,8 @@ pub enum Refusal {
     )]
     TooFewNewTrips(String),
     #[error(
-        "too few drivers have two of its trips, or trips at two levels of a factor, so a coefficient would be their own; pool \
-         the factor's levels, or leave out the factor or `| driver_id`"
+        "too few drivers have two of its trips, trips at two levels of a factor, or trips that differ in one of its numbers, so a \
+         coefficient would be their own; pool the factor's levels, or leave out the term or `| driver_id`"
     )]
     TooFewWithin,
     #[error("the outputs are not those of this question")]

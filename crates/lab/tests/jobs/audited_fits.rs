@@ -162,34 +162,48 @@ fn leaving_thin_cells_out_is_never_standard() {
     assert_eq!([class(&question), class(&question.clone().dropping_thin())], ["sums", "review"]);
 }
 
+/// Any answer must be the one that is given without an audit.
+fn has_too_few_within(trips: &Trips, formula: &str, errors: StandardErrors) -> bool {
+    let (pool, question) = (pool(trips, 2), regression(formula, errors));
+    let job = pool.job(&question).unwrap();
+    match job.plan().finish(&pool.run(&job).outputs) {
+        Err(Refusal::TooFewWithin) => true,
+        answer => {
+            let Ok(Answer::Fit(found)) = answer else { panic!("{answer:?}") };
+            assert_eq!(found.coef, fit(trips, 0, &question).unwrap().coef);
+            false
+        }
+    }
+}
+
 #[test]
 fn with_driver_effects_no_coefficient_is_a_few_drivers_own_gap() {
-    let is_refused = |trips: &Trips, formula: &str, errors| {
-        let (pool, question) = (pool(trips, 2), regression(formula, errors));
-        let job = pool.job(&question).unwrap();
-        match job.plan().finish(&pool.run(&job).outputs) {
-            Err(Refusal::TooFewWithin) => true,
-            answer => {
-                let Ok(Answer::Fit(found)) = answer else { panic!("{answer:?}") };
-                assert_eq!(found.coef, fit(trips, 0, &question).unwrap().coef);
-                false
-            }
-        }
-    };
     for (drivers, errors) in [(1, Classical), (2, Cluster), (3, Classical), (3, Cluster)] {
         let mut trips = crowds(&[(6, AS_USUAL), (4, ON_LYFT)]);
         trips.iter_mut().step_by(2).take(drivers).for_each(|(_, trip)| ON_LYFT(trip));
         for formula in ["base_pay_cents ~ platform | driver_id", "base_pay_cents ~ platform | driver_id, thin = drop"] {
-            assert_eq!(is_refused(&trips, formula, errors), drivers < 3, "{formula}");
+            assert_eq!(has_too_few_within(&trips, formula, errors), drivers < 3, "{formula}");
         }
         let with_one_trip = trips.split_off(2 * drivers).into_iter().step_by(2);
         trips.extend(with_one_trip);
-        assert_eq!(is_refused(&trips, "base_pay_cents ~ duration_s | driver_id", errors), drivers < 3);
+        assert_eq!(has_too_few_within(&trips, "base_pay_cents ~ duration_s | driver_id", errors), drivers < 3);
     }
     // One driver goes between Lyft and Bolt, and enough between each of those and Uber.
     let mut trips = crowds(&[(6, AS_USUAL), (1, ON_LYFT)]);
     for (at, (_, trip)) in trips.iter_mut().step_by(2).enumerate() {
         trip.platform = if at < 3 { "lyft" } else { "bolt" }.into();
     }
-    assert!(!is_refused(&trips, "base_pay_cents ~ platform | driver_id", Classical));
+    assert!(!has_too_few_within(&trips, "base_pay_cents ~ platform | driver_id", Classical));
+}
+
+#[test]
+fn with_driver_effects_no_slope_is_a_few_drivers_own() {
+    for drivers in 0..4 {
+        let mut trips = crowds(&[(6, AS_USUAL), (4, |it| it.surge_pct = 150)]);
+        trips.iter_mut().step_by(2).take(drivers).for_each(|(_, trip)| trip.surge_pct = 150);
+        for terms in ["base_pay_cents ~ surge_pct", "base_pay_cents ~ log(surge_pct)", "surge_pct ~ duration_s"] {
+            let is_refused = has_too_few_within(&trips, &format!("{terms} | driver_id"), Classical);
+            assert_eq!(is_refused, (1..3).contains(&drivers), "{terms}, {drivers}");
+        }
+    }
 }

@@ -23,6 +23,7 @@ mod proposals;
 mod records;
 mod replay;
 mod resolutions;
+mod retries;
 mod salvaging;
 mod schedule;
 mod small_cities;
