@@ -35,7 +35,8 @@ def each_drivers_average_in_a_small_pool(analyst: Analyst) -> bool:
     """Some of twenty drivers send fifty trips for each edition."""
     pool, levels = analyst.pool, [0.5 + at / 20 for at in range(20)]
     trips: list[list[Trip]] = [[] for _ in levels]
-    blocks, before = [], 0
+    blocks: list[tuple[list[int], float]] = []
+    before = 0
     while len(blocks) < 50:
         uploads = {at: paid(analyst, 50, levels[at]) for at in pool.rng.sample(range(20), 15)}
         pool.contribute(uploads)
@@ -73,7 +74,8 @@ def the_platform_of_a_large_upload(analyst: Analyst) -> bool:
 
 def who_drives_for_a_rare_platform(analyst: Analyst) -> bool:
     """Its count is refused as soon as it has a trip. The others have uploaded before, and had none."""
-    pool, refused = analyst.pool, []
+    pool = analyst.pool
+    refused: list[bool] = []
     for newcomer in [pool.trip(), pool.trip(), pool.trip(platform=SMALL)]:
         pool.contribute(dict(enumerate(pool.crowd())) | {f"newcomer-{len(refused)}": [newcomer]})
         try:

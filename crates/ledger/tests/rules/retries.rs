@@ -135,6 +135,5 @@ fn every_try_of_a_job_reads_the_same_trips_and_no_loss_makes_an_old_upload_new()
         retried += walk.retried.len();
         ended += walk.postponed_and_never_retried();
     }
-    println!("{retried} postponed jobs ran again, and {ended} were refused first");
-    assert!(retried >= 20 && ended >= 5);
+    assert!(retried >= 20 && ended >= 5, "{retried} postponed jobs ran again, and {ended} were refused first");
 }
