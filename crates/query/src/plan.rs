@@ -243,7 +243,7 @@ impl Plan {
             count if regression.links().is_some_and(|it| it.count() == count) => sums.ok_or(Refusal::TooFewWithin)?,
             _ => return Err(Refusal::ForeignOutputs),
         };
-        let cells = if regression.drops_thin { audit.cells(fat) } else { Vec::new() };
+        let cells = if regression.drops_thin { self.wording.within(&audit.cells(fat)) } else { Vec::new() };
         Ok(Fit { cells, ..regression.finish(sums, regression.absorbs_drivers)? })
     }
 }

@@ -7,6 +7,8 @@ use ledgerline_query::{Answer, Rows, Value};
 use super::Caveats;
 
 const MOST_LISTED: usize = 12;
+const MISDATED: &str = "Do not rely on this answer. The release that gave it could misdate the trips that were saved before \
+                        the network's first upgrade, so saved_at may have chosen the wrong ones. Ask again.";
 
 /// A table's titles and its rows, with the N of each figure that has one. What is withheld says so.
 pub fn printed_table(table: &Rows) -> (Vec<String>, Vec<Vec<String>>) {
@@ -46,6 +48,9 @@ impl Caveats {
         if self.interim {
             notes.push(format!("This is an interim answer: it has no trip saved after version {}.", self.version));
         }
+        if self.may_be_misdated {
+            notes.push(MISDATED.into());
+        }
         if let Answer::Rows(table) = answer {
             notes.extend(self.on_withholding(table));
         }
@@ -76,6 +81,11 @@ impl Caveats {
             "" => "The answer is withheld: a small city is shown only in weekly editions.".into(),
             _ => format!("Withheld, since a small city is shown only in weekly editions: {names}."),
         }));
+        let unranked = listed(&Vec::from_iter(&table.withheld_unranked));
+        notes
+            .extend(unranked.map(|names| {
+                format!("These rows may belong in the answer, but what ranks them is withheld: {names}.")
+            }));
         if table.withheld_partly_small {
             notes.push("Trips in small cities made no driver count here.".into());
         }

@@ -12,11 +12,22 @@ impl State {
     pub fn saved_on(&self, days: Days, version: Position) -> impl Fn(Position) -> bool {
         let dating = &self.extension.third.dating;
         let corrections = dating.corrections(version);
+        let redated = if self.rules_at(version) < Rules(3) { &[][..] } else { &self.extension.third.redated };
         move |batch| {
-            let noted = self.jobs.intake().day(batch);
+            let redated = redated.iter().find(|(positions, _)| positions.contains(&batch));
+            let noted = redated.map_or_else(|| self.jobs.intake().day(batch), |&(_, day)| day);
             let correction = corrections.iter().find(|it| it.positions().contains(&batch));
             (days.first..days.end).contains(&correction.map_or(noted, |it| dating.true_day(it, batch, noted)))
         }
+    }
+
+    /// Whether the answer at a position may have read other trips than those of its days. Under rules 2 a node could give the
+    /// first release's batches any day up to that of the switch, and nothing records which.
+    pub fn may_have_misdated(&self, days: Days, answered: Position) -> bool {
+        let Some(&(Rules::FIRST, switch)) = self.extension.ended.first() else { return false };
+        let day = self.jobs.intake().day(Position(switch.0 - 1));
+        let takes_all_or_none = days.first == 0 && day < days.end || day < days.first;
+        self.rules_at(answered) == Rules(2) && !takes_all_or_none
     }
 
     /// When the last common edition was made, in Unix time. Earlier rules kept only the log's clock.
