@@ -66,3 +66,15 @@ That job has three rounds. In three of 15 such runs with handoffs it took longer
 `a_job_outlives_its_whole_home_and_the_other_partition_goes_on` still demands the former. No test aims at the 20 s.
 
 **Cost.** Up to one transfer a round during a handoff, of an element for each figure, or of a study's audit so far. A new home waits up to 3 s for the last. Tasks are named by the rules, so no earlier release meets this one.
+
+## A restarted home asked for all earlier rounds at once
+
+**Found by** `make check-liars-crashes`, once, on saturated cores. After most nodes had restarted, one began over 50 rounds in a second. No round ended for five minutes, and repairs failed for longer. That they starved for this is inferred from the timing.
+
+**Cause.** The home ordered each logged round's totals without waiting. A job that is budgeted as one round ran as twelve, and each worked its rows out afresh.
+
+**Fix.** It asks for a round when it has concluded the one before (`node/src/jobs/replay.rs`), and never for one on which no ranks depend.
+
+**Test.** `a_job_outlives_its_whole_home_and_the_other_partition_goes_on` now demands that order too. The check takes 40 minutes, and was not run again.
+
+**Cost.** A lone restarted member fetches its fellows' totals one after another, and so catches up later.

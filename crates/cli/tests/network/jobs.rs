@@ -152,12 +152,20 @@ fn a_job_outlives_its_whole_home_and_the_other_partition_goes_on() {
     let job = question.begin(&network);
     let home = onlooker.await_milestones(2);
     network.kill(&members[home]);
+    let times = |message, round: u32| {
+        let lines = logged(&network, members[home].clone(), message).into_iter().filter(|it| it["round"] == round);
+        BTreeSet::from_iter(lines.map(|it| it["timestamp"].as_str().unwrap().to_owned()))
+    };
+    let steps = || [times("a round is over", 0), times("summing a round", 1)];
+    let before = steps();
     network.restart();
     question.check(&network, &job, &rows);
 
     let others = members[1 - home].iter().copied();
     assert_eq!(logged(&network, others, "summing a round").iter().filter(|it| it["round"] == 0).count(), 4);
     assert!(logged(&network, members[home].clone(), "a round is over").iter().any(|it| it["is_new"] == false));
+    let [concluded, next] = [0, 1].map(|step| steps()[step].difference(&before[step]).next().unwrap().clone());
+    assert!(concluded < next, "the earlier rounds were all summed again at once");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //! end post the outcome.
 //!
 //! What a round opens goes in the log too. A new home, or a restarted member, takes up the log's last round at once. Unless
-//! it is handed the [ranks](super::ranks) for that, it gets the earlier rounds' totals again, and concludes those again.
+//! it is handed the [ranks](super::ranks) for that, it [gets the earlier rounds' totals](super::replay), and concludes those again.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -17,9 +17,8 @@ use ledgerline_engine::{Conclusion, Progress};
 use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Opening, Outcome, PartitionId, Rejection, Rules};
 use ledgerline_query::{Outputs, Plan, Refusal, Sums};
 use ledgerline_sharing::Shares;
-use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::attic::Stowed;
 use super::ballot::Ballot;
@@ -27,6 +26,7 @@ use super::collector::Collector;
 use super::masks::Supply;
 use super::post::Post;
 use super::ranks::Ranks;
+use super::replay::Replay;
 use super::shelf::{HELD_FOR_A_MASK, Shelf};
 use super::slot::Slot;
 use super::stock::Stock;
@@ -39,8 +39,6 @@ use crate::tasks::Pace;
 const POSTING_TURN: Duration = Duration::from_millis(500);
 /// How soon a member looks again whether its disk takes the log.
 const FOR_THE_DISK: Duration = Duration::from_secs(1);
-/// How long the log may gain no round before a member goes for the rounds that it had no need of.
-const STANDSTILL: Duration = Duration::from_secs(20);
 /// What a log entry has room for, beside its signatures.
 const MOST_OUTPUT_BYTES: usize = ledgerline_council::MAX_ENTRY_BYTES - (16 << 10);
 
@@ -156,9 +154,9 @@ enum Sequel {
 impl Home {
     /// Returns the last round's number, and its outputs.
     async fn compute(self: &Arc<Self>, tree: &Tree, tasks: &mut JoinSet<()>) -> (u32, Result<Outputs, Refusal>) {
-        let footing = self.ranks.resume().await;
-        let (alarm, has_stalled) = watch::channel(false);
-        tasks.spawn(self.clone().until_standstill().map(move |()| _ = alarm.send(true)));
+        let spared = self.ranks.resume().await;
+        let replay = Replay::new(self.work.last_logged());
+        tasks.spawn(replay.clone().run(self.work.clone(), spared));
         let (mut round, progress) = self.work.next_logged(0).await;
         let mut sequel = Sequel::Round(progress, None);
         loop {
@@ -182,8 +180,7 @@ impl Home {
                 return (round, Err(refusal.clone()));
             }
             let order = Order { job: self.work.id, round, after, again: false };
-            let is_needed = if round < footing { has_stalled.clone() } else { watch::channel(true).1 };
-            let part = self.clone().round(tree.clone(), leg, order, is_needed, conclusion.clone());
+            let part = self.clone().round(tree.clone(), leg, order, replay.clone(), conclusion.clone());
             tasks.spawn(self.work.clone().while_needed(round, part));
             (round, sequel) = tokio::select! {
                 biased;
@@ -192,11 +189,6 @@ impl Home {
                 () = supervise(tasks) => unreachable!("it only panics"),
             };
         }
-    }
-
-    /// Too few may hold the ranks that this member was handed, and the others may be unable to get theirs without it.
-    async fn until_standstill(self: Arc<Self>) {
-        while timeout(STANDSTILL, self.work.until_logged(self.work.last_logged() + 1)).await.is_ok() {}
     }
 
     async fn sequel(&self, round: u32, conclusion: &Slot<Conclusion>) -> Sequel {
@@ -215,7 +207,7 @@ impl Home {
         tree: Tree,
         leg: Arc<Leg>,
         order: Order,
-        is_needed: watch::Receiver<bool>,
+        replay: Arc<Replay>,
         conclusion: Arc<Slot<Conclusion>>,
     ) {
         let (work, committee, place, round) = (&self.work, &self.ballot.committee, self.ballot.seat, leg.number);
@@ -231,7 +223,7 @@ impl Home {
             leg: leg.clone(),
             order,
             pace,
-            is_needed,
+            is_needed: replay.is_needed(round),
         };
         let previous = (leg.round.kept() > 0).then(|| self.ranks.before(round));
         let totals = collector.start(branches.clone(), &mut tasks);
@@ -253,6 +245,7 @@ impl Home {
                 conclusion.first().await;
                 masks.clear();
                 tracing::info!(job = ?work.id.0, round, is_new, ?summed, concluded = ?(began.elapsed() - summed), "a round is over");
+                replay.end(round);
             };
             tokio::join!(conclusion.fill(work, running, pace, || program.remake_inputs()), over)
         };

@@ -27,6 +27,7 @@ mod pressure;
 mod rack;
 mod ranks;
 mod readiness;
+mod replay;
 mod scattered;
 mod shelf;
 mod slices;

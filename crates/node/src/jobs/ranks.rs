@@ -4,6 +4,7 @@
 //! of the version, so any sharing of it will do. Nothing depends on it: without one, the earlier rounds are concluded again.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -46,8 +47,8 @@ impl Ranks {
         lock(&self.conclusions).entry(round).or_insert_with(Slot::new).clone()
     }
 
-    /// Lets go of the conclusions that the log lacks, and returns the last round that it can conclude without those before.
-    pub async fn resume(&self) -> u32 {
+    /// Lets go of the conclusions that the log lacks, and returns the rounds that its latest ranks spare it.
+    pub async fn resume(&self) -> Range<u32> {
         let (Post { work, partition, tenure, .. }, mut handed) = (&*self.post, self.handed.subscribe());
         let logged = work.last_logged();
         lock(&self.conclusions).retain(|&following, _| following <= logged);
@@ -61,7 +62,8 @@ impl Ranks {
             () = work.node.replica().until(is_alone) => {}
             () = sleep(LAST_CALL) => {}
         }
-        self.footing()
+        let origin = self.legs().into_iter().rfind(|leg| leg.round.kept() == 0).map_or(0, |leg| leg.number);
+        origin..self.footing()
     }
 
     /// Takes ranks from the home's earlier committees and gives them to its later ones. It never ends.
