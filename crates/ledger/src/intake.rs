@@ -44,12 +44,12 @@ impl DailyIntake {
         self.0 = earlier.into_iter().chain(later).collect();
     }
 
-    /// The runs whose day is out of order between their neighbours', each with the day that it was saved on or after. The last run's
-    /// neighbour is the date given. Where two in a row are so, either may be the right one, and both are left out.
+    /// Each run whose day is still to come at some date, while its neighbours' have come and are in order, with the day that it was saved
+    /// on or after. Any other may be right. If several in a row are still to come, it may be that date which is wrong.
     pub(crate) fn misdated(&self, unix_ms: u64, next: Position) -> Vec<(Range<Position>, u32)> {
-        let days = Vec::from_iter(self.0.iter().map(|run| run.day).chain([(unix_ms / DAY_MS) as u32]));
-        let is_astray = |at: usize| matches!(days.get(at.wrapping_sub(1)..at + 2), Some(&[before, day, after]) if before <= after && !(before..=after).contains(&day));
-        let alone = (1..self.0.len()).filter(|&at| is_astray(at) && !is_astray(at - 1) && !is_astray(at + 1));
+        let today = (unix_ms / DAY_MS) as u32;
+        let days = Vec::from_iter(self.0.iter().map(|run| run.day).chain([today]));
+        let alone = (1..self.0.len()).filter(|&at| days[at] > today && (days[at - 1]..=today).contains(&days[at + 1]));
         alone.map(|at| (self.0[at].first..self.0.get(at + 1).map_or(next, |run| run.first), days[at - 1])).collect()
     }
 

@@ -160,11 +160,11 @@ fn dated_after_a_switch(days: &[i64], day: i64) -> Vec<i64> {
 }
 
 #[test]
-fn the_switch_mends_a_day_that_rules_2_noted_out_of_order_unless_its_neighbour_may_be_the_wrong_one() {
-    assert_eq!(dated_after_a_switch(&[0, 40, 0, 1], 50), [0, 0, 0, 1]);
-    assert_eq!(dated_after_a_switch(&[-1, 0, -40, 0], 1), [-1, 0, 0, 0]);
+fn the_switch_mends_a_lone_day_of_rules_2_that_is_still_to_come_and_none_that_may_be_right() {
+    assert_eq!(dated_after_a_switch(&[0, 40, 0, 1], 5), [0, 0, 0, 1]);
+    assert_eq!(dated_after_a_switch(&[0, 40, 41, 2, 42, 43], 5)[3], 2);
     assert_eq!(dated_after_a_switch(&[0, 40], 0), [0, 0]);
-    for kept in [&[0, 3, 50][..], &[0, 10, 5, 12], &[0, 1, 0, 1]] {
+    for kept in [&[0, 3, 50][..], &[0, 10, 5, 12], &[0, 1, 0, 1], &[0, 3, 1, 2, 4]] {
         assert_eq!(dated_after_a_switch(kept, 50), kept);
     }
 }
