@@ -17,4 +17,7 @@ The page stops if the committee keeps an upload that it does not know.
 **Tests.** `an_upload_that_waits_while_its_whole_partition_is_given_up_is_drafted_again` in `network/exclusions.rs`; `uploads_are_numbered_afresh_only_from_the_loss_of_every_batch` in the ledger's `exclusions.rs`; and
 "a page stops if the number of a withdrawn upload has gone to another" in `web/test/resending.test.ts`.
 
-**Cost.** None to speak of.
+**After a split.** A later reading of the code found that the upper half of a split, which has a new id, forgot the loss. A client that slept through both could then have its old upload taken. That was shown only in the ledger's rules.
+The state has no lineage, so a partition that has once lost everything now goes by the losses of all earlier partitions too. The test is `both_halves_of_a_split_remember_that_the_whole_numbered_its_uploads_afresh`.
+
+**Cost.** In such a partition, another's loss can make uploads that are on their way be drafted again.

@@ -292,10 +292,10 @@ impl Exclusions {
         }
     }
 
-    /// When the last of a partition's first so many batches was given up.
+    /// A position by which a partition's first so many batches had been given up. It may have been split from any earlier partition since.
     pub(crate) fn last_loss_among(&self, id: PartitionId, batches: u64) -> Option<Position> {
         let first = Ranges::from(0..batches);
-        self.losses.iter().rfind(|(_, partition, lost)| *partition == id && lost.meets(&first)).map(|loss| loss.0)
+        self.losses.iter().rfind(|(_, partition, lost)| *partition <= id && lost.meets(&first)).map(|loss| loss.0)
     }
 
     pub(crate) fn changed(&self) -> Position {

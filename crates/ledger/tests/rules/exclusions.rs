@@ -499,6 +499,17 @@ fn uploads_are_numbered_afresh_only_from_the_loss_of_every_batch() {
 }
 
 #[test]
+fn both_halves_of_a_split_remember_that_the_whole_numbered_its_uploads_afresh() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..9, ALL);
+    lose(&mut log, ALL, (0..1).into());
+    let loss = give_up(&mut log, 0..1).unwrap();
+    assert_eq!(log.epochs([0..9, 0..9, 0..9]), [1, 1, 2]);
+    assert!((0..9).any(|who| log.state.partition_of(&driver(who)).unwrap().id != FIRST));
+    assert_eq!(Vec::from_iter((0..9).map(|who| log.state.numbered_since(&driver(who)))), [loss; 9]);
+}
+
+#[test]
 fn an_edition_is_not_reprinted_after_a_loss() {
     let mut log = Log::founded(4, 3);
     log.save(0..1, ALL);

@@ -30,7 +30,8 @@ impl Log {
     pub fn hand_over_the_drawn(&mut self, seats: &[u8]) {
         for partition in Vec::from_iter(self.state.partitions().filter(|it| it.incoming().is_some()).cloned()) {
             let (id, tenure) = (partition.id, partition.incoming().unwrap().tenure);
-            (0..partition.extent.batches).for_each(|batch| self.carry_in(id, tenure, batch, seats));
+            let kept = (0..partition.extent.batches).filter(|&batch| !partition.lost.contains(batch));
+            kept.for_each(|batch| self.carry_in(id, tenure, batch, seats));
             for stride in [Stride::Seat, Stride::Release(partition.tenure)] {
                 self.apply(&self.handover_in(id, tenure, stride, seats)).unwrap();
             }
