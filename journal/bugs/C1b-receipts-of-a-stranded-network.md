@@ -21,4 +21,7 @@ The log's rules are unchanged.
 
 **Tests.** `a_committee_whose_draw_no_pledger_has_seen_gives_no_receipt_that_a_decree_drops` in `network/decrees.rs`, and the one before it for the way out. The ledger's expected failure stays.
 
+**A fault test that it failed.** `with_too_few_holders_contributions_go_on_and_jobs_wait_until_one_more_is_back` killed three of the only committee, and demanded just the receipt that a decree can drop. P17 lets work wait there, and P102 lets no receipt be lost.
+It now has two partitions, with the same steps and assertions. The test before it has the old network and fault, and demands the receipt once one member is back.
+
 **Cost.** While 2t+1 members of every committee are away, uploads wait, as jobs did already.

@@ -140,9 +140,27 @@ fn a_committee_below_its_quorum_is_replaced_and_rescued() {
     books.check_version(&network, version);
 }
 
+/// No other committee can keep the draw of a new one from a decree.
+#[test]
+fn with_too_few_holders_of_the_only_partition_all_work_waits_until_one_more_is_back() {
+    let (network, mut books) = apart_from_the_council(4..11, 300);
+    let old = network.members(0);
+    network.kill(&old[..3]);
+    std::thread::scope(|scope| {
+        let loading = scope.spawn(|| books.load(&network, 300));
+        eventually("others are drawn", || !network.status()["partitions"][0]["incoming"].is_null());
+        let late = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "3s"]);
+        assert!(matches!(late.code, Some(3 | 4)) && !loading.is_finished(), "{late:#?}");
+        network.local("start", &old[0].to_string()).ok();
+    });
+    books.check(&network);
+    await_no_handoff(&network);
+}
+
+/// Nine founders make two partitions.
 #[test]
 fn with_too_few_holders_contributions_go_on_and_jobs_wait_until_one_more_is_back() {
-    let (network, mut books) = apart_from_the_council(4..11, 300);
+    let (network, mut books) = apart_from_the_council(9..20, 300);
     let old = network.members(0);
     network.kill(&old[..3]);
     books.load(&network, 300);
