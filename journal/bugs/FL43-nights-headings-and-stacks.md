@@ -19,6 +19,8 @@
 **Test.** The cases of `crates/trips/tests/exports/tables.json` from "a row of averages", `web/test/corrections.test.ts` and `network/notes.rs`.
 FL41 had added a row to the input of "nights that have their own dates". The former input is back beside it.
 
+**Wrong guess.** Any trip within 8 hours of the evening below it was taken to show that nights have their own dates, so a run at 5 AM hid a night. A test of this fix found that. It now takes 2 hours, and days that do not run forwards.
+
 **Cost.** A question for a short file that runs backwards with its nights' own dates, and for a total that has a start and adds up only in its pay.
 
 **Tried, and left out.** FL40 passes "Ann (3 extra)" in a column of names. Asking wherever a few names have a figure caught that, but also questioned 7-Eleven, Pho 88 and "Walmart (Store 12)", and still passed "Ann (nicht da)". Only words tell those apart.

@@ -2,7 +2,7 @@
 
 - **Status.** Fixed.
 - **Found by.** Reading the fix of [RS16](RS16-audits-outgrew-a-round.md).
-- **How it showed.** `review` said not to approve a job whose class was false, or whose meaning an added city had changed. `approve` signed for both, with exit 0. Such a job is admitted, uses up the new drivers, and is then refused.
+- **How it showed.** `review` said not to approve a job whose class was false, or whose meaning an added city had changed. `approve` signed for the second with exit 0, and by reading for the first. Such a job is admitted, uses up the new drivers, and is then refused.
 - **Cause.** A brief had three ways to say that a job cannot run, and `approve` looked at one.
 - **Fix.** A changed meaning is a refusal like any other, and `review` and `approve` go by one `Brief::objection`.
 - **Test.** `nothing_is_signed_for_a_false_class_or_for_a_meaning_that_an_added_city_has_changed`, in `crates/cli/tests/network/review.rs`.

@@ -9,6 +9,7 @@ import { NOON_S, firstHour, fromHour } from "./twelve-hours.ts";
 
 const LONGEST_PAUSE_S = 8 * 3600;
 const DAWN_S = 6 * 3600;
+const EVENINGS_END_S = 2 * 3600;
 
 interface Start {
   row: number;
@@ -40,7 +41,8 @@ export function pastMidnight(table: Table, recipe: Recipe): Map<number, string> 
   const dates = days.slice(1).reduce((sum, [it], at) => sum + (Math.sign(it.moment - days[at][0].moment) || 0), 0);
   const isBackward = (hours || dates) < 0;
   // One step back may be a trip that was noted late.
-  const isSurelyBackward = hours < -1 || days.slice(1).some((below, at) => turnsAtMidnight(days[at], below));
+  const isSurelyBackward =
+    hours < -1 || (hours <= 0 && days.slice(1).some((below, at) => turnsAtMidnight(days[at], below)));
   const found = days.flatMap((day) => {
     const own = direction(day);
     const down = isSurelyBackward && own <= 0 ? [] : nightIn(day);
@@ -63,7 +65,7 @@ function nightIn(inTurn: Start[]): Start[] {
 
 /** Whether a date has only the end of the evening that is listed below it, and so nights have their own dates. */
 const turnsAtMidnight = (day: Start[], [evening]: Start[]) =>
-  day.every(({ moment }) => moment >= evening.moment && moment < evening.moment + LONGEST_PAUSE_S);
+  day.every(({ moment }) => moment >= evening.moment && moment < evening.moment + EVENINGS_END_S);
 
 /** Negative if a day's latest rows come first. A leap may go either way round the clock, and shows nothing. */
 function direction(day: Start[]): number {

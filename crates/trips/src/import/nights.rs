@@ -11,6 +11,8 @@ use super::{Recipe, Table};
 /// Between an evening's last trip and the night's first. After dawn, half of that ends the night.
 const LONGEST_PAUSE_S: i64 = 8 * 3600;
 const DAWN_S: i64 = 6 * 3600;
+/// A trip that is further from the evening may be an early run.
+const EVENINGS_END_S: i64 = 2 * 3600;
 
 struct Start<'a> {
     row: usize,
@@ -37,7 +39,7 @@ pub fn past_midnight<'a>(table: &'a Table, recipe: &Recipe) -> BTreeMap<usize, &
     let dates: i64 = days.windows(2).filter_map(|it| between(&it[0][0], &it[1][0])).map(i64::signum).sum();
     let is_backward = (hours, dates) < (0, 0);
     // One step back may be a trip that was noted late.
-    let is_surely_backward = hours < -1 || days.windows(2).any(|it| turns_at_midnight(it[0], it[1]));
+    let is_surely_backward = hours < -1 || hours <= 0 && days.windows(2).any(|it| turns_at_midnight(it[0], it[1]));
     let night = |day: &'_ [Start<'a>]| {
         let own = direction(day);
         let down = if is_surely_backward && own <= 0 { Vec::new() } else { night_in(day.iter()) };
@@ -66,7 +68,7 @@ fn between(from: &Start, to: &Start) -> Option<i64> {
 
 /// Whether a date has only the end of the evening that is listed below it, and so nights have their own dates.
 fn turns_at_midnight(day: &[Start], below: &[Start]) -> bool {
-    day.iter().all(|it| between(&below[0], it).is_some_and(|it| (0..LONGEST_PAUSE_S).contains(&it)))
+    day.iter().all(|it| between(&below[0], it).is_some_and(|it| (0..EVENINGS_END_S).contains(&it)))
 }
 
 /// Negative if a day's latest rows come first. A leap may go either way round the clock, and shows nothing.
