@@ -1,7 +1,7 @@
 # AN2, AN3. Studies and resumed rounds took more memory than they declared
 
 - **Status.** Fixed. The study is answered in 715 MB, the reviewed regression in 704, and the restarted median in 798 and 814.
-  Two more runs of the median, on an overloaded machine, ran out of time at 443 and 894 MB. That was not told apart from a stall.
+  Two more runs of the median, on an overloaded machine, ran out of time at 443 and 894 MB. A later one did so beside a build, and ended at 746 MB when it had the same cores to itself.
 - **Found by.** A test of answers.
 - **How it showed.** Two questions that took 0.7 GB apart took 1.8 as a study. A median that took 0.6 GB took 2.1 when its committee restarted in the last round. With `memory_gb = 2` both were refused.
 - **Cause.** A chunk took any result of the round before for its own, even another question's. It then made no slices, and worked all its derived columns out in one attempt (AN2).

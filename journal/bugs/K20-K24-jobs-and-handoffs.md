@@ -75,6 +75,6 @@ That job has three rounds. In three of 15 such runs with handoffs it took longer
 
 **Fix.** It asks for a round when it has concluded the one before (`node/src/jobs/replay.rs`), and never for one on which no ranks depend.
 
-**Test.** `a_job_outlives_its_whole_home_and_the_other_partition_goes_on` now demands that order too. The check takes 40 minutes, and was not run again.
+**Test.** `a_job_outlives_its_whole_home_and_the_other_partition_goes_on` now demands that order too. On four nodes that were killed in a fourth round, all four rounds began before any ended, and the first three now go in turn. The check takes 40 minutes, and was not run again.
 
 **Cost.** A lone restarted member fetches its fellows' totals one after another, and so catches up later.
