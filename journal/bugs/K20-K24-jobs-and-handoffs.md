@@ -60,7 +60,7 @@ A member still joins the earlier rounds for any fellow who asks, and asks itself
 | `--kbit 300 --epoch 30`, seeds 0 to 2: wait, s | 207, 197, 293 | 116, 116, 121 |
 
 That job has three rounds. In three of 15 such runs with handoffs it took longer. Two of those met one more handoff.
-`cities` then passed, once, in the dev profile on four cores that it shared with tests. Of members' 2,026 conclusions, 77 were of rounds that the log had.
+`cities` then passed, once, in the dev profile on four cores that it shared with tests. Of members' 2,026 conclusions, 77 were of rounds that the log had. `withdrawals` passed once too, with the next fix.
 
 **Tests.** `a_new_home_goes_on_from_the_old_ones_ranks_and_does_not_conclude_its_rounds_again` in `world.rs`. `a_job_goes_on_through_handoff_after_handoff_from_where_it_was` demanded that some round was concluded again, and now demands that ranks were handed over.
 `a_job_outlives_its_whole_home_and_the_other_partition_goes_on` still demands the former. No test aims at the 20 s.
