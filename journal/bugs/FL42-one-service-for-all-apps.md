@@ -17,6 +17,8 @@ The page also remembered the service of a week on Lyft for the next week, on Doo
 | Never take one service for several apps | Not built. It would stop every script for Uber and Lyft, or for DoorDash and Grubhub, which were right. |
 | Take it for the apps that are mostly for that service, and ask about the others | Chosen. The table of six apps only saves questions: it gives no trip its service, and an app that it lacks is asked about. |
 
+**What failed.** An answer for "uber" was passed over where the file had "Uber Driver", as a test of this fix found. An answer that fits no app now has each asked about.
+
 **Test.** The cases of `crates/trips/tests/exports/tables.json` from "one service does not answer for several apps", which hold both importers; `network/notes.rs`; `web/test/remembering.test.ts`; and `web/test/browser/files.ts`.
 Two cases of `expected.json` saved Lyft as deliveries beside DoorDash, and now say that of Lyft. The same file in `journeys.ts` now has rides on Lyft.
 

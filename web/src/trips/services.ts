@@ -31,9 +31,10 @@ export function servicesOf(table: Table, recipe: Recipe): [app: string, service?
   const spellings = new Set(bare.flatMap((row) => appIn(table, recipe, row) ?? []));
   const apps = new Map([...spellings].map((app) => [key(app), app]));
   const forAll = usualName("service", renamed(recipe, value ?? ""));
+  const allFit = Object.keys(by_app ?? {}).every((app) => apps.has(key(app)));
   const isCovered = (app: string) => {
     const usual = USUAL.get(usualName("platform", app) ?? "");
-    return (usualName("service", app) ?? (apps.size === 1 ? forAll : usual)) === forAll;
+    return allFit && (usualName("service", app) ?? (apps.size === 1 ? forAll : usual)) === forAll;
   };
   return [...apps.values()].map((app) => [app, saidOfApp(services, app) ?? (isCovered(app) ? value : undefined)]);
 }

@@ -42,10 +42,12 @@ pub fn open_apps<'a>(table: &'a Table, recipe: &'a Recipe) -> Vec<&'a str> {
     let spellings = BTreeSet::from_iter(bare.filter_map(|row| app_in(table, recipe, row)));
     let apps = BTreeMap::from_iter(spellings.into_iter().rev().map(|app| (key(app), app)));
     let for_all = services.value.as_deref().and_then(|it| usual_name("service", recipe.renamed(it)));
+    // An answer that fits no app may be meant for any.
+    let all_fit = services.by_app.keys().all(|app| apps.contains_key(&key(app)));
     let is_covered = |app: &str| {
         let usual = || Some(USUAL.get(usual_name("platform", app)?)?.as_str());
         let likely = usual_name("service", app).or_else(|| if apps.len() == 1 { for_all } else { usual() });
-        services.value.is_some() && likely == for_all
+        all_fit && services.value.is_some() && likely == for_all
     };
     apps.values().copied().filter(|app| said_of(services, app).is_none() && !is_covered(app)).collect()
 }
