@@ -18,4 +18,4 @@ A revocation of a pseudonym that saved nothing counts too. With editions, the ne
 
 **Tests.** `drivers_who_are_left_out_already_are_no_cover_for_a_withdrawal` in the ledger's `exclusions.rs`, and one in its `open_bugs`.
 
-**Cost.** Such an exclusion may wait longer, up to the month.
+**Cost.** Such an exclusion may wait longer, up to the month. That includes the revocation of a driver who withdrew and then uploaded again.

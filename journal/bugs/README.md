@@ -326,6 +326,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [LG7. Among silent relays, a follower took minutes to find one that answers](LG7-silent-relays.md)
 - [LG9. Slow disks or lines still stopped the log](LG9-late-proposals-and-replies.md)
 - [LG9. A leaving councillor waited a whole term for a successor that had joined](LG9-leaver-not-relieved.md)
+- [LG12. A restart stops the log of a stranded network](LG12-restart-in-a-stranded-network.md)
 - [M14. The signing keys of a jury could get an honest node named](M14-jurys-old-keys.md)
 - [M15. A process reported each liar only once](M15-liar-reported-once.md)
 - [M16. Conductors who never posted a derived batch cost pauses that doubled](M16-hoarded-sealings.md)

@@ -884,3 +884,19 @@ async fn a_council_that_is_lost_while_its_clocks_are_ahead_can_be_replaced() {
     network.load(&rows).ok();
     assert_eq!(network.totals(), totals(&rows));
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// LG12.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "the log has stopped")]
+    async fn the_log_of_a_stranded_network_outlives_a_restart_beside_a_dead_councillor() {
+        let (network, ..) = stranded().await;
+        network.kill(&FOUNDERS[..2]);
+        start(&network, &FOUNDERS[..1]);
+        let ran = crate::exclusions::exclude(&network, ["--lost=0", "--timeout=30s"]);
+        assert_ne!(ran.code, Some(4), "the log has stopped");
+        ran.ok();
+    }
+}
