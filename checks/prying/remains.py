@@ -1,6 +1,7 @@
 """Attacks that still work under the default rules. docs/privacy.md says why, under "What remains"."""
 
-from . import mixtures
+from . import mixtures, overlaps
+from .analyst import Analyst
 from .pool import BIG, CITY, MAIN_JOB, OTHER_CITY, SMALL
 
 
@@ -78,7 +79,35 @@ def one_median_in_two_tables_of_a_study(analyst):
     return [key for table in tables for key, median in table["rows"] if median == 1319] == [CITY, SMALL]
 
 
+def a_withdrawn_historys_average_pay(analyst: Analyst) -> bool:
+    """Nine drivers with a trip each withdraw beside it. The others' new trips are taken to be like their old."""
+    pool, sql = analyst.pool, "SELECT count(*), sum(base_pay_cents) FROM trips"
+    own = [it._replace(base_pay_cents=round(0.8 * it.base_pay_cents)) for it in pool.crowd(1, 4000)[0]]
+    leavers = {f"leaver-{at}": trips for at, trips in enumerate([own, *pool.crowd(9, 1)])}
+    pool.contribute(pool.crowd(60))
+    pool.contribute(leavers)
+    [[count, pay]] = analyst.rows(sql)
+    for driver in leavers:
+        analyst.network.lines("withdraw", "--driver-id", driver)
+    pool.contribute(pool.crowd(60))
+    [[new_count, new_pay]] = analyst.rows(sql)
+    guess = (2 * pay - new_pay) / (2 * count - new_count)
+    truth = sum(it.base_pay_cents for it in own) / len(own)
+    return bool(abs(guess / truth - 1) < 0.02)
+
+
+def the_slope_of_the_one_driver_whose_distances_vary(analyst: Analyst) -> bool:
+    """The others' own intercepts take up all that they have."""
+    pool = analyst.pool
+    own = [pool.trip(distance_m=4000, base_pay_cents=900), pool.trip(distance_m=5000, base_pay_cents=1037)]
+    pool.contribute([*pool.crowd(12, 2, distance_m=4000), own])
+    [slope] = overlaps.coefficients(analyst, "base_pay_cents ~ distance_m | driver_id").values()
+    return round(1000 * slope) == 137
+
+
 ATTACKS = [
+    a_withdrawn_historys_average_pay,
+    the_slope_of_the_one_driver_whose_distances_vary,
     one_median_in_two_tables_of_a_study,
     an_odd_bonus_in_an_approved_sum,
     a_large_uploads_average_pay,

@@ -28,4 +28,4 @@ The leak needs every lost driver to send just the same trips, and nobody else to
 The tests are `the_drivers_of_a_partition_that_has_lost_everything_are_never_new_again`, in `rules/forgetting.rs`, and `a_newcomer_after_a_partition_has_lost_everything`, which had been expected to fail.
 
 **What is left.** Trips that are sent again count as new after a total loss in a pool of over 1,024 drivers, or if their driver last uploaded before rules 3. So do those that a decree with `--unpledged` dropped,
-since no block that it keeps knows of them. `rules/forgetting.rs` has a test of that, which is expected to fail.
+since no block that it keeps knows of them. `rules/forgetting.rs` has a test of that, which is expected to fail. Another has a pool of 1,028 drivers lose everything; with 968 it passes.

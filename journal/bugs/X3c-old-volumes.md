@@ -36,7 +36,7 @@ A node whose book is gone deletes the leaves too, or a second fetch that is cut 
 
 **Cost.** 16 kB for each volume, and a new call, which a stalled member makes of every node each 15 s. If every honest keeper of all three committees is away for that long, 2t+1 liars can have a record blanked.
 
-**What is left.** With fewer such nodes, the committee sees just what it would if the keepers were away. A blank cannot be undone, so it waits.
+**What is left.** With fewer such nodes, the committee sees just what it would if the keepers were away. A blank cannot be undone, so it waits. The expected failure is in `network/volumes.rs`.
 
 ## The rest of X3
 
@@ -51,4 +51,4 @@ Three batches of six trips were saved, and the second's record and files taken a
 So that trades a wait for acknowledged trips, and was left out. The expected failure is in `network/lost_records.rs`.
 
 **A decree can cost public records that only damaged nodes had.** A build was tried in which a member does not go to the decree's start without them. The council was wiped, three members had old logs, one of those was down, and the fourth had lost its volume.
-As it is, the decree came into force, and the log no longer had the job. With the change, two tries got too few pledges, so there was no log at all. No disk had the record in either run, so waiting could not bring it back. That was left out too.
+As it is, the decree came into force, and the log no longer had the job. With the change, two tries got too few pledges, so there was no log at all. No disk had the record in either run, so waiting could not bring it back. That was left out too. The expected failure is in `network/bystanders.rs`.

@@ -296,3 +296,26 @@ fn records_that_nobody_has_keep_no_newcomer_from_a_log_that_grows() {
     network.local("add", "1 --no-council --timeout 180s").ok();
     await_snapshots(&network, &[4]);
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// X3. Only the damaged member has a state from after the answer.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "the decree has cost an answer")]
+    async fn an_answer_outlives_a_decree_though_only_a_damaged_member_had_it() {
+        let (network, [down, first, second, damaged]) = (apart(), OTHERS);
+        network.load(&network.synthesize(20, 1)).ok();
+        await_snapshots(&network, &OTHERS);
+        let put_back = back_up_logs(&network, [down, first, second]);
+        let before = answer(&network);
+        await_snapshots(&network, &[damaged]);
+        lose_council(&network);
+        put_back();
+        fs::remove_file(network.data(damaged).join("log/volume-0")).unwrap();
+        start(&network, &[&FOUNDERS, &OTHERS[1..]].concat());
+        recover(&network, "");
+        let jobs = network.run(&["jobs", "--timeout", "180s"]).ok();
+        assert!(jobs.iter().any(|it| it["job"] == before["job"]), "the decree has cost an answer");
+    }
+}

@@ -122,4 +122,23 @@ mod open_bugs {
         log.let_pass(61);
         assert!(log.admitted(job).is_none(), "two editions differ by one driver");
     }
+
+    /// D13. The state remembers no more than 1,024 drivers.
+    #[test]
+    #[should_panic(expected = "two editions differ by one driver")]
+    fn uploads_that_a_large_pool_has_lost_are_not_new_when_they_are_sent_again() {
+        let mut log = founded();
+        let send = |log: &mut Log| (0..17).for_each(|batch| _ = log.contribute(8 + 60 * batch..68 + 60 * batch));
+        send(&mut log);
+        log.ask(0, Rates);
+        crate::heirs::own_up_to_empty_disks(&mut log);
+        let all = crate::exclusions::lost(&log, 3, 0..18);
+        crate::exclusions::exclude(&mut log, all, 3).unwrap();
+        send(&mut log);
+        log.contribute(0..8);
+        log.contribute(2000..2001);
+        let (job, _) = crate::exclusions::ask(&mut log, None, true).unwrap();
+        log.let_pass(61);
+        assert!(log.admitted(job).is_none(), "two editions differ by one driver");
+    }
 }
