@@ -64,3 +64,35 @@ All five broke progress alone. That `cities`, `withdrawals` and `ordeal-mixed` w
 
 At first the queue counted niced threads as idle. Nodes do their jobs on such threads, so it started eight parts on cores that were already full.
 A part takes one or two cores. A soak's crowd does not wait for slow nodes, so on starved ones it builds a backlog, which the run must then collect.
+
+## A second try
+
+These ran once each on 78276ff1, with seed 1, a release build and the nodes' folders on disk. Two or three shared twelve cores, at times with builds and other tests, and those were over 90% busy on average in every run.
+`slow` had the dev profile, and ran its networks three at a time. There was no room for `storm`, `cities` or `withdrawals`. No run lost a trip, gave a wrong answer or named an honest node.
+
+| Part | Seconds | Result |
+| --- | --- | --- |
+| `answers-13` | 440 | passed |
+| `large` | 985 | passed |
+| `liars-epochs` | 345 | passed |
+| `kings` | 420 | passed |
+| `two-lies` | 355 | passed |
+| `queue` | 240 | passed |
+| `epochs-13` | 630 | passed |
+| `slow` | 1485 | passed |
+| `liars-1` | 345 | passed, though nothing had been mended. It also passed on 71add554, whose checker adds nodes |
+| `soak-13` | 1020 | **failed** |
+| `cuts-13` | 1160 | **failed** |
+| `liars-crashes` | 2470 | **failed** |
+| `soak-22` | 1070 | **failed** |
+| `ordeal-mixed` | 490 | **failed** |
+
+- **`soak-13` and `cuts-13`.** A census was queued for 184 s and then took 9. In the other a quantile never began, while 39 rounds of other jobs ended. Both are [Q1](bugs/Q1-queues-outlast-the-bound.md).
+- **`liars-crashes`.** 19 and then 14 of 30 nodes restarted while five jobs ran, two of them beyond their ninth round. A home orders the totals of all logged rounds without waiting, so one node began 51 rounds in a second.
+  No round ended for five minutes, and the long jobs got their next after ten. Nearly every errand of the handoffs failed meanwhile. That the rounds starved those is inferred from the timing.
+- **`soak-22`.** Seven members were away, and seven had their disks rotted just after. Twenty leaders' rescues ran out of time within 24 s, and the first succeeded after 128 s. A later look found all 22 holders. Why so many led at once was not traced.
+- **`ordeal-mixed`.** Progress held. A question timed out after 1 s, unadmitted, and `result` then exited with 2. That fits the known issue P51.
+
+A wrong guess: that three parts would leave twelve cores some room. One with 26 nodes or more took four cores, and all that it could get.
+
+The table had named a61927c9 for `narrow-storm`. [That run's record](blocks-on-home-lines.md) names no commit, and was written in 2de27cf5, with 40 files of the crates changed since. So the row now names none.

@@ -18,5 +18,5 @@
 | The page lists only the oldest 20 held jobs | By reading, it lists them all, 20 at a time. |
 | One caller can fill the file of cities that drivers ask for | [JB7](JB7-one-caller-fills-the-cities.md) |
 | A reviewed regression of 50,000 trips may stall | The example study has one, and [ended on 400,000 trips](AN2-AN3-undeclared-memory.md). |
-| Postponed jobs and lost batches may give a trip away | Not run. |
+| Postponed jobs and lost batches may give a trip away | No leak was found. `rules/retries.rs` takes 3,000 random steps of uploads, withdrawals, losses, draws and failed tries in one partition. 116 postponed jobs ran again, each on the very same uploads, and 18 were refused first. No old upload became new. On a real network, an answered batch of one trip was given up: its version was refused, and the next waited for ten drivers and differed by 359 trips. No job was postponed there. |
 | `since` is forgotten; routine questions after a loss; milestones that are too long; robust passes; a brief's hidden classes; twenty contributors | [RS14](RS13-RS14-false-reasons.md), [its own file](routine-questions-after-a-loss.md), [AN4](JB1-AN4-tables-too-long-for-the-log.md), [its own file](robust-passes-unchecked.md), [RS1](RS1-reviewers-sign-other-than-what-runs.md) and [JB3](JB3-withdrawals-block-an-edition.md) |
