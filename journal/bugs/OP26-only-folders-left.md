@@ -13,3 +13,5 @@
 **Test.** `folders_whose_files_have_all_been_moved_away_may_be_waiting_for_a_disk_too` in `node/src/mount.rs`.
 
 **Cost.** One more way to empty `data` that needs a person ([P50](P50-emptied-data.md)).
+
+**The simulator** then failed `siege` and `failing-disks`. It makes a wiped founder's folders in the node's stead, so the node found only empty ones, and waited. It now leaves the node's mark as well.
