@@ -301,7 +301,7 @@ impl Uploads {
         // One that is dated ahead would count against members who are lost later.
         let reached = |it: &Arc<Snapshot>| {
             let now = Outage::in_state(&it.state, needed);
-            (now.position >= outage.position && now.muster >= outage.muster).then(|| it.clone())
+            (now.position >= outage.position && now.registration >= outage.registration).then(|| it.clone())
         };
         let current = client.replica().until(reached).await;
         let partition = current.state.partition(id).map_err(Failure::bad_input)?;

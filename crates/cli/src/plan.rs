@@ -47,7 +47,7 @@ pub struct Command {
     /// How long an epoch lasts
     #[arg(long, default_value = "4h", value_parser = parse_duration)]
     epoch: Duration,
-    /// How long a node has to answer a muster
+    /// How long a node has to answer a registration
     #[arg(long, default_value = "20s", value_parser = parse_duration)]
     grace: Duration,
     /// The percentage of nodes that vanish in an hour, disks and all

@@ -163,7 +163,7 @@ impl Poll {
         }
     }
 
-    /// The same port at another address, if most of those who answered were called from there. After a muster that nobody
+    /// The same port at another address, if most of those who answered were called from there. After a registration that nobody
     /// could answer, there are only spares to go by.
     fn elsewhere(&self, address: SocketAddr) -> Option<SocketAddr> {
         let failed = if self.failed.is_empty() { &self.failed_spares } else { &self.failed };

@@ -18,9 +18,9 @@ use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
 use crate::amending::{Amend, Gaps, Glean, Remains, StandIns};
-use crate::errands::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Rummage};
 use crate::follower::{Locate, Notice};
 use crate::reach::{DialBack, Knock};
+use crate::repair_sessions::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Rummage};
 use crate::rounds::{News, Order, Ready, Vote, Watch};
 use crate::saving::{AwaitSaved, Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
 use crate::testimony::{Testify, Testimony};
@@ -284,7 +284,7 @@ pub struct Health {
     pub received: u64,
     /// By how many milliseconds its links lag to more than t of some committee that it works with.
     pub lag_ms: u32,
-    /// How many parts of errands have reached its present seats.
+    /// How many parts of repair sessions have reached its present seats.
     pub parts: u64,
     /// The bytes a second that it has last said it can send.
     pub rate: Option<u64>,

@@ -74,7 +74,7 @@ impl Branch {
         let (network, id, group) = (&self.network, key(node).public(), key(10 + node));
         let (address, made_ms) = (([127, 0, 0, 1], 1).into(), self.time_ms);
         let (epoch_key, voucher) = (EpochKey([0; 32]), group.public());
-        let contact = Contact { address, epoch_key, muster: 0, leaving: false, serial: 0, voucher };
+        let contact = Contact { address, epoch_key, registration: 0, leaving: false, serial: 0, voucher };
         let dialled = Dialled { node: id, address, made_ms }.digest(network);
         let signatures = [1, 2].map(|next| key((node + next) % 4)).map(|it| (it.public(), it.sign(&dialled))).into();
         let vouch = Signed::new(network, &group, Vouch { key: id, role: Role::Node });

@@ -20,10 +20,10 @@ pub trait Conduct: Send + Sync {
     /// The member is about to deal, state or open `values`. The pads and blinds of a proof count as [`Purpose::Randoms`].
     fn uttering(&self, _at: Moment, _values: &mut [Fp]) {}
 
-    /// The member has derived a challenge, which is the same at all members who share its view.
+    /// The member has derived a challenge, which is the same at all members who share its transcript.
     fn challenged(&self, _challenge: &mut Seed) {}
 
-    /// The member is checking a note that shares its view, with the parcel if one belongs to it.
+    /// The member is checking a note that shares its transcript, with the parcel if one belongs to it.
     fn examining(&self, _header: &Header) {}
 
     /// The member has finished a step, in which it got these vectors from the speakers.

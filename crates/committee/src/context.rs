@@ -45,8 +45,8 @@ pub struct Context {
     setting: Arc<Setting>,
     slot: Arc<Mutex<Slot>>,
     step: usize,
-    view: Digest,
-    /// Whether the crew has signed everything in the view that its speakers could have told two ways.
+    transcript: Digest,
+    /// Whether the crew has signed everything in the transcript that its speakers could have told two ways.
     endorsed: bool,
     challenges: u64,
     is_hurried: bool,
@@ -60,7 +60,7 @@ pub struct Context {
 impl Context {
     pub(crate) fn new(setting: Arc<Setting>, slot: Arc<Mutex<Slot>>, coins: Prg) -> Self {
         Self {
-            view: setting.id,
+            transcript: setting.id,
             setting,
             slot,
             step: 0,
@@ -90,7 +90,7 @@ impl Context {
         self.setting.plan.members(self.task())
     }
 
-    /// The inputs that the conductor chose.
+    /// The inputs that the coordinator chose.
     pub fn inputs(&self) -> &[Input] {
         self.setting.plan.sharings()
     }
@@ -103,7 +103,7 @@ impl Context {
 
     pub(crate) fn challenge_seed(&mut self) -> Seed {
         self.challenges += 1;
-        self.oracle(&("program", self.view, self.challenges))
+        self.oracle(&("program", self.transcript, self.challenges))
     }
 
     /// Says that no other attempt fills the links while this one waits, so that it should spend bytes to save steps.
@@ -128,7 +128,7 @@ impl Context {
         self.reveal(Purpose::Values, shares.to_vec()).await
     }
 
-    /// Proves what is unproved, and has the crew sign the view.
+    /// Proves what is unproved, and has the crew sign the transcript.
     pub(crate) async fn settle(&mut self) -> Result<(), Halt> {
         self.prove().await?;
         self.endorse().await
@@ -148,22 +148,22 @@ impl Context {
         self.setting.id
     }
 
-    pub(crate) fn view(&self) -> Digest {
-        self.view
+    pub(crate) fn transcript(&self) -> Digest {
+        self.transcript
     }
 
     /// The name of the result that this member has [awaited](Self::await_result).
     pub fn awaited_name(&self) -> Digest {
-        self.setting.plan.name_result(self.view)
+        self.setting.plan.name_result(self.transcript)
     }
 
-    /// Ends the program, and returns the view after which its result is named.
+    /// Ends the program, and returns the transcript after which its result is named.
     pub(crate) async fn conclude(&mut self) -> Result<Digest, Halt> {
         if self.is_crew_only() && !matches!(self.sharing, Sharing::Done) {
             return Err(Halt::Abstained);
         }
         self.settle().await?;
-        Ok(self.view)
+        Ok(self.transcript)
     }
 
     pub(crate) fn crew(&self) -> Vec<Place> {
@@ -222,7 +222,7 @@ impl Context {
         Ok(self.take_step(round, mine.map_or(Speech::Silence, Speech::Elements)).await.vectors)
     }
 
-    /// The only way to open anything: never before the whole crew, and so 2t+1 members, have signed this view.
+    /// The only way to open anything: never before the whole crew, and so 2t+1 members, have signed this transcript.
     pub(crate) async fn reveal(&mut self, purpose: Purpose, shares: Vec<Fp>) -> Result<Vec<Fp>, Halt> {
         self.endorse().await?;
         let members = if self.is_crew_only() { self.crew() } else { self.members() };
@@ -253,7 +253,7 @@ impl Context {
         let slot = || self.slot.lock().expect("nothing panics while it holds the slot");
         slot().request = Some(request);
         let reply = poll_fn(|_| slot().reply.take().map_or(Poll::Pending, Poll::Ready)).await;
-        (self.view, self.step) = (reply.view, self.step + 1);
+        (self.transcript, self.step) = (reply.transcript, self.step + 1);
         self.has_keyless_sender |= reply.is_keyless;
         reply
     }

@@ -34,7 +34,7 @@ pub(crate) struct Round {
     /// Whether all of the plan listen: senders because they need the challenge that follows, or the followers of a
     /// crew-only attempt because this deals its result.
     pub overheard: bool,
-    /// The hash of any [`Terms`]. They include the view so far, and stand for it.
+    /// The hash of any [`Terms`]. They include the transcript so far, and stand for it.
     pub terms: Option<Digest>,
 }
 
@@ -61,7 +61,7 @@ pub(crate) enum Request {
 }
 
 pub(crate) struct Reply {
-    pub view: Digest,
+    pub transcript: Digest,
     /// What each speaker dealt to this member or said, in order; or the one vector that was opened.
     pub vectors: Vec<Shares>,
     /// Whether a sender has dealt its shares without its epoch key.

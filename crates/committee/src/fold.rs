@@ -8,7 +8,7 @@ use ledgerline_sharing::{Digest, Ext, Field, Fp, Outline, Prg, Seed};
 /// The most elements that go through kings at once. A judge draws a weight for each, on the word of a seed.
 pub(crate) const MOST_WEIGHTS: usize = 1 << 22;
 
-/// What the senders' accounts are to be of. The view that they are signed under is the hash of this.
+/// What the senders' accounts are to be of. The transcript that they are signed under is the hash of this.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Terms {
     /// The hash of all that came before.

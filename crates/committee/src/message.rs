@@ -43,7 +43,7 @@ impl Envelope {
 /// Everything that a worker says.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// A conductor calls the roll.
+    /// A coordinator calls the roll.
     Call {
         /// How many attempts it has made.
         serial: u32,
@@ -57,9 +57,9 @@ pub enum Message {
         /// The inputs that it holds.
         holdings: Vec<Input>,
     },
-    /// A conductor that lacks the inputs passes its turn to a member that has them.
+    /// A coordinator that lacks the inputs passes its turn to a member that has them.
     YourTurn,
-    /// A conductor starts an attempt.
+    /// A coordinator starts an attempt.
     Plan(Plan),
     /// Somebody is named.
     Verdict(Box<Verdict>),
@@ -72,7 +72,7 @@ pub enum Message {
         /// What is said of it.
         word: Box<Word>,
     },
-    /// A member tells the conductor not to wait for it in this attempt, since it lacks what the plan names. Or a conductor
+    /// A member tells the coordinator not to wait for it in this attempt, since it lacks what the plan names. Or a coordinator
     /// tells the members that it has given up a bulky one.
     Abstention(Digest),
     /// To a member that was left out of a bulky attempt: "I have a result."
@@ -116,6 +116,6 @@ pub enum Word {
     },
     /// From the member, through a witness, to the dealer.
     Rejected(Protest),
-    /// "Somebody's view differs from mine, and these headers made mine."
+    /// "Somebody's transcript differs from mine, and these headers made mine."
     Differs(Vec<Signed>),
 }

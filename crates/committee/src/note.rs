@@ -23,7 +23,7 @@ pub enum Purpose {
     Folding,
     /// The crew state the remaining rounds, each under challenges of its own.
     Proof,
-    /// The crew sign the view, and so allow openings.
+    /// The crew sign the transcript, and so allow openings.
     Endorsement,
     /// Members open the blinded end of each proof.
     ProofCheck,
@@ -73,7 +73,7 @@ impl Purpose {
     }
 }
 
-/// What a step calls for. It is part of the view, so a note that does not fit the view in its own header convicts its signer.
+/// What a step calls for. It is part of the transcript, so a note that does not fit the transcript in its own header convicts its signer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Shape {
     /// The hash of all that came before.
@@ -85,8 +85,8 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// The view under which the step's notes are signed.
-    pub fn view(&self) -> Digest {
+    /// The transcript under which the step's notes are signed.
+    pub fn transcript(&self) -> Digest {
         Digest::of("view of a step", self)
     }
 
@@ -104,11 +104,11 @@ impl Shape {
         }
     }
 
-    /// Whether an excerpt shows that its note was signed under this shape's view, and does not fit it.
+    /// Whether an excerpt shows that its note was signed under this shape's transcript, and does not fit it.
     pub(crate) fn refutes(&self, n: usize, block: usize, excerpt: &Excerpt) -> bool {
         let Excerpt { signed: Signed { header, .. }, hashes, text } = excerpt;
         let is_flawed = || excerpt.quotes(block) && !self.allows(n, block, text);
-        header.view == self.view()
+        header.transcript == self.transcript()
             && header.body == root(hashes)
             && (!self.frames(n, header, hashes.len()) || is_flawed())
     }
@@ -141,7 +141,7 @@ pub struct Header {
     /// What the step is for.
     pub purpose: Purpose,
     /// The hash of all that the speaker saw before this step, and of the step's [`Shape`].
-    pub view: Digest,
+    pub transcript: Digest,
     /// The hash of the hashes of the body's blocks.
     pub body: Digest,
 }

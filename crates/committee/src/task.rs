@@ -1,4 +1,4 @@
-//! What members derive from the log, and the little that a conductor chooses.
+//! What members derive from the log, and the little that a coordinator chooses.
 
 use std::collections::BTreeSet;
 
@@ -72,7 +72,7 @@ pub struct Input {
 }
 
 impl Input {
-    /// Who conducted it, if an attempt made it.
+    /// Who coordinated it, if an attempt made it.
     pub(crate) fn maker(&self) -> u8 {
         self.name.0[0]
     }
@@ -99,7 +99,7 @@ pub trait Program: Send + Sync + 'static {
         Vec::new()
     }
 
-    /// As conductor, chooses inputs that at least `quorum` of the offers contain. The offers are in order of trust, and
+    /// As coordinator, chooses inputs that at least `quorum` of the offers contain. The offers are in order of trust, and
     /// up to t of them are lies. See [`one_of_each`](crate::one_of_each).
     fn choose(&self, _offers: &[&[Input]], _quorum: usize) -> Option<Vec<Input>> {
         Some(Vec::new())
@@ -111,7 +111,7 @@ pub trait Program: Send + Sync + 'static {
         None
     }
 
-    /// [Chooses](Self::choose) inputs for such an attempt. Only its crew needs them, and the conductor is one of that.
+    /// [Chooses](Self::choose) inputs for such an attempt. Only its crew needs them, and the coordinator is one of that.
     fn choose_for_crew(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
         self.choose(offers, quorum)
     }
@@ -134,8 +134,8 @@ pub trait Program: Send + Sync + 'static {
         false
     }
 
-    /// The one member that may conduct, if they do not take turns. The task's `work` must commit to it.
-    fn sole_conductor(&self) -> Option<Place> {
+    /// The one member that may coordinate, if they do not take turns. The task's `work` must commit to it.
+    fn sole_coordinator(&self) -> Option<Place> {
         None
     }
 
@@ -169,7 +169,7 @@ pub trait Program: Send + Sync + 'static {
         1
     }
 
-    /// Runs one attempt. The conductor chose [`Context::inputs`], so a member [abstains](Halt::Abstained) unless they are
+    /// Runs one attempt. The coordinator chose [`Context::inputs`], so a member [abstains](Halt::Abstained) unless they are
     /// what the task calls for and it holds exactly those. Nothing random may outlive the call except in its output.
     fn run(&self, cx: &mut Context) -> impl Future<Output = Result<Self::Output, Halt>> + Send;
 }
@@ -181,11 +181,11 @@ pub trait Program: Send + Sync + 'static {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ticket(pub [u8; 16]);
 
-/// All that a conductor chooses.
+/// All that a coordinator chooses.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Plan {
     /// Who chose.
-    pub conductor: Place,
+    pub coordinator: Place,
     /// How many of its attempts came before. Timeouts grow with this.
     pub serial: u32,
     /// Who takes part, most trusted first. The committee's first 2t+1 are the crew; the first t+1 senders deal.
@@ -200,11 +200,11 @@ impl Plan {
         Digest::of("attempt", &(task.id(), self))
     }
 
-    /// The name of the result of an attempt that ends in this view. It begins with the conductor's place, so that whoever is
+    /// The name of the result of an attempt that ends in this transcript. It begins with the coordinator's place, so that whoever is
     /// offered the sharing knows who made it.
-    pub fn name_result(&self, mut view: Digest) -> Digest {
-        view.0[0] = self.conductor as u8;
-        view
+    pub fn name_result(&self, mut transcript: Digest) -> Digest {
+        transcript.0[0] = self.coordinator as u8;
+        transcript
     }
 
     /// Makes it [crew-only](Self::is_crew_only).
@@ -256,7 +256,7 @@ impl Plan {
         let (mut seen, members) = (BTreeSet::new(), self.members(task));
         self.everybody().all(|place| place < task.places() && seen.insert(place))
             && members.len() >= task.committee.quorum()
-            && members.contains(&self.conductor)
+            && members.contains(&self.coordinator)
             && self.inputs.len() <= MOST_INPUTS
     }
 }

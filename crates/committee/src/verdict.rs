@@ -107,9 +107,9 @@ pub enum Evidence {
         /// Anything that the culprit signed in the attempt.
         took_part: Signed,
     },
-    /// A note that does not fit the view in its own header.
+    /// A note that does not fit the transcript in its own header.
     BadNote {
-        /// What that view is the hash of.
+        /// What that transcript is the hash of.
         shape: Shape,
         /// Which block is quoted.
         block: usize,
@@ -129,7 +129,7 @@ pub enum Evidence {
     },
     /// A sender's accounts, and a piece of its own that belies them.
     FalseAccount {
-        /// What the view of the accounts is the hash of.
+        /// What the transcript of the accounts is the hash of.
         terms: Terms,
         /// The sender's note with the accounts.
         accounts: Note,
@@ -158,7 +158,7 @@ impl Evidence {
 
     /// Whether some honest member may be unable to go on. Each member finds a failed check for itself.
     ///
-    /// A follower speaks only in openings, which are no part of the view. If what it signed could end an attempt, it could
+    /// A follower speaks only in openings, which are no part of the transcript. If what it signed could end an attempt, it could
     /// end them all, for being named does not keep it from following.
     pub(crate) fn spoils_attempt(&self, task: &Task, plan: &Plan, culprit: Place) -> bool {
         let is_needed = || plan.crew(task).contains(&culprit) || plan.senders(task).contains(&culprit);
@@ -280,7 +280,7 @@ impl Trial<'_> {
         let crew = self.task.committee.quorum();
         let (purpose, len) = (accounts.header().purpose, accounts.body.len() / size_of::<Fp>());
         let shape = Shape { before: terms.digest(), purpose, len };
-        let is_signed = accounts.header().view == shape.view()
+        let is_signed = accounts.header().transcript == shape.transcript()
             && self.culprit_signed(&accounts.signed)
             && accounts.is_genuine(self.task);
         let stated = Fp::from_bytes(&accounts.body).filter(|_| is_signed)?;
@@ -327,8 +327,8 @@ impl Trial<'_> {
     ) -> Option<Vec<(Place, Vec<Fp>)>> {
         let (committee, mut speakers) = (&self.task.committee, BTreeSet::new());
         let alike = |(header, elements): (Header, Option<Vec<Fp>>)| {
-            let same = (header.attempt, header.step, header.purpose, header.view)
-                == (self.attempt, like.step, like.purpose, like.view);
+            let same = (header.attempt, header.step, header.purpose, header.transcript)
+                == (self.attempt, like.step, like.purpose, like.transcript);
             let counts =
                 same && header.purpose.opens() && self.task.computes(header.speaker) && speakers.insert(header.speaker);
             Some((header.speaker, elements.filter(|_| counts)?))

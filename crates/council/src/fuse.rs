@@ -27,7 +27,7 @@ use tokio::sync::mpsc;
 
 use self::dialling::Dialler;
 use crate::cache::Checked;
-use crate::porter::{Porter, Rations};
+use crate::limited_listener::{LimitedListener, Rations};
 use crate::rest::Rest;
 
 #[derive(Clone)]
@@ -186,11 +186,11 @@ impl<B: Blob> Blob for Fused<B> {
 }
 
 impl Network for Fused<Bare> {
-    type Listener = Porter<<Bare as Network>::Listener>;
+    type Listener = LimitedListener<<Bare as Network>::Listener>;
 
     async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
         let inner = self.fuse.guard(self.inner.bind(socket).await).await?;
-        Ok(Porter { inner, rations: self.fuse.rations.clone() })
+        Ok(LimitedListener { inner, rations: self.fuse.rations.clone() })
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {

@@ -4,7 +4,7 @@ use ledgerline_ledger::{Extent, Partition};
 use serde::Serialize;
 
 use crate::Scenario;
-use crate::errands::{
+use crate::repair_sessions::{
     CPU_SECONDS_A_PARCEL, ELEMENT_BYTES, OVERHEAD, PART, SHARE_BESIDE_A_JOB, dealt_by_the_crew, mbit, seconds_a_part,
     seconds_alone, sent_for_each,
 };
@@ -64,7 +64,7 @@ pub struct Cost {
 }
 
 impl Cost {
-    /// From a departure. It takes a quarter of the grace period to miss a member, a quarter between musters, and the whole for the muster.
+    /// From a departure. It takes a quarter of the grace period to miss a member, a quarter between registrations, and the whole for the registration.
     pub(crate) fn hours_to_repair(&self, scenario: &Scenario) -> f64 {
         (1.5 * scenario.grace.as_secs_f64() + self.repair_seconds) / 3600.0
     }

@@ -6,9 +6,9 @@
 
 mod capture;
 mod cost;
-mod errands;
 mod loss;
 mod odds;
+mod repair_sessions;
 mod scenario;
 mod vacancies;
 

@@ -33,7 +33,7 @@ pub struct Scenario {
     pub council: u32,
     /// The time between two draws of all committees.
     pub epoch: Duration,
-    /// How long a node has to answer a muster.
+    /// How long a node has to answer a registration.
     pub grace: Duration,
     /// The part of the honest nodes that vanish in an hour, disks and all.
     pub churn: f64,

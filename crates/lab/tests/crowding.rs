@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use ledgerline_committee::message::{Envelope, Message};
 use ledgerline_committee::{
-    Bench, Class, Context, Event, Fallback, Halt, Honest, Host, Place, Plan, Program, Task, Ticket, Worker, budget,
+    Class, Context, Event, Fallback, Halt, Honest, Host, Place, Plan, Program, SuspectList, Task, Ticket, Worker,
+    budget,
 };
 use ledgerline_lab::sim::{Cast, Sim, TIMEOUT};
 use ledgerline_sharing::{Digest, Fp, Seed};
@@ -63,12 +64,12 @@ impl Program for Bulky {
     }
 }
 
-/// One node's workers in many tasks. Conductors call and send plans, and then nobody says any more.
+/// One node's workers in many tasks. Coordinators call and send plans, and then nobody says any more.
 struct Crowded {
     cast: Cast,
     workers: Vec<(Arc<Task>, Worker<Bulky>)>,
     program: Bulky,
-    bench: Bench,
+    suspect_list: SuspectList,
     now: Duration,
 }
 
@@ -83,10 +84,10 @@ impl Crowded {
 
     fn running_as(program: Bulky, tasks: u8, longest: usize) -> Self {
         let cast = Cast::new(N, &SEED);
-        let (bench, room, scheduler) = Default::default();
+        let (suspect_list, room, scheduler) = Default::default();
         let host = Host {
             keys: cast.keys[ME].clone(),
-            bench,
+            suspect_list,
             room,
             scheduler,
             conduct: Arc::new(Honest),
@@ -106,7 +107,13 @@ impl Crowded {
             while worker.next_event().is_some() {}
             (task, worker)
         };
-        Self { workers: (0..tasks).map(worker).collect(), cast, program, bench: host.bench, now: Duration::ZERO }
+        Self {
+            workers: (0..tasks).map(worker).collect(),
+            cast,
+            program,
+            suspect_list: host.suspect_list,
+            now: Duration::ZERO,
+        }
     }
 
     fn running(&self) -> usize {
@@ -119,8 +126,8 @@ impl Crowded {
         worker.receive(self.now, &self.cast.keys[from].signing.public(), envelope);
     }
 
-    fn call(&mut self, task: usize, conductor: Place) -> Option<Ticket> {
-        self.say(task, conductor, Message::Call { serial: 0 });
+    fn call(&mut self, task: usize, coordinator: Place) -> Option<Ticket> {
+        self.say(task, coordinator, Message::Call { serial: 0 });
         self.answer(task)
     }
 
@@ -131,19 +138,19 @@ impl Crowded {
         })
     }
 
-    /// A ticket for each of the first tasks. Their conductors make no plans, and wait until no place is kept for them.
-    fn save_up(&mut self, tasks: usize, conductor: fn(usize) -> Place) -> Vec<Ticket> {
+    /// A ticket for each of the first tasks. Their coordinators make no plans, and wait until no place is kept for them.
+    fn save_up(&mut self, tasks: usize, coordinator: fn(usize) -> Place) -> Vec<Ticket> {
         let save = |task| {
-            let ticket = self.call(task, conductor(task)).unwrap();
+            let ticket = self.call(task, coordinator(task)).unwrap();
             self.wait(1);
             ticket
         };
         (0..tasks).map(save).collect()
     }
 
-    fn plan(&mut self, task: usize, conductor: Place, ticket: Ticket) {
+    fn plan(&mut self, task: usize, coordinator: Place, ticket: Ticket) {
         let roll = (0..N).rev().map(|place| (place, ticket)).collect();
-        self.say(task, conductor, Message::Plan(Plan { conductor, serial: 0, roll, inputs: Vec::new() }));
+        self.say(task, coordinator, Message::Plan(Plan { coordinator, serial: 0, roll, inputs: Vec::new() }));
     }
 
     fn wait(&mut self, timeouts: u32) {
@@ -158,18 +165,18 @@ impl Crowded {
 fn a_task_whose_messages_no_link_carries_is_not_tried_again() {
     for (longest, goes_on) in [(usize::MAX, true), (100, false)] {
         let mut node = Crowded::with_links(1, longest);
-        let (ticket, conductor) = (node.call(0, 1).unwrap(), 1);
+        let (ticket, coordinator) = (node.call(0, 1).unwrap(), 1);
         let roll = (0..N).map(|place| (place, ticket)).collect();
-        node.say(0, conductor, Message::Plan(Plan { conductor, serial: 0, roll, inputs: Vec::new() }));
+        node.say(0, coordinator, Message::Plan(Plan { coordinator, serial: 0, roll, inputs: Vec::new() }));
         node.workers[0].1.again();
-        assert_eq!(node.call(0, conductor).is_some(), goes_on);
+        assert_eq!(node.call(0, coordinator).is_some(), goes_on);
         node.wait(8);
-        assert!(node.call(0, 2).is_some(), "one conductor's plan stops no other's");
+        assert!(node.call(0, 2).is_some(), "one coordinator's plan stops no other's");
     }
 }
 
 #[test]
-fn what_is_unsent_of_an_attempt_is_called_back_when_its_conductor_begins_another() {
+fn what_is_unsent_of_an_attempt_is_called_back_when_its_coordinator_begins_another() {
     let mut node = Crowded::new(1);
     let replaces = [(); 2].map(|()| {
         let ticket = node.call(0, 1).unwrap();
@@ -180,7 +187,7 @@ fn what_is_unsent_of_an_attempt_is_called_back_when_its_conductor_begins_another
 }
 
 #[test]
-fn an_attempt_that_its_conductor_has_given_up_is_let_go() {
+fn an_attempt_that_its_coordinator_has_given_up_is_let_go() {
     let mut node = Crowded::new(1);
     let ticket = node.call(0, 1).unwrap();
     node.plan(0, 1, ticket);
@@ -191,7 +198,7 @@ fn an_attempt_that_its_conductor_has_given_up_is_let_go() {
 }
 
 #[test]
-fn a_member_that_ends_no_attempt_joins_few_and_yet_no_conductor_is_shut_out_for_long() {
+fn a_member_that_ends_no_attempt_joins_few_and_yet_no_coordinator_is_shut_out_for_long() {
     let mut node = Crowded::new(12);
     for task in 0..12 {
         node.call(task, task + 1).into_iter().for_each(|ticket| node.plan(task, task + 1, ticket));
@@ -202,7 +209,7 @@ fn a_member_that_ends_no_attempt_joins_few_and_yet_no_conductor_is_shut_out_for_
 }
 
 #[test]
-fn a_conductor_that_saves_up_consents_cannot_spend_them_all_at_once() {
+fn a_coordinator_that_saves_up_consents_cannot_spend_them_all_at_once() {
     let mut node = Crowded::new(40);
     let tickets = node.save_up(40, |_| 1);
     tickets.into_iter().enumerate().for_each(|(task, ticket)| node.plan(task, 1, ticket));
@@ -226,14 +233,14 @@ fn liars_who_park_attempts_do_not_keep_the_honest_out() {
     let (mut node, honest) = (Crowded::new(25), 24);
     let mut tickets = Vec::from_iter(node.save_up(24, |task| 1 + task % 4).into_iter().map(Some));
     // Everybody has wasted as much, so that the liars do not stand out.
-    node.cast.keys.iter().for_each(|keys| node.bench.mark_conductor(keys.signing.public(), 64.0));
+    node.cast.keys.iter().for_each(|keys| node.suspect_list.mark_coordinator(keys.signing.public(), 64.0));
     for serial in 0..40 {
         for (task, ticket) in tickets.iter_mut().enumerate() {
             // They go on for as long as their rations last.
             let Some(consent) = *ticket else { continue };
-            let (conductor, roll) = (1 + task % 4, (0..N).map(|place| (place, consent)).collect());
-            node.say(task, conductor, Message::Plan(Plan { conductor, serial, roll, inputs: Vec::new() }));
-            *ticket = node.call(task, conductor);
+            let (coordinator, roll) = (1 + task % 4, (0..N).map(|place| (place, consent)).collect());
+            node.say(task, coordinator, Message::Plan(Plan { coordinator, serial, roll, inputs: Vec::new() }));
+            *ticket = node.call(task, coordinator);
         }
     }
     assert_eq!((node.running(), node.call(honest, 5)), (4, None));
@@ -265,7 +272,7 @@ fn a_member_that_is_too_slow_for_the_roll_call_has_nothing_done_again_if_it_is_e
         sim.run_for(TIMEOUT * 100);
         (sim.record.results[slow].len(), sim.record.results[(slow + 1) % N].len())
     };
-    // One that is first in turn conducts, and so is not left out.
+    // One that is first in turn coordinates, and so is not left out.
     let left_out = Vec::from_iter((0..3).filter(|&slow| results(false, slow) == (1, 2)));
     assert!(left_out.len() >= 2 && left_out.into_iter().all(|slow| results(true, slow) == (0, 1)));
 }
@@ -289,12 +296,12 @@ fn members_who_all_want_another_result_at_once_make_exactly_one() {
 }
 
 #[test]
-fn an_attempt_is_let_go_at_once_if_its_own_conductor_says_so() {
+fn an_attempt_is_let_go_at_once_if_its_own_coordinator_says_so() {
     let mut node = Crowded::new(1);
     let ticket = node.call(0, 1).unwrap();
     node.plan(0, 1, ticket);
     let roll = (0..N).rev().map(|place| (place, ticket)).collect();
-    let attempt = Plan { conductor: 1, serial: 0, roll, inputs: Vec::new() }.attempt(&node.workers[0].0);
+    let attempt = Plan { coordinator: 1, serial: 0, roll, inputs: Vec::new() }.attempt(&node.workers[0].0);
     let mut after = |from| {
         node.say(0, from, Message::Abstention(attempt));
         node.running()
@@ -315,7 +322,7 @@ fn a_member_that_was_left_out_and_is_not_excused_does_not_wait_for_its_turn() {
     }
 }
 
-/// Its result is its crew, the conductor first.
+/// Its result is its crew, the coordinator first.
 struct InSeries(usize);
 
 impl Program for InSeries {
@@ -332,16 +339,16 @@ impl Program for InSeries {
 
 #[test]
 fn at_any_point_in_a_series_of_chunks_no_member_has_been_in_two_more_crews_than_another() {
-    let (mut crews, mut conducted) = ([0; N], [0; N]);
+    let (mut crews, mut coordinated) = ([0; N], [0; N]);
     for number in 100..100 + N {
         let mut sim = Sim::new(Cast::new(N, &SEED), &SEED, move |_| InSeries(number));
         sim.run_for(TIMEOUT * 10);
         let crew = &sim.record.results[ME][0].1;
         crew.iter().for_each(|&member| crews[member] += 1);
-        conducted[crew[0]] += 1;
+        coordinated[crew[0]] += 1;
         assert!(crews.iter().max().unwrap() - crews.iter().min().unwrap() <= 1, "{crews:?}");
     }
-    assert_eq!(conducted, [1; N]);
+    assert_eq!(coordinated, [1; N]);
 }
 
 #[test]
@@ -353,7 +360,7 @@ fn a_member_needs_no_room_to_follow_a_crew_only_attempt_and_still_does_if_it_is_
         for task in 0..12 {
             let ticket = node.call(task, 1).expect("the call is put off");
             let roll = order.iter().map(|&place| (place, ticket)).collect();
-            let mut plan = Plan { conductor: 1, serial: 0, roll, inputs: Vec::new() };
+            let mut plan = Plan { coordinator: 1, serial: 0, roll, inputs: Vec::new() };
             plan.keep_to_crew();
             node.say(task, 1, Message::Plan(plan));
         }
@@ -364,7 +371,7 @@ fn a_member_needs_no_room_to_follow_a_crew_only_attempt_and_still_does_if_it_is_
 mod open_bugs {
     use super::*;
 
-    /// N12. Every member then has the chunk, and so asks no more. After a few such chunks it takes batons to add them up.
+    /// N12. Every member then has the chunk, and so asks no more. After a few such chunks it takes partial sums to add them up.
     #[test]
     #[should_panic(expected = "no sharing is held by all")]
     fn a_chunk_that_is_summed_again_for_one_late_member_does_not_leave_another_out() {

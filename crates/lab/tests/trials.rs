@@ -76,7 +76,7 @@ fn crew_only_attempts_keep_the_promises() {
     }
 }
 
-/// Two neighbours in each place in turn are conductor, kings, maskers and followers.
+/// Two neighbours in each place in turn are coordinator, kings, maskers and followers.
 #[test]
 fn every_kind_of_liar_in_a_crew_only_attempt_costs_only_time_and_is_named_if_it_can_be() {
     use Attack::*;

@@ -152,7 +152,7 @@ pub struct Resharing {
     pub tenure: u64,
     /// When they signed, by the council's clock. Each has read the log up to then, and found none of the loads in it.
     pub made_ms: u64,
-    /// What each errand has brought. No two have a batch in common.
+    /// What each repair session has brought. No two have a batch in common.
     pub loads: Vec<Load>,
     /// Holders that each signer has itself found to be silent, or to take no part.
     pub passed_over: Seats,
@@ -182,7 +182,7 @@ impl Resharing {
     }
 }
 
-/// The batches that one errand has shared anew.
+/// The batches that one repair session has shared anew.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Load {
     /// The senders' committee, or each of the heirs that it was put together from.

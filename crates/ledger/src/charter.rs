@@ -18,7 +18,7 @@ pub struct Parameters {
     pub committee_size: u32,
     /// How long an epoch lasts. Clients refuse a view of the log that is older.
     pub epoch_ms: u64,
-    /// How long a node has to answer a muster. One that is back within this time costs no handoff.
+    /// How long a node has to answer a registration. One that is back within this time costs no handoff.
     pub grace_ms: u64,
     /// How many distinct drivers must feed a published cell.
     pub min_drivers: u32,

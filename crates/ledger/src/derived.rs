@@ -95,7 +95,7 @@ impl Derived {
         Some(Self { kind: Kind::of_series(number / Self::SERIES)?, index: (number % Self::SERIES).try_into().ok()? })
     }
 
-    /// Whether some batches are derived ones. No entry and no errand mixes them with saved ones.
+    /// Whether some batches are derived ones. No entry and no repair session mixes them with saved ones.
     pub fn are(batches: &Ranges) -> bool {
         batches.as_slice().first().is_some_and(|first| first.start >= Self::SERIES)
     }

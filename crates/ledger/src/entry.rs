@@ -108,13 +108,13 @@ impl Item {
 /// A change to the state.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Entry {
-    /// A node joins the roster, answers a muster, or says that it has moved or is leaving.
+    /// A node joins the roster, answers a registration, or says that it has moved or is leaving.
     Node {
         /// A member group's word for it.
         vouch: Signed<Vouch>,
         /// Its own word on how to reach it.
         contact: Signed<Contact>,
-        /// Others' word that they have. It may be empty if the address and the muster are as they were.
+        /// Others' word that they have. It may be empty if the address and the registration are as they were.
         reached: Reached,
     },
     /// A member group vouches for an analyst.
@@ -133,9 +133,9 @@ pub enum Entry {
     Outcome(Attested<Outcome>),
     /// Evidence that a node lied.
     Verdict(Accusation),
-    /// It is time to open or to close a muster.
+    /// It is time to open or to close a registration.
     Chime(Chime),
-    /// A member that misses its fellows opens a muster, or a councillor that misses a committee.
+    /// A member that misses its fellows opens a registration, or a councillor that misses a committee.
     Alarm(Signed<Alarm>),
     /// A committee takes its seat, or releases another.
     Handover(Attested<Handover>),
@@ -181,7 +181,7 @@ pub enum Entry {
     Disclaimer(Signed<Disclaimer>),
     /// 2t+1 members or more have read a pack back, so that its sources can be retired.
     Confirmation(Attested<Confirmation>),
-    /// An alarm beyond a node's ration. It takes t+1 of a committee, or f+1 of the council, to open the muster.
+    /// An alarm beyond a node's ration. It takes t+1 of a committee, or f+1 of the council, to open the registration.
     JointAlarm(Signed<Alarm>),
 }
 
@@ -259,7 +259,9 @@ pub enum Rejection {
     NoCommittees,
     #[error("no draw is due on that round of the beacon")]
     DrawNotDue,
-    #[error("it is not the time for that muster to open or close, for that job to be refused, or for that upgrade")]
+    #[error(
+        "it is not the time for that registration to open or close, for that job to be refused, or for that upgrade"
+    )]
     NotDue,
     #[error("too few of the signers hold the batches that this step of a handoff calls for")]
     NotReady,

@@ -46,7 +46,7 @@ impl Statement for Handover {
     const IS_OF_AN_ERA: bool = true;
 }
 
-/// A member's word that an errand is on its way to it over slow links. The log sees nothing of one until it has ended, which may
+/// A member's word that a repair session is on its way to it over slow links. The log sees nothing of one until it has ended, which may
 /// take longer than a handoff may stand still. So the word of 2t+1 of the last committee counts as an advance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Headway {
@@ -130,7 +130,7 @@ impl Partition {
         2 * self.retired.weigh(custody.unshared()) < self.retired.weigh(&(0..self.extent.batches).into())
     }
 
-    /// Whether a handoff has stood still for too long, or crawls. Members may answer every muster and yet receive nothing,
+    /// Whether a handoff has stood still for too long, or crawls. Members may answer every registration and yet receive nothing,
     /// and the log cannot tell which they are. Crawling counts, or liars would let a batch through now and then.
     pub(crate) fn is_stuck(&self, network: &Network, now: Moment) -> bool {
         let (Succession { drawn_ms, advanced_ms, redraws, .. }, parameters) = (&self.succession, network.parameters());

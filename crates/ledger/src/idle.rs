@@ -8,11 +8,11 @@ use crate::{Draw, Rotation, Rules, Snapshot, Stage};
 /// Each of 31 members then still leads once in five minutes.
 pub const REST: Duration = Duration::from_secs(8);
 
-/// Within this time of a change its snapshot has been certified, and any muster that it calls for has opened.
+/// Within this time of a change its snapshot has been certified, and any registration that it calls for has opened.
 const LULL_MS: u64 = 15_000;
 
 impl Snapshot {
-    /// Whether nothing has changed for a while, and no job, muster, rotation, handoff or upgrade waits for the log's clock.
+    /// Whether nothing has changed for a while, and no job, registration, rotation, handoff or upgrade waits for the log's clock.
     /// A job that is held waits for people, and may for a month.
     pub fn is_idle(&self) -> bool {
         let state = &self.state;

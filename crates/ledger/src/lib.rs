@@ -33,13 +33,13 @@ mod landmarks;
 mod loss;
 mod mark;
 mod merkle;
-mod muster;
 mod pack;
 mod partition;
 mod proposal;
 mod ranges;
 mod reach;
 mod redraw;
+mod registration;
 mod request;
 mod resolution;
 mod review;
@@ -89,12 +89,12 @@ pub use ledgerline_committee::Rules;
 pub use loss::Outage;
 pub use mark::Trail;
 pub use merkle::{Accumulator, Tree};
-pub use muster::{Alarm, Chime, Draw};
 pub use pack::{Confirmation, Retired};
 pub use partition::{Partition, PartitionId, Seats};
 pub use proposal::{Installation, Proposal};
 pub use ranges::Ranges;
 pub use reach::{Dialled, Reached};
+pub use registration::{Alarm, Chime, Draw};
 pub use request::{
     Abort, Answer, Cancellation, Hindrance, Hindrances, Inability, JobId, JobRequest, Milestone, Opening, Outcome,
 };

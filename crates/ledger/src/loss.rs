@@ -12,8 +12,8 @@ use crate::{Partition, Position, Ranges, Rejection, Roster, Seats, State};
 pub struct Outage {
     /// The log's position.
     pub position: Position,
-    /// The last muster that had closed.
-    pub muster: u64,
+    /// The last registration that had closed.
+    pub registration: u64,
     /// The batches have fewer holders than this.
     pub needed: u32,
 }
@@ -21,7 +21,7 @@ pub struct Outage {
 impl Outage {
     /// As a state has it.
     pub fn in_state(state: &State, needed: usize) -> Self {
-        Self { position: state.position(), muster: state.roster().counted(), needed: needed as u32 }
+        Self { position: state.position(), registration: state.roster().counted(), needed: needed as u32 }
     }
 }
 
@@ -34,8 +34,8 @@ impl Partition {
     /// Those that have been scarce all through an outage.
     pub(crate) fn scarce_throughout(&self, outage: Outage, roster: &Roster) -> Ranges {
         let needed = self.committee.quorum().min(outage.needed as usize);
-        let scarce =
-            self.scarce_since(outage.position, needed, |committee| roster.serving_since(outage.muster, committee));
+        let scarce = self
+            .scarce_since(outage.position, needed, |committee| roster.serving_since(outage.registration, committee));
         self.lost_with(&scarce, needed, roster)
     }
 

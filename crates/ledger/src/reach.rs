@@ -1,6 +1,6 @@
 //! Showing that others can reach a node.
 //!
-//! A node follows the log and answers musters over links that it opens itself, which works behind a router that lets
+//! A node follows the log and answers registrations over links that it opens itself, which works behind a router that lets
 //! nothing in. Its fellows and its drivers have to open theirs. So its answer counts only with the word of others who have.
 
 use std::collections::BTreeMap;
@@ -39,13 +39,13 @@ impl Reached {
     /// How many must sign. A node chooses whom it asks, so nobody can keep it out by refusing. More would not stop a liar
     /// either, who can answer them and nobody else.
     pub const SIGNERS: usize = 2;
-    /// How long the signatures count. A node renews them beforehand, so that a muster need not wait for any dialling.
+    /// How long the signatures count. A node renews them beforehand, so that a registration need not wait for any dialling.
     pub const LIFE_MS: u64 = 600_000;
 
     /// Whom a node should ask, of `peers` in random order: so many of those who are present, and half as many of the absent.
     ///
     /// Member groups take turns, or one with many nodes could keep anybody out by refusing. The absent may be back, and after
-    /// a muster that nobody answered there are no others.
+    /// a registration that nobody answered there are no others.
     pub fn whom_to_ask(roster: &Roster, peers: &[PublicKey], count: usize) -> [Vec<PublicKey>; 2] {
         [(false, count), (true, count / 2)].map(|(absent, count)| {
             // Before the founders have joined, they are all that there is.

@@ -80,7 +80,7 @@ pub(crate) fn depleted(
     depleted
 }
 
-/// All of a draw but the beacon's value. It is fixed when the muster closes: whatever could still be changed once that value
+/// All of a draw but the beacon's value. It is fixed when the registration closes: whatever could still be changed once that value
 /// is known would let somebody choose among draws.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Plan {

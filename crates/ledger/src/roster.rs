@@ -10,8 +10,8 @@ use ledgerline_sharing::Digest;
 use crate::room::MOST_KEYS_OF_A_GROUP;
 use crate::{Groups, Network, Position, Rejection, Resolved, Seats, Signed, Statement};
 
-/// A node that has missed this many musters in a row is forgotten. It may join again.
-const MUSTERS_REMEMBERED: u64 = 256;
+/// A node that has missed this many registrations in a row is forgotten. It may join again.
+const REGISTRATIONS_REMEMBERED: u64 = 256;
 
 /// What a member group vouches for somebody to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,10 +50,10 @@ impl Signed<Vouch> {
 pub struct Contact {
     /// Where it listens.
     pub address: SocketAddr,
-    /// The key for its parcels in the seats that this muster's draw gives it, and in no others.
+    /// The key for its parcels in the seats that this registration's draw gives it, and in no others.
     pub epoch_key: EpochKey,
-    /// The muster that this answers.
-    pub muster: u64,
+    /// The registration that this answers.
+    pub registration: u64,
     /// Whether it asks to be relieved of its seats, and given no more.
     pub leaving: bool,
     /// Counts up, so that nobody can bring back an old contact.
@@ -120,7 +120,7 @@ pub struct Roster {
     analysts: BTreeMap<PublicKey, BTreeSet<PublicKey>>,
     groups: Groups,
     named: BTreeSet<PublicKey>,
-    /// The last muster that closed.
+    /// The last registration that closed.
     counted: u64,
 }
 
@@ -164,9 +164,9 @@ impl Roster {
         self.node(id).is_some_and(|node| self.groups.has_revoked(node.group, node.id))
     }
 
-    /// Whether a node missed the last muster, and has not been heard from since.
+    /// Whether a node missed the last registration, and has not been heard from since.
     pub fn is_absent(&self, id: &PublicKey) -> bool {
-        self.node(id).is_none_or(|node| node.contact.muster < self.counted)
+        self.node(id).is_none_or(|node| node.contact.registration < self.counted)
     }
 
     pub(crate) fn is_merely_absent(&self, id: &PublicKey) -> bool {
@@ -198,10 +198,11 @@ impl Roster {
         self.serving_since(self.counted, committee)
     }
 
-    /// The seats whose members are not named, and have answered some muster from this one on.
-    pub(crate) fn serving_since(&self, muster: u64, committee: &Committee) -> Seats {
-        let was_heard =
-            |id| !self.named.contains(id) && self.node(id).is_some_and(|node| node.contact.muster >= muster);
+    /// The seats whose members are not named, and have answered some registration from this one on.
+    pub(crate) fn serving_since(&self, registration: u64, committee: &Committee) -> Seats {
+        let was_heard = |id| {
+            !self.named.contains(id) && self.node(id).is_some_and(|node| node.contact.registration >= registration)
+        };
         (0..committee.n()).filter(|&seat| was_heard(&committee.members[seat].id)).collect()
     }
 
@@ -213,13 +214,15 @@ impl Roster {
         !self.is_absent(id) && !self.named.contains(id)
     }
 
-    pub(crate) fn count(&mut self, muster: u64) {
-        self.counted = muster;
+    pub(crate) fn count(&mut self, registration: u64) {
+        self.counted = registration;
     }
 
     /// Forgets the nodes that have long been absent, unless they may hold shares.
     pub(crate) fn prune(&mut self, holds_shares: impl Fn(PublicKey) -> bool) {
-        let is_gone = |node: &Node| node.contact.muster + MUSTERS_REMEMBERED <= self.counted && !holds_shares(node.id);
+        let is_gone = |node: &Node| {
+            node.contact.registration + REGISTRATIONS_REMEMBERED <= self.counted && !holds_shares(node.id)
+        };
         for (id, node) in self.nodes.extract_if(.., |_, node| is_gone(node)) {
             // Its verdict stays for good, and so it keeps its place among its group's keys.
             if self.named.contains(&id) {
@@ -237,11 +240,11 @@ impl Roster {
         match self.nodes.get(&node.id) {
             Some(known) if node.contact.serial <= known.contact.serial => Err(Rejection::Repeated),
             // A node that was forgotten counts its serials from 1 again.
-            Some(known) if node.contact.muster < known.contact.muster => Err(Rejection::Repeated),
+            Some(known) if node.contact.registration < known.contact.registration => Err(Rejection::Repeated),
             None if node.contact.voucher != node.group => Err(Rejection::WrongVouch),
             None if self.groups.has_revoked(node.group, node.id) => Err(Rejection::Revoked),
             // Or anybody could bring back a node that has been forgotten.
-            None if node.contact.muster < self.counted => Err(Rejection::Repeated),
+            None if node.contact.registration < self.counted => Err(Rejection::Repeated),
             None => self.has_room(&node.group, &node.id),
             Some(_) => Ok(()),
         }

@@ -1,4 +1,4 @@
-//! How many must answer a muster for it to lead to a draw.
+//! How many must answer a registration for it to lead to a draw.
 //!
 //! The odds of a capture rest on the colluders being few among the candidates. Whoever could keep the honest from answering
 //! would make them many, so a draw needs more than half as many nodes as the draws before it had.
@@ -16,7 +16,7 @@ const DECAY: u32 = 8;
 pub struct Turnout {
     pub present: u32,
     pub needed: u32,
-    /// The muster that last had its turnout. A resolution to accept less names it, and so is good for one draw only.
+    /// The registration that last had its turnout. A resolution to accept less names it, and so is good for one draw only.
     pub after: u64,
 }
 
@@ -37,7 +37,7 @@ impl Turnout {
     }
 
     /// Whether earlier draws ask for more than a majority of those who are present now. Until they no longer do, the absent
-    /// must stay on the roster: any member can call musters, and so could have them forgotten within an epoch.
+    /// must stay on the roster: any member can call registrations, and so could have them forgotten within an epoch.
     pub(crate) fn misses_some(&self) -> bool {
         self.needed > majority(self.present)
     }
@@ -56,14 +56,14 @@ impl Quorum {
         Turnout { present: present as u32, needed: self.nodes.min(majority(staying as u32)), after: self.after }
     }
 
-    /// The quorum after a `muster` that has had its turnout. Only the `dependable` raise it, so that no one group can
+    /// The quorum after a `registration` that has had its turnout. Only the `dependable` raise it, so that no one group can
     /// put it beyond the others' reach.
-    pub fn met(Turnout { needed, .. }: Turnout, dependable: usize, muster: u64, renews: bool) -> Self {
+    pub fn met(Turnout { needed, .. }: Turnout, dependable: usize, registration: u64, renews: bool) -> Self {
         let decay = if renews { needed.div_ceil(DECAY) } else { 0 };
-        Self { nodes: majority(dependable as u32).max(needed - decay), after: muster }
+        Self { nodes: majority(dependable as u32).max(needed - decay), after: registration }
     }
 
-    /// Whether it asks for just so many nodes, after that muster.
+    /// Whether it asks for just so many nodes, after that registration.
     pub fn is(&self, after: u64, nodes: u32) -> bool {
         *self == Self { nodes, after }
     }

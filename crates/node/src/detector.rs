@@ -3,7 +3,7 @@
 //! An attempt cannot tell a silent member from one that computes for long. But a node that is computing still answers a probe
 //! at once, and probes overtake all other traffic. As in SWIM (Das, Gupta and Motivala, 2002), an idle node probes one fellow
 //! at a time. When one is missed it probes all the others, so a lost quorum shows within a few seconds. While a job runs, it
-//! probes whoever has been silent for a moment. Like the bench, this decides whom to wait for, never what is true.
+//! probes whoever has been silent for a moment. Like the suspect list, this decides whom to wait for, never what is true.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_client::is_current;
 use ledgerline_client::wire::{self, Message, Probe};
-use ledgerline_committee::{Bench, Class, Committee, PublicKey, USUAL_RATE};
+use ledgerline_committee::{Class, Committee, PublicKey, SuspectList, USUAL_RATE};
 use ledgerline_ledger::{Seats, State};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -36,7 +36,7 @@ const LEAST_DRIFT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Detector {
     node: Arc<Node>,
-    bench: Bench,
+    suspect_list: SuspectList,
     lags: Arc<Lags>,
     peers: Mutex<BTreeMap<PublicKey, Record>>,
     /// Those whose probes are overdue, until the workers have been told.
@@ -60,9 +60,9 @@ struct Record {
 }
 
 impl Detector {
-    pub fn new(node: Arc<Node>, bench: Bench, lags: Arc<Lags>) -> Arc<Self> {
+    pub fn new(node: Arc<Node>, suspect_list: SuspectList, lags: Arc<Lags>) -> Arc<Self> {
         let (peers, suspects, changed) = Default::default();
-        Arc::new(Self { node, bench, lags, peers, suspects, changed })
+        Arc::new(Self { node, suspect_list, lags, peers, suspects, changed })
     }
 
     /// Notes that bytes have come from a node.
@@ -151,12 +151,12 @@ impl Detector {
         }
     }
 
-    /// Members who differ on whether one is slow wait for each other to conduct. So all hear of a change at once, and only of a large one.
+    /// Members who differ on whether one is slow wait for each other to coordinate. So all hear of a change at once, and only of a large one.
     fn announce_rate(&self, fellows: &BTreeSet<PublicKey>) {
-        let said = self.bench.rate(&self.node.id());
+        let said = self.suspect_list.rate(&self.node.id());
         let rate = self.node.follower().endpoint().capacity().map_or(said, |rate| rate.min(USUAL_RATE));
         if rate.abs_diff(said) > rate.max(said) / 4 {
-            self.bench.note_rate(self.node.id(), Some(rate));
+            self.suspect_list.note_rate(self.node.id(), Some(rate));
             fellows.iter().for_each(|fellow| self.node.send(fellow, &Message::Rate(rate)));
         }
     }
@@ -203,7 +203,7 @@ impl Detector {
     }
 
     fn missed(&self, id: &PublicKey) -> Option<Instant> {
-        lock(&self.peers).get(id)?.missed.filter(|_| !self.bench.is_expected(id))
+        lock(&self.peers).get(id)?.missed.filter(|_| !self.suspect_list.is_expected(id))
     }
 
     /// Begins a probe, unless one is under way.
@@ -245,7 +245,7 @@ impl Detector {
                 was_given_up = true;
             }
         };
-        self.bench.note_rate(id, health.rate);
+        self.suspect_list.note_rate(id, health.rate);
         lock(&self.suspects).remove(&id);
         let is_adrift = health.is_adrift && is_current(&self.node.replica().current());
         let mut peers = lock(&self.peers);
@@ -259,7 +259,7 @@ impl Detector {
         // One that is absent for any other reason may well answer probes, and still not be worth waiting for.
         if record.missed.take().is_some() || was_given_up {
             tracing::info!(node = ?id, took = ?began.elapsed(), "a node that was given up on has answered");
-            self.bench.hear(&id);
+            self.suspect_list.hear(&id);
         }
         Some(())
     }
@@ -293,7 +293,7 @@ impl Detector {
     }
 
     fn give_up(&self, id: PublicKey, is_missed: bool) {
-        self.bench.miss(id);
+        self.suspect_list.miss(id);
         if is_missed {
             lock(&self.peers).entry(id).or_default().missed.get_or_insert_with(Instant::now);
         }

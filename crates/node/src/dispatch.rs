@@ -45,7 +45,7 @@ impl Parts {
         Health {
             lag_ms: self.tasks.lags.own().as_millis() as u32,
             parts: self.keeping.parts(),
-            rate: Some(self.tasks.bench().rate(&self.node.id())),
+            rate: Some(self.tasks.suspect_list().rate(&self.node.id())),
             ..self.node.health()
         }
     }
@@ -60,7 +60,7 @@ impl Parts {
 
     /// The sender's link is not read until this returns. The sender's key is proved, but it may be anybody's.
     async fn message(&self, from: PublicKey, message: Message, frame: Bytes) {
-        self.tasks.bench().hear(&from);
+        self.tasks.suspect_list().hear(&from);
         match message {
             Message::Post(entry) => self.relay.take(from, self.standing(&from), entry, frame).await,
             Message::Decreed(era) if self.standing(&from) == Standing::Node => {
@@ -68,7 +68,7 @@ impl Parts {
             }
             Message::Lagging(word) if self.standing(&from) == Standing::Node => self.tasks.lags.hear(from, word),
             Message::Rate(rate) if self.standing(&from) == Standing::Node => {
-                self.tasks.bench().note_rate(from, Some(rate))
+                self.tasks.suspect_list().note_rate(from, Some(rate))
             }
             Message::Hello | Message::Pouch(_) | Message::Decreed(_) | Message::Lagging(_) | Message::Rate(_) => {}
             Message::Task(envelope) => self.tasks.deliver(from, envelope, frame),

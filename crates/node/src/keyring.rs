@@ -1,4 +1,4 @@
-//! A node's secrets: the key that names it, and an epoch key for each muster whose committees still need it.
+//! A node's secrets: the key that names it, and an epoch key for each registration whose committees still need it.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -28,7 +28,7 @@ impl Epoch {
     }
 }
 
-/// A node's keys. Each epoch key is a file, named by the number of the muster that it answered.
+/// A node's keys. Each epoch key is a file, named by the number of the registration that it answered.
 pub struct Keyring {
     /// Signs all that the node says.
     pub signing: SigningKey,
@@ -47,8 +47,8 @@ impl Keyring {
         let (signing, folder) = (SigningKey::new(&identity), node.make_folder(EPOCH_KEYS)?);
         let mut epochs = BTreeMap::new();
         for file in folder.list()? {
-            if let Ok(muster) = file.name.parse() {
-                epochs.insert(muster, read(&folder, &file.name)?.map(|seed| Epoch::new(&signing, seed)));
+            if let Ok(registration) = file.name.parse() {
+                epochs.insert(registration, read(&folder, &file.name)?.map(|seed| Epoch::new(&signing, seed)));
             }
         }
         Ok(Self { signing, identity, node, epochs: epochs.into(), writing: Mutex::default() })
@@ -59,25 +59,26 @@ impl Keyring {
         lock(&self.epochs).values().flatten().find(|held| held.key == *key).map(|held| held.secrets.clone())
     }
 
-    /// The secrets with which the node answers a muster. They are on disk when this returns, so it blocks.
-    pub fn for_muster(&self, muster: u64) -> Result<Arc<Keys>> {
+    /// The secrets with which the node answers a registration. They are on disk when this returns, so it blocks.
+    pub fn for_registration(&self, registration: u64) -> Result<Arc<Keys>> {
         let _writing = lock(&self.writing);
-        if let Some(Some(held)) = lock(&self.epochs).get(&muster) {
+        if let Some(Some(held)) = lock(&self.epochs).get(&registration) {
             return Ok(held.secrets.clone());
         }
-        let (folder, name) = (self.node.make_folder(EPOCH_KEYS)?, muster.to_string());
+        let (folder, name) = (self.node.make_folder(EPOCH_KEYS)?, registration.to_string());
         // An earlier try may have left half a key, or a whole one that it could not sync.
         let made = Epoch::new(&self.signing, read(&folder, &name)?.unwrap_or_else(Seed::fresh));
         folder.overwrite(&name, &format_key(&made.seed))?;
-        lock(&self.epochs).insert(muster, Some(made.clone()));
+        lock(&self.epochs).insert(registration, Some(made.clone()));
         Ok(made.secrets)
     }
 
-    /// The musters before `muster` whose keys are not among `needed`.
-    pub(crate) fn spent(&self, muster: u64, needed: &[EpochKey]) -> Vec<u64> {
+    /// The registrations before `registration` whose keys are not among `needed`.
+    pub(crate) fn spent(&self, registration: u64, needed: &[EpochKey]) -> Vec<u64> {
         let epochs = lock(&self.epochs);
-        let spent = epochs.range(..muster).filter(|(_, held)| held.as_ref().is_none_or(|it| !needed.contains(&it.key)));
-        spent.map(|(&muster, _)| muster).collect()
+        let spent =
+            epochs.range(..registration).filter(|(_, held)| held.as_ref().is_none_or(|it| !needed.contains(&it.key)));
+        spent.map(|(&registration, _)| registration).collect()
     }
 
     /// Mends the files of all its keys. This blocks.
@@ -86,22 +87,22 @@ impl Keyring {
         let identity = mend(&self.node, IDENTITY, &self.identity);
         let folder = self.node.folder(EPOCH_KEYS)?.map_or_else(|| self.node.make_folder(EPOCH_KEYS), Ok)?;
         let epochs = lock(&self.epochs).clone();
-        let held = epochs.iter().filter_map(|(muster, held)| Some((muster.to_string(), held.as_ref()?)));
+        let held = epochs.iter().filter_map(|(registration, held)| Some((registration.to_string(), held.as_ref()?)));
         held.map(|(name, held)| mend(&folder, &name, &held.seed)).fold(identity, Result::and)
     }
 
     /// Overwrites a key where it lies, and deletes it, with whatever was set aside from its file. This blocks.
-    pub(crate) fn erase(&self, muster: u64) -> Result<()> {
+    pub(crate) fn erase(&self, registration: u64) -> Result<()> {
         let _writing = lock(&self.writing);
-        lock(&self.epochs).insert(muster, None);
+        lock(&self.epochs).insert(registration, None);
         if let Some(folder) = self.node.folder(EPOCH_KEYS)? {
-            let name = muster.to_string();
+            let name = registration.to_string();
             for aside in folder.list()?.iter().filter(|file| file.aside_from() == Some(&name)) {
                 folder.shred(&aside.name)?;
             }
             folder.shred(&name)?;
         }
-        lock(&self.epochs).remove(&muster);
+        lock(&self.epochs).remove(&registration);
         Ok(())
     }
 }
@@ -143,7 +144,7 @@ mod tests {
         let _watching = faults::inject(node.path(), move |call, path| {
             sender.send((call, path.to_owned())).map_err(std::io::Error::other)
         });
-        open(&node).unwrap().for_muster(7).unwrap();
+        open(&node).unwrap().for_registration(7).unwrap();
         let calls = Vec::from_iter(synced.try_iter());
         let is_synced = |name| calls.contains(&(Call::Sync, node.path().join(name)));
         assert!(["epoch-keys/7", "epoch-keys", ""].into_iter().all(is_synced), "{calls:?}");
@@ -152,7 +153,7 @@ mod tests {
     #[test]
     fn a_key_that_cannot_be_read_is_neither_passed_over_nor_replaced() {
         let node = tempfile::tempdir().unwrap();
-        let key = open(&node).unwrap().for_muster(7).unwrap().epoch.public();
+        let key = open(&node).unwrap().for_registration(7).unwrap().epoch.public();
         for call in [Call::Open, Call::Read] {
             let _failing = faults::fail(&node.path().join("epoch-keys/7"), call);
             assert!(open(&node).is_err());
@@ -164,7 +165,7 @@ mod tests {
     fn another_key_in_a_keys_file_is_set_aside_and_erased_with_it() {
         let node = tempfile::tempdir().unwrap();
         let (keys, other) = (open(&node).unwrap(), Seed([2; 32]));
-        let key = keys.for_muster(7).unwrap().epoch.public();
+        let key = keys.for_registration(7).unwrap().epoch.public();
         let folder = keys.node.make_folder(EPOCH_KEYS).unwrap();
         folder.overwrite("7", &format_key(&other)).unwrap();
         keys.mend().unwrap();

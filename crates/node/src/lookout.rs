@@ -28,7 +28,7 @@ pub(crate) async fn run(node: Arc<Node>, detector: Arc<Detector>) -> Result<(), 
             sleep(grace).await;
             let current = node.caught_up().await;
             if is_deserted(&detector, &current.state, id).await {
-                // Only a committee's own members can hasten its muster.
+                // Only a committee's own members can hasten its registration.
                 siren.sound(&node, &current, false).await;
             }
         }

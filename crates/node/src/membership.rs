@@ -1,4 +1,4 @@
-//! A node's place on the roster: joining, answering each muster, and leaving.
+//! A node's place on the roster: joining, answering each registration, and leaving.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,8 +16,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// With less room a node refuses uploads, to spare the log, and so no write fails that would show its disk to be full.
 const LEAST_ROOM: u64 = 16 << 20;
 
-/// Sees to it that the roster has this node: at its present address, and with a key for the latest muster. A
-/// node that others cannot reach says nothing, and so is absent from the next muster on.
+/// Sees to it that the roster has this node: at its present address, and with a key for the latest registration. A
+/// node that others cannot reach says nothing, and so is absent from the next registration on.
 pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), NodeError> {
     let (mut farewell, mut wants_to_go) = (false, false);
     loop {
@@ -28,7 +28,7 @@ pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), 
         let is_unfit = node.pressing_limit().is_some() || node.ailments.disk_fails();
         let must_go = is_unfit || current.state.roster().is_revoked(&node.id());
         wants_to_go = node.folder().is_leaving().unwrap_or(wants_to_go);
-        let (muster, leaving) = (current.state.muster(), must_go || wants_to_go);
+        let (registration, leaving) = (current.state.registration(), must_go || wants_to_go);
         match announce(&node, &current, &vouch, leaving).await {
             Ok(()) | Err(Rejection::Repeated | Rejection::Premature | Rejection::Unreached) => {}
             // It has let go, and may still have shares to erase.
@@ -40,13 +40,13 @@ pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), 
             tracing::info!("this node has handed over all its shares");
         }
         farewell = free;
-        let mustered = |current: &Arc<Snapshot>| (current.state.muster() > muster).then_some(());
-        _ = timeout(PAUSE, node.replica().until(mustered)).await;
+        let registered = |current: &Arc<Snapshot>| (current.state.registration() > registration).then_some(());
+        _ = timeout(PAUSE, node.replica().until(registered)).await;
     }
 }
 
 async fn announce(node: &Arc<Node>, current: &Snapshot, vouch: &Signed<Vouch>, leaving: bool) -> Result<(), Rejection> {
-    let (muster, mut reachability) = (current.state.muster(), node.reachability.subscribe());
+    let (registration, mut reachability) = (current.state.registration(), node.reachability.subscribe());
     let listed = current.state.roster().node(&node.id()).map(|node| node.contact);
     _ = timeout(PAUSE, reachability.wait_for(|it| *it != Reachability::Unknown)).await;
     let (address, reached) = match (reachability.borrow().clone(), listed) {
@@ -57,22 +57,23 @@ async fn announce(node: &Arc<Node>, current: &Snapshot, vouch: &Signed<Vouch>, l
         (_, None) => (node.config.listens_on(), Reached::default()),
     };
     let is_true = |it: Contact| {
-        (it.muster, it.address, it.leaving) == (muster, address, leaving) && node.keys().behind(&it.epoch_key).is_some()
+        (it.registration, it.address, it.leaving) == (registration, address, leaving)
+            && node.keys().behind(&it.epoch_key).is_some()
     };
     if listed.is_some_and(is_true) {
         return Ok(());
     }
     let owner = node.clone();
-    let epoch_key = match blocking(move || owner.keys().for_muster(muster)).await {
+    let epoch_key = match blocking(move || owner.keys().for_registration(registration)).await {
         Ok(keys) => keys.epoch.public(),
         Err(error) => {
-            tracing::error!(?error, "cannot make an epoch key, and so cannot answer the muster");
+            tracing::error!(?error, "cannot make an epoch key, and so cannot answer the registration");
             sleep(PAUSE).await;
             return Ok(());
         }
     };
     let serial = listed.map_or(0, |contact| contact.serial) + 1;
-    let contact = Contact { address, epoch_key, muster, leaving, serial, voucher: vouch.signer };
+    let contact = Contact { address, epoch_key, registration, leaving, serial, voucher: vouch.signer };
     let contact = Signed::new(node.network(), &node.keys().signing, contact);
     node.submit(&Entry::Node { vouch: vouch.clone(), contact, reached }).await.map(drop)
 }

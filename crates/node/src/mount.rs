@@ -208,7 +208,7 @@ mod tests {
         let folder = Folder::new(scratch.path().into());
         folder.create().unwrap();
         assert_eq!(examine(folder.dir().unwrap()).unwrap(), Data::Ready);
-        folder.keys().unwrap().for_muster(0).unwrap();
+        folder.keys().unwrap().for_registration(0).unwrap();
         (scratch, folder)
     }
 

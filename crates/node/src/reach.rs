@@ -30,16 +30,16 @@ pub(crate) async fn watch(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), N
     tokio::select! {
         never = renew(&node, &vouch, &doubt) => match never {},
         never = regroup(&node, &vouch, &doubt) => match never {},
-        never = heed_musters(&node, &doubt) => match never {},
+        never = heed_registrations(&node, &doubt) => match never {},
     }
 }
 
-/// A muster may have been called because this very node is missed.
-async fn heed_musters(node: &Node, doubt: &Notify) -> Infallible {
+/// A registration may have been called because this very node is missed.
+async fn heed_registrations(node: &Node, doubt: &Notify) -> Infallible {
     loop {
-        let before = node.caught_up().await.state.muster();
+        let before = node.caught_up().await.state.registration();
         sleep(SIGHTING).await;
-        node.replica().until(|current| (current.state.muster() > before).then_some(())).await;
+        node.replica().until(|current| (current.state.registration() > before).then_some(())).await;
         doubt.notify_one();
     }
 }

@@ -1,12 +1,12 @@
-//! How a node that misses others calls a muster: alone while its ration lasts, and then together with its fellows.
+//! How a node that misses others calls a registration: alone while its ration lasts, and then together with its fellows.
 //!
-//! The log does not ration joint alarms, so honest nodes do. A fellow that ignores probes and answers musters is missed for ever.
+//! The log does not ration joint alarms, so honest nodes do. A fellow that ignores probes and answers registrations is missed for ever.
 
 use ledgerline_ledger::{Alarm, Draw, Entry, Signed, Snapshot};
 
 use crate::Node;
 
-/// A joint alarm comes so many grace periods after the last muster. For a lost quorum one in as many may come at once.
+/// A joint alarm comes so many grace periods after the last registration. For a lost quorum one in as many may come at once.
 const REST: u64 = 6;
 
 #[derive(Default)]
@@ -24,17 +24,17 @@ impl Siren {
         let is_calm =
             matches!(state.draw(), Draw::Made { time_ms, .. } | Draw::Inquorate { time_ms } if is_long_ago(time_ms));
         let may_hurry = is_urgent && is_long_ago(self.hurried_ms);
-        let alarm = |muster| Signed::new(network, &node.keys().signing, Alarm { muster });
+        let alarm = |registration| Signed::new(network, &node.keys().signing, Alarm { registration });
         let entry = if state.may_alarm(network, &node.id(), now) {
-            Entry::Alarm(alarm(state.muster() + 1))
+            Entry::Alarm(alarm(state.registration() + 1))
         } else if is_urgent && state.may_second_alarm(&node.id()) {
-            Entry::Alarm(alarm(state.muster()))
+            Entry::Alarm(alarm(state.registration()))
         } else if (is_calm || may_hurry) && state.may_alarm_jointly(network, &node.id(), now) {
-            Entry::JointAlarm(alarm(state.muster() + 1))
+            Entry::JointAlarm(alarm(state.registration() + 1))
         } else {
             return;
         };
-        tracing::warn!(is_urgent, "members of a committee are silent; calling a muster");
+        tracing::warn!(is_urgent, "members of a committee are silent; calling a registration");
         if node.submit(&entry).await.is_ok() && may_hurry && matches!(entry, Entry::JointAlarm(_)) {
             self.hurried_ms = now.time_ms;
         }

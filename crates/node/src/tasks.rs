@@ -9,7 +9,7 @@ use ledgerline_client::age;
 use ledgerline_client::wire::Message;
 use ledgerline_committee::message::{self, Envelope, Pouch};
 use ledgerline_committee::{
-    Bench, Class, Committee, Conduct, EpochSecret, Event, Host, Keys, Place, Program, PublicKey, Scheduler, Task,
+    Class, Committee, Conduct, EpochSecret, Event, Host, Keys, Place, Program, PublicKey, Scheduler, SuspectList, Task,
     WaitingRoom, Worker,
 };
 use ledgerline_ledger::{Seats, Snapshot};
@@ -41,7 +41,7 @@ const DESERTION: Duration = Duration::from_secs(30);
 const INBOX: usize = 1024;
 /// More than a message has besides its note and its parcel.
 const WRAPPING: usize = 4 << 10;
-/// Results that may wait for their owner. A lying conductor can cause any number, so further ones are dropped.
+/// Results that may wait for their owner. A lying coordinator can cause any number, so further ones are dropped.
 const REPORTS: usize = 16;
 
 /// The node's workers.
@@ -53,7 +53,7 @@ pub(crate) struct Tasks {
     pub scheduler: Scheduler,
     pub detector: Arc<Detector>,
     node: Arc<Node>,
-    bench: Bench,
+    suspect_list: SuspectList,
     room: WaitingRoom,
     strain: Strain,
     threads: Threads,
@@ -70,8 +70,8 @@ struct Route {
     room: Vec<Arc<Semaphore>>,
     /// Those whose loss is the last that the worker has heard of them.
     lost: Mutex<HashSet<PublicKey>>,
-    /// Whether it has a sole conductor, as errands do.
-    is_errand: bool,
+    /// Whether it has a sole coordinator, as repair sessions do.
+    is_repair_session: bool,
 }
 
 enum Delivery {
@@ -95,17 +95,17 @@ impl Delivery {
 pub(crate) enum Report<O> {
     Done {
         name: Digest,
-        conductor: Place,
+        coordinator: Place,
         output: O,
     },
     Lacking,
     Inconclusive,
     Excused,
-    /// An honest conductor's attempt has messages that no link carries, and so will the next one's.
+    /// An honest coordinator's attempt has messages that no link carries, and so will the next one's.
     TooLong,
 }
 
-/// When a member begins to conduct.
+/// When a member begins to coordinate.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Pace {
     InTurn,
@@ -137,13 +137,13 @@ impl<O> Running<O> {
         }
     }
 
-    /// Has the worker conduct, in its turn, until it gets another result.
-    pub fn conduct(&self) {
-        self.conduct_at(Pace::InTurn);
+    /// Has the worker coordinate, in its turn, until it gets another result.
+    pub fn coordinate(&self) {
+        self.coordinate_at(Pace::InTurn);
     }
 
     /// The same, at either pace.
-    pub fn conduct_at(&self, pace: Pace) {
+    pub fn coordinate_at(&self, pace: Pace) {
         self.again.send_replace(pace);
     }
 
@@ -164,10 +164,10 @@ impl<O> Running<O> {
 
     /// Ends the worker without its lingering, because no other member needs it any more.
     pub fn end(self) {
-        self.conduct_at(Pace::Over);
+        self.coordinate_at(Pace::Over);
     }
 
-    /// Has the worker tell the conductors who are calling the roll that what it holds has changed.
+    /// Has the worker tell the coordinators who are calling the roll that what it holds has changed.
     pub fn refresh(&self) {
         self.news.notify_one();
     }
@@ -175,17 +175,17 @@ impl<O> Running<O> {
 
 impl Tasks {
     pub fn new(node: Arc<Node>, conduct: Arc<dyn Conduct>) -> Arc<Self> {
-        let (court, bench) = (Court::new(node.clone()), Bench::default());
-        let lags = Lags::new(node.clone(), bench.clone());
+        let (court, suspect_list) = (Court::new(node.clone()), SuspectList::default());
+        let lags = Lags::new(node.clone(), suspect_list.clone());
         Arc::new(Self {
             court,
             session_keys: Arc::default(),
-            detector: Detector::new(node.clone(), bench.clone(), lags.clone()),
+            detector: Detector::new(node.clone(), suspect_list.clone(), lags.clone()),
             lags,
             room: WaitingRoom::new(node.scheduler.clone()),
             scheduler: node.scheduler.clone(),
             node,
-            bench,
+            suspect_list,
             strain: Strain::default(),
             threads: Threads::default(),
             conduct,
@@ -195,8 +195,8 @@ impl Tasks {
     }
 
     /// The node's opinion of the others.
-    pub fn bench(&self) -> &Bench {
-        &self.bench
+    pub fn suspect_list(&self) -> &SuspectList {
+        &self.suspect_list
     }
 
     /// How many members that seem to be alive come before this one, in an order that `occasion` picks. When one member
@@ -209,25 +209,25 @@ impl Tasks {
     pub fn turn_among(&self, committee: &Committee, seats: Seats, occasion: &Digest) -> u32 {
         let own = committee.seat_of(&self.node.id()).map_or(committee.n(), |seat| committee.rank(seat, occasion));
         let before = seats.iter().filter(|&seat| committee.rank(seat, occasion) < own);
-        before.filter(|&seat| self.bench().is_reliable(committee, &committee.members[seat].id)).count() as u32
+        before.filter(|&seat| self.suspect_list().is_reliable(committee, &committee.members[seat].id)).count() as u32
     }
 
     /// Takes up a place in a task, and works until there is a result.
     pub fn start<P: Program>(self: &Arc<Self>, task: Arc<Task>, place: Place, program: P) -> Running<P::Output> {
         let running = self.stand_by(task, place, program);
-        running.conduct();
+        running.coordinate();
         running
     }
 
-    /// Takes up a place in a task, but only joins the attempts of others until told to [conduct](Running::conduct).
+    /// Takes up a place in a task, but only joins the attempts of others until told to [coordinate](Running::coordinate).
     pub fn stand_by<P: Program>(self: &Arc<Self>, task: Arc<Task>, place: Place, program: P) -> Running<P::Output> {
         let ((inbox, deliveries), (reporter, reports)) = (mpsc::unbounded_channel(), mpsc::channel(REPORTS));
         let (again, orders) = watch::channel(Pace::InTurn);
         let (chronicle, aftermath) = watch::channel(None);
         let (missing, missed) = watch::channel(Vec::new());
         let room = (0..task.places()).map(|_| Arc::new(Semaphore::new(INBOX))).collect();
-        let (address, is_errand) = ((task.id(), place), program.sole_conductor().is_some());
-        let route = Arc::new(Route { task: task.clone(), inbox, room, lost: Mutex::default(), is_errand });
+        let (address, is_repair_session) = ((task.id(), place), program.sole_coordinator().is_some());
+        let route = Arc::new(Route { task: task.clone(), inbox, room, lost: Mutex::default(), is_repair_session });
         let (tasks, running) =
             (self.clone(), Running { reports, again, news: Arc::default(), aftermath, missed, roll: Arc::default() });
         let is_rescue = program.fewest_holders(task.source()) < task.source().quorum();
@@ -236,10 +236,10 @@ impl Tasks {
         let (timeout, gives_way) = (TIMEOUT * program.leisure(), program.is_chunk() || program.class() > Class::Job);
         let class = program.class();
         // A part's leisure is for its bytes. If strain multiplied that, its leader would give up before a withholder was found.
-        let computing = if is_errand && task.senders.is_some() { TIMEOUT } else { timeout };
+        let computing = if is_repair_session && task.senders.is_some() { TIMEOUT } else { timeout };
         let host = Host {
             keys,
-            bench: self.bench.clone(),
+            suspect_list: self.suspect_list.clone(),
             room: self.room.clone(),
             scheduler: self.scheduler.clone(),
             conduct: self.conduct.clone(),
@@ -339,16 +339,16 @@ impl Tasks {
         self.lose_in(node, |_| true);
     }
 
-    /// The same for each node that only seems to be gone. Errands keep to their timeouts: on a narrow line their own first
+    /// The same for each node that only seems to be gone. Repair sessions keep to their timeouts: on a narrow line their own first
     /// parcels make a dealer seem so, before anybody knows of the lag, and all would be dealt again for that.
     pub async fn heed_detector(self: Arc<Self>) -> Result<(), NodeError> {
         loop {
-            self.lose_in(self.detector.next_suspect().await, |route| !route.is_errand);
+            self.lose_in(self.detector.next_suspect().await, |route| !route.is_repair_session);
         }
     }
 
     fn lose_in(&self, node: PublicKey, is_told: impl Fn(&Route) -> bool) {
-        self.bench().miss(node);
+        self.suspect_list().miss(node);
         for route in lock(&self.routes).values().filter(|route| is_told(route)) {
             let place =
                 (0..route.task.places()).find(|&place| route.task.member(place).is_some_and(|it| it.id == node));
@@ -359,7 +359,7 @@ impl Tasks {
         }
     }
 
-    /// Keeps the bench in step with the log's verdicts, and tells fellow members to wait for this node again.
+    /// Keeps the suspect list in step with the log's verdicts, and tells fellow members to wait for this node again.
     pub async fn attend(self: Arc<Self>) -> Result<(), NodeError> {
         let current = self.node.caught_up().await;
         let fellows = current.state.custodies_of(self.node.id()).flat_map(|(_, custody, _)| &custody.committee.members);
@@ -368,7 +368,7 @@ impl Tasks {
         loop {
             let more = |current: &Arc<Snapshot>| (current.state.verdicts().len() > known).then(|| current.clone());
             let current = self.node.replica().until(more).await;
-            current.state.verdicts()[known..].iter().for_each(|named| self.bench().name(named.node));
+            current.state.verdicts()[known..].iter().for_each(|named| self.suspect_list().name(named.node));
             known = current.state.verdicts().len();
         }
     }
@@ -415,7 +415,7 @@ struct Driver<P: Program> {
     computing: Duration,
     gives_way: bool,
     class: Class,
-    /// Of how many conductors an attempt was.
+    /// Of how many coordinators an attempt was.
     too_long: usize,
     timing: Timing,
     origin: Instant,
@@ -506,7 +506,7 @@ impl<P: Program> Driver<P> {
         let tasks = &self.tasks;
         while let Some(event) = self.worker.next_event() {
             if let Event::Send(_, Envelope { message: message::Message::Plan(plan), from, .. }) = &event
-                && plan.conductor == *from
+                && plan.coordinator == *from
             {
                 *lock(&self.roll) = plan.everybody().collect();
             }
@@ -522,8 +522,8 @@ impl<P: Program> Driver<P> {
                     }
                 }
                 Event::Verdict(verdict) => tasks.court.accuse(verdict.into()),
-                Event::Done { name, conductor, output } => {
-                    _ = self.reporter.try_send(Report::Done { name, conductor, output })
+                Event::Done { name, coordinator, output } => {
+                    _ = self.reporter.try_send(Report::Done { name, coordinator, output })
                 }
                 Event::Excused => _ = self.reporter.try_send(Report::Excused),
                 Event::Lacking => _ = self.reporter.try_send(Report::Lacking),

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ledgerline_client::wire::Message;
-use ledgerline_committee::{Bench, Class, Committee, PublicKey, Task};
+use ledgerline_committee::{Class, Committee, PublicKey, SuspectList, Task};
 use ledgerline_ledger::{PartitionId, Seats};
 use ledgerline_net::LONGEST_LAG;
 use tokio::time::{Instant, sleep_until};
@@ -32,14 +32,14 @@ type ByNode = BTreeMap<PublicKey, Duration>;
 /// How late each node may be. A member whose own links are idle must still wait for those whose links to each other are not.
 pub(crate) struct Lags {
     node: Arc<Node>,
-    bench: Bench,
+    suspect_list: SuspectList,
     /// What each has said of itself, and when.
     told: Mutex<BTreeMap<PublicKey, (Lagging, Instant)>>,
 }
 
 impl Lags {
-    pub fn new(node: Arc<Node>, bench: Bench) -> Arc<Self> {
-        Arc::new(Self { node, bench, told: Mutex::default() })
+    pub fn new(node: Arc<Node>, suspect_list: SuspectList) -> Arc<Self> {
+        Arc::new(Self { node, suspect_list, told: Mutex::default() })
     }
 
     pub fn hear(&self, node: PublicKey, word: Lagging) {
@@ -146,7 +146,8 @@ impl Timing {
         let current = self.lags.node.replica().current();
         let of = |committee: &Committee| {
             let serving = current.state.roster().serving(committee);
-            let present = serving.iter().filter(|&seat| self.lags.bench.is_expected(&committee.members[seat].id));
+            let present =
+                serving.iter().filter(|&seat| self.lags.suspect_list.is_expected(&committee.members[seat].id));
             common_lag(committee, present.collect(), &lags)
         };
         let worst = match &self.scope {

@@ -216,7 +216,7 @@ fn standing(folder: &Folder, network: &Network, Snapshot { state, .. }: &Snapsho
     }
     ensure!(
         !roster.is_absent(&id),
-        "it missed the last muster, and counts as absent until it runs and others reach it"
+        "it missed the last registration, and counts as absent until it runs and others reach it"
     );
     let wish = if roster.is_leaving(&id) { ", leaving" } else { "" };
     Ok(format!("present{wish}; seats on committees: {}", state.custodies_of(id).count()))

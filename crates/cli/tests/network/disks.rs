@@ -1,4 +1,4 @@
-//! Members whose disks are new, old, rotten or out of order, and who go on answering musters.
+//! Members whose disks are new, old, rotten or out of order, and who go on answering registrations.
 
 use std::fs;
 use std::os::unix::fs::FileExt;

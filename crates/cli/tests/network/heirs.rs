@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_cli::local::folders;
-use ledgerline_client::errands::{Errand, Join};
+use ledgerline_client::repair_sessions::{Join, RepairSession};
 use ledgerline_client::wire::{self, Request};
 use ledgerline_client::{Client, files};
 use ledgerline_council::GroupKey;
@@ -273,7 +273,7 @@ fn no_member_sends_its_zeros_to_an_earlier_committee() {
     let (all, from) = (folders(network.dir()).unwrap(), partition.incoming().unwrap().tenure);
     let (leader, sender) = (Endpoint::client(&all[0].keys().unwrap().signing), all[2].id().unwrap());
     let sends = async |to, batch: u64| {
-        let errand = Errand {
+        let repair_session = RepairSession {
             partition: partition.id,
             from,
             to,
@@ -286,7 +286,7 @@ fn no_member_sends_its_zeros_to_an_earlier_committee() {
             lane: 0,
             nonce: 0,
         };
-        let (peer, join) = (client.follower().peer(&sender).unwrap(), Join { errand, part: 0, sending: true });
+        let (peer, join) = (client.follower().peer(&sender).unwrap(), Join { repair_session, part: 0, sending: true });
         wire::call(&leader, peer, join, DEADLINE).await.is_ok_and(|sends| sends)
     };
     let sends_all = async {

@@ -222,7 +222,7 @@ async fn a_withdrawal_from_a_full_batch_outlives_a_restart_of_every_member() {
 
 /// An attempt on an invalid upload has a result, and a result sends the others to the back of the line.
 #[test]
-fn a_conductor_that_has_invalid_uploads_tested_without_end_keeps_nobody_from_saving() {
+fn a_coordinator_that_has_invalid_uploads_tested_without_end_keeps_nobody_from_saving() {
     let network = Cooperative::up(&format!("--nodes 4 --committee 4 --grace 1h {UNGUARDED}"));
     let (runtime, honest, few) = (Runtime::new().unwrap(), network.synthesize(50, 1), trips(&network, 5));
     // Any other member that came first in the first batch's turns would begin at once after each result.
@@ -373,7 +373,7 @@ async fn an_upload_that_only_some_members_get_is_saved_if_they_are_a_quorum_and_
     assert_eq!(network.totals()[0][0], 505);
 }
 
-/// Uploads that only t+1 honest members get can never be saved if the liars who hold them stall. To an honest conductor
+/// Uploads that only t+1 honest members get can never be saved if the liars who hold them stall. To an honest coordinator
 /// they look like an honest upload that the liars disown.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_liar_and_a_stream_of_uploads_that_cannot_be_saved_keep_nobody_from_saving() {

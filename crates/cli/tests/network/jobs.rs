@@ -106,7 +106,7 @@ fn a_job_goes_on_through_handoff_after_handoff_from_where_it_was() {
         tenure() >= first + 3
     });
     let resumed = logged(&network, 0..6, "summing a round");
-    assert!(resumed.iter().any(|it| it["carried"].as_u64() > Some(0)), "no committee went on from a baton");
+    assert!(resumed.iter().any(|it| it["carried"].as_u64() > Some(0)), "no committee went on from a partial sum");
     assert!(!logged(&network, 0..6, "the home is handed its ranks").is_empty(), "no home went on from another's ranks");
     assert!(network.run(&["verdicts"]).ok().is_empty());
 }
@@ -126,7 +126,7 @@ fn with_long_drivers(options: &str) -> (Cooperative, &'static str, Value) {
 #[test]
 fn a_long_drivers_pieces_are_summed_again_by_a_committee_that_takes_over_among_them() {
     let (network, sql, expected) = with_long_drivers("--nodes 6 --council 4 --epoch 10s --grace 10s");
-    eventually("a baton has ended inside a driver", || {
+    eventually("a partial sum has ended inside a driver", || {
         assert_eq!(network.run(&["query", sql, "--timeout", "600s"]).ok().last().unwrap()["rows"], expected);
         let is_inside =
             |it: &Value| !it["carried"].as_u64().unwrap().is_multiple_of(it["chunks"].as_u64().unwrap() / 2);
@@ -184,13 +184,13 @@ fn a_restarted_member_is_handed_what_it_missed_and_then_makes_up_the_quorum() {
     });
     // It must have the job in its log as it starts, or it takes that for a new one.
     let said = |message| logged(&network, [members[3]], message);
-    let [taken_up, handed] = ["summing a round", "a baton stands for all chunks"];
+    let [taken_up, handed] = ["summing a round", "a partial sum stands for all chunks"];
     network.local("start", &members[3].to_string()).ok();
     eventually("it knows of the job", || !said(taken_up).is_empty());
     network.kill(&members[3..]);
-    let (rounds, batons) = (said(taken_up).len(), said(handed).len());
+    let (rounds, partial_sums) = (said(taken_up).len(), said(handed).len());
     network.local("start", &members[3].to_string()).ok();
-    eventually("it is handed every chunk", || said(handed).len() > batons && said(taken_up).len() > rounds);
+    eventually("it is handed every chunk", || said(handed).len() > partial_sums && said(taken_up).len() > rounds);
     // On a slow machine its patience may end first.
     let round = said(taken_up).remove(rounds);
     assert!(

@@ -64,7 +64,7 @@ liars! {
     a_member_that_claims_what_it_lacks_stops_nothing: "braggart" => None,
     a_staller_stops_nothing: "staller" => None,
     a_member_that_is_always_late_stops_nothing: "dawdler" => None,
-    a_conductor_out_of_turn_stops_nothing: "tyrant" => None,
+    a_coordinator_out_of_turn_stops_nothing: "tyrant" => None,
     a_forging_gateway_fools_nobody: "forger" => None,
     a_stale_gateway_holds_nobody_back: "stale-gateway" => None,
     a_false_vote_or_order_changes_no_answer: "false-home" => None,
@@ -72,7 +72,7 @@ liars! {
     one_wrong_value_in_many_is_named: "needle --every 5000" => Some(ANY),
     a_lie_in_the_last_step_is_named: "last-word" => Some("wrong-opening"),
     a_share_that_fits_an_honest_members_is_named: "colluder" => Some(ANY),
-    a_conductor_that_never_stops_holds_nothing_up: "usurper" => None,
+    a_coordinator_that_never_stops_holds_nothing_up: "usurper" => None,
     a_member_that_shirks_its_turns_stops_nothing: "shirker" => None,
 }
 

@@ -6,7 +6,7 @@ use std::fs;
 use std::time::Duration;
 
 use ledgerline_cli::local::folders;
-use ledgerline_client::errands::Rummage;
+use ledgerline_client::repair_sessions::Rummage;
 use ledgerline_client::wire;
 use ledgerline_lab::misleading::{Impostor, Misleader};
 use ledgerline_ledger::{Attested, Event, History, Load, PartitionId, Ranges, Resharing, Seats};
@@ -41,9 +41,9 @@ fn stage() -> (Cooperative, Runtime, Books, Misleader, usize) {
 /// Has all but those `passed_over` sign for a new sharing.
 async fn signed(liar: &mut Misleader, batches: Ranges, passed_over: Seats) -> Attested<Resharing> {
     loop {
-        let errand = liar.errand(0, batches.clone(), false).await.unwrap();
-        if let Some(load) = liar.carry(&errand, passed_over).await
-            && let Some(attested) = liar.attest(&errand, vec![load], passed_over).await
+        let repair_session = liar.repair_session(0, batches.clone(), false).await.unwrap();
+        if let Some(load) = liar.carry(&repair_session, passed_over).await
+            && let Some(attested) = liar.attest(&repair_session, vec![load], passed_over).await
             && attested.signatures.len() + passed_over.count() == 7
         {
             return attested;
@@ -125,10 +125,10 @@ fn a_load_that_arrives_late_covers_no_newer_sharing_even_after_a_restart_from_an
     let attack = async {
         loop {
             sleep(PAUSE).await;
-            let errand = liar.errand(0, (0..2).into(), false).await.unwrap();
-            let Some((load, late)) = liar.carry_late(&errand, victim).await else { continue };
+            let repair_session = liar.repair_session(0, (0..2).into(), false).await.unwrap();
+            let Some((load, late)) = liar.carry_late(&repair_session, victim).await else { continue };
             network.signal(Signal::STOP, &[VICTIM]);
-            let is_taken = liar.pass_over(&errand, load.clone(), victim).await.is_some();
+            let is_taken = liar.pass_over(&repair_session, load.clone(), victim).await.is_some();
             network.signal(Signal::CONT, &[VICTIM]);
             holds(&liar, seat, &[]).await;
             if is_taken && liar.deliver(late).await {

@@ -1,4 +1,4 @@
-//! Members who lie as the leaders of errands. Each runs in the test's own process, and makes its calls by hand.
+//! Members who lie as the leaders of repair sessions. Each runs in the test's own process, and makes its calls by hand.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use ledgerline_client::errands::{Approve, Errand, Join, Rummage};
+use ledgerline_client::repair_sessions::{Approve, Join, RepairSession, Rummage};
 use ledgerline_client::wire;
 use ledgerline_lab::misleading::{Asked, Impostor, Misleader, Slighter};
 use ledgerline_ledger::{
@@ -52,22 +52,22 @@ fn totals(network: &Cooperative) -> Value {
     network.run(&["query", question, "--timeout", "180s"]).ok().pop().unwrap()["rows"].clone()
 }
 
-/// Has the last node repeat a part of an errand for the first so many batches. The log takes what comes of that.
+/// Has the last node repeat a part of a repair session for the first so many batches. The log takes what comes of that.
 fn assert_unspoilt_by_a_stutter(network: &Cooperative, batches: u64, rescue: bool, part: u32) {
     let (before, runtime) = (totals(network), Runtime::new().unwrap());
     let (mut liar, _) = replace(network, network.nodes().len() - 1, &runtime);
-    let errand = async {
+    let repair_session = async {
         loop {
-            let errand = liar.errand(0, (0..batches).into(), rescue).await.unwrap();
-            let Some((load, parts)) = liar.stutter(&errand, part).await else { continue };
-            let attested = liar.attest(&errand, vec![load], Seats::default()).await.unwrap();
+            let repair_session = liar.repair_session(0, (0..batches).into(), rescue).await.unwrap();
+            let Some((load, parts)) = liar.stutter(&repair_session, part).await else { continue };
+            let attested = liar.attest(&repair_session, vec![load], Seats::default()).await.unwrap();
             let outcome = liar.submit(attested).await;
             if outcome.is_ok() || has_panicked(network) {
                 return parts;
             }
         }
     };
-    let parts = runtime.block_on(in_time("the log has taken the errand", errand));
+    let parts = runtime.block_on(in_time("the log has taken the repair session", repair_session));
     drop(runtime);
     assert!(!has_panicked(network), "an honest member has panicked");
     assert!(parts > part as usize + 1, "there was no part to put the repeated one in place of");
@@ -138,8 +138,10 @@ fn a_leader_holds_no_more_of_a_senders_memory_than_its_lanes_take() {
     Runtime::new().unwrap().block_on(async {
         let endpoint = Arc::new(Endpoint::client(&folders[3].keys().unwrap().signing));
         let join = async |nonce| {
-            let errand = Errand { nonce, ..transfer_of_the_first_batch() };
-            wire::call(&endpoint, victim, Join { errand, part: 0, sending: true }, DEADLINE).await.unwrap_or(false)
+            let repair_session = RepairSession { nonce, ..transfer_of_the_first_batch() };
+            wire::call(&endpoint, victim, Join { repair_session, part: 0, sending: true }, DEADLINE)
+                .await
+                .unwrap_or(false)
         };
         let served = async || {
             while !join(REQUESTS).await {
@@ -164,21 +166,22 @@ fn leaders_who_begin_a_large_batch_in_every_lane_pin_only_the_parts_that_they_ca
     let (before, folders) = (peak_mb(&network, 0), ledgerline_cli::local::folders(network.dir()).unwrap());
     let pin = async |(leader, lane): (usize, u8)| {
         let endpoint = Endpoint::client(&folders[leader].keys().unwrap().signing);
-        let join = Join { errand: Errand { lane, ..transfer_of_the_first_batch() }, part: 0, sending: true };
+        let join =
+            Join { repair_session: RepairSession { lane, ..transfer_of_the_first_batch() }, part: 0, sending: true };
         while !wire::call(&endpoint, folders[0].peer().unwrap(), join.clone(), DEADLINE).await.unwrap_or(false) {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
     let runtime = Runtime::new().unwrap();
-    for lane in (1..4).flat_map(|leader| (0..Errand::LANES as u8).map(move |lane| (leader, lane))) {
+    for lane in (1..4).flat_map(|leader| (0..RepairSession::LANES as u8).map(move |lane| (leader, lane))) {
         runtime.block_on(in_time("the member serves the lane", pin(lane)));
     }
     let after = peak_mb(&network, 0);
     assert!(after < before + 200, "they took an honest member from {before} MB to {after} MB");
 }
 
-fn transfer_of_the_first_batch() -> Errand {
-    Errand {
+fn transfer_of_the_first_batch() -> RepairSession {
+    RepairSession {
         partition: PartitionId(0),
         from: 0,
         to: 0,
@@ -207,23 +210,29 @@ fn sign_during_a_restart(network: &Cooperative, t: usize, runtime: &Runtime) -> 
     let (mut liar, _) = replace(network, 3 * t, runtime);
     let staged = async {
         loop {
-            let errand = liar.errand(0, (0..1).into(), true).await.unwrap();
-            if let Some(load) = liar.carry(&errand, passed_over).await {
-                return (errand, load);
+            let repair_session = liar.repair_session(0, (0..1).into(), true).await.unwrap();
+            if let Some(load) = liar.carry(&repair_session, passed_over).await {
+                return (repair_session, load);
             }
         }
     };
-    let (errand, load) = runtime.block_on(in_time("the errand is over", staged));
+    let (repair_session, load) = runtime.block_on(in_time("the repair session is over", staged));
     let accomplices = accomplices.iter().map(|&it| Impostor::start(folders[it].clone(), runtime).0);
     let liars = Vec::from_iter([liar].into_iter().chain(accomplices));
     network.kill(&restarted);
-    let attested = runtime.block_on(in_time("a quorum has signed", sign(&liars, &errand, vec![load], passed_over)));
+    let attested =
+        runtime.block_on(in_time("a quorum has signed", sign(&liars, &repair_session, vec![load], passed_over)));
     (liars, attested)
 }
 
-async fn sign(liars: &[Misleader], errand: &Errand, loads: Vec<Load>, passed_over: Seats) -> Attested<Resharing> {
+async fn sign(
+    liars: &[Misleader],
+    repair_session: &RepairSession,
+    loads: Vec<Load>,
+    passed_over: Seats,
+) -> Attested<Resharing> {
     loop {
-        let own = liars[0].attest(errand, loads.clone(), passed_over).await;
+        let own = liars[0].attest(repair_session, loads.clone(), passed_over).await;
         let attested = liars[1..].iter().fold(own, |attested, it| it.cosign(attested?)).unwrap();
         if attested.signatures.len() > 2 * liars.len() {
             return attested;
@@ -276,10 +285,10 @@ fn hoard(copies: usize, has_them_signed: bool) {
     for _ in 0..copies {
         let stage = async {
             loop {
-                let errand = liar.errand(0, (0..1).into(), false).await.unwrap();
-                match liar.carry(&errand, Seats::default()).await {
+                let repair_session = liar.repair_session(0, (0..1).into(), false).await.unwrap();
+                match liar.carry(&repair_session, Seats::default()).await {
                     Some(load) if has_them_signed => {
-                        return drop(liar.attest(&errand, vec![load], Seats::default()).await);
+                        return drop(liar.attest(&repair_session, vec![load], Seats::default()).await);
                     }
                     Some(_) => return,
                     // Its allowance calls for a pause.
@@ -294,7 +303,7 @@ fn hoard(copies: usize, has_them_signed: bool) {
 }
 
 #[test]
-fn a_leader_that_never_ends_its_convoys_fills_no_disk() {
+fn a_leader_that_never_ends_its_repair_pipelines_fills_no_disk() {
     hoard(7, false);
 }
 
@@ -327,7 +336,7 @@ fn segments(network: &Cooperative, index: usize, tenure: u64) -> Vec<PathBuf> {
 
 /// At 15 s a batch it would take eight minutes.
 #[test]
-fn a_leader_of_tiny_convoys_keeps_nobody_from_being_topped_up() {
+fn a_leader_of_tiny_repair_pipelines_keeps_nobody_from_being_topped_up() {
     const BATCHES: u64 = 31;
     let ((network, books), runtime) = (with_batches(BATCHES, "1h"), Runtime::new().unwrap());
     let (mut liar, _) = replace(&network, 3, &runtime);
@@ -382,7 +391,7 @@ fn one_liar_keeps_no_empty_disk_from_being_topped_up() {
     wipe_and_restart(&network, 0);
     await_top_up(&network);
     books.check(&network);
-    eprintln!("{overtaken:?} convoys were overtaken");
+    eprintln!("{overtaken:?} repair pipelines were overtaken");
 }
 
 #[test]
@@ -391,8 +400,8 @@ fn one_liar_stops_no_handoff() {
     let overtaken = overtake(&network, &runtime, Seats::default());
     replace_node_0(&network);
     eventually("the handoff is over", || network.status()["partitions"][0]["handoffs"] != 0);
-    // A liar that is late, or out of its allowance, lets a convoy through anyway. So there are handoffs until it has come first.
-    eventually("a convoy has counted though the liar came first", || {
+    // A liar that is late, or out of its allowance, lets a repair pipeline through anyway. So there are handoffs until it has come first.
+    eventually("a repair pipeline has counted though the liar came first", || {
         let partition = &network.status()["partitions"][0];
         if overtaken.load(Relaxed) == 0 && partition["incoming"].is_null() && partition["outgoing"] == json!([]) {
             let newest = *network.members(0).iter().filter(|&&index| index > 3).max().unwrap();
@@ -500,8 +509,9 @@ fn pass_over_and_lose(t: usize) {
     let (mut liars, mut attested) = sign_during_a_restart(&network, t, &runtime);
     let post = async {
         while liars[0].submit(attested.clone()).await.is_err() {
-            let (errand, old) = (liars[0].errand(0, (0..1).into(), true).await.unwrap(), attested.statement);
-            attested = sign(&liars, &errand, old.loads, old.passed_over).await;
+            let (repair_session, old) =
+                (liars[0].repair_session(0, (0..1).into(), true).await.unwrap(), attested.statement);
+            attested = sign(&liars, &repair_session, old.loads, old.passed_over).await;
         }
     };
     runtime.block_on(in_time("the log has taken it", post));
@@ -539,13 +549,13 @@ fn a_large_batch_with_a_former_sharing_is_shared_anew_only_for_a_member_that_ans
     }
     let ask = async {
         loop {
-            let errand = liar.errand(0, (0..1).into(), false).await.unwrap();
-            if let Some(load) = liar.carry(&errand, Seats::default()).await {
-                return liar.attest(&errand, vec![load], Seats::default()).await.unwrap();
+            let repair_session = liar.repair_session(0, (0..1).into(), false).await.unwrap();
+            if let Some(load) = liar.carry(&repair_session, Seats::default()).await {
+                return liar.attest(&repair_session, vec![load], Seats::default()).await.unwrap();
             }
         }
     };
-    let attested = runtime.block_on(in_time("the errand is over", ask));
+    let attested = runtime.block_on(in_time("the repair session is over", ask));
     assert_eq!(attested.signatures.len(), 1, "members sign for a sharing that there is no room for");
 
     wipe_and_restart(&network, 0);
@@ -581,16 +591,22 @@ fn a_leader_can_salvage_a_batch_from_its_own_sharings_alone() {
     let of = |batch| Vec::from_iter(all.iter().filter(|it| it.0 == batch).map(|it| it.1));
     let (a, b) = (of(0), of(1));
     let salvage = async {
-        let errand = liar.errand(0, (0..2).into(), true).await.unwrap();
+        let repair_session = liar.repair_session(0, (0..2).into(), true).await.unwrap();
         let wrong = [vec![b[0], a[0]], vec![b[1], a[1]], vec![a[0], a[1]], vec![a[0], Digest::default()], vec![a[0]]];
         for sharings in wrong {
-            assert!(!liar.begin(&Errand { sharings, ..errand.clone() }).await, "another batch's sharing is sent");
+            assert!(
+                !liar.begin(&RepairSession { sharings, ..repair_session.clone() }).await,
+                "another batch's sharing is sent"
+            );
         }
         // Only one of each is the first, which stays.
         for sharings in [[a[0], b[1]], [a[1], b[0]], [a[0], b[0]], [a[1], b[1]]].into_iter().cycle() {
-            let errand = Errand { sharings: sharings.into(), ..liar.errand(0, (0..2).into(), true).await.unwrap() };
-            let Some(load) = liar.carry(&errand, Seats::default()).await else { continue };
-            let attested = liar.attest(&errand, vec![load], Seats::default()).await.unwrap();
+            let repair_session = RepairSession {
+                sharings: sharings.into(),
+                ..liar.repair_session(0, (0..2).into(), true).await.unwrap()
+            };
+            let Some(load) = liar.carry(&repair_session, Seats::default()).await else { continue };
+            let attested = liar.attest(&repair_session, vec![load], Seats::default()).await.unwrap();
             if liar.submit(attested).await.is_ok() {
                 return;
             }
@@ -607,14 +623,14 @@ fn a_leader_cannot_have_one_part_begun_again_and_again() {
     upload(&network, "a", 10, &["boston"]);
     let (mut liar, _) = replace(&network, 3, &runtime);
     runtime.block_on(in_time("the fellows answer", async {
-        let (errand, mut begun) = (liar.errand(0, (0..1).into(), false).await.unwrap(), 0);
-        while !liar.begin(&errand).await {
+        let (repair_session, mut begun) = (liar.repair_session(0, (0..1).into(), false).await.unwrap(), 0);
+        while !liar.begin(&repair_session).await {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         // So long that two starts a second would show.
         let until = Instant::now() + Duration::from_secs(30);
         for _ in (0..).take_while(|&tries| tries < 200 || Instant::now() < until) {
-            begun += u32::from(liar.begin(&errand).await);
+            begun += u32::from(liar.begin(&repair_session).await);
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
         assert!(begun < 50, "a part is begun as often as its leader likes: {begun} times");

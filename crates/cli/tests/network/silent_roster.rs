@@ -27,9 +27,9 @@ async fn a_groups_silent_nodes_do_not_hide_the_others() {
     let own = [0, 4].map(|index| SigningKey::new(&folders[index].identity().unwrap()));
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = silent.local_addr().unwrap();
-    let ghost = |muster| {
+    let ghost = |registration| {
         let (ghost, epoch_key, made_ms) = (SigningKey::new(&Seed::fresh()), EpochKey([9; 32]), now_ms());
-        let contact = Contact { address, epoch_key, muster, leaving: true, serial: 1, voucher: group.public() };
+        let contact = Contact { address, epoch_key, registration, leaving: true, serial: 1, voucher: group.public() };
         let dialled = Dialled { node: ghost.public(), address, made_ms }.digest(charter);
         let signatures = own.iter().map(|it| (it.public(), it.sign(&dialled))).collect();
         Entry::Node {
@@ -41,7 +41,10 @@ async fn a_groups_silent_nodes_do_not_hide_the_others() {
     eventually("they are listed", || {
         let current = client.replica().current();
         for member in client.follower().council().into_iter().cycle().take(8) {
-            client.follower().endpoint().send(member, wire::encode(&Message::Post(ghost(current.state.muster()))));
+            client
+                .follower()
+                .endpoint()
+                .send(member, wire::encode(&Message::Post(ghost(current.state.registration()))));
         }
         current.state.roster().nodes().len() >= GHOSTS
     });

@@ -28,19 +28,19 @@ fn a_median_is_the_same_with_stock_after_a_restart_and_with_a_liar_who_is_named(
     let ask = || assert_eq!(rows("SELECT median(hourly_pay) FROM trips"), json!([[median(None)]]));
     let stock = || network.status()["partitions"][0]["stock"]["masks"].as_u64().unwrap_or(0);
 
-    let lots = |saying: &str| {
+    let mask_batches = |saying: &str| {
         let log = std::fs::read_to_string(network.log(0)).unwrap();
-        let lot = |line: &str| Some(line.split_once(r#""lot":"#)?.1.split('"').nth(1)?.to_owned());
-        BTreeSet::from_iter(log.lines().filter(|line| line.contains(saying)).filter_map(lot))
+        let mask_batch = |line: &str| Some(line.split_once(r#""lot":"#)?.1.split('"').nth(1)?.to_owned());
+        BTreeSet::from_iter(log.lines().filter(|line| line.contains(saying)).filter_map(mask_batch))
     };
 
-    // A busy machine may leave a member out of a lot, and the job then goes without.
+    // A busy machine may leave a member out of a mask batch, and the job then goes without.
     eventually("a job has drawn on the stock", || {
         eventually("there is stock", || stock() > 0);
-        // One median takes too few masks to be worth a lot.
+        // One median takes too few masks to be worth a mask batch.
         let by_city = rows("SELECT city, median(hourly_pay) FROM trips GROUP BY city");
         assert!(by_city.as_array().unwrap().iter().all(|row| row[1] == median(row[0].as_str())), "{by_city}");
-        !lots("masks are in stock").is_disjoint(&lots("masks are spent"))
+        !mask_batches("masks are in stock").is_disjoint(&mask_batches("masks are spent"))
     });
     ask();
 

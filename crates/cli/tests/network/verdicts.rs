@@ -56,8 +56,11 @@ fn evidence_of<O: Send + 'static>(
 async fn evidence_names_its_culprit_once_and_nobody_else() {
     let network = Cooperative::up("--nodes 4 --committee 4");
     let client = connect(&network).await;
-    let keys: Vec<_> =
-        folders(network.dir()).unwrap().iter().map(|folder| folder.keys().unwrap().for_muster(0).unwrap()).collect();
+    let keys: Vec<_> = folders(network.dir())
+        .unwrap()
+        .iter()
+        .map(|folder| folder.keys().unwrap().for_registration(0).unwrap())
+        .collect();
     let (id, accuse) =
         (client.network().id_with_rules(), |verdict| Entry::Verdict(Accusation::Proved(Arc::new(verdict))));
     let genuine = evidence(id, keys.clone());
@@ -87,8 +90,11 @@ async fn evidence_names_its_culprit_once_and_nobody_else() {
 async fn long_evidence_that_reaches_one_juror_is_sworn_to_and_can_be_rechecked() {
     let network = Cooperative::up("--nodes 4 --committee 4");
     let client = connect(&network).await;
-    let keys: Vec<_> =
-        folders(network.dir()).unwrap().iter().map(|folder| folder.keys().unwrap().for_muster(0).unwrap()).collect();
+    let keys: Vec<_> = folders(network.dir())
+        .unwrap()
+        .iter()
+        .map(|folder| folder.keys().unwrap().for_registration(0).unwrap())
+        .collect();
     let genuine = Arc::new(long_evidence(client.network().id_with_rules(), keys.clone()));
     assert_eq!(genuine.evidence.dealing_len(), 200_000);
     assert_eq!(client.submit(&Entry::Verdict(Accusation::Proved(genuine.clone()))).await, Err(Rejection::TooLarge));
@@ -132,8 +138,11 @@ fn with_other_epoch_keys(network: &Cooperative) -> Vec<Arc<Keys>> {
 async fn a_juror_does_not_sign_for_the_notes_of_a_committee_that_is_forgotten() {
     let network = Cooperative::up("--nodes 4 --committee 4");
     let client = connect(&network).await;
-    let present: Vec<_> =
-        folders(network.dir()).unwrap().iter().map(|folder| folder.keys().unwrap().for_muster(0).unwrap()).collect();
+    let present: Vec<_> = folders(network.dir())
+        .unwrap()
+        .iter()
+        .map(|folder| folder.keys().unwrap().for_registration(0).unwrap())
+        .collect();
     let juror = client.follower().peer(&present[0].signing.public()).unwrap();
     let signs = async |keys: &[Arc<Keys>]| {
         let verdict = Arc::new(evidence(client.network().id_with_rules(), keys.to_vec()));

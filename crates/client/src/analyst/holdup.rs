@@ -242,7 +242,7 @@ impl Client {
     }
 
     /// Waits until the log has shown, until `patience` ends, that the very same batches have fewer holders than `needed`, and probes
-    /// bear it out. The log also takes for absent those who were too busy to answer a muster.
+    /// bear it out. The log also takes for absent those who were too busy to answer a registration.
     async fn lasting<F>(&self, patience: impl Fn(PartitionId) -> F, needed: fn(&Committee) -> usize) -> Holdup
     where
         F: Future<Output = ()>,

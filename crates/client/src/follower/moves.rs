@@ -33,7 +33,7 @@ const PATIENCE: Duration = Duration::from_secs(8);
 /// A node's word on where it is. The greater of two is the later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Notice {
-    /// The muster and the serial of the contact that it follows.
+    /// The registration and the serial of the contact that it follows.
     after: (u64, u64),
     /// The date, or more if an earlier notice had that. The roster's own word has 0.
     number: u64,
@@ -46,7 +46,7 @@ impl Statement for Notice {
 
 impl From<&Node> for Notice {
     fn from(Node { contact, .. }: &Node) -> Self {
-        Self { after: (contact.muster, contact.serial), number: 0, address: contact.address }
+        Self { after: (contact.registration, contact.serial), number: 0, address: contact.address }
     }
 }
 

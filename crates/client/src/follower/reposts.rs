@@ -47,7 +47,7 @@ impl<'a> Reposts<'a> {
                 return false;
             }
             *paid = Some(now + cost.min(LONGEST_DEBT));
-            // Else all who answer one muster would repeat together.
+            // Else all who answer one registration would repeat together.
             pause -= pause * Prg::new(&Seed::fresh()).below(50) as u32 / 100;
         }
         self.pause.advance();

@@ -140,7 +140,7 @@ impl Filing {
     }
 }
 
-/// Asks a fellow member for the papers of whole batches, as many as one errand may carry.
+/// Asks a fellow member for the papers of whole batches, as many as one repair session may carry.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct FetchPapers {
     /// The partition.

@@ -18,7 +18,7 @@ use crate::protocol::{combine_result, longest_kit};
 use crate::{Evidence, Place};
 
 /// What the crew confirm, and what the result is named after. The headers are in the crew's order.
-pub(super) fn result_view(headers: &[Header]) -> Digest {
+pub(super) fn result_transcript(headers: &[Header]) -> Digest {
     Digest::of("dealings of a result", headers)
 }
 
@@ -27,7 +27,7 @@ pub(super) struct Follower {
     len: usize,
     /// Each of the crew's first dealing, if that was sound.
     dealings: BTreeMap<Place, Option<(Header, Shares)>>,
-    /// The view in each one's first confirmation, if that was genuine.
+    /// The transcript in each one's first confirmation, if that was genuine.
     confirmations: BTreeMap<Place, Option<Digest>>,
     /// The latest step that each has spoken of.
     reached: BTreeMap<Place, usize>,
@@ -46,7 +46,7 @@ impl Follower {
         let is_own = || (header.attempt, header.speaker) == (setting.id, from) && note.is_genuine(&setting.task);
         match header.purpose {
             Purpose::Endorsement if note.body.is_empty() => {
-                self.confirmations.entry(from).or_insert_with(|| is_own().then_some(header.view));
+                self.confirmations.entry(from).or_insert_with(|| is_own().then_some(header.transcript));
             }
             Purpose::Products | Purpose::Sums if !self.dealings.contains_key(&from) => {
                 self.dealings.insert(from, None);
@@ -77,19 +77,19 @@ impl Follower {
 
     /// What t+1 of the crew have confirmed, if anything.
     pub fn confirmed(&self, t: usize) -> Option<Digest> {
-        let views = || self.confirmations.values().flatten();
-        views().find(|view| views().filter(|other| other == view).count() > t).copied()
+        let transcripts = || self.confirmations.values().flatten();
+        transcripts().find(|transcript| transcripts().filter(|other| other == transcript).count() > t).copied()
     }
 
-    /// That view and this member's shares of the result, once it has the very dealings that were confirmed.
+    /// That transcript and this member's shares of the result, once it has the very dealings that were confirmed.
     pub fn take_result(&mut self, setting: &Setting) -> Option<(Digest, Shares)> {
-        let (view, crew) = (self.confirmed(setting.task.committee.t())?, setting.plan.crew(&setting.task));
+        let (transcript, crew) = (self.confirmed(setting.task.committee.t())?, setting.plan.crew(&setting.task));
         let dealings = crew.iter().map(|dealer| self.dealings.get(dealer)?.as_ref()).collect::<Option<Vec<_>>>()?;
         let (headers, dealt): (Vec<_>, Vec<_>) =
             dealings.into_iter().map(|(header, shares)| (*header, (header.speaker, shares))).unzip();
-        let result =
-            (result_view(&headers) == view).then(|| combine_result(self.len, headers[0].purpose, &dealt))??;
+        let result = (result_transcript(&headers) == transcript)
+            .then(|| combine_result(self.len, headers[0].purpose, &dealt))??;
         self.dealings.clear();
-        Some((view, result))
+        Some((transcript, result))
     }
 }

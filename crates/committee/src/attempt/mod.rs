@@ -1,7 +1,7 @@
 //! One member's run of one plan: it carries out the steps that its program asks for.
 //!
 //! A step ends when every speaker has been heard, or, in an opening, when 2t+1 shares agree. Only notes that were signed
-//! under this member's own view count. Finished steps are kept, to check latecomers and to help those who fell behind.
+//! under this member's own transcript count. Finished steps are kept, to check latecomers and to help those who fell behind.
 
 mod follower;
 mod opening;
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use ledgerline_sharing::dealing::{Dealing, ParcelError, label, longest_parcel};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
-use self::follower::{Follower, result_view};
+use self::follower::{Follower, result_transcript};
 use self::step::Step;
 use crate::exchange::{Objection, Reply, Request, Round, Setting, Slot, Speech};
 use crate::message::{Message, Word};
@@ -49,7 +49,7 @@ pub(crate) struct Attempt<O> {
     program: Option<Pin<Box<dyn Future<Output = Ending<O>> + Send>>>,
     slot: Arc<Mutex<Slot>>,
     secret: Seed,
-    view: Digest,
+    transcript: Digest,
     steps: Vec<Step>,
     /// In place of steps, while this member follows a crew-only attempt.
     follower: Option<Follower>,
@@ -68,7 +68,7 @@ impl<O: Send> Attempt<O> {
             Ok((cx.conclude().await?, output))
         });
         let mut attempt = Self {
-            view: setting.id,
+            transcript: setting.id,
             setting,
             effects: Effects::default(),
             program: Some(program),
@@ -130,7 +130,7 @@ impl<O: Send> Attempt<O> {
             Word::Demand(member, mailbox) => self.hand_over(step, from, member, mailbox),
             Word::Handover { note, waybill, ciphertext } => self.take_handover(step, from, note, waybill, ciphertext),
             Word::Rejected(protest) => self.hear_rejection(step, protest),
-            Word::Differs(headers) => self.compare_view(step, from, &headers),
+            Word::Differs(headers) => self.compare_transcript(step, from, &headers),
         }
         while self.is_running() && self.finish_step() {
             self.resume();
@@ -149,7 +149,7 @@ impl<O: Send> Attempt<O> {
         self.effects.progress = true;
         if let Poll::Ready(ending) = program.as_mut().poll(&mut std::task::Context::from_waker(Waker::noop())) {
             self.program = None;
-            self.effects.ending = Some(ending.map(|(view, output)| (self.name_result(view), output)));
+            self.effects.ending = Some(ending.map(|(transcript, output)| (self.name_result(transcript), output)));
             return self.raise_objection();
         }
         let request = self.slot.lock().expect("nothing panics while it holds the slot").request.take();
@@ -164,7 +164,7 @@ impl<O: Send> Attempt<O> {
             Request::Step(..) | Request::Result(_) => return self.halt(Halt::Abstained),
         };
         let listens = round.overheard || self.setting.task.computes(self.setting.me);
-        self.steps.push(Step::new(round, self.view));
+        self.steps.push(Step::new(round, self.transcript));
         self.speak(speech);
         if !listens {
             self.halt(Halt::Dismissed);
@@ -182,31 +182,40 @@ impl<O: Send> Attempt<O> {
             return self.accuse(from, evidence);
         }
         self.effects.progress |= follower.progress(t) > before;
-        if let Some((view, result)) = follower.take_result(&setting) {
+        if let Some((transcript, result)) = follower.take_result(&setting) {
             self.slot.lock().expect("nothing panics while it holds the slot").reply =
-                Some(Reply { view, vectors: vec![result], is_keyless: false });
+                Some(Reply { transcript, vectors: vec![result], is_keyless: false });
             self.resume();
         }
     }
 
-    /// The name of the result of a program that has ended in `view`. The crew of a crew-only attempt goes by the dealings that
+    /// The name of the result of a program that has ended in `transcript`. The crew of a crew-only attempt goes by the dealings that
     /// the followers have heard instead, and confirms those to them.
-    fn name_result(&mut self, mut view: Digest) -> Digest {
+    fn name_result(&mut self, mut transcript: Digest) -> Digest {
         let Setting { task, plan, .. } = &*self.setting.clone();
         if let Some(dealt) = self.steps.iter().find(|step| plan.is_crew_only() && step.round.overheard) {
-            view =
-                result_view(&Vec::from_iter(dealt.round.speakers.iter().map(|dealer| *dealt.notes[dealer].header())));
-            let note = self.sign(self.steps.len(), Purpose::Endorsement, view, Bytes::new());
+            transcript = result_transcript(&Vec::from_iter(
+                dealt.round.speakers.iter().map(|dealer| *dealt.notes[dealer].header()),
+            ));
+            let note = self.sign(self.steps.len(), Purpose::Endorsement, transcript, Bytes::new());
             for follower in plan.members(task).split_off(task.committee.quorum()) {
                 self.send(follower, self.steps.len(), Word::Note { note: note.clone(), parcel: None });
             }
         }
-        plan.name_result(view)
+        plan.name_result(transcript)
     }
 
-    fn sign(&self, step: usize, purpose: Purpose, view: Digest, body: Bytes) -> Note {
+    fn sign(&self, step: usize, purpose: Purpose, transcript: Digest, body: Bytes) -> Note {
         let Setting { id, me, keys, .. } = &*self.setting;
-        let header = Header { attempt: *id, step, speaker: *me, key: keys.signing.public(), purpose, view, body: view };
+        let header = Header {
+            attempt: *id,
+            step,
+            speaker: *me,
+            key: keys.signing.public(),
+            purpose,
+            transcript,
+            body: transcript,
+        };
         Note::new(header, body, keys)
     }
 
@@ -232,7 +241,7 @@ impl<O: Send> Attempt<O> {
             (None, _) => return,
         };
         let Round { purpose, overheard, .. } = self.steps[step].round;
-        let note = self.sign(step, purpose, self.steps[step].view, body);
+        let note = self.sign(step, purpose, self.steps[step].transcript, body);
         // A slip in a program must not get its member named.
         if self.steps[step].shape.flaw(setting.task.committee.n(), &note).is_some() {
             return self.halt(Halt::Abstained);
@@ -317,14 +326,14 @@ impl<O: Send> Attempt<O> {
     }
 
     /// Keeps the first genuine note of each speaker that has the step's length. Returns whether this is that note, signed under
-    /// this member's view and of the step's shape.
+    /// this member's transcript and of the step's shape.
     fn record(&mut self, step: usize, note: &Note) -> bool {
         let (header, here, n) = (note.header(), &self.steps[step], self.setting.task.committee.n());
         let may_speak = here.round.speakers.contains(&header.speaker);
         if header.attempt != self.setting.id || header.step != step || !may_speak {
             return false;
         }
-        let (agrees, shape) = (header.view == here.view, here.shape);
+        let (agrees, shape) = (header.transcript == here.transcript, here.shape);
         match here.notes.get(&header.speaker) {
             Some(first) if first.signed == note.signed && first.body == note.body => {}
             // A signer can make many signatures on one header. They are all one version.
@@ -345,12 +354,12 @@ impl<O: Send> Attempt<O> {
             }
         }
         if !agrees {
-            self.show_view(step);
+            self.show_transcript(step);
         }
         agrees
     }
 
-    /// Whether a note's speaker signed it, with a key that counts. A sender must keep to the key of its first note, which is in the view.
+    /// Whether a note's speaker signed it, with a key that counts. A sender must keep to the key of its first note, which is in the transcript.
     /// Else whoever took its seat could lie about what it had sent, and have that shown as evidence.
     fn is_genuine(&self, note: &Note) -> bool {
         let (Setting { task, takes_keyless_senders, .. }, signed) = (&*self.setting, &note.signed);
@@ -363,8 +372,8 @@ impl<O: Send> Attempt<O> {
         is_vouched_for && note.is_whole()
     }
 
-    /// Shows everybody the headers behind this member's view, so that whoever holds a rival one can name its signer.
-    fn show_view(&mut self, step: usize) {
+    /// Shows everybody the headers behind this member's transcript, so that whoever holds a rival one can name its signer.
+    fn show_transcript(&mut self, step: usize) {
         if std::mem::replace(&mut self.steps[step].shown, true) {
             return;
         }
@@ -376,8 +385,8 @@ impl<O: Send> Attempt<O> {
     }
 
     /// Each header can cost a check of its signature, so a sender is heard once about a step. An honest one says no more,
-    /// but for the empty list that stands behind the first view.
-    fn compare_view(&mut self, step: usize, from: Place, headers: &[Signed]) {
+    /// but for the empty list that stands behind the first transcript.
+    fn compare_transcript(&mut self, step: usize, from: Place, headers: &[Signed]) {
         if !headers.is_empty() && self.steps[step].compared.insert(from) {
             headers.iter().take(MOST_SHOWN).for_each(|theirs| self.compare(theirs));
         }
@@ -403,11 +412,11 @@ impl<O: Send> Attempt<O> {
         if purpose.opens() {
             vectors = vec![self.conclude_opening(index, vectors)];
         }
-        self.view = self.steps[index].next_view();
+        self.transcript = self.steps[index].next_transcript();
         let mut notes = self.steps[index].notes.values();
         let is_keyless = purpose == Purpose::Shares && !notes.all(|note| note.signed.has_epoch_key(&self.setting.task));
         self.slot.lock().expect("nothing panics while it holds the slot").reply =
-            Some(Reply { view: self.view, vectors, is_keyless });
+            Some(Reply { transcript: self.transcript, vectors, is_keyless });
         true
     }
 
@@ -432,5 +441,5 @@ impl<O: Send> Attempt<O> {
     }
 }
 
-/// Views part at most one step before an honest speaker notices, so the latest few steps' headers are enough.
+/// Transcripts part at most one step before an honest speaker notices, so the latest few steps' headers are enough.
 const MOST_SHOWN: usize = 256;

@@ -13,8 +13,8 @@ use crate::note::{Note, Shape};
 pub(super) struct Step {
     pub round: Round,
     pub shape: Shape,
-    /// The view under which the step's notes must be signed.
-    pub view: Digest,
+    /// The transcript under which the step's notes must be signed.
+    pub transcript: Digest,
     /// Each speaker's first genuine note, whether or not it was of use.
     pub notes: BTreeMap<Place, Note>,
     /// The speakers whose notes and parcels were of use.
@@ -25,7 +25,7 @@ pub(super) struct Step {
     pub dealt: Option<Speech>,
     pub tally: Option<Tally>,
     pub witnessed: Witnessed,
-    /// Whether this member has shown its view because of this step.
+    /// Whether this member has shown its transcript because of this step.
     pub shown: bool,
     /// Those who have shown it theirs.
     pub compared: BTreeSet<Place>,
@@ -37,7 +37,7 @@ impl Step {
         Self {
             round,
             shape,
-            view: shape.view(),
+            transcript: shape.transcript(),
             notes: BTreeMap::new(),
             heard: BTreeSet::new(),
             vectors: BTreeMap::new(),
@@ -78,10 +78,10 @@ impl Step {
         speakers.iter().map(|speaker| self.vectors.remove(speaker)).collect()
     }
 
-    /// The view after this step. What an opening gives is fixed by the view before it, whoever was heard.
-    pub fn next_view(&self) -> Digest {
+    /// The transcript after this step. What an opening gives is fixed by the transcript before it, whoever was heard.
+    pub fn next_transcript(&self) -> Digest {
         let counted = self.notes.values().filter(|_| !self.round.purpose.opens());
         let bodies: Vec<_> = counted.map(|note| note.header()).map(|it| (it.speaker, it.key, it.body)).collect();
-        Digest::of("view", &(self.view, bodies))
+        Digest::of("view", &(self.transcript, bodies))
     }
 }

@@ -43,11 +43,11 @@ enum Case {
 }
 
 impl<O: Send> Attempt<O> {
-    /// The conductor and the next t members: at least one is honest.
+    /// The coordinator and the next t members: at least one is honest.
     fn witnesses(&self) -> Vec<Place> {
         let (plan, task) = (&self.setting.plan, &self.setting.task);
-        let others = plan.members(task).into_iter().filter(|&member| member != plan.conductor);
-        [plan.conductor].into_iter().chain(others).take(task.committee.t() + 1).collect()
+        let others = plan.members(task).into_iter().filter(|&member| member != plan.coordinator);
+        [plan.coordinator].into_iter().chain(others).take(task.committee.t() + 1).collect()
     }
 
     /// A timeout has passed without progress: complain of what is missing, and press the debtors.
@@ -55,7 +55,7 @@ impl<O: Send> Attempt<O> {
         if let Some(index) = self.steps.len().checked_sub(1).filter(|_| self.is_running()) {
             let step = &mut self.steps[index];
             step.witnessed.complaints += 1;
-            // The conductor alone nearly always does, and each further witness costs the dealer a copy.
+            // The coordinator alone nearly always does, and each further witness costs the dealer a copy.
             let (missing, asked) = (step.missing(), if step.witnessed.complaints == 1 { 1 } else { usize::MAX });
             let wants_parcels = step.round.purpose.deals() && self.setting.task.computes(self.setting.me);
             let mailbox = |&dealer| Mailbox::new(&self.label(index, dealer, self.setting.me), &self.setting.keys.epoch);
@@ -69,13 +69,13 @@ impl<O: Send> Attempt<O> {
         }
     }
 
-    /// Says that nothing is missing from the step just finished. That gives the conductor a reason to wait, and so it does
+    /// Says that nothing is missing from the step just finished. That gives the coordinator a reason to wait, and so it does
     /// any followers who hear no steps.
     pub fn report(&mut self) {
         let Some(finished) = self.steps.len().checked_sub(2).filter(|_| self.is_running()) else { return };
         let setting = self.setting.clone();
         for place in setting.plan.members(&setting.task).into_iter().filter(|&place| place != setting.me) {
-            if place == setting.plan.conductor || !setting.is_owed_parcels(place) {
+            if place == setting.plan.coordinator || !setting.is_owed_parcels(place) {
                 self.send(place, finished, Word::Missing(Vec::new(), Vec::new()));
             }
         }
@@ -146,10 +146,10 @@ impl<O: Send> Attempt<O> {
             && mailbox.key.encrypt(&Digest::default(), &[], &Seed([0; 32])).is_some()
     }
 
-    /// Gives the conductor more time before it strikes anybody. Any other witness keeps its clock, or liars could keep
+    /// Gives the coordinator more time before it strikes anybody. Any other witness keeps its clock, or liars could keep
     /// it too busy to make its own complaint, and have it struck.
     fn case_moved(&mut self) {
-        self.effects.progress |= self.setting.me == self.setting.plan.conductor;
+        self.effects.progress |= self.setting.me == self.setting.plan.coordinator;
     }
 
     /// As a witness, serves those who wanted a note that has only now come. They may have stopped asking.

@@ -35,12 +35,14 @@ impl Stock {
         Ok(Masks::new(cx, count).await?.left)
     }
 
-    /// Cuts them into lots of so many masks, to be stored. **Whoever does that must let each be collected only once.**
-    pub fn into_lots(mut self, masks: usize) -> Vec<Shares> {
+    /// Cuts them into mask batches of so many masks, to be stored. **Whoever does that must let each be collected only once.**
+    pub fn into_mask_batches(mut self, masks: usize) -> Vec<Shares> {
         let count = self.len() / masks;
         let places = self.take(count * masks);
         let columns = || (0..3).flat_map(|value| places.iter().map(move |place| &place.0[value]));
-        (0..count).map(|lot| Shares::concat(columns().map(|column| &column[lot * masks..][..masks]))).collect()
+        (0..count)
+            .map(|mask_batch| Shares::concat(columns().map(|column| &column[mask_batch * masks..][..masks])))
+            .collect()
     }
 
     fn len(&self) -> usize {
@@ -85,13 +87,13 @@ impl Stock {
 }
 
 impl FromIterator<Shares> for Stock {
-    /// Puts [lots](Self::into_lots) together again.
-    fn from_iter<I: IntoIterator<Item = Shares>>(lots: I) -> Self {
-        let batch = |lot: Shares| {
-            let len = lot.len() / 3;
-            OneHot([0, 1, 2].map(|value| lot[value * len..][..len].into())).pieces(DIGITS)
+    /// Puts [mask batches](Self::into_lots) together again.
+    fn from_iter<I: IntoIterator<Item = Shares>>(mask_batches: I) -> Self {
+        let batch = |mask_batch: Shares| {
+            let len = mask_batch.len() / 3;
+            OneHot([0, 1, 2].map(|value| mask_batch[value * len..][..len].into())).pieces(DIGITS)
         };
-        Self { batches: lots.into_iter().map(batch).collect() }
+        Self { batches: mask_batches.into_iter().map(batch).collect() }
     }
 }
 

@@ -77,7 +77,7 @@ impl Context {
         let mine = Some(Ext::to_pairs(accounts)).filter(|mine| !mine.is_empty());
         let mine = mine.map(|mine| self.uttered(Purpose::Accounts, mine)).unwrap_or_default();
         let recipes = batches.iter().map(|batch| batch.recipe.clone()).collect();
-        Due { terms: Terms { before: self.view(), by_pad, recipes }, batches, mine }
+        Due { terms: Terms { before: self.transcript(), by_pad, recipes }, batches, mine }
     }
 
     /// A step in which each sender states its accounts, and then what `round` calls for. Returns the whole statements too.

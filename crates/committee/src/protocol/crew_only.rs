@@ -20,7 +20,7 @@ use crate::{Context, Halt, Place};
 pub struct Fallback(Arc<AtomicBool>);
 
 impl Fallback {
-    /// Whether this member conducts only ordinary attempts from now on.
+    /// Whether this member coordinates only ordinary attempts from now on.
     pub fn is_taken(&self) -> bool {
         self.0.load(Ordering::Relaxed)
     }

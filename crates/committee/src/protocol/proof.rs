@@ -118,7 +118,7 @@ impl Context {
             claimed = claimed.folded(r);
         }
 
-        // Solo challenges are hashed from the view before the step, which is the last that their dealer has seen, and from
+        // Solo challenges are hashed from the transcript before the step, which is the last that their dealer has seen, and from
         // all its note so far. That has any accounts, without which its claim would not be fixed.
         let seed = self.challenge().bytes();
         let own = self.rank().map(|rank| proofs.dealers[rank].blinds).zip(own_pads);

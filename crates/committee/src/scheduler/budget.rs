@@ -34,7 +34,7 @@ pub enum Use {
     Uploads,
     /// Results that wait for a job's next task. The rest wait on disk.
     Results,
-    /// Parts of errands that wait to be sent, or for the rest of their load. The rest wait on disk.
+    /// Parts of repair sessions that wait to be sent, or for the rest of their load. The rest wait on disk.
     Parts,
     /// Messages that wait for the uplink.
     SendQueues,

@@ -16,7 +16,7 @@ use ledgerline_sharing::Digest;
 use self::budget::{SLACK, TOTAL, Use, WINDOW};
 use crate::{Class, PublicKey};
 
-/// How many places in the line one conductor may have.
+/// How many places in the line one coordinator may have.
 const PLACES: usize = 32;
 /// Suspects together hold one part in so many of a class's room.
 const FOR_SUSPECTS: usize = 4;
@@ -42,7 +42,7 @@ struct Demand([usize; Use::ALL.len()]);
 pub(crate) struct Request {
     pub purpose: Use,
     pub bytes: usize,
-    /// Its task's [rank](crate::Program::rank) and name, and its conductor. Memory for the node's own use has none.
+    /// Its task's [rank](crate::Program::rank) and name, and its coordinator. Memory for the node's own use has none.
     pub attempt: Option<(u64, Digest, PublicKey)>,
 }
 
@@ -53,7 +53,7 @@ pub(crate) struct Urgency {
     pub is_begun: bool,
     /// It has waited so long that liars may be keeping it out.
     pub is_overdue: bool,
-    /// Its conductor's attempts often come to nothing.
+    /// Its coordinator's attempts often come to nothing.
     pub is_suspect: bool,
 }
 
@@ -114,9 +114,9 @@ impl Scheduler {
         others.spare(jobs, WINDOW + SLACK).saturating_sub(SLACK)
     }
 
-    /// A place in the line, unless the conductor has too many.
+    /// A place in the line, unless the coordinator has too many.
     pub(crate) fn line_up(&self, request: Request) -> Option<Grant> {
-        let is_its = |entry: &&Entry| !entry.is_held && entry.request.conductor() == request.conductor();
+        let is_its = |entry: &&Entry| !entry.is_held && entry.request.coordinator() == request.coordinator();
         let places = self.books().entries.values().filter(is_its).count();
         (places < PLACES).then(|| self.enter(request))
     }
@@ -202,14 +202,14 @@ impl Books {
         self.entries.get_mut(&number).expect("an entry lasts as long as its place or its attempt")
     }
 
-    /// Beyond its room, a class has memory only for conductors that hold none, so that liars cannot keep it to themselves.
+    /// Beyond its room, a class has memory only for coordinators that hold none, so that liars cannot keep it to themselves.
     fn admits(&mut self, number: u64, urgency: Urgency) -> bool {
         self.entry(number).urgency = urgency;
         let own = &self.entries[&number];
         let (Request { purpose, bytes, .. }, share) = (own.request, own.request.purpose.share());
         let holders = || self.entries.values().filter(|entry| entry.is_held && entry.request.purpose == purpose);
         if urgency.is_suspect {
-            // A conductor's plans come to all members in one order. In any other, each could hold what another waits for.
+            // A coordinator's plans come to all members in one order. In any other, each could hold what another waits for.
             let earlier = self.entries.range(..number).map(|(_, entry)| entry);
             let waiting = earlier.filter(|it| !it.is_held && it.urgency.is_begun && it.request.purpose == purpose);
             let theirs: usize =
@@ -218,16 +218,16 @@ impl Books {
                 return false;
             }
         }
-        let mut served = BTreeSet::from_iter(holders().map(|holder| holder.request.conductor()));
-        let is_owed = !urgency.is_suspect && !served.contains(&own.request.conductor());
+        let mut served = BTreeSet::from_iter(holders().map(|holder| holder.request.coordinator()));
+        let is_owed = !urgency.is_suspect && !served.contains(&own.request.coordinator());
         if is_owed && urgency.is_begun {
-            self.ahead_of(number, |other| served.insert(other.conductor())).fits(purpose, bytes, share.ceiling)
+            self.ahead_of(number, |other| served.insert(other.coordinator())).fits(purpose, bytes, share.ceiling)
         } else {
             (is_owed && urgency.is_overdue) || self.ahead_of(number, |_| true).fits(purpose, bytes, share.room)
         }
     }
 
-    /// What is held, and what is wanted by those ahead in the line that count. Of a task's rival conductors, one as a rule goes on.
+    /// What is held, and what is wanted by those ahead in the line that count. Of a task's rival coordinators, one as a rule goes on.
     fn ahead_of(&self, number: u64, mut counts: impl FnMut(&Request) -> bool) -> Demand {
         let own = &self.entries[&number];
         let (mut demand, mut tasks) = (self.held, BTreeSet::from_iter(own.request.task()));
@@ -255,8 +255,8 @@ impl Request {
         self.attempt.map(|(_, task, _)| task)
     }
 
-    fn conductor(&self) -> Option<PublicKey> {
-        self.attempt.map(|(.., conductor)| conductor)
+    fn coordinator(&self) -> Option<PublicKey> {
+        self.attempt.map(|(.., coordinator)| coordinator)
     }
 }
 

@@ -77,7 +77,7 @@ fn the_window_narrows_so_that_all_of_it_and_a_chunk_more_still_find_room() {
 }
 
 #[test]
-fn one_conductor_cannot_make_the_line_long() {
+fn one_coordinator_cannot_make_the_line_long() {
     let scheduler = Scheduler::default();
     let places = Vec::from_iter((0..1000).filter_map(|_| scheduler.line_up(attempt(1))));
     assert!(places.len() == PLACES && scheduler.line_up(attempt(2)).is_some());

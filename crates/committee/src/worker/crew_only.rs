@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::{Bench, Run, Worker};
+use super::{Run, SuspectList, Worker};
 use crate::{Fallback, Input, Place, Plan, Program, Ticket};
 
-/// The timeouts that a conductor is taken to waste by a crew-only attempt that fails after the work has fallen back.
+/// The timeouts that a coordinator is taken to waste by a crew-only attempt that fails after the work has fallen back.
 const RELAPSE: f32 = 2.0;
 
 /// A crew-only plan that a member has joined.
@@ -17,7 +17,7 @@ pub(super) struct Joined {
 
 impl<P: Program> Worker<P> {
     fn expects_crew_only(&self) -> bool {
-        let is_first = self.conducting.serial == 0 && self.following.values().all(|following| following.joined == 0);
+        let is_first = self.coordinating.serial == 0 && self.following.values().all(|following| following.joined == 0);
         is_first && self.task.senders.is_none() && self.program.fallback().is_some_and(|fallback| !fallback.is_taken())
     }
 
@@ -39,8 +39,9 @@ impl<P: Program> Worker<P> {
     /// What a crew has kept must not bring its stallers into the next. But one who is only late costs less than all the earlier rounds.
     pub(super) fn choose_for_crew(&self, sources: &[Place], offers: &[&[Input]]) -> Option<Vec<Input>> {
         self.expects_crew_only().then_some(())?;
-        let is_good =
-            |place: Place| place == self.me || (self.is_innocent(place) && !self.consult(place, Bench::is_very_slow));
+        let is_good = |place: Place| {
+            place == self.me || (self.is_innocent(place) && !self.consult(place, SuspectList::is_very_slow))
+        };
         let good = Vec::from_iter(sources.iter().zip(offers).filter(|it| is_good(*it.0)).map(|it| *it.1));
         let quorum = self.task.committee.quorum();
         let inputs = self.program.choose_for_crew(if good.len() < quorum { offers } else { &good }, quorum)?;
@@ -53,16 +54,16 @@ impl<P: Program> Worker<P> {
     ///
     /// A liar need not fall back, and its attempts can fail without stalling or naming anybody. So that costs it its turns.
     pub(super) fn weigh_fallback(&mut self, plan: &Plan) {
-        let earlier = self.crew_only.take_if(|earlier| earlier.plan.everybody().any(|place| place == plan.conductor));
+        let earlier = self.crew_only.take_if(|earlier| earlier.plan.everybody().any(|place| place == plan.coordinator));
         if let Some((Joined { plan: earlier, is_relapse }, fallback)) = earlier.zip(self.program.fallback()) {
             let is_cut_short = |run: &Run<_>| {
                 earlier.crew(&self.task).iter().any(|member| run.lost.contains(member))
                     && !run.attempt.has_reached_check()
             };
-            if !self.following[&earlier.conductor].run.as_ref().is_some_and(is_cut_short) {
+            if !self.following[&earlier.coordinator].run.as_ref().is_some_and(is_cut_short) {
                 fallback.take();
                 if is_relapse {
-                    self.host.bench.mark_conductor(self.node(earlier.conductor), RELAPSE);
+                    self.host.suspect_list.mark_coordinator(self.node(earlier.coordinator), RELAPSE);
                 }
             }
         }

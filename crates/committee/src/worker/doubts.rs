@@ -1,12 +1,12 @@
-//! What a conductor learns about inputs from its own failures.
+//! What a coordinator learns about inputs from its own failures.
 //!
 //! Liars can make a sharing that only t+1 honest members hold, claim it, and then give wrong shares. All are heard, no
 //! 2t+1 agree, and nothing tells who lied. So the sharing takes the blame, and its rivals get their turn.
 //! Or they play along, and the result is as thin as the input. So it takes the blame too if the result is wanted again, or
-//! if it leaves the conductor itself out.
+//! if it leaves the coordinator itself out.
 //!
 //! That is not enough where there are several slots, for a good sharing is blamed with the thin one beside it, nor where liars make
-//! fresh ones. But only a lying conductor makes a sharing thin on purpose. So every other try is on one maker's, and each has its turn.
+//! fresh ones. But only a lying coordinator makes a sharing thin on purpose. So every other try is on one maker's, and each has its turn.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

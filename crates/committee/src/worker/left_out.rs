@@ -1,4 +1,4 @@
-//! Telling a member that a chunk was done without it. It would else wait for its turn, when nobody ahead of it will conduct.
+//! Telling a member that a chunk was done without it. It would else wait for its turn, when nobody ahead of it will coordinate.
 
 use std::collections::BTreeMap;
 
@@ -35,12 +35,12 @@ impl<P: Program> Worker<P> {
         }
         match self.is_excused() {
             Some(true) => {
-                self.conducting.stop();
+                self.coordinating.stop();
                 self.events.push_back(Event::Excused);
             }
             Some(false) => {
-                self.conducting.stop_holding_back();
-                self.conducting.take_turn();
+                self.coordinating.stop_holding_back();
+                self.coordinating.take_turn();
             }
             None => {}
         }

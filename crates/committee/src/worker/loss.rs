@@ -1,5 +1,5 @@
 //! Acting on a broken link at once. Most nodes that leave close their sockets, and need not cost anybody a timeout.
-//! Nor need a member that abstains, say because another conductor has just had the lot that the plan names.
+//! Nor need a member that abstains, say because another coordinator has just had the mask batch that the plan names.
 //!
 //! A liar can break only its own links, and abstain only for itself. Both are ways of stalling, and earn the same strike.
 
@@ -10,24 +10,24 @@ use ledgerline_sharing::Digest;
 use super::{Run, STALL, Worker};
 use crate::{Halt, Place, Program, PublicKey};
 
-/// The timeouts that a conductor is taken to waste by giving an attempt up. The honest do so now and then, and a liar must not
+/// The timeouts that a coordinator is taken to waste by giving an attempt up. The honest do so now and then, and a liar must not
 /// escape the marks for a stalled one.
 const GIVING_UP: f32 = 1.0;
 
 impl<P: Program> Worker<P> {
     /// Learns that the link to a node has broken.
     pub fn lose(&mut self, node: &PublicKey) {
-        self.host.bench.miss(*node);
+        self.host.suspect_list.miss(*node);
         let places: Vec<_> =
             (0..self.task.places()).filter(|&place| place != self.me && self.node(place) == *node).collect();
-        places.iter().for_each(|&place| self.conducting.strike_off(place));
+        places.iter().for_each(|&place| self.coordinating.strike_off(place));
         places.iter().for_each(|&place| _ = self.lost.entry(place).or_insert(self.now));
         for run in self.following.values_mut().filter_map(|following| following.run.as_mut()) {
             let was_alive = run.is_alive();
             run.lost.retain(|place| !places.contains(place));
             run.lost.extend(&places);
             if was_alive && run.is_orphaned() {
-                self.conducting.stop_holding_back();
+                self.coordinating.stop_holding_back();
             }
         }
         if self.following.values().all(|following| following.tickets.serials().next().is_none()) {
@@ -46,7 +46,7 @@ impl<P: Program> Worker<P> {
         let theirs = self.following.get_mut(&member).and_then(|following| following.run.as_mut());
         if let Some(run) = theirs.filter(|run| run.attempt.setting.id == *attempt && run.attempt.is_running()) {
             run.attempt.halt(Halt::Spoilt);
-            self.host.bench.mark_conductor(self.node(member), GIVING_UP);
+            self.host.suspect_list.mark_coordinator(self.node(member), GIVING_UP);
             return self.follow_up(member);
         }
         let own = self.following.get_mut(&self.me).and_then(|following| following.run.as_mut());
@@ -56,13 +56,13 @@ impl<P: Program> Worker<P> {
     }
 
     /// Ends this member's own attempt if it has come to wait for somebody who is lost.
-    pub(super) fn cut_losses(&mut self, conductor: Place) {
-        let own = self.following.get_mut(&conductor).filter(|_| conductor == self.me);
+    pub(super) fn cut_losses(&mut self, coordinator: Place) {
+        let own = self.following.get_mut(&coordinator).filter(|_| coordinator == self.me);
         let Some(run) = own.and_then(|following| following.run.as_mut()) else { return };
         let Some(&lost) = run.lost.iter().find(|&&place| run.attempt.waits_for(place)) else { return };
         run.attempt.halt(Halt::Spoilt);
-        self.host.bench.strike(self.node(lost));
-        self.follow_up(conductor);
+        self.host.suspect_list.strike(self.node(lost));
+        self.follow_up(coordinator);
     }
 }
 
@@ -73,6 +73,6 @@ impl<O: Send> Run<O> {
     }
 
     pub(super) fn is_orphaned(&self) -> bool {
-        self.lost.contains(&self.attempt.setting.plan.conductor)
+        self.lost.contains(&self.attempt.setting.plan.coordinator)
     }
 }

@@ -1,12 +1,11 @@
-//! One member's work on one task: joining the attempts of others, and conducting its own when its turn comes.
+//! One member's work on one task: joining the attempts of others, and coordinating its own when its turn comes.
 //!
-//! Members need not agree on who conducts. Two conductors at once waste work and harm nothing, so a member serves every
-//! conductor, one attempt of each at a time, and holds back only while another's attempt is getting somewhere.
+//! Members need not agree on who coordinates. Two coordinators at once waste work and harm nothing, so a member serves every
+//! coordinator, one attempt of each at a time, and holds back only while another's attempt is getting somewhere.
 
 mod admission;
 mod backlog;
-mod bench;
-mod conductor;
+mod coordinator;
 mod crew_only;
 mod doubts;
 mod left_out;
@@ -14,6 +13,7 @@ mod loss;
 mod marks;
 mod ration;
 mod standing;
+mod suspect_list;
 mod tickets;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,12 +25,12 @@ use ledgerline_sharing::{Digest, Prg, Seed};
 use self::admission::Admission;
 pub use self::backlog::WaitingRoom;
 use self::backlog::{Backlog, Early};
-pub use self::bench::Bench;
-use self::conductor::Conducting;
+use self::coordinator::Coordinating;
 use self::crew_only::Joined;
 use self::left_out::Notices;
 use self::ration::Ration;
 use self::standing::Vigil;
+pub use self::suspect_list::SuspectList;
 use self::tickets::Tickets;
 use crate::attempt::Attempt;
 use crate::budget::Use;
@@ -44,7 +44,7 @@ pub struct Host {
     /// Its secrets.
     pub keys: Arc<Keys>,
     /// Its opinion of the others.
-    pub bench: Bench,
+    pub suspect_list: SuspectList,
     /// Its memory for words that come early.
     pub room: WaitingRoom,
     /// Its memory for attempts.
@@ -66,7 +66,7 @@ pub enum Event<O> {
         /// The sharing's [name](Plan::name_result).
         name: Digest,
         /// Whose attempt it was.
-        conductor: Place,
+        coordinator: Place,
         /// This member's result.
         output: O,
     },
@@ -76,20 +76,20 @@ pub enum Event<O> {
     Lacking,
     /// The senders who answer include too few honest ones. The worker goes on trying, in case more return.
     Inconclusive,
-    /// An honest member has a result and [excuses](Program::excuses) this one, which has stopped conducting.
+    /// An honest member has a result and [excuses](Program::excuses) this one, which has stopped coordinating.
     Excused,
-    /// This attempt's conductor has begun another. What is still waiting to be sent in it would only hold that up.
+    /// This attempt's coordinator has begun another. What is still waiting to be sent in it would only hold that up.
     Replaced(Digest),
-    /// An attempt has a step of so many bytes, which no link carries. The worker joins no more of that conductor's.
+    /// An attempt has a step of so many bytes, which no link carries. The worker joins no more of that coordinator's.
     TooLong(usize),
 }
 
 /// An attempt with no progress for this many timeouts has stalled: one to complain, two for the witness, one to spare.
 const STALL: u32 = 4;
-/// How many of a conductor's attempts at a task the others hold back for. Each that fails takes longer than the last.
+/// How many of a coordinator's attempts at a task the others hold back for. Each that fails takes longer than the last.
 const DEFERRED: u32 = 2;
 
-/// What a member keeps for each conductor.
+/// What a member keeps for each coordinator.
 struct Following<O> {
     tickets: Tickets,
     /// A call that there was no room for or that should give way, and when it first came.
@@ -112,7 +112,7 @@ struct Run<O> {
     /// How many timeouts have passed since then.
     waited: u32,
     vigil: Vigil,
-    /// When this member joined, or last told the conductor that it is getting somewhere.
+    /// When this member joined, or last told the coordinator that it is getting somewhere.
     reported: Option<Duration>,
     /// Those whose links have broken since it began, or who have said that they abstain.
     lost: Vec<Place>,
@@ -130,7 +130,7 @@ pub struct Worker<P: Program> {
     program: Arc<P>,
     coins: Prg,
     following: BTreeMap<Place, Following<P::Output>>,
-    conducting: Conducting,
+    coordinating: Coordinating,
     /// The last crew-only plan that it has joined, until another shows how that went.
     crew_only: Option<Joined>,
     resting: bool,
@@ -138,7 +138,7 @@ pub struct Worker<P: Program> {
     hopeless: BTreeSet<Place>,
     /// Those who have sent a false verdict. Checking one can cost far more than sending it, so they get one try.
     slanderers: BTreeSet<Place>,
-    /// The liars that it has reported. The bench does not say, since the log may never have got an earlier task's evidence.
+    /// The liars that it has reported. The suspect list does not say, since the log may never have got an earlier task's evidence.
     reported: BTreeSet<PublicKey>,
     notices: Notices,
     /// Those whose links have broken since it last heard from them. Each has when, or when its own attempt last got further.
@@ -160,7 +160,7 @@ impl<P: Program> Worker<P> {
         assert!(task.is_sound() && task.member(me).is_some_and(|member| member.id == host.keys.signing.public()));
         let mut worker = Self {
             id: task.id(),
-            conducting: Conducting::new(task.computes(me)),
+            coordinating: Coordinating::new(task.computes(me)),
             task,
             me,
             host,
@@ -191,7 +191,7 @@ impl<P: Program> Worker<P> {
         if genuine && envelope.task == self.id && envelope.to == self.me {
             self.now = now;
             self.busy_since.get_or_insert(now);
-            self.host.bench.hear(sender);
+            self.host.suspect_list.hear(sender);
             self.lost.remove(&envelope.from);
             let size = envelope.size();
             self.handle(envelope.from, envelope.message, size);
@@ -205,16 +205,16 @@ impl<P: Program> Worker<P> {
         let busy_since = self.busy_since.take().unwrap_or(now);
         let start = now + 2 * now.saturating_sub(busy_since);
         let mut next = now + self.host.timeout * 64;
-        for conductor in self.following.keys().copied().collect::<Vec<_>>() {
-            self.report(conductor, now);
-            self.cut_losses(conductor);
-            next = next.min(self.watch(conductor, now, start).unwrap_or(next));
-            next = next.min(self.mark_late(conductor, busy_since, now).unwrap_or(next));
-            self.lose_patience(conductor, now);
-            next = next.min(self.evict(conductor).unwrap_or(next));
-            next = next.min(self.reconsider(conductor).unwrap_or(next));
+        for coordinator in self.following.keys().copied().collect::<Vec<_>>() {
+            self.report(coordinator, now);
+            self.cut_losses(coordinator);
+            next = next.min(self.watch(coordinator, now, start).unwrap_or(next));
+            next = next.min(self.mark_late(coordinator, busy_since, now).unwrap_or(next));
+            self.lose_patience(coordinator, now);
+            next = next.min(self.evict(coordinator).unwrap_or(next));
+            next = next.min(self.reconsider(coordinator).unwrap_or(next));
         }
-        next = next.min(self.conduct(now).unwrap_or(next));
+        next = next.min(self.coordinate(now).unwrap_or(next));
         // What this member says to itself waits until here, so that the host can first send what it says to others.
         if self.to_self.is_empty() {
             return next;
@@ -240,7 +240,7 @@ impl<P: Program> Worker<P> {
         self.host.timeout = self.host.timeout.mul_f64(change);
         let runs = self.following.values_mut().filter_map(|following| following.run.as_mut());
         runs.for_each(|run| run.timeout = run.timeout.mul_f64(change));
-        self.conducting.stretch(self.now, change);
+        self.coordinating.stretch(self.now, change);
     }
 
     /// The next thing to do or to know.
@@ -251,38 +251,38 @@ impl<P: Program> Worker<P> {
     /// Starts no more attempts and joins none, but still helps those who lag in the present ones.
     pub fn rest(&mut self) {
         self.resting = true;
-        self.conducting.stop();
+        self.coordinating.stop();
     }
 
-    /// Conducts no attempt until told to work [again](Self::again), but joins those of others.
+    /// Coordinates no attempt until told to work [again](Self::again), but joins those of others.
     pub fn stand_by(&mut self) {
-        self.conducting.stop();
+        self.coordinating.stop();
     }
 
     /// Works towards another result, because too few members hold the last.
     pub fn again(&mut self) {
         self.resting = false;
         self.following.values_mut().for_each(|following| following.ration.reopen());
-        if self.conducting.is_stopped() {
+        if self.coordinating.is_stopped() {
             self.doubt_inputs();
         }
-        self.conducting.restart(self.task.computes(self.me) && !self.hopeless.contains(&self.me));
+        self.coordinating.restart(self.task.computes(self.me) && !self.hopeless.contains(&self.me));
         if self.is_excused() == Some(false) {
-            self.conducting.take_turn();
+            self.coordinating.take_turn();
         }
     }
 
-    /// Works [again](Self::again) without waiting for its turn, because the others have their results and will not conduct.
+    /// Works [again](Self::again) without waiting for its turn, because the others have their results and will not coordinate.
     pub fn catch_up(&mut self) {
         self.again();
-        self.conducting.take_turn();
+        self.coordinating.take_turn();
     }
 
     /// Answers the open roll calls again, because what the program holds has changed.
     pub fn refresh(&mut self) {
         let open =
-            self.following.iter().flat_map(|(&conductor, it)| it.tickets.serials().map(move |at| (conductor, at)));
-        open.collect::<Vec<_>>().into_iter().for_each(|(conductor, serial)| self.answer(conductor, serial, None));
+            self.following.iter().flat_map(|(&coordinator, it)| it.tickets.serials().map(move |at| (coordinator, at)));
+        open.collect::<Vec<_>>().into_iter().for_each(|(coordinator, serial)| self.answer(coordinator, serial, None));
     }
 
     /// How many bytes of early messages are being kept. It is bounded for each sender.
@@ -293,7 +293,7 @@ impl<P: Program> Worker<P> {
     fn handle(&mut self, from: Place, message: Message, size: usize) {
         match message {
             Message::Call { serial } => {
-                self.conducting.has_had_turn.insert(from);
+                self.coordinating.has_had_turn.insert(from);
                 self.give_way(from);
                 if self.following.get_mut(&from).is_none_or(|it| it.ration.hears_call(self.now, self.host.timeout)) {
                     self.answer_call(from, serial);
@@ -307,13 +307,13 @@ impl<P: Program> Worker<P> {
             Message::Abstention(attempt) => self.take_abstention(from, &attempt),
             Message::Step { attempt, step, word } => {
                 let early = Early { attempt, step, word, size };
-                let found = self.following.iter_mut().find_map(|(&conductor, following)| {
-                    following.run.as_mut().filter(|run| run.attempt.setting.id == attempt).map(|run| (conductor, run))
+                let found = self.following.iter_mut().find_map(|(&coordinator, following)| {
+                    following.run.as_mut().filter(|run| run.attempt.setting.id == attempt).map(|run| (coordinator, run))
                 });
                 match found {
-                    Some((conductor, run)) if run.attempt.has_reached(step) => {
+                    Some((coordinator, run)) if run.attempt.has_reached(step) => {
                         run.attempt.receive(from, step, *early.word);
-                        self.follow_up(conductor);
+                        self.follow_up(coordinator);
                     }
                     Some((_, run)) if !run.attempt.is_running() => {}
                     _ => self.backlog.keep(&self.host.room, self.node(from), from, early),
@@ -322,65 +322,65 @@ impl<P: Program> Worker<P> {
         }
     }
 
-    /// Answers the first conductor unasked. Either this or its call comes second, so it does not matter who is ready first.
+    /// Answers the first coordinator unasked. Either this or its call comes second, so it does not matter who is ready first.
     fn volunteer(&mut self) {
         if let Some(first) = self.turns().into_iter().next().filter(|&first| first != self.me) {
             self.answer(first, 0, None);
         }
     }
 
-    fn answer_call(&mut self, conductor: Place, serial: u32) {
-        let put_off = self.following.get_mut(&conductor).and_then(|following| following.put_off.take());
-        self.answer(conductor, serial, Some(put_off.map_or(self.now, |(_, since)| since)));
+    fn answer_call(&mut self, coordinator: Place, serial: u32) {
+        let put_off = self.following.get_mut(&coordinator).and_then(|following| following.put_off.take());
+        self.answer(coordinator, serial, Some(put_off.map_or(self.now, |(_, since)| since)));
     }
 
-    /// Gives a conductor a ticket. Only one that has `called`, and since when, waits in line for it.
-    fn answer(&mut self, conductor: Place, serial: u32, called: Option<Duration>) {
-        let is_welcome = self.may_conduct(conductor) && !self.hopeless.contains(&conductor);
-        if self.resting || !is_welcome || self.is_deferring(conductor) {
+    /// Gives a coordinator a ticket. Only one that has `called`, and since when, waits in line for it.
+    fn answer(&mut self, coordinator: Place, serial: u32, called: Option<Duration>) {
+        let is_welcome = self.may_coordinate(coordinator) && !self.hopeless.contains(&coordinator);
+        if self.resting || !is_welcome || self.is_deferring(coordinator) {
             return;
         }
         let (tickets, put_off, admission, ration) = Default::default();
         let fresh = Following { tickets, put_off, admission, joined: 0, ration, run: None };
-        if !self.following.entry(conductor).or_insert(fresh).ration.is_open(self.now) {
+        if !self.following.entry(coordinator).or_insert(fresh).ration.is_open(self.now) {
             return;
         }
         let since = called.unwrap_or(self.now);
-        let is_early = self.now < since + self.host.timeout / 16 && self.awaits_giving_way(conductor);
-        let must_wait = is_early || (called.is_some() && !self.finds_room(conductor));
-        let Some(following) = self.following.get_mut(&conductor) else { return };
+        let is_early = self.now < since + self.host.timeout / 16 && self.awaits_giving_way(coordinator);
+        let must_wait = is_early || (called.is_some() && !self.finds_room(coordinator));
+        let Some(following) = self.following.get_mut(&coordinator) else { return };
         if must_wait {
             following.put_off = Some((serial, since));
             return;
         }
         let ticket = following.tickets.give(serial, || Ticket(self.coins.bytes()));
-        self.send(conductor, Message::Present { serial, ticket, holdings: self.program.holdings() });
+        self.send(coordinator, Message::Present { serial, ticket, holdings: self.program.holdings() });
     }
 
-    /// Whether an attempt of somebody other than `conductor` is getting somewhere. Only a conductor's first few attempts
+    /// Whether an attempt of somebody other than `coordinator` is getting somewhere. Only a coordinator's first few attempts
     /// are deferred to, or a liar could keep the task to itself.
-    fn is_deferring(&self, conductor: Place) -> bool {
-        self.following.iter().filter(|(other, _)| **other != conductor).any(|(&other, following)| {
+    fn is_deferring(&self, coordinator: Place) -> bool {
+        self.following.iter().filter(|(other, _)| **other != coordinator).any(|(&other, following)| {
             let alive = following.run.as_ref().is_some_and(|run| run.is_alive());
-            alive && following.joined <= DEFERRED && !self.conducts_badly(other)
+            alive && following.joined <= DEFERRED && !self.coordinates_badly(other)
         })
     }
 
-    /// An honest conductor loses at most one attempt to each liar.
+    /// An honest coordinator loses at most one attempt to each liar.
     fn allowance(&self) -> u32 {
         (self.task.committee.t() + self.task.senders.as_ref().map_or(0, |senders| senders.t()) + 1) as u32
     }
 
-    fn join(&mut self, conductor: Place, plan: Plan) {
+    fn join(&mut self, coordinator: Place, plan: Plan) {
         let allowance = self.allowance();
-        let Some(following) = self.following.get_mut(&conductor) else { return };
+        let Some(following) = self.following.get_mut(&coordinator) else { return };
         let consented = |ticket| plan.roll.contains(&(self.me, ticket));
-        if plan.conductor != conductor || !plan.suits(&self.task) || !following.tickets.spend(consented) {
+        if plan.coordinator != coordinator || !plan.suits(&self.task) || !following.tickets.spend(consented) {
             return;
         }
         following.ration.join(self.now, self.host.timeout, allowance);
         self.weigh_fallback(&plan);
-        if let Some(old) = self.following.get_mut(&conductor).and_then(|following| following.run.take()) {
+        if let Some(old) = self.following.get_mut(&coordinator).and_then(|following| following.run.take()) {
             self.backlog.forget(&old.attempt.setting.id);
             self.events.push_back(Event::Replaced(old.attempt.setting.id));
         }
@@ -388,8 +388,8 @@ impl<P: Program> Worker<P> {
     }
 
     fn begin(&mut self, plan: Plan, grant: Option<Grant>) {
-        let conductor = plan.conductor;
-        let Some(following) = self.following.get_mut(&conductor) else { return };
+        let coordinator = plan.coordinator;
+        let Some(following) = self.following.get_mut(&coordinator) else { return };
         let timeout = patience(self.host.timeout, plan.serial.min(following.joined));
         let Host { keys, conduct, .. } = self.host.clone();
         let source = self.task.source();
@@ -410,12 +410,14 @@ impl<P: Program> Worker<P> {
             reported: None,
             lost: Vec::new(),
         });
-        self.follow_up(conductor);
+        self.follow_up(coordinator);
     }
 
     /// Gives an attempt the early words that it is now ready for, and acts on all that it has done.
-    fn follow_up(&mut self, conductor: Place) {
-        let Some(run) = self.following.get_mut(&conductor).and_then(|following| following.run.as_mut()) else { return };
+    fn follow_up(&mut self, coordinator: Place) {
+        let Some(run) = self.following.get_mut(&coordinator).and_then(|following| following.run.as_mut()) else {
+            return;
+        };
         let attempt = &mut run.attempt;
         while let Some((from, early)) =
             self.backlog.take(|e| e.attempt == attempt.setting.id && attempt.has_reached(e.step))
@@ -428,19 +430,19 @@ impl<P: Program> Worker<P> {
         }
         if effects.progress {
             (run.since, run.waited) = (None, 0);
-            self.lost.values_mut().filter(|_| conductor == self.me).for_each(|since| *since = self.now);
+            self.lost.values_mut().filter(|_| coordinator == self.me).for_each(|since| *since = self.now);
         }
         // A note has the length that its step calls for, whoever made it.
         let length = effects.sends.iter().map(|(_, message)| message.note_len()).max().unwrap_or(0);
-        if length > self.host.longest && self.hopeless.insert(conductor) {
-            if conductor == self.me {
-                self.conducting.stop();
+        if length > self.host.longest && self.hopeless.insert(coordinator) {
+            if coordinator == self.me {
+                self.coordinating.stop();
             }
             self.events.push_back(Event::TooLong(length));
         }
         effects.sends.into_iter().for_each(|(to, message)| self.send(to, message));
         for verdict in effects.verdicts {
-            // Everybody is told each time, for a conductor that never hears of a liar would go on choosing it. But a known
+            // Everybody is told each time, for a coordinator that never hears of a liar would go on choosing it. But a known
             // liar's wrong share stops nobody.
             let is_news =
                 !matches!(verdict.evidence, Evidence::WrongOpening { .. }) || !self.is_barred(verdict.culprit);
@@ -451,34 +453,34 @@ impl<P: Program> Worker<P> {
         }
         match effects.ending {
             Some(Ok((name, output))) => {
-                self.conducting.make_do(conductor, conductor == self.me);
+                self.coordinating.make_do(coordinator, coordinator == self.me);
                 self.credit(&setting.plan);
                 self.notify_left_out(&setting.plan);
-                self.following.entry(conductor).and_modify(|it| it.ration.spend(self.now, self.host.timeout));
-                self.events.push_back(Event::Done { name, conductor, output });
+                self.following.entry(coordinator).and_modify(|it| it.ration.spend(self.now, self.host.timeout));
+                self.events.push_back(Event::Done { name, coordinator, output });
             }
-            Some(Err(why)) => self.drop_out(conductor, setting.id, why),
+            Some(Err(why)) => self.drop_out(coordinator, setting.id, why),
             None => {}
         }
     }
 
-    fn drop_out(&mut self, conductor: Place, attempt: Digest, why: Halt) {
-        if conductor == self.me {
+    fn drop_out(&mut self, coordinator: Place, attempt: Digest, why: Halt) {
+        if coordinator == self.me {
             // They would else keep its memory, and defer to it, until it had stalled.
             let told = 0..if self.program.is_chunk() { self.task.committee.n() } else { 0 };
-            told.filter(|&place| place != conductor).for_each(|place| self.send(place, Message::Abstention(attempt)));
+            told.filter(|&place| place != coordinator).for_each(|place| self.send(place, Message::Abstention(attempt)));
             self.own_attempt_failed(why);
         } else if why == Halt::Abstained {
-            self.send(conductor, Message::Abstention(attempt));
+            self.send(coordinator, Message::Abstention(attempt));
         }
     }
 
     fn learn(&mut self, from: Place, verdict: Verdict) {
         let Some(culprit) = self.task.member(verdict.culprit).filter(|_| verdict.task == *self.task) else { return };
-        let conductor = verdict.plan.conductor;
+        let coordinator = verdict.plan.coordinator;
         let spoils = verdict.evidence.spoils_attempt(&self.task, &verdict.plan, verdict.culprit);
         let is_spoilt = |run: &Run<_>| spoils && run.attempt.is_running() && run.attempt.setting.plan == verdict.plan;
-        let run = self.following.get(&conductor).and_then(|following| following.run.as_ref());
+        let run = self.following.get(&coordinator).and_then(|following| following.run.as_ref());
         let is_telling = from == self.me || run.is_some_and(is_spoilt);
         if (!is_telling && self.is_barred(verdict.culprit)) || self.slanderers.contains(&from) {
             return;
@@ -487,53 +489,55 @@ impl<P: Program> Worker<P> {
             self.slanderers.extend(Some(from).filter(|&from| from != self.me));
             return;
         }
-        self.host.bench.name(culprit.id);
+        self.host.suspect_list.name(culprit.id);
         if self.reported.insert(culprit.id) {
             self.events.push_back(Event::Verdict(Box::new(verdict.clone())));
         }
         // The fewest senders may be unable to do without a liar, however often it is named.
-        if is_telling && conductor == self.me && self.program.is_thrifty() && !self.task.computes(verdict.culprit) {
+        if is_telling && coordinator == self.me && self.program.is_thrifty() && !self.task.computes(verdict.culprit) {
             self.events.push_back(Event::Inconclusive);
         }
-        let run = self.following.get_mut(&conductor).and_then(|following| following.run.as_mut());
+        let run = self.following.get_mut(&coordinator).and_then(|following| following.run.as_mut());
         if let Some(run) = run.filter(|run| is_spoilt(run)) {
             run.attempt.halt(Halt::Spoilt);
-            // A liar may have shown it to this member alone, whose silence the conductor would then hold against it.
-            if ![self.me, conductor].contains(&from) {
-                self.send(conductor, Message::Verdict(Box::new(verdict)));
+            // A liar may have shown it to this member alone, whose silence the coordinator would then hold against it.
+            if ![self.me, coordinator].contains(&from) {
+                self.send(coordinator, Message::Verdict(Box::new(verdict)));
             }
-            self.follow_up(conductor);
+            self.follow_up(coordinator);
         }
     }
 
-    /// Tells the conductor of progress, once a timeout. Liars could otherwise keep this member far behind, never giving it
+    /// Tells the coordinator of progress, once a timeout. Liars could otherwise keep this member far behind, never giving it
     /// cause to complain, and then withhold the shares that only it can make up for.
-    fn report(&mut self, conductor: Place, now: Duration) {
-        let Some(run) = self.following.get_mut(&conductor).and_then(|following| following.run.as_mut()) else { return };
+    fn report(&mut self, coordinator: Place, now: Duration) {
+        let Some(run) = self.following.get_mut(&coordinator).and_then(|following| following.run.as_mut()) else {
+            return;
+        };
         if now >= *run.reported.get_or_insert(now) + run.timeout && run.since.is_none() {
             run.reported = Some(now);
             run.attempt.report();
-            self.follow_up(conductor);
+            self.follow_up(coordinator);
         }
     }
 
     /// Keeps one attempt's clock. Returns its next deadline.
-    fn watch(&mut self, conductor: Place, now: Duration, start: Duration) -> Option<Duration> {
-        let is_awaited = conductor != self.me && !self.conducts_badly(conductor);
-        let (task, bench) = (&self.task, &self.host.bench);
-        let following = self.following.get_mut(&conductor)?;
+    fn watch(&mut self, coordinator: Place, now: Duration, start: Duration) -> Option<Duration> {
+        let is_awaited = coordinator != self.me && !self.coordinates_badly(coordinator);
+        let (task, suspect_list) = (&self.task, &self.host.suspect_list);
+        let following = self.following.get_mut(&coordinator)?;
         let run = following.run.as_mut()?;
         if run.since.is_none() && following.joined <= DEFERRED && is_awaited && !run.is_orphaned() {
-            self.conducting.hold_back(start + run.timeout * (STALL + 1));
+            self.coordinating.hold_back(start + run.timeout * (STALL + 1));
         }
         let due = *run.since.get_or_insert(start) + run.timeout * (run.waited + 1);
         if run.waited >= STALL {
             // Liars can drag an attempt out for many timeouts, and then complain of a dealer that has let it go. They can
             // do so only for a bounded number, so each further attempt is kept twice as long. Then it goes, even if it is
-            // still running: a conductor that has given it up does not say so.
-            // A fast job's first attempts would fill the memory meanwhile, and so would the errands that liars lead.
+            // still running: a coordinator that has given it up does not say so.
+            // A fast job's first attempts would fill the memory meanwhile, and so would the repair sessions that liars lead.
             let is_one_of_many =
-                (following.joined == 1 && self.program.is_chunk()) || self.program.sole_conductor().is_some();
+                (following.joined == 1 && self.program.is_chunk()) || self.program.sole_coordinator().is_some();
             let is_dear = is_one_of_many && self.host.scheduler.spare(Use::Finished) == 0;
             let end = if is_dear { now } else { due + run.timeout * STALL * (1 << following.joined.min(16)) };
             if let Some(run) = following.run.take_if(|_| now >= end) {
@@ -547,23 +551,26 @@ impl<P: Program> Worker<P> {
         run.since = Some(now - run.timeout * (run.waited + 1));
         run.waited += 1;
         if run.waited == STALL - 1 && run.attempt.is_running() && !run.attempt.is_idle() {
-            bench.mark_conductor(task.committee.members[conductor].id, 2.0);
+            suspect_list.mark_coordinator(task.committee.members[coordinator].id, 2.0);
         }
         let next = now + run.timeout;
         if run.waited < STALL {
             run.attempt.grumble();
         } else if run.attempt.is_passed_over() {
-            // The crew have their results, and will not conduct.
-            self.conducting.stop_holding_back();
-            self.conducting.take_turn();
-        } else if conductor == self.me {
-            // Only a member's own attempts teach it whom to bench: another conductor can make anybody look slow.
-            let is_barred = |place| task.member(place).is_some_and(|it| bench.is_barred(&task.committee, &it.id));
+            // The crew have their results, and will not coordinate.
+            self.coordinating.stop_holding_back();
+            self.coordinating.take_turn();
+        } else if coordinator == self.me {
+            // Only a member's own attempts teach it whom to suspect: another coordinator can make anybody look slow.
+            let is_barred =
+                |place| task.member(place).is_some_and(|it| suspect_list.is_barred(&task.committee, &it.id));
             let slow = run.attempt.holding_up(is_barred);
-            slow.into_iter().filter_map(|place| task.member(place)).for_each(|member| _ = bench.strike(member.id));
+            slow.into_iter()
+                .filter_map(|place| task.member(place))
+                .for_each(|member| _ = suspect_list.strike(member.id));
             run.attempt.halt(Halt::Spoilt);
         }
-        self.follow_up(conductor);
+        self.follow_up(coordinator);
         Some(next)
     }
 

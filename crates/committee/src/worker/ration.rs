@@ -1,16 +1,16 @@
-//! How much one conductor may ask of a member in one task: calls, attempts, and results that the member has not asked for.
+//! How much one coordinator may ask of a member in one task: calls, attempts, and results that the member has not asked for.
 //!
 //! Each result is a fresh sharing, perhaps a thin one, that nobody has had cause to doubt. A liar that made them faster than
-//! honest conductors can find them out would hold the next task up for ever.
+//! honest coordinators can find them out would hold the next task up for ever.
 
 use std::time::Duration;
 
-/// The results that come without a pause. An honest conductor makes another only when its inputs or its holders fell short.
+/// The results that come without a pause. An honest coordinator makes another only when its inputs or its holders fell short.
 const FREE: u32 = 6;
-/// The calls that are answered at once, before each attempt. An honest conductor makes one a timeout.
+/// The calls that are answered at once, before each attempt. An honest coordinator makes one a timeout.
 const CALLS: u32 = 8;
 
-/// One conductor's, in one task.
+/// One coordinator's, in one task.
 #[derive(Default)]
 pub(super) struct Ration {
     results: u32,
@@ -21,7 +21,7 @@ pub(super) struct Ration {
 }
 
 impl Ration {
-    /// Whether the conductor's calls are answered.
+    /// Whether the coordinator's calls are answered.
     pub fn is_open(&self, now: Duration) -> bool {
         now >= self.closed_until
     }
@@ -35,8 +35,8 @@ impl Ration {
         is_heard
     }
 
-    /// Counts an attempt. An honest conductor pauses once it has lost its `allowance` to liars, and a timeout longer each time, up
-    /// to 64. Well after that, a member holds every conductor to half of those pauses.
+    /// Counts an attempt. An honest coordinator pauses once it has lost its `allowance` to liars, and a timeout longer each time, up
+    /// to 64. Well after that, a member holds every coordinator to half of those pauses.
     pub fn join(&mut self, now: Duration, timeout: Duration, allowance: u32) {
         (self.attempts, self.called_until) = (self.attempts.saturating_add(1), now);
         let beyond = self.attempts.saturating_sub(allowance + FREE);

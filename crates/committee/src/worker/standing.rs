@@ -1,11 +1,11 @@
-//! What a worker makes of the bench, and how it learns who wastes its time, in anybody's attempts.
+//! What a worker makes of the suspect list, and how it learns who wastes its time, in anybody's attempts.
 //!
-//! Strikes alone would have every conductor lose an attempt to every staller, and would never stop a staller from wasting
+//! Strikes alone would have every coordinator lose an attempt to every staller, and would never stop a staller from wasting
 //! its own turns. Lost time is no evidence, so it only shortens waits, and has its say in the first attempts.
 
 use std::time::Duration;
 
-use super::{Bench, DEFERRED, STALL, Worker};
+use super::{DEFERRED, STALL, SuspectList, Worker};
 use crate::{Committee, Grant, Halt, Place, Plan, Program, PublicKey};
 
 /// How many times as much a wait counts when its cause has no excuse.
@@ -27,35 +27,35 @@ pub(super) struct Vigil {
 }
 
 impl<P: Program> Worker<P> {
-    /// Whoever starts a task with a sole conductor has decided to let that one conduct.
+    /// Whoever starts a task with a sole coordinator has decided to let that one coordinate.
     ///
     /// A barred member is served only by its like, and by those who want no result themselves. It may have been mended and be
     /// needed, and if it is left out, nobody else will have the task done again.
-    pub(super) fn may_conduct(&self, place: Place) -> bool {
-        let is_served = || !self.is_barred(place) || self.is_barred(self.me) || self.conducting.is_stopped();
-        self.task.computes(place) && self.program.sole_conductor().map_or_else(is_served, |sole| sole == place)
+    pub(super) fn may_coordinate(&self, place: Place) -> bool {
+        let is_served = || !self.is_barred(place) || self.is_barred(self.me) || self.coordinating.is_stopped();
+        self.task.computes(place) && self.program.sole_coordinator().map_or_else(is_served, |sole| sole == place)
     }
 
     pub(super) fn is_barred(&self, place: Place) -> bool {
-        self.consult(place, Bench::is_barred)
+        self.consult(place, SuspectList::is_barred)
     }
 
     pub(super) fn is_slow(&self, place: Place) -> bool {
-        self.consult(place, Bench::is_slow)
+        self.consult(place, SuspectList::is_slow)
     }
 
     pub(super) fn is_laggard(&self, place: Place) -> bool {
-        self.consult(place, Bench::is_laggard)
+        self.consult(place, SuspectList::is_laggard)
     }
 
     /// Whether a member's turns and attempts are not worth waiting for.
-    pub(super) fn conducts_badly(&self, place: Place) -> bool {
-        let is_barred = || self.program.sole_conductor().is_none() && self.is_barred(place);
-        place != self.me && (self.is_laggard(place) || is_barred() || self.consult(place, Bench::wastes_turns))
+    pub(super) fn coordinates_badly(&self, place: Place) -> bool {
+        let is_barred = || self.program.sole_coordinator().is_none() && self.is_barred(place);
+        place != self.me && (self.is_laggard(place) || is_barred() || self.consult(place, SuspectList::wastes_turns))
     }
 
     pub(super) fn is_reliable(&self, place: Place) -> bool {
-        place == self.me || self.consult(place, Bench::is_reliable)
+        place == self.me || self.consult(place, SuspectList::is_reliable)
     }
 
     /// Orders those who answer a roll call. It is least for a member in good standing.
@@ -63,8 +63,8 @@ impl<P: Program> Worker<P> {
     /// Honest members earn a strike now and then, while known laggards are in no crew and earn none. So laggards come last
     /// at first. But liars can get the honest marked, so in the end strikes decide.
     pub(super) fn distrust(&self, place: Place) -> (bool, u64, bool) {
-        let (strike, is_laggard) = (self.host.bench.latest_strike(&self.node(place)), self.is_laggard(place));
-        (self.conducting.serial < DEFERRED && (is_laggard || self.is_barred(place)), strike, is_laggard)
+        let (strike, is_laggard) = (self.host.suspect_list.latest_strike(&self.node(place)), self.is_laggard(place));
+        (self.coordinating.serial < DEFERRED && (is_laggard || self.is_barred(place)), strike, is_laggard)
     }
 
     /// Whether a sender is worth waiting for, though there are enough without it.
@@ -73,11 +73,11 @@ impl<P: Program> Worker<P> {
     }
 
     pub(super) fn is_innocent(&self, place: Place) -> bool {
-        self.host.bench.latest_strike(&self.node(place)) == 0 && !self.is_barred(place)
+        self.host.suspect_list.latest_strike(&self.node(place)) == 0 && !self.is_barred(place)
     }
 
     fn is_needed(&self, place: Place) -> bool {
-        !self.task.computes(place) && self.is_slow(place) && self.host.bench.is_needed(&self.node(place))
+        !self.task.computes(place) && self.is_slow(place) && self.host.suspect_list.is_needed(&self.node(place))
     }
 
     /// How long a roll call waits for the `unheard` once enough have answered.
@@ -91,13 +91,13 @@ impl<P: Program> Worker<P> {
             || (n < places && (n..places).filter(counts).count() < self.program.fewest_holders(self.task.source()));
         let wants_everybody = !unheard.is_empty() && self.program.wants_everybody();
         let grace = |&place: &Place| match (self.is_reliable(place) || self.is_needed(place), is_short) {
-            _ if !self.host.bench.is_expected(&self.node(place)) => Duration::ZERO,
+            _ if !self.host.suspect_list.is_expected(&self.node(place)) => Duration::ZERO,
             (true, true) => timeout * (STALL + 1),
             (true, false) if wants_everybody => timeout * 3,
             (true, false) | (false, true) => timeout / 2,
             (false, false) if wants_everybody || awaits_crew => timeout / 2,
             // A whole load is dealt again for a receiver that is left out of one of its parts.
-            (false, false) if self.program.sole_conductor().is_some() && self.task.computes(place) => timeout / 2,
+            (false, false) if self.program.sole_coordinator().is_some() && self.task.computes(place) => timeout / 2,
             (false, false) if self.program.is_chunk() => timeout / 8,
             (false, false) => timeout / 64,
         };
@@ -108,10 +108,10 @@ impl<P: Program> Worker<P> {
     /// for now. Returns when to look again.
     ///
     /// After the first step a speaker may be late because a liar kept something from it, unless a witness has asked it for
-    /// a parcel. So that counts for less, and only up to a point. A bad conductor's attempt counts against nobody else.
-    pub(super) fn mark_late(&mut self, conductor: Place, until: Duration, now: Duration) -> Option<Duration> {
-        let (is_fair, few) = (!self.conducts_badly(conductor), self.allowance() as usize - 1);
-        let run = self.following.get_mut(&conductor)?.run.as_mut()?;
+    /// a parcel. So that counts for less, and only up to a point. A bad coordinator's attempt counts against nobody else.
+    pub(super) fn mark_late(&mut self, coordinator: Place, until: Duration, now: Duration) -> Option<Duration> {
+        let (is_fair, few) = (!self.coordinates_badly(coordinator), self.allowance() as usize - 1);
+        let run = self.following.get_mut(&coordinator)?.run.as_mut()?;
         let (vigil, look) = (&mut run.vigil, run.timeout / LOOKS);
         vigil.began.get_or_insert(now);
         if let Some((late, since, weight)) = vigil.waiting.take() {
@@ -123,13 +123,13 @@ impl<P: Program> Worker<P> {
             // of whoever is in one more crew than the rest.
             let weight = weight / run.grant.as_ref().map_or(1, Grant::attempts_of_its_class) as f32;
             for member in late.into_iter().filter_map(|place| self.task.member(place)) {
-                self.host.bench.mark(member.id, weight * lost.div_duration_f32(run.timeout));
+                self.host.suspect_list.mark(member.id, weight * lost.div_duration_f32(run.timeout));
             }
         }
         let since = run.since.filter(|_| run.attempt.is_running() && run.waited < STALL)?.max(now);
         let (mut late, has_excuse) = (run.attempt.holding_up(|_| false), run.attempt.has_excuse());
         if late.len() <= few && !(has_excuse && vigil.excusable >= run.timeout * STALL) {
-            late.retain(|&place| is_fair || place == conductor);
+            late.retain(|&place| is_fair || place == coordinator);
             vigil.waiting = Some((late, since, if has_excuse { 1.0 } else { INEXCUSABLE }));
         }
         Some(since + look)
@@ -137,10 +137,10 @@ impl<P: Program> Worker<P> {
 
     /// Gives up on an attempt that has lost a timeout, and most of its time, to members who are now known as laggards.
     ///
-    /// Its conductor starts again without them, and strikes nobody. It does so only once for each liar that there could
+    /// Its coordinator starts again without them, and strikes nobody. It does so only once for each liar that there could
     /// be, so that on a slow network some attempt is given its full time.
-    pub(super) fn lose_patience(&mut self, conductor: Place, now: Duration) {
-        let Some(run) = self.following.get(&conductor).and_then(|following| following.run.as_ref()) else { return };
+    pub(super) fn lose_patience(&mut self, coordinator: Place, now: Duration) {
+        let Some(run) = self.following.get(&coordinator).and_then(|following| following.run.as_ref()) else { return };
         let (Vigil { began, lost, disowned, .. }, plan) = (&run.vigil, &run.attempt.setting.plan);
         if *disowned || *lost < run.timeout.max((now - began.unwrap_or(now)) / 2) || !run.attempt.is_running() {
             return;
@@ -151,25 +151,25 @@ impl<P: Program> Worker<P> {
                 !self.task.computes(place) || others(plan.members(&self.task)) >= self.task.committee.quorum();
             has_others && self.is_laggard(place)
         };
-        let is_own = conductor == self.me;
+        let is_own = coordinator == self.me;
         let is_hopeless = match is_own {
             true => {
                 plan.serial + 1 < self.allowance()
                     && !run.attempt.has_excuse()
                     && run.attempt.holding_up(|_| false).iter().any(is_replaceable)
             }
-            false => self.conducts_badly(conductor),
+            false => self.coordinates_badly(coordinator),
         };
-        let run = self.following.get_mut(&conductor).and_then(|following| following.run.as_mut());
+        let run = self.following.get_mut(&coordinator).and_then(|following| following.run.as_mut());
         match run.filter(|_| is_hopeless) {
             Some(run) if is_own => run.attempt.halt(Halt::Spoilt),
             Some(run) => {
                 run.vigil.disowned = true;
-                self.conducting.stop_holding_back();
+                self.coordinating.stop_holding_back();
             }
             None => return,
         }
-        self.follow_up(conductor);
+        self.follow_up(coordinator);
     }
 
     /// `None` while somebody may yet finish this member's last attempt. Then each member that is still owed a parcel in it,
@@ -180,14 +180,14 @@ impl<P: Program> Worker<P> {
         (run.waited >= STALL).then(debts)
     }
 
-    /// Credits a successful attempt's conductor, and each member that it had to wait for.
+    /// Credits a successful attempt's coordinator, and each member that it had to wait for.
     pub(super) fn credit(&self, plan: &Plan) {
         let speakers = plan.crew(&self.task).into_iter().chain(plan.senders(&self.task));
-        self.host.bench.credit(self.node(plan.conductor), speakers.map(|place| self.node(place)));
+        self.host.suspect_list.credit(self.node(plan.coordinator), speakers.map(|place| self.node(place)));
     }
 
-    pub(super) fn consult(&self, place: Place, question: fn(&Bench, &Committee, &PublicKey) -> bool) -> bool {
+    pub(super) fn consult(&self, place: Place, question: fn(&SuspectList, &Committee, &PublicKey) -> bool) -> bool {
         let committee = if self.task.computes(place) { &self.task.committee } else { self.task.source() };
-        question(&self.host.bench, committee, &self.node(place))
+        question(&self.host.suspect_list, committee, &self.node(place))
     }
 }

@@ -1,10 +1,10 @@
-//! A member's consent to one conductor's next attempt.
+//! A member's consent to one coordinator's next attempt.
 
 use crate::Ticket;
 
 /// The outstanding tickets, each with the serial of its call.
 ///
-/// A call with a lower serial than the last was either overtaken, or is from a conductor that has restarted. Nothing tells
+/// A call with a lower serial than the last was either overtaken, or is from a coordinator that has restarted. Nothing tells
 /// which, so it gets a ticket of its own, and whichever a plan spends takes the other with it.
 #[derive(Default)]
 pub(super) struct Tickets {

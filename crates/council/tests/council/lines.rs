@@ -194,7 +194,7 @@ mod of_31 {
     /// What P17 allows after a fault.
     const PATIENCE: Duration = Duration::from_secs(180);
 
-    /// The longest entry and 800 answers to a muster come at once. Meanwhile one batch after another must get in.
+    /// The longest entry and 800 answers to a registration come at once. Meanwhile one batch after another must get in.
     async fn orders_everything(mut council: Threads, lines: &[Line], running: usize) {
         for line in lines {
             line.up.limit(10_000);
@@ -210,7 +210,8 @@ mod of_31 {
         let longest = vec![noise(MAX_ENTRY_BYTES)];
         (0..2).for_each(|index| keep_offering(council.member(index), longest.clone(), &mut posters));
 
-        let (mut awaited, mut waits) = (vec![("the muster", answers), ("the longest entry", longest)], Vec::new());
+        let (mut awaited, mut waits) =
+            (vec![("the registration", answers), ("the longest entry", longest)], Vec::new());
         while !awaited.is_empty() {
             let (batch, posted, read) = (vec![noise(2000)], Instant::now(), council.log.len());
             keep_offering(council.member(waits.len() % honest), batch.clone(), &mut posters);
@@ -230,7 +231,7 @@ mod of_31 {
 
     #[tokio::test(flavor = "multi_thread")]
     #[ignore = "takes minutes, and several cores"]
-    async fn the_longest_entry_and_a_muster_are_ordered_beside_batches() {
+    async fn the_longest_entry_and_a_registration_are_ordered_beside_batches() {
         let (council, lines) = behind_lines(SIZE, |config| config).await;
         orders_everything(council, &lines, SIZE).await;
     }

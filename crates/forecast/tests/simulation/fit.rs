@@ -1,4 +1,4 @@
-//! The time of a repair against runs of `ledgerline-lab bench home`. Measure them again after a change to errands or links.
+//! The time of a repair against runs of `ledgerline-lab bench home`. Measure them again after a change to repair sessions or links.
 
 use std::time::Duration;
 

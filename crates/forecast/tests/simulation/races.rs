@@ -1,4 +1,4 @@
-//! Departures, one by one, against one partition that follows the ledger's and the errands' rules.
+//! Departures, one by one, against one partition that follows the ledger's and the repair sessions' rules.
 
 use std::collections::BTreeSet;
 
@@ -59,7 +59,7 @@ impl Partition {
     }
 
     /// Fills the latest committee if it has a vacancy, unless it is past halfway and has a member to spare.
-    fn muster(&mut self) {
+    fn registration(&mut self) {
         let gone = 13 - self.latest().len();
         let is_begun_anew = self.starts >= self.most_starts && gone <= 4;
         if gone > 0 && !is_begun_anew && !self.incoming.as_ref().is_some_and(|it| gone < 4 && 2 * it.1.len() < LOADS) {
@@ -87,7 +87,7 @@ impl Partition {
         if let Some((members, _)) = self.incoming.take_if(|incoming| incoming.1.is_empty()) {
             (self.sitting, self.starts) = (members, 0);
         }
-        self.muster();
+        self.registration();
     }
 }
 
@@ -132,7 +132,7 @@ fn storms_do_as_much_harm_as_forecast() {
         let mut nodes = Vec::from_iter(partition.latest().iter().copied().chain(1000..).take(20));
         let later = partition.newcomers.start;
         (0..7).for_each(|_| partition.lose(nodes.swap_remove(dice.below(nodes.len()))));
-        partition.muster();
+        partition.registration();
         let mut is_lost = partition.is_lost();
         while partition.incoming.is_some() && partition.sitting.last() < Some(&later) && !is_lost {
             partition.step(hours, &mut dice);

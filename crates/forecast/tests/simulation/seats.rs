@@ -26,7 +26,8 @@ impl Network {
         let mut dice = Dice::new();
         let groups: Vec<_> = (0..scenario.groups).map(|_| PublicKey(dice.seed().0)).collect();
         let (address, voucher) = (([127, 0, 0, 1], 1).into(), groups[0]);
-        let contact = Contact { address, epoch_key: EpochKey([0; 32]), muster: 0, leaving: false, serial: 0, voucher };
+        let contact =
+            Contact { address, epoch_key: EpochKey([0; 32]), registration: 0, leaving: false, serial: 0, voucher };
         let node = |&group| Node { id: PublicKey(dice.seed().0), group, contact, joined: Position(1) };
         let nodes: Vec<_> = groups.iter().cycle().take(scenario.nodes as usize).map(node).collect();
         let colludes = |&(index, _): &(u32, &Node)| match scenario.colluders {

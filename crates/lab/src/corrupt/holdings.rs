@@ -46,7 +46,7 @@ fn segments(data: &Path) -> impl Iterator<Item = DirEntry> {
 pub struct Bragging {
     task: Arc<Task>,
     overheard: Vec<Input>,
-    /// Its last answer to each conductor.
+    /// Its last answer to each coordinator.
     answers: BTreeMap<Place, Envelope>,
 }
 

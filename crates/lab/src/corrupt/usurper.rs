@@ -1,4 +1,4 @@
-//! A conductor that starts attempts without end.
+//! A coordinator that starts attempts without end.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ impl Usurping {
         let offered = present.values().map(|answer| &answer.1).max_by_key(|offer| offer.len())?;
         let inputs = BTreeMap::from_iter(offered.iter().map(|input| (input.slot, *input))).into_values().collect();
         let roll = present.iter().map(|(&place, answer)| (place, answer.0)).chain([(self.me, Ticket([0; 16]))]);
-        Some(Plan { conductor: self.me, serial: 0, roll: roll.collect(), inputs })
+        Some(Plan { coordinator: self.me, serial: 0, roll: roll.collect(), inputs })
     }
 }
 

@@ -41,7 +41,7 @@ pub enum Attack {
     Staller,
     /// Never says anything.
     Mute,
-    /// Conducts out of turn, with the fewest honest members possible, and replays its old plans.
+    /// Coordinates out of turn, with the fewest honest members possible, and replays its old plans.
     Tyrant,
     /// Sends damaged and misplaced copies of everything that it says and hears.
     Babbler,

@@ -136,7 +136,7 @@ impl LyingTap {
             let mut roll: Vec<_> = present.into_iter().map(|(place, answer)| (place, answer.0)).collect();
             roll.push((self.me, Ticket([0; 16])));
             roll.sort_by_key(|entry| !self.accomplices.contains(&entry.0));
-            self.plans.push(Plan { conductor: self.me, serial: u32::MAX, roll, inputs });
+            self.plans.push(Plan { coordinator: self.me, serial: u32::MAX, roll, inputs });
             return self
                 .plans
                 .iter()

@@ -1,10 +1,10 @@
-//! A node that leaves its errands to a [`Misleader`].
+//! A node that leaves its repair sessions to a [`Misleader`].
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use ledgerline_client::errands::Countersign;
+use ledgerline_client::repair_sessions::Countersign;
 use ledgerline_client::wire::{self, Message, Request};
 use ledgerline_committee::message::Envelope;
 use ledgerline_committee::{PublicKey, Signature};

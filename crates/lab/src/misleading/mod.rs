@@ -1,4 +1,4 @@
-//! A member that leads errands by hand, and so may make any of a leader's calls twice, late, out of order or never.
+//! A member that leads repair sessions by hand, and so may make any of a leader's calls twice, late, out of order or never.
 //!
 //! It only makes calls that any member may make. It deals nothing itself: its fellows make honest attempts among themselves,
 //! and it reads the name of each result off their last step.
@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::errands::{Adopt, Countersign, Errand, Join};
+use ledgerline_client::repair_sessions::{Adopt, Countersign, Join, RepairSession};
 use ledgerline_client::wire::{self, Call};
 use ledgerline_committee::message::{Envelope, Message, Word};
 use ledgerline_committee::note::Purpose;
@@ -48,7 +48,7 @@ const RECALL: Duration = Duration::from_secs(1);
 /// How many messages wait for a misleader. It empties the queue before each attempt.
 pub(crate) const UNHEARD: usize = 4096;
 
-/// A lying leader of one partition's errands.
+/// A lying leader of one partition's repair sessions.
 pub struct Misleader {
     node: Arc<Node>,
     partition: PartitionId,
@@ -63,7 +63,7 @@ pub struct Misleader {
 
 /// A part for which fellows have taken their places.
 struct Part {
-    errand: Errand,
+    repair_session: RepairSession,
     task: Task,
     receivers: Seats,
     places: Vec<Place>,
@@ -75,11 +75,11 @@ impl Misleader {
         Self { node, partition, heard, coins: Prg::new(&Seed::fresh()), sponsor: None, hogs: Arc::default() }
     }
 
-    /// An errand from the sitting committee to that of a tenure, in the lane that its node is least likely to want.
-    pub async fn errand(&mut self, to: u64, batches: Ranges, rescue: bool) -> Option<Errand> {
+    /// A repair session from the sitting committee to that of a tenure, in the lane that its node is least likely to want.
+    pub async fn repair_session(&mut self, to: u64, batches: Ranges, rescue: bool) -> Option<RepairSession> {
         let current = self.node.caught_up().await;
         let partition = current.state.partition(self.partition).ok()?;
-        Some(Errand {
+        Some(RepairSession {
             partition: self.partition,
             from: partition.tenure,
             to,
@@ -89,41 +89,46 @@ impl Misleader {
             content: Default::default(),
             rescue,
             is_hopeful: false,
-            lane: Errand::LANES as u8 - 1,
+            lane: RepairSession::LANES as u8 - 1,
             nonce: u64::from_le_bytes(self.coins.bytes()),
         })
     }
 
-    /// Carries all the parts of an errand as they should be, and has all but `left_out` keep them.
-    pub async fn carry(&mut self, errand: &Errand, left_out: Seats) -> Option<Load> {
+    /// Carries all the parts of a repair session as they should be, and has all but `left_out` keep them.
+    pub async fn carry(&mut self, repair_session: &RepairSession, left_out: Seats) -> Option<Load> {
         let mut names = Vec::new();
-        while let Some(mut part) = self.join(errand, names.len() as u32, left_out).await {
-            let name = self.conduct(&mut part).await?;
+        while let Some(mut part) = self.join(repair_session, names.len() as u32, left_out).await {
+            let name = self.coordinate(&mut part).await?;
             self.adopt(&part, part.receivers.without(left_out), names.len() as u32, name).await;
             names.push(name);
         }
-        (!names.is_empty()).then(|| load(errand, &names))
+        (!names.is_empty()).then(|| load(repair_session, &names))
     }
 
-    /// Has its fellows take their places in an errand's first part, and does no more. Returns whether enough of them do.
-    pub async fn begin(&self, errand: &Errand) -> bool {
-        self.join(errand, 0, Seats::default()).await.is_some()
+    /// Has its fellows take their places in a repair session's first part, and does no more. Returns whether enough of them do.
+    pub async fn begin(&self, repair_session: &RepairSession) -> bool {
+        self.join(repair_session, 0, Seats::default()).await.is_some()
     }
 
     /// Collects the signatures of those who give them, and adds its own.
-    pub async fn attest(&self, errand: &Errand, loads: Vec<Load>, passed_over: Seats) -> Option<Attested<Resharing>> {
-        self.attest_without(errand, loads, passed_over, Seats::default()).await
+    pub async fn attest(
+        &self,
+        repair_session: &RepairSession,
+        loads: Vec<Load>,
+        passed_over: Seats,
+    ) -> Option<Attested<Resharing>> {
+        self.attest_without(repair_session, loads, passed_over, Seats::default()).await
     }
 
     /// The same, but it does not wait for those who are `unasked`.
     async fn attest_without(
         &self,
-        errand: &Errand,
+        repair_session: &RepairSession,
         loads: Vec<Load>,
         passed_over: Seats,
         unasked: Seats,
     ) -> Option<Attested<Resharing>> {
-        let (partition, tenure, committee) = (self.partition, errand.to, self.committee(errand.to)?);
+        let (partition, tenure, committee) = (self.partition, repair_session.to, self.committee(repair_session.to)?);
         let made_ms = self.node.replica().current().tip.moment.time_ms;
         let statement = Resharing { partition, tenure, made_ms, loads, passed_over, sponsor: self.sponsor };
         let asked = Seats::from_iter(0..committee.n()).without(unasked);
@@ -167,35 +172,35 @@ impl Misleader {
     }
 
     /// `None` unless enough take their places, and some of them are not `left_out`.
-    async fn join(&self, errand: &Errand, part: u32, left_out: Seats) -> Option<Part> {
-        let (committee, source) = (self.committee(errand.to)?, self.committee(errand.from)?);
-        let join = |sending| Join { errand: errand.clone(), part, sending };
+    async fn join(&self, repair_session: &RepairSession, part: u32, left_out: Seats) -> Option<Part> {
+        let (committee, source) = (self.committee(repair_session.to)?, self.committee(repair_session.from)?);
+        let join = |sending| Join { repair_session: repair_session.clone(), part, sending };
         let (senders, receivers) = tokio::join!(
             self.poll(&source, (0..source.n()).collect(), join(true)),
             self.poll(&committee, (0..committee.n()).collect(), join(false)),
         );
-        let fewest = if errand.rescue { source.t() + 1 } else { source.quorum() };
+        let fewest = if repair_session.rescue { source.t() + 1 } else { source.quorum() };
         let suffice = senders.count() >= fewest && receivers.count() >= committee.quorum();
         (suffice && !receivers.without(left_out).is_empty()).then_some(())?;
         let places = receivers.iter().chain(senders.iter().map(|seat| committee.n() + seat)).collect();
-        let work = Digest::of("errand", &(self.node.id(), errand, u64::from(part)));
+        let work = Digest::of("errand", &(self.node.id(), repair_session, u64::from(part)));
         let task = Task { network: self.node.network().id_with_rules(), work, committee, senders: Some(source) };
-        Some(Part { errand: errand.clone(), task, receivers, places, attempts: 0 })
+        Some(Part { repair_session: repair_session.clone(), task, receivers, places, attempts: 0 })
     }
 
     /// Has the others make one more attempt at a part, and returns the name of its result.
-    async fn conduct(&mut self, part: &mut Part) -> Option<Digest> {
+    async fn coordinate(&mut self, part: &mut Part) -> Option<Digest> {
         let plan = timeout(PATIENCE, self.call_roll(part)).await.ok()??;
         part.attempts += 1;
         self.tell(part, &Message::Plan(plan.clone()));
-        let last = if part.errand.rescue { Purpose::Values } else { Purpose::Differences };
+        let last = if part.repair_session.rescue { Purpose::Values } else { Purpose::Differences };
         let ending = async {
             loop {
                 if let Message::Step { attempt, word, .. } = self.heard.recv().await?.message
                     && let Word::Note { note, .. } = *word
                     && (attempt, note.header().purpose) == (plan.attempt(&part.task), last)
                 {
-                    return Some(plan.name_result(Digest::of("view", &(note.header().view, 0u32))));
+                    return Some(plan.name_result(Digest::of("view", &(note.header().transcript, 0u32))));
                 }
             }
         };
@@ -204,8 +209,8 @@ impl Misleader {
 
     /// It comes last in the plan itself, where nobody waits for it.
     async fn call_roll(&mut self, part: &Part) -> Option<Plan> {
-        let (conductor, serial) = (part.task.committee.seat_of(&self.node.id())?, part.attempts);
-        let mut plan = Plan { conductor, serial, roll: Vec::new(), inputs: Vec::new() };
+        let (coordinator, serial) = (part.task.committee.seat_of(&self.node.id())?, part.attempts);
+        let mut plan = Plan { coordinator, serial, roll: Vec::new(), inputs: Vec::new() };
         while self.heard.try_recv().is_ok() {}
         self.tell(part, &Message::Call { serial });
         while plan.roll.len() < part.places.len() {
@@ -223,13 +228,18 @@ impl Misleader {
                 plan.inputs = plan.inputs.max(holdings);
             }
         }
-        plan.roll.push((conductor, Ticket([0; 16])));
+        plan.roll.push((coordinator, Ticket([0; 16])));
         Some(plan)
     }
 
     /// Asks some receivers to keep a result as part `number`. Returns those who do.
     async fn adopt(&self, part: &Part, seats: Seats, number: u32, name: Digest) -> Seats {
-        self.poll(&part.task.committee, seats, Adopt { errand: part.errand.clone(), part: number, name }).await
+        self.poll(
+            &part.task.committee,
+            seats,
+            Adopt { repair_session: part.repair_session.clone(), part: number, name },
+        )
+        .await
     }
 
     fn tell(&self, Part { task, places, .. }: &Part, message: &Message) {
@@ -260,11 +270,11 @@ impl Misleader {
     }
 }
 
-/// What an errand has brought, if its parts have these names.
-fn load(errand: &Errand, names: &[Digest]) -> Load {
+/// What a repair session has brought, if its parts have these names.
+fn load(repair_session: &RepairSession, names: &[Digest]) -> Load {
     Load {
-        from: vec![errand.from],
-        batches: errand.batches.clone(),
+        from: vec![repair_session.from],
+        batches: repair_session.batches.clone(),
         transcripts: Digest::of("parts of an errand", &names),
     }
 }

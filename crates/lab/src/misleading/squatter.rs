@@ -1,4 +1,4 @@
-//! A conductor that would keep the saving of a batch to itself, by having one invalid upload tested after another.
+//! A coordinator that would keep the saving of a batch to itself, by having one invalid upload tested after another.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -92,7 +92,7 @@ impl Plot {
         let bait = self.present.values().next()?.1.iter().rfind(is_bait)?;
         let roll = self.present.iter().map(|(&place, answer)| (place, answer.0));
         Some(Plan {
-            conductor: *me,
+            coordinator: *me,
             serial: 0,
             roll: roll.chain([(*me, Ticket([0; 16]))]).collect(),
             inputs: vec![*bait],

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_committee::message::Envelope;
-use ledgerline_committee::{Bench, Conduct, Event, Honest, Host, Place, Program, Verdict, Worker};
+use ledgerline_committee::{Conduct, Event, Honest, Host, Place, Program, SuspectList, Verdict, Worker};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
 pub use self::cast::Cast;
@@ -66,7 +66,7 @@ struct Node<P: Program> {
     tap: Option<Box<dyn Tap>>,
     next_tick: Option<Duration>,
     salt: Option<u64>,
-    bench: Option<Bench>,
+    suspect_list: Option<SuspectList>,
     delay: Duration,
 }
 
@@ -100,7 +100,7 @@ impl<P: Program> Sim<P> {
             tap: None,
             next_tick: None,
             salt: None,
-            bench: None,
+            suspect_list: None,
             delay: Duration::ZERO,
         };
         let record = Record {
@@ -139,8 +139,8 @@ impl<P: Program> Sim<P> {
     }
 
     /// Gives a place the opinions that it formed in earlier tasks, from its next start.
-    pub fn set_bench(&mut self, place: Place, bench: Bench) {
-        self.nodes[place].bench = Some(bench);
+    pub fn set_suspect_list(&mut self, place: Place, suspect_list: SuspectList) {
+        self.nodes[place].suspect_list = Some(suspect_list);
     }
 
     /// Has all that a place sends arrive so much later.
@@ -258,7 +258,7 @@ impl<P: Program> Sim<P> {
                 let host = Host {
                     keys,
                     conduct,
-                    bench: node.bench.clone().unwrap_or_default(),
+                    suspect_list: node.suspect_list.clone().unwrap_or_default(),
                     room: Default::default(),
                     scheduler: Default::default(),
                     timeout: TIMEOUT,

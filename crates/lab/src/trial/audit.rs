@@ -25,9 +25,9 @@ struct Seen {
     rejected: BTreeMap<(Digest, Place), Duration>,
     /// By attempt and dealer: who rejected a handover.
     rejecters: BTreeMap<(Digest, Place), BTreeSet<Place>>,
-    /// By attempt, step and member: when it first told the conductor that it lacked a third member's parcel.
+    /// By attempt, step and member: when it first told the coordinator that it lacked a third member's parcel.
     complaints: BTreeMap<(Digest, usize, Place), Duration>,
-    /// Likewise, whose parcels a conductor has demanded.
+    /// Likewise, whose parcels a coordinator has demanded.
     demands: BTreeSet<(Digest, usize, Place)>,
     standing: BTreeMap<(Digest, Place), Standing>,
     hasty: Option<(Place, Moment)>,
@@ -45,7 +45,7 @@ impl Seen {
         match &envelope.message {
             Message::Plan(plan) => _ = self.plans.entry(plan.attempt(task)).or_insert((plan.clone(), now)),
             Message::Step { attempt, step, word } => {
-                let conductor = self.plans.get(attempt).map(|(plan, _)| plan.conductor);
+                let coordinator = self.plans.get(attempt).map(|(plan, _)| plan.coordinator);
                 match &**word {
                     Word::Rejected(protest) => {
                         let Waybill { dealing, member, .. } = protest.rejection.waybill;
@@ -55,7 +55,7 @@ impl Seen {
                         }
                     }
                     Word::Missing(dealers, mailboxes)
-                        if conductor == Some(envelope.to) && !mailboxes.is_empty() && dealers != &[envelope.to] =>
+                        if coordinator == Some(envelope.to) && !mailboxes.is_empty() && dealers != &[envelope.to] =>
                     {
                         self.complaints.entry((*attempt, *step, envelope.from)).or_insert(now);
                     }
@@ -63,7 +63,7 @@ impl Seen {
                     Word::Missing(dealers, _) if dealers.is_empty() => {
                         self.complaints.remove(&(*attempt, *step, envelope.from));
                     }
-                    Word::Demand(member, _) if conductor == Some(envelope.from) => {
+                    Word::Demand(member, _) if coordinator == Some(envelope.from) => {
                         self.demands.insert((*attempt, *step, *member));
                     }
                     _ => {}
@@ -73,13 +73,13 @@ impl Seen {
         }
     }
 
-    /// Whether an attempt's exchanges could run their course until then. A storm, a lying conductor or a newer plan cuts them short.
+    /// Whether an attempt's exchanges could run their course until then. A storm, a lying coordinator or a newer plan cuts them short.
     fn is_undisturbed(&self, running: &Running, attempt: &Digest, until: Duration) -> bool {
         let (plan, planned_at) = &self.plans[attempt];
         let mut plans = self.plans.values();
-        let replaced = plans.any(|(next, at)| next.conductor == plan.conductor && at > planned_at && *at <= until);
+        let replaced = plans.any(|(next, at)| next.coordinator == plan.coordinator && at > planned_at && *at <= until);
         let timely = *planned_at >= running.sim.weather.heals_at && until <= running.sim.now();
-        timely && !replaced && !running.liars.contains_key(&plan.conductor)
+        timely && !replaced && !running.liars.contains_key(&plan.coordinator)
     }
 }
 
@@ -150,11 +150,11 @@ impl Audit {
         }
         let is_unheard = |(complaint, at): &(&(Digest, usize, Place), &Duration)| {
             let (attempt, step, member) = **complaint;
-            let conductor = seen.plans[&attempt].0.conductor;
+            let coordinator = seen.plans[&attempt].0.coordinator;
             let mut finished = seen.finished.iter().filter(|(it, _)| it.attempt == attempt && it.step + 1 == step);
             !running.liars.contains_key(&member)
                 && seen.is_undisturbed(running, &attempt, **at + TIMEOUT)
-                && (step == 0 || finished.any(|(_, by)| by.contains(&conductor)))
+                && (step == 0 || finished.any(|(_, by)| by.contains(&coordinator)))
                 && !seen.demands.contains(complaint)
         };
         let unheard = seen.complaints.iter().find(is_unheard);

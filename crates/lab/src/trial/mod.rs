@@ -55,7 +55,7 @@ pub enum Violation {
     /// An honest member opened something under a view that was not endorsed, or endorsed products that were not proved.
     #[error("place {0} went on too soon at {1:?}")]
     Hasty(Place, Moment),
-    /// An honest conductor did nothing about a parcel that an honest member lacked.
+    /// An honest coordinator did nothing about a parcel that an honest member lacked.
     #[error("the complaint of place {0} about step {2} of attempt {1:?} was not heard")]
     Unheard(Place, Digest, usize),
     /// An honest member never got a result.

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use ledgerline_client::errands::Approve;
 use ledgerline_client::lock;
+use ledgerline_client::repair_sessions::Approve;
 use ledgerline_client::wire::{Message, Request};
 use ledgerline_committee::message::{self, Envelope};
 use ledgerline_committee::{Conduct, Keys, Place, PublicKey, Signature, Task};
@@ -28,7 +28,7 @@ pub struct Sightings {
     /// The plans of each task that has had any.
     pub attempts: BTreeMap<Digest, BTreeSet<Digest>>,
     /// The machine that sent the last of them.
-    pub conductor: usize,
+    pub coordinator: usize,
     /// By machine, the nodes that its present process has announced a verdict on.
     pub caught: BTreeMap<usize, BTreeSet<PublicKey>>,
     /// Of the re-sharings and Releases that honest nodes have posted.
@@ -99,7 +99,7 @@ impl Tap for Watcher {
         match message {
             Message::Task(Envelope { task, message: message::Message::Plan(plan), .. }) => {
                 sightings.attempts.entry(*task).or_default().insert(Digest::of("sighted plan", plan));
-                sightings.conductor = self.machine;
+                sightings.coordinator = self.machine;
             }
             Message::Task(Envelope { message: message::Message::Verdict(verdict), .. }) => {
                 let culprit = verdict.task.member(verdict.culprit).map(|member| member.id);

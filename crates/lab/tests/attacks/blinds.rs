@@ -45,7 +45,7 @@ fn two_versions_of_a_solo_proof_cannot_open_one_blind_at_two_points() {
     let plan = stage.begin();
 
     // Both versions arrive last and at once, so that nobody hears of the other before it acts on its own.
-    let like = stage.wire.speech(&plan, 1, plan.conductor).0;
+    let like = stage.wire.speech(&plan, 1, plan.coordinator).0;
     let header = Header { speaker: liar, ..*like.header() };
     for &to in roll.iter().filter(|&&to| to != liar) {
         let stated = Prg::new(&Seed([half.contains(&to).into(); 32])).elements(like.body.len() / 8);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledgerline_committee::gadget::{Masks, less_than};
 use ledgerline_committee::message::{Message, Word};
 use ledgerline_committee::note::{Header, Note, Purpose};
-use ledgerline_committee::{Bench, Context, Evidence, Fallback, Halt, Offence, Place, Plan, USUAL_RATE, Verdict};
+use ledgerline_committee::{Context, Evidence, Fallback, Halt, Offence, Place, Plan, SuspectList, USUAL_RATE, Verdict};
 use ledgerline_lab::liar::{redeal, spoil_parcel};
 use ledgerline_lab::sim::{Cast, Script, Step, TIMEOUT};
 use ledgerline_sharing::{Digest, Fp, Prg, Product, Shares, dealing};
@@ -98,13 +98,13 @@ fn a_product_among_22_takes_a_third_fewer_bytes() {
 fn a_crew_that_alone_has_the_inputs_keeps_a_member_whose_rate_has_dipped() {
     let cast = Cast::new(N, &SEED);
     let (shares, roll) = (cast.share(&input(), &mut Prg::new(&SEED)), usual_roll(&cast));
-    let (conductor, slow, bench) = (roll[0], roll[1], Bench::default());
+    let (coordinator, slow, bench) = (roll[0], roll[1], SuspectList::default());
     let mut stage = Stage::of(&cast, move |place| {
         let script = Script { fallback: Some(Fallback::default()), ..Script::new(shares[place].clone(), CUBES) };
         Script { input: script.input.filter(|_| roll[..CREW].contains(&place)), ..script }
     });
     bench.note_rate(cast.keys[slow].signing.public(), Some(USUAL_RATE * 3 / 5));
-    stage.sim.set_bench(conductor, bench);
+    stage.sim.set_suspect_list(coordinator, bench);
     assert_survives(&mut stage, &[]);
     assert_eq!(modes(&stage), [true]);
 }
@@ -128,7 +128,7 @@ fn followers_wait_for_a_crew_that_is_getting_somewhere() {
     assert!(stage.finishes_despite(&[]) && stage.sim.now() > TIMEOUT * 14);
     let plans = stage.wire.plans();
     let mut calls = stage.wire.sent().into_iter().filter(|it| matches!(it.message, Message::Call { .. }));
-    assert!(plans.len() == 1 && calls.all(|call| call.from == plans[0].conductor));
+    assert!(plans.len() == 1 && calls.all(|call| call.from == plans[0].coordinator));
 }
 
 #[test]
@@ -143,13 +143,13 @@ fn a_wrong_share_in_the_check_has_everybody_fall_back_at_once_and_is_then_named(
 
 /// Each stage is a chunk of one job, and the same liar is first in turn. It could else hold every one of them up.
 #[test]
-fn a_conductor_that_never_falls_back_and_spoils_its_own_attempts_loses_its_turns() {
+fn a_coordinator_that_never_falls_back_and_spoils_its_own_attempts_loses_its_turns() {
     for slights_followers in [false, true] {
-        let benches = [(); N].map(|()| Bench::default());
+        let benches = [(); N].map(|()| SuspectList::default());
         let chunk = |has_fallen_back: bool| {
             let (mut stage, fallbacks, roll) = staged(N, &input(), CUBES);
             let (liar, honest, followers) = (roll[0], &roll[1..], roll[CREW..].to_vec());
-            honest.iter().for_each(|&place| stage.sim.set_bench(place, benches[place].clone()));
+            honest.iter().for_each(|&place| stage.sim.set_suspect_list(place, benches[place].clone()));
             honest.iter().filter(|_| has_fallen_back).for_each(|&place| fallbacks[place].take());
             match slights_followers {
                 true => stage.rewrite(liar, move |to, word| (!followers.contains(&to)).then_some(word)),
@@ -232,9 +232,9 @@ fn t_liars_cannot_confirm_other_dealings_to_a_follower() {
         let notes = stage.wire.notes();
         let heard = |dealer| notes.iter().find(|it| it.0 == follower && it.1.header().speaker == dealer).unwrap();
         let headers = Vec::from_iter(roll[..CREW].iter().map(|&dealer| *heard(dealer).1.header()));
-        let (view, purpose) = (Digest::of("dealings of a result", &headers), Purpose::Endorsement);
+        let (transcript, purpose) = (Digest::of("dealings of a result", &headers), Purpose::Endorsement);
         for speaker in confirmers.iter().map(|&rank| roll[rank]) {
-            let header = Header { speaker, step: 9, purpose, view, ..headers[0] };
+            let header = Header { speaker, step: 9, purpose, transcript, ..headers[0] };
             let note = Note::new(header, Default::default(), &stage.key(speaker));
             stage.say(speaker, follower, &header, Word::Note { note, parcel: None });
         }
@@ -248,12 +248,12 @@ fn t_liars_cannot_confirm_other_dealings_to_a_follower() {
 #[test]
 fn a_follower_is_owed_nothing() {
     let (mut stage, _, roll) = staged(N, &input(), CUBES);
-    let (plan, [conductor, dealer, follower]) = (stage.begin(), [0, 3, CREW].map(|rank| roll[rank]));
+    let (plan, [coordinator, dealer, follower]) = (stage.begin(), [0, 3, CREW].map(|rank| roll[rank]));
     for step in 0..=RESULT {
         let header = *stage.wire.speech(&plan, step, dealer).0.header();
         let (mailbox, before) = (stage.sim.cast.mailbox(&header, follower), stage.wire.words().len());
-        stage.say(follower, conductor, &header, Word::Missing(vec![dealer], vec![mailbox]));
-        stage.say(conductor, dealer, &header, Word::Demand(follower, mailbox));
+        stage.say(follower, coordinator, &header, Word::Missing(vec![dealer], vec![mailbox]));
+        stage.say(coordinator, dealer, &header, Word::Demand(follower, mailbox));
         assert_eq!(stage.wire.words().len(), before, "step {step}");
     }
 }
@@ -290,7 +290,7 @@ fn t_liars_cannot_keep_followers_waiting_by_feigning_progress() {
 }
 
 #[test]
-fn a_conductor_cannot_keep_to_the_crew_a_program_that_has_no_fallback() {
+fn a_coordinator_cannot_keep_to_the_crew_a_program_that_has_no_fallback() {
     let cast = Cast::new(N, &SEED);
     let (mut stage, liar) = (Stage::multiplying(&cast), usual_roll(&cast)[0]);
     stage.sim.keep_away(liar);

@@ -13,7 +13,7 @@ use crate::stage::{SEED, Stage, usual_roll};
 /// The liar and its victim are both witnesses, and both in the crew.
 pub struct Dispute {
     pub stage: Stage,
-    pub conductor: Place,
+    pub coordinator: Place,
     pub liar: Place,
     pub victim: Place,
     absent: Place,
@@ -28,7 +28,7 @@ impl Dispute {
         let cast = Cast::new(7, &SEED);
         let (mut stage, roll) = (stage(&cast), usual_roll(&cast));
         stage.sim.keep_away(roll[6]);
-        Self { stage, conductor: roll[0], liar: roll[1], victim: roll[2], absent: roll[6] }
+        Self { stage, coordinator: roll[0], liar: roll[1], victim: roll[2], absent: roll[6] }
     }
 
     /// Has `dealer` send the victim nothing in one step. What it hands to witnesses goes through `handing`.

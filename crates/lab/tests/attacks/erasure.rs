@@ -93,7 +93,7 @@ fn whoever_takes_a_seat_once_its_epoch_key_is_erased_cannot_have_its_parcel_publ
     let cast = Cast::repairing(4, &SEED);
     let mut stage = Stage::new(&cast, &[SECRET], |held, cx| Box::pin(transfer(cx, 1, Some(held))));
     let plan = stage.begin();
-    let (liar, taken, sender) = (plan.conductor, plan.members(&cast.task)[3], plan.senders(&cast.task)[0]);
+    let (liar, taken, sender) = (plan.coordinator, plan.members(&cast.task)[3], plan.senders(&cast.task)[0]);
     let (note, parcels) = stage.wire.speech(&plan, 0, sender);
     stage.say(liar, sender, note.header(), Word::Demand(taken, cast.mailbox(note.header(), taken)));
     let Some((_, Word::Handover { waybill, .. })) = stage.wire.words().pop() else { panic!("no handover") };

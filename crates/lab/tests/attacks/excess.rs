@@ -21,14 +21,14 @@ fn nobody_repeats_the_bloat(stage: &Stage, liar: Place) {
 #[test]
 fn a_bloated_note_is_not_kept() {
     let cast = Cast::new(4, &SEED);
-    let [conductor, .., liar] = usual_roll(&cast)[..] else { unreachable!() };
+    let [coordinator, .., liar] = usual_roll(&cast)[..] else { unreachable!() };
     let mut stage = Stage::new(&cast, &[SECRET], |input, cx| Box::pin(async { Ok(cx.open(input).await?.into()) }));
     stage.rewrite(liar, |_, _| None);
     let plan = stage.begin();
-    let header = Header { speaker: liar, ..*stage.wire.speech(&plan, 1, conductor).0.header() };
+    let header = Header { speaker: liar, ..*stage.wire.speech(&plan, 1, coordinator).0.header() };
     let note = Note::new(header, vec![0; BLOAT].into(), &stage.key(liar));
-    stage.say(liar, conductor, &header, Word::Note { note, parcel: None });
-    stage.say(liar, conductor, &header, Word::Missing(vec![liar], Vec::new()));
+    stage.say(liar, coordinator, &header, Word::Note { note, parcel: None });
+    stage.say(liar, coordinator, &header, Word::Missing(vec![liar], Vec::new()));
     nobody_repeats_the_bloat(&stage, liar);
 }
 

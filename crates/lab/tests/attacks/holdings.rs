@@ -1,4 +1,4 @@
-//! Liars can steer a conductor to a sharing that only t+1 honest members hold, and then lie where nobody can be blamed.
+//! Liars can steer a coordinator to a sharing that only t+1 honest members hold, and then lie where nobody can be blamed.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
@@ -52,7 +52,7 @@ fn moves_on_from_a_thin_sharing(cast: &Cast) {
     stage.nudge(liar, &[Purpose::Values, Purpose::Shares, Purpose::Fingerprints], 0);
     let first = stage.begin();
     assert_eq!(first.inputs[0].name, Digest([2; 32]), "the bait was not taken");
-    assert!(stage.retry(&first).inputs != first.inputs, "the conductor chose the thin sharing again");
+    assert!(stage.retry(&first).inputs != first.inputs, "the coordinator chose the thin sharing again");
     assert!(stage.finishes_despite(&[liar]));
 }
 
@@ -66,7 +66,7 @@ fn a_transfer_moves_on_from_a_sharing_that_too_few_honest_senders_hold() {
     moves_on_from_a_thin_sharing(&Cast::with_senders(4, 4, &SEED));
 }
 
-/// Adds up one sharing for each of three slots, and opens or transfers that. An honest conductor has made one for each, which
+/// Adds up one sharing for each of three slots, and opens or transfers that. An honest coordinator has made one for each, which
 /// all the honest hold. For each slot the liar has made two that one of them lacks, and it makes others after each attempt.
 struct Remade {
     shares: Shares,
@@ -133,13 +133,13 @@ fn a_liar_that_always_has_fresh_thin_sharings_for_several_slots_stops_nothing() 
 fn a_result_that_is_wanted_again_is_not_made_from_the_same_thin_sharing() {
     let (mut stage, _) = baited(&Cast::new(4, &SEED));
     let first = stage.begin();
-    assert_eq!((first.roll.len(), stage.sim.record.results[first.conductor].len()), (3, 1), "the bait was not taken");
-    stage.sim.worker_mut(first.conductor).unwrap().again();
-    assert!(stage.retry(&first).inputs != first.inputs, "the conductor chose the thin sharing again");
-    assert!(stage.sim.record.lacking.contains(&first.conductor), "it did not ask for a better one");
+    assert_eq!((first.roll.len(), stage.sim.record.results[first.coordinator].len()), (3, 1), "the bait was not taken");
+    stage.sim.worker_mut(first.coordinator).unwrap().again();
+    assert!(stage.retry(&first).inputs != first.inputs, "the coordinator chose the thin sharing again");
+    assert!(stage.sim.record.lacking.contains(&first.coordinator), "it did not ask for a better one");
 }
 
-/// The others have their results and conduct no more, so passing the turn to one of them does nothing.
+/// The others have their results and coordinate no more, so passing the turn to one of them does nothing.
 #[test]
 fn a_member_that_lacks_the_thin_sharing_does_not_choose_it_for_ever() {
     let (mut stage, liar) = baited(&Cast::new(4, &SEED));
@@ -165,14 +165,14 @@ fn a_liar_cannot_meet_every_wish_for_another_result() {
     let mut stage = Stage::multiplying(&cast);
     stage.begin();
     stage.sim.crash_at(stage.sim.now(), liar);
-    for (serial, conducts) in [(100, false), (101, true)] {
+    for (serial, coordinates) in [(100, false), (101, true)] {
         let before = stage.sim.record.results[member].len();
         stage.sim.worker_mut(member).unwrap().again();
         stage.convene(liar, serial);
         assert_eq!(stage.sim.record.results[member].len(), before + 1, "the liar came first");
         stage.sim.run_for(TIMEOUT * 100);
         let plans = stage.wire.plans();
-        assert_eq!(plans.iter().any(|plan| plan.conductor == member), conducts, "whether the member conducted");
+        assert_eq!(plans.iter().any(|plan| plan.coordinator == member), coordinates, "whether the member coordinated");
     }
 }
 
@@ -194,5 +194,5 @@ fn a_liar_cannot_make_fresh_sharings_without_end() {
     stage.sim.worker_mut(member).unwrap().again();
     stage.convene(liar, 200);
     stage.sim.run_for(TIMEOUT * 20);
-    assert_eq!(results(&stage), unasked + 1, "an honest conductor is not held to the liar's pauses");
+    assert_eq!(results(&stage), unasked + 1, "an honest coordinator is not held to the liar's pauses");
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_committee::message::{Envelope, Message};
 use ledgerline_committee::note::Purpose;
-use ledgerline_committee::{Bench, Halt, Offence, Place, Task, USUAL_RATE, transfer};
+use ledgerline_committee::{Halt, Offence, Place, SuspectList, Task, USUAL_RATE, transfer};
 use ledgerline_lab::liar::{Attack, Liar, LyingTap};
 use ledgerline_lab::sim::{Cast, Script, Sim, TIMEOUT, Tap};
 use ledgerline_sharing::{Digest, Fp, Prg, Shares};
@@ -38,8 +38,14 @@ impl Tap for Shirking {
 }
 
 /// How long the honest take over one task of a few products and an opening. One may be `unready` for its first attempt, as
-/// when it has just given its lot to another conductor.
-fn task(cast: &Cast, number: usize, benches: &[Bench], waster: Option<Waster>, unready: Option<Place>) -> Duration {
+/// when it has just given its mask batch to another coordinator.
+fn task(
+    cast: &Cast,
+    number: usize,
+    benches: &[SuspectList],
+    waster: Option<Waster>,
+    unready: Option<Place>,
+) -> Duration {
     let task = Arc::new(Task { work: Digest::of("task", &number), ..Task::clone(&cast.task) });
     let (cast, seed) = (Cast { task: task.clone(), ..cast.clone() }, SEED.derive(&number));
     let shares = cast.share(&[Fp::new(3)], &mut Prg::new(&seed));
@@ -58,7 +64,7 @@ fn task(cast: &Cast, number: usize, benches: &[Bench], waster: Option<Waster>, u
     });
     sim.weather.lag = LAG;
     let honest = Vec::from_iter((0..N).filter(|place| !LIARS.contains(place)));
-    honest.iter().for_each(|&place| sim.set_bench(place, benches[place].clone()));
+    honest.iter().for_each(|&place| sim.set_suspect_list(place, benches[place].clone()));
     for place in LIARS {
         match waster {
             Some(Waster::Attacking(attack, one_in)) => {
@@ -76,7 +82,7 @@ fn task(cast: &Cast, number: usize, benches: &[Bench], waster: Option<Waster>, u
 }
 
 fn jobs(waster: Option<Waster>, unready: impl Fn(usize) -> Option<Place>) -> Vec<f64> {
-    let (cast, benches) = (Cast::new(N, &SEED), [(); N].map(|()| Bench::default()));
+    let (cast, benches) = (Cast::new(N, &SEED), [(); N].map(|()| SuspectList::default()));
     let task = |number| task(&cast, number, &benches, waster, unready(number)).as_secs_f64();
     (0..JOBS).map(|job| (0..TASKS_A_JOB).map(|at| task(job * TASKS_A_JOB + at)).sum()).collect()
 }
@@ -121,7 +127,7 @@ wasters! {
 }
 
 #[test]
-fn a_conductor_waits_only_a_timeout_or_so_for_a_member_that_never_begins() {
+fn a_coordinator_waits_only_a_timeout_or_so_for_a_member_that_never_begins() {
     let cast = Cast::new(N, &SEED);
     let (mut stage, staller) = (Stage::multiplying(&cast), usual_roll(&cast)[3]);
     stage.rewrite(staller, |_, _| None);
@@ -135,9 +141,9 @@ fn slow_senders_are_called_on_when_it_takes_them_to_outvote_a_liar() {
     let (slow, liar) = ([7, 8], 9);
     let mut stage = Stage::new(&cast, &input, |held, cx| Box::pin(transfer(cx, 1, Some(held))));
     for receiver in 0..7 {
-        let bench = Bench::default();
+        let bench = SuspectList::default();
         slow.iter().for_each(|&sender| bench.note_rate(cast.keys[sender].signing.public(), Some(USUAL_RATE / 10)));
-        stage.sim.set_bench(receiver, bench);
+        stage.sim.set_suspect_list(receiver, bench);
     }
     slow.iter().for_each(|&sender| stage.sim.set_delay(sender, TIMEOUT / 4));
     stage.nudge(liar, &[Purpose::Shares, Purpose::Fingerprints], 0);

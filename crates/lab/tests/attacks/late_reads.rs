@@ -36,7 +36,7 @@ fn a_member_whose_read_fails_at_any_point_is_not_named_and_the_others_get_the_re
             assert_eq!(stage.named(), []);
             let (results, squares) = (&stage.sim.record.results, vector::times(&input, &input));
             assert!(results[failure.0].is_empty());
-            // Two conductors may each have got a result, which members have in either order.
+            // Two coordinators may each have got a result, which members have in either order.
             let name = results[(failure.0 + 1) % 4][0].0;
             let others =
                 (0..4).filter_map(|place| Some((place, results[place].iter().find(|it| it.0 == name)?.1.clone())));

@@ -10,11 +10,11 @@ use ledgerline_sharing::{Prg, Shares};
 
 use crate::blinds::two_share_a_blind;
 use crate::stage::{SECRET, SEED, Stage};
-use crate::view::{open_under_a_pad, two_share_a_pad};
+use crate::transcript::{open_under_a_pad, two_share_a_pad};
 
 const LIAR: Place = 3;
 
-/// A lying conductor has one crew do the same work twice, under different challenges.
+/// A lying coordinator has one crew do the same work twice, under different challenges.
 fn convene_twice<P: Program>(stage: &mut Stage<P>) {
     stage.sim.keep_away(LIAR);
     stage.convene(LIAR, 100);
@@ -27,7 +27,7 @@ fn a_second_attempt_opens_nothing_under_the_pad_of_the_first() {
     convene_twice(&mut stage);
     let opened = stage.wire.opened(Purpose::Values);
     assert_eq!(opened.len(), 2);
-    assert!(!two_share_a_pad(&opened), "the conductor solved for the secret");
+    assert!(!two_share_a_pad(&opened), "the coordinator solved for the secret");
 }
 
 #[test]
@@ -36,7 +36,7 @@ fn a_second_attempt_opens_nothing_under_the_blinds_of_the_first() {
     let challenges = stage.challenges(&[0]);
     convene_twice(&mut stage);
     assert_eq!(stage.wire.opened(Purpose::ProofCheck).len(), 2);
-    assert!(!two_share_a_blind(&stage, &challenges), "the conductor solved for the secret");
+    assert!(!two_share_a_blind(&stage, &challenges), "the coordinator solved for the secret");
 }
 
 /// A member cannot know whether others spent them after it had given that attempt up.

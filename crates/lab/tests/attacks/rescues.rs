@@ -86,13 +86,13 @@ fn the_seal_stops_a_wrong_piece_at_any_element() {
     (0..table().len()).for_each(|index| assert_named(liar, &[Purpose::Pieces], index));
 }
 
-/// Its leader then lists all the senders. It would else go on naming the liar until the errand ran out of time.
+/// Its leader then lists all the senders. It would else go on naming the liar until the repair session ran out of time.
 #[test]
 fn a_rescue_from_the_fewest_senders_is_inconclusive_if_one_of_them_is_named() {
     let (mut stage, liar) = (rescuing(true), usual_roll(&cast())[N]);
     stage.nudge(liar, &[Purpose::Pieces], 0);
-    let conductor = stage.begin().conductor;
-    assert_eq!((stage.named().len(), &stage.sim.record.inconclusive[..]), (1, &[conductor][..]));
+    let coordinator = stage.begin().coordinator;
+    assert_eq!((stage.named().len(), &stage.sim.record.inconclusive[..]), (1, &[coordinator][..]));
 }
 
 /// Its accounts bear its shares out, and any t+1 shares lie on some polynomial.

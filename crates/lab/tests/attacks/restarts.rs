@@ -44,7 +44,7 @@ fn a_plan_replayed_to_a_running_member_gets_no_second_signature() {
     assert!(!can_be_framed(&stage, &plan), "the victim signed two versions");
 }
 
-/// A member cannot tell an overtaken call from that of a conductor who has restarted, and counts afresh.
+/// A member cannot tell an overtaken call from that of a coordinator who has restarted, and counts afresh.
 #[test]
 fn a_member_joins_the_plan_for_either_of_two_calls_that_come_out_of_order_but_not_both() {
     for (planned, other) in [(5, 4), (4, 5)] {
@@ -53,7 +53,7 @@ fn a_member_joins_the_plan_for_either_of_two_calls_that_come_out_of_order_but_no
         [5, 4].into_iter().for_each(|serial| stage.broadcast(LIAR, &Message::Call { serial }));
         let answers = stage.wire.sent();
         let plan = |serial| {
-            let mut plan = Plan { conductor: LIAR, serial, roll: Vec::new(), inputs: Vec::new() };
+            let mut plan = Plan { coordinator: LIAR, serial, roll: Vec::new(), inputs: Vec::new() };
             for envelope in answers.iter().filter(|envelope| envelope.to == LIAR) {
                 if let Message::Present { serial: answered, ticket, holdings } = &envelope.message
                     && *answered == serial

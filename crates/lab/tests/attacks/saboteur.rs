@@ -31,10 +31,10 @@ impl Tap for Saboteur {
                 vec![Envelope { from: self.me, to: envelope.from, message, ..*envelope }]
             }
             Message::Plan(plan) => {
-                let (attempt, speaker, view) = (plan.attempt(&self.task), self.me, Digest::default());
+                let (attempt, speaker, transcript) = (plan.attempt(&self.task), self.me, Digest::default());
                 let key = self.key.signing.public();
                 let header =
-                    |body| Header { attempt, step: 1 << 20, speaker, key, purpose: Purpose::Values, view, body };
+                    |body| Header { attempt, step: 1 << 20, speaker, key, purpose: Purpose::Values, transcript, body };
                 let evidence = Evidence::TwoVersions([0, 1].map(|byte| header(Digest([byte; 32])).sign(&self.key)));
                 let verdict = Verdict { task: Task::clone(&self.task), plan: plan.clone(), culprit: self.me, evidence };
                 to_all(&self.task, self.me, &Message::Verdict(verdict.into()))

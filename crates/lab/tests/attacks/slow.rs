@@ -8,7 +8,7 @@ use ledgerline_sharing::dealing;
 
 use crate::stage::{SEED, Stage, usual_roll};
 
-/// An attempt in which one of the crew is never heard. Returns the roll: the conductor, a witness, that member, and
+/// An attempt in which one of the crew is never heard. Returns the roll: the coordinator, a witness, that member, and
 /// the follower who will take its place.
 fn with_a_slow_member() -> (Stage, Plan, [Place; 4]) {
     let cast = Cast::new(4, &SEED);

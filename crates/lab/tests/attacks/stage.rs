@@ -37,7 +37,7 @@ impl Stage {
     }
 }
 
-/// The order of the first plan when all are present: the conductor, the other witnesses, the rest of the crew, the
+/// The order of the first plan when all are present: the coordinator, the other witnesses, the rest of the crew, the
 /// followers, and the senders.
 pub fn usual_roll(cast: &Cast) -> Vec<Place> {
     Stage::new(cast, &[], |_, _| Box::pin(async { Ok(Shares::default()) })).begin().everybody().collect()
@@ -104,14 +104,15 @@ impl<P: Program> Stage<P> {
         self.plan(0, None)
     }
 
-    /// Runs until the conductor of `plan` has given it up, and returns its next.
+    /// Runs until the coordinator of `plan` has given it up, and returns its next.
     pub fn retry(&mut self, plan: &Plan) -> Plan {
-        self.plan(1, Some(plan.conductor))
+        self.plan(1, Some(plan.coordinator))
     }
 
-    fn plan(&mut self, index: usize, conductor: Option<Place>) -> Plan {
+    fn plan(&mut self, index: usize, coordinator: Option<Place>) -> Plan {
         for _ in 0..1000 {
-            let mut plans = self.wire.plans().into_iter().filter(|plan| conductor.is_none_or(|c| plan.conductor == c));
+            let mut plans =
+                self.wire.plans().into_iter().filter(|plan| coordinator.is_none_or(|c| plan.coordinator == c));
             let found = plans.nth(index);
             self.sim.run_for(MOMENT);
             if let Some(plan) = found {
@@ -140,7 +141,7 @@ impl<P: Program> Stage<P> {
         }
         roll.sort_by_key(|entry| entry.0);
         roll.push((liar, Ticket([0; 16])));
-        let mut plan = Plan { conductor: liar, serial, roll, inputs };
+        let mut plan = Plan { coordinator: liar, serial, roll, inputs };
         change(&mut plan);
         self.broadcast(liar, &Message::Plan(plan.clone()));
         plan

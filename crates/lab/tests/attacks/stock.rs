@@ -1,4 +1,4 @@
-//! Rule 3, for masks that were made ahead of time: a lot serves one attempt, whoever offers it to how many.
+//! Rule 3, for masks that were made ahead of time: a mask batch serves one attempt, whoever offers it to how many.
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
@@ -9,7 +9,7 @@ use ledgerline_committee::{Context, Halt, Place, Plan};
 use ledgerline_lab::sim::{Cast, TIMEOUT, calmly};
 use ledgerline_sharing::{Fp, Prg, Shares};
 
-use crate::spending::{LOT, Spending, VALUES, Work};
+use crate::spending::{MASK_BATCH, Spending, VALUES, Work};
 use crate::stage::{SEED, Stage, usual_roll};
 
 const BITS: u32 = 32;
@@ -22,19 +22,19 @@ type Comparing = Spending<Compare>;
 struct Compare([Shares; 2]);
 
 impl Work for Compare {
-    type Lot = Stock;
+    type MaskBatch = Stock;
 
-    async fn run(&self, cx: &mut Context, lot: Option<Stock>) -> Result<Shares, Halt> {
-        let mut masks = Masks::from_stock(cx, lot);
+    async fn run(&self, cx: &mut Context, mask_batch: Option<Stock>) -> Result<Shares, Halt> {
+        let mut masks = Masks::from_stock(cx, mask_batch);
         less_than(cx, &self.0[0], &self.0[1], BITS, &mut masks).await
     }
 }
 
-/// A committee in which each place has so many copies of one lot of `masks`. The simulator makes the same lot each time.
+/// A committee in which each place has so many copies of one mask batch of `masks`. The simulator makes the same mask batch each time.
 fn stocked(
     cast: &Cast,
     masks: usize,
-    conductor: Option<Place>,
+    coordinator: Option<Place>,
     copies: impl Fn(Place) -> usize + 'static,
 ) -> Stage<Comparing> {
     let (n, mut coins) = (cast.task.places(), Prg::new(&SEED));
@@ -42,14 +42,14 @@ fn stocked(
     let sides = sides.map(|side| cast.share(&side.map(Fp::new), &mut coins));
     let mut shelves = Vec::from_iter((0..n).map(|_| Vec::new()));
     for _ in 0..2 {
-        let lot = calmly(cast, vec![masks; n], |&masks, cx| Box::pin(Stock::new(cx, masks)));
-        shelves.iter_mut().zip(lot).for_each(|(shelf, copy)| shelf.push(copy));
+        let mask_batch = calmly(cast, vec![masks; n], |&masks, cx| Box::pin(Stock::new(cx, masks)));
+        shelves.iter_mut().zip(mask_batch).for_each(|(shelf, copy)| shelf.push(copy));
     }
     let shelves = Mutex::new(shelves);
     Stage::of(cast, move |place| Spending {
         work: Compare(sides.each_ref().map(|side| side[place].clone())),
         copies: Mutex::new(shelves.lock().unwrap()[place].drain(..).take(copies(place)).collect()),
-        conductor,
+        coordinator,
     })
 }
 
@@ -60,11 +60,11 @@ fn assert_exact(stage: &Stage<Comparing>) {
 }
 
 #[test]
-fn a_stocked_comparison_is_exact_whether_the_lot_is_short_enough_or_long() {
+fn a_stocked_comparison_is_exact_whether_the_mask_batch_is_short_enough_or_long() {
     for masks in [3, PAIRS.len(), 20] {
         let mut stage = stocked(&Cast::new(4, &SEED), masks, None, |_| 1);
         assert!(stage.finishes_despite(&[]));
-        assert_eq!(stage.wire.plans()[0].inputs, [VALUES, LOT]);
+        assert_eq!(stage.wire.plans()[0].inputs, [VALUES, MASK_BATCH]);
         assert_exact(&stage);
         let opened = stage.wire.opened(Purpose::Values).len();
         assert_eq!(opened == 1, masks >= PAIRS.len(), "masks are made just if the lot is short");
@@ -73,18 +73,18 @@ fn a_stocked_comparison_is_exact_whether_the_lot_is_short_enough_or_long() {
 
 /// Both liars know their own shares, so one honest share in a second opening would give them the masked value.
 #[test]
-fn a_lot_that_is_offered_to_two_attempts_opens_under_one_at_most() {
+fn a_mask_batch_that_is_offered_to_two_attempts_opens_under_one_at_most() {
     const ACCOMPLICE: Place = 5;
-    const CONDUCTOR: Place = 6;
-    // Member 4 is kept out of the first attempt, and brings its lot to the second: in the crew, or as a follower.
+    const COORDINATOR: Place = 6;
+    // Member 4 is kept out of the first attempt, and brings its mask batch to the second: in the crew, or as a follower.
     for second in [&[4, ACCOMPLICE, 0, 1, 2][..], &[ACCOMPLICE, 0, 1, 2, 3, 4]] {
         let copies = |place| if place == ACCOMPLICE { 2 } else { 1 };
-        let mut stage = stocked(&Cast::new(7, &SEED), PAIRS.len(), Some(CONDUCTOR), copies);
-        stage.sim.keep_away(CONDUCTOR);
+        let mut stage = stocked(&Cast::new(7, &SEED), PAIRS.len(), Some(COORDINATOR), copies);
+        stage.sim.keep_away(COORDINATOR);
         let plans = [(100, &[0, 1, 2, 3, ACCOMPLICE][..]), (101, second)].map(|(serial, roll)| {
-            let plan = stage.convene_with(CONDUCTOR, serial, |plan| {
-                plan.roll = roll.iter().chain(&[CONDUCTOR]).map(|&place| plan.roll[place]).collect();
-                plan.inputs = vec![VALUES, LOT];
+            let plan = stage.convene_with(COORDINATOR, serial, |plan| {
+                plan.roll = roll.iter().chain(&[COORDINATOR]).map(|&place| plan.roll[place]).collect();
+                plan.inputs = vec![VALUES, MASK_BATCH];
             });
             stage.sim.run_for(TIMEOUT * 10);
             plan

@@ -241,7 +241,7 @@ fn a_king_that_will_not_show_the_disputed_piece_loses_its_place_in_the_crew() {
     stage.fall_silent_after(liar, Purpose::Differences);
     let error = [vec![Fp::ZERO; 2 * SLICE], vec![Fp::ONE]].concat();
     let stage = survive(stage, vec![(liar, vec![err(Purpose::Sums, 0), pad(&error)])]);
-    let mut plans = stage.wire.plans().into_iter().filter(|plan| plan.conductor == ranked(0));
+    let mut plans = stage.wire.plans().into_iter().filter(|plan| plan.coordinator == ranked(0));
     assert!(!plans.nth(1).unwrap().crew(&stage.sim.cast.task).contains(&liar));
     assert_eq!(stage.named(), [(liar, Offence::WrongTransfer)]);
 }

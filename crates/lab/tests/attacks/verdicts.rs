@@ -208,7 +208,7 @@ fn a_bad_note_cannot_be_forged() {
     let note = forger.note(forger.honest[0], Purpose::Products);
     let (purpose, len) = (Purpose::Products, note.commitment().unwrap().len as usize);
     let (shape, genuine) = (Shape { before: note.header().attempt, purpose, len }, note.excerpt(0));
-    assert_eq!(shape.view(), note.header().view);
+    assert_eq!(shape.transcript(), note.header().transcript);
     let spoilt = Note::new(*note.header(), vec![0xff; 8].into(), &forger.stage.key(forger.liar)).excerpt(0);
     for (what, shape, block, excerpt) in [
         ("a good note", shape, 0, genuine.clone()),

@@ -74,12 +74,15 @@ impl Wire {
         parcels.into_iter().map(|(seat, parcel)| (seat, commitment.unpack(&context, seat, &parcel).unwrap())).collect()
     }
 
-    /// All that an onlooker in the committee can reconstruct: a vector for each view under which t+1 gave shares.
+    /// All that an onlooker in the committee can reconstruct: a vector for each transcript under which t+1 gave shares.
     pub fn opened(&self, purpose: Purpose) -> Vec<Vec<Fp>> {
         let mut openings = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (_, note, _) in self.notes().into_iter().filter(|(_, note, _)| note.header().purpose == purpose) {
             let (header, shares) = (note.header(), Fp::from_bytes(&note.body).unwrap());
-            openings.entry((header.attempt, header.step, header.view)).or_default().insert(header.speaker, shares);
+            openings
+                .entry((header.attempt, header.step, header.transcript))
+                .or_default()
+                .insert(header.speaker, shares);
         }
         let t = self.cast.task.committee.t();
         let bases = openings.into_values().map(Vec::from_iter).filter(|shares| shares.len() > t);

@@ -104,11 +104,11 @@ fn a_witness_cannot_be_kept_too_busy_to_make_its_own_complaint() {
     dispute.costs_the_liar_its_place(&plan);
 }
 
-/// The liar shows its proof to the conductor alone, when the others have made their last complaint.
+/// The liar shows its proof to the coordinator alone, when the others have made their last complaint.
 #[test]
 fn a_note_that_reaches_the_witness_late_is_still_passed_on() {
     let mut dispute = Dispute::new();
-    let (Dispute { stage, conductor, liar, .. }, (hold, held)) = (&mut dispute, mpsc::channel());
+    let (Dispute { stage, coordinator, liar, .. }, (hold, held)) = (&mut dispute, mpsc::channel());
     stage.rewrite(*liar, move |_, word| match word {
         Word::Note { note, .. } if note.header().step == 1 => hold.send(note).ok().and(None),
         word => Some(word),
@@ -116,7 +116,7 @@ fn a_note_that_reaches_the_witness_late_is_still_passed_on() {
     stage.begin();
     stage.sim.run_for(TIMEOUT * 4);
     let note = held.try_recv().unwrap();
-    stage.say(*liar, *conductor, note.header(), Word::Note { note: note.clone(), parcel: None });
+    stage.say(*liar, *coordinator, note.header(), Word::Note { note: note.clone(), parcel: None });
     dispute.costs_no_attempt();
 }
 
@@ -157,6 +157,6 @@ fn a_follower_that_is_kept_behind_is_waited_for() {
         stage.say(liar, follower, &about, word);
         stage.sim.run_for(TIMEOUT / 2);
     }
-    let finished = !stage.sim.record.results[plan.conductor].is_empty();
-    assert!(finished && stage.wire.plans().len() == 1, "the conductor gave up on the follower");
+    let finished = !stage.sim.record.results[plan.coordinator].is_empty();
+    assert!(finished && stage.wire.plans().len() == 1, "the coordinator gave up on the follower");
 }

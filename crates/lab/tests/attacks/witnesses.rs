@@ -16,25 +16,25 @@ use crate::stage::{SEED, Stage};
 #[test]
 fn a_false_accuser_is_named_and_the_dealer_keeps_its_place() {
     let mut dispute = Dispute::new();
-    let Dispute { stage, conductor, liar, victim, .. } = &mut dispute;
+    let Dispute { stage, coordinator, liar, victim, .. } = &mut dispute;
     stage.rewrite(*liar, |_, _| None);
     let plan = stage.begin();
     let about = *stage.wire.speech(&plan, 0, *victim).0.header();
-    stage.say(*liar, *conductor, &about, Word::Missing(vec![*victim], vec![stage.sim.cast.mailbox(&about, *liar)]));
+    stage.say(*liar, *coordinator, &about, Word::Missing(vec![*victim], vec![stage.sim.cast.mailbox(&about, *liar)]));
     let Some((_, Word::Handover { waybill, .. })) = stage.wire.words().pop() else { panic!("no handover") };
-    stage.say(*liar, *conductor, &about, Word::Rejected(Protest::new(waybill, &stage.sim.cast.keys[*liar])));
+    stage.say(*liar, *coordinator, &about, Word::Rejected(Protest::new(waybill, &stage.sim.cast.keys[*liar])));
     assert_eq!(stage.named(), [(*liar, Offence::FalseComplaint)]);
     dispute.costs_the_liar_its_place(&plan);
 }
 
-/// The network loses the victim's parcel from the conductor, and the liar, as a witness, demands it and has its way with
+/// The network loses the victim's parcel from the coordinator, and the liar, as a witness, demands it and has its way with
 /// the handover. Checks that the parcel stays secret.
 fn meddle(prepare: impl Fn(&mut Dispute), meddling: impl Fn(&Dispute, Note, Waybill, Bytes) -> (Place, Word)) {
     let mut dispute = Dispute::new();
     let cast = dispute.stage.sim.cast.clone();
     prepare(&mut dispute);
-    dispute.withhold(dispute.conductor, 0, Some);
-    let (dealer, liar, victim) = (dispute.conductor, dispute.liar, dispute.victim);
+    dispute.withhold(dispute.coordinator, 0, Some);
+    let (dealer, liar, victim) = (dispute.coordinator, dispute.liar, dispute.victim);
     let plan = dispute.stage.begin();
     let about = *dispute.stage.wire.speech(&plan, 0, dealer).0.header();
     dispute.stage.say(liar, dealer, &about, Word::Demand(victim, cast.mailbox(&about, victim)));
@@ -66,7 +66,7 @@ fn a_witness_cannot_reject_a_parcel_in_its_members_name() {
             // Even with the member's epoch key, so that it is the other signature that fails.
             let epoch = dispute.stage.sim.cast.keys[dispute.victim].epoch.clone();
             let keys = Keys { signing: dispute.stage.key(dispute.liar).signing.clone(), epoch };
-            (dispute.conductor, Word::Rejected(Protest::new(waybill, &keys)))
+            (dispute.coordinator, Word::Rejected(Protest::new(waybill, &keys)))
         },
     );
 }

@@ -115,16 +115,16 @@ fn a_verdict_about_a_committee_past_the_largest_is_dismissed() {
     for (n, offence) in [(127, Some(Offence::BadParcel)), (130, None)] {
         let (Cast { task, keys }, member) = (Cast::new(n, &Seed([0; 32])), n - 1);
         let roll = (0..n).map(|place| (place, Ticket([0; 16]))).collect();
-        let plan = Plan { conductor: 0, serial: 0, roll, inputs: Vec::new() };
-        let (attempt, view) = (plan.attempt(&task), Digest::default());
+        let plan = Plan { coordinator: 0, serial: 0, roll, inputs: Vec::new() };
+        let (attempt, transcript) = (plan.attempt(&task), Digest::default());
         let header = Header {
             attempt,
             step: 0,
             speaker: 0,
             key: task.committee.members[0].id,
             purpose: Purpose::Products,
-            view,
-            body: view,
+            transcript,
+            body: transcript,
         };
         let parcel = Bytes::from([&dealing::label(&header.context(), member).0[..], &[0; 65]].concat());
         let commitment = Commitment { len: 1, hashes: vec![dealing::hash(&parcel); n], check: vec![Ext::X; n / 3 + 1] };

@@ -55,7 +55,7 @@ impl Flood {
         };
         let (ticket, inputs) = self.send(&Message::Call { serial }).into_iter().find_map(answer).unwrap();
         let roll = (0..N).map(|place| (place, if place == VICTIM { ticket } else { Ticket([0; 16]) })).collect();
-        Plan { conductor: FLOODER, serial, roll, inputs }
+        Plan { coordinator: FLOODER, serial, roll, inputs }
     }
 
     /// Starts an attempt in which both deal. Returns the flooder's own version of the victim's note.
@@ -110,7 +110,7 @@ fn words_about_attempts_that_never_come_are_kept_only_up_to_a_limit() {
 }
 
 #[test]
-fn a_conductor_that_starts_attempts_without_end_takes_the_memory_of_one() {
+fn a_coordinator_that_starts_attempts_without_end_takes_the_memory_of_one() {
     let mut flood = Flood::new(0, Attack::Mute);
     let mut attempts = |serials: std::ops::Range<u32>| {
         for serial in serials {
@@ -232,15 +232,15 @@ fn a_plan_with_more_inputs_than_anybody_may_offer_is_not_joined() {
 /// A kilobyte that accuses its own sender of dealing a bad seed for `len` elements. The seed is good.
 fn groundless_verdict(flood: &mut Flood, len: usize) -> Verdict {
     let (task, plan) = (Task::clone(&flood.0.sim.cast.task), flood.plan(0));
-    let (attempt, view) = (plan.attempt(&task), Digest::default());
+    let (attempt, transcript) = (plan.attempt(&task), Digest::default());
     let header = Header {
         attempt,
         step: 0,
         speaker: FLOODER,
         key: flood.key().signing.public(),
         purpose: Purpose::Products,
-        view,
-        body: view,
+        transcript,
+        body: transcript,
     };
     let dealing = Dealing::new(&header.context(), N, FLOODER, &vec![Fp::ZERO; len], &mut coins("dealing", 0));
     let note = Note::new(header, borsh::to_vec(&dealing.commitment).unwrap().into(), &flood.key());

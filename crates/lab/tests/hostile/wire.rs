@@ -19,7 +19,7 @@ fn encoded(value: &impl borsh::BorshSerialize) -> Vec<u8> {
 
 fn messages(cast: &Cast) -> Vec<(&'static str, Vec<u8>)> {
     let (ticket, inputs) = (Ticket([0x77; 16]), vec![Input { slot: 1, name: Digest([0x11; 32]) }]);
-    let plan = Plan { conductor: 1, serial: 2, roll: vec![(1, ticket), (3, ticket)], inputs: inputs.clone() };
+    let plan = Plan { coordinator: 1, serial: 2, roll: vec![(1, ticket), (3, ticket)], inputs: inputs.clone() };
     let envelope = |message| Envelope { task: cast.task.id(), from: 1, to: 2, message }.encode().to_vec();
     let step = Message::Step {
         attempt: plan.attempt(&cast.task),
@@ -41,15 +41,15 @@ fn messages(cast: &Cast) -> Vec<(&'static str, Vec<u8>)> {
 }
 
 fn note(cast: &Cast) -> Note {
-    let (attempt, view) = (Digest([0xaa; 32]), Digest([0xbb; 32]));
+    let (attempt, transcript) = (Digest([0xaa; 32]), Digest([0xbb; 32]));
     let header = Header {
         attempt,
         step: 5,
         speaker: 1,
         key: cast.task.committee.members[1].id,
         purpose: Purpose::Values,
-        view,
-        body: view,
+        transcript,
+        body: transcript,
     };
     Note::new(header, Bytes::copy_from_slice(Fp::as_bytes(&VALUES)), &cast.keys[1])
 }

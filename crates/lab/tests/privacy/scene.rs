@@ -29,7 +29,7 @@ pub const ZERO: Twist = |values| values.fill(Fp::ZERO);
 /// Where on the first plan's roll the corrupt of a committee are.
 #[derive(Clone, Copy)]
 pub enum Seated {
-    /// The conductor and more of the crew; or senders who deal their shares.
+    /// The coordinator and more of the crew; or senders who deal their shares.
     First,
     /// Outside the crew; or senders who deal only fingerprints.
     Last,

@@ -39,7 +39,7 @@ fn all_that_a_comparison_opens_is_uniform_and_so_are_the_coins_behind_it() {
                 Ok(())
             })
         });
-        // The digits' fourth powers, the test of the masks' range, and the values under three lots of masks.
+        // The digits' fourth powers, the test of the masks' range, and the values under three mask batches of masks.
         let (stated, opened) = (run.stated(Purpose::PublicSums), run.opened(Purpose::Values));
         assert!(stated[0].len() >= 32 * 4 * COUNT && stated.len() + opened.len() == 5);
         assert!(stated.iter().chain(&opened).all(|step| looks_uniform(step)));

@@ -132,7 +132,7 @@ impl State {
 
     /// Does what is due after a block's entries, even if it had none. `last` is the block, if it ended its term.
     pub fn end_block(&mut self, network: &Network, now: Moment, last: Option<LastBlock>) {
-        if self.musters.end_block(network, &self.clock, now) {
+        if self.registrations.end_block(network, &self.clock, now) {
             self.changed_ms = now.time_ms;
         }
         self.make_edition(network, now);
@@ -173,7 +173,7 @@ impl State {
         // That comes before the signatures, which may have been a majority then and be none now.
         let is_in_force = match &resolved.resolution {
             Resolution::AddCities(names) => self.cities.has_all(network, at, names),
-            Resolution::AcceptTurnout { after, nodes } => self.musters.quorum.is(*after, *nodes),
+            Resolution::AcceptTurnout { after, nodes } => self.registrations.quorum.is(*after, *nodes),
             Resolution::AcceptTerm { era, key } => self.has_accepted_term(*era, *key),
             Resolution::Upgrade { rules, .. } => *rules <= self.rules(),
             Resolution::SmallCities(list) => list == self.jobs.small_cities(),
@@ -194,7 +194,7 @@ impl State {
         }
         match &resolved.resolution {
             Resolution::AddCities(names) => Arc::make_mut(&mut self.cities).add(network, at, names)?,
-            Resolution::AcceptTurnout { after, nodes } => self.musters.quorum.lower(*after, *nodes)?,
+            Resolution::AcceptTurnout { after, nodes } => self.registrations.quorum.lower(*after, *nodes)?,
             Resolution::AcceptTerm { era, key } => self.accept_term(*era, *key)?,
             Resolution::Upgrade { rules, not_before_ms } => return self.upgrade(*rules, *not_before_ms, now),
             Resolution::SmallCities(list) => {
@@ -218,7 +218,7 @@ impl State {
     ) -> Result<Filing, Rejection> {
         self.roster.check(network, vouch, contact.signer, Role::Node)?;
         contact.verify(network)?;
-        if contact.statement.muster > self.musters.number {
+        if contact.statement.registration > self.registrations.number {
             return Err(Rejection::Premature);
         }
         let node = Node { id: contact.signer, group: vouch.signer, contact: contact.statement, joined: self.next() };
@@ -228,37 +228,39 @@ impl State {
         if self.roster.is_revoked(&node.id) && !has_seat() {
             return Err(Rejection::Revoked);
         }
-        let place = |node: &Node| (node.contact.address, node.contact.muster);
+        let place = |node: &Node| (node.contact.address, node.contact.registration);
         if self.roster.node(&node.id).map(place) != Some(place(&node)) {
             reached.verify(network, &self.roster, &node, now)?;
         }
         Arc::make_mut(&mut self.roster).add_node(node);
         if self.is_answered(network) && self.chime(network, now).is_some() {
-            self.close_muster(network, now);
+            self.close_registration(network, now);
         }
         Ok(None)
     }
 
     fn strike(&mut self, network: &Network, now: Moment, chime: Chime) -> Result<Filing, Rejection> {
         match self.chime(network, now).filter(|due| *due == chime).ok_or(Rejection::NotDue)? {
-            Chime::Open(_) => self.musters.open(now),
-            Chime::Close(_) => self.close_muster(network, now),
+            Chime::Open(_) => self.registrations.open(now),
+            Chime::Close(_) => self.close_registration(network, now),
         }
         Ok(None)
     }
 
     fn raise(&mut self, network: &Network, now: Moment, alarm: &Signed<Alarm>) -> Result<Filing, Rejection> {
-        if alarm.statement.muster == self.musters.number && self.may_second_alarm(&alarm.signer) {
+        if alarm.statement.registration == self.registrations.number && self.may_second_alarm(&alarm.signer) {
             alarm.verify(network)?;
             self.extension.alarmed.insert(alarm.signer);
             return Ok(None);
-        } else if alarm.statement.muster <= self.musters.number {
+        } else if alarm.statement.registration <= self.registrations.number {
             return Err(Rejection::Repeated);
-        } else if alarm.statement.muster > self.musters.number + 1 || !self.may_alarm(network, &alarm.signer, now) {
+        } else if alarm.statement.registration > self.registrations.number + 1
+            || !self.may_alarm(network, &alarm.signer, now)
+        {
             return Err(Rejection::NotDue);
         }
         alarm.verify(network)?;
-        self.musters.alarm(alarm.signer, now);
+        self.registrations.alarm(alarm.signer, now);
         if self.may_second_alarm(&alarm.signer) {
             self.extension.alarmed.insert(alarm.signer);
         }
@@ -283,12 +285,12 @@ impl State {
         now: Moment,
         reveal: &Reveal,
     ) -> Result<Filing, Rejection> {
-        if self.musters.draw.awaited_round() != Some(reveal.round) {
+        if self.registrations.draw.awaited_round() != Some(reveal.round) {
             return Err(Rejection::DrawNotDue);
         }
         let seed = beacon.value(reveal.round, &reveal.proof).ok_or(Rejection::BadBeacon)?;
-        let (size, plan) = (network.parameters().committee_size as usize, self.musters.reveal(seed, now));
-        plan.carry_out(size, &mut self.partitions, Arc::make_mut(&mut self.musters.vacated), seed, now);
+        let (size, plan) = (network.parameters().committee_size as usize, self.registrations.reveal(seed, now));
+        plan.carry_out(size, &mut self.partitions, Arc::make_mut(&mut self.registrations.vacated), seed, now);
         let custodies = || self.partitions.iter().flat_map(|partition| partition.custodies());
         Arc::make_mut(&mut self.witnesses).note(network, custodies().map(|it| &it.committee), now);
         if !self.turnout(network).misses_some() {

@@ -27,7 +27,8 @@ impl BorshSerialize for State {
         } else {
             (EXTENDED, &self.extension).serialize(writer)?;
         }
-        (self.position, self.changed_ms, self.marked, &self.clock, &self.landmarks, &self.musters).serialize(writer)?;
+        (self.position, self.changed_ms, self.marked, &self.clock, &self.landmarks, &self.registrations)
+            .serialize(writer)?;
         (&self.roster, &self.cities, &self.council, &self.partitions, &self.searches).serialize(writer)?;
         (&self.growth, &self.jobs, &self.exclusions, &self.verdicts, &self.witnesses, &self.public)
             .serialize(writer)?;
@@ -58,7 +59,7 @@ impl BorshDeserialize for State {
             marked: read(reader)?,
             clock: read(reader)?,
             landmarks: read(reader)?,
-            musters: read(reader)?,
+            registrations: read(reader)?,
             roster: read(reader)?,
             cities: read(reader)?,
             council: read(reader)?,

@@ -9,7 +9,7 @@ use ledgerline_committee::PublicKey;
 
 use super::records::Unconfirmed;
 use super::third::Third;
-use crate::muster::Opening;
+use crate::registration::Opening;
 use crate::{JobId, Kind, Partition, PartitionId, Position, Proposal, Ranges, Routine, Rules};
 
 /// Under rules 1 every field but the first must keep its default.
@@ -37,12 +37,12 @@ pub(crate) struct Extension {
     // take too long, and old trips are seldom asked about.
     // See journal/packs.md.
     pub indexed_rows: Option<(Option<u64>, u64)>,
-    /// The members who have raised the alarm for the open muster, or jointly for the next.
+    /// The members who have raised the alarm for the open registration, or jointly for the next.
     pub alarmed: BTreeSet<PublicKey>,
-    /// If the last muster was [cut short](crate::State::is_in_haste): the last that was not. Whoever answered that is still waited for.
-    pub last_full_muster: Option<u64>,
+    /// If the last registration was [cut short](crate::State::is_in_haste): the last that was not. Whoever answered that is still waited for.
+    pub last_full_registration: Option<u64>,
     /// If it was, when it opened.
-    pub short_muster: Option<Opening>,
+    pub short_registration: Option<Opening>,
     /// Recent times, each with the size of the [fullest](crate::State::filling) partition then.
     pub sizes: Vec<(u64, u64)>,
     /// Every new field goes in here. Its bytes are the state's last.

@@ -10,10 +10,10 @@ mod extension;
 mod filling;
 mod heirs;
 mod holding;
-mod mustering;
 mod packing;
 mod postponing;
 mod records;
+mod registering;
 mod salvaging;
 mod third;
 mod upgrade;
@@ -29,7 +29,7 @@ pub use self::filling::Filling;
 use self::heirs::Search;
 use crate::clock::Clock;
 use crate::landmarks::Landmarks;
-use crate::muster::Musters;
+use crate::registration::Registrations;
 use crate::split::Growth;
 use crate::verdict::Witnesses;
 use crate::{
@@ -45,7 +45,7 @@ pub struct State {
     marked: Digest,
     clock: Clock,
     pub(crate) landmarks: Arc<Landmarks>,
-    musters: Musters,
+    registrations: Registrations,
     roster: Arc<Roster>,
     cities: Arc<Cities>,
     council: Arc<Council>,
@@ -84,12 +84,12 @@ impl State {
 
     /// How many epochs have begun.
     pub fn epoch(&self) -> u64 {
-        self.musters.epoch
+        self.registrations.epoch
     }
 
-    /// The number of the latest muster.
-    pub fn muster(&self) -> u64 {
-        self.musters.number
+    /// The number of the latest registration.
+    pub fn registration(&self) -> u64 {
+        self.registrations.number
     }
 
     pub(crate) fn clock(&self) -> &Clock {
@@ -98,7 +98,7 @@ impl State {
 
     /// Where the draw stands.
     pub fn draw(&self) -> Draw {
-        self.musters.draw
+        self.registrations.draw
     }
 
     /// The nodes and analysts.
@@ -141,7 +141,7 @@ impl State {
 
     /// Whether a node has asked to leave, holds nothing, and is in no draw that is yet to be made.
     pub fn has_let_go(&self, node: &PublicKey) -> bool {
-        let is_drawing = matches!(self.musters.draw, Draw::Due { .. });
+        let is_drawing = matches!(self.registrations.draw, Draw::Due { .. });
         self.roster.is_leaving(node) && !is_drawing && self.custodies_of(*node).next().is_none()
     }
 

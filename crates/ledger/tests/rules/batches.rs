@@ -118,7 +118,7 @@ fn a_new_sharing_needs_a_new_holder_and_voids_claims_on_the_old() {
 fn one_entry_takes_many_loads_if_they_are_apart_and_some_batch_gains_a_holder() {
     let mut log = Log::founded(4, 0);
     (0..4).for_each(|driver| _ = log.save(driver..driver + 1, &[0, 1, 2, 3][..3 + driver as usize / 3]));
-    let convoy = |log: &Log, loads: &[&[u64]]| {
+    let repair_pipeline = |log: &Log, loads: &[&[u64]]| {
         let load = |batches: &&[u64]| Load {
             from: vec![0],
             batches: batches.iter().copied().collect(),
@@ -128,10 +128,10 @@ fn one_entry_takes_many_loads_if_they_are_apart_and_some_batch_gains_a_holder() 
         let resharing = Resharing { partition: FIRST, tenure: 0, made_ms, loads, passed_over, sponsor: None };
         Entry::Resharing(log.attest(FIRST, &[0, 1, 2, 3], resharing))
     };
-    assert_eq!(log.apply(&convoy(&log, &[])), Err(Rejection::Malformed));
-    assert_eq!(log.apply(&convoy(&log, &[&[0, 1], &[1, 2]])), Err(Rejection::Malformed));
-    assert_eq!(log.apply(&convoy(&log, &[&[3]])), Err(Rejection::NoNewHolder));
-    log.apply(&convoy(&log, &[&[0, 2], &[1, 3]])).unwrap();
+    assert_eq!(log.apply(&repair_pipeline(&log, &[])), Err(Rejection::Malformed));
+    assert_eq!(log.apply(&repair_pipeline(&log, &[&[0, 1], &[1, 2]])), Err(Rejection::Malformed));
+    assert_eq!(log.apply(&repair_pipeline(&log, &[&[3]])), Err(Rejection::NoNewHolder));
+    log.apply(&repair_pipeline(&log, &[&[0, 2], &[1, 3]])).unwrap();
     assert_eq!(holders(&log), [0, 1, 2, 3]);
 }
 
@@ -213,7 +213,11 @@ fn a_batch_that_a_quorum_signed_for_and_holds_is_never_taken_for_lost() {
         log.apply(&holding(&log, seat, &missing)).unwrap();
     }
     let scarce = log.first().scarce(3, |committee| log.state.roster().serving(committee));
-    assert_eq!(scarce.count(), 0, "no errand is led for these, and `group exclude --lost` gives them up: {scarce:?}");
+    assert_eq!(
+        scarce.count(),
+        0,
+        "no repair session is led for these, and `group exclude --lost` gives them up: {scarce:?}"
+    );
     assert!((0..4 * Custody::EXACT_RANGES as u64).all(|batch| log.first().holders_of(batch).count() == 3));
 }
 
@@ -275,10 +279,10 @@ fn a_sponsored_re_sharing_counts_only_for_what_its_sponsor_lacks_by_then() {
     log.apply(&holding(&log, 2, &[0, 1, 2])).unwrap();
     let loads = vec![Load { from: vec![0], batches: (0..3).into(), transcripts: Digest::default() }];
     let (made_ms, passed_over) = (log.now.time_ms, Seats::default());
-    let convoy = Resharing { partition: FIRST, tenure: 0, made_ms, loads, passed_over, sponsor: Some(3) };
-    let convoy = Entry::Resharing(log.attest(FIRST, &[0, 1, 3], convoy));
+    let repair_pipeline = Resharing { partition: FIRST, tenure: 0, made_ms, loads, passed_over, sponsor: Some(3) };
+    let repair_pipeline = Entry::Resharing(log.attest(FIRST, &[0, 1, 3], repair_pipeline));
     log.apply(&sponsored(&log, 1, &[0, 1, 2, 3], &[], Some(3))).unwrap();
-    log.apply(&convoy).unwrap();
+    log.apply(&repair_pipeline).unwrap();
     assert_eq!([0, 1, 2].map(|batch| log.first().holders_of(batch).count()), [3, 4, 3]);
 
     log.apply(&holding(&log, 2, &[0, 1, 2])).unwrap();

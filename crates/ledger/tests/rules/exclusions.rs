@@ -360,17 +360,17 @@ fn a_petition_that_is_kept_back_counts_for_no_later_outage() {
     // Nor where the members were only away, and are away again.
     let mut log = Log::founded(4, 0);
     log.save(0..1, ALL);
-    let muster_of_one = |log: &mut Log| {
+    let registration_of_one = |log: &mut Log| {
         log.wait(EPOCH_MS);
         log.chime().unwrap();
         log.apply(&log.join(0, log.state.position().0)).unwrap();
         log.wait(GRACE_MS);
         log.chime().unwrap();
     };
-    muster_of_one(&mut log);
+    registration_of_one(&mut log);
     let petition = lost(&log, 2, 0..1);
     (1..4).for_each(|node| _ = log.apply(&log.join(node, log.state.position().0)).unwrap());
-    muster_of_one(&mut log);
+    registration_of_one(&mut log);
     assert_eq!(exclude(&mut log, petition, 3), Err(Rejection::NotLost));
     give_up(&mut log, 0..1).unwrap();
 }

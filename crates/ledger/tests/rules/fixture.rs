@@ -136,11 +136,11 @@ impl Log {
     }
 
     pub fn contact(&self, index: u32, serial: u64) -> Signed<Contact> {
-        let muster = self.state.muster();
+        let registration = self.state.registration();
         let contact = Contact {
             address: ([127, 0, 0, 1], serial as u16).into(),
-            epoch_key: epoch_secret(muster).public(),
-            muster,
+            epoch_key: epoch_secret(registration).public(),
+            registration,
             leaving: false,
             serial,
             voucher: key("group", (self.grouping)(index)).public(),
@@ -214,6 +214,6 @@ impl Log {
 }
 
 /// All nodes have the same.
-pub fn epoch_secret(muster: u64) -> EpochSecret {
-    EpochSecret::new(&Digest::of("epoch key", &muster).into())
+pub fn epoch_secret(registration: u64) -> EpochSecret {
+    EpochSecret::new(&Digest::of("epoch key", &registration).into())
 }

@@ -157,7 +157,7 @@ fn a_committee_that_was_incoming_at_a_decree_is_not_let_go_for_having_nothing() 
     restart(&mut log, &kept, 1);
     log.wait(EPOCH_MS);
     log.chime().unwrap();
-    log.muster_of(0..8, &[incoming.committee.members[0].id]);
+    log.registration_of(0..8, &[incoming.committee.members[0].id]);
     assert_ne!(log.first().incoming().unwrap().tenure, incoming.tenure);
     let demanded = log.first().demands(Stride::Release(incoming.tenure), log.state.roster()).map(|it| it.1);
     assert_eq!(demanded, Some((0..1).into()));

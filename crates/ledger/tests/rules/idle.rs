@@ -17,13 +17,13 @@ fn the_log_is_idle_once_nothing_has_changed_for_a_while_but_never_under_the_firs
 }
 
 #[test]
-fn it_is_not_while_a_muster_or_a_roll_call_is_open() {
-    let (mut mustering, mut calling) = (Log::founded(4, 0), Log::founded(4, 0));
-    mustering.now.time_ms += GRACE_MS;
-    mustering.apply(&mustering.alarm(0)).unwrap();
+fn it_is_not_while_a_registration_or_a_roll_call_is_open() {
+    let (mut registering, mut calling) = (Log::founded(4, 0), Log::founded(4, 0));
+    registering.now.time_ms += GRACE_MS;
+    registering.apply(&registering.alarm(0)).unwrap();
     calling.tick(0);
     calling.tick(EPOCH_MS / 2);
-    assert_eq!([mustering, calling].map(|log| after(&log, 60_000).is_idle()), [false; 2]);
+    assert_eq!([registering, calling].map(|log| after(&log, 60_000).is_idle()), [false; 2]);
 }
 
 #[test]

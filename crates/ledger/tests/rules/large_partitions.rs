@@ -31,12 +31,12 @@ impl Log {
         0..self.network.parameters().founding_nodes
     }
 
-    /// Has a muster that so many of the first members miss. Says whether a repair begins.
+    /// Has a registration that so many of the first members miss. Says whether a repair begins.
     fn is_repaired_without(&mut self, lost: usize) -> bool {
         let silent: Vec<PublicKey> = self.first().committee.members[..lost].iter().map(|it| it.id).collect();
         self.wait(GRACE_MS);
         self.apply(&self.alarm(10 + lost as u8)).unwrap();
-        self.muster_of(self.all_nodes(), &silent);
+        self.registration_of(self.all_nodes(), &silent);
         self.first().incoming().is_some()
     }
 }
@@ -66,7 +66,7 @@ fn a_member_that_leaves_a_large_partition_is_replaced_at_once() {
     log.apply(&log.announce(log.vouch(leaver % 4, key("node", leaver).public(), Role::Node), contact)).unwrap();
     log.wait(GRACE_MS);
     log.chime().unwrap();
-    log.muster_of(log.all_nodes(), &[key("node", leaver).public()]);
+    log.registration_of(log.all_nodes(), &[key("node", leaver).public()]);
     assert!(log.first().incoming().is_some());
 }
 
@@ -77,7 +77,7 @@ fn the_groups_are_warned_six_weeks_before_a_partition_is_full() {
         log.grow_by(log.network.parameters().partition_rows / 64);
         log.wait(DAY_MS);
         log.chime().unwrap();
-        log.muster_of(log.all_nodes(), &[]);
+        log.registration_of(log.all_nodes(), &[]);
         let days_left = log.state.filling(&log.network, log.now).map(|it| it.days_left.unwrap());
         assert_eq!(days_left, Some(64 - day).filter(|&days| days < 42));
     }

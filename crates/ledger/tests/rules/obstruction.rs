@@ -43,12 +43,12 @@ impl Log {
     /// Makes the draw that the state calls for, if any, among the candidates who are not `silent`.
     pub fn draw_without(&mut self, silent: &[u32]) {
         self.chime();
-        if matches!(self.state.draw(), Draw::Mustering { .. }) {
+        if matches!(self.state.draw(), Draw::Registering { .. }) {
             let answers = |node: &u32| self.state.roster().is_candidate(&id(*node)) && !silent.contains(node);
             for node in Vec::from_iter(everybody().filter(answers)) {
                 self.apply(&self.join(node, self.state.position().0)).unwrap();
             }
-            self.muster_of(0..0, &[]);
+            self.registration_of(0..0, &[]);
         }
     }
 
@@ -157,7 +157,7 @@ fn a_group_cannot_keep_a_node_from_being_reached_by_being_all_whom_it_asks() {
 }
 
 #[test]
-fn nodes_can_come_back_after_a_muster_that_nobody_answered() {
+fn nodes_can_come_back_after_a_registration_that_nobody_answered() {
     let mut log = Log::of_thirteen(20);
     log.epoch_of([]);
     let [present, absent] = Reached::whom_to_ask(log.state.roster(), &Vec::from_iter((13..20).map(id)), 12);
@@ -195,7 +195,7 @@ fn one_member_that_vanishes_from_a_large_network_is_replaced() {
     let gone = log.member(FIRST, 0).public();
     log.wait(GRACE_MS);
     log.apply(&log.alarm(1)).unwrap();
-    log.muster_of(0..60, &[gone]);
+    log.registration_of(0..60, &[gone]);
     assert!(log.state.roster().is_absent(&gone));
     assert!(log.first().incoming().is_some(), "one vacancy waits for the next epoch");
 }

@@ -125,7 +125,7 @@ fn the_last_members_who_could_rescue_the_batches_may_amend_too() {
     log.save(0..1, ALL);
     log.wait(GRACE_MS);
     log.apply(&log.alarm(3)).unwrap();
-    log.muster_of(0..8, &[0, 1].map(|seat| log.member(FIRST, seat).public()));
+    log.registration_of(0..8, &[0, 1].map(|seat| log.member(FIRST, seat).public()));
     let too_few = Err(Rejection::TooFewSignatures { given: 1, needed: 2 });
     assert_eq!(log.apply(&amendment(&log, &[3], other_history(1))), too_few);
     log.apply(&amendment(&log, &[2, 3], other_history(1))).unwrap();

@@ -8,12 +8,12 @@ const ALL: &[u8] = &[0, 1, 2, 3];
 const SECOND: PartitionId = PartitionId(1);
 
 impl Log {
-    /// Lets an epoch pass, and has these nodes answer its muster. Returns how many partitions there are then.
+    /// Lets an epoch pass, and has these nodes answer its registration. Returns how many partitions there are then.
     pub fn epoch(&mut self, nodes: Range<u32>) -> usize {
         self.wait(EPOCH_MS);
         nodes.clone().for_each(|index| _ = self.apply(&self.join(index, self.state.position().0)).unwrap());
         self.chime().unwrap();
-        self.muster_of(nodes, &[]);
+        self.registration_of(nodes, &[]);
         self.state.partitions().len()
     }
 

@@ -74,7 +74,7 @@ impl Walk {
                 };
                 self.log.announce(self.log.vouch(index as u32 % 4, node.public(), Role::Node), contact)
             }
-            40..45 => Entry::Alarm(self.signed(&node, Alarm { muster: state.muster() + 1 })),
+            40..45 => Entry::Alarm(self.signed(&node, Alarm { registration: state.registration() + 1 })),
             45..60 => Entry::Chime(state.chime(&self.log.network, self.log.now)?),
             60..70 => reveal(state.draw().awaited_round()?),
             70 if index < 2 => {

@@ -70,8 +70,8 @@ struct Usher {
     members: Vec<PublicKey>,
     /// The nodes that the hints on disk name.
     hinted: HashSet<Peer>,
-    /// The muster when it first left any.
-    first_muster: Option<u64>,
+    /// The registration when it first left any.
+    first_registration: Option<u64>,
     feed: JoinSet<()>,
     bearings: JoinSet<()>,
     failures: u32,
@@ -235,19 +235,19 @@ impl Usher {
 
     /// Notes whom to ask if `data` is lost. The council's may be lost with it, and then this node's fellows have the log.
     ///
-    /// A hint that leads elsewhere than the roster may be the only live one. It stays until its node has answered a new muster.
+    /// A hint that leads elsewhere than the roster may be the only live one. It stays until its node has answered a new registration.
     async fn leave_hints(&mut self, node: &Arc<Node>, current: &Arc<Snapshot>) {
         let fellows = current.state.custodies_of(node.id()).flat_map(|(_, custody, _)| &custody.committee.members);
         let fellows = Vec::from_iter(fellows.filter_map(|member| node.follower.peer(&member.id)));
         let peers = HashSet::from_iter([node.follower.council(), fellows].concat());
         if peers != self.hinted {
             let (path, mut listed, current) = (node.folder.hints(), peers.clone(), current.clone());
-            let first_muster = *self.first_muster.get_or_insert(current.state.muster());
+            let first_registration = *self.first_registration.get_or_insert(current.state.registration());
             self.hinted = peers;
             let write = move || {
                 listed.extend(files::read_hints(&path).into_iter().filter(|hint| {
                     let contact = current.state.roster().node(&hint.key).map(|it| &it.contact);
-                    contact.is_some_and(|it| it.address != hint.address && it.muster <= first_muster)
+                    contact.is_some_and(|it| it.address != hint.address && it.registration <= first_registration)
                 }));
                 files::write_hints(&path, &Vec::from_iter(listed))
             };

@@ -1,4 +1,4 @@
-//! Which uploads a conductor puts in a batch.
+//! Which uploads a coordinator puts in a batch.
 //!
 //! A member that lacks one upload of a batch lacks the whole batch. So the usual batch has only uploads that *every* member
 //! at the roll call holds. One that stays with fewer, a *straggler*, goes in a batch apart, where it costs no other upload
@@ -22,7 +22,7 @@ const RIPE: Duration = Duration::from_secs(1);
 /// How long a straggler waits while there is other work.
 const OVERDUE: Duration = Duration::from_secs(10);
 
-/// An upload that the conductor holds.
+/// An upload that the coordinator holds.
 pub(super) struct Candidate {
     pub name: Digest,
     pub driver: PublicKey,

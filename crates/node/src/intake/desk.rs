@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout};
 use super::pool::{Admission, LARGE_ROOM, Piece, Pool};
 use super::staged::Signatures;
 use crate::blocking;
-use crate::jobs::attic::Attic;
+use crate::jobs::spill_store::SpillStore;
 use crate::seat::{Index, Seat};
 
 /// How long an offer waits for room, or for this member to see in the log what the driver has seen there.
@@ -41,18 +41,18 @@ pub(super) struct Desk {
     index: watch::Receiver<Index>,
     openers: Arc<Semaphore>,
     readers: Semaphore,
-    attic: Arc<Attic>,
+    spill_store: Arc<SpillStore>,
 }
 
 impl Desk {
-    pub fn new(seat: Arc<Seat>, attic: Arc<Attic>) -> Self {
+    pub fn new(seat: Arc<Seat>, spill_store: Arc<SpillStore>) -> Self {
         Self {
             pool: watch::Sender::default(),
             signatures: watch::Sender::default(),
             index: seat.index(),
             openers: Arc::new(Semaphore::new(OPENERS)),
             readers: Semaphore::new(READERS),
-            attic,
+            spill_store,
             seat,
         }
     }
@@ -188,8 +188,8 @@ impl Desk {
             UploadError::Parcel(_) => Refusal::BadParcel,
         })?;
         self.check_space(&manifest)?;
-        let shares = self.attic.stow(shares);
-        if self.attic.overflows() {
+        let shares = self.spill_store.stow(shares);
+        if self.spill_store.overflows() {
             return Err(Refusal::DiskFull);
         }
         Ok(Piece { index: piece as usize, papers: Papers { manifest, tags, dealings: Vec::new() }, dealing, shares })

@@ -25,7 +25,7 @@ use tokio::time::timeout;
 
 use self::desk::Desk;
 use self::guests::Guests;
-use crate::jobs::attic::Attic;
+use crate::jobs::spill_store::SpillStore;
 use crate::seat::Seating;
 use crate::tasks::Tasks;
 use crate::{Node, NodeError, lock, log};
@@ -46,9 +46,9 @@ impl Intake {
 
     /// Makes batches at each of the node's seats.
     pub async fn run(self: Arc<Self>, tasks: Arc<Tasks>) -> Result<(), NodeError> {
-        let attic = Attic::at(&self.node, Use::Uploads);
+        let spill_store = SpillStore::at(&self.node, Use::Uploads);
         let open = |seat| {
-            let desk = Arc::new(Desk::new(seat, attic.clone()));
+            let desk = Arc::new(Desk::new(seat, spill_store.clone()));
             lock(&self.desks).insert(desk.seat.tenure.partition, Arc::downgrade(&desk));
             round::make_batches(desk, tasks.clone())
         };

@@ -1,7 +1,7 @@
 //! The uploads that a member has taken and no batch has yet.
 //!
 //! An upload leaves when its sequence number is spent, when it is refused, or long after it was last offered to a
-//! conductor. Nothing that a driver sends can take a whole one out sooner, or a driver could spoil an attempt by withdrawing.
+//! coordinator. Nothing that a driver sends can take a whole one out sooner, or a driver could spoil an attempt by withdrawing.
 //!
 //! Pieces wait in memory as far as the node's budget allows, and beyond that on disk.
 //! Room is taken a piece at a time, so nobody holds more than it has sent. When it runs short, the upload that came first
@@ -23,13 +23,13 @@ use ledgerline_sharing::{Digest, Shares};
 use tokio::time::Instant;
 
 use super::quota::Quota;
-use crate::jobs::attic::Stowed;
+use crate::jobs::spill_store::Stowed;
 
 /// The room, in elements, for uploads of one piece: eight batches.
 const SMALL_ROOM: usize = 1 << 24;
 /// The room for longer ones, which is apart so that they never keep short ones waiting.
 pub const LARGE_ROOM: usize = 1 << 26;
-/// How long an upload is offered to conductors, or waits for its next piece, before it is idle.
+/// How long an upload is offered to coordinators, or waits for its next piece, before it is idle.
 pub const LIFE: Duration = Duration::from_secs(60);
 /// How long after its last piece an idle one is kept. On a slow line, members get the same piece minutes apart.
 const KEPT: Duration = Duration::from_hours(1);
@@ -200,7 +200,7 @@ impl Pool {
         }
     }
 
-    /// Offers a whole upload to conductors again, because it is still asked after, unless others wait. Says whether it does.
+    /// Offers a whole upload to coordinators again, because it is still asked after, unless others wait. Says whether it does.
     pub fn revive(&mut self, manifest: &Manifest, now: Instant) -> bool {
         let is_due = |it: &&Entry| it.whole().is_some() && it.until <= now && now + LIFE + AFTERLIFE <= it.kept;
         let Some(is_long) = self.entry(manifest).filter(is_due).map(|it| it.is_long) else { return false };
@@ -353,7 +353,7 @@ impl Pool {
         self.drivers.values().flatten().filter_map(Entry::whole)
     }
 
-    /// The uploads that conductors may choose from.
+    /// The uploads that coordinators may choose from.
     pub fn on_offer(&self, now: Instant) -> impl Iterator<Item = &Arc<Pooled>> {
         self.drivers.values().flatten().filter(move |entry| now < entry.until).filter_map(Entry::whole)
     }
@@ -458,7 +458,12 @@ mod tests {
         let papers = Papers { manifest: manifest.clone(), tags: Default::default(), dealings: Vec::new() };
         pool.claim(manifest, index, elements, now) == Admission::Come
             && pool.add(
-                Piece { index, papers, dealing, shares: crate::jobs::attic::Attic::of(8).stow(vec![Fp::ZERO].into()) },
+                Piece {
+                    index,
+                    papers,
+                    dealing,
+                    shares: crate::jobs::spill_store::SpillStore::of(8).stow(vec![Fp::ZERO].into()),
+                },
                 now,
             )
     }

@@ -95,7 +95,7 @@ impl Saving {
         uploads
     }
 
-    /// The uploads that a conductor chose, if this member holds them and they make a batch.
+    /// The uploads that a coordinator chose, if this member holds them and they make a batch.
     fn chosen(&self, inputs: &[Input]) -> Option<Vec<Arc<Pooled>>> {
         let mut held: HashMap<_, _> = self.desk.pool.borrow().whole().map(|it| (it.name, it.clone())).collect();
         let uploads: Vec<_> = inputs.iter().map(|input| held.remove(&input.name)).collect::<Option<_>>()?;

@@ -20,7 +20,7 @@ use crate::blocking;
 use crate::seat::{Bid, Seat};
 use crate::tasks::{Pace, Report, Running, Tasks};
 
-/// How long after an upload comes the conductor is told, so that one message tells of many.
+/// How long after an upload comes the coordinator is told, so that one message tells of many.
 const GATHER: Duration = Duration::from_millis(10);
 /// How often a member with work in hand repeats what may have been lost.
 const BEAT: Duration = Duration::from_millis(500);
@@ -60,8 +60,8 @@ struct Round {
     previous: Digest,
     running: Running<Tested>,
     attempts: Arc<()>,
-    /// Whether the worker has been told to conduct, and has had no result since.
-    conducting: bool,
+    /// Whether the worker has been told to coordinate, and has had no result since.
+    coordinating: bool,
     /// When the first result came or, once there is one, the first batch was signed.
     first_result: Option<Instant>,
     /// How many members come before this one when results lead to no batch.
@@ -91,7 +91,7 @@ impl Round {
             previous,
             running,
             attempts,
-            conducting: false,
+            coordinating: false,
             first_result: None,
             turn,
             staged,
@@ -131,7 +131,7 @@ impl Round {
                     }
                     self.renew().await;
                     self.staged.iter().for_each(|staged| staged.announce(&self.desk.seat));
-                    self.conduct();
+                    self.coordinate();
                     silent_beats += 1;
                     if silent_beats * UPLOADS_A_BEAT >= pool.borrow().on_offer(Instant::now()).count() {
                         silent_beats = 0;
@@ -152,29 +152,29 @@ impl Round {
         Arc::strong_count(&self.attempts) > 2 || awaits_signatures || !self.submitting.is_empty()
     }
 
-    /// Conducts if need be, and tells conductors what this member now holds.
+    /// Coordinates if need be, and tells coordinators what this member now holds.
     fn offer(&mut self) {
-        self.conduct();
+        self.coordinate();
         self.running.refresh();
     }
 
-    /// Conducts in its turn if there is anything to save.
+    /// Coordinates in its turn if there is anything to save.
     ///
     /// Each result sends a worker to the back of the line. So when results go on leading to no batch, members stop waiting
-    /// for their turns, one by one, or a lying conductor could keep the task by choosing invalid uploads for ever.
-    fn conduct(&mut self) {
+    /// for their turns, one by one, or a lying coordinator could keep the task by choosing invalid uploads for ever.
+    fn coordinate(&mut self) {
         let in_vain = self.first_result.map_or(Duration::ZERO, |first| first.elapsed());
         let wanted =
             (self.staged.is_empty() || in_vain >= RETRY) && !self.staged.iter().any(|it| it.quorum.is_reached());
-        if wanted && !self.conducting && self.desk.pool.borrow().on_offer(Instant::now()).next().is_some() {
-            self.conducting = true;
-            self.running.conduct_at(if in_vain >= RETRY * (self.turn + 1) { Pace::Behind } else { Pace::InTurn });
+        if wanted && !self.coordinating && self.desk.pool.borrow().on_offer(Instant::now()).next().is_some() {
+            self.coordinating = true;
+            self.running.coordinate_at(if in_vain >= RETRY * (self.turn + 1) { Pace::Behind } else { Pace::InTurn });
         }
     }
 
     async fn hear(&mut self, report: Report<Tested>) {
         let Report::Done { name, output, .. } = report else { return };
-        self.conducting = false;
+        self.coordinating = false;
         self.first_result.get_or_insert_with(Instant::now);
         let members = output.members.iter().copied().collect();
         if let Some(uploads) = stage(&self.desk, self.number, name, output).await {

@@ -12,16 +12,16 @@ use ledgerline_ledger::{Position, Ranges, Snapshot};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::{BatchId, Error};
 
-use super::attic::{Attic, Stowed};
 use super::crews::Crews;
 use super::derived::DerivedBatches;
+use super::disk_mask_pool::Allotment;
 use super::excuses::Excuses;
 use super::packs::Source;
 use super::pieces::Pieces;
-use super::rack::Allotment;
 use super::scattered::Scattered;
 use super::slices::Slices;
 use super::slot::Slot;
+use super::spill_store::{SpillStore, Stowed};
 use super::summary::Term;
 use crate::lock;
 use crate::seat::{LOGBOOKS, Seat, Selection, TRIPS, Tenure};
@@ -181,7 +181,7 @@ pub(super) fn firsts(portions: impl Iterator<Item = Portion>) -> Arc<[usize]> {
 }
 
 /// The task of summing one chunk. Its first input is the sharings of the chunk's batches, named together, and then come any
-/// pieces that it closes. Last is what the round before made of the chunk, and lots of masks, unless somebody lacks them.
+/// pieces that it closes. Last is what the round before made of the chunk, and mask batches of masks, unless somebody lacks them.
 #[derive(Clone)]
 pub(super) struct SumChunk {
     pub seat: Arc<Seat>,
@@ -195,7 +195,7 @@ pub(super) struct SumChunk {
     pub masks: Allotment,
     pub excuses: Arc<Excuses>,
     pub crews: Arc<Crews>,
-    pub attic: Arc<Attic>,
+    pub spill_store: Arc<SpillStore>,
     pub memory: usize,
     /// The same, if it lacks what the round before left.
     pub memory_afresh: usize,
@@ -331,7 +331,7 @@ impl SumChunk {
 
     fn stow(&self, mut summed: Summed) -> Stowed<Summed> {
         summed.sums = self.cut.term.of(summed.sums);
-        self.attic.stow(summed)
+        self.spill_store.stow(summed)
     }
 }
 
@@ -350,7 +350,7 @@ impl Program for SumChunk {
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        // A conductor that lacks what the round before made, and was not excused from it, must not leave itself out.
+        // A coordinator that lacks what the round before made, and was not excused from it, must not leave itself out.
         let may_spare = (!self.before.is_empty() || self.before.is_excused()) && !self.is_doubted.load(Relaxed);
         let enough = if may_spare { self.excuses.enough(offers.len(), quorum) } else { offers.len() };
         let inputs = self.choose_resuming_with(enough, offers, quorum)?;
@@ -363,7 +363,7 @@ impl Program for SumChunk {
         Some(&self.crews.fallback).filter(|_| is_plain && self.cut.unpacking.is_none() && self.round.suits_crew_only())
     }
 
-    /// The crew of the round before goes on from what it has kept, if the conductor was one of it.
+    /// The crew of the round before goes on from what it has kept, if the coordinator was one of it.
     fn choose_for_crew(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
         let enough = if self.kept().next().is_some() { quorum } else { offers.len() };
         let inputs = self.choose_resuming_with(enough, offers, quorum)?;

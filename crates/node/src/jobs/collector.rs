@@ -13,9 +13,9 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::REPEAT;
-use super::attic::Stowed;
 use super::cover::ReceiveTotal;
 use super::slot::Slot;
+use super::spill_store::Stowed;
 use super::tree::Tree;
 use super::work::{Duty, Leg, Work};
 use crate::tasks::Pace;
@@ -54,12 +54,12 @@ impl Collector {
         let task =
             self.work.task(&self.leg, Duty::Transfer(partition, self.tree.digest()), &self.committee, Some(&senders));
         let (len, children) = (self.leg.round.sums(), self.tree.children(partition).len());
-        let program = ReceiveTotal { len, children, attic: self.work.attic.clone() };
+        let program = ReceiveTotal { len, children, spill_store: self.work.spill_store.clone() };
         let running = self.work.tasks.stand_by(task, self.place, program);
         let mut is_needed = self.is_needed.clone();
         let is_put_off = !*is_needed.borrow();
         if total.is_empty() && !is_put_off {
-            running.conduct_at(self.pace);
+            running.coordinate_at(self.pace);
         }
         let ask = async {
             if is_put_off && is_needed.wait_for(|&it| it).await.is_ok() && total.is_empty() {

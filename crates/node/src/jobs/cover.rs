@@ -1,6 +1,6 @@
 //! The inputs of a transfer: sharings that together count each of a partition's first chunks exactly once.
 //!
-//! Some may be a [`Baton`], which stands for many chunks. The conductor picks among what the senders hold, and each sender
+//! Some may be a [`PartialSum`], which stands for many chunks. The coordinator picks among what the senders hold, and each sender
 //! checks the pick against its own cut, so the receivers need to know nothing of the partition.
 
 use std::cmp::Reverse;
@@ -11,18 +11,18 @@ use ledgerline_committee::{Context, Halt, Input, Program, one_of_each, transfer,
 use ledgerline_engine::Summed;
 use ledgerline_sharing::{Digest, Shares};
 
-use super::attic::{Attic, Stowed};
 use super::slot::Slot;
+use super::spill_store::{SpillStore, Stowed};
 
 /// What an input stands for. A plan lists them in this order.
 #[derive(Clone, Copy)]
 enum Term {
     /// No sharing, but a cut into so many chunks. Its name commits to their runs.
     Cut(usize),
-    /// No sharing, but how many subtotals a baton has room for.
+    /// No sharing, but how many subtotals a partial sum has room for.
     Room(usize),
     /// The sum of so many first chunks.
-    Baton(usize),
+    PartialSum(usize),
     Chunk(usize),
     /// The total of one of the partitions that send to this one.
     Child(usize),
@@ -32,7 +32,7 @@ impl Term {
     fn slot(self) -> usize {
         match self {
             Self::Cut(chunks) => 5 * chunks,
-            Self::Baton(reach) => 5 * reach + 1,
+            Self::PartialSum(reach) => 5 * reach + 1,
             Self::Chunk(index) => 5 * index + 2,
             Self::Child(index) => 5 * index + 3,
             Self::Room(subtotals) => 5 * subtotals + 4,
@@ -40,7 +40,7 @@ impl Term {
     }
 
     fn of(slot: usize) -> Self {
-        [Self::Cut, Self::Baton, Self::Chunk, Self::Child, Self::Room][slot % 5](slot / 5)
+        [Self::Cut, Self::PartialSum, Self::Chunk, Self::Child, Self::Room][slot % 5](slot / 5)
     }
 
     fn room(self) -> Option<usize> {
@@ -48,18 +48,18 @@ impl Term {
     }
 
     fn start(self) -> Option<usize> {
-        if let Self::Baton(reach) = self { Some(reach) } else { None }
+        if let Self::PartialSum(reach) = self { Some(reach) } else { None }
     }
 }
 
-/// The first `reach` of `chunks` chunks, of which the first `start` come as a baton, and some children's totals.
+/// The first `reach` of `chunks` chunks, of which the first `start` come as a partial sum, and some children's totals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Cover {
     chunks: usize,
     start: usize,
     reach: usize,
     children: usize,
-    /// For subtotals, if it makes a baton.
+    /// For subtotals, if it makes a partial sum.
     room: Option<usize>,
 }
 
@@ -69,14 +69,14 @@ pub(super) enum Wanted {
     /// All the chunks, and the totals of so many children.
     Total(usize),
     /// As many chunks as there are.
-    Baton,
+    PartialSum,
 }
 
 impl Cover {
     fn slots(self) -> impl Iterator<Item = usize> {
-        let baton = (self.start > 0).then_some(Term::Baton(self.start));
+        let partial_sum = (self.start > 0).then_some(Term::PartialSum(self.start));
         let shape = [Term::Cut(self.chunks)].into_iter().chain(self.room.map(Term::Room));
-        let terms = shape.chain(baton).chain((self.start..self.reach).map(Term::Chunk));
+        let terms = shape.chain(partial_sum).chain((self.start..self.reach).map(Term::Chunk));
         terms.chain((0..self.children).map(Term::Child)).map(Term::slot)
     }
 
@@ -93,11 +93,13 @@ impl Cover {
     fn new(chunks: usize, room: Option<usize>, start: usize, reach: usize, wanted: Wanted) -> Option<Self> {
         match wanted {
             Wanted::Total(children) => (reach == chunks).then_some(Self { chunks, start, reach, children, room: None }),
-            Wanted::Baton => (reach <= chunks).then_some(Self { chunks, start, reach, children: 0, room: Some(room?) }),
+            Wanted::PartialSum => {
+                (reach <= chunks).then_some(Self { chunks, start, reach, children: 0, room: Some(room?) })
+            }
         }
     }
 
-    /// The widest cover that `quorum` offers hold. Chunks go before a baton, so that one which too few honest members hold
+    /// The widest cover that `quorum` offers hold. Chunks go before a partial sum, so that one which too few honest members hold
     /// is passed over once its chunks have been summed again.
     fn choose(offers: &[&[Input]], quorum: usize, wanted: Wanted) -> Option<Vec<Input>> {
         let mut holders = BTreeMap::<usize, usize>::new();
@@ -111,7 +113,7 @@ impl Cover {
             |start| (start..chunks).find(|&at| !holders.contains_key(&Term::Chunk(at).slot())).unwrap_or(chunks);
         let mut covers =
             Vec::from_iter(starts.chain([0]).filter_map(|start| Self::new(chunks, room, start, reach(start), wanted)));
-        if let Wanted::Baton = wanted {
+        if let Wanted::PartialSum = wanted {
             covers.iter_mut().for_each(|cover| cover.reach = cover.common_reach(offers, quorum));
         }
         covers.sort_by_key(|cover| (Reverse(cover.reach), cover.start));
@@ -145,7 +147,7 @@ pub(super) fn one_of_these(
 }
 
 /// One round's sums over the first chunks of a partition.
-pub(super) struct Baton {
+pub(super) struct PartialSum {
     /// The name of the cut that those were chunks of. Under any other it is of no use.
     cut: Digest,
     pub reach: usize,
@@ -160,7 +162,7 @@ pub(super) struct Baton {
 pub(super) struct Sums {
     pub cut: Digest,
     pub chunks: Arc<[Arc<Slot<Stowed<Summed>>>]>,
-    pub batons: Arc<Slot<Baton>>,
+    pub partial_sums: Arc<Slot<PartialSum>>,
     /// For each chunk, the first of its long driver's pieces, or else itself.
     pub firsts: Arc<[usize]>,
     /// The most subtotals that any of the pieces leaves.
@@ -168,9 +170,9 @@ pub(super) struct Sums {
 }
 
 impl Sums {
-    /// How many chunks its best baton stands for.
+    /// How many chunks its best partial sum stands for.
     pub fn carried(&self) -> usize {
-        self.usable_batons().map(|(_, baton)| baton.reach).max().unwrap_or(0)
+        self.usable_partial_sums().map(|(_, partial_sum)| partial_sum.reach).max().unwrap_or(0)
     }
 
     /// The chunks that it lacks.
@@ -191,27 +193,29 @@ impl Sums {
         }
     }
 
-    /// Waits for a baton that stands for a chunk.
+    /// Waits for a partial sum that stands for a chunk.
     pub async fn carries(&self, index: usize) {
-        self.batons.find(|baton| baton.cut == self.cut && baton.reach > index).await;
+        self.partial_sums.find(|partial_sum| partial_sum.cut == self.cut && partial_sum.reach > index).await;
     }
 
-    /// The first piece whose subtotals a baton of this reach has.
+    /// The first piece whose subtotals a partial sum of this reach has.
     fn first_open(&self, reach: usize) -> usize {
         self.firsts.get(reach).copied().unwrap_or(reach)
     }
 
-    /// The batons that have the subtotals of the pieces from `first` on, the furthest first.
-    pub fn batons_among(&self, first: usize) -> Vec<(Digest, Arc<Baton>)> {
-        let is_among = |baton: &Baton| baton.reach > first && self.first_open(baton.reach) == first;
-        let mut batons = Vec::from_iter(self.usable_batons().filter(|(_, baton)| is_among(baton)));
-        batons.sort_by_key(|(_, baton)| baton.reach);
-        batons.reverse();
-        batons
+    /// The partial sums that have the subtotals of the pieces from `first` on, the furthest first.
+    pub fn partial_sums_among(&self, first: usize) -> Vec<(Digest, Arc<PartialSum>)> {
+        let is_among =
+            |partial_sum: &PartialSum| partial_sum.reach > first && self.first_open(partial_sum.reach) == first;
+        let mut partial_sums =
+            Vec::from_iter(self.usable_partial_sums().filter(|(_, partial_sum)| is_among(partial_sum)));
+        partial_sums.sort_by_key(|(_, partial_sum)| partial_sum.reach);
+        partial_sums.reverse();
+        partial_sums
     }
 
-    fn usable_batons(&self) -> impl Iterator<Item = (Digest, Arc<Baton>)> {
-        self.batons.results().into_iter().filter(|(_, baton)| baton.cut == self.cut)
+    fn usable_partial_sums(&self) -> impl Iterator<Item = (Digest, Arc<PartialSum>)> {
+        self.partial_sums.results().into_iter().filter(|(_, partial_sum)| partial_sum.cut == self.cut)
     }
 }
 
@@ -220,7 +224,7 @@ impl Sums {
 pub(super) struct SendSums {
     pub len: usize,
     pub sums: Sums,
-    /// The totals to add, or `None` for a baton.
+    /// The totals to add, or `None` for a partial sum.
     pub children: Option<Vec<Arc<Slot<Stowed<Shares>>>>>,
     /// Asked at each attempt, since a task stays open for as long as the member hears nothing from the log.
     pub trusts_receivers: Arc<dyn Fn() -> bool + Send + Sync>,
@@ -229,7 +233,7 @@ pub(super) struct SendSums {
 impl SendSums {
     /// What this member deals under a plan with these inputs, if anything.
     fn total(&self, inputs: &[Input]) -> Option<Shares> {
-        let wanted = self.children.as_ref().map_or(Wanted::Baton, |children| Wanted::Total(children.len()));
+        let wanted = self.children.as_ref().map_or(Wanted::PartialSum, |children| Wanted::Total(children.len()));
         let cover = Cover::read(inputs, wanted).filter(|_| (self.trusts_receivers)())?;
         let Sums { cut, chunks, room, .. } = &self.sums;
         let (first, room) = (self.sums.first_open(cover.reach), if cover.room.is_some() { *room } else { 0 });
@@ -238,12 +242,14 @@ impl SendSums {
             match Term::of(input.slot) {
                 Term::Cut(count) => ((count, input.name) == (chunks.len(), *cut)).then_some(())?,
                 Term::Room(asked) => (asked == room).then_some(())?,
-                Term::Baton(reach) => {
-                    let is_named = |(name, baton): &(Digest, Arc<Baton>)| (*name, baton.reach) == (input.name, reach);
-                    let (_, baton) = self.sums.usable_batons().find(is_named)?;
-                    sums = sums + &*baton.sums.fetch()?;
+                Term::PartialSum(reach) => {
+                    let is_named = |(name, partial_sum): &(Digest, Arc<PartialSum>)| {
+                        (*name, partial_sum.reach) == (input.name, reach)
+                    };
+                    let (_, partial_sum) = self.sums.usable_partial_sums().find(is_named)?;
+                    sums = sums + &*partial_sum.sums.fetch()?;
                     if reach > first {
-                        subtotals = subtotals + &Shares::clone(&*baton.subtotals.fetch()?).resized(room);
+                        subtotals = subtotals + &Shares::clone(&*partial_sum.subtotals.fetch()?).resized(room);
                     }
                 }
                 Term::Chunk(index) => {
@@ -271,7 +277,9 @@ impl Program for SendSums {
         let Sums { cut, chunks, room, .. } = &self.sums;
         let shape = [Term::Cut(chunks.len()), Term::Room(*room)];
         let mut held = Vec::from(shape.map(|term| Input { slot: term.slot(), name: *cut }));
-        held.extend(self.sums.usable_batons().map(|(name, it)| Input { slot: Term::Baton(it.reach).slot(), name }));
+        held.extend(
+            self.sums.usable_partial_sums().map(|(name, it)| Input { slot: Term::PartialSum(it.reach).slot(), name }),
+        );
         held.extend(chunks.iter().enumerate().flat_map(|(at, chunk)| chunk.offers(Term::Chunk(at).slot())));
         held.extend(self.children.iter().flatten().enumerate().flat_map(|(at, it)| it.offers(Term::Child(at).slot())));
         held
@@ -287,7 +295,7 @@ impl Program for SendSums {
 pub(super) struct ReceiveTotal {
     pub len: usize,
     pub children: usize,
-    pub attic: Arc<Attic>,
+    pub spill_store: Arc<SpillStore>,
 }
 
 impl Program for ReceiveTotal {
@@ -302,35 +310,35 @@ impl Program for ReceiveTotal {
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
-        Ok(self.attic.stow(transfer(cx, self.len, None).await?))
+        Ok(self.spill_store.stow(transfer(cx, self.len, None).await?))
     }
 }
 
-/// The same for a baton.
-pub(super) struct ReceiveBaton {
+/// The same for a partial sum.
+pub(super) struct ReceivePartialSum {
     pub len: usize,
     /// The most subtotals that a driver could have.
     pub most_room: usize,
-    pub attic: Arc<Attic>,
+    pub spill_store: Arc<SpillStore>,
 }
 
-impl Program for ReceiveBaton {
-    type Output = Baton;
+impl Program for ReceivePartialSum {
+    type Output = PartialSum;
 
     fn memory(&self) -> usize {
         transfer_memory(self.len + self.most_room)
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        Cover::choose(offers, quorum, Wanted::Baton)
+        Cover::choose(offers, quorum, Wanted::PartialSum)
     }
 
-    async fn run(&self, cx: &mut Context) -> Result<Baton, Halt> {
-        let Cover { chunks, reach, room, .. } = Cover::read(cx.inputs(), Wanted::Baton).ok_or(Halt::Abstained)?;
+    async fn run(&self, cx: &mut Context) -> Result<PartialSum, Halt> {
+        let Cover { chunks, reach, room, .. } = Cover::read(cx.inputs(), Wanted::PartialSum).ok_or(Halt::Abstained)?;
         let (cut, room) = (cx.inputs()[0].name, room.filter(|&room| room <= self.most_room).ok_or(Halt::Abstained)?);
         let all = transfer(cx, self.len + room, None).await?;
-        let [sums, subtotals] = [&all[..self.len], &all[self.len..]].map(|part| self.attic.stow(part.into()));
-        Ok(Baton { cut, reach, is_whole: reach == chunks, sums, subtotals })
+        let [sums, subtotals] = [&all[..self.len], &all[self.len..]].map(|part| self.spill_store.stow(part.into()));
+        Ok(PartialSum { cut, reach, is_whole: reach == chunks, sums, subtotals })
     }
 }
 
@@ -341,7 +349,7 @@ mod tests {
 
     use super::super::chunks::firsts;
     use super::super::pieces::Pieces;
-    use super::Term::{Baton, Child, Chunk, Cut, Room};
+    use super::Term::{Child, Chunk, Cut, PartialSum, Room};
     use super::*;
 
     fn inputs(terms: &[Term]) -> Vec<Input> {
@@ -352,33 +360,33 @@ mod tests {
     fn a_plan_that_drops_a_term_or_counts_one_twice_is_no_cover() {
         let is_total = |terms: &[Term]| Cover::read(&inputs(terms), Wanted::Total(1)).is_some();
         assert!(is_total(&[Cut(3), Chunk(0), Chunk(1), Chunk(2), Child(0)]));
-        assert!(is_total(&[Cut(3), Baton(2), Chunk(2), Child(0)]));
+        assert!(is_total(&[Cut(3), PartialSum(2), Chunk(2), Child(0)]));
         let wrong: [&[Term]; 8] = [
             &[Cut(3), Chunk(0), Chunk(1), Child(0)],
             &[Cut(3), Chunk(0), Chunk(1), Chunk(1), Child(0)],
-            &[Cut(3), Baton(2), Chunk(1), Child(0)],
-            &[Cut(3), Baton(2), Chunk(1), Chunk(2), Child(0)],
-            &[Cut(3), Baton(3), Baton(3), Child(0)],
-            &[Cut(3), Baton(3)],
-            &[Cut(3), Baton(3), Child(0), Child(0)],
-            &[Baton(3), Child(0)],
+            &[Cut(3), PartialSum(2), Chunk(1), Child(0)],
+            &[Cut(3), PartialSum(2), Chunk(1), Chunk(2), Child(0)],
+            &[Cut(3), PartialSum(3), PartialSum(3), Child(0)],
+            &[Cut(3), PartialSum(3)],
+            &[Cut(3), PartialSum(3), Child(0), Child(0)],
+            &[PartialSum(3), Child(0)],
         ];
         assert!(!wrong.into_iter().any(is_total));
     }
 
     #[test]
-    fn batons_add_up_chunks_that_have_each_left_another_member_out() {
-        let offer = |member: usize, batons: &[Term]| {
+    fn partial_sums_add_up_chunks_that_have_each_left_another_member_out() {
+        let offer = |member: usize, partial_sums: &[Term]| {
             let chunks = (0..9).filter(|chunk| chunk / 2 % 4 != member).map(Chunk);
-            inputs(&Vec::from_iter([Cut(9), Room(0)].into_iter().chain(chunks).chain(batons.iter().copied())))
+            inputs(&Vec::from_iter([Cut(9), Room(0)].into_iter().chain(chunks).chain(partial_sums.iter().copied())))
         };
-        let choose = |batons: &[Term], wanted| {
-            let offers = [0, 1, 2, 3].map(|member| offer(member, batons));
+        let choose = |partial_sums: &[Term], wanted| {
+            let offers = [0, 1, 2, 3].map(|member| offer(member, partial_sums));
             Cover::read(&Cover::choose(&offers.each_ref().map(Vec::as_slice), 3, wanted)?, wanted)
         };
-        let reach = |batons: &[Term]| choose(batons, Wanted::Baton).map(|cover| cover.reach);
-        assert_eq!([reach(&[]), reach(&[Baton(2)]), reach(&[Baton(2), Baton(6)])], [2, 4, 8].map(Some));
-        assert_eq!([6, 8].map(|reach| choose(&[Baton(reach)], Wanted::Total(0)).is_some()), [false, true]);
+        let reach = |partial_sums: &[Term]| choose(partial_sums, Wanted::PartialSum).map(|cover| cover.reach);
+        assert_eq!([reach(&[]), reach(&[PartialSum(2)]), reach(&[PartialSum(2), PartialSum(6)])], [2, 4, 8].map(Some));
+        assert_eq!([6, 8].map(|reach| choose(&[PartialSum(reach)], Wanted::Total(0)).is_some()), [false, true]);
     }
 
     /// Two long drivers, of whom the first is closed in two parts and has fewer subtotals, and then whole drivers.
@@ -396,27 +404,33 @@ mod tests {
         Shares::constant(digits, if pieces.start < 6 { 2 } else { 3 })
     }
 
-    /// A member that has summed some chunks, and has been handed a baton by each of some others.
+    /// A member that has summed some chunks, and has been handed a partial sum by each of some others.
     fn member(own: std::ops::Range<usize>, givers: &[&Sums]) -> Sums {
         let (chunks, firsts) = (PORTIONS.map(|_| Slot::new()).into(), firsts(PORTIONS.into_iter()));
-        let sums = Sums { cut: Digest::default(), chunks, batons: Slot::new(), firsts, room: 3 };
-        let attic = Attic::of(0);
+        let sums = Sums { cut: Digest::default(), chunks, partial_sums: Slot::new(), firsts, room: 3 };
+        let spill_store = SpillStore::of(0);
         for at in own {
             let left = matches!(PORTIONS[at], Portion::Piece { .. }).then(|| left_by(at..at + 1));
-            sums.chunks[at].keep(Digest::of("chunk", &at), 0, attic.stow(Summed::piece(1, left.unwrap_or_default())));
+            sums.chunks[at].keep(
+                Digest::of("chunk", &at),
+                0,
+                spill_store.stow(Summed::piece(1, left.unwrap_or_default())),
+            );
         }
         for (place, &giver) in givers.iter().enumerate() {
             let sender = SendSums { len: 1, sums: giver.clone(), children: None, trusts_receivers: Arc::new(|| true) };
-            let inputs = Cover::choose(&[&sender.holdings()], 1, Wanted::Baton).unwrap();
-            let (reach, all) = (Cover::read(&inputs, Wanted::Baton).unwrap().reach, sender.total(&inputs).unwrap());
-            let (cut, subtotals) = (giver.cut, attic.stow(all[1..].into()));
-            let baton = super::Baton { cut, reach, is_whole: false, sums: attic.stow(all[..1].into()), subtotals };
-            sums.batons.keep(Digest::of("baton", &place), place, baton);
+            let inputs = Cover::choose(&[&sender.holdings()], 1, Wanted::PartialSum).unwrap();
+            let (reach, all) =
+                (Cover::read(&inputs, Wanted::PartialSum).unwrap().reach, sender.total(&inputs).unwrap());
+            let (cut, subtotals) = (giver.cut, spill_store.stow(all[1..].into()));
+            let partial_sum =
+                super::PartialSum { cut, reach, is_whole: false, sums: spill_store.stow(all[..1].into()), subtotals };
+            sums.partial_sums.keep(Digest::of("partial sum", &place), place, partial_sum);
         }
         sums
     }
 
-    /// Closes each driver that a member has yet to, in every way that a conductor could choose.
+    /// Closes each driver that a member has yet to, in every way that a coordinator could choose.
     fn close(sums: &Sums) {
         for at in [4, 5, 8].into_iter().filter(|&at| at >= sums.carried()) {
             let pieces = Pieces { sums: sums.clone(), range: PORTIONS[at].pieces(at) };
@@ -441,15 +455,15 @@ mod tests {
             let founder = member(0..first, &[]);
             let heir = member(first..second, &[&founder]);
             close(&member(second..end, &[&heir]));
-            // It may also have an earlier baton, and have summed some pieces before the last one came.
+            // It may also have an earlier partial sum, and have summed some pieces before the last one came.
             (0..=second).for_each(|from| close(&member(from..end, &[&founder, &heir])));
         }
     }
 
     #[test]
-    fn a_baton_stands_for_no_piece_beyond_its_reach_nor_for_another_drivers() {
+    fn a_partial_sum_stands_for_no_piece_beyond_its_reach_nor_for_another_drivers() {
         let sums = member(0..10, &[&member(0..2, &[])]);
-        let name = sums.batons.results()[0].0;
+        let name = sums.partial_sums.results()[0].0;
         for range in [0..4, 6..8] {
             let plan = Vec::from_iter((1..=range.len()).map(|slot| Input { slot, name }));
             assert!(Pieces { sums: sums.clone(), range }.chosen(&plan, 2).is_none());
@@ -459,23 +473,31 @@ mod tests {
     #[test]
     fn a_member_deals_nothing_to_receivers_that_it_no_longer_trusts() {
         for trusted in [true, false] {
-            let sums =
-                Sums { cut: Digest::default(), chunks: [].into(), batons: Slot::new(), firsts: [].into(), room: 0 };
+            let sums = Sums {
+                cut: Digest::default(),
+                chunks: [].into(),
+                partial_sums: Slot::new(),
+                firsts: [].into(),
+                room: 0,
+            };
             let sender = SendSums { len: 1, sums, children: None, trusts_receivers: Arc::new(move || trusted) };
             assert_eq!(sender.total(&inputs(&[Cut(0), Room(0)])).is_some(), trusted);
         }
     }
 
     #[test]
-    fn a_conductor_takes_the_widest_cover_that_a_quorum_holds_and_chunks_before_a_baton() {
-        let ahead = inputs(&[Cut(4), Room(1), Baton(2), Chunk(2), Chunk(3)]);
-        let behind = inputs(&[Cut(4), Room(1), Baton(2), Chunk(2)]);
+    fn a_coordinator_takes_the_widest_cover_that_a_quorum_holds_and_chunks_before_a_partial_sum() {
+        let ahead = inputs(&[Cut(4), Room(1), PartialSum(2), Chunk(2), Chunk(3)]);
+        let behind = inputs(&[Cut(4), Room(1), PartialSum(2), Chunk(2)]);
         let offers = [&ahead[..], &behind, &ahead, &[]];
-        assert_eq!(Cover::choose(&offers, 3, Wanted::Baton), Some(behind.clone()));
+        assert_eq!(Cover::choose(&offers, 3, Wanted::PartialSum), Some(behind.clone()));
         assert_eq!(Cover::choose(&offers, 3, Wanted::Total(0)), None);
-        assert_eq!(Cover::choose(&offers, 2, Wanted::Total(0)), Some(inputs(&[Cut(4), Baton(2), Chunk(2), Chunk(3)])));
+        assert_eq!(
+            Cover::choose(&offers, 2, Wanted::Total(0)),
+            Some(inputs(&[Cut(4), PartialSum(2), Chunk(2), Chunk(3)]))
+        );
 
-        let both = inputs(&[Cut(2), Baton(2), Chunk(0), Chunk(1)]);
+        let both = inputs(&[Cut(2), PartialSum(2), Chunk(0), Chunk(1)]);
         assert_eq!(Cover::choose(&[&both[..]; 3], 3, Wanted::Total(0)), Some(inputs(&[Cut(2), Chunk(0), Chunk(1)])));
     }
 

@@ -1,6 +1,6 @@
 //! A job's use of derived batches.
 //!
-//! They are one more input of a chunk, which it can do without. Each attempt's conductor chooses, and the sums are the same
+//! They are one more input of a chunk, which it can do without. Each attempt's coordinator chooses, and the sums are the same
 //! either way. So a job never waits for a derived batch, and none that is made or lost meanwhile can change what it counts.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -82,7 +82,7 @@ impl DerivedBatches {
         (!self.groups.is_empty()).then(|| Input { slot: SLOT, name: Digest::of("derived sharings", &self.groups) })
     }
 
-    /// Takes the conductor's choice out of its inputs. `None` if that is not what this member holds.
+    /// Takes the coordinator's choice out of its inputs. `None` if that is not what this member holds.
     pub fn chosen(self, inputs: &mut Vec<Input>) -> Option<Self> {
         match Vec::from_iter(inputs.extract_if(.., |input| input.slot == SLOT))[..] {
             [] => Some(Self::default()),

@@ -20,7 +20,6 @@ use ledgerline_sharing::Shares;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::attic::Stowed;
 use super::ballot::Ballot;
 use super::collector::Collector;
 use super::masks::Supply;
@@ -29,6 +28,7 @@ use super::ranks::Ranks;
 use super::replay::Replay;
 use super::shelf::{HELD_FOR_A_MASK, Shelf};
 use super::slot::Slot;
+use super::spill_store::Stowed;
 use super::stock::Stock;
 use super::tree::Tree;
 use super::work::{Duty, Leg, Work, supervise};
@@ -298,7 +298,7 @@ impl Home {
 }
 
 /// The home's own task. Its inputs are exactly one total for each branch of the tree, and then the last round's conclusion, if that kept anything.
-/// One more may follow: a lot of masks.
+/// One more may follow: a mask batch of masks.
 #[derive(Clone)]
 struct Conclude {
     leg: Arc<Leg>,
@@ -341,7 +341,7 @@ impl Program for Conclude {
     async fn run(&self, cx: &mut Context) -> Result<Conclusion, Halt> {
         let (inputs, stock) = match cx.inputs().split_at_checked(self.inputs()) {
             Some((inputs, [])) => (inputs, None),
-            Some((inputs, [lot])) => (inputs, Some(self.shelf.take(&lot.name).ok_or(Halt::Abstained)?)),
+            Some((inputs, [mask_batch])) => (inputs, Some(self.shelf.take(&mask_batch.name).ok_or(Halt::Abstained)?)),
             _ => return Err(Halt::Abstained),
         };
         let (round, slot, nothing) = (&self.leg.round, self.totals.len(), Shares::default());

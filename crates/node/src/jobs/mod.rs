@@ -5,26 +5,25 @@
 //!
 //! Nothing here outlives the process but [what a node has begun](wariness) or [been short of memory in](pressure), and nothing is agreed beyond what the log says. Every task of a job stays open until
 //! the job ends, and each member keeps at a task until it has a result of its own. What was opened goes in the log, and
-//! what was summed is passed to each new committee as a [baton](baton), and so are the home's [ranks](ranks). Where that is lost too, it is worked out again.
+//! what was summed is passed to each new committee as a [partial sum](partial sum), and so are the home's [ranks](ranks). Where that is lost too, it is worked out again.
 
-pub(crate) mod attic;
 mod ballot;
-mod baton;
 mod chunks;
 mod collector;
 mod cover;
 mod crews;
 mod derived;
+mod disk_mask_pool;
 mod excuses;
 mod home;
 mod masks;
 mod memo;
 mod packs;
+mod partial_sum;
 mod partition;
 mod pieces;
 mod post;
 mod pressure;
-mod rack;
 mod ranks;
 mod readiness;
 mod replay;
@@ -33,6 +32,7 @@ mod shelf;
 mod slices;
 mod slot;
 mod spill;
+pub(crate) mod spill_store;
 mod stock;
 mod summary;
 mod summing;
@@ -55,12 +55,12 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::attic::Attic;
 use self::ballot::Ballot;
 pub(crate) use self::chunks::{Cut, cut, name as name_of_cuts};
 pub(crate) use self::packs::{Source, cut_with_packs};
 use self::post::Post;
 use self::pressure::Suspects;
+use self::spill_store::SpillStore;
 use self::stock::Stocks;
 pub(crate) use self::summary::Term;
 use self::tree::has_rows;
@@ -84,7 +84,7 @@ pub(crate) struct Jobs {
     stocks: Arc<Stocks>,
     /// How many bytes the node may have.
     memory: u64,
-    attic: Arc<Attic>,
+    spill_store: Arc<SpillStore>,
     /// Told when the node has a part in some job, and when it gives one up.
     begun: Notify,
     given_up: Arc<Notify>,
@@ -118,8 +118,8 @@ impl Jobs {
     pub fn new(node: Arc<Node>, tasks: Arc<Tasks>, seating: Arc<Seating>) -> Arc<Self> {
         let (stocks, begun, given_up, works, roles) = Default::default();
         let memory = node.config.limits.memory_bytes().min(memory::allowed().unwrap_or(u64::MAX));
-        let attic = Attic::at(&node, Use::Results);
-        Arc::new(Self { node, tasks, seating, stocks, memory, attic, begun, given_up, works, roles })
+        let spill_store = SpillStore::at(&node, Use::Results);
+        Arc::new(Self { node, tasks, seating, stocks, memory, spill_store, begun, given_up, works, roles })
     }
 
     /// Takes up and lays down roles as the log begins and finishes jobs.

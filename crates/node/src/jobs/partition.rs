@@ -14,7 +14,7 @@ use super::post::Post;
 use super::summing::Summing;
 use super::tree::Tree;
 use super::work::{Work, supervise};
-use super::{baton, derived};
+use super::{derived, partial_sum};
 use crate::blocking;
 use crate::seat::Seating;
 use crate::tasks::Pace;
@@ -34,7 +34,7 @@ impl Post {
         let view = |current: &Snapshot| {
             self.sits(current).then(|| (self.work.tree(current), self.summary(current).filter(|_| looks_up)))
         };
-        tokio::join!(self.work.whenever(view, sit), baton::relay(&self));
+        tokio::join!(self.work.whenever(view, sit), partial_sum::relay(&self));
     }
 
     /// Sums the log's last round, and any other that it is ordered to.

@@ -12,19 +12,19 @@ use ledgerline_sharing::Digest;
 use tokio::sync::watch;
 
 use super::REPEAT;
-use super::attic::Stowed;
 use super::chunks::{self, Cut};
-use super::cover::{Baton, Sums};
+use super::cover::{PartialSum, Sums};
 use super::crews::Crews;
 use super::excuses::Excuses;
 use super::packs::cut_with_packs;
 use super::slot::Slot;
+use super::spill_store::Stowed;
 use super::summary::cut_around;
 use super::work::{Leg, Work};
 use crate::seat::{Seat, Seating};
 use crate::{blocking, lock};
 
-/// How long each member leaves it to the one before it to conduct, where turns are not left to the workers.
+/// How long each member leaves it to the one before it to coordinate, where turns are not left to the workers.
 const TURN: Duration = Duration::from_millis(250);
 
 /// A member's post in one job, on one of a partition's committees, from its draw to its release.
@@ -42,7 +42,7 @@ pub(super) struct Post {
     /// Each cut of the whole version that a round has needed.
     rows: tokio::sync::Mutex<Vec<(ChunkLimit, Arc<Rows>)>>,
     /// By round.
-    batons: Mutex<BTreeMap<u32, Arc<Slot<Baton>>>>,
+    partial_sums: Mutex<BTreeMap<u32, Arc<Slot<PartialSum>>>>,
     /// By the round that follows, which takes what they kept, and by cut.
     results: Mutex<BTreeMap<(u32, Digest), Results>>,
 }
@@ -63,7 +63,7 @@ impl Post {
     pub fn new(work: Arc<Work>, partition: &Partition, custody: &Custody) -> Arc<Self> {
         let (committee, tenure) = (custody.committee.clone(), custody.tenure);
         let place = committee.seat_of(&work.node.id()).expect("the log gave the node this seat");
-        let ((uncut, rows, batons, results), is_heir) = (Default::default(), tenure != partition.tenure);
+        let ((uncut, rows, partial_sums, results), is_heir) = (Default::default(), tenure != partition.tenure);
         Arc::new(Self {
             work,
             partition: partition.id,
@@ -75,7 +75,7 @@ impl Post {
             is_heir,
             uncut,
             rows,
-            batons,
+            partial_sums,
             results,
         })
     }
@@ -114,8 +114,8 @@ impl Post {
         rows
     }
 
-    pub fn batons(&self, round: u32) -> Arc<Slot<Baton>> {
-        lock(&self.batons).entry(round).or_insert_with(Slot::new).clone()
+    pub fn partial_sums(&self, round: u32) -> Arc<Slot<PartialSum>> {
+        lock(&self.partial_sums).entry(round).or_insert_with(Slot::new).clone()
     }
 
     /// What the round before this one has made of each chunk. That is nothing, if it was cut otherwise.
@@ -128,15 +128,21 @@ impl Post {
 
     /// Lets go of what the rounds before one have made.
     pub fn forget_before(&self, round: u32) {
-        lock(&self.batons).retain(|&own, _| own >= round);
+        lock(&self.partial_sums).retain(|&own, _| own >= round);
         lock(&self.results).retain(|&(following, _), _| following >= round);
     }
 
     pub fn sums(&self, rows: &Rows, leg: &Leg) -> Sums {
-        let (chunks, batons) = (self.results_before(rows, leg.number + 1), self.batons(leg.number));
+        let (chunks, partial_sums) = (self.results_before(rows, leg.number + 1), self.partial_sums(leg.number));
         let closings = rows.cuts.iter().filter(|cut| matches!(cut.portion, Portion::Closing { .. }));
         let room = closings.map(|cut| leg.round.subtotals(cut.runs.len())).max().unwrap_or(0);
-        Sums { cut: rows.name, chunks, batons, firsts: chunks::firsts(rows.cuts.iter().map(|cut| cut.portion)), room }
+        Sums {
+            cut: rows.name,
+            chunks,
+            partial_sums,
+            firsts: chunks::firsts(rows.cuts.iter().map(|cut| cut.portion)),
+            room,
+        }
     }
 
     pub async fn find_rows(&self, seating: &Seating) {

@@ -73,7 +73,7 @@ pub(super) async fn watch(jobs: Arc<Jobs>, intake: Arc<Intake>, mut suspects: Su
         let is_suspect = |given_up| is_short || given_up == Some(Hindrance::Memory);
         suspects.note(works().iter().filter(|it| is_suspect(it.hindrance())).map(|it| it.id).collect()).await;
         let pooled = uploads.explain(intake.pooled_bytes(), Instant::now());
-        let is_for_jobs = || jobs.attic.overflows() || (is_short && memory::is_short(jobs.memory, pooled));
+        let is_for_jobs = || jobs.spill_store.overflows() || (is_short && memory::is_short(jobs.memory, pooled));
         let heaviest = works().into_iter().filter(|it| it.hindrance().is_none()).max_by_key(|it| it.request.weight);
         if let Some(work) = heaviest.filter(|_| Instant::now() >= next && is_for_jobs()) {
             blocking(memory::give_back).await;

@@ -1,6 +1,6 @@
 //! Passing on what the home keeps in secret, such as its quantiles' ranks, so that no round is concluded twice.
 //!
-//! An incoming home takes what the latest round in the log has left, at the pace of a [baton](super::baton). That is a function
+//! An incoming home takes what the latest round in the log has left, at the pace of a [partial sum](super::partial sum). That is a function
 //! of the version, so any sharing of it will do. Nothing depends on it: without one, the earlier rounds are concluded again.
 
 use std::collections::BTreeMap;
@@ -15,8 +15,8 @@ use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::baton::{self, Heir};
 use super::cover::one_of_these;
+use super::partial_sum::{self, Heir};
 use super::post::Post;
 use super::slot::Slot;
 use super::work::{Duty, Leg};
@@ -77,7 +77,10 @@ impl Ranks {
                 work.until_logged(self.read_log().await + 1).await;
             }
         };
-        tokio::join!(follow, baton::with_partners(&self.post, |tenure, other| self.clone().exchange(tenure, other)));
+        tokio::join!(
+            follow,
+            partial_sum::with_partners(&self.post, |tenure, other| self.clone().exchange(tenure, other))
+        );
     }
 
     async fn exchange(self: Arc<Self>, other_tenure: u64, other: Committee) {
@@ -85,7 +88,8 @@ impl Ranks {
         let duty = Duty::Ranks { from: tenure.min(other_tenure), to: tenure.max(other_tenure) };
         if other_tenure < tenure {
             let task = work.task_of_all_rounds(duty, committee, Some(&other));
-            return baton::inherit(&self.post, &*self, work.tasks.stand_by(task, place, Receive(self.clone()))).await;
+            return partial_sum::inherit(&self.post, &*self, work.tasks.stand_by(task, place, Receive(self.clone())))
+                .await;
         }
         let program = Give { ranks: self.clone(), trusts_receivers: work.trust(partition, &other) };
         let task = work.task_of_all_rounds(duty, &other, Some(committee));
@@ -145,9 +149,9 @@ impl Heir for Ranks {
         *self.handed.borrow()
     }
 
-    fn take(&self, name: Digest, conductor: Place, (round, conclusion): Self::Legacy) {
+    fn take(&self, name: Digest, coordinator: Place, (round, conclusion): Self::Legacy) {
         tracing::info!(job = ?self.post.work.id.0, round, "the home is handed its ranks");
-        self.before(round).keep(name, conductor, conclusion);
+        self.before(round).keep(name, coordinator, conclusion);
         self.handed.send_replace(Some(name));
     }
 }

@@ -5,23 +5,24 @@ use ledgerline_committee::{Class, Context, Halt, Input, Program};
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
 
-/// Two conductors may each make a lot for one shelf, and members need not get them in the same order.
-const LOTS_A_SHELF: usize = 2;
+/// Two coordinators may each make a mask batch for one shelf, and members need not get them in the same order.
+const MASK_BATCHES_A_SHELF: usize = 2;
 
-/// Lots, each under the name of the attempt that made it.
+/// Mask batches, each under the name of the attempt that made it.
 #[derive(Default)]
 pub(super) struct Shelf(watch::Sender<Vec<(Digest, Stock)>>);
 
 impl Shelf {
     pub fn offers(&self, slot: usize) -> Vec<Input> {
-        self.0.borrow().iter().map(|lot| Input { slot, name: lot.0 }).collect()
+        self.0.borrow().iter().map(|mask_batch| Input { slot, name: mask_batch.0 }).collect()
     }
 
-    /// Gives up a lot, which is then spent whatever becomes of the attempt.
+    /// Gives up a mask batch, which is then spent whatever becomes of the attempt.
     pub fn take(&self, name: &Digest) -> Option<Stock> {
         let mut taken = None;
-        self.0.send_modify(|lots| taken = lots.extract_if(.., |lot| lot.0 == *name).next());
-        taken.map(|lot| lot.1).inspect(|_| tracing::info!(lot = %name, "masks are spent"))
+        self.0
+            .send_modify(|mask_batches| taken = mask_batches.extract_if(.., |mask_batch| mask_batch.0 == *name).next());
+        taken.map(|mask_batch| mask_batch.1).inspect(|_| tracing::info!(mask_batch = %name, "masks are spent"))
     }
 
     pub fn clear(&self) {
@@ -32,25 +33,25 @@ impl Shelf {
         self.0.borrow().is_empty()
     }
 
-    pub fn put(&self, name: Digest, lot: Stock) {
-        self.0.send_modify(|lots| {
-            lots.insert(0, (name, lot));
-            lots.truncate(LOTS_A_SHELF);
+    pub fn put(&self, name: Digest, mask_batch: Stock) {
+        self.0.send_modify(|mask_batches| {
+            mask_batches.insert(0, (name, mask_batch));
+            mask_batches.truncate(MASK_BATCHES_A_SHELF);
         });
     }
 
     pub async fn stocked(&self) {
-        _ = self.0.subscribe().wait_for(|lots| !lots.is_empty()).await;
+        _ = self.0.subscribe().wait_for(|mask_batches| !mask_batches.is_empty()).await;
     }
 }
 
 /// Makes so many masks.
-pub(super) struct MakeLot(pub usize);
+pub(super) struct MakeMaskBatch(pub usize);
 
 /// About how many bytes an attempt holds for each mask that it makes or spends.
 pub(super) const HELD_FOR_A_MASK: usize = 9 << 10;
 
-impl Program for MakeLot {
+impl Program for MakeMaskBatch {
     type Output = Stock;
 
     fn class(&self) -> Class {

@@ -2,7 +2,7 @@
 //!
 //! A chunk is cut as if every row had them. Working them out takes a hundred times the memory of reading them, so that is done a
 //! *slice* at a time, in tasks whose results are further inputs of the chunk. A few rows are worked out by the chunk itself.
-//! Which rows come from where is the conductor's choice, and changes no sum.
+//! Which rows come from where is the coordinator's choice, and changes no sum.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,11 +15,11 @@ use ledgerline_engine::{DerivedCircuit, Round};
 use ledgerline_sharing::Shares;
 use tokio::sync::OnceCell;
 
-use super::attic::Stowed;
 use super::chunks::{Cut, SumChunk};
+use super::disk_mask_pool::Allotment;
 use super::packs::Source;
-use super::rack::Allotment;
 use super::slot::Slot;
+use super::spill_store::Stowed;
 use crate::blocking;
 
 /// Their places among a chunk's inputs: after its derived batches, and before its masks.
@@ -120,7 +120,7 @@ impl Slices {
         self.all.iter().zip(SLOTS).flat_map(|(slice, slot)| slice.results.offers(slot))
     }
 
-    /// Adds to a conductor's other inputs the slices that some rows need, in the results that most hold.
+    /// Adds to a coordinator's other inputs the slices that some rows need, in the results that most hold.
     pub fn choose(
         &self,
         inputs: Vec<Input>,
@@ -217,7 +217,7 @@ pub(super) async fn made(chunk: &SumChunk) {
     }
 }
 
-/// The task of working out one slice's columns. Its inputs are the chunk's batches, and any lots of masks.
+/// The task of working out one slice's columns. Its inputs are the chunk's batches, and any mask batches of masks.
 pub(super) struct DeriveSlice {
     chunk: SumChunk,
     pub index: usize,
@@ -288,7 +288,7 @@ impl Program for DeriveSlice {
         let (chunk, circuit, rows) = (&self.chunk, self.circuit(), self.rows());
         if cx.is_idle() {
             self.masks().discard(cx.inputs());
-            return Ok(chunk.attic.stow(cx.await_result(circuit.width() * rows.len()).await?));
+            return Ok(chunk.spill_store.stow(cx.await_result(circuit.width() * rows.len()).await?));
         }
         let (batches, ids) = chunk.held().ok_or(Halt::Abstained)?;
         let mut inputs = cx.inputs().to_vec();
@@ -302,7 +302,7 @@ impl Program for DeriveSlice {
             circuit.chunk(rows.len(), |at| Ok(column(at)?[rows.clone()].into()))
         });
         let columns = circuit.run(cx, &trips.map_err(|error| chunk.abstain(&error))?).await?;
-        Ok(chunk.attic.stow(cx.share_result(Shares::concat(columns.iter().map(Arc::as_ref))).await?))
+        Ok(chunk.spill_store.stow(cx.share_result(Shares::concat(columns.iter().map(Arc::as_ref))).await?))
     }
 }
 

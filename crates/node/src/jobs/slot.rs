@@ -10,11 +10,11 @@ use ledgerline_sharing::Digest;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use super::attic::{Stow, Stowed};
+use super::spill_store::{Stow, Stowed};
 use super::work::Work;
 use crate::tasks::{Pace, Report, Running};
 
-/// How many of each conductor's results are kept, beside the task's first. A liar's push out only its own.
+/// How many of each coordinator's results are kept, beside the task's first. A liar's push out only its own.
 const KEPT: usize = 2;
 
 /// The sharings that this member has of one value. There are several if the task was run again for somebody.
@@ -41,8 +41,8 @@ impl<O> Slot<O> {
         self.results.borrow().iter().map(|result| Input { slot, name: result.0 }).collect()
     }
 
-    /// Who conducted the first result.
-    pub fn conductor(&self) -> Option<Place> {
+    /// Who coordinated the first result.
+    pub fn coordinator(&self) -> Option<Place> {
         self.results.borrow().front().map(|result| result.2)
     }
 
@@ -51,7 +51,7 @@ impl<O> Slot<O> {
         self.results.borrow().iter().map(|result| (result.0, result.1.clone())).collect()
     }
 
-    /// The sharing that a conductor chose as input number `slot`, if this member has it.
+    /// The sharing that a coordinator chose as input number `slot`, if this member has it.
     pub fn chosen(&self, slot: usize, input: &Input) -> Option<Arc<O>> {
         let results = self.results.borrow();
         results.iter().find(|result| *input == Input { slot, name: result.0 }).map(|result| result.1.clone())
@@ -93,10 +93,10 @@ impl<O> Slot<O> {
         async move { _ = results.changed().await }
     }
 
-    pub fn keep(&self, name: Digest, conductor: Place, output: O) {
+    pub fn keep(&self, name: Digest, coordinator: Place, output: O) {
         self.results.send_modify(|results| {
-            results.push_back((name, Arc::new(output), conductor));
-            if let Some(oldest) = (1..results.len()).rev().filter(|&at| results[at].2 == conductor).nth(KEPT) {
+            results.push_back((name, Arc::new(output), coordinator));
+            if let Some(oldest) = (1..results.len()).rev().filter(|&at| results[at].2 == coordinator).nth(KEPT) {
                 results.remove(oldest);
             }
         });
@@ -108,10 +108,10 @@ impl<O> Slot<O> {
         let mut backoff = Backoff::default();
         loop {
             tokio::select! {
-                () = self.wanted.notified() => running.conduct_at(if self.is_empty() { pace } else { Pace::Behind }),
-                () = self.hurried.notified() => running.conduct_at(Pace::Behind),
+                () = self.wanted.notified() => running.coordinate_at(if self.is_empty() { pace } else { Pace::Behind }),
+                () = self.hurried.notified() => running.coordinate_at(Pace::Behind),
                 report = running.next() => match report {
-                    Report::Done { name, conductor, output } => self.keep(name, conductor, output),
+                    Report::Done { name, coordinator, output } => self.keep(name, coordinator, output),
                     Report::Excused => _ = self.excused.send_replace(true),
                     Report::TooLong => work.give_up(Hindrance::Messages),
                     Report::Lacking | Report::Inconclusive if backoff.is_due() => lacking(),
@@ -155,11 +155,11 @@ impl Backoff {
 mod tests {
     use ledgerline_sharing::{Fp, Shares};
 
-    use super::super::attic::Attic;
+    use super::super::spill_store::SpillStore;
     use super::*;
 
     #[test]
-    fn a_lying_conductors_results_push_out_only_its_own() {
+    fn a_lying_coordinators_results_push_out_only_its_own() {
         let (slot, liar, honest) = (Slot::new(), 0, 1);
         (0..100).for_each(|name| slot.keep(Digest([name; 32]), if name == 5 { honest } else { liar }, ()));
         assert_eq!(Vec::from_iter(slot.offers(0).iter().map(|input| input.name.0[0])), [0, 5, 98, 99]);
@@ -167,9 +167,12 @@ mod tests {
 
     #[test]
     fn chunks_that_are_summed_again_take_no_more_memory() {
-        let (slot, attic, once) = (Slot::new(), Attic::of(8000), |name| Shares::constant(Fp::new(name), 1000));
-        (0..100).for_each(|name| slot.keep(Digest([name; 32]), usize::from(name % 13), attic.stow(once(name.into()))));
-        assert!(attic.in_memory() <= 8000, "{} times what was counted", attic.in_memory() / 8000);
+        let (slot, spill_store, once) =
+            (Slot::new(), SpillStore::of(8000), |name| Shares::constant(Fp::new(name), 1000));
+        (0..100).for_each(|name| {
+            slot.keep(Digest([name; 32]), usize::from(name % 13), spill_store.stow(once(name.into())))
+        });
+        assert!(spill_store.in_memory() <= 8000, "{} times what was counted", spill_store.in_memory() / 8000);
         assert_eq!(slot.offers(0).len(), 27);
         assert!(slot.offers(0).iter().all(|it| slot.fetch(0, it).unwrap()[..] == once(it.name.0[0].into())[..]));
     }

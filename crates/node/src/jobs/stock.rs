@@ -1,6 +1,6 @@
 //! Preprocessing: masks that are made ahead of time, so that a job need not make them while the researcher waits. Products need none.
 //!
-//! The [home's](super::shelf) are few, and are made whatever else is running. The [chunks'](super::rack) are made while no handoff
+//! The [home's](super::shelf) are few, and are made whatever else is running. The [chunks'](super::disk mask pool) are made while no handoff
 //! is, and no job that may soon end.
 //! All are lost at a restart or a handoff, so they can be neither replayed from an old disk nor found on one. Without them a job
 //! is slower, and no less exact.
@@ -19,15 +19,15 @@ use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::Digest;
 use tokio::time::sleep;
 
-use super::rack::{MASKS_A_BAY, Rack};
-use super::shelf::{MakeLot, Shelf};
+use super::disk_mask_pool::{DiskMaskPool, MASKS_A_BAY};
+use super::shelf::{MakeMaskBatch, Shelf};
 use crate::seat::Seat;
 use crate::tasks::{Report, Running, Tasks};
 use crate::{blocking, lock};
 
 /// One for each round of a usual median.
 const SHELVES: usize = 3;
-/// What the median driver takes. The rack holds that, and twice as much once a job has drawn on it.
+/// What the median driver takes. The disk mask pool holds that, and twice as much once a job has drawn on it.
 const MASKS_A_LOGBOOK: usize = 3;
 /// Twice this is 403 MB.
 const MOST_BAYS: usize = 64;
@@ -35,7 +35,7 @@ const MOST_BAYS: usize = 64;
 const BAYS_AT_ONCE: usize = 2;
 /// How long things must have been quiet, so that no bay is begun between jobs that follow each other, or during a bulk load.
 const QUIET: Duration = Duration::from_secs(2);
-/// A job that has run so long may go on for hours, and must not keep the rack empty for all who ask meanwhile.
+/// A job that has run so long may go on for hours, and must not keep the disk mask pool empty for all who ask meanwhile.
 const LONG_JOB_MS: u64 = 180_000;
 /// Shares come first: no masks go on a disk with less room than this.
 const ROOM: u64 = 1 << 30;
@@ -47,7 +47,7 @@ pub(super) struct Stocks(Mutex<HashMap<Digest, Weak<Stock>>>);
 #[derive(Default)]
 pub(super) struct Stock {
     shelves: [Arc<Shelf>; SHELVES],
-    pub rack: Arc<Rack>,
+    pub disk_mask_pool: Arc<DiskMaskPool>,
 }
 
 impl Stocks {
@@ -97,7 +97,7 @@ async fn at_each<T: Copy + PartialEq, Work: Future>(
 fn occasion(current: &Snapshot, seat: &Seat) -> Option<u64> {
     let (state, partition) = (&current.state, current.state.partition(seat.tenure.partition).ok()?);
     let is_wanted = state.extent().rows > 0 && (seat.tenure.number == 0 || state.jobs().has_versions());
-    // The two halves of a split have one committee, and would both make the same lots.
+    // The two halves of a split have one committee, and would both make the same mask batches.
     let is_settled = partition.outgoing().next().is_none() && seat.forebear.is_none();
     (is_wanted && is_settled).then(|| state.public().count())
 }
@@ -121,7 +121,7 @@ fn idle_spell(current: &Snapshot, seat: &Seat) -> Option<Spell> {
 /// Joins in whenever a member wishes for so many masks.
 fn stand_by(tasks: &Arc<Tasks>, seat: &Seat, work: Digest, masks: usize) -> Running<gadget::Stock> {
     let (network, committee) = (seat.node.network().id_with_rules(), seat.committee.clone());
-    tasks.stand_by(Arc::new(Task { network, work, committee, senders: None }), seat.place, MakeLot(masks))
+    tasks.stand_by(Arc::new(Task { network, work, committee, senders: None }), seat.place, MakeMaskBatch(masks))
 }
 
 impl Stock {
@@ -130,11 +130,11 @@ impl Stock {
     }
 
     pub fn level(&self, seat: &Seat) -> Stocked {
-        let lots = self.shelves.iter().filter(|shelf| !shelf.is_empty()).count();
-        Stocked { masks: (lots * masks_a_round(&seat.format) + self.rack.masks()) as u64 }
+        let mask_batches = self.shelves.iter().filter(|shelf| !shelf.is_empty()).count();
+        Stocked { masks: (mask_batches * masks_a_round(&seat.format) + self.disk_mask_pool.masks()) as u64 }
     }
 
-    /// Serves every member's wish for a lot, for ever, and wishes for one too if the shelves before it are full and it is not.
+    /// Serves every member's wish for a mask batch, for ever, and wishes for one too if the shelves before it are full and it is not.
     async fn fill(&self, index: usize, tasks: &Arc<Tasks>, seat: &Seat, occasion: u64) {
         let work = Digest::of("lot of masks", &(occasion, index));
         let mut running = stand_by(tasks, seat, work, masks_a_round(&seat.format));
@@ -142,10 +142,10 @@ impl Stock {
         loop {
             tokio::select! {
                 _ = &mut its_turn => if self.shelves[index].is_empty() {
-                    running.conduct();
+                    running.coordinate();
                 },
                 report = running.next() => if let Report::Done { name, output, .. } = report {
-                    tracing::info!(lot = %name, "masks are in stock");
+                    tracing::info!(mask_batch = %name, "masks are in stock");
                     self.shelves[index].put(name, output);
                 },
             }
@@ -157,18 +157,18 @@ impl Stock {
         let mut running = stand_by(tasks, seat, Digest::of("bay of masks", &(spell.name, bay)), MASKS_A_BAY);
         let its_turn = async {
             sleep(QUIET).await;
-            self.rack.full(0..(bay + 1).saturating_sub(BAYS_AT_ONCE)).await;
+            self.disk_mask_pool.full(0..(bay + 1).saturating_sub(BAYS_AT_ONCE)).await;
         };
         let mut its_turn = pin!(its_turn.fuse());
         loop {
             tokio::select! {
-                () = &mut its_turn => if !self.rack.is_full(bay) && (bay < spell.bays || self.rack.was_lent()) {
-                    running.conduct();
+                () = &mut its_turn => if !self.disk_mask_pool.is_full(bay) && (bay < spell.bays || self.disk_mask_pool.was_lent()) {
+                    running.coordinate();
                 },
                 report = running.next() => if let Report::Done { name, output, .. } = report {
-                    let (node, rack) = (seat.node.clone(), self.rack.clone());
+                    let (node, disk_mask_pool) = (seat.node.clone(), self.disk_mask_pool.clone());
                     let put = move || match node.free_bytes().is_ok_and(|free| free > ROOM) {
-                        true => rack.put(node.folder.data_dir()?, bay, name, output),
+                        true => disk_mask_pool.put(node.folder.data_dir()?, bay, name, output),
                         false => Ok(()),
                     };
                     if let Err(error) = blocking(put).await {

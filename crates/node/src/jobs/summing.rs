@@ -17,16 +17,16 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::attic::Stowed;
-use super::baton;
 use super::chunks::{Cut, SumChunk};
 use super::collector::Collector;
 use super::cover::{SendSums, Sums};
+use super::disk_mask_pool::Loan;
+use super::partial_sum;
 use super::pieces::Pieces;
 use super::post::{Post, Rows};
-use super::rack::Loan;
 use super::slices::{self, DeriveSlice, Slices, Slicing};
 use super::slot::{Backoff, Slot};
+use super::spill_store::Stowed;
 use super::tree::Tree;
 use super::work::{Duty, Leg, Work, supervise};
 use crate::blocking;
@@ -34,13 +34,13 @@ use crate::tasks::Pace;
 
 /// More than a job has chunks. It is prime, so that jobs begin at every seat of any committee.
 const RANKS_OF_A_JOB: u64 = 1_000_003;
-/// Few chunks are summed again at a time, since then every member conducts at once.
+/// Few chunks are summed again at a time, since then every member coordinates at once.
 const REDONE_AT_ONCE: usize = 2;
 /// A member that has a chunk this far beyond one that it lacks was left out of that one.
 const OVERTAKEN: usize = 2 * CHUNKS_OF_A_JOB;
-/// How long a member waits for a baton from its fellows before it sums the chunks again.
+/// How long a member waits for a partial sum from its fellows before it sums the chunks again.
 const CATCH_UP: Duration = Duration::from_secs(3);
-/// How long it tries for a baton that reaches further than its last, and how long it pauses before each try.
+/// How long it tries for a partial sum that reaches further than its last, and how long it pauses before each try.
 const STRIDE: Duration = Duration::from_secs(10);
 const BREATH: Duration = Duration::from_millis(250);
 
@@ -62,7 +62,7 @@ impl Summing {
         let row_group = post.work.node.network().parameters().row_group_rows() as usize;
         let (slicings, needs) = Slicing::of(&leg.round, &rows.cuts, row_group);
         let borrower = (post.work.began_ms, Digest::of("borrower", &(post.work.id, post.partition)));
-        let (loan, masks) = post.work.stocks.of(&post.committee).rack.lend(borrower, &needs);
+        let (loan, masks) = post.work.stocks.of(&post.committee).disk_mask_pool.lend(borrower, &needs);
         let mut masks = masks.into_iter();
         // A position's high bits are its era.
         let first_rank = u64::from(post.work.asked.0 as u32) * RANKS_OF_A_JOB;
@@ -84,7 +84,7 @@ impl Summing {
                 slices: Slices::new(slicings[index], &mut masks),
                 excuses,
                 crews: post.crews.clone(),
-                attic: post.work.attic.clone(),
+                spill_store: post.work.spill_store.clone(),
                 memory,
                 memory_afresh,
                 rank: first_rank + index as u64,
@@ -129,7 +129,7 @@ impl Summing {
         tokio::join!(
             summing,
             self.renew_pieces(lacking),
-            baton::share(&self.post, &self.leg, &self.sums),
+            partial_sum::share(&self.post, &self.leg, &self.sums),
             supervise(&mut tasks)
         );
     }
@@ -203,8 +203,8 @@ impl Summing {
 
     /// The most memory that some chunks take at any member. Crews go round, and outside a crew-only attempt's a member holds none.
     fn memory(&self, chunks: &BTreeSet<usize>) -> usize {
-        let (committee, bench) = (&self.post.committee, self.post.work.tasks.bench());
-        let able = committee.members.iter().filter(|member| bench.is_reliable(committee, &member.id)).count();
+        let (committee, suspect_list) = (&self.post.committee, self.post.work.tasks.suspect_list());
+        let able = committee.members.iter().filter(|member| suspect_list.is_reliable(committee, &member.id)).count();
         let (mut crew_only, ordinary): (Vec<_>, Vec<_>) =
             chunks.iter().map(|&at| &self.chunks[at]).partition(|chunk| chunk.is_crew_only());
         let crews = (crew_only.len() * committee.quorum()).div_ceil(able.max(1));
@@ -234,13 +234,13 @@ impl Summing {
         self.post.work.gauge.note(self.leg.number, index + 1, self.chunks.len());
     }
 
-    /// A member that is behind may be the only one that still wants the round's chunks, and then nobody else will conduct.
+    /// A member that is behind may be the only one that still wants the round's chunks, and then nobody else will coordinate.
     async fn hurry_if_alone(&self, index: usize) {
-        let conductors = || self.sums.chunks.iter().filter_map(|chunk| chunk.conductor());
-        if self.pace == Pace::Behind && conductors().next().is_none() {
+        let coordinators = || self.sums.chunks.iter().filter_map(|chunk| chunk.coordinator());
+        if self.pace == Pace::Behind && coordinators().next().is_none() {
             sleep(self.post.turn(&self.post.work.id.0)).await;
         }
-        if self.pace == Pace::Behind && conductors().all(|conductor| conductor == self.post.place) {
+        if self.pace == Pace::Behind && coordinators().all(|coordinator| coordinator == self.post.place) {
             self.sums.chunks[index].hurry();
         }
     }
@@ -272,7 +272,7 @@ impl Summing {
     }
 
     async fn catch_up(&self) {
-        _ = timeout(CATCH_UP, self.sums.batons.refill()).await;
+        _ = timeout(CATCH_UP, self.sums.partial_sums.refill()).await;
     }
 
     /// Makes all that goes into the total again, when asked to.
@@ -296,7 +296,7 @@ impl Summing {
         }
     }
 
-    /// Gets a quorum the same sums. If chunks have only left different members out, batons add them up a stretch at a time, each
+    /// Gets a quorum the same sums. If chunks have only left different members out, partial sums add them up a stretch at a time, each
     /// from those who hold that stretch. Summing all again is for sharings that liars claim, and too few honest members hold.
     async fn reunite(&self) {
         while self.sums.carried() < self.chunks.len() && timeout(STRIDE, self.carry_further()).await.is_ok() {
@@ -314,7 +314,7 @@ impl Summing {
         let ask = async {
             loop {
                 sleep(BREATH + self.post.turn(&Digest::of("turn to carry further", &reach))).await;
-                self.sums.batons.refill().await;
+                self.sums.partial_sums.refill().await;
             }
         };
         tokio::select! {

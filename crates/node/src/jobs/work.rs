@@ -18,8 +18,8 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::Jobs;
-use super::attic::Attic;
 use super::readiness::Readiness;
+use super::spill_store::SpillStore;
 use super::stock::Stocks;
 use super::tree::Tree;
 use crate::tasks::Tasks;
@@ -28,7 +28,7 @@ use crate::{Node, blocking, lock};
 pub(super) struct Work {
     pub node: Arc<Node>,
     pub tasks: Arc<Tasks>,
-    pub attic: Arc<Attic>,
+    pub spill_store: Arc<SpillStore>,
     pub stocks: Arc<Stocks>,
     pub format: Arc<Format>,
     pub id: JobId,
@@ -71,7 +71,7 @@ pub(super) struct Leg {
 pub(super) enum Duty {
     Chunk { partition: PartitionId, tenure: u64, cut: Digest, index: usize },
     Slice { partition: PartitionId, tenure: u64, cut: Digest, chunk: usize, index: usize },
-    Baton { partition: PartitionId, from: u64, to: u64 },
+    PartialSum { partition: PartitionId, from: u64, to: u64 },
     Transfer(PartitionId, Digest),
     Masks,
     Conclude(Digest),
@@ -87,7 +87,7 @@ impl Work {
         Arc::new(Self {
             node,
             tasks,
-            attic: jobs.attic.clone(),
+            spill_store: jobs.spill_store.clone(),
             stocks: jobs.stocks.clone(),
             format,
             id,
@@ -231,7 +231,7 @@ impl Work {
         self.node.replica().current().state.jobs().get(&self.id).map_or(0, |job| job.milestones)
     }
 
-    /// Whether no older job is running at this one's home. Only then may it use the stock, so that two never want one lot.
+    /// Whether no older job is running at this one's home. Only then may it use the stock, so that two never want one mask batch.
     pub fn is_first_at_home(&self) -> bool {
         self.node
             .replica()

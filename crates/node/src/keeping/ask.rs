@@ -11,7 +11,7 @@ use ledgerline_committee::{Committee, Signature};
 use ledgerline_ledger::{Attested, Seats, Statement};
 use tokio::time::Instant;
 
-use super::{Keeper, READYING};
+use super::{READYING, Repairer};
 use crate::lock;
 
 /// How long those who lag are waited for once 2t+1 have answered, and they have no excuse left.
@@ -28,8 +28,8 @@ pub struct Audience<'a> {
     pub spare: Seats,
 }
 
-impl Keeper {
-    /// Some of this member's fellows. One that has lately taken no part must not slow every errand.
+impl Repairer {
+    /// Some of this member's fellows. One that has lately taken no part must not slow every repair session.
     pub(super) fn fellows(&self, seats: Seats) -> Audience<'_> {
         Audience { committee: &self.seat.committee, seats, spare: lock(&self.leading).idlers() }
     }

@@ -1,6 +1,6 @@
 //! Making the derived batches that the log says are due, one at a time and while no job runs.
 //!
-//! Every member reads the same state, so all take up the same batch. Whoever conducted its sealing gathers the signatures. Members
+//! Every member reads the same state, so all take up the same batch. Whoever coordinated its sealing gathers the signatures. Members
 //! that were left out are then [topped up](super::derived). Nothing of an unfinished batch outlives the process.
 
 mod tries;
@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::select_all;
-use ledgerline_client::errands::Certify;
+use ledgerline_client::repair_sessions::Certify;
 use ledgerline_committee::{Place, PublicKey, Signature, Task};
 use ledgerline_ledger::{Derivation, Entry, History, Kind, Snapshot, Statement};
 use ledgerline_sharing::{Digest, Shares};
@@ -22,7 +22,7 @@ use super::deriving::{Deriving, Step};
 use super::dock::Dock;
 use super::recipe::Due;
 use super::serve::ABANDONED;
-use super::{Keeper, custody_of};
+use super::{Repairer, custody_of};
 use crate::seat::{Bid, Saved};
 use crate::tasks::{Report, Running};
 use crate::{blocking, lock};
@@ -32,7 +32,7 @@ const FOR_A_RESCUE: Duration = Duration::from_secs(120);
 /// How long the sealing may come to nothing before it is [tried again](tries).
 const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 
-/// What each conductor has had sealed.
+/// What each coordinator has had sealed.
 #[derive(Default)]
 pub(super) struct Sealings {
     /// Its last batch, in memory.
@@ -50,7 +50,7 @@ struct Sealed {
     staged: OnceCell<()>,
 }
 
-impl Keeper {
+impl Repairer {
     pub(super) async fn backfill(&self) {
         let replica = self.seat.node.replica();
         loop {
@@ -148,7 +148,7 @@ impl Keeper {
                 workers.push(self.stand_by(deriving.sealing()));
             }
             if let Some(next) = wanted.iter().position(|&it| it).filter(|&next| begun != Some(next)) {
-                workers[next].conduct();
+                workers[next].coordinate();
                 begun = Some(next);
             }
             if deadline.is_none() && !wanted[..sealing].contains(&true) {
@@ -167,34 +167,40 @@ impl Keeper {
                 }
                 (report, step, _) = reports => (report, step),
             };
-            let Report::Done { name, conductor, output } = report else { continue };
+            let Report::Done { name, coordinator, output } = report else { continue };
             wanted[step] = false;
             if step < sealing {
-                deriving.keep(step, conductor, name, output);
+                deriving.keep(step, coordinator, name, output);
                 continue;
             }
-            let derivation = self.keep_sealed(deriving, conductor, name, output);
-            if conductor == self.seat.place {
+            let derivation = self.keep_sealed(deriving, coordinator, name, output);
+            if coordinator == self.seat.place {
                 self.submit(derivation).await;
             }
         }
     }
 
-    /// A conductor has room for one in memory.
-    fn keep_sealed(&self, deriving: &Deriving, conductor: Place, name: Digest, elements: Shares) -> Derivation {
+    /// A coordinator has room for one in memory.
+    fn keep_sealed(&self, deriving: &Deriving, coordinator: Place, name: Digest, elements: Shares) -> Derivation {
         let (derivation, batch) = deriving.result(name);
         let sealed = Sealed { derivation: derivation.clone(), batch, elements, staged: OnceCell::new() };
-        self.sealings.last.send_modify(|all| _ = all.insert(conductor, sealed.into()));
+        self.sealings.last.send_modify(|all| _ = all.insert(coordinator, sealed.into()));
         derivation
     }
 
-    /// Gives a conductor's last sealing its place on disk, unless a signature on an earlier one of that batch still counts.
+    /// Gives a coordinator's last sealing its place on disk, unless a signature on an earlier one of that batch still counts.
     /// Returns those to discard for it. The seat must have reached the log's time `now_ms`.
-    fn admit_sealed(&self, conductor: Place, sealed: &Arc<Sealed>, now_ms: u64, until_ms: u64) -> Option<Vec<Digest>> {
+    fn admit_sealed(
+        &self,
+        coordinator: Place,
+        sealed: &Arc<Sealed>,
+        now_ms: u64,
+        until_ms: u64,
+    ) -> Option<Vec<Digest>> {
         // One that was pushed out must not come back, since its file may be about to go.
         let mut docks = lock(&self.sealings.docks);
-        self.sealings.last.borrow().get(&conductor).filter(|last| Arc::ptr_eq(last, sealed))?;
-        let (dock, id) = (docks.entry(conductor).or_default(), sealed.batch.id());
+        self.sealings.last.borrow().get(&coordinator).filter(|last| Arc::ptr_eq(last, sealed))?;
+        let (dock, id) = (docks.entry(coordinator).or_default(), sealed.batch.id());
         dock.follow(now_ms, |name| self.seat.index().borrow().has_load(name));
         let mut ousted = dock.admit(id.name, [id.sequence].into_iter().collect(), until_ms)?;
         ousted.retain(|name| *name != id.name);
@@ -216,10 +222,10 @@ impl Keeper {
 
     /// Writes a batch that the caller has had sealed to disk, and signs for it.
     pub(super) async fn certify(&self, caller: PublicKey, derivation: Derivation) -> Option<Signature> {
-        let (node, conductor) = (&self.seat.node, self.seat.committee.seat_of(&caller)?);
+        let (node, coordinator) = (&self.seat.node, self.seat.committee.seat_of(&caller)?);
         let undated = Derivation { made_ms: 0, ..derivation.clone() };
-        let has_it = |all: &BTreeMap<_, Arc<Sealed>>| all.get(&conductor).is_some_and(|it| it.derivation == undated);
-        let sealed = self.sealings.last.subscribe().wait_for(has_it).await.ok()?[&conductor].clone();
+        let has_it = |all: &BTreeMap<_, Arc<Sealed>>| all.get(&coordinator).is_some_and(|it| it.derivation == undated);
+        let sealed = self.sealings.last.subscribe().wait_for(has_it).await.ok()?[&coordinator].clone();
         // Waiting for the log's clock keeps a signature from being dated ahead.
         let reached = |now: &Arc<Snapshot>| (now.tip.moment.time_ms >= derivation.made_ms).then(|| now.clone());
         let current = node.replica().until(reached).await;
@@ -229,7 +235,7 @@ impl Keeper {
         let now_ms = current.tip.moment.time_ms;
         let until_ms = now_ms + ABANDONED.as_millis() as u64;
         let stage = async move {
-            let ousted = self.admit_sealed(conductor, &it, now_ms, until_ms).ok_or(())?;
+            let ousted = self.admit_sealed(coordinator, &it, now_ms, until_ms).ok_or(())?;
             let owner = seat.clone();
             _ = blocking(move || owner.discard_loads(&ousted)).await;
             let batches = [it.batch.clone()];
@@ -238,7 +244,7 @@ impl Keeper {
             blocking(stage).await.map_err(drop)
         };
         sealed.staged.get_or_try_init(|| stage).await.ok()?;
-        lock(&self.sealings.docks).get_mut(&conductor)?.pledge(&[sealed.batch.sharing], derivation.made_ms)?;
+        lock(&self.sealings.docks).get_mut(&coordinator)?.pledge(&[sealed.batch.sharing], derivation.made_ms)?;
         let is_kept = node.has_on_disk(History::Custody(derivation.partition, derivation.tenure), &current).await;
         is_kept.then(|| node.keys().signing.sign(&derivation.digest(node.network())))
     }

@@ -7,23 +7,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::errands::Confirm;
+use ledgerline_client::repair_sessions::Confirm;
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{Confirmation, Derived, Entry, History, Partition, Ranges, Snapshot, Statement};
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep};
 
 use super::audit::lacking;
-use super::{Keeper, TURN, custody_of};
+use super::{Repairer, TURN, custody_of};
 use crate::lock;
 
-/// Longer than a liar's convoy can keep the floor, or a Release waits for the same.
+/// Longer than a liar's repair pipeline can keep the floor, or a Release waits for the same.
 const FOR_TOP_UPS: Duration = Duration::from_secs(300);
 
 /// Since when each pack has been due for its confirmation, as far as this member has seen.
 pub(super) type Waits = BTreeMap<u64, Instant>;
 
-impl Keeper {
+impl Repairer {
     pub(super) async fn confirm_packs(&self) {
         let (node, committee) = (&self.seat.node, &self.seat.committee);
         loop {

@@ -1,6 +1,6 @@
 //! Getting derived batches to the members that lack them.
 //!
-//! They travel in the same errands as saved batches, but in convoys of their own. Those have their own floor and their own
+//! They travel in the same repair sessions as saved batches, but in repair pipelines of their own. Those have their own floor and their own
 //! failures, and make way whenever saved batches are at stake. So a derived batch that cannot be had holds up nothing else.
 
 use std::sync::Arc;
@@ -9,14 +9,14 @@ use std::time::Duration;
 use ledgerline_ledger::{Derived, Ranges, Snapshot, Stride};
 use tokio::time::sleep;
 
-use super::convoy::{Convoy, Setback};
 use super::rate_limit::RateLimit;
-use super::{ATTEMPTS, Keeper, TURN, custody_of};
+use super::repair_pipeline::{RepairPipeline, Setback};
+use super::{ATTEMPTS, Repairer, TURN, custody_of};
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 
-impl Keeper {
-    /// Leads errands whenever this member lacks derived batches that others could send.
+impl Repairer {
+    /// Leads repair sessions whenever this member lacks derived batches that others could send.
     pub(super) async fn fetch_derived(&self) {
         let (replica, mut failed, mut failures) = (self.seat.node.replica(), Ranges::default(), 0);
         loop {
@@ -33,7 +33,7 @@ impl Keeper {
             match outcome {
                 Ok(()) | Err(Setback::Overtaken) => failures = 0,
                 Err(setback) => {
-                    tracing::warn!(tenure = ?self.seat.tenure, %setback, "an errand for derived batches came to nothing");
+                    tracing::warn!(tenure = ?self.seat.tenure, %setback, "a repair session for derived batches came to nothing");
                     sleep(LONGEST_PAUSE.min(TURN * (1 << failures.min(16)))).await;
                     failures += 1;
                 }
@@ -63,7 +63,7 @@ impl Keeper {
         Some(if is_free { wanted } else { wanted.iter().filter(is_last_copy).collect() }).filter(|it| !it.is_empty())
     }
 
-    /// Leads one convoy, unless a fellow's comes first. After a failure it is a rescue.
+    /// Leads one repair pipeline, unless a fellow's comes first. After a failure it is a rescue.
     async fn lead_in_turn(&self, failed: &mut Ranges, failures: u32) -> Result<(), Setback> {
         self.has_room_to_spare().await.then_some(()).ok_or(Setback::Crowded)?;
         // Its saved batches may need the allowance.
@@ -87,7 +87,7 @@ impl Keeper {
         };
         let _helm = self.helm.lock().await;
         self.serving.await_dock(self.seat.place).await;
-        let outcome = Convoy::new(self, &route, None, ATTEMPTS * (1 + failures.min(7))).run().await;
-        outcome.inspect_err(|_| failed.add(&route.errands[0].batches))
+        let outcome = RepairPipeline::new(self, &route, None, ATTEMPTS * (1 + failures.min(7))).run().await;
+        outcome.inspect_err(|_| failed.add(&route.repair_sessions[0].batches))
     }
 }

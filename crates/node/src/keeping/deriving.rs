@@ -27,7 +27,7 @@ pub(super) struct Deriving {
 
 #[derive(Default)]
 struct Part {
-    /// Each conductor's last result, with its name.
+    /// Each coordinator's last result, with its name.
     results: Mutex<BTreeMap<Place, (Digest, Arc<Shares>)>>,
 }
 
@@ -53,8 +53,8 @@ impl Deriving {
         self.parts.get(step).is_some_and(|part| !lock(&part.results).is_empty())
     }
 
-    pub fn keep(&self, part: usize, conductor: Place, name: Digest, columns: Shares) {
-        lock(&self.parts[part].results).insert(conductor, (name, columns.into()));
+    pub fn keep(&self, part: usize, coordinator: Place, name: Digest, columns: Shares) {
+        lock(&self.parts[part].results).insert(coordinator, (name, columns.into()));
     }
 
     /// What the log and the store are told of the sealing that has some name. It is not yet dated.

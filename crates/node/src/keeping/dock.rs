@@ -1,6 +1,6 @@
 //! The loads that a member has staged for one leader, and that the log has yet to take.
 //!
-//! A leader need never take them there, so it has room for one convoy. A new load pushes out those that it overlaps. One
+//! A leader need never take them there, so it has room for one repair pipeline. A new load pushes out those that it overlaps. One
 //! that the member has signed for is never pushed out, until the log takes it or no longer can.
 
 use std::collections::VecDeque;
@@ -85,7 +85,7 @@ mod tests {
     }
 
     #[test]
-    fn a_leader_has_one_copy_of_a_batch_staged_and_one_convoy_of_loads() {
+    fn a_leader_has_one_copy_of_a_batch_staged_and_one_repair_pipeline_of_loads() {
         let mut dock = Dock::default();
         (0..Resharing::MAX_LOADS as u8).for_each(|name| assert_eq!(admit(&mut dock, name, name.into()), Some(vec![])));
         assert_eq!((admit(&mut dock, 100, 7), admit(&mut dock, 101, 500)), (Some(vec![7]), Some(vec![0])));

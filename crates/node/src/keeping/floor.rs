@@ -1,26 +1,26 @@
-//! One leader at a time, since two convoys would mostly carry the same batches.
+//! One leader at a time, since two repair pipelines would mostly carry the same batches.
 //!
 //! This is mutual exclusion by consent (Ricart and Agrawala, 1981). A member leads once it has asked the fellows who might, and none
 //! has objected. One objects while it leads, or while it asks too and has the better rank.
 //!
 //! A liar can always object. So a fellow owes a member the time for which that has waited, and what the member gains meanwhile
 //! pays it off. The t who are furthest overdrawn are not heeded. All others are, or a crowd that slowed every leader would have all lead at once.
-//! But a member that has waited for nothing as long as any errand lasts gives way only to those who outrank it, until it gains again.
+//! But a member that has waited for nothing as long as any repair session lasts gives way only to those who outrank it, until it gains again.
 
 use std::cmp::Reverse;
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::errands::Claim;
+use ledgerline_client::repair_sessions::Claim;
 use ledgerline_committee::{Place, PublicKey};
 use ledgerline_ledger::{Position, Ranges, Seats, Snapshot};
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep};
 
-use super::cargo::PART;
+use super::payload::PART;
 use super::serve::ABANDONED;
-use super::{Keeper, READYING, TURN, custody_of};
+use super::{READYING, Repairer, TURN, custody_of};
 use crate::lock;
 use crate::seat::Seat;
 
@@ -37,8 +37,8 @@ pub struct Floor {
     debt: Duration,
     /// Each claim of this member's that is being answered has a clone.
     asking: Arc<()>,
-    /// How many convoys it leads, or is about to.
-    convoys: usize,
+    /// How many repair pipelines it leads, or is about to.
+    repair_pipelines: usize,
     /// The last re-sharing when one of those ended.
     ended: Position,
     /// How many parts have arrived, whoever led.
@@ -52,13 +52,13 @@ struct Account {
     /// When the fellow was last seen to want the floor, unless it has since said that it does not.
     claimed: Option<Instant>,
     debt: Duration,
-    /// The elements that its errands have brought. They lengthen its credit, and pay nothing until the log has them.
+    /// The elements that its repair sessions have brought. They lengthen its credit, and pay nothing until the log has them.
     brought: usize,
 }
 
 /// The floor, which is free again once this is dropped.
 pub struct Lead<'a> {
-    keeper: &'a Keeper,
+    repairer: &'a Repairer,
     /// Which floor. A pack goes over to that of the saved batches when its sources are retired.
     is_derived: bool,
 }
@@ -74,13 +74,13 @@ fn occasion(seat: &Seat) -> Digest {
 
 impl Floor {
     fn new(seats: usize) -> Self {
-        let (debt, asking, convoys, ended, parts, arrival) = Default::default();
+        let (debt, asking, repair_pipelines, ended, parts, arrival) = Default::default();
         Self {
             accounts: vec![Account::default(); seats],
             juniors: Seats::default(),
             debt,
             asking,
-            convoys,
+            repair_pipelines,
             ended,
             parts,
             arrival,
@@ -112,7 +112,7 @@ impl Floor {
     /// Answers a fellow's claim. One that has not seen this member's last entry would carry its batches again.
     fn consents(&mut self, claimant: Place, outranks: bool, previous: Position) -> bool {
         let is_asking = Arc::strong_count(&self.asking) > 1;
-        let consents = self.convoys == 0 && previous >= self.ended && (outranks || !is_asking);
+        let consents = self.repair_pipelines == 0 && previous >= self.ended && (outranks || !is_asking);
         if consents {
             self.hear(claimant);
         }
@@ -155,7 +155,7 @@ impl Floor {
     }
 }
 
-impl Keeper {
+impl Repairer {
     /// The floor for batches like these, saved or derived.
     pub(super) fn floor(&self, batches: &Ranges) -> MutexGuard<'_, Floor> {
         self.floor_of(self.seat.can_remake(batches))
@@ -187,7 +187,7 @@ impl Keeper {
         }
     }
 
-    /// Takes the floor without asking, for a convoy that a fellow's could not stand in for.
+    /// Takes the floor without asking, for a repair pipeline that a fellow's could not stand in for.
     pub(super) fn seize_floor(&self, batches: &Ranges) -> Lead<'_> {
         let is_derived = self.seat.can_remake(batches);
         Lead::new(self, &mut self.floor_of(is_derived), is_derived)
@@ -231,7 +231,7 @@ impl Keeper {
     }
 
     /// The fellows who have not been missed for long. A busy one misses a probe now and then, and while links lag it is most
-    /// likely behind its own errand's bytes.
+    /// likely behind its own repair session's bytes.
     fn present(&self) -> Seats {
         let (members, lags) = (&self.seat.committee.members, !self.tasks.lags.own().is_zero());
         let is_present = |&seat: &Place| lags || self.tasks.detector.silence(&members[seat].id) < READYING;
@@ -240,19 +240,19 @@ impl Keeper {
 }
 
 impl<'a> Lead<'a> {
-    fn new(keeper: &'a Keeper, floor: &mut Floor, is_derived: bool) -> Self {
-        floor.convoys += 1;
-        Self { keeper, is_derived }
+    fn new(repairer: &'a Repairer, floor: &mut Floor, is_derived: bool) -> Self {
+        floor.repair_pipelines += 1;
+        Self { repairer, is_derived }
     }
 }
 
 impl Drop for Lead<'_> {
     fn drop(&mut self) {
-        let current = self.keeper.seat.node.replica().current();
-        let own = custody_of(&self.keeper.seat, &current).map(|it| it.1);
+        let current = self.repairer.seat.node.replica().current();
+        let own = custody_of(&self.repairer.seat, &current).map(|it| it.1);
         let last = own.map(|own| if self.is_derived { own.derived.reshared } else { own.reshared }).unwrap_or_default();
-        let mut floor = self.keeper.floor_of(self.is_derived);
-        (floor.convoys, floor.ended) = (floor.convoys - 1, last);
+        let mut floor = self.repairer.floor_of(self.is_derived);
+        (floor.repair_pipelines, floor.ended) = (floor.repair_pipelines - 1, last);
     }
 }
 

@@ -7,12 +7,12 @@
 
 use std::sync::Arc;
 
-use ledgerline_client::errands::{Content, Errand};
+use ledgerline_client::repair_sessions::{Content, RepairSession};
 use ledgerline_ledger::{Ranges, Span};
 use ledgerline_sharing::{Digest, Shares};
 
-use super::berth::Parts;
-use super::cargo::Cargo;
+use super::payload::Payload;
+use super::receive_slot::Parts;
 use super::unpacking::Unsealed;
 use crate::seat::{Saved, Seat};
 
@@ -38,26 +38,27 @@ pub struct Jigsaw {
 }
 
 impl Jigsaw {
-    /// `None` unless the errand may come first, and the whole batches could have travelled together.
-    pub fn new(seat: &Seat, errand: &Errand, range: Span) -> Option<Self> {
-        let batches = seat.load(&errand.batches).filter(|_| !seat.can_remake(&errand.batches))?;
-        let elements = Cargo::new(batches.iter().map(|it| seat.shape(it)).collect(), false)?.elements();
-        let (numbers, next) = (errand.batches.clone(), Some(seat.range.first));
+    /// `None` unless the repair session may come first, and the whole batches could have travelled together.
+    pub fn new(seat: &Seat, repair_session: &RepairSession, range: Span) -> Option<Self> {
+        let batches = seat.load(&repair_session.batches).filter(|_| !seat.can_remake(&repair_session.batches))?;
+        let elements = Payload::new(batches.iter().map(|it| seat.shape(it)).collect(), false)?.elements();
+        let (numbers, next) = (repair_session.batches.clone(), Some(seat.range.first));
         let (pieces, heirs, names, awaited, key, unsealed) = Default::default();
-        Self { numbers, batches, elements, pieces, heirs, names, awaited, next, key, unsealed }.go_on(errand, range)
+        Self { numbers, batches, elements, pieces, heirs, names, awaited, next, key, unsealed }
+            .go_on(repair_session, range)
     }
 
-    /// `None` unless an errand brings what is next of the same batches. So no leader can mix seals under different keys.
-    pub fn go_on(mut self, errand: &Errand, range: Span) -> Option<Self> {
-        let is_due = match errand.content {
+    /// `None` unless a repair session brings what is next of the same batches. So no leader can mix seals under different keys.
+    pub fn go_on(mut self, repair_session: &RepairSession, range: Span) -> Option<Self> {
+        let is_due = match repair_session.content {
             Content::Stored => self.key.is_none(),
             Content::Key => self.is_empty(),
             Content::Rows { .. } => self.key.is_some() && self.unsealed.is_none(),
-            Content::Sealed => self.unsealed.is_some() && self.heirs.last() == Some(&errand.from),
+            Content::Sealed => self.unsealed.is_some() && self.heirs.last() == Some(&repair_session.from),
         };
-        self.heirs.extend(errand.content.is_sent().then_some(errand.from));
-        let is_free = self.awaited.replace((range, errand.content)).is_none();
-        (is_due && is_free && self.next == Some(range.first) && self.numbers == errand.batches).then_some(self)
+        self.heirs.extend(repair_session.content.is_sent().then_some(repair_session.from));
+        let is_free = self.awaited.replace((range, repair_session.content)).is_none();
+        (is_due && is_free && self.next == Some(range.first) && self.numbers == repair_session.batches).then_some(self)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,40 +1,40 @@
-//! Leading errands: for the batches that this member lacks, and now and then for its fellows'.
+//! Leading repair sessions: for the batches that this member lacks, and now and then for its fellows'.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::errands::Errand;
+use ledgerline_client::repair_sessions::RepairSession;
 use ledgerline_committee::Place;
 use ledgerline_ledger::{Custody, Position, Ranges, Seats, Snapshot};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 use tokio::time::{Instant, sleep};
 
-use super::convoy::{Convoy, Setback};
 use super::floor::COURTESY;
 use super::rate_limit::{FORGIVENESS, REST, RateLimit};
+use super::repair_pipeline::{RepairPipeline, Setback};
 use super::route::Route;
-use super::{ATTEMPTS, Keeper, TURN, custody_of};
+use super::{ATTEMPTS, Repairer, TURN, custody_of};
 use crate::lock;
 use crate::seat::Index;
 
 /// A member that did not sign a batch may be about to have it. It waits this long, which also gathers small batches.
 const SETTLING: Duration = Duration::from_millis(2500);
-/// How long a member remembers who took no part in its errands.
+/// How long a member remembers who took no part in its repair sessions.
 const MEMORY: Duration = Duration::from_secs(120);
 /// For how long after a failed transfer it leads rescues, which cost twice as much. Each further failure doubles this.
 const MISTRUST: Duration = Duration::from_secs(8);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 
-/// What a member has learnt from errands.
+/// What a member has learnt from repair sessions.
 #[derive(Default)]
 pub struct Leading {
     /// Who answered probes and yet did not sign for the last one that it led, and when they last had a fair wait.
     idlers: Option<(Seats, Instant)>,
     /// Whether the senders of any have disagreed.
     pub doubts_senders: bool,
-    /// Whether its next errands are to be a [salvage](super::salvage).
+    /// Whether its next repair sessions are to be a [salvage](super::salvage).
     pub salvages: bool,
     /// The dealers that have kept a parcel from a receiver, each as the senders' tenure and its place.
     withholders: BTreeSet<(u64, Place)>,
@@ -84,8 +84,8 @@ impl Leading {
     }
 }
 
-impl Keeper {
-    /// Leads errands whenever the log says that this member lacks batches.
+impl Repairer {
+    /// Leads repair sessions whenever the log says that this member lacks batches.
     pub(super) async fn catch_up(&self) {
         let (mut failures, mut failed, mut settled) = (0, Ranges::default(), 0);
         let (mut failed_transfers, mut rescues_until, me) = (0, Instant::now(), self.seat.place);
@@ -105,7 +105,7 @@ impl Keeper {
             let Some(wanted) = self.wants(&current, settled) else { continue };
             let route = self.route(&current, &wanted, &failed, Instant::now() < rescues_until).await;
             if let Some(route) = route {
-                let first = &route.errands[0];
+                let first = &route.repair_sessions[0];
                 if first.batches.meets(&failed) {
                     failed = Ranges::default();
                 }
@@ -141,8 +141,8 @@ impl Keeper {
         }
     }
 
-    /// Leads an errand that another could not finish without passing over a holder. The other may have left the holder
-    /// out on purpose, or the holder may take no part on purpose, and only an errand of its own tells a member which.
+    /// Leads a repair session that another could not finish without passing over a holder. The other may have left the holder
+    /// out on purpose, or the holder may take no part on purpose, and only a repair session of its own tells a member which.
     ///
     /// A plea costs a liar little, so leaders are heard by turns, and only with what this member's rate limit can spare.
     pub(super) async fn stand_in(&self) {
@@ -183,7 +183,7 @@ impl Keeper {
         }
     }
 
-    /// Leads errands for fellows who get nowhere with their own, while too few hold everything for a job to run. They may
+    /// Leads repair sessions for fellows who get nowhere with their own, while too few hold everything for a job to run. They may
     /// well take part in another's. It counts against this member's rate limit, so each time is given room to be forgiven.
     pub(super) async fn relieve(&self) {
         let node = &self.seat.node;
@@ -252,10 +252,11 @@ impl Keeper {
         }
     }
 
-    /// Leads a convoy for as long as any of the `needy` lacks any of its batches.
+    /// Leads a repair pipeline for as long as any of the `needy` lacks any of its batches.
     async fn lead(&self, route: &Route, needy: Seats, sponsor: Option<u8>, failures: u32) -> Result<(), Setback> {
-        let (Errand { partition, from, to, rescue, .. }, mut batches) = (route.errands[0].clone(), Ranges::default());
-        route.errands.iter().for_each(|errand| batches.add(&errand.batches));
+        let (RepairSession { partition, from, to, rescue, .. }, mut batches) =
+            (route.repair_sessions[0].clone(), Ranges::default());
+        route.repair_sessions.iter().for_each(|repair_session| batches.add(&repair_session.batches));
         let is_needless = |current: &Snapshot| {
             self.receiving(current).is_none_or(|own| needy.without(own.holders_of_all(&batches)).is_empty())
         };
@@ -263,13 +264,15 @@ impl Keeper {
         let _floor = self.seize_floor(&batches);
         let run = async {
             self.serving.await_dock(self.seat.place).await;
-            Convoy::new(self, route, sponsor, ATTEMPTS * (1 + failures.min(7))).run().await.inspect_err(|setback| {
-                tracing::warn!(%partition, from, to, rescue, %setback, "an errand came to nothing");
-            })
+            RepairPipeline::new(self, route, sponsor, ATTEMPTS * (1 + failures.min(7))).run().await.inspect_err(
+                |setback| {
+                    tracing::warn!(%partition, from, to, rescue, %setback, "a repair session came to nothing");
+                },
+            )
         };
         let outcome = self.unless(is_needless, run).await.unwrap_or(Err(Setback::Overtaken));
         // Senders may only have been slow, so a rescue and a salvage take turns while they fail for want of them.
-        let is_salvage = !route.errands[0].sharings.is_empty();
+        let is_salvage = !route.repair_sessions[0].sharings.is_empty();
         lock(&self.leading).salvages = match outcome {
             Err(Setback::Senders | Setback::Slow) => rescue && !is_salvage,
             Err(Setback::Receivers) => is_salvage,

@@ -1,6 +1,6 @@
 //! How much work one leader can have a member do.
 //!
-//! Nobody can check a leader's word that it lacks a batch, and whether an errand comes to anything is up to its leader. So each may
+//! Nobody can check a leader's word that it lacks a batch, and whether a repair session comes to anything is up to its leader. So each may
 //! have every batch carried once, at full speed. Asking for one again begins a new *pass*, and after a few passes each must follow a pause.
 //!
 //! A pause ends at a multiple of its length on the council's clock: members that each kept their own time might never all be ready.
@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use ledgerline_client::errands::Errand;
+use ledgerline_client::repair_sessions::RepairSession;
 use ledgerline_ledger::Ranges;
 
 /// One pass is forgiven for each of these beyond the pause, in which the leader makes none.
@@ -25,7 +25,7 @@ const TIRING_PASSES: u32 = 10;
 /// which outlasts their pause and has one of them forgiven.
 pub const REST: Duration = Duration::from_secs(110);
 
-/// For errands that are begun. An honest leader on a bad link begins again and again too, so the longest pause is about a minute.
+/// For repair sessions that are begun. An honest leader on a bad link begins again and again too, so the longest pause is about a minute.
 const BEGUN: Schedule = Schedule { free: 24, doubling: 4, doublings: 6 };
 /// For those of which a part has arrived. The longest pause is about an hour.
 const SERVED: Schedule = Schedule { free: 5, doubling: 1, doublings: 12 };
@@ -42,8 +42,8 @@ struct Schedule {
 
 /// One leader's, at a member that sends or at one that receives.
 pub struct RateLimit {
-    /// The last errand that was begun in each lane, and which of its parts.
-    lanes: [Option<(Errand, Ranges)>; Errand::LANES],
+    /// The last repair session that was begun in each lane, and which of its parts.
+    lanes: [Option<(RepairSession, Ranges)>; RepairSession::LANES],
     begun: Passes,
     served: Passes,
 }
@@ -64,21 +64,23 @@ impl Default for RateLimit {
 }
 
 impl RateLimit {
-    /// Counts a part, unless it has to wait. An errand's other parts belong to the first that is begun.
-    pub fn admit(&mut self, errand: &Errand, part: u32, now_ms: u64) -> bool {
-        let (lane, part) = (&mut self.lanes[usize::from(errand.lane)], u64::from(part));
+    /// Counts a part, unless it has to wait. A repair session's other parts belong to the first that is begun.
+    pub fn admit(&mut self, repair_session: &RepairSession, part: u32, now_ms: u64) -> bool {
+        let (lane, part) = (&mut self.lanes[usize::from(repair_session.lane)], u64::from(part));
         match lane {
-            Some((last, parts)) if last == errand && !parts.contains(part) => parts.insert(part..part + 1),
-            _ if [&self.begun, &self.served].iter().any(|it| it.must_wait(&errand.batches, now_ms)) => return false,
+            Some((last, parts)) if last == repair_session && !parts.contains(part) => parts.insert(part..part + 1),
+            _ if [&self.begun, &self.served].iter().any(|it| it.must_wait(&repair_session.batches, now_ms)) => {
+                return false;
+            }
             _ => {
-                self.begun.charge(&errand.batches, now_ms);
-                *lane = Some((errand.clone(), (part..part + 1).into()));
+                self.begun.charge(&repair_session.batches, now_ms);
+                *lane = Some((repair_session.clone(), (part..part + 1).into()));
             }
         }
         true
     }
 
-    /// Notes that the first part of an errand has arrived.
+    /// Notes that the first part of a repair session has arrived.
     pub fn serve(&mut self, batches: &Ranges, now_ms: u64) {
         self.served.charge(batches, now_ms);
     }
@@ -134,8 +136,8 @@ mod tests {
 
     const DAY: u64 = 86_400;
 
-    fn errand(batch: u64, nonce: u64) -> Errand {
-        Errand {
+    fn repair_session(batch: u64, nonce: u64) -> RepairSession {
+        RepairSession {
             partition: PartitionId(0),
             from: 0,
             to: 0,
@@ -145,7 +147,7 @@ mod tests {
             content: Default::default(),
             rescue: false,
             is_hopeful: false,
-            lane: (batch % Errand::LANES as u64) as u8,
+            lane: (batch % RepairSession::LANES as u64) as u8,
             nonce,
         }
     }
@@ -153,10 +155,11 @@ mod tests {
     #[test]
     fn a_partition_is_carried_at_once_and_a_part_that_is_begun_for_ever_is_begun_once_a_minute() {
         let mut limit = RateLimit::default();
-        assert!((0..1000).all(|batch| (0..4).all(|part| limit.admit(&errand(batch, 0), part, 0))));
+        assert!((0..1000).all(|batch| (0..4).all(|part| limit.admit(&repair_session(batch, 0), part, 0))));
         for (nonces, parts) in [(1, 1), (DAY, 1), (1, 2)] {
             let mut limit = RateLimit::default();
-            let begun = (0..DAY).filter(|&at| limit.admit(&errand(0, at % nonces), (at % parts) as u32, at * 1000));
+            let begun =
+                (0..DAY).filter(|&at| limit.admit(&repair_session(0, at % nonces), (at % parts) as u32, at * 1000));
             assert!((1000..1420 * parts).contains(&(begun.count() as u64)));
         }
     }
@@ -167,7 +170,7 @@ mod tests {
         let (mut members, mut last) = ([(); 5].map(|()| RateLimit::default()), 0);
         for at in (0..DAY).step_by(8) {
             let mut admits = |member: u64| {
-                at < 24 * member || members[member as usize].admit(&errand(0, at), 0, at * 1000 + 50 * member)
+                at < 24 * member || members[member as usize].admit(&repair_session(0, at), 0, at * 1000 + 50 * member)
             };
             if (0..5).filter(|&member| admits(member)).count() == 5 {
                 last = at;
@@ -177,8 +180,11 @@ mod tests {
     }
 
     fn is_served(limit: &mut RateLimit, batch: u64, second: u64) -> bool {
-        let errand = errand(batch, second);
-        limit.admit(&errand, 0, second * 1000).then(|| limit.serve(&errand.batches, second * 1000)).is_some()
+        let repair_session = repair_session(batch, second);
+        limit
+            .admit(&repair_session, 0, second * 1000)
+            .then(|| limit.serve(&repair_session.batches, second * 1000))
+            .is_some()
     }
 
     #[test]

@@ -1,24 +1,24 @@
-//! Choosing what the next errands carry, from whom, and how.
+//! Choosing what the next repair sessions carry, from whom, and how.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::future::join_all;
-use ledgerline_client::errands::{Content, Errand};
+use ledgerline_client::repair_sessions::{Content, RepairSession};
 use ledgerline_ledger::{Custody, Derived, Load, Ranges, Seats, Snapshot};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
-use super::cargo::{LOAD, PART, fewest_senders};
-use super::{Keeper, custody_of};
+use super::payload::{LOAD, PART, fewest_senders};
+use super::{Repairer, custody_of};
 use crate::lock;
 
-/// A convoy has at most so many, which is a full partition. The links run dry between one convoy and the next.
+/// A repair pipeline has at most so many, which is a full partition. The links run dry between one repair pipeline and the next.
 const MOST_LOADS: usize = 1024;
 
-/// The errands of one convoy, and who seems able to take part.
+/// The repair sessions of one repair pipeline, and who seems able to take part.
 pub struct Route {
     /// At least one. They have one source and one method.
-    pub errands: Vec<Errand>,
+    pub repair_sessions: Vec<RepairSession>,
     pub senders: Seats,
     pub receivers: Seats,
     /// If that source has only the first part of the partition's range, those that have the [rest](super::jigsaw), in order.
@@ -34,15 +34,15 @@ pub struct Leg {
 }
 
 impl Leg {
-    /// The errand that gets their part of another's batches.
-    pub fn continues(&self, errand: &Errand) -> Errand {
-        let sharings = errand.batches.iter().filter_map(|batch| self.sharings.get(&batch).copied()).collect();
-        Errand { from: self.from, sharings, content: self.content, ..errand.clone() }
+    /// The repair session that gets their part of another's batches.
+    pub fn continues(&self, repair_session: &RepairSession) -> RepairSession {
+        let sharings = repair_session.batches.iter().filter_map(|batch| self.sharings.get(&batch).copied()).collect();
+        RepairSession { from: self.from, sharings, content: self.content, ..repair_session.clone() }
     }
 }
 
-impl Keeper {
-    /// The next errands for some of `wanted` that enough members are there to send. They are rescues if they must be, and a
+impl Repairer {
+    /// The next repair sessions for some of `wanted` that enough members are there to send. They are rescues if they must be, and a
     /// salvage if the log knows of too few holders, or those have just failed.
     pub(super) async fn route(
         &self,
@@ -88,7 +88,7 @@ impl Keeper {
         let is_short = |batch| holders((source, keyed), batch) < source.committee.quorum();
         let rescue = rescue || is_short(first);
         let senders = if rescue { senders } else { keyed };
-        // A rescue takes the others along, or a liar could make one batch after another short, and a convoy of each.
+        // A rescue takes the others along, or a liar could make one batch after another short, and a repair pipeline of each.
         let is_alike = |batch: u64| {
             failed.contains(batch) == failed.contains(first)
                 && (rescue || !is_short(batch))
@@ -97,19 +97,26 @@ impl Keeper {
         stretches.retain(|stretch| is_alike(stretch.start));
 
         let mut next = None;
-        let errand = |batches| {
-            let errand = self.errand(source, own, batches, rescue);
-            let (nonce, parts) = (next.unwrap_or(errand.nonce), self.seat.stored_len(&errand.batches).div_ceil(PART));
+        let repair_session = |batches| {
+            let repair_session = self.repair_session(source, own, batches, rescue);
+            let (nonce, parts) =
+                (next.unwrap_or(repair_session.nonce), self.seat.stored_len(&repair_session.batches).div_ceil(PART));
             next = Some(nonce.wrapping_add(parts as u64));
-            Errand { nonce, ..errand }
+            RepairSession { nonce, ..repair_session }
         };
-        let errands = self.pack(stretches, (source, senders), rescue).into_iter().map(errand).collect();
-        Some(Route { errands, senders, receivers, onward: Vec::new() })
+        let repair_sessions = self.pack(stretches, (source, senders), rescue).into_iter().map(repair_session).collect();
+        Some(Route { repair_sessions, senders, receivers, onward: Vec::new() })
     }
 
-    /// A new errand from one committee to this member's.
-    pub(super) fn errand(&self, source: &Custody, own: &Custody, batches: Ranges, rescue: bool) -> Errand {
-        Errand {
+    /// A new repair session from one committee to this member's.
+    pub(super) fn repair_session(
+        &self,
+        source: &Custody,
+        own: &Custody,
+        batches: Ranges,
+        rescue: bool,
+    ) -> RepairSession {
+        RepairSession {
             partition: self.seat.tenure.partition,
             from: source.tenure,
             to: own.tenure,

@@ -6,14 +6,14 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use ledgerline_client::errands::{Content, Errand, Rummage};
+use ledgerline_client::repair_sessions::{Content, RepairSession, Rummage};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Custody, Load, Partition, Ranges, Resharing, Seats, Snapshot};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
-use super::cargo::{LOAD, fewest_senders};
+use super::payload::{LOAD, fewest_senders};
 use super::route::{Leg, Route, has_a_pack};
-use super::{Keeper, READYING, custody_of};
+use super::{READYING, Repairer, custody_of};
 use crate::blocking;
 
 /// The most sharings that are read of one member's reply.
@@ -29,7 +29,7 @@ struct Found<'a> {
     holders: BTreeMap<Sharing, Seats>,
 }
 
-impl Keeper {
+impl Repairer {
     /// Tells a member of one of the partition's committees what this one has.
     pub(super) async fn rummage(
         &self,
@@ -63,21 +63,22 @@ impl Keeper {
         theirs.retain(|batch, _| onward.iter().all(|leg| leg.sharings.contains_key(batch)));
         let source = partition.custody(from)?;
 
-        let (mut errands, mut elements) = (Vec::<Errand>::new(), 0);
+        let (mut repair_sessions, mut elements) = (Vec::<RepairSession>::new(), 0);
         for (batch, name) in theirs {
             let size = self.seat.shape(&self.seat.batch(batch)?).stored_len();
             let is_full = |load: &Ranges| load.as_slice().len() == Load::MAX_RANGES || has_a_pack(load, batch);
-            if errands.last().is_none_or(|it| elements + size > LOAD || is_full(&it.batches)) {
-                errands.push(Errand { content, ..self.errand(source, own, Ranges::default(), true) });
+            if repair_sessions.last().is_none_or(|it| elements + size > LOAD || is_full(&it.batches)) {
+                repair_sessions
+                    .push(RepairSession { content, ..self.repair_session(source, own, Ranges::default(), true) });
                 elements = 0;
             }
-            let errand = errands.last_mut().expect("there is one by now");
-            errand.batches.insert(batch..batch + 1);
-            errand.sharings.push(name);
+            let repair_session = repair_sessions.last_mut().expect("there is one by now");
+            repair_session.batches.insert(batch..batch + 1);
+            repair_session.sharings.push(name);
             elements += size;
         }
-        errands.truncate(Resharing::MAX_LOADS);
-        Some(Route { errands, senders, receivers, onward })
+        repair_sessions.truncate(Resharing::MAX_LOADS);
+        Some(Route { repair_sessions, senders, receivers, onward })
     }
 
     /// Only a committee from before a decree can have packs that the log has forgotten.

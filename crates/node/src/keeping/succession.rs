@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::errands::Approve;
+use ledgerline_client::repair_sessions::Approve;
 use ledgerline_client::securing::await_any_quorum;
 use ledgerline_committee::{Committee, PublicKey, Signature};
 use ledgerline_ledger::{
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::audit::{lacking, unlisted};
 use super::floor::COURTESY;
-use super::{Keeper, TURN, custody_of};
+use super::{Repairer, TURN, custody_of};
 use crate::siren::Siren;
 
 /// Jobs wait for what is left to move after Seat. So Seat waits, for a while, until that is no more batches than this.
@@ -68,7 +68,7 @@ fn is_stranded(state: &State) -> bool {
         && state.partitions().any(|it| !it.scarce(it.committee.t() + 1, present).is_empty())
 }
 
-impl Keeper {
+impl Repairer {
     /// Raises the alarm when a fellow whom the log counts on is silent, or adrift.
     pub(super) async fn watch(&self) {
         let (node, committee) = (&self.seat.node, &self.seat.committee);
@@ -78,7 +78,7 @@ impl Keeper {
             self.tasks.detector.until_amiss(committee).await;
             sleep(period / HASTE).await;
             let Some(has_quorum) = self.misses(&*node.caught_up().await, period) else { continue };
-            // One alarm opens a muster, and it takes t+1 to cut that short.
+            // One alarm opens a registration, and it takes t+1 to cut that short.
             if has_quorum {
                 let turn = TURN * self.tasks.turn(committee, &Digest::of("turn to raise the alarm", &committee));
                 let has_changed = async {
@@ -257,7 +257,7 @@ impl Keeper {
     }
 
     /// Whether fellows who lack some batches are about to get them. A lying leader can leave t honest members out of a handoff,
-    /// and its accomplices can then make their own errands outlast the grace period.
+    /// and its accomplices can then make their own repair sessions outlast the grace period.
     fn awaits_top_up(&self, current: &Snapshot, own: &Custody, batches: &Ranges) -> bool {
         let holders = own.holders_of_all(batches);
         current.state.roster().serving(&own.committee).iter().any(|seat| !holders.contains(seat))

@@ -11,9 +11,9 @@ use ledgerline_engine::{ChunkLimit, PackLimit, unpack};
 use ledgerline_query::{Format, PackFormat};
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
 
-use super::berth::Parts;
-use super::cargo::{Cargo, SealedRow};
-use crate::jobs::attic::{Attic, Stowed};
+use super::payload::{Payload, SealedRow};
+use super::receive_slot::Parts;
+use crate::jobs::spill_store::{SpillStore, Stowed};
 use crate::seat::{Saved, Shape};
 
 /// Rows that have come, and the key that they are to be sealed under.
@@ -26,7 +26,7 @@ pub struct Unsealed {
 /// Makes that key.
 pub(super) struct NewKey {
     pub leader: Place,
-    pub attic: Arc<Attic>,
+    pub spill_store: Arc<SpillStore>,
     pub width: usize,
 }
 
@@ -41,19 +41,19 @@ impl Program for NewKey {
         true
     }
 
-    fn sole_conductor(&self) -> Option<Place> {
+    fn sole_coordinator(&self) -> Option<Place> {
         Some(self.leader)
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
-        self.attic.try_stow(SealKey::generate(cx, self.width).await?.stored().into()).ok_or(Halt::Abstained)
+        self.spill_store.try_stow(SealKey::generate(cx, self.width).await?.stored().into()).ok_or(Halt::Abstained)
     }
 }
 
 /// Works out one part's sealed tables.
 pub(super) struct Reseal {
     leader: Place,
-    attic: Arc<Attic>,
+    spill_store: Arc<SpillStore>,
     format: Arc<Format>,
     unsealed: Arc<Unsealed>,
     /// Of all the batches together.
@@ -68,13 +68,13 @@ pub(super) struct Reseal {
 
 impl Reseal {
     /// Cuts batches into parts that one attempt can unpack, be their sealed rows all trips or all of different headers.
-    pub fn cargo(format: &Format, shapes: Vec<Shape>) -> Option<Cargo> {
+    pub fn payload(format: &Format, shapes: Vec<Shape>) -> Option<Payload> {
         let ChunkLimit { rows, runs, .. } = PackLimit::new(format.pack()).chunks();
-        Cargo::in_tables(shapes, rows.min(3 * runs))
+        Payload::in_tables(shapes, rows.min(3 * runs))
     }
 
     pub fn new(
-        (leader, attic): (Place, Arc<Attic>),
+        (leader, spill_store): (Place, Arc<SpillStore>),
         format: Arc<Format>,
         unsealed: Arc<Unsealed>,
         batches: &[Saved],
@@ -90,7 +90,7 @@ impl Reseal {
         let lengths = || batches.iter().flat_map(|saved| saved.runs.iter().map(|run| run.1));
         let starts = Vec::from_iter(lengths().scan(0, |next, rows| Some(std::mem::replace(next, *next + rows))));
         let (shape, firsts) = (Shape::new(&format, lengths()), runs.iter().map(|&run| starts[run]).collect());
-        Self { leader, attic, format, unsealed, shape, tables, trips, runs: Vec::from_iter(runs), firsts }
+        Self { leader, spill_store, format, unsealed, shape, tables, trips, runs: Vec::from_iter(runs), firsts }
     }
 
     /// The stored columns of its trips, and of its runs' headers.
@@ -133,7 +133,7 @@ impl Program for Reseal {
         true
     }
 
-    fn sole_conductor(&self) -> Option<Place> {
+    fn sole_coordinator(&self) -> Option<Place> {
         Some(self.leader)
     }
 
@@ -165,6 +165,6 @@ impl Program for Reseal {
             let columns = columns.chain([seals.by_ref().take(rows.len()).collect()]).collect();
             SealedTable { key: key.clone(), columns }.flatten()
         };
-        self.attic.try_stow(Shares::concat(self.tables.iter().map(table))).ok_or(Halt::Abstained)
+        self.spill_store.try_stow(Shares::concat(self.tables.iter().map(table))).ok_or(Halt::Abstained)
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use ledgerline_client::errands::Errand;
+use ledgerline_client::repair_sessions::RepairSession;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::lock;
@@ -17,7 +17,7 @@ const DELAY: Duration = Duration::from_secs(8);
 const LONGEST_DELAY: Duration = Duration::from_secs(12);
 /// Senders and kings wait for each other, so with one part every link would be idle for half the time.
 const LEAST: usize = 2;
-const MOST: usize = Errand::LANES * Errand::PARTS;
+const MOST: usize = RepairSession::LANES * RepairSession::PARTS;
 
 pub struct Window {
     free: Semaphore,

@@ -115,7 +115,7 @@ pub async fn endorse_snapshots(node: &Node) -> Infallible {
     }
 }
 
-/// Its other duties: it keeps the time for musters and jobs, and reveals the beacon for a draw.
+/// Its other duties: it keeps the time for registrations and jobs, and reveals the beacon for a draw.
 pub async fn prompt_draws(node: &Node) -> Infallible {
     node.upgraded().await;
     let mut states = node.replica().watch();

@@ -132,8 +132,8 @@ impl Rations {
         let charge = |signer: PublicKey, cost| matches!(self.signers.check_key_n(&signer, cost), Ok(Ok(())));
         if let Entry::Node { vouch, contact, .. } = entry {
             let listed = before.roster().node(&contact.signer);
-            // The answer to a muster counts once and has a deadline, so nothing that others have used up may hold it back.
-            let answers = listed.is_some_and(|node| node.contact.muster < contact.statement.muster);
+            // The answer to a registration counts once and has a deadline, so nothing that others have used up may hold it back.
+            let answers = listed.is_some_and(|node| node.contact.registration < contact.statement.registration);
             let group = listed.map_or(vouch.signer, |node| node.group);
             return answers || (charge(contact.signer, CONTACT) && self.groups.check_key(&group).is_ok());
         }
@@ -179,7 +179,8 @@ mod tests {
 
     fn contact(network: &Network, group: u32, node: u32, serial: u64) -> Entry {
         let (id, address, voucher) = (key(node).public(), ([127, 0, 0, 1], 1).into(), key(group).public());
-        let contact = Contact { address, epoch_key: EpochKey([0; 32]), muster: 0, leaving: false, serial, voucher };
+        let contact =
+            Contact { address, epoch_key: EpochKey([0; 32]), registration: 0, leaving: false, serial, voucher };
         let digest = Dialled { node: id, address, made_ms: 0 }.digest(network);
         Entry::Node {
             vouch: Signed::new(network, &key(group), Vouch { key: id, role: Role::Node }),

@@ -113,7 +113,7 @@ impl Seat {
         })
     }
 
-    /// Some batches that a peer has named, if one errand may carry them: saved ones, or derived ones of one kind. A pack
+    /// Some batches that a peer has named, if one repair session may carry them: saved ones, or derived ones of one kind. A pack
     /// goes alone, for its papers may be megabytes.
     pub(crate) fn load(&self, batches: &Ranges) -> Option<Vec<Saved>> {
         let series = batches.as_slice().first()?.start / Derived::SERIES;

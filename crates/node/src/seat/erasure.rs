@@ -48,7 +48,7 @@ impl Seating {
                 continue;
             }
             let summary = |state: &State| {
-                (state.muster(), self.tenures(state, |_, _| true), releases(state), state.seeks_heirs())
+                (state.registration(), self.tenures(state, |_, _| true), releases(state), state.seeks_heirs())
             };
             let before = summary(&current.state);
             let changed = |now: &Arc<Snapshot>| (summary(&now.state) != before).then_some(());
@@ -82,8 +82,8 @@ fn is_spent(state: &State, estates: &[Tenure], tenure: Tenure) -> bool {
 fn erase_keys(node: &Node, state: &State) -> Result<(), Error> {
     let needed: Vec<_> =
         state.custodies_of(node.id()).map(|(_, it, seat)| it.committee.members[seat].epoch_key).collect();
-    let spent = node.keys().spent(state.muster(), &needed).into_iter();
-    spent.map(|muster| Ok(node.keys().erase(muster)?)).fold(Ok(()), Result::and)
+    let spent = node.keys().spent(state.registration(), &needed).into_iter();
+    spent.map(|registration| Ok(node.keys().erase(registration)?)).fold(Ok(()), Result::and)
 }
 
 fn erase(node: &Node, state: &State, estates: &[Tenure]) -> Result<(), Error> {

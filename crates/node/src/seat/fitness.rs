@@ -1,6 +1,6 @@
 //! Owning up to a seat that this node cannot fill.
 //!
-//! Such a node still answers musters, so the log would count it for ever unless it spoke. It [resigns](Resignation) a seat
+//! Such a node still answers registrations, so the log would count it for ever unless it spoke. It [resigns](Resignation) a seat
 //! whose key it has lost. While its disk keeps failing it stands aside, as at one of its limits, and is replaced like any node
 //! that leaves. And it never lets the log count shares that it cannot get at.
 

@@ -180,7 +180,7 @@ impl Index {
         self.has(id) || self.replaced.contains(&id.name)
     }
 
-    /// Some saved batches that a peer has named, if they are known and one errand may carry that many.
+    /// Some saved batches that a peer has named, if they are known and one repair session may carry that many.
     pub fn load(&self, batches: &Ranges) -> Option<Vec<Saved>> {
         let saved = |number| self.batches.get(usize::try_from(number).ok()?).cloned();
         Load::may_cover(batches).then(|| batches.iter().map(saved).collect())?

@@ -69,7 +69,7 @@ impl Seat {
         Some(papers)
     }
 
-    /// The same for all the batches of an errand. Of the derived ones, only a pack has any.
+    /// The same for all the batches of a repair session. Of the derived ones, only a pack has any.
     pub async fn fetch_all_papers(self: &Arc<Self>, batches: &[Saved]) -> Option<Vec<Vec<Papers>>> {
         match batches {
             [pack] if Derived::is_pack(pack.number) => Some(vec![self.fetch_directory(pack.number).await?]),

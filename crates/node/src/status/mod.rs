@@ -107,7 +107,7 @@ fn condition(node: &Node, current @ Snapshot { state, .. }: &Snapshot) -> (&'sta
         () if node.pressing_limit().is_some() => ("Near one of its limits, and standing aside.", false),
         () if node.ailments.disk_fails() => ("Its disk is full or failing, so it is standing aside.", false),
         () if is_free => ("It has handed over all its shares, and can be switched off.", true),
-        () if roster.is_absent(&id) => ("It has missed the last muster, and counts as absent.", false),
+        () if roster.is_absent(&id) => ("It has missed the last registration, and counts as absent.", false),
         () if state.custodies_of(id).any(|(partition, ..)| !partition.in_doubt(roster).is_empty()) => {
             ("Too few nodes hold its partition's shares. Keep it running, and run ledgerline status.", false)
         }

@@ -33,7 +33,7 @@ impl Forger {
             .notes
             .iter()
             .map(|seen| seen.0.clone())
-            .filter(|seen| seen.header().view == note.header().view)
+            .filter(|seen| seen.header().transcript == note.header().transcript)
             .collect();
         notes.sort_by_key(|note| note.header().speaker);
         notes.dedup_by_key(|note| note.header().speaker);
@@ -62,10 +62,10 @@ impl Forger {
             }
             6 => {
                 let (t, slice) = (self.cast.task.committee.t(), note.commitment().map_or(0, |it| it.len as usize));
-                let (Header { step, view, .. }, len) = (*note.header(), slice.saturating_mul(t + 1));
+                let (Header { step, transcript, .. }, len) = (*note.header(), slice.saturating_mul(t + 1));
                 let products = vec![Outline { left: 1, right: 1, symmetric: false, each: len }; self.dice.below(3)];
                 let recipes = vec![Recipe { scattered: step, len, challenge: Seed([0; 32]), products }];
-                let terms = Terms { before: view, by_pad: Ext::ONE, recipes };
+                let terms = Terms { before: transcript, by_pad: Ext::ONE, recipes };
                 Evidence::FalseAccount { terms, accounts: note.clone(), batch: 0, note, member, parcel }
             }
             _ => Evidence::FailedCheck { notes, took_part: note.signed },
@@ -111,7 +111,8 @@ impl Forger {
             Evidence::BadNote { mut shape, block, mut excerpt } => {
                 shape.len = if self.dice.one_in(6) { self.dice.edge() } else { self.dice.near(shape.len) };
                 if self.dice.one_in(2) {
-                    excerpt.signed = self.signed(Header { view: shape.view(), ..moved(excerpt.signed) }, culprit);
+                    excerpt.signed =
+                        self.signed(Header { transcript: shape.transcript(), ..moved(excerpt.signed) }, culprit);
                 }
                 self.dice.disturb(&mut excerpt.hashes);
                 Evidence::BadNote { shape, block: self.dice.near(block), excerpt }
@@ -126,8 +127,9 @@ impl Forger {
             Evidence::FalseAccount { mut terms, accounts, batch, note, member, parcel } => {
                 terms.recipes.iter_mut().for_each(|recipe| self.disturb(recipe));
                 let len = 2 * self.cast.task.committee.quorum() * terms.recipes.len();
-                let view = Shape { before: terms.digest(), purpose: Purpose::Accounts, len }.view();
-                let (header, body) = (Header { view, ..moved(accounts.signed) }, self.garbled(&vec![0; 8 * len], 0));
+                let transcript = Shape { before: terms.digest(), purpose: Purpose::Accounts, len }.transcript();
+                let (header, body) =
+                    (Header { transcript, ..moved(accounts.signed) }, self.garbled(&vec![0; 8 * len], 0));
                 let accounts = Note::new(header, body, self.keys(culprit));
                 let (batch, member) = (self.dice.near(batch), self.dice.near(member));
                 Evidence::FalseAccount { terms, accounts, batch, note, member, parcel }

@@ -146,18 +146,18 @@ impl Forger {
         (Note::new(header, body, self.keys(header.speaker)), parcel)
     }
 
-    fn plan(&mut self, conductor: Place) -> Plan {
+    fn plan(&mut self, coordinator: Place) -> Plan {
         let mut roll = self.present.clone();
-        roll.retain(|answer| answer.0 != conductor);
+        roll.retain(|answer| answer.0 != coordinator);
         // Those who have not answered are listed all the same, and will never speak.
         let silent = (0..self.cast.task.places())
-            .filter(|&place| self.present.iter().all(|answer| answer.0 != place) || place == conductor);
+            .filter(|&place| self.present.iter().all(|answer| answer.0 != place) || place == coordinator);
         roll.extend(silent.map(|place| (place, Ticket([0; 16]))));
         roll.rotate_left(self.dice.below(self.cast.task.places()));
         self.dice.disturb(&mut roll);
         roll.iter_mut().take(1).for_each(|first| first.0 = self.dice.near(first.0));
         let plan = Plan {
-            conductor: self.dice.near(conductor),
+            coordinator: self.dice.near(coordinator),
             serial: self.dice.near(0) as u32,
             roll,
             inputs: self.inputs(),
@@ -175,9 +175,9 @@ impl Forger {
 
     fn signed(&mut self, like: Header, speaker: Place) -> Signed {
         let purpose = if self.dice.one_in(8) { self.purpose() } else { like.purpose };
-        let view = if self.dice.one_in(8) { Digest(self.coins.bytes()) } else { like.view };
+        let transcript = if self.dice.one_in(8) { Digest(self.coins.bytes()) } else { like.transcript };
         let header =
-            Header { step: self.dice.near(like.step), speaker: self.dice.near(speaker), purpose, view, ..like };
+            Header { step: self.dice.near(like.step), speaker: self.dice.near(speaker), purpose, transcript, ..like };
         header.sign(self.keys(header.speaker))
     }
 

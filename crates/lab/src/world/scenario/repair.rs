@@ -25,7 +25,7 @@ impl Scenario {
     pub(super) fn interrupted_repair(seats: usize, trips: usize) -> Self {
         let mut scenario = Self::repair(seats, trips, false);
         let wait = scenario.steps.iter().position(|it| matches!(it.1, Step::AwaitResharing)).expect("a repair has one");
-        scenario.steps.insert(wait, (scenario.steps[wait].0, Step::CutConductor(6, SECOND * 38)));
+        scenario.steps.insert(wait, (scenario.steps[wait].0, Step::CutCoordinator(6, SECOND * 38)));
         scenario
     }
 

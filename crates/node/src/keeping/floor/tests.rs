@@ -26,7 +26,7 @@ fn liars_who_hold_the_floor_are_waited_for_once() {
 }
 
 #[test]
-fn a_leader_is_waited_for_through_many_convoys_only_if_they_bring_enough() {
+fn a_leader_is_waited_for_through_many_repair_pipelines_only_if_they_bring_enough() {
     assert!(wait(&mut Floor::new(7), &[1], PART / 1000, PART / 1000) < 40 * SECOND);
     assert_eq!(wait(&mut Floor::new(7), &[1], PART / 10, PART / 10), 3600 * SECOND);
 }
@@ -51,7 +51,7 @@ fn a_liar_who_consents_and_claims_whenever_a_member_asks_is_soon_heeded_no_more(
 }
 
 #[test]
-fn a_convoy_has_ended_only_for_a_member_that_has_seen_its_last_entry() {
+fn a_repair_pipeline_has_ended_only_for_a_member_that_has_seen_its_last_entry() {
     let mut floor = Floor { ended: Position(9), ..Floor::new(7) };
     assert_eq!([7, 9].map(|seen| floor.consents(1, true, Position(seen))), [false, true]);
 }
@@ -70,16 +70,16 @@ fn of_two_who_claim_the_floor_exactly_one_gets_it_however_their_steps_interleave
                 2 => answers[me] = floors[1 - me].consents(me, me == 0, Position(0)),
                 _ => {
                     floors[me].note_answer(1 - me, claims[me].take().unwrap().0, answers[me]);
-                    floors[me].convoys = floors[me].claimants(|_| true).is_empty().into();
+                    floors[me].repair_pipelines = floors[me].claimants(|_| true).is_empty().into();
                 }
             }
         }
-        assert_eq!(floors[0].convoys + floors[1].convoys, 1, "{order:06b}");
+        assert_eq!(floors[0].repair_pipelines + floors[1].repair_pipelines, 1, "{order:06b}");
     }
 }
 
 #[test]
-fn a_top_up_advances_between_its_convoys_whoever_leads_them() {
+fn a_top_up_advances_between_its_repair_pipelines_whoever_leads_them() {
     let mut floor = Floor::new(7);
     floor.hear(1);
     assert!(floor.arrival.is_none());

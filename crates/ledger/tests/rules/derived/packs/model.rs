@@ -187,7 +187,7 @@ impl Model {
         self.log.wait(EPOCH_MS);
         (0..nodes).for_each(|node| _ = self.log.apply(&self.log.join(node, self.log.state.position().0)));
         _ = self.log.chime();
-        self.log.muster_of(0..nodes, &[]);
+        self.log.registration_of(0..nodes, &[]);
         for half in self
             .log
             .state

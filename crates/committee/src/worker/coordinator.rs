@@ -1,4 +1,4 @@
-//! Conducting: calling the roll, choosing a plan, and trying again without whoever spoilt the last.
+//! Coordinating: calling the roll, choosing a plan, and trying again without whoever spoilt the last.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,10 +9,10 @@ use crate::message::Message;
 use crate::task::MOST_INPUTS;
 use crate::{Halt, Input, Place, Plan, Program, PublicKey, Ticket};
 
-pub(super) struct Conducting {
+pub(super) struct Coordinating {
     state: State,
     pub serial: u32,
-    /// Others may be conducting until then.
+    /// Others may be coordinating until then.
     held_until: Option<Duration>,
     /// Those who have called the roll, or have been marked for failing to.
     pub has_had_turn: BTreeSet<Place>,
@@ -47,10 +47,10 @@ struct RollCall {
     present: BTreeMap<Place, (Ticket, Vec<Input>)>,
 }
 
-impl Conducting {
-    pub fn new(may_conduct: bool) -> Self {
+impl Coordinating {
+    pub fn new(may_coordinate: bool) -> Self {
         let (has_had_turn, passers, stand_ins, given_way, partly_held, doubts) = Default::default();
-        let mut conducting = Self {
+        let mut coordinating = Self {
             state: State::Stopped,
             serial: 0,
             held_until: None,
@@ -61,8 +61,8 @@ impl Conducting {
             partly_held,
             doubts,
         };
-        conducting.restart(may_conduct);
-        conducting
+        coordinating.restart(may_coordinate);
+        coordinating
     }
 
     pub fn stop(&mut self) {
@@ -73,16 +73,16 @@ impl Conducting {
         matches!(self.state, State::Stopped)
     }
 
-    /// Stops because of a result, but only once for each other conductor. A liar could else meet every wish for
+    /// Stops because of a result, but only once for each other coordinator. A liar could else meet every wish for
     /// another result with one that too few honest members hold.
-    pub fn make_do(&mut self, conductor: Place, is_own: bool) {
-        if !self.is_stopped() && (self.stand_ins.insert(conductor) || is_own) {
+    pub fn make_do(&mut self, coordinator: Place, is_own: bool) {
+        if !self.is_stopped() && (self.stand_ins.insert(coordinator) || is_own) {
             self.stop();
         }
     }
 
-    pub fn restart(&mut self, may_conduct: bool) {
-        if may_conduct && self.is_stopped() {
+    pub fn restart(&mut self, may_coordinate: bool) {
+        if may_coordinate && self.is_stopped() {
             (self.state, self.held_until) = (State::Waiting { pause: None, since: None }, None);
             self.given_way.clear();
         }
@@ -117,7 +117,7 @@ impl Conducting {
         self.held_until = None;
     }
 
-    /// Conducts at once, unless somebody else has begun to.
+    /// Coordinates at once, unless somebody else has begun to.
     pub fn take_turn(&mut self) {
         if self.is_free() {
             self.state = State::Waiting { pause: Some(Duration::ZERO), since: None };
@@ -130,21 +130,21 @@ impl Conducting {
 }
 
 impl<P: Program> Worker<P> {
-    /// The members that this one expects to conduct, in turn.
+    /// The members that this one expects to coordinate, in turn.
     pub(super) fn turns(&self) -> Vec<Place> {
-        if let Some(sole) = self.program.sole_conductor() {
+        if let Some(sole) = self.program.sole_coordinator() {
             return vec![sole];
         }
-        let has_turn = |&seat: &Place| self.is_reliable(seat) && !self.is_barred(seat) && !self.conducts_badly(seat);
+        let has_turn = |&seat: &Place| self.is_reliable(seat) && !self.is_barred(seat) && !self.coordinates_badly(seat);
         self.order().filter(has_turn).filter(|&seat| !self.is_slow(seat)).collect()
     }
 
     /// Takes the turn that another has given up. A liar can give its own to everybody, so those ahead have a moment first.
     pub(super) fn take_passed_turn(&mut self, passer: Place) {
-        if self.conducting.is_free() && self.conducting.passers.insert(passer) {
+        if self.coordinating.is_free() && self.coordinating.passers.insert(passer) {
             let ahead = self.turns().into_iter().filter(|&seat| seat != passer).position(|seat| seat == self.me);
             let pause = self.host.timeout / 8 * ahead.unwrap_or(0) as u32;
-            self.conducting.state = State::Waiting { pause: Some(pause), since: None };
+            self.coordinating.state = State::Waiting { pause: Some(pause), since: None };
         }
     }
 
@@ -161,21 +161,21 @@ impl<P: Program> Worker<P> {
         self.program.rotation().map(|number| number % n * crew % n)
     }
 
-    /// Moves the conducting on. Returns its next deadline.
-    pub(super) fn conduct(&mut self, now: Duration) -> Option<Duration> {
+    /// Moves the coordinating on. Returns its next deadline.
+    pub(super) fn coordinate(&mut self, now: Duration) -> Option<Duration> {
         let overdue = self.pass_over_shirker(now);
         let ahead = self.turns().into_iter().take_while(|&seat| seat != self.me).count() as u32;
-        match &mut self.conducting.state {
+        match &mut self.coordinating.state {
             State::Stopped | State::Running => None,
             State::Waiting { pause, since } => {
                 let since = *since.get_or_insert(now);
-                let in_turn = since.max(self.conducting.held_until.unwrap_or(since)) + self.host.timeout * 2 * ahead;
+                let in_turn = since.max(self.coordinating.held_until.unwrap_or(since)) + self.host.timeout * 2 * ahead;
                 let due = pause.map_or(in_turn, |pause| since + pause);
                 if now < due {
                     return Some(overdue.map_or(due, |overdue| overdue.min(due)));
                 }
                 let roll_call = RollCall { began: now, again: now, quorate: None, present: BTreeMap::new() };
-                self.conducting.state = State::Calling(roll_call);
+                self.coordinating.state = State::Calling(roll_call);
                 self.call_roll(now)
             }
             State::Calling(_) => self.call_roll(now),
@@ -185,22 +185,24 @@ impl<P: Program> Worker<P> {
     /// Several members call the roll at once if they want a chunk done again, or if one passes over another as a laggard.
     /// All pause but the latest in the task's order, unless its result has been had before.
     pub(super) fn give_way(&mut self, caller: Place) {
-        let is_eager = matches!(self.conducting.state, State::Calling(_) | State::Waiting { pause: Some(_), .. });
-        let outranks = || self.may_conduct(caller) && !self.conducts_badly(caller) && self.outranks(caller, self.me);
-        if self.program.is_chunk() && is_eager && outranks() && self.conducting.given_way.insert(caller) {
-            self.conducting.hold_back(self.now + self.host.timeout);
+        let is_eager = matches!(self.coordinating.state, State::Calling(_) | State::Waiting { pause: Some(_), .. });
+        let outranks =
+            || self.may_coordinate(caller) && !self.coordinates_badly(caller) && self.outranks(caller, self.me);
+        if self.program.is_chunk() && is_eager && outranks() && self.coordinating.given_way.insert(caller) {
+            self.coordinating.hold_back(self.now + self.host.timeout);
         }
     }
 
     /// Whether a caller should give way to this member, and has not shown that it has had its call. An answer could overtake
     /// that call, and let both go ahead.
     pub(super) fn awaits_giving_way(&self, caller: Place) -> bool {
-        let is_unheard = matches!(&self.conducting.state, State::Calling(call) if !call.present.contains_key(&caller));
+        let is_unheard =
+            matches!(&self.coordinating.state, State::Calling(call) if !call.present.contains_key(&caller));
         self.program.is_chunk() && is_unheard && self.outranks(self.me, caller)
     }
 
     fn outranks(&self, one: Place, other: Place) -> bool {
-        let rank = |place| (!self.conducting.stand_ins.contains(&place), self.order().position(|seat| seat == place));
+        let rank = |place| (!self.coordinating.stand_ins.contains(&place), self.order().position(|seat| seat == place));
         rank(one) > rank(other)
     }
 
@@ -209,28 +211,28 @@ impl<P: Program> Worker<P> {
         let first = *self
             .turns()
             .first()
-            .filter(|&&first| first != self.me && !self.conducting.has_had_turn.contains(&first))?;
+            .filter(|&&first| first != self.me && !self.coordinating.has_had_turn.contains(&first))?;
         let is_untried = self.following.values().all(|following| following.joined == 0);
-        let State::Waiting { pause: None, since } = self.conducting.state else { return None };
+        let State::Waiting { pause: None, since } = self.coordinating.state else { return None };
         let due = is_untried.then_some(since.unwrap_or(now) + self.host.timeout * 2)?;
         if now < due {
             return Some(due);
         }
-        self.conducting.has_had_turn.insert(first);
-        self.host.bench.mark_conductor(self.node(first), 3.0);
-        self.conducts_badly(first).then(|| {
+        self.coordinating.has_had_turn.insert(first);
+        self.host.suspect_list.mark_coordinator(self.node(first), 3.0);
+        self.coordinates_badly(first).then(|| {
             // The next one's turn begins only now.
-            self.conducting.state = State::Waiting { pause: None, since: Some(now) };
+            self.coordinating.state = State::Waiting { pause: None, since: Some(now) };
             now + self.host.timeout * 2
         })
     }
 
     fn call_roll(&mut self, now: Duration) -> Option<Duration> {
-        let (timeout, quorate) = (patience(self.host.timeout, self.conducting.serial), self.answered().is_some());
-        let State::Calling(RollCall { present, .. }) = &self.conducting.state else { return None };
+        let (timeout, quorate) = (patience(self.host.timeout, self.coordinating.serial), self.answered().is_some());
+        let State::Calling(RollCall { present, .. }) = &self.coordinating.state else { return None };
         let unheard: Vec<_> = (0..self.task.places()).filter(|place| !present.contains_key(place)).collect();
         let wait = self.grace(&unheard, self.awaits_crew(present), timeout);
-        let State::Calling(call) = &mut self.conducting.state else { return None };
+        let State::Calling(call) = &mut self.coordinating.state else { return None };
         let quorate = quorate.then(|| *call.quorate.get_or_insert(now));
         let recall = now >= call.again;
         if recall {
@@ -241,19 +243,19 @@ impl<P: Program> Worker<P> {
         let overdue = quorate.is_some_and(|since| now >= since + timeout / 2);
         if closes.is_some_and(|closes| now >= closes) && self.send_plan(&unheard, overdue && recall) {
             // If it has passed its turn, nothing else may wake it.
-            return self.conduct(now);
+            return self.coordinate(now);
         }
         if recall {
             // Those who have answered are called too, since what they hold may have changed.
-            let serial = self.conducting.serial;
+            let serial = self.coordinating.serial;
             (0..self.task.places()).for_each(|place| self.send(place, Message::Call { serial }));
         }
         Some(next)
     }
 
     pub(super) fn count_present(&mut self, from: Place, serial: u32, ticket: Ticket, holdings: Vec<Input>) {
-        if let State::Calling(RollCall { present, .. }) = &mut self.conducting.state
-            && serial == self.conducting.serial
+        if let State::Calling(RollCall { present, .. }) = &mut self.coordinating.state
+            && serial == self.coordinating.serial
             && holdings.len() <= MOST_INPUTS
         {
             present.insert(from, (ticket, holdings));
@@ -262,10 +264,10 @@ impl<P: Program> Worker<P> {
 
     /// Those who have answered, most trusted first, if they are enough: who should hold the inputs, and the others.
     fn answered(&self) -> Option<(Vec<Place>, Vec<Place>)> {
-        let State::Calling(RollCall { present, .. }) = &self.conducting.state else { return None };
+        let State::Calling(RollCall { present, .. }) = &self.coordinating.state else { return None };
         let (task, mut order) = (&self.task, Vec::from_iter(present.keys().copied()));
-        // A sole conductor that came first would be a king in every attempt, and its link would set the pace of them all.
-        let first = Some(self.me).filter(|_| self.program.sole_conductor().is_none());
+        // A sole coordinator that came first would be a king in every attempt, and its link would set the pace of them all.
+        let first = Some(self.me).filter(|_| self.program.sole_coordinator().is_none());
         order.sort_by_cached_key(|&place| (Some(place) != first, self.distrust(place), self.rotated(place)));
         let is_source = |place: &Place| task.computes(*place) == task.senders.is_none();
         let (sources, receivers): (Vec<_>, Vec<_>) = order.into_iter().partition(is_source);
@@ -278,13 +280,13 @@ impl<P: Program> Worker<P> {
     /// Starts an attempt with those present, if they suffice. If only inputs are lacking, and `overdue`, says so.
     fn send_plan(&mut self, unheard: &[Place], overdue: bool) -> bool {
         let Some((sources, mut roll)) = self.answered() else { return false };
-        let State::Calling(RollCall { present, .. }) = &self.conducting.state else { return false };
-        let (task, bench, places) = (&self.task, &self.host.bench, self.task.places());
+        let State::Calling(RollCall { present, .. }) = &self.coordinating.state else { return false };
+        let (task, suspect_list, places) = (&self.task, &self.host.suspect_list, self.task.places());
         let fewest = self.program.fewest_holders(task.source());
         let offers: Vec<&[Input]> = sources.iter().map(|place| &present[place].1[..]).collect();
         let for_crew = self.choose_for_crew(&sources, &offers);
         let is_crew_only = for_crew.is_some();
-        let inputs = for_crew.or_else(|| self.conducting.doubts.choose(&*self.program, &offers, fewest));
+        let inputs = for_crew.or_else(|| self.coordinating.doubts.choose(&*self.program, &offers, fewest));
         let holds = |place: &Place| {
             let held = BTreeSet::from_iter(&present[place].1);
             inputs.as_ref().is_some_and(|inputs| inputs.iter().all(|input| held.contains(input)))
@@ -296,59 +298,60 @@ impl<P: Program> Worker<P> {
             return false;
         };
         if task.senders.is_some() {
-            // Every sender in a plan is waited for, so the benched come in only to make up the number.
+            // Every sender in a plan is waited for, so the suspected come in only to make up the number.
             holders.sort_by_cached_key(|&place| !self.is_wanted(place));
             let wanted = holders.iter().filter(|&&place| self.is_wanted(place)).count();
             holders.truncate(if self.program.is_thrifty() { fewest } else { wanted.max(fewest) });
         }
         roll.extend(&holders);
         roll.extend(sources.iter().filter(|place| is_crew_only && !holders.contains(place)));
-        self.conducting.partly_held = some_lacked.then(|| inputs.clone());
+        self.coordinating.partly_held = some_lacked.then(|| inputs.clone());
         if !roll.contains(&self.me) {
             self.doubt_inputs();
-            self.conducting.state = State::Waiting { pause: Some(self.host.timeout * 2 * places as u32), since: None };
+            self.coordinating.state =
+                State::Waiting { pause: Some(self.host.timeout * 2 * places as u32), since: None };
             self.send(roll[0], Message::YourTurn);
             return true;
         }
 
         let roll = roll.into_iter().map(|place| (place, present[&place].0)).collect();
-        let mut plan = Plan { conductor: self.me, serial: self.conducting.serial, roll, inputs };
+        let mut plan = Plan { coordinator: self.me, serial: self.coordinating.serial, roll, inputs };
         if is_crew_only {
             plan.keep_to_crew();
         }
         for &place in unheard {
             if self.is_reliable(place) {
-                bench.mark(self.node(place), 0.5);
+                suspect_list.mark(self.node(place), 0.5);
             }
-            bench.miss(self.node(place));
+            suspect_list.miss(self.node(place));
         }
-        self.conducting.serial = self.conducting.serial.saturating_add(1);
-        self.conducting.state = State::Running;
+        self.coordinating.serial = self.coordinating.serial.saturating_add(1);
+        self.coordinating.state = State::Running;
         plan.everybody().for_each(|place| self.send(place, Message::Plan(plan.clone())));
         true
     }
 
     /// The last choice of inputs has come to nothing. If some lacked them, that may be why.
     pub(super) fn doubt_inputs(&mut self) {
-        if let Some(inputs) = self.conducting.partly_held.take() {
-            self.conducting.doubts.raise(&inputs);
+        if let Some(inputs) = self.coordinating.partly_held.take() {
+            self.coordinating.doubts.raise(&inputs);
             self.events.push_back(Event::Lacking);
         }
     }
 
     pub(super) fn own_attempt_failed(&mut self, why: Halt) {
-        let State::Running = self.conducting.state else { return };
+        let State::Running = self.coordinating.state else { return };
         self.doubt_inputs();
         if why == Halt::Inconclusive {
-            // The honest senders that were needed may be among the benched.
+            // The honest senders that were needed may be among the suspected.
             (self.task.committee.n()..self.task.places())
-                .for_each(|sender| self.host.bench.forgive(&self.node(sender)));
+                .for_each(|sender| self.host.suspect_list.forgive(&self.node(sender)));
             self.events.push_back(Event::Inconclusive);
         }
         // Once every liar has spoilt an attempt, the crew has one only for want of others, and hurrying will not help.
         let excused = if why == Halt::Spoilt { self.allowance() } else { 0 };
-        let pause = self.host.timeout * self.conducting.serial.saturating_sub(excused).min(64);
-        self.conducting.state = State::Waiting { pause: Some(pause), since: None };
+        let pause = self.host.timeout * self.coordinating.serial.saturating_sub(excused).min(64);
+        self.coordinating.state = State::Waiting { pause: Some(pause), since: None };
     }
 
     /// Orders equals. It differs by task, which spreads the dealing over all the members and senders.

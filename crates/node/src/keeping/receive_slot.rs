@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_client::errands::Errand;
+use ledgerline_client::repair_sessions::RepairSession;
 use ledgerline_client::saving::Papers;
 use ledgerline_committee::Grant;
 use ledgerline_sharing::{Digest, Shares};
@@ -10,9 +10,9 @@ use tokio::sync::{Mutex, OnceCell};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::cargo::Cargo;
 use super::jigsaw::Jigsaw;
-use crate::jobs::attic::Stowed;
+use super::payload::Payload;
+use crate::jobs::spill_store::Stowed;
 use crate::seat::Saved;
 use crate::tasks::{Report, Running};
 
@@ -20,23 +20,23 @@ pub type Fetched = OnceCell<Vec<Vec<Papers>>>;
 
 /// A request holds the lock of what it waits for, so however many a leader makes, it has no more kept than this.
 #[derive(Default)]
-pub struct Berth {
+pub struct ReceiveSlot {
     pub arrival: Mutex<Option<Arrival>>,
-    workers: [Mutex<Option<Receiving>>; Errand::PARTS],
+    workers: [Mutex<Option<Receiving>>; RepairSession::PARTS],
 }
 
 /// The worker of one part. It has as many results as its leader likes, and they fit no other part.
 pub struct Receiving {
-    pub errand: Errand,
+    pub repair_session: RepairSession,
     pub part: usize,
     pub running: Running<Stowed<Shares>>,
     /// The last one.
     pub result: Option<(Digest, Stowed<Shares>)>,
 }
 
-/// What has come of an errand so far.
+/// What has come of a repair session so far.
 pub struct Arrival {
-    pub errand: Errand,
+    pub repair_session: RepairSession,
     /// When a part was last joined.
     pub joined: Instant,
     pub batches: Vec<Saved>,
@@ -49,10 +49,10 @@ pub struct Arrival {
     pub jigsaw: Option<Jigsaw>,
 }
 
-impl Berth {
+impl ReceiveSlot {
     /// Where the worker of a part is, unless another has taken its place.
     pub fn worker(&self, part: usize) -> &Mutex<Option<Receiving>> {
-        &self.workers[part % Errand::PARTS]
+        &self.workers[part % RepairSession::PARTS]
     }
 
     /// Ends the workers that no request is waiting for.
@@ -63,8 +63,8 @@ impl Berth {
 }
 
 impl Arrival {
-    pub fn awaits(&self, errand: &Errand, part: usize) -> bool {
-        self.errand == *errand && self.parts.as_ref().is_some_and(|parts| parts.lacks(part))
+    pub fn awaits(&self, repair_session: &RepairSession, part: usize) -> bool {
+        self.repair_session == *repair_session && self.parts.as_ref().is_some_and(|parts| parts.lacks(part))
     }
 }
 
@@ -83,18 +83,18 @@ impl Receiving {
 
 /// The results that a receiver has adopted.
 pub struct Parts {
-    cargo: Cargo,
+    payload: Payload,
     /// By part, each with its name.
     results: Vec<Option<(Digest, Stowed<Shares>)>>,
 }
 
 impl Parts {
-    pub fn new(cargo: Cargo) -> Self {
-        Self { results: (0..cargo.parts()).map(|_| None).collect(), cargo }
+    pub fn new(payload: Payload) -> Self {
+        Self { results: (0..payload.parts()).map(|_| None).collect(), payload }
     }
 
     pub fn elements(&self) -> usize {
-        self.cargo.elements()
+        self.payload.elements()
     }
 
     pub fn lacks(&self, part: usize) -> bool {
@@ -124,7 +124,7 @@ impl Parts {
     pub fn assemble(&self) -> Option<(Shares, Vec<Digest>)> {
         let mut elements = Shares::zeros(self.elements());
         for (part, result) in self.results.iter().enumerate() {
-            self.cargo.paste(part, &result.as_ref()?.1.fetch()?, &mut elements)?;
+            self.payload.paste(part, &result.as_ref()?.1.fetch()?, &mut elements)?;
         }
         Some((elements, self.names()))
     }
@@ -136,24 +136,24 @@ mod tests {
     use ledgerline_sharing::{Fp, Prg, Seed};
 
     use super::*;
-    use crate::jobs::attic::Attic;
+    use crate::jobs::spill_store::SpillStore;
     use crate::seat::Shape;
 
     #[test]
     fn members_who_adopt_a_rescues_parts_in_different_orders_keep_the_same_sharing_of_its_key() {
         let format = Format::new(&Schema::new(vec!["city".into()], vec!["app".into()]).unwrap());
-        let new_cargo = || Cargo::new(vec![Shape::new(&format, [4000])], true).unwrap();
-        let (cargo, attic) = (new_cargo(), Attic::of(3 << 20));
-        let stored = Shares::zeros(cargo.elements());
-        let result = |part: usize| Prg::new(&Seed([part as u8; 32])).elements(cargo.cut(part, &stored).len());
+        let new_payload = || Payload::new(vec![Shape::new(&format, [4000])], true).unwrap();
+        let (payload, spill_store) = (new_payload(), SpillStore::of(3 << 20));
+        let stored = Shares::zeros(payload.elements());
+        let result = |part: usize| Prg::new(&Seed([part as u8; 32])).elements(payload.cut(part, &stored).len());
         let assemble = |order: Vec<usize>| -> (Vec<Fp>, Vec<Digest>) {
-            let mut parts = Parts::new(new_cargo());
+            let mut parts = Parts::new(new_payload());
             order
                 .into_iter()
-                .for_each(|part| parts.add(part, Digest([part as u8; 32]), attic.stow(result(part).into())));
+                .for_each(|part| parts.add(part, Digest([part as u8; 32]), spill_store.stow(result(part).into())));
             parts.assemble().map(|(elements, names)| (elements.into_vec(), names)).unwrap()
         };
-        assert!(cargo.parts() > 1);
-        assert!(assemble((0..cargo.parts()).collect()) == assemble((0..cargo.parts()).rev().collect()));
+        assert!(payload.parts() > 1);
+        assert!(assemble((0..payload.parts()).collect()) == assemble((0..payload.parts()).rev().collect()));
     }
 }

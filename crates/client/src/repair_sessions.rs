@@ -6,7 +6,7 @@ use ledgerline_sharing::Digest;
 
 /// A try at making new sharings of some batches. A member of the receiving committee leads it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Errand {
+pub struct RepairSession {
     /// Whose batches.
     pub partition: PartitionId,
     /// The tenure of the committee that sends.
@@ -25,13 +25,13 @@ pub struct Errand {
     pub rescue: bool,
     /// Whether the leader has had no cause to doubt anybody. Then a rescue calls on t+1 senders, and goes through kings.
     pub is_hopeful: bool,
-    /// Which of the leader's lanes it takes. It ends the errand that had this lane before.
+    /// Which of the leader's lanes it takes. It ends the repair session that had this lane before.
     pub lane: u8,
     /// Tells it from the leader's earlier tries. Its parts' crews follow each other round the committee, from this number on.
     pub nonce: u64,
 }
 
-/// What an errand brings. Batches that are left only in packs take several, one after another in the same lane: a key, and then
+/// What a repair session brings. Batches that are left only in packs take several, one after another in the same lane: a key, and then
 /// for each range of drivers its rows, and those sealed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Content {
@@ -42,7 +42,7 @@ pub enum Content {
     Key,
     /// Their rows, under seals that will not be kept.
     Rows {
-        /// Whether they come out of packs. The errand then names the sharings of those.
+        /// Whether they come out of packs. The repair session then names the sharings of those.
         is_packed: bool,
     },
     /// The stored form of the last rows, under that key.
@@ -56,14 +56,14 @@ impl Content {
     }
 }
 
-impl Errand {
+impl RepairSession {
     /// The most that one leader has under way. That bounds its fellows' memory.
     pub const LANES: usize = 6;
     /// The most parts of one that are under way. With all lanes in use, that is enough to fill the links of 22 members.
     pub const PARTS: usize = 4;
 }
 
-/// Asks a fellow whether the caller may lead errands. It answers whether it consents.
+/// Asks a fellow whether the caller may lead repair sessions. It answers whether it consents.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Claim {
     /// Whose batches.
@@ -83,18 +83,18 @@ pub struct Rummage {
     pub partition: PartitionId,
     /// The tenure of the member's committee.
     pub tenure: u64,
-    /// No more than one errand may carry.
+    /// No more than one repair session may carry.
     pub batches: Ranges,
     /// Whether it asks instead for the packs that have them, whose retirement a decree may have dropped.
     pub is_packed: bool,
 }
 
-/// Asks a member to take its place in one part of the caller's errand. It answers whether it is able to.
+/// Asks a member to take its place in one part of the caller's repair session. It answers whether it is able to.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Join {
-    /// The errand.
-    pub errand: Errand,
-    /// Which part. It ends the one that came [`Errand::PARTS`] before it.
+    /// The repair session.
+    pub repair_session: RepairSession,
+    /// Which part. It ends the one that came [`RepairSession::PARTS`] before it.
     pub part: u32,
     /// Whether the place is among the senders.
     pub sending: bool,
@@ -103,8 +103,8 @@ pub struct Join {
 /// Asks a receiver to keep one result of a part that it has joined. If that makes the load whole, it answers when that is staged.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Adopt {
-    /// The errand.
-    pub errand: Errand,
+    /// The repair session.
+    pub repair_session: RepairSession,
     /// The part. A receiver keeps one result of it, and only while its worker is that part's.
     pub part: u32,
     /// The name of the result.
@@ -118,7 +118,7 @@ pub struct Countersign {
     pub resharing: Resharing,
 }
 
-/// Asks a member to write a derived batch to disk, whose sealing the caller has conducted, and to sign for it.
+/// Asks a member to write a derived batch to disk, whose sealing the caller has coordinated, and to sign for it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Certify(pub Derivation);
 

@@ -1,7 +1,7 @@
 //! Finding out who is there, which comes before every draw.
 //!
-//! The log opens a *muster*, and each node answers with a fresh epoch key. One that has not answered within the grace
-//! period is *absent*. So only a node's own silence makes it absent, and nobody's word against it. When the muster closes
+//! The log opens a *registration*, and each node answers with a fresh epoch key. One that has not answered within the grace
+//! period is *absent*. So only a node's own silence makes it absent, and nobody's word against it. When the registration closes
 //! with its [turnout](crate::Turnout), all but the lot is fixed, and the log names a round of the beacon that has not begun. That round has one value, which
 //! nobody knows until a quorum of the council has reached it, so neither a node nor a leader can steer the draw.
 
@@ -33,8 +33,8 @@ pub enum Draw {
     /// The founding nodes have not all joined.
     #[default]
     Gathering,
-    /// Nodes are answering a muster.
-    Mustering {
+    /// Nodes are answering a registration.
+    Registering {
         /// When it opened.
         since: Moment,
     },
@@ -50,9 +50,9 @@ pub enum Draw {
         /// When that was.
         time_ms: u64,
     },
-    /// Too few answered, and every committee stays as it is. Another muster opens when enough have been heard from.
+    /// Too few answered, and every committee stays as it is. Another registration opens when enough have been heard from.
     Inquorate {
-        /// When the muster closed.
+        /// When the registration closed.
         time_ms: u64,
     },
 }
@@ -68,17 +68,17 @@ impl Draw {
 /// Tells the state that the time has come for something. The state checks that for itself, so anybody may post it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Chime {
-    /// To open the muster of this number.
+    /// To open the registration of this number.
     Open(u64),
     /// To close it.
     Close(u64),
 }
 
-/// A member's request for a muster, because it misses some of its fellows.
+/// A member's request for a registration, because it misses some of its fellows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Alarm {
-    /// The number that the muster is to have.
-    pub muster: u64,
+    /// The number that the registration is to have.
+    pub registration: u64,
 }
 
 impl Statement for Alarm {
@@ -86,7 +86,7 @@ impl Statement for Alarm {
     const IS_OF_AN_ERA: bool = true;
 }
 
-/// When a muster opened.
+/// When a registration opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Opening {
     round: u64,
@@ -99,9 +99,9 @@ impl Opening {
     }
 }
 
-/// The musters and epochs so far.
+/// The registrations and epochs so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Musters {
+pub(crate) struct Registrations {
     /// Of the latest. The founding nodes answer number 0 by joining.
     pub number: u64,
     pub draw: Draw,
@@ -119,8 +119,8 @@ pub(crate) struct Musters {
     alarms: Arc<BTreeMap<PublicKey, (u32, u64)>>,
 }
 
-impl Musters {
-    /// Whether a muster has been open for its grace period.
+impl Registrations {
+    /// Whether a registration has been open for its grace period.
     pub fn is_overdue(&self, parameters: &Parameters, clock: &Clock, now: Moment) -> bool {
         self.has_been_open(parameters.grace_ms, clock, now)
     }
@@ -135,7 +135,7 @@ impl Musters {
     }
 
     pub fn opening(&self) -> Option<Opening> {
-        let Draw::Mustering { since } = self.draw else { return None };
+        let Draw::Registering { since } = self.draw else { return None };
         Some(Opening { round: since.round, timer: self.timer })
     }
 
@@ -155,10 +155,10 @@ impl Musters {
 
     pub fn open(&mut self, now: Moment) {
         (self.number, self.draw, self.timer) =
-            (self.number + 1, Draw::Mustering { since: now }, Timer::new(now.time_ms));
+            (self.number + 1, Draw::Registering { since: now }, Timer::new(now.time_ms));
     }
 
-    /// Closes a muster that has had its turnout.
+    /// Closes a registration that has had its turnout.
     pub fn close(&mut self, network: &Network, plan: Plan, turnout: Turnout, quorum: Quorum, now: Moment) {
         self.thin_draw = Some(turnout).filter(Turnout::is_thin).or(self.thin_draw.filter(|_| !plan.renews));
         self.quorum = quorum;

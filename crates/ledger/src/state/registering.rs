@@ -1,4 +1,4 @@
-//! When a muster opens and closes, which depends on the roster, the partitions and the council alike.
+//! When a registration opens and closes, which depends on the roster, the partitions and the council alike.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,31 +17,31 @@ use crate::{
 impl State {
     /// The entry that the clock calls for, if any.
     pub fn chime(&self, network: &Network, now: Moment) -> Option<Chime> {
-        let (parameters, musters) = (network.parameters(), &self.musters);
-        if musters.may_open(parameters, now) {
-            let is_wanted = match musters.draw {
+        let (parameters, registrations) = (network.parameters(), &self.registrations);
+        if registrations.may_open(parameters, now) {
+            let is_wanted = match registrations.draw {
                 Draw::Inquorate { .. } => self.turnout(network).is_met(),
-                _ => musters.is_epoch_over(parameters, now) || self.needs_repair(network, now),
+                _ => registrations.is_epoch_over(parameters, now) || self.needs_repair(network, now),
             };
-            return is_wanted.then_some(Chime::Open(musters.number + 1));
+            return is_wanted.then_some(Chime::Open(registrations.number + 1));
         }
         // A term that may end at any block would take the named round with it, if its last leaders disliked the value.
         let is_closing = matches!(self.council.rotation(), Rotation::Closing { .. });
         let is_over = self.has_run_its_course(network, now)
-            || (musters.may_be_cut_short(parameters, &self.clock, now) && self.is_in_haste(network, now));
-        (is_over && !is_closing).then_some(Chime::Close(musters.number))
+            || (registrations.may_be_cut_short(parameters, &self.clock, now) && self.is_in_haste(network, now));
+        (is_over && !is_closing).then_some(Chime::Close(registrations.number))
     }
 
-    /// Whether a node's [`Alarm`] would open a muster by itself.
+    /// Whether a node's [`Alarm`] would open a registration by itself.
     pub fn may_alarm(&self, network: &Network, member: &PublicKey, now: Moment) -> bool {
-        self.keeps_watch(network, member) && self.musters.may_alarm(network.parameters(), member, now)
+        self.keeps_watch(network, member) && self.registrations.may_alarm(network.parameters(), member, now)
     }
 
     /// Whether it may raise one jointly. Those have no ration, since they open nothing without an honest node's.
     pub fn may_alarm_jointly(&self, network: &Network, member: &PublicKey, now: Moment) -> bool {
         self.rules() >= Rules(3)
             && self.keeps_watch(network, member)
-            && self.musters.may_open(network.parameters(), now)
+            && self.registrations.may_open(network.parameters(), now)
             && !self.extension.alarmed.contains(member)
     }
 
@@ -57,9 +57,9 @@ impl State {
         now: Moment,
         alarm: &Signed<Alarm>,
     ) -> Result<(), Rejection> {
-        if alarm.statement.muster <= self.musters.number || self.extension.alarmed.contains(&alarm.signer) {
+        if alarm.statement.registration <= self.registrations.number || self.extension.alarmed.contains(&alarm.signer) {
             return Err(Rejection::Repeated);
-        } else if alarm.statement.muster > self.musters.number + 1
+        } else if alarm.statement.registration > self.registrations.number + 1
             || !self.may_alarm_jointly(network, &alarm.signer, now)
         {
             return Err(Rejection::NotDue);
@@ -73,25 +73,26 @@ impl State {
         if alarmed().filter(|id| self.council.has(network, id)).count() > network.council_faults()
             || self.custodies_of(alarm.signer).any(|(_, custody, _)| is_alarmed(custody))
         {
-            self.musters.open(now);
+            self.registrations.open(now);
         }
         Ok(())
     }
 
-    /// Whether a member may add its alarm to a muster that is open already.
+    /// Whether a member may add its alarm to a registration that is open already.
     pub fn may_second_alarm(&self, member: &PublicKey) -> bool {
         self.rules() >= Rules(2)
-            && matches!(self.musters.draw, Draw::Mustering { .. })
+            && matches!(self.registrations.draw, Draw::Registering { .. })
             && self.partitions.iter().any(|it| it.latest().committee.seat_of(member).is_some())
             && !self.extension.alarmed.contains(member)
     }
 
-    /// Whether the open muster is to be cut short, because too few of some committee have answered for it to do any work.
+    /// Whether the open registration is to be cut short, because too few of some committee have answered for it to do any work.
     ///
-    /// The draw is then for such committees alone, and the next muster gives everybody else their time. Four in five of those
+    /// The draw is then for such committees alone, and the next registration gives everybody else their time. Four in five of those
     /// must have answered, so that whoever silences nodes for a moment gains little in the draw.
     pub fn is_in_haste(&self, network: &Network, now: Moment) -> bool {
-        if !matches!(self.musters.draw, Draw::Mustering { .. }) || self.musters.is_epoch_over(network.parameters(), now)
+        if !matches!(self.registrations.draw, Draw::Registering { .. })
+            || self.registrations.is_epoch_over(network.parameters(), now)
         {
             return false;
         }
@@ -107,7 +108,7 @@ impl State {
             && Census::of(self.roster.candidates().filter(has_answered)).fills(size, cap)
     }
 
-    /// The partitions of whose latest committees fewer than 2t+1 have answered the muster, and t+1 have raised the alarm. So an
+    /// The partitions of whose latest committees fewer than 2t+1 have answered the registration, and t+1 have raised the alarm. So an
     /// honest member has missed its fellows, and they are not merely late with their answers.
     fn inquorate(&self) -> Vec<usize> {
         let is_inquorate = |&index: &usize| {
@@ -119,39 +120,44 @@ impl State {
         (0..self.partitions.len()).filter(is_inquorate).collect()
     }
 
-    /// Those whom a muster waits for.
+    /// Those whom a registration waits for.
     fn awaited(&self) -> impl Iterator<Item = &Node> {
-        let since = self.extension.last_full_muster.unwrap_or(self.roster.counted());
-        self.roster.nodes().filter(move |node| node.contact.muster >= since && !node.contact.leaving)
+        let since = self.extension.last_full_registration.unwrap_or(self.roster.counted());
+        self.roster.nodes().filter(move |node| node.contact.registration >= since && !node.contact.leaving)
     }
 
     fn has_answered(&self, node: &Node) -> bool {
-        node.contact.muster == self.musters.number
+        node.contact.registration == self.registrations.number
     }
 
     fn has_run_its_course(&self, network: &Network, now: Moment) -> bool {
         self.is_answered(network)
-            || self.musters.is_overdue(network.parameters(), &self.clock, now)
+            || self.registrations.is_overdue(network.parameters(), &self.clock, now)
             || self.awaits_only_the_long_silent(network, now)
     }
 
-    /// Whether all who have yet to answer have been silent for a grace period already, since a muster that was cut short.
+    /// Whether all who have yet to answer have been silent for a grace period already, since a registration that was cut short.
     fn awaits_only_the_long_silent(&self, network: &Network, now: Moment) -> bool {
         let grace_ms = network.parameters().grace_ms;
-        self.musters.opening().is_some()
-            && self.extension.short_muster.is_some_and(|opening| opening.is_older_than(grace_ms, &self.clock, now))
+        self.registrations.opening().is_some()
+            && self
+                .extension
+                .short_registration
+                .is_some_and(|opening| opening.is_older_than(grace_ms, &self.clock, now))
             && self.awaited().all(|node| self.has_answered(node) || self.roster.is_absent(&node.id))
     }
 
     /// Whether enough nodes are present for a draw.
     pub fn turnout(&self, network: &Network) -> Turnout {
         let staying = self.roster.nodes().filter(|node| !node.contact.leaving);
-        self.musters.quorum.turnout(self.seatable(network, self.roster.willing()), self.seatable(network, staying))
+        self.registrations
+            .quorum
+            .turnout(self.seatable(network, self.roster.willing()), self.seatable(network, staying))
     }
 
     /// The turnout of the last of this epoch's draws that was [thin](Turnout::is_thin), if any was.
     pub fn thin_draw(&self) -> Option<Turnout> {
-        self.musters.thin_draw
+        self.registrations.thin_draw
     }
 
     /// Whether some nodes are at least half as many as those who are present, counted as for a turnout.
@@ -183,39 +189,39 @@ impl State {
         }
     }
 
-    /// Whether all whom the muster waits for have answered.
+    /// Whether all whom the registration waits for have answered.
     pub(super) fn is_answered(&self, network: &Network) -> bool {
-        match self.musters.draw {
+        match self.registrations.draw {
             Draw::Gathering => {
                 self.roster.candidates().count() >= network.parameters().founding_nodes as usize
                     && self.could_draw(network)
             }
-            Draw::Mustering { .. } => self.awaited().all(|node| self.has_answered(node)),
+            Draw::Registering { .. } => self.awaited().all(|node| self.has_answered(node)),
             _ => false,
         }
     }
 
-    pub(super) fn close_muster(&mut self, network: &Network, now: Moment) {
+    pub(super) fn close_registration(&mut self, network: &Network, now: Moment) {
         let is_cut_short = !self.has_run_its_course(network, now);
         let inquorate = self.inquorate();
         self.extension.alarmed.clear();
-        let last_full = self.extension.last_full_muster.unwrap_or(self.roster.counted());
-        self.extension.last_full_muster = is_cut_short.then_some(last_full);
-        self.extension.short_muster = self.musters.opening().filter(|_| is_cut_short);
-        Arc::make_mut(&mut self.roster).count(self.musters.number);
+        let last_full = self.extension.last_full_registration.unwrap_or(self.roster.counted());
+        self.extension.last_full_registration = is_cut_short.then_some(last_full);
+        self.extension.short_registration = self.registrations.opening().filter(|_| is_cut_short);
+        Arc::make_mut(&mut self.roster).count(self.registrations.number);
         self.note_size(now);
         let turnout = self.turnout(network);
         if turnout.is_met() {
-            let renews = self.musters.is_epoch_over(network.parameters(), now);
+            let renews = self.registrations.is_epoch_over(network.parameters(), now);
             let mut plan =
                 Plan::new(network, self.rules(), &self.roster, &self.partitions, &mut self.growth, renews, now);
             if is_cut_short {
                 plan.restrict(&inquorate);
             }
-            let quorum = Quorum::met(turnout, self.dependable(network), self.musters.number, plan.renews);
-            self.musters.close(network, plan, turnout, quorum, now);
+            let quorum = Quorum::met(turnout, self.dependable(network), self.registrations.number, plan.renews);
+            self.registrations.close(network, plan, turnout, quorum, now);
         } else {
-            self.musters.draw = Draw::Inquorate { time_ms: now.time_ms };
+            self.registrations.draw = Draw::Inquorate { time_ms: now.time_ms };
         }
     }
 

@@ -1,4 +1,4 @@
-//! What an errand carries, cut into parts that each fit one attempt.
+//! What a repair session carries, cut into parts that each fit one attempt.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,17 +8,17 @@ use ledgerline_committee::{Class, Committee, one_of_each, rescue, rescue_through
 use ledgerline_committee::{Context, Halt, Input, Place, Program, SealKey, SealedTable};
 use ledgerline_sharing::{Digest, Fp, Shares};
 
-use crate::jobs::attic::{Attic, Stowed};
+use crate::jobs::spill_store::{SpillStore, Stowed};
 use crate::seat::{Shape, Stretch};
 
 /// About the most elements in one attempt. A dealer has 2t+1 times as many in memory.
 pub const PART: usize = 1 << 18;
-/// The most elements in an errand of more than one batch. It is read from the disk, and written, in one go.
+/// The most elements in a repair session of more than one batch. It is read from the disk, and written, in one go.
 pub const LOAD: usize = 4 * PART;
 
 /// How some batches travel. A member has them as the store does: all their trips, column after column, then all their
 /// headers likewise, and then their keys.
-pub struct Cargo {
+pub struct Payload {
     shapes: Vec<Shape>,
     /// The rows and the runs that come before each batch, and last those of all.
     starts: Vec<(usize, usize)>,
@@ -36,7 +36,7 @@ pub enum SealedRow {
     Strip { run: usize, strip: usize },
 }
 
-impl Cargo {
+impl Payload {
     /// `None` unless batches of these shapes may travel together.
     pub fn new(shapes: Vec<Shape>, rescue: bool) -> Option<Self> {
         Self::cut_at(shapes, rescue.then_some(PART))
@@ -56,8 +56,8 @@ impl Cargo {
             Some(*end)
         });
         let (starts, rescued) = ([(0, 0)].into_iter().chain(ends).collect(), part.map(|part| slices(&shapes, part)));
-        let cargo = Self { shapes, starts, rescued };
-        (cargo.shapes.len() == 1 || (1..=LOAD).contains(&cargo.elements())).then_some(cargo)
+        let payload = Self { shapes, starts, rescued };
+        (payload.shapes.len() == 1 || (1..=LOAD).contains(&payload.elements())).then_some(payload)
     }
 
     pub fn elements(&self) -> usize {
@@ -186,16 +186,16 @@ impl Method {
 /// Moves one part.
 pub(super) struct Carry {
     pub method: Method,
-    /// The only conductor. What a leader learns of who takes part is worth nothing if another chose the plan.
+    /// The only coordinator. What a leader learns of who takes part is worth nothing if another chose the plan.
     pub leader: Place,
-    /// Its number among the convoy's parts.
+    /// Its number among the repair pipeline's parts.
     pub rotation: usize,
     /// Whether the leader has had no cause to doubt anybody.
     pub is_hopeful: bool,
     /// A sender's shares, with the hash of their sharings' names.
     pub held: Option<(Digest, Stowed<Shares>)>,
     /// Where a receiver puts its own. A leader can have it keep many results.
-    pub attic: Arc<Attic>,
+    pub spill_store: Arc<SpillStore>,
 }
 
 impl Program for Carry {
@@ -239,7 +239,7 @@ impl Program for Carry {
         Some(self.rotation)
     }
 
-    fn sole_conductor(&self) -> Option<Place> {
+    fn sole_coordinator(&self) -> Option<Place> {
         Some(self.leader)
     }
 
@@ -257,7 +257,7 @@ impl Program for Carry {
             Method::Rescue(tables) if self.is_hopeful => flatten(rescue_through_kings(cx, tables, held).await?),
             Method::Rescue(tables) => flatten(rescue(cx, tables, held).await?),
         };
-        self.attic.try_stow(shares).ok_or(Halt::Abstained)
+        self.spill_store.try_stow(shares).ok_or(Halt::Abstained)
     }
 }
 
@@ -305,31 +305,31 @@ mod tests {
     fn the_parts_add_up_to_the_batches_and_a_transfer_carries_nothing_else() {
         let (shapes, stored) = sealed(SIZES);
         for rescue in [false, true] {
-            let cargo = Cargo::new(shapes.clone(), rescue).unwrap();
-            let (mut again, mut carried) = (vec![Fp::ZERO; cargo.elements()], 0);
-            for part in 0..cargo.parts() {
-                let piece = cargo.cut(part, &stored);
+            let payload = Payload::new(shapes.clone(), rescue).unwrap();
+            let (mut again, mut carried) = (vec![Fp::ZERO; payload.elements()], 0);
+            for part in 0..payload.parts() {
+                let piece = payload.cut(part, &stored);
                 assert!(piece.len() <= PART);
-                cargo.paste(part, &piece, &mut again).unwrap();
-                assert_eq!(cargo.paste(part, &piece[1..], &mut again), None);
+                payload.paste(part, &piece, &mut again).unwrap();
+                assert_eq!(payload.paste(part, &piece[1..], &mut again), None);
                 carried += piece.len();
             }
-            assert!(again == stored && cargo.parts() == 3 && (rescue || carried == stored.len()));
+            assert!(again == stored && payload.parts() == 3 && (rescue || carried == stored.len()));
         }
     }
 
     #[test]
     fn batches_of_different_widths_do_not_travel_together() {
         let shapes = [25, 529].map(|width| Shape { width, cities: 0, rows: 3, logbooks: 0 });
-        assert!([false, true].into_iter().all(|rescue| Cargo::new(shapes.into(), rescue).is_none()));
+        assert!([false, true].into_iter().all(|rescue| Payload::new(shapes.into(), rescue).is_none()));
     }
 
     #[test]
     fn every_row_in_a_rescue_has_its_own_seal() {
         let (shapes, stored) = sealed(SIZES);
-        let (cargo, mut seen) = (Cargo::new(shapes, true).unwrap(), 0);
-        for part in 0..cargo.parts() {
-            let (Method::Rescue(tables), piece) = (cargo.method(part), cargo.cut(part, &stored)) else { panic!() };
+        let (payload, mut seen) = (Payload::new(shapes, true).unwrap(), 0);
+        for part in 0..payload.parts() {
+            let (Method::Rescue(tables), piece) = (payload.method(part), payload.cut(part, &stored)) else { panic!() };
             let mut rest = &piece[..];
             for (width, rows) in tables {
                 let flat = rest.split_off(..SealedTable::flat_len(width, rows)).unwrap();

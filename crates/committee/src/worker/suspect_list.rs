@@ -8,7 +8,7 @@ use crate::{Committee, PublicKey, USUAL_RATE};
 
 /// Who has been slow, absent or named. A node keeps one for all its tasks; clones share it.
 #[derive(Clone, Default)]
-pub struct Bench(Arc<Mutex<Opinion>>);
+pub struct SuspectList(Arc<Mutex<Opinion>>);
 
 #[derive(Default)]
 struct Opinion {
@@ -19,7 +19,7 @@ struct Opinion {
     named: BTreeMap<PublicKey, u64>,
     /// Numbers the strikes and verdicts.
     count: u64,
-    /// How long each node has kept this one waiting, in anybody's attempts. A lying conductor can make the honest look late,
+    /// How long each node has kept this one waiting, in anybody's attempts. A lying coordinator can make the honest look late,
     /// so marks never outweigh a strike.
     lateness: Marks,
     /// How long each node's turns have come to nothing. It costs a node only its turns.
@@ -31,7 +31,7 @@ struct Opinion {
     needed: BTreeSet<PublicKey>,
 }
 
-impl Bench {
+impl SuspectList {
     /// Notes a checked verdict on a node, which is also a strike.
     pub fn name(&self, node: PublicKey) {
         let number = self.strike(node);
@@ -41,7 +41,7 @@ impl Bench {
         }
     }
 
-    /// Whether a member has no turn to conduct: it is among the last t of its committee to be named. If more have been, the
+    /// Whether a member has no turn to coordinate: it is among the last t of its committee to be named. If more have been, the
     /// committee can go on only if the earlier ones have been mended.
     pub fn is_barred(&self, committee: &Committee, node: &PublicKey) -> bool {
         let named = &self.opinion().named;
@@ -118,14 +118,14 @@ impl Bench {
     }
 
     /// Notes that a member has let its turn go by, or that its attempt has stalled.
-    pub fn mark_conductor(&self, node: PublicKey, timeouts: f32) {
+    pub fn mark_coordinator(&self, node: PublicKey, timeouts: f32) {
         self.opinion().waste.add(node, timeouts);
     }
 
     /// Notes that an attempt has succeeded.
-    pub(super) fn credit(&self, conductor: PublicKey, speakers: impl Iterator<Item = PublicKey>) {
+    pub(super) fn credit(&self, coordinator: PublicKey, speakers: impl Iterator<Item = PublicKey>) {
         let mut opinion = self.opinion();
-        opinion.waste.credit(conductor);
+        opinion.waste.credit(coordinator);
         speakers.for_each(|node| opinion.lateness.credit(node));
     }
 
@@ -160,11 +160,11 @@ mod tests {
     /// Those of seven who are slow, if the first few say that they have lines of so many Mbit/s.
     fn slow(mbit: &[u64]) -> Vec<u8> {
         let member = |index| Member { id: PublicKey([index; 32]), epoch_key: EpochKey([0; 32]) };
-        let (committee, bench) = (Committee { members: (0..7).map(member).collect() }, Bench::default());
+        let (committee, suspect_list) = (Committee { members: (0..7).map(member).collect() }, SuspectList::default());
         mbit.iter()
             .zip(0..)
-            .for_each(|(mbit, index)| bench.note_rate(member(index).id, Some(mbit.saturating_mul(125_000))));
-        (0..7).filter(|&index| bench.is_slow(&committee, &member(index).id)).collect()
+            .for_each(|(mbit, index)| suspect_list.note_rate(member(index).id, Some(mbit.saturating_mul(125_000))));
+        (0..7).filter(|&index| suspect_list.is_slow(&committee, &member(index).id)).collect()
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Where results are put by until a later task takes them: in memory while the node has room, and beyond that on disk.
 //!
-//! Any conductor can have every task of a job done again, and nothing tells a liar's result from one that a fellow needs. So a
+//! Any coordinator can have every task of a job done again, and nothing tells a liar's result from one that a fellow needs. So a
 //! member may have to keep many times what was planned. What is [spilt](super::spill) to disk still ends with the process.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,8 +15,8 @@ use ledgerline_sharing::Shares;
 use super::spill::Spilt;
 use crate::{Node, lock};
 
-/// One for all of a node's jobs, for all its uploads, or for all its errands.
-pub(crate) struct Attic {
+/// One for all of a node's jobs, for all its uploads, or for all its repair sessions.
+pub(crate) struct SpillStore {
     scheduler: Scheduler,
     purpose: Use,
     /// How much of that use's room it leaves alone.
@@ -62,7 +62,7 @@ impl Stow for Summed {
 
 /// Its room is free again once it is dropped.
 pub(crate) struct Stowed<T> {
-    attic: Arc<Attic>,
+    spill_store: Arc<SpillStore>,
     bytes: u64,
     whereabouts: Whereabouts<T>,
 }
@@ -78,7 +78,7 @@ struct Written {
     shape: usize,
 }
 
-impl Attic {
+impl SpillStore {
     pub fn at(node: &Arc<Node>, purpose: Use) -> Arc<Self> {
         let (owner, room) = (node.clone(), node.tap.room(purpose.share().room as u64));
         let folder = node.folder.clone();
@@ -136,7 +136,7 @@ impl Attic {
             }
             _ => Whereabouts::Memory(result.into(), self.scheduler.charge(self.purpose, bytes as usize)),
         };
-        (Stowed { attic: self.clone(), bytes, whereabouts }, has_room)
+        (Stowed { spill_store: self.clone(), bytes, whereabouts }, has_room)
     }
 
     fn write(&self, result: &impl Stow, bytes: u64) -> Result<Written> {
@@ -179,7 +179,7 @@ impl<T> Drop for Stowed<T> {
     fn drop(&mut self) {
         if let Whereabouts::Disk(written) = &self.whereabouts {
             written.spill.file.punch_hole(written.spilt.start, self.bytes.next_multiple_of(BLOCK));
-            self.attic.on_disk.fetch_sub(self.bytes, Relaxed);
+            self.spill_store.on_disk.fetch_sub(self.bytes, Relaxed);
         }
     }
 }
@@ -190,7 +190,7 @@ fn scratch_file() -> Result<File> {
 }
 
 #[cfg(test)]
-impl Attic {
+impl SpillStore {
     /// With so much room in memory, and plenty on disk.
     pub fn of(room: u64) -> Arc<Self> {
         Self::new(Scheduler::default(), Use::Results, room, scratch_file, || u64::MAX)
@@ -211,34 +211,38 @@ mod tests {
         Prg::new(&Seed([seed; 32])).elements(len).into()
     }
 
-    fn file(attic: &Attic) -> Arc<Spill> {
-        lock(&attic.file).upgrade().unwrap()
+    fn file(spill_store: &SpillStore) -> Arc<Spill> {
+        lock(&spill_store.file).upgrade().unwrap()
     }
 
     #[test]
     fn every_result_comes_back_as_it_was_whichever_others_are_dropped() {
-        let attic = Attic::of(10_000);
+        let spill_store = SpillStore::of(10_000);
         let vectors = |at: usize| Vec::from_iter((0..2 + at % 5).map(|nth| shares((at + nth) as u8, at * nth * 7)));
-        let mut all = Vec::from_iter((0..60).map(|at| (at, attic.stow(Summed::from_vectors(at % 5 / 2, vectors(at))))));
+        let mut all =
+            Vec::from_iter((0..60).map(|at| (at, spill_store.stow(Summed::from_vectors(at % 5 / 2, vectors(at))))));
         all.retain(|(at, _)| at % 3 != 0);
-        assert!(attic.in_memory() <= 10_000);
+        assert!(spill_store.in_memory() <= 10_000);
         for (at, stowed) in &all {
             let (summed, expected) = (stowed.fetch().unwrap(), vectors(*at));
             let (shape, found) = summed.vectors();
             assert!(shape == at % 5 / 2 && found.iter().map(|it| &it[..]).eq(expected.iter().map(|it| &it[..])));
         }
         drop(all);
-        assert_eq!((attic.in_memory(), attic.on_disk.load(Relaxed), lock(&attic.file).strong_count()), (0, 0, 0));
+        assert_eq!(
+            (spill_store.in_memory(), spill_store.on_disk.load(Relaxed), lock(&spill_store.file).strong_count()),
+            (0, 0, 0)
+        );
     }
 
     #[test]
     fn the_disk_sees_no_share_and_cannot_change_one() {
-        let attic = Attic::of(0);
-        let [one, other] = [(); 2].map(|()| attic.stow(Shares::zeros(512)));
+        let spill_store = SpillStore::of(0);
+        let [one, other] = [(); 2].map(|()| spill_store.stow(Shares::zeros(512)));
         let mut seen = [0; 2 * BLOCK as usize];
-        assert!(file(&attic).file.read_at(0, &mut seen).unwrap());
+        assert!(file(&spill_store).file.read_at(0, &mut seen).unwrap());
         assert_eq!(std::collections::BTreeSet::from_iter(seen.chunks(8)).len(), 1024);
-        file(&attic).file.write_at(8, &[seen[8] ^ 1]).unwrap();
+        file(&spill_store).file.write_at(8, &[seen[8] ^ 1]).unwrap();
         assert!(one.fetch().is_none() && other.fetch().is_some());
     }
 
@@ -246,21 +250,21 @@ mod tests {
     fn beside_a_full_disk_it_overflows_only_beyond_its_ceiling_and_until_that_is_dropped() {
         for purpose in [Use::Results, Use::Uploads] {
             let (scheduler, Share { room, ceiling, .. }) = (Scheduler::default(), purpose.share());
-            let attic = Attic::new(scheduler.clone(), purpose, room as u64, scratch_file, || 0);
-            let _within = (scheduler.charge(purpose, ceiling - 8), attic.stow(shares(1, 1)));
-            assert!(!attic.overflows());
-            let beyond = attic.stow(shares(2, 1));
-            assert!(attic.overflows());
+            let spill_store = SpillStore::new(scheduler.clone(), purpose, room as u64, scratch_file, || 0);
+            let _within = (scheduler.charge(purpose, ceiling - 8), spill_store.stow(shares(1, 1)));
+            assert!(!spill_store.overflows());
+            let beyond = spill_store.stow(shares(2, 1));
+            assert!(spill_store.overflows());
             drop(beyond);
-            assert!(!attic.overflows());
+            assert!(!spill_store.overflows());
         }
     }
 
     #[test]
     fn half_of_the_free_disk_is_left_and_nothing_is_lost_for_that() {
-        let attic = Attic::new(Scheduler::default(), Use::Results, 0, scratch_file, || 16_000);
-        let all = [1, 2, 3].map(|seed| attic.stow(shares(seed, 500)));
-        assert_eq!((attic.on_disk.load(Relaxed), attic.in_memory()), (8000, 4000));
+        let spill_store = SpillStore::new(Scheduler::default(), Use::Results, 0, scratch_file, || 16_000);
+        let all = [1, 2, 3].map(|seed| spill_store.stow(shares(seed, 500)));
+        assert_eq!((spill_store.on_disk.load(Relaxed), spill_store.in_memory()), (8000, 4000));
         assert!(all.iter().zip(1..).all(|(stowed, seed)| stowed.fetch().unwrap()[..] == shares(seed, 500)[..]));
     }
 }

@@ -1,9 +1,9 @@
 //! Passing on what has been summed, so that no chunk is summed twice.
 //!
-//! A *baton* is one round's sum over a partition's first chunks, with the subtotals of a long driver that they end in.
+//! A *partial sum* is one round's sum over a partition's first chunks, with the subtotals of a long driver that they end in.
 //! From its draw, an incoming committee keeps taking one for
 //! each round from the sitting one, and takes a last one when it is seated. A member that has restarted gets one from its
-//! fellows. Nothing waits for a baton, and nothing depends on it: without one, the chunks are summed again.
+//! fellows. Nothing waits for a partial sum, and nothing depends on it: without one, the chunks are summed again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,19 +15,19 @@ use ledgerline_sharing::Digest;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
-use super::cover::{Baton, ReceiveBaton, SendSums, Sums};
+use super::cover::{PartialSum, ReceivePartialSum, SendSums, Sums};
 use super::post::Post;
 use super::slot::Slot;
 use super::work::{Duty, Leg, supervise};
 use crate::tasks::{Pace, Report, Running};
 
-/// The pause between batons grows by half each time, since a handoff that has lasted long will last longer.
+/// The pause between partial sums grows by half each time, since a handoff that has lasted long will last longer.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(20);
-/// Most jobs end before a handoff does. So one takes no baton before Seat until it is this old, or an eighth of an epoch.
+/// Most jobs end before a handoff does. So one takes no partial sum before Seat until it is this old, or an eighth of an epoch.
 const YOUTH: Duration = Duration::from_secs(60);
 
-/// Takes batons from the partition's earlier committees and gives them to its later ones, for as long as the post lasts.
+/// Takes partial sums from the partition's earlier committees and gives them to its later ones, for as long as the post lasts.
 pub(super) async fn relay(post: &Arc<Post>) {
     with_partners(post, |tenure, committee| each_round(post.clone(), tenure, committee)).await;
 }
@@ -58,7 +58,7 @@ where
     }
 }
 
-/// A home without its [ranks](super::ranks) needs every round's totals again, so every round has its baton.
+/// A home without its [ranks](super::ranks) needs every round's totals again, so every round has its partial sum.
 async fn each_round(post: Arc<Post>, tenure: u64, committee: Committee) {
     let (mut tasks, mut unseen) = (JoinSet::new(), 0);
     loop {
@@ -73,7 +73,7 @@ async fn each_round(post: Arc<Post>, tenure: u64, committee: Committee) {
         }
         tasks.spawn(post.work.clone().while_needed(round, async move {
             if tenure < post.tenure {
-                return inherit(&post, &*post.batons(round), receive(&post, &leg, tenure, &other)).await;
+                return inherit(&post, &*post.partial_sums(round), receive(&post, &leg, tenure, &other)).await;
             }
             // A round that reads a summary is soon summed again, so only a scan is passed on.
             let _giving = give(&post, &leg, post.sums(&*post.rows(&leg, None).await, &leg), tenure, &other);
@@ -91,14 +91,14 @@ pub(super) trait Heir {
 
     fn last_taken(&self) -> Option<Digest>;
 
-    fn take(&self, name: Digest, conductor: Place, legacy: Self::Legacy);
+    fn take(&self, name: Digest, coordinator: Place, legacy: Self::Legacy);
 }
 
-impl Heir for Slot<Baton> {
-    type Legacy = Baton;
+impl Heir for Slot<PartialSum> {
+    type Legacy = PartialSum;
 
     async fn wants(&self) {
-        if self.results().iter().any(|(_, baton)| baton.is_whole) {
+        if self.results().iter().any(|(_, partial_sum)| partial_sum.is_whole) {
             std::future::pending().await
         }
     }
@@ -107,12 +107,12 @@ impl Heir for Slot<Baton> {
         self.results().last().map(|last| last.0)
     }
 
-    fn take(&self, name: Digest, conductor: Place, baton: Baton) {
-        self.keep(name, conductor, baton);
+    fn take(&self, name: Digest, coordinator: Place, partial_sum: PartialSum) {
+        self.keep(name, coordinator, partial_sum);
     }
 }
 
-/// Takes one baton after another. Each member leaves it to those before it, in an order that the last baton picks.
+/// Takes one partial sum after another. Each member leaves it to those before it, in an order that the last partial sum picks.
 pub(super) async fn inherit<H: Heir>(post: &Post, heir: &H, mut running: Running<H::Legacy>) {
     let (mut pause, mut is_seated) = (FIRST_PAUSE, false);
     let youth = YOUTH.min(Duration::from_millis(post.work.node.network().parameters().epoch_ms / 8));
@@ -131,38 +131,42 @@ pub(super) async fn inherit<H: Heir>(post: &Post, heir: &H, mut running: Running
             report = running.next() => Some(report),
         };
         if report.is_none() {
-            running.conduct_at(Pace::Behind);
+            running.coordinate_at(Pace::Behind);
             report = Some(running.next().await);
         }
-        if let Some(Report::Done { name, conductor, output }) = report {
-            heir.take(name, conductor, output);
+        if let Some(Report::Done { name, coordinator, output }) = report {
+            heir.take(name, coordinator, output);
             pause = LONGEST_PAUSE.min(pause * 3 / 2);
         }
     }
 }
 
-/// Serves fellow members who lag, and gets a baton from them when the slot is to be refilled. It never ends.
+/// Serves fellow members who lag, and gets a partial sum from them when the slot is to be refilled. It never ends.
 pub(super) async fn share(post: &Post, leg: &Leg, sums: &Sums) {
     let _giving = give(post, leg, sums.clone(), post.tenure, &post.committee);
     let note = async {
-        sums.batons.find(|baton| baton.is_whole).await;
-        tracing::info!(job = ?post.work.id.0, round = leg.number, "a baton stands for all chunks");
+        sums.partial_sums.find(|partial_sum| partial_sum.is_whole).await;
+        tracing::info!(job = ?post.work.id.0, round = leg.number, "a partial sum stands for all chunks");
     };
     let running = receive(post, leg, post.tenure, &post.committee);
-    tokio::join!(sums.batons.fill(&post.work, running, Pace::Behind, || ()), note);
+    tokio::join!(sums.partial_sums.fill(&post.work, running, Pace::Behind, || ()), note);
 }
 
 fn give(post: &Post, leg: &Leg, sums: Sums, to: u64, receivers: &Committee) -> Running<()> {
-    let duty = Duty::Baton { partition: post.partition, from: post.tenure, to };
+    let duty = Duty::PartialSum { partition: post.partition, from: post.tenure, to };
     let task = post.work.task(leg, duty, receivers, Some(&post.committee));
     let trusts_receivers = post.work.trust(post.partition, receivers);
     let program = SendSums { len: leg.round.sums(), sums, children: None, trusts_receivers };
     post.work.tasks.start(task, receivers.n() + post.place, program)
 }
 
-fn receive(post: &Post, leg: &Leg, from: u64, senders: &Committee) -> Running<Baton> {
-    let duty = Duty::Baton { partition: post.partition, from, to: post.tenure };
+fn receive(post: &Post, leg: &Leg, from: u64, senders: &Committee) -> Running<PartialSum> {
+    let duty = Duty::PartialSum { partition: post.partition, from, to: post.tenure };
     let task = post.work.task(leg, duty, &post.committee, Some(senders));
     let (len, most_room) = (leg.round.sums(), leg.round.subtotals(usize::MAX));
-    post.work.tasks.stand_by(task, post.place, ReceiveBaton { len, most_room, attic: post.work.attic.clone() })
+    post.work.tasks.stand_by(
+        task,
+        post.place,
+        ReceivePartialSum { len, most_room, spill_store: post.work.spill_store.clone() },
+    )
 }

@@ -1,4 +1,4 @@
-//! How fast errands go, by the rules of the node's `keeping/window.rs`. The constants are fitted to the runs in `tests/simulation/fit.rs`.
+//! How fast repair sessions go, by the rules of the node's `keeping/window.rs`. The constants are fitted to the runs in `tests/simulation/fit.rs`.
 
 use crate::Scenario;
 
@@ -20,7 +20,7 @@ const MOST_WINDOW: f64 = 24.0;
 /// What is left of the links and processors while a job runs, by the weights of their classes.
 pub const SHARE_BESIDE_A_JOB: f64 = 1.0 / 3.0;
 
-/// The time between one part and the next, if errands have some `share` of each member's link and core.
+/// The time between one part and the next, if repair sessions have some `share` of each member's link and core.
 pub fn seconds_a_part(scenario: &Scenario, share: f64) -> f64 {
     // Every member sends in its turn. In a repair the same nodes are senders and receivers.
     let parcels = sent_for_each(scenario) / f64::from(scenario.committee);

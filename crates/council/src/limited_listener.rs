@@ -50,12 +50,12 @@ impl Rations {
 }
 
 /// Hangs up on whoever is over its ration.
-pub struct Porter<L> {
+pub struct LimitedListener<L> {
     pub inner: L,
     pub rations: Rations,
 }
 
-impl<L: Listener> Listener for Porter<L> {
+impl<L: Listener> Listener for LimitedListener<L> {
     type Sink = L::Sink;
     type Stream = L::Stream;
 

@@ -1,10 +1,10 @@
-//! A lying conductor can waste only so much of its fellows' work.
+//! A lying coordinator can waste only so much of its fellows' work.
 
 use std::collections::BTreeSet;
 
 use ledgerline_committee::message::Message;
 use ledgerline_committee::note::{Note, Purpose};
-use ledgerline_committee::{Bench, Place};
+use ledgerline_committee::{Place, SuspectList};
 use ledgerline_lab::sim::{Cast, TIMEOUT};
 
 use crate::stage::{SEED, Stage, usual_roll};
@@ -51,17 +51,17 @@ fn a_turn_that_is_passed_to_everybody_is_not_taken_by_all() {
     let (mut stage, liar) = (Stage::multiplying(&cast), usual_roll(&cast)[12]);
     stage.broadcast(liar, &Message::YourTurn);
     assert!(stage.finishes_despite(&[]));
-    let conductors = BTreeSet::from_iter(stage.wire.plans().iter().map(|plan| plan.conductor));
-    assert!(conductors.len() <= 2, "{conductors:?} conducted");
+    let coordinators = BTreeSet::from_iter(stage.wire.plans().iter().map(|plan| plan.coordinator));
+    assert!(coordinators.len() <= 2, "{coordinators:?} coordinated");
 }
 
 /// A task in which every member, those too, knows that some have been named.
 fn with_named(cast: &Cast, named: &[Place]) -> Stage {
     let mut stage = Stage::multiplying(cast);
     for member in cast.members() {
-        let bench = Bench::default();
+        let bench = SuspectList::default();
         named.iter().for_each(|&place| bench.name(cast.task.committee.members[place].id));
-        stage.sim.set_bench(member, bench);
+        stage.sim.set_suspect_list(member, bench);
     }
     stage
 }
@@ -86,7 +86,7 @@ fn a_named_member_has_no_turn_and_no_answer_from_those_who_still_want_a_result()
         let mut stage = with_named(&cast, &[named]);
         cast.members().into_iter().for_each(|to| stage.send(named, to, Message::Call { serial: 100 }));
         assert!(stage.sim.finish(&cast.members(), TIMEOUT), "somebody waited for it");
-        assert!(stage.wire.plans().iter().all(|plan| plan.conductor != named), "it took a turn");
+        assert!(stage.wire.plans().iter().all(|plan| plan.coordinator != named), "it took a turn");
         let mut answers = stage.wire.sent().into_iter().filter(|it| it.to == named && it.from != named);
         assert!(!answers.any(|it| matches!(it.message, Message::Present { .. })), "its call was answered");
     }

@@ -1,4 +1,4 @@
-//! Rule 2. Nothing is opened and nobody is judged until the crew has signed one view and its products are proved.
+//! Rule 2. Nothing is opened and nobody is judged until the crew has signed one transcript and its products are proved.
 
 use std::time::Duration;
 
