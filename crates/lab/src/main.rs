@@ -58,7 +58,7 @@ enum Command {
     /// Simulate whole networks with their clients and faults, one for each seed, and check the promises
     World(world::Options),
     /// Measure the figures of docs/performance.md: whole jobs on a real network, unless a part is named
-    SuspectList {
+    Bench {
         #[command(subcommand)]
         part: Option<BenchPart>,
         #[command(flatten)]
@@ -146,21 +146,21 @@ fn run(command: Command) -> anyhow::Result<()> {
             println!("{:?}", trial.run()?);
         }
         Command::World(options) => options.run()?,
-        Command::SuspectList { part: Some(BenchPart::Core(options)), json, .. } => {
+        Command::Bench { part: Some(BenchPart::Core(options)), json, .. } => {
             print(&core::Report::measure(&options)?, json)?
         }
-        Command::SuspectList { part: Some(BenchPart::Apart(part)), json, .. } => {
+        Command::Bench { part: Some(BenchPart::Apart(part)), json, .. } => {
             part.run()?.map_or(Ok(()), |findings| print(&findings, json))?
         }
-        Command::SuspectList { part: Some(BenchPart::Storm(options)), json, .. } => print(&options.measure()?, json)?,
-        Command::SuspectList { part: Some(BenchPart::Handoff(options)), json, .. } => print(&options.measure()?, json)?,
+        Command::Bench { part: Some(BenchPart::Storm(options)), json, .. } => print(&options.measure()?, json)?,
+        Command::Bench { part: Some(BenchPart::Handoff(options)), json, .. } => print(&options.measure()?, json)?,
         #[cfg(target_os = "linux")]
-        Command::SuspectList { part: Some(BenchPart::Home(options)), json, .. } => print(&options.measure()?, json)?,
+        Command::Bench { part: Some(BenchPart::Home(options)), json, .. } => print(&options.measure()?, json)?,
         #[cfg(target_os = "linux")]
-        Command::SuspectList { part: Some(BenchPart::Links(options)), json, .. } => {
+        Command::Bench { part: Some(BenchPart::Links(options)), json, .. } => {
             options.measure()?.map_or(Ok(()), |findings| print(&findings, json))?
         }
-        Command::SuspectList { part: None, options, json } => print(&jobs::Report::measure(&options)?, json)?,
+        Command::Bench { part: None, options, json } => print(&jobs::Report::measure(&options)?, json)?,
     }
     Ok(())
 }
