@@ -50,7 +50,7 @@ pub use protocol::{
     Borrower, Fallback, Lender, SealKey, SealedTable, WORTH_KINGS, rescue, rescue_through_kings, transfer,
     transfer_by_dealing, transfer_memory, transfer_through_kings,
 };
-pub use rules::Rules;
+pub use rules::{Feature, Rules};
 pub use scheduler::{Grant, Scheduler, budget};
 pub use task::{Input, Place, Plan, Program, Task, Ticket};
 pub use upload::{Upload, UploadError};

@@ -21,6 +21,11 @@ impl Rules {
         Self(CURRENT.load(Relaxed))
     }
 
+    /// Whether a feature holds under these.
+    pub fn has(self, feature: Feature) -> bool {
+        self >= feature.since()
+    }
+
     /// Those that come after these.
     #[must_use]
     pub fn next(self) -> Self {
@@ -42,5 +47,121 @@ impl Default for Rules {
 impl fmt::Display for Rules {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
+    }
+}
+
+macro_rules! features {
+    ($($rules:literal => { $($(#[$doc:meta])+ $name:ident,)+ })+) => {
+        /// Something that holds from some rules on. Blocks from before then are replayed without it.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Feature {
+            $($($(#[$doc])+ $name,)+)+
+        }
+
+        impl Feature {
+            /// The first rules that have it.
+            pub const fn since(self) -> Rules {
+                match self {
+                    $($(Self::$name)|+ => Rules($rules),)+
+                }
+            }
+        }
+    };
+}
+
+features! {
+    2 => {
+        /// The state has more than the first release's fields.
+        Extension,
+        /// The rules are part of a network's name, and of what is signed about a job.
+        RulesInSignatures,
+        /// The groups propose the next rules, and nodes say when they have installed them.
+        Switches,
+        /// The state notes the day on which each batch was saved.
+        DailyIntake,
+        /// The state carries recent records, until their holders amend it.
+        CarriedRecords,
+        /// Derived batches and summaries.
+        Derivations,
+        /// Old rows can be packed.
+        Packs,
+        /// Several questions in one job.
+        Studies,
+        /// The groups name the cities that are reported together.
+        SmallCities,
+        /// A question declares the first day that it reads.
+        DatedReviews,
+        /// The log asks the standard questions of each edition.
+        RoutineQuestions,
+        /// A lone job's edition counts its drivers from the last study.
+        LoneVersions,
+        /// A job that is being opened is put off, and not refused.
+        Postponements,
+        /// Members add their alarms to an open registration.
+        SecondedAlarms,
+        /// A committee may bear a vacancy until its next draw.
+        LazyRefills,
+        /// A quiet council's term goes on.
+        ProlongedTerms,
+        /// An idle log makes fewer blocks.
+        IdleLog,
+        /// The state samples the fullest partition's size.
+        SizeSamples,
+        /// A verdict may quote accounts beside a proof.
+        QuotedAccounts,
+        /// An entry that is not in its one encoding is rubbish.
+        OneSpelling,
+    }
+    3 => {
+        /// The state has the section of rules 3.
+        ThirdSection,
+        /// The state notes jumps of the date, and corrects `saved_at` by them.
+        Dating,
+        /// The groups can call again for a switch that has failed.
+        FailedSwitches,
+        /// A juror's word takes more than its signing key.
+        Oaths,
+        /// Alarms that have no ration.
+        JointAlarms,
+        /// A node can say that its council's ports are closed.
+        ShutInCouncillors,
+        /// A councillor gives way only to a fitter one, and waits for nodes that have just joined.
+        FitterCouncils,
+        /// Contributors beyond the first are counted too.
+        CountedContributors,
+        /// A small pool remembers who has uploaded to it.
+        Uploaders,
+        /// An upload without runs changes no version.
+        EmptyUploads,
+        /// A driver's exclusions may overlap, and then hide nobody and bar no more versions.
+        OverlappingExclusions,
+        /// The state keeps where each approved answer's new trips began.
+        KeptSinces,
+        /// What a decree may have dropped counts as answered.
+        DroppedAnswers,
+        /// Batches that an heir may hold are not yet lost.
+        AwaitedHeirs,
+        /// A held job lets the log idle.
+        IdleWhileHeld,
+        /// A cancelled job is not refunded once its account has filled again.
+        NoDoubleRefunds,
+        /// The state keeps why members have given a job up.
+        Hindrances,
+        /// A sums test counts its time from its own start.
+        OwnTestClock,
+        /// Routine questions go on after a loss.
+        RoutineWithoutLost,
+        /// A summary's draft that is of no use is dropped.
+        SoundDrafts,
+        /// Packs that no committee can rescue are made again.
+        Repacking,
+        /// A partition's size counts its logbooks too.
+        BulkSizes,
+        /// Records of any volume can be amended.
+        AllVolumesAmendable,
+        /// Trips are tagged as they are now. Those of earlier rules may have their former tags.
+        PresentTags,
+        /// A node marks how far it has vouched for the log.
+        VouchedMark,
     }
 }

@@ -9,7 +9,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_query::Schema;
 use ledgerline_sharing::Digest;
 
-use crate::{Era, Rules, Seats};
+use crate::{Era, Feature, Rules, Seats};
 
 /// The numbers that a cooperative chooses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -203,5 +203,5 @@ impl Network {
 }
 
 fn bind(id: Digest, rules: Rules) -> Digest {
-    if rules == Rules::FIRST { id } else { Digest::of("under rules", &(id, rules)) }
+    if rules.has(Feature::RulesInSignatures) { Digest::of("under rules", &(id, rules)) } else { id }
 }

@@ -7,7 +7,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 use crate::job::Present;
-use crate::{Parameters, Rules};
+use crate::{Feature, Parameters};
 
 /// So many times the gap of contributors are remembered by their pseudonyms.
 const SPARE: usize = 2;
@@ -31,7 +31,7 @@ pub(crate) struct Contributors {
 
 impl Contributors {
     pub fn note(&mut self, drivers: &[Contributor], Present { parameters, rules, .. }: &Present) {
-        let counts_others = *rules >= Rules(3) && parameters.has_editions();
+        let counts_others = rules.has(Feature::CountedContributors) && parameters.has_editions();
         for Contributor { driver, .. } in drivers.iter().filter(|it| it.counts) {
             let (word, bit) = place(driver);
             if self.first.contains(driver) || self.others[word] & bit != 0 {

@@ -10,7 +10,7 @@ use ledgerline_sharing::Digest;
 
 use crate::{
     Abort, Accusation, Alarm, Amendment, Approval, Attested, Batch, Bequest, Cancellation, Chime, Confirmation,
-    Contact, Dated, Demand, Derivation, Descent, Disclaimer, Endorsed, Exclusion, Handover, Headway, Holding,
+    Contact, Dated, Demand, Derivation, Descent, Disclaimer, Endorsed, Exclusion, Feature, Handover, Headway, Holding,
     Inability, Installation, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached, Resharing,
     Resignation, Resolution, Resolved, Reveal, Rules, Signed, Speech, Target, Vouch,
 };
@@ -188,21 +188,27 @@ pub enum Entry {
 impl Entry {
     /// The first rules that have an entry of this kind. Earlier programs cannot decode it, so under earlier rules it must change nothing.
     pub fn since(&self) -> Rules {
-        match self {
-            Self::Resolution(Resolved { resolution: Resolution::Upgrade { rules, .. }, .. }) => Rules(2).max(*rules),
-            Self::Amendment(_) | Self::Proposal(_) | Self::Installation(_) => Rules(2),
-            Self::Resolution(Resolved { resolution: Resolution::SmallCities(_), .. }) => Rules(2),
-            Self::Job(request) if matches!(request.statement.question, Question::Study(_)) => Rules(2),
-            Self::Demand(_) | Self::Derivation(_) | Self::Disclaimer(_) | Self::Confirmation(_) => Rules(2),
-            Self::Resolution(Resolved { resolution: Resolution::IndexRows { .. }, .. }) => Rules(2),
+        let feature = match self {
+            Self::Resolution(Resolved { resolution, .. }) => match resolution {
+                Resolution::Upgrade { rules, .. } => return Feature::Switches.since().max(*rules),
+                Resolution::SmallCities(_) => Feature::SmallCities,
+                Resolution::IndexRows { .. } => Feature::Packs,
+                _ => return Rules::FIRST,
+            },
+            Self::Amendment(_) => Feature::CarriedRecords,
+            Self::Proposal(_) | Self::Installation(_) => Feature::Switches,
+            Self::Job(request) if matches!(request.statement.question, Question::Study(_)) => Feature::Studies,
             Self::Job(request) if matches!(request.statement.declaration, crate::Declaration::ReviewSince(_)) => {
-                Rules(2)
+                Feature::DatedReviews
             }
-            Self::Verdict(Accusation::Oaths { .. }) => Rules(3),
-            Self::Council(motion) if matches!(motion.statement.speech, Speech::ShutIn(_)) => Rules(3),
-            Self::JointAlarm(_) => Rules(3),
-            _ => Rules::FIRST,
-        }
+            Self::Demand(_) | Self::Derivation(_) | Self::Disclaimer(_) => Feature::Derivations,
+            Self::Confirmation(_) => Feature::Packs,
+            Self::Verdict(Accusation::Oaths { .. }) => Feature::Oaths,
+            Self::Council(motion) if matches!(motion.statement.speech, Speech::ShutIn(_)) => Feature::ShutInCouncillors,
+            Self::JointAlarm(_) => Feature::JointAlarms,
+            _ => return Rules::FIRST,
+        };
+        feature.since()
     }
 
     /// Whether it would switch the rules.

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
 use crate::{
-    Abort, Batch, Enrolment, Event, Job, Moment, Network, Outage, PartitionId, Position, Proved, Ranges, Rejection,
-    Resolved, Rules, Signed, Span, State, Statement,
+    Abort, Batch, Enrolment, Event, Feature, Job, Moment, Network, Outage, PartitionId, Position, Proved, Ranges,
+    Rejection, Resolved, Rules, Signed, Span, State, Statement,
 };
 
 /// How long an exclusion waits for others to take effect with.
@@ -168,7 +168,7 @@ impl Removal {
 
     /// Once it is in effect, the versions that hold its uploads. Another of `all` its driver's may have left them out sooner.
     fn held_by(&self, all: &[Self], rules: Rules) -> Option<Ranges> {
-        let others = all.iter().filter(|other| rules >= Rules(3) && other.has_all(&self.saved));
+        let others = all.iter().filter(|other| rules.has(Feature::OverlappingExclusions) && other.has_all(&self.saved));
         let end = others.filter_map(|other| other.effective).fold(self.effective?, Position::min);
         Some((self.saved.start().0.min(end.0)..end.0).into())
     }
@@ -276,7 +276,8 @@ impl Exclusions {
     pub fn crowd(&self, rules: Rules) -> usize {
         let counts = |driver: &&PublicKey| {
             let (in_effect, waiting): (Vec<_>, Vec<_>) = self.removals(driver).partition(|it| it.effective.is_some());
-            rules < Rules(3) || waiting.iter().any(|it| !in_effect.iter().any(|other| other.meets(&it.saved)))
+            !rules.has(Feature::OverlappingExclusions)
+                || waiting.iter().any(|it| !in_effect.iter().any(|other| other.meets(&it.saved)))
         };
         self.pending.iter().filter(counts).count()
     }
@@ -316,7 +317,7 @@ impl Exclusions {
 
     /// Whether a withdrawal may begin at some upload. One may follow even the [last](Withdrawal::LAST), for what that began too late for.
     fn may_withdraw(&self, rules: Rules, driver: &PublicKey, first: Position) -> bool {
-        if rules < Rules(3) {
+        if !rules.has(Feature::OverlappingExclusions) {
             return self.withdrawals(driver).all(|it| *it.saved.end() < first);
         }
         !self.is_withdrawn(driver, first) && self.withdrawals(driver).count() <= Withdrawal::LAST
@@ -427,7 +428,8 @@ impl Exclusions {
     }
 
     /// Frees the versions that earlier rules barred, though they hold no withdrawn upload.
-    pub(crate) fn free_versions(&mut self, rules: Rules) {
+    pub(crate) fn free_versions(&mut self) {
+        let rules = Feature::OverlappingExclusions.since();
         let mut needless = self.need_erased.clone();
         for (driver, removal) in self.all().filter(|(_, removal)| removal.ground == Ground::Withdrawn) {
             let versions = removal.held_by(&self.drivers[&driver], rules).unwrap_or_default();

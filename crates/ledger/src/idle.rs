@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Draw, Rotation, Rules, Snapshot, Stage};
+use crate::{Draw, Feature, Rotation, Snapshot, Stage};
 
 /// How much longer than its heartbeat of a second the council leaves after an [idle](Snapshot::is_idle) block, unless an entry comes.
 /// Each of 31 members then still leads once in five minutes.
@@ -17,8 +17,8 @@ impl Snapshot {
     pub fn is_idle(&self) -> bool {
         let state = &self.state;
         self.unchanged_ms() >= LULL_MS
-            && state.rules() >= Rules(2)
-            && state.jobs().open().iter().all(|job| job.stage == Stage::Held && state.rules() >= Rules(3))
+            && state.has(Feature::IdleLog)
+            && state.jobs().open().iter().all(|job| job.stage == Stage::Held && state.has(Feature::IdleWhileHeld))
             && matches!(state.draw(), Draw::Made { .. })
             && *state.council().rotation() == Rotation::Resting
             && state.partitions().all(|partition| partition.custodies().count() == 1)

@@ -15,8 +15,8 @@ use crate::study::UsedUp;
 use crate::sums::{LONGEST_TEST_MS, SumsTests, Testing};
 use crate::version::{Issue, Queue, Versions};
 use crate::{
-    Abort, Accounts, Approval, Declaration, Extent, Inability, JobId, JobRequest, Lane, Milestone, Moment, Opening,
-    Parameters, PartitionId, Position, Rejection, Rules, Seats, Signed, Version,
+    Abort, Accounts, Approval, Declaration, Extent, Feature, Inability, JobId, JobRequest, Lane, Milestone, Moment,
+    Opening, Parameters, PartitionId, Position, Rejection, Rules, Seats, Signed, Version,
 };
 
 /// How far a request's time may be from the log's. A job is remembered for as long, and so cannot be replayed.
@@ -534,7 +534,7 @@ impl Jobs {
     }
 
     pub(crate) fn note_batch(&mut self, saved: Extent, drivers: &[Contributor], present: Present) {
-        if present.rules > Rules::FIRST {
+        if present.rules.has(Feature::DailyIntake) {
             self.extension.intake.note(present.unix_ms, present.version.position, saved);
         }
         self.versions.note_contributors(drivers, &present);
@@ -574,7 +574,7 @@ impl Jobs {
     pub(crate) fn admit_waiting(&mut self, present: Present) {
         if let Some(issue) = self.issue(present) {
             let mut version = self.versions.make(issue, present.version, present.time_ms);
-            if issue == Issue::Own && present.rules >= Rules(2) {
+            if issue == Issue::Own && present.rules.has(Feature::LoneVersions) {
                 version = self.extension.used_up.by_lone_job(version);
             } else if issue == Issue::Common {
                 self.extension.weeks.note_common(version, present.time_ms);
@@ -778,7 +778,8 @@ impl Jobs {
         let job = Some(self.named(id)?).filter(|job| job.analyst == analyst).ok_or(Rejection::NotTheAnalyst)?;
         let version = job.stage.version().map(|version| version.position);
         let has_run = matches!(job.stage, Stage::Running { .. }) || job.began_ms > 0;
-        let is_repaid = present.rules >= Rules(3) && Accounts::has_refilled(job.request.made_ms, present.unix_ms);
+        let is_repaid =
+            present.rules.has(Feature::NoDoubleRefunds) && Accounts::has_refilled(job.request.made_ms, present.unix_ms);
         if !has_run && !is_repaid && matches!(job.testing, Testing::Needless | Testing::Due) {
             self.accounts.refund(analyst, job.charge_ms);
         }

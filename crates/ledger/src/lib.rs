@@ -85,7 +85,7 @@ pub use history::{Event, Filed, History, Proved, Record};
 pub use idle::REST;
 pub use intake::DailyIntake;
 pub use job::{Finished, Job, Jobs, Stage, Wait};
-pub use ledgerline_committee::Rules;
+pub use ledgerline_committee::{Feature, Rules};
 pub use loss::Outage;
 pub use mark::Trail;
 pub use merkle::{Accumulator, Tree};

@@ -9,7 +9,7 @@ use ledgerline_sharing::Digest;
 
 use crate::census::Census;
 use crate::split::{Growth, ripe, split};
-use crate::{Moment, Network, Node, Partition, Roster, Rules, Seats, draw, group_cap, refill};
+use crate::{Feature, Moment, Network, Node, Partition, Roster, Rules, Seats, draw, group_cap, refill};
 
 /// A group that has vacated so many more of a partition's seats in an epoch than it may hold at once is spurned in its repairs.
 /// Or else one with many nodes would win back each seat that it gave up, and call for one handoff after another.
@@ -72,7 +72,7 @@ pub(crate) fn depleted(
 ) -> Vec<usize> {
     let gone: Vec<_> = partitions.iter().map(|partition| partition.latest().vacancies(&stays)).collect();
     let is_depleted = |&index: &usize| {
-        let is_lazy = rules >= Rules(2) && partitions[index].bears_vacancy(roster, &stays);
+        let is_lazy = rules.has(Feature::LazyRefills) && partitions[index].bears_vacancy(roster, &stays);
         gone[index] > 0 && !is_lazy && !partitions[index].carries_on(gone[index], renews)
     };
     let mut depleted: Vec<_> = (0..partitions.len()).filter(is_depleted).collect();

@@ -11,7 +11,7 @@ use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_query::{Question, StandardErrors};
 use ledgerline_sharing::{Digest, Seed};
 
-use crate::{Declaration, JobRequest, Network, Rejection, Rules, Signed, State};
+use crate::{Declaration, Feature, JobRequest, Network, Rejection, Signed, State};
 
 /// With shorter editions these jobs would never stop, and would spare nobody much of a wait.
 const SHORTEST_EDITION_MS: u64 = 10_000;
@@ -56,11 +56,13 @@ impl Routine {
 
     fn due(&self, network: &Network, state: &State) -> impl Iterator<Item = (u8, JobRequest)> {
         let (parameters, edition_ms) = (network.parameters(), state.jobs().last_edition_ms());
-        let applies = state.rules() >= Rules(2) && edition_ms.is_some() && parameters.edition_ms >= SHORTEST_EDITION_MS;
+        let applies = state.has(Feature::RoutineQuestions)
+            && edition_ms.is_some()
+            && parameters.edition_ms >= SHORTEST_EDITION_MS;
         let last = state.jobs().last_version().map(|last| last.position);
         let bars = |last, without_lost| state.exclusions().bars(last, without_lost).is_some();
         // Their answers list what is lost, as any do.
-        let without_lost = state.rules() >= Rules(3) && last.is_some_and(|last| bars(last, false));
+        let without_lost = state.has(Feature::RoutineWithoutLost) && last.is_some_and(|last| bars(last, false));
         let last = last.filter(|&last| applies && !bars(last, without_lost));
         (0..).zip(Self::questions()).filter_map(move |(index, (question, declaration))| {
             let seen = last.filter(|_| self.edition_ms != edition_ms || !self.asked.contains(&index))?;

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Attested, Derivation, Derived, Exclusions, Kind, Moment, Network, Partition, Position, Ranges, Rejection, Roster,
-    Rules, Seats, State,
+    Attested, Derivation, Derived, Exclusions, Feature, Kind, Moment, Network, Partition, Position, Ranges, Rejection,
+    Roster, Seats, State,
 };
 
 /// More than a summary has.
@@ -187,7 +187,8 @@ impl State {
             let adds_rows = from.is_some_and(|from| from.batches != draft.batches);
             partition.can_reach(draft, self.roster()) && !(adds_rows && partition.has_confined_summary())
         };
-        let (from, draft) = match draft.as_ref().filter(|draft| self.rules() < Rules(3) || is_of_use(&draft.1)) {
+        let (from, draft) = match draft.as_ref().filter(|draft| !self.has(Feature::SoundDrafts) || is_of_use(&draft.1))
+        {
             Some((None, draft)) => (None, Some(draft)),
             Some((base, draft)) if *base == from.map(|from| from.generation) => (from, Some(draft)),
             _ => (from, None),

@@ -10,7 +10,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 use crate::job::Present;
-use crate::{Job, JobId, Moment, PartitionId, Rules, Stage};
+use crate::{Feature, Job, JobId, Moment, PartitionId, Stage};
 
 /// A job whose test takes longer is refused, and makes way.
 pub(crate) const LONGEST_TEST_MS: u64 = 600_000;
@@ -58,7 +58,7 @@ impl SumsTests {
         let (id, home) = (JobId(Digest::of("sums test", &job.id)), self.begun % present.partitions as u64);
         let stage = Stage::Running { version, home: PartitionId(home as u32) };
         let widest = present.widest.each(version.extent, u64::min);
-        let began_ms = if present.rules >= Rules(3) { present.time_ms } else { job.began_ms };
+        let began_ms = if present.rules.has(Feature::OwnTestClock) { present.time_ms } else { job.began_ms };
         self.running = Some((job.id, Job { id, stage, is_test: true, widest, began_ms, ..job.clone() }));
         self.turns.extend(job.tenant.takers().map(|taker| (taker, self.begun)));
         self.begun += 1;

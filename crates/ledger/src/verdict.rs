@@ -10,7 +10,7 @@ use ledgerline_committee::{
 };
 use ledgerline_sharing::Digest;
 
-use crate::{Beacon, Breach, Moment, Network, Position, Rejection, Rules, State, Statement};
+use crate::{Beacon, Breach, Feature, Moment, Network, Position, Rejection, State, Statement};
 
 /// Why the log should name a node.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -82,7 +82,7 @@ impl Finding {
         let sizes = [task.committee.n(), task.source().n()];
         let ours =
             task.network == network.id_with_rules() && sizes == [network.parameters().committee_size as usize; 2];
-        let is_admitted = network.rules >= Rules(2) || !verdict.quotes_accounts_with_a_proof();
+        let is_admitted = network.rules.has(Feature::QuotedAccounts) || !verdict.quotes_accounts_with_a_proof();
         let (culprit, offence) = (ours && is_admitted).then(|| verdict.check())??;
         Some(Self { culprit, offence, evidence: Digest::of("evidence", verdict) })
     }
@@ -154,7 +154,7 @@ impl Accusation {
         match self {
             Self::Proved(verdict) if !state.hears(verdict) => return Err(Rejection::Outdated),
             Self::TwoBallots(both) if !state.council().is_about(network, both) => return Err(Rejection::Outdated),
-            Self::Sworn { .. } if state.rules() >= Rules(3) => return Err(Rejection::Outdated),
+            Self::Sworn { .. } if state.has(Feature::Oaths) => return Err(Rejection::Outdated),
             Self::Proved(_) | Self::TwoBallots(_) | Self::Breach(_) => {}
             Self::Oaths { finding, jurors } => {
                 let (jury, digest) = (state.jury(&accused)?, finding.digest(network));

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Offence, PublicKey};
 use ledgerline_sharing::Digest;
 
-use crate::{Accusation, Beacon, Entry, Era, Exclusion, Item, Network, Rules, Signed, Statement};
+use crate::{Accusation, Beacon, Entry, Era, Exclusion, Feature, Item, Network, Rules, Signed, Statement};
 
 /// An entry is judged by so many of its first bytes, so that evidence is always short.
 const HEAD: usize = 64 << 10;
@@ -82,7 +82,8 @@ fn name(head: &[u8]) -> Digest {
 /// Whether an entry's head shows that no state of the network's era and rules could take it: it is no item, or its first signature is forged.
 pub fn is_rubbish(network: &Network, entry: &[u8]) -> bool {
     // Maps decode in any order and with keys repeated, and the council's pool would take each such spelling for a new entry.
-    let is_respelt = |item: &Item| network.rules >= Rules(2) && !borsh::to_vec(item).is_ok_and(|it| it == head(entry));
+    let is_respelt =
+        |item: &Item| network.rules.has(Feature::OneSpelling) && !borsh::to_vec(item).is_ok_and(|it| it == head(entry));
     match read_head(entry, network.rules) {
         Ok(Some(item)) => is_respelt(&item) || matches!(item, Item::Entry(entry) if is_forged(network, &entry)),
         Ok(None) => false,
@@ -103,14 +104,7 @@ struct NoItem;
 fn read_head(entry: &[u8], rules: Rules) -> Result<Option<Item>, NoItem> {
     if entry.first() == Some(&u8::MAX) && entry.len() <= LONGEST_BLANK {
         return Ok(None);
-    } else if rules == Rules::FIRST && matches!(entry, [0, 26..=u8::MAX, ..] | [0, 16, 7..=u8::MAX, ..]) {
-        // The first release had 26 kinds of entry and 7 of resolution. It knew a later one for rubbish, however far that went on.
-        return Err(NoItem);
-    } else if rules == Rules(2) && matches!(entry, [0, 33..=u8::MAX, ..] | [0, 16 | 27, 10..=u8::MAX, ..]) {
-        // The second had 33 and 10.
-        return Err(NoItem);
-    } else if rules < Rules(3) && matches!(entry, [0, 8, 4..=u8::MAX, ..]) {
-        // Both had four kinds of accusation.
+    } else if is_of_a_later_kind(entry, rules) {
         return Err(NoItem);
     }
     let mut reader = Reader { rest: head(entry), ran_out: false };
@@ -119,6 +113,15 @@ fn read_head(entry: &[u8], rules: Rules) -> Result<Option<Item>, NoItem> {
         Ok(item) if reader.rest.is_empty() => Ok(Some(item)),
         Err(_) if reader.ran_out && entry.len() >= HEAD => Ok(None),
         Ok(_) | Err(_) => Err(NoItem),
+    }
+}
+
+/// Each release knew a later kind of entry, resolution or accusation for rubbish, however far that went on.
+fn is_of_a_later_kind(entry: &[u8], rules: Rules) -> bool {
+    match rules.0 {
+        1 => matches!(entry, [0, 26..=u8::MAX, ..] | [0, 16, 7..=u8::MAX, ..] | [0, 8, 4..=u8::MAX, ..]),
+        2 => matches!(entry, [0, 33..=u8::MAX, ..] | [0, 16 | 27, 10..=u8::MAX, ..] | [0, 8, 4..=u8::MAX, ..]),
+        _ => false,
     }
 }
 

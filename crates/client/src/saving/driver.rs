@@ -9,7 +9,7 @@ use std::collections::{HashMap, HashSet};
 use bytes::Bytes;
 use chrono::NaiveDateTime;
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Enrolment, Era, Exclusions, Partition, Position, Rules, State};
+use ledgerline_ledger::{Enrolment, Era, Exclusions, Feature, Partition, Position, State};
 use ledgerline_query::{Origin, Schema, Trip};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
@@ -113,7 +113,8 @@ impl Driver {
 
     /// Which of a file's trips are new.
     pub(super) fn sift(&self, state: &State, file: &[Sent], overlaps: &Overlaps) -> Vec<Standing<Position>> {
-        let former = self.saved.iter().filter(|(_, at)| state.rules_at(**at) < Rules(3)).map(|(tag, _)| tag);
+        let former =
+            self.saved.iter().filter(|(_, at)| !state.rules_at(**at).has(Feature::PresentTags)).map(|(tag, _)| tag);
         sift(&self.saved, &self.above, &with_former_tags(&self.tagging, former, file), overlaps)
     }
 

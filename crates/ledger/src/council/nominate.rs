@@ -9,7 +9,7 @@ use ledgerline_sharing::Digest;
 
 use super::{Council, Councillor};
 use crate::census::Census;
-use crate::{Draw, Network, Node, Position, Rules, State};
+use crate::{Draw, Feature, Network, Node, Position, State};
 
 /// What ranks the nodes for empty seats: the beacon's value in the epoch's draw, which nobody could steer. The draws
 /// between are passed over, since a member can call for one whenever it dislikes the ranks.
@@ -67,7 +67,7 @@ impl Nomination<'_> {
     /// Whether an unfit member would stay and no seat change, while a node that has only just joined may yet answer.
     pub fn awaits_a_successor(&self) -> bool {
         let keeps_all = |nominees: Vec<Councillor>| nominees.iter().all(|it| self.council.has(self.network, &it.id));
-        self.state.rules() >= Rules(3)
+        self.state.has(Feature::FitterCouncils)
             && self.members().iter().any(|node| !self.council.is_fit(self.state.roster(), &node.id))
             && self.state.unheard_candidates().any(|node| !self.present.contains_key(&node.id))
             && self.choose().is_some_and(keeps_all)
@@ -107,7 +107,7 @@ impl Nomination<'_> {
         let roster = self.state.roster();
         let is_a_gain = self.council.is_fit(roster, &outsider.id)
             || member.is_none_or(|member| self.blemishes(outsider) < self.blemishes(member));
-        self.state.rules() < Rules(3) || (is_a_gain && !roster.is_leaving(&outsider.id))
+        !self.state.has(Feature::FitterCouncils) || (is_a_gain && !roster.is_leaving(&outsider.id))
     }
 
     /// The sitting members who have answered.

@@ -6,7 +6,7 @@
 use super::Council;
 use super::nominate::Nomination;
 use super::rotation::{RETIREMENT_MS, term_ms};
-use crate::{Moment, Network, REST, Rules, State};
+use crate::{Feature, Moment, Network, REST, State};
 
 /// The time between an idle council's blocks.
 const IDLE_ROUND_MS: u64 = REST.as_millis() as u64 + 1_000;
@@ -16,7 +16,7 @@ const QUIET_BLOCKS: u64 = 280;
 impl Council {
     /// Whether the sitting term, whose usual time is up, goes on after the block of this moment.
     pub(super) fn is_prolonged(&self, network: &Network, state: &State, now: Moment) -> bool {
-        let Some(term) = self.sitting.as_ref().filter(|_| state.rules() >= Rules(2)) else { return false };
+        let Some(term) = self.sitting.as_ref().filter(|_| state.has(Feature::ProlongedTerms)) else { return false };
         let end_ms = (self.retired_ms.saturating_add(RETIREMENT_MS))
             .min(self.step.opened_ms.saturating_add(network.parameters().epoch_ms / 2));
         let blocks = state.landmarks.height().saturating_sub(term.after.height);

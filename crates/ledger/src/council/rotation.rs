@@ -11,7 +11,7 @@ use ledgerline_sharing::Digest;
 use super::nominate::Nomination;
 use super::{Council, Councillor, LastBlock, Succession, Term};
 use crate::clock::Timer;
-use crate::{Beacon, Moment, Network, Rejection, Rules, Signed, State, Statement};
+use crate::{Beacon, Feature, Moment, Network, Rejection, Signed, State, Statement};
 
 /// A term lasts half an epoch, and at most this long unless it is [prolonged](super::prolong).
 const LONGEST_TERM_MS: u64 = 300_000;
@@ -219,9 +219,9 @@ impl Council {
     fn could_be_fitter(&self, network: &Network, state: &State) -> bool {
         let now = self.unfit(state, self.members(network));
         let (before, since) = self.sitting.as_ref().map_or((0, state.position()), |term| (term.unfit, term.position));
-        let has_joined = || match state.rules() < Rules(3) {
-            true => state.roster().candidates().any(|node| node.joined > since),
-            false => state.unheard_candidates().next().is_some(),
+        let has_joined = || match state.has(Feature::FitterCouncils) {
+            true => state.unheard_candidates().next().is_some(),
+            false => state.roster().candidates().any(|node| node.joined > since),
         };
         now > before || (now > 0 && has_joined())
     }

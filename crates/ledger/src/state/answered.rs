@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::State;
-use crate::{JobRequest, Network, Position, Restart, Rules, Signed};
+use crate::{Feature, JobRequest, Network, Position, Restart, Signed};
 
 impl State {
     /// The [`crate::Version::since`] of such a version, unless it was an approved job's that earlier rules had forgotten.
@@ -13,7 +13,7 @@ impl State {
 
     /// A version that can be named has its own already.
     pub(super) fn keep_since(&mut self, version: Position, since: Option<Position>) {
-        if let Some(since) = since.filter(|_| self.rules() >= Rules(3) && self.jobs.version(version).is_none()) {
+        if let Some(since) = since.filter(|_| self.has(Feature::KeptSinces) && self.jobs.version(version).is_none()) {
             Arc::make_mut(&mut self.extension.third.sinces).insert(version, since);
         }
     }
@@ -22,7 +22,7 @@ impl State {
     pub(super) fn may_have_run(&self, network: &Network, request: &Signed<JobRequest>) -> bool {
         let (id, JobRequest { seen, declaration, .. }) = (request.id(network), &request.statement);
         let may_drop_it = |restart: &Restart| !restart.unpledged.is_empty() && *seen < restart.resumed();
-        self.rules() >= Rules(3)
+        self.has(Feature::DroppedAnswers)
             && network.parameters().has_editions()
             && !declaration.is_standard()
             && self.council.restarts().iter().any(may_drop_it)

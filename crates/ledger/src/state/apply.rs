@@ -10,9 +10,10 @@ use super::State;
 use crate::job::Present;
 use crate::{
     Abort, Accusation, Alarm, Answer, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry,
-    Event, Filed, Handover, Headway, History, Holding, Inability, JobId, JobRequest, LastBlock, Milestone, Moment,
-    Motion, Named, Network, Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection,
-    Resharing, Resignation, Resolution, Resolved, Reveal, Role, Routine, Rules, Signed, Trail, Version, Volumes, Vouch,
+    Event, Feature, Filed, Handover, Headway, History, Holding, Inability, JobId, JobRequest, LastBlock, Milestone,
+    Moment, Motion, Named, Network, Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record,
+    Rejection, Resharing, Resignation, Resolution, Resolved, Reveal, Role, Routine, Rules, Signed, Trail, Version,
+    Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -110,7 +111,7 @@ impl State {
         (self.position, self.changed_ms) = (position, now.time_ms);
         let filed =
             filing.map(|(history, event)| self.file(history, Record { position, time_ms: now.unix_ms(), event }));
-        if self.rules() >= Rules(2) {
+        if self.has(Feature::CarriedRecords) {
             self.carry_records(entry, filed.as_ref(), now);
         }
         Ok(Accepted { position, filed })
@@ -157,7 +158,7 @@ impl State {
 
     pub(crate) fn install(&mut self, council: Council, now_ms: u64) {
         let has_nominees = |council: &Council| !council.rotation().nominees().is_empty();
-        if self.rules() >= Rules(3) && has_nominees(&council) && !has_nominees(&self.council) {
+        if self.has(Feature::FitterCouncils) && has_nominees(&council) && !has_nominees(&self.council) {
             self.extension.third.last_nomination = self.position();
         }
         (self.council, self.changed_ms) = (Arc::new(council), now_ms);
@@ -341,7 +342,7 @@ impl State {
     }
 
     fn ask(&mut self, network: &Network, now: Moment, request: &Signed<JobRequest>) -> Result<Filing, Rejection> {
-        let is_routine = self.rules() >= Rules(2) && request.signer == Routine::analyst();
+        let is_routine = self.has(Feature::RoutineQuestions) && request.signer == Routine::analyst();
         let routine = is_routine.then(|| self.routine().after(network, self, &request.statement)).transpose()?;
         // Such jobs take no group's room, or turns.
         let itself = is_routine.then(|| [request.signer].into());
@@ -398,7 +399,7 @@ impl State {
     fn cancel(&mut self, network: &Network, now: Moment, signed: &Signed<Cancellation>) -> Result<Filing, Rejection> {
         let Cancellation(job) = signed.statement;
         signed.verify(network)?;
-        if self.rules() >= Rules(2) && signed.signer == Routine::analyst() {
+        if self.has(Feature::RoutineQuestions) && signed.signer == Routine::analyst() {
             return Err(Rejection::NotTheAnalyst);
         } else if self.jobs.get(&job).is_some_and(|job| job.analyst == signed.signer && job.is_being_opened()) {
             return Err(Rejection::BeingOpened);

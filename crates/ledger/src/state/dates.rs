@@ -5,14 +5,14 @@ use std::sync::Arc;
 use ledgerline_query::Days;
 
 use super::State;
-use crate::{Job, JobId, Moment, Position, Rules};
+use crate::{Feature, Job, JobId, Moment, Position, Rules};
 
 impl State {
     /// Says of a version's batches, by their positions, whether they were saved on one of some days. That never changes.
     pub fn saved_on(&self, days: Days, version: Position) -> impl Fn(Position) -> bool {
         let dating = &self.extension.third.dating;
         let corrections = dating.corrections(version);
-        let redated = if self.rules_at(version) < Rules(3) { &[][..] } else { &self.extension.third.redated };
+        let redated = if self.rules_at(version).has(Feature::Dating) { &self.extension.third.redated[..] } else { &[] };
         move |batch| {
             let redated = redated.iter().find(|(positions, _)| positions.contains(&batch));
             let noted = redated.map_or_else(|| self.jobs.intake().day(batch), |&(_, day)| day);
@@ -27,7 +27,8 @@ impl State {
         let Some(&(Rules::FIRST, switch)) = self.extension.ended.first() else { return false };
         let day = self.jobs.intake().day(Position(switch.0 - 1));
         let takes_all_or_none = days.first == 0 && day < days.end || day < days.first;
-        self.rules_at(answered) == Rules(2) && !takes_all_or_none
+        let rules = self.rules_at(answered);
+        rules.has(Feature::DailyIntake) && !rules.has(Feature::Dating) && !takes_all_or_none
     }
 
     /// When the last common edition was made, in Unix time. Earlier rules kept only the log's clock.
@@ -58,7 +59,7 @@ impl State {
     /// Ends a block, once that has taken its last position. Month-long waits get back the time that never passed,
     /// and admitted jobs all that was skipped.
     pub(super) fn note_date(&mut self, now: Moment) {
-        if self.rules() < Rules(3) {
+        if !self.has(Feature::Dating) {
             return;
         }
         let skipped_ms = self.extension.third.dating.skipped_ms(now);

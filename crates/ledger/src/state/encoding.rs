@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::State;
 use super::extension::Extension;
 use super::third::Third;
-use crate::{Position, Rules};
+use crate::{Feature, Position, Rules};
 
 /// Stands where the position would, and says that an extension comes first.
 const EXTENDED: Position = Position(u64::MAX);
@@ -22,7 +22,7 @@ impl State {
 
 impl BorshSerialize for State {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        if self.rules() == Rules::FIRST {
+        if !self.has(Feature::Extension) {
             debug_assert!(self.extension == Extension::under(Rules::FIRST), "a snapshot would lose this");
         } else {
             (EXTENDED, &self.extension).serialize(writer)?;
@@ -32,12 +32,12 @@ impl BorshSerialize for State {
         (&self.roster, &self.cities, &self.council, &self.partitions, &self.searches).serialize(writer)?;
         (&self.growth, &self.jobs, &self.exclusions, &self.verdicts, &self.witnesses, &self.public)
             .serialize(writer)?;
-        if self.rules() > Rules::FIRST {
+        if self.has(Feature::Extension) {
             self.jobs.extension.serialize(writer)?;
         }
-        let mut extended = self.partitions.iter().filter(|_| self.rules() > Rules::FIRST);
+        let mut extended = self.partitions.iter().filter(|_| self.has(Feature::Extension));
         extended.try_for_each(|partition| partition.write_extension(writer))?;
-        if self.rules() < Rules(3) {
+        if !self.has(Feature::ThirdSection) {
             debug_assert!(self.extension.third == Third::default(), "a snapshot would lose this");
             return Ok(());
         }
@@ -72,11 +72,11 @@ impl BorshDeserialize for State {
             witnesses: read(reader)?,
             public: read(reader)?,
         };
-        if state.rules() > Rules::FIRST {
+        if state.has(Feature::Extension) {
             Arc::make_mut(&mut state.jobs).extension = read(reader)?;
             state.partitions.iter_mut().try_for_each(|partition| Arc::make_mut(partition).read_extension(reader))?;
         }
-        if state.rules() >= Rules(3) {
+        if state.has(Feature::ThirdSection) {
             state.extension.third = read(reader)?;
             for contributors in Arc::make_mut(&mut state.jobs).contributors_mut() {
                 contributors.others = read(reader)?;

@@ -6,7 +6,7 @@ use ledgerline_committee::PublicKey;
 
 use super::State;
 use crate::contributors::{Contributor, Contributors};
-use crate::{Batch, Exclusion, Moment, Network, Partition, Position, Rejection, Rules, Span, Target};
+use crate::{Batch, Exclusion, Feature, Moment, Network, Partition, Position, Rejection, Span, Target};
 
 impl State {
     /// Whether a driver's later trips may be ones that an earlier version had, since it has withdrawn some, or its partition has lost
@@ -54,7 +54,7 @@ impl State {
                         let first_saved = self.partition_mut(*partition)?.give_up(&lost, batches)?;
                         self.end_salvage(*partition, batches);
                         let Partition { range, first_saved: first_kept, .. } = *self.partition(*partition)?;
-                        if first_kept.is_none() && self.rules() >= Rules(3) {
+                        if first_kept.is_none() && self.has(Feature::Uploaders) {
                             Arc::make_mut(&mut self.extension.third.uploaders).forget(at, range);
                             Arc::make_mut(&mut self.jobs).contributors_mut().for_each(Contributors::forget_others);
                         }
@@ -75,10 +75,10 @@ impl State {
     /// Holds back the uploads that replace withdrawn ones. Returns the drivers of those that a new version would count.
     pub(super) fn note_uploads(&mut self, network: &Network, batch: &Batch) -> Vec<Contributor> {
         // An upload without runs only spends a sequence number, and changes no version.
-        let (at, takes_empty) = (self.next(), self.rules() >= Rules(3));
+        let (at, takes_empty) = (self.next(), self.has(Feature::EmptyUploads));
         let drivers = batch.uploads.iter().filter(|it| !(takes_empty && it.runs.is_empty())).map(|it| it.driver);
         for driver in drivers.clone() {
-            if self.rules() >= Rules(3) && network.parameters().has_editions() {
+            if self.has(Feature::Uploaders) && network.parameters().has_editions() {
                 Arc::make_mut(&mut self.extension.third.uploaders).note(&driver);
             }
             if self.exclusions.pending().contains(&driver) {
@@ -126,7 +126,7 @@ impl State {
                 Arc::make_mut(partition).drop_summaries(|summary| first <= summary.exclusions);
             }
         }
-        Arc::make_mut(&mut self.exclusions).free_versions(Rules(3));
+        Arc::make_mut(&mut self.exclusions).free_versions();
     }
 
     pub(super) fn stop_barred_jobs(&mut self) {

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::State;
-use crate::{Moment, Network, Rules};
+use crate::{Feature, Moment, Network};
 
 const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: u64 = 24 * HOUR_MS;
@@ -39,7 +39,7 @@ impl State {
 
     /// Takes a sample a day. Those from before a split would hide the growth since.
     pub(super) fn note_size(&mut self, now: Moment) {
-        if self.rules() < Rules(2) {
+        if !self.has(Feature::SizeSamples) {
             return;
         }
         let (size, samples) = (self.largest_size(), &mut self.extension.sizes);
@@ -51,7 +51,7 @@ impl State {
     }
 
     fn largest_size(&self) -> u64 {
-        let size = |extent: crate::Extent| if self.rules() >= Rules(3) { extent.bulk() } else { extent.rows };
+        let size = |extent: crate::Extent| if self.has(Feature::BulkSizes) { extent.bulk() } else { extent.rows };
         self.partitions().map(|it| size(it.extent)).max().unwrap_or(0)
     }
 }

@@ -13,8 +13,8 @@ use ledgerline_sharing::Digest;
 use super::State;
 use crate::deed::Seated;
 use crate::{
-    Beacon, Bequest, Deed, Descent, Era, Moment, Network, Partition, PartitionId, Position, Ranges, Rejection, Restart,
-    Rules, Statement, Version,
+    Beacon, Bequest, Deed, Descent, Era, Feature, Moment, Network, Partition, PartitionId, Position, Ranges, Rejection,
+    Restart, Statement, Version,
 };
 
 /// What the state keeps of a decree that did without some committees. It lasts while any from before it is left.
@@ -73,7 +73,7 @@ impl State {
                 batches: self.partitions().map(|it| it.extent.batches).collect(),
                 shown: BTreeSet::new(),
             });
-            if self.rules() >= Rules(3) && network.parameters().has_editions() {
+            if self.has(Feature::DroppedAnswers) && network.parameters().has_editions() {
                 let kept = Version { position: restart.position, extent: self.extent(), since: None };
                 Arc::make_mut(&mut self.jobs).assume_answered(kept);
             }
@@ -100,7 +100,8 @@ impl State {
 
     /// The batches that a committee may hold of which the log knows nothing yet. Earlier rules counted those as lost like any others.
     pub fn awaiting_heirs(&self, partition: &Partition) -> Ranges {
-        let searches = self.searches().filter(|_| self.rules() >= Rules(3) && partition.decreed_after().is_some());
+        let searches =
+            self.searches().filter(|_| self.has(Feature::AwaitedHeirs) && partition.decreed_after().is_some());
         let kept =
             searches.filter_map(|it| it.batches.get(partition.id.0 as usize).copied().or(partition.decreed_after()));
         (0..kept.max().unwrap_or(0)).into()
@@ -182,7 +183,7 @@ impl State {
         let (id, kept) = (partition.id, search.restart.position);
         let batches = search.batches.get(id.0 as usize).copied();
         Arc::make_mut(&mut self.searches)[index].shown.insert(page);
-        if self.rules() >= Rules(3) {
+        if self.has(Feature::AwaitedHeirs) {
             self.extension.third.last_bequest = self.next();
         }
         self.take_over_erasures(network, id, deed, kept)?;

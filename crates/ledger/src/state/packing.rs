@@ -1,7 +1,7 @@
 //! How many rows the groups want indexed, and which packs are due for that.
 
 use super::State;
-use crate::{Attested, Confirmation, Derived, Kind, Moment, Network, Partition, Rejection, Rules};
+use crate::{Attested, Confirmation, Derived, Feature, Kind, Moment, Network, Partition, Rejection};
 
 impl State {
     /// How many of the latest rows stay indexed, over all partitions. Older ones are packed. With `None`, none are.
@@ -39,7 +39,7 @@ impl State {
 
     /// The packs of retired batches that no committee can rescue. The one that retired those still has them, and can pack them again.
     pub(super) fn lost_packs(&self, partition: &Partition) -> Vec<Derived> {
-        if self.rules() < Rules(3) || partition.retired.batches().is_empty() {
+        if !self.has(Feature::Repacking) || partition.retired.batches().is_empty() {
             return Vec::new();
         }
         let gone = partition.scarce(partition.committee.t() + 1, |committee| self.roster.serving(committee));

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::State;
-use crate::{Abort, Hindrance, Inability, Job, JobId, Moment, Network, Rules};
+use crate::{Abort, Feature, Hindrance, Inability, Job, JobId, Moment, Network};
 
 const DAY_MS: u64 = 86_400_000;
 /// Between these, each pause is as long as all the time since the first began.
@@ -32,10 +32,10 @@ impl State {
                 && !self.is_hopeless(job)
                 && self.has_room_to_postpone(job)
         };
-        let is_given_up = self.rules() >= Rules(3) && self.jobs.get(&id).is_some_and(|job| self.is_given_up(job));
+        let is_given_up = self.has(Feature::Hindrances) && self.jobs.get(&id).is_some_and(|job| self.is_given_up(job));
         let patience_ms = if is_given_up { PATIENCE_IF_GIVEN_UP_MS } else { PATIENCE_MS };
         let is_too_late = waited_ms >= patience_ms && self.believed(now).is_some();
-        if self.rules() < Rules(2) || is_too_late || !self.jobs.get(&id).is_some_and(is_owed) {
+        if !self.has(Feature::Postponements) || is_too_late || !self.jobs.get(&id).is_some_and(is_owed) {
             return false;
         }
         self.extension.postponed.insert(id, first_ms);
@@ -58,10 +58,13 @@ impl State {
 
     /// Messages are as long at one member as at the next. Any other hindrance may pass.
     pub(super) fn note_hindrance(&mut self, word: Inability) {
-        if self.rules() >= Rules(2) && word.hindrance != Hindrance::Messages && self.jobs.get(&word.job).is_some() {
+        if self.has(Feature::Postponements)
+            && word.hindrance != Hindrance::Messages
+            && self.jobs.get(&word.job).is_some()
+        {
             self.extension.hindered.insert(word.job);
         }
-        if self.rules() >= Rules(3) {
+        if self.has(Feature::Hindrances) {
             let given =
                 self.extension.third.hindrances.entry(self.jobs.tested_by(&word.job).unwrap_or(word.job)).or_default();
             *given = given.with(word.hindrance);

@@ -11,8 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
 use crate::{
-    Accumulator, Amendment, Attested, Custody, Derivation, Entry, Event, Filed, Handover, History, Moment, Network,
-    Partition, Record, Rejection, Resharing, Rules,
+    Accumulator, Amendment, Attested, Custody, Derivation, Entry, Event, Feature, Filed, Handover, History, Moment,
+    Network, Partition, Record, Rejection, Resharing,
 };
 
 /// The last records of each history, with their times by the log's clock. A history is listed from its committee's first
@@ -47,7 +47,7 @@ impl State {
     }
 
     fn first_amendable(&self) -> u64 {
-        if self.rules() < Rules(3) { self.public.recent().start } else { 0 }
+        if self.has(Feature::AllVolumesAmendable) { 0 } else { self.public.recent().start }
     }
 
     pub(super) fn amend(&mut self, network: &Network, attested: &Attested<Amendment>) -> Result<(), Rejection> {

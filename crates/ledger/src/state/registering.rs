@@ -10,7 +10,7 @@ use crate::census::Census;
 use crate::redraw::{Plan, candidates, depleted};
 use crate::turnout::Quorum;
 use crate::{
-    Alarm, Chime, Custody, Draw, Moment, Network, Node, Partition, Rejection, Rotation, Rules, Signed, Turnout,
+    Alarm, Chime, Custody, Draw, Feature, Moment, Network, Node, Partition, Rejection, Rotation, Signed, Turnout,
     group_cap,
 };
 
@@ -39,7 +39,7 @@ impl State {
 
     /// Whether it may raise one jointly. Those have no ration, since they open nothing without an honest node's.
     pub fn may_alarm_jointly(&self, network: &Network, member: &PublicKey, now: Moment) -> bool {
-        self.rules() >= Rules(3)
+        self.has(Feature::JointAlarms)
             && self.keeps_watch(network, member)
             && self.registrations.may_open(network.parameters(), now)
             && !self.extension.alarmed.contains(member)
@@ -80,7 +80,7 @@ impl State {
 
     /// Whether a member may add its alarm to a registration that is open already.
     pub fn may_second_alarm(&self, member: &PublicKey) -> bool {
-        self.rules() >= Rules(2)
+        self.has(Feature::SecondedAlarms)
             && matches!(self.registrations.draw, Draw::Registering { .. })
             && self.partitions.iter().any(|it| it.latest().committee.seat_of(member).is_some())
             && !self.extension.alarmed.contains(member)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::State;
 use super::apply::Filing;
 use super::extension::Extension;
-use crate::{Event, Installation, Moment, Network, Position, Proposal, Rejection, Resolved, Rules, Signed};
+use crate::{Event, Feature, Installation, Moment, Network, Position, Proposal, Rejection, Resolved, Rules, Signed};
 
 /// The least time from the arming of a switch to the change of programs, in which every node can hear of it.
 const NOTICE_MS: u64 = 20_000;
@@ -21,6 +21,11 @@ impl State {
     /// The rules by which the next entry is judged.
     pub fn rules(&self) -> Rules {
         self.extension.rules
+    }
+
+    /// Whether they have a feature.
+    pub fn has(&self, feature: Feature) -> bool {
+        self.rules().has(feature)
     }
 
     /// Those by which the entry at a position was. A job's answer was worked out wholly under the rules of its record's position.
@@ -39,7 +44,8 @@ impl State {
         let (rules, at_ms) = upgrade.resolution.as_upgrade().ok_or(Rejection::Malformed)?;
         let earlier = self.proposal().and_then(|it| it.upgrade.resolution.as_upgrade());
         let soonest_ms = now.unix_ms() + NOTICE_MS;
-        let has_failed = |due_ms| self.rules() >= Rules(3) && now.unix_ms().saturating_sub(due_ms) >= FAILED_MS;
+        let has_failed =
+            |due_ms| self.has(Feature::FailedSwitches) && now.unix_ms().saturating_sub(due_ms) >= FAILED_MS;
         if rules > self.rules().next() {
             return Err(Rejection::NeedsUpgrade);
         } else if rules <= self.rules() || earlier.is_some_and(|(_, earlier_ms)| at_ms <= earlier_ms) {
@@ -94,13 +100,14 @@ impl State {
             return Err(Rejection::NotDue);
         }
         let ended = self.rules();
-        if ended == Rules::FIRST {
+        let begins = |feature| !ended.has(feature) && rules.has(feature);
+        if begins(Feature::Extension) {
             let saved = self.extent();
             Arc::make_mut(&mut self.jobs).extend(now, saved);
         }
         self.extension.ended.push((ended, self.next()));
         (self.extension.rules, self.extension.proposal) = (rules, None);
-        if ended < Rules(3) && rules >= Rules(3) {
+        if begins(Feature::ThirdSection) {
             self.begin_rules_3(now);
         }
         let opened = Arc::make_mut(&mut self.jobs).restart(now);

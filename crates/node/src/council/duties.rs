@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_client::reach::DialBack;
 use ledgerline_council::{Convened, Inheritance, Predecessor, Successor};
-use ledgerline_ledger::{Council, Entry, Motion, Readiness, Rotation, Rules, Signed, Snapshot, Speech, Statement};
+use ledgerline_ledger::{Council, Entry, Feature, Motion, Readiness, Rotation, Signed, Snapshot, Speech, Statement};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -89,7 +89,7 @@ impl Duty {
         let members = sitting_members(node, self.council())?;
         let in_use = members.iter().find(|member| member.id == node.id()).map(|member| member.address.port());
         let port = config.council_ports.into_iter().flatten().find(|&port| Some(port) != in_use);
-        let is_shut_in = ports.any_is_closed() && self.current.state.rules() >= Rules(3);
+        let is_shut_in = ports.any_is_closed() && self.current.state.has(Feature::ShutInCouncillors);
         let speech = if is_shut_in { Speech::ShutIn } else { Speech::Present };
         Ok(port.map(|port| speech(SocketAddr::new(listed.contact.address.ip(), port))))
     }

@@ -42,7 +42,7 @@ use ledgerline_client::{BadUpdate, Replica, Step, Verified};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::CertifiedBlock;
 use ledgerline_disk::{Dir, FileError, Stamp};
-use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, Decree, Item, Rules, State};
+use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, Decree, Feature, Item, Rules, State};
 use tokio::sync::{Notify, Semaphore, watch};
 
 pub(crate) use self::decrees::{hear_decree, pledge};
@@ -131,7 +131,8 @@ impl Log {
         replay()?;
         if let Some(error) = unread {
             // The other file may be short after a power cut, and both are about to be replaced. Earlier releases raise no mark.
-            let (state, is_marked) = (&replica.current().state, !log.vouched.was_lost && node.rules()? >= Rules(3));
+            let (state, is_marked) =
+                (&replica.current().state, !log.vouched.was_lost && node.rules()?.has(Feature::VouchedMark));
             if !is_marked || (state.era(), state.position()) < log.vouched.inherited {
                 return Err(error);
             }
