@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-*THEN, NOW = (json.loads((ROOT / it / "vectors.json").read_text()) for it in ["fixtures/rules-1", "fixtures/rules-2", "web"])
+*THEN, NOW = (json.loads((it / "vectors.json").read_text()) for it in [*sorted(ROOT.glob("fixtures/rules-*")), ROOT / "web"])
 
 
 def leaves(value, path=()):

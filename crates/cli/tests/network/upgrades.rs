@@ -1,5 +1,6 @@
 //! A network that an earlier release left, at whatever moment, becomes this release's, and loses nothing.
 
+mod kinds;
 mod previous;
 mod second;
 

@@ -19,6 +19,11 @@ fn entries_of_every_kind_lead_to_the_states_that_the_second_release_reached() {
     assert_eq!(replay(Rules(2)), BTreeSet::from_iter(0..33));
 }
 
+#[test]
+fn entries_of_every_kind_lead_to_the_states_that_the_third_release_reached() {
+    assert_eq!(replay(Rules(3)), BTreeSet::from_iter(0..34));
+}
+
 /// Returns the kinds of entry that counted.
 fn replay(release: Rules) -> BTreeSet<u8> {
     let traces = format!("{}/../../fixtures/rules-{release}/traces.xz", env!("CARGO_MANIFEST_DIR"));

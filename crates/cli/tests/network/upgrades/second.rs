@@ -1,61 +1,15 @@
-//! The networks that the second release left.
+//! What only the second release left: misdated trips, and a call for later rules.
 
-use ledgerline_ledger::{Entry, Position, Resolution, Resolved, Rotation, Rules};
+use ledgerline_ledger::{Entry, Position, Resolution, Resolved, Rules};
 use ledgerline_query::Days;
 use serde_json::json;
 
-use super::{last, upgrades_from};
+use super::last;
 use crate::harness::{eventually, in_time};
 use crate::log::connect;
 use crate::recorded::Recorded;
 
 const SECOND: Rules = Rules(2);
-
-#[test]
-fn a_handoff_that_was_cut_short_loses_nothing() {
-    upgrades_from(SECOND, "handoff", |state| state.partitions().any(|it| it.custodies().count() > 1));
-}
-
-#[test]
-fn a_council_that_was_dealing_its_key_goes_on() {
-    upgrades_from(SECOND, "rotation", |state| {
-        matches!(state.council().rotation(), Rotation::Resharing { .. } | Rotation::Closing { .. })
-    });
-}
-
-#[test]
-fn a_verdict_can_still_be_checked_and_a_withdrawal_stands() {
-    upgrades_from(SECOND, "verdict", |state| !state.verdicts().is_empty());
-}
-
-#[test]
-fn a_council_that_was_decreed_goes_on() {
-    // Its recorded blocks are those before the decree.
-    let old = upgrades_from(SECOND, "decree", |state| state.council().decree().is_none());
-    assert!(old.certified_at(0).state.council().decree().is_some());
-}
-
-#[test]
-fn packed_trips_are_all_there() {
-    upgrades_from(SECOND, "packs", |state| state.indexed_rows() == Some(0));
-}
-
-#[test]
-fn a_study_and_routine_answers_stand() {
-    upgrades_from(SECOND, "study", |state| state.jobs().last_version().is_some());
-}
-
-#[test]
-fn a_summary_and_derived_columns_give_the_same_answers() {
-    upgrades_from(SECOND, "derived", |state| state.partitions().all(|it| it.summary(state.roster()).is_some()));
-}
-
-#[test]
-fn a_postponed_job_is_answered() {
-    upgrades_from(SECOND, "postponed", |state| {
-        state.jobs().open().iter().any(|job| job.postponed_until_ms().is_some())
-    });
-}
 
 #[test]
 fn misdated_trips_get_their_day_and_a_node_with_a_state_of_its_own_takes_the_certified_one() {
