@@ -222,13 +222,15 @@ async function keyboard(page: Page, name: string, key?: string) {
 function assertSealed(request: Request, texts: string[], { trips }: ReturnType<typeof uberExport>) {
   const body = request.postDataBuffer() ?? Buffer.of();
   const whole = Buffer.concat([Buffer.from(request.url() + JSON.stringify(request.headers())), body]);
+  // An offer ends with a small position. Read together with the ciphertext's last byte, that spells a random number of a trip's size.
+  const parts = request.url().endsWith("/offer") ? [whole.subarray(0, -8), whole.subarray(-8)] : [whole];
   const numbers = trips.flatMap(({ seconds, cents }) => [
     u64(seconds),
     u64(cents),
     Buffer.concat([u32(seconds), u32(0)]),
   ]);
   for (const secret of [...texts, Buffer.from(texts.at(-1)!, "hex"), ...numbers, Buffer.alloc(24)]) {
-    assert.ok(!whole.includes(secret as Buffer), `${request.url()} carries ${secret}`);
+    assert.ok(!parts.some((part) => part.includes(secret as Buffer)), `${request.url()} carries ${secret}`);
   }
   if (body.toString("latin1").startsWith('{"') && !request.url().endsWith("/offer")) {
     const names = new Set<string>();
