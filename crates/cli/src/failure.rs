@@ -1,4 +1,6 @@
-//! The ways to fail that scripts tell apart.
+//! How the process ends, and the ways to fail that scripts tell apart.
+
+use tokio::runtime::{Builder, Runtime};
 
 /// An error with an exit code of its own. It may be anywhere in an error's chain; an error without one exits with 1.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +21,14 @@ impl Failure {
     pub fn bad_input(error: impl Into<anyhow::Error>) -> Self {
         Self::BadInput(format!("{:#}", error.into()))
     }
+}
+
+/// A runtime whose threads run until [`exit`].
+///
+/// To drop one would wait for its blocking tasks. To shut it down in the background detaches threads as they end, and glibc's
+/// `pthread_detach` can then read a stack that is gone: see `journal/bugs/EX1-segfault-at-exit.md`.
+pub fn lasting_runtime(builder: &mut Builder) -> std::io::Result<&'static Runtime> {
+    Ok(Box::leak(Box::new(builder.enable_all().build()?)))
 }
 
 /// Ends the process with an outcome's exit code, after printing its error.

@@ -38,7 +38,7 @@ use std::time::Duration;
 use clap::{Args, Parser, Subcommand};
 
 pub use crate::blueprint::Blueprint;
-pub use crate::failure::{Failure, exit};
+pub use crate::failure::{Failure, exit, lasting_runtime};
 pub use crate::home::Home;
 pub use crate::lists::Lists;
 pub use crate::loader::{LoadError, Loaded, Loader};
@@ -141,10 +141,7 @@ impl Cli {
             ledgerline_node::share_one_heap();
             runtime.worker_threads(node::LINK_THREADS).max_blocking_threads(ledgerline_node::BLOCKING_THREADS);
         }
-        let runtime = runtime.enable_all().build()?;
-        let outcome = runtime.block_on(self.command.run(&self.options));
-        runtime.shutdown_background();
-        outcome
+        lasting_runtime(&mut runtime)?.block_on(self.command.run(&self.options))
     }
 }
 

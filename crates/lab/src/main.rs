@@ -105,10 +105,8 @@ fn print(report: &(impl Display + Serialize), json: bool) -> serde_json::Result<
 }
 
 fn block_on(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(LINK_THREADS).enable_all().build()?;
-    let outcome = runtime.block_on(work);
-    runtime.shutdown_background();
-    outcome
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    ledgerline_cli::lasting_runtime(runtime.worker_threads(LINK_THREADS))?.block_on(work)
 }
 
 fn main() {

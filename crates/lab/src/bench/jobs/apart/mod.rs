@@ -39,7 +39,7 @@ pub enum Part {
 impl Part {
     /// Plays the part. Only `report` has findings.
     pub fn run(self) -> anyhow::Result<Option<Findings>> {
-        let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+        let runtime = ledgerline_cli::lasting_runtime(&mut tokio::runtime::Builder::new_multi_thread())?;
         match self {
             Self::Cities => println!("{}", ledgerline_trips::cities(ledgerline_query::MAX_CITIES).join("\n")),
             Self::Drivers(options) => runtime.block_on(options.run())?,
@@ -49,7 +49,6 @@ impl Part {
                 return Findings::of(&Home::open(&network)?.network().charter().schema, &records).map(Some);
             }
         }
-        runtime.shutdown_background();
         Ok(None)
     }
 }
