@@ -96,6 +96,10 @@ class Remote:
         with suppress(RuntimeError):
             return [(it["incoming"] or it)["tenure"] for it in self.lines("status", **how)[0]["partitions"]]
 
+    def sitting(self):
+        """The tenure of each committee that gives receipts."""
+        return [it["tenure"] for it in self.status()["partitions"]]
+
     def device(self, name):
         """Another client's folder, with the same keys and nothing else in common."""
         return shutil.copytree(self.home, self.folder / name, ignore=shutil.ignore_patterns("nodes"))

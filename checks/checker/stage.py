@@ -4,12 +4,14 @@ import itertools
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 from . import leaks, questions, trips
 from .clients import EITHER, EXPLAIN, WAIT
 from .inspection import inspect
 from .network import PATIENCE, eventually, seconds
+
+# How often a standstill is tried for. Each try that a fresh committee cuts short proves nothing.
+STRIKES = 12
 
 
 class Stuck(Exception):
@@ -66,11 +68,10 @@ class Stage:
             self.record.add(loss, found=lost)
             raise Stuck
 
-    def demand_reasons(self):
-        """For when too many are down. If epochs turn, others may be seated meanwhile, and then work may go on."""
-        with self.standstill():
-            # A client takes a log that has been still for three seconds as stopped, and cannot name that cause sooner.
-            self.try_progress({2: EITHER, 4: EITHER} if self.network.settings.epoch else {2: EXPLAIN, 4: WAIT})
+    def demand_reasons(self, strike):
+        """For a strike that puts too many down. If epochs turn, others may be seated meanwhile, and then work may go on."""
+        # A client takes a log that has been still for three seconds as stopped, and cannot name that cause sooner.
+        self.standstill(strike, {2: EITHER, 4: EITHER} if self.network.settings.epoch else {2: EXPLAIN, 4: WAIT})
 
     def try_progress(self, expectations={4: EITHER}):
         """Contributes and asks, all at once, with each of these timeouts."""
@@ -83,12 +84,25 @@ class Stage:
         for command in running:
             command.result()
 
-    @contextmanager
-    def standstill(self):
-        began = self.record.now()
-        yield
-        if not self.network.settings.epoch:
-            self.record.add("standstill", began=began)
+    def standstill(self, strike, expectations={4: EITHER}):
+        """Tries for progress within `strike()`, a context in which too many are down, and records that no receipt is due.
+
+        A committee that has no quorum can be replaced in seconds, and the next may give receipts. Then it strikes again.
+        """
+        for _ in range(STRIKES):
+            sitting = self.network.sitting()
+            with strike():
+                began = self.record.now()
+                self.try_progress(expectations)
+                ended = self.record.now()
+            if self.network.settings.epoch:
+                return
+            if self.network.sitting() == sitting:
+                return self.record.add("standstill", began=began, at=ended)
+            self.record.add("reseated", began=began)
+            self.demand_holders()
+        self.record.add("stall", found=[f"none of {STRIKES} strikes held the committees still"])
+        raise Stuck
 
     def demand_command(self, *arguments):
         done = self.network.run(*arguments)

@@ -43,19 +43,16 @@ def pause_t(stage):
 
 
 def kill_too_many(stage):
-    with killed(stage, stage.too_many()):
-        stage.demand_reasons()
+    stage.demand_reasons(lambda: killed(stage, stage.too_many()))
 
 
 def pause_too_many(stage):
-    with paused(stage, stage.too_many()):
-        stage.demand_reasons()
+    stage.demand_reasons(lambda: paused(stage, stage.too_many()))
 
 
 def kill_council_quorum(stage):
     _, council = stage.network.seats()
-    with killed(stage, set(stage.rng.sample(sorted(council), (len(council) - 1) // 3 + 1))):
-        stage.demand_reasons()
+    stage.demand_reasons(lambda: killed(stage, set(stage.rng.sample(sorted(council), (len(council) - 1) // 3 + 1))))
 
 
 def kill_all(stage):

@@ -58,11 +58,9 @@ def mute_t(stage):
 
 
 def cut_too_many(stage):
-    with cut(stage, stage.too_many()):
-        stage.demand_reasons()
+    stage.demand_reasons(lambda: cut(stage, stage.too_many()))
 
 
 def split_in_two(stage):
     """Neither side has 2t+1 of any committee, and clients reach both."""
-    with cut(stage, stage.too_many(), clients_cross=True), stage.standstill():
-        stage.try_progress()
+    stage.standstill(lambda: cut(stage, stage.too_many(), clients_cross=True))
