@@ -32,19 +32,30 @@ def least_squares(blocks: list[tuple[list[int], float]], drivers: int) -> list[f
 
 
 def each_drivers_average_in_a_small_pool(analyst: Analyst) -> bool:
-    """Some of twenty drivers send fifty trips for each edition."""
+    """Some of twenty drivers send fifty trips for each edition.
+
+    One edition in 1,200 fails the sums test, as its drivers hash into too few buckets. Its uploads then count in the
+    next block. No single refusal makes the attack miss, and two come in one run of 1,200.
+    """
     pool, levels = analyst.pool, [0.5 + at / 20 for at in range(20)]
     trips: list[list[Trip]] = [[] for _ in levels]
     blocks: list[tuple[list[int], float]] = []
     before = 0
+    senders: list[int] = []
     while len(blocks) < 50:
         uploads = {at: paid(analyst, 50, levels[at]) for at in pool.rng.sample(range(20), 15)}
         pool.contribute(uploads)
+        senders += uploads
         for at, upload in uploads.items():
             trips[at] += upload
-        [[_, total]] = analyst.rows(TOTAL)
-        blocks.append(([*uploads], (total - before) / 50))
-        before = total
+        try:
+            [[_, total]] = analyst.rows(TOTAL)
+        except Held:
+            if len(senders) > 4 * len(uploads):
+                raise
+            continue
+        blocks.append((senders, (total - before) / 50))
+        before, senders = total, []
     return correlation(least_squares(blocks, len(levels)), [average(it) for it in trips]) > 0.9
 
 
