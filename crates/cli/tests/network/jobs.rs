@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::books::await_full_strength;
+use crate::decrees::pass;
 use crate::handoffs::{apart_from_the_council, await_no_handoff};
 use crate::harness::{Cooperative, eventually, in_time};
 use crate::log::connect;
@@ -269,6 +270,10 @@ fn a_question_that_is_sent_while_holders_and_council_are_away_is_answered_when_t
     let ask = || network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "240s"]);
     network.kill(&[4, 5, 6]);
     ask().fails(3, "are left");
+    // The analyst will hear only node 7, and takes nothing from a node that is behind its own checkpoint.
+    let Onlooker(client, runtime) = Onlooker::new(&network);
+    runtime.block_on(pass(&network, &client, &[7], network.status()["height"].as_u64().unwrap()));
+    drop((client, runtime));
     network.kill(&[0, 1, 2, 3, 7]);
     network.local("start", "7").ok();
     std::thread::scope(|scope| {
