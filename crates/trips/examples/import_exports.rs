@@ -52,7 +52,9 @@ fn main() -> std::io::Result<()> {
         let outcome = outcome(serde_json::from_str(&line?)?).unwrap_or_else(|why| match why {
             ImportError::Unmapped(_) | ImportError::MissingColumn(_) => json!({"asks": true}),
             ImportError::Unused(questions) => json!({"asks": questions}),
-            ImportError::Doubts(doubts) => json!({"doubts": doubts}),
+            ImportError::Doubts(doubts) => {
+                json!({"doubts": Vec::from_iter(doubts.iter().map(|it| json!({"row": it.row, "reason": it.reason})))})
+            }
             ImportError::LeftOut(lost) => json!({"lost": lost}),
             why => json!({"refused": why.to_string()}),
         });

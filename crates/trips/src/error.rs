@@ -30,6 +30,7 @@ impl fmt::Display for Place {
 pub enum ReadError {
     #[error("cannot read the file: {0}")]
     Io(#[from] io::Error),
+    #[cfg(not(target_family = "wasm"))]
     #[error("cannot read the Parquet file: {0}")]
     Parquet(#[from] parquet::errors::ParquetError),
     #[error("the Parquet file is damaged")]

@@ -10,10 +10,7 @@ use crate::columns::{DRIVER_ID, Source};
 use crate::csv_file::CsvSource;
 use crate::extra::Extra;
 use crate::parquet_file::ParquetSource;
-use crate::{Problem, ReadError};
-
-/// How a gzip file begins.
-pub(crate) const GZIP: &[u8] = b"\x1f\x8b";
+use crate::{GZIP, Problem, ReadError};
 
 /// Consecutive rows with one `driver_id`: one contribution.
 #[derive(Debug)]

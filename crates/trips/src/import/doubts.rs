@@ -24,6 +24,8 @@ pub struct Doubt {
     pub row: usize,
     /// For the driver to read.
     pub reason: String,
+    /// What it would be saved as.
+    pub trip: Trip,
 }
 
 /// The reason for each, by its row.

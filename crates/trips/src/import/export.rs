@@ -33,6 +33,8 @@ pub struct Export {
 
 /// Something that can be read in two ways, with a cell that shows it.
 #[expect(missing_docs, reason = "the fields' names say it")]
+#[derive(serde::Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Ambiguity<'a> {
     /// A column's unit, or the order of its dates.
     Unit { field: &'a str, column: &'a str, sample: &'a str },

@@ -1,13 +1,13 @@
 //! One driver's export from an app, turned into trips by a [`Recipe`]. A row that cannot be used is set aside with the
 //! reason, since an export always has some.
 //!
-//! `web/src/trips` does the same in a browser, from the same `recipes/`. The two must agree to the cent.
-//! `tests/exports` holds them together, and so do the random files of `web/test/odd-files.test.ts`.
+//! The driver's page runs this too, as WebAssembly, through a [`Form`]. It translates each message by its template.
 
 mod amount;
 mod clock;
 mod doubts;
 mod export;
+mod form;
 mod guess;
 mod layout;
 mod left_out;
@@ -43,6 +43,7 @@ use serde::de::DeserializeOwned;
 pub(crate) use self::clock::time_of_day;
 pub use self::doubts::Doubt;
 pub use self::export::{Ambiguity, Export, File};
+pub use self::form::{Form, Said};
 pub use self::plausible::oddity;
 pub use self::recipe::Recipe;
 use self::row::RowReader;
@@ -161,6 +162,9 @@ pub struct Imported {
     pub origin: Origin,
     /// The rows that make no trip.
     pub skipped: Vec<Skipped>,
+    /// The rows that the driver is asked about, or has been.
+    #[serde(skip)]
+    pub doubts: Vec<Doubt>,
     /// If it has a file of payments.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payments: Option<Payments>,
@@ -187,6 +191,12 @@ pub struct Skipped {
 
 /// Reads every row, unless something has yet to be said about them or the trips make no sense.
 pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError> {
+    let imported = read(export, schema)?;
+    vet(export, &imported).map(|()| imported)
+}
+
+/// The trips, which are yet to be vetted.
+fn read(export: &Export, schema: &Schema) -> Result<Imported, ImportError> {
     let Export { table, recipe, .. } = export;
     plausible::check_counts(table, recipe)?;
     recipe.check(table)?;
@@ -197,22 +207,27 @@ pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError>
     totals::check_included(table, recipe)?;
     totals::check_signs(table, recipe)?;
     totals::check_columns(table, recipe)?;
-    let (imported, doubts) = read_rows(export, schema)?;
+    read_rows(export, schema)
+}
+
+/// Whether the trips may be sent.
+fn vet(export: &Export, imported: &Imported) -> Result<(), ImportError> {
+    let Export { table, recipe, .. } = export;
     if let Some(why) = plausible::doubt(&imported.trips) {
         return Err(ImportError::Implausible(why));
     }
     if plausible::may_be_shifts(table, recipe, &imported.trips) {
         return Err(ImportError::MayBeShifts);
     }
-    if doubts.first().is_some_and(|it| doubts::is_real(recipe, it.row).is_none()) {
-        return Err(ImportError::Doubts(doubts));
+    if imported.doubts.first().is_some_and(|it| doubts::is_real(recipe, it.row).is_none()) {
+        return Err(ImportError::Doubts(imported.doubts.clone()));
     }
-    let lost = left_out::unagreed(export, &imported);
-    if lost.is_empty() { Ok(imported) } else { Err(ImportError::LeftOut(lost)) }
+    let lost = left_out::unagreed(export, imported);
+    if lost.is_empty() { Ok(()) } else { Err(ImportError::LeftOut(lost)) }
 }
 
 /// The rows that are in doubt are among the trips, unless the driver has said otherwise.
-fn read_rows(export: &Export, schema: &Schema) -> Result<(Imported, Vec<Doubt>), ImportError> {
+fn read_rows(export: &Export, schema: &Schema) -> Result<Imported, ImportError> {
     let Export { table, recipe, skipped, payments, spans, .. } = export;
     let mut recipe = recipe.clone();
     recipe.is_overruled = totals::overrule(table, &recipe);
@@ -227,6 +242,9 @@ fn read_rows(export: &Export, schema: &Schema) -> Result<(Imported, Vec<Doubt>),
     let (mut used, mut seen) = (Vec::new(), HashMap::new());
     for (index, (row, trip)) in table.rows.iter().zip(read).enumerate() {
         let places = spans.as_ref().map_or_else(|| vec![row.place.clone()], |spans| spans[index].places.clone());
+        if let (Some(reason), Ok(trip)) = (doubts.get(&row.place.row), &trip) {
+            imported.doubts.push(Doubt { row: row.place.row, reason: reason.clone(), trip: trip.clone() });
+        }
         let kept = |trip: Trip| {
             if doubts.contains_key(&row.place.row) && doubts::is_real(recipe, row.place.row) == Some(false) {
                 return Err(left_out::DISOWNED.into());
@@ -260,7 +278,7 @@ fn read_rows(export: &Export, schema: &Schema) -> Result<(Imported, Vec<Doubt>),
     imported.payments = payments
         .as_ref()
         .map(|(all, by_row)| Payments { all: *all, imported: used.iter().map(|&index| by_row[index]).sum() });
-    Ok((imported, doubts.into_iter().map(|(row, reason)| Doubt { row, reason }).collect()))
+    Ok(imported)
 }
 
 /// A trip that rests on the driver's word may come again with another word, and so is known by its time, as an export's is.

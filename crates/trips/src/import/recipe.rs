@@ -232,40 +232,56 @@ impl Recipe {
         asked.into_iter().filter(is_open).map(|it| it.0).collect()
     }
 
-    /// Whether it has a source for every field, and the table has every column that it cannot do without.
-    pub(super) fn check(&self, table: &Table) -> Result<(), ImportError> {
-        let needed = [&COLUMNS[STARTED_AT..], &["currency"]].concat();
-        let is_known = |name: &str| needed.contains(&name) || OPTIONAL.contains(&name) || ANSWERS.contains(&name);
-        if let Some(unknown) = self.fields.keys().find(|name| !is_known(name)) {
-            return Err(ImportError::UnknownField(unknown.clone()));
-        }
+    /// The fields and the questions that the driver has yet to settle, each with the words for what it lacks.
+    pub(super) fn lacks(&self, table: &Table) -> Vec<(&str, String)> {
         let is_mapped = |field| self.has(field) || self.is_outranked(table, field);
         let lacks_dates = self.column("started_at").is_some_and(|it| most(&table.filled(it), |it| is_dateless(it)));
         let in_doubt =
             OPTIONAL.into_iter().filter(|&it| self.fields.contains_key(it) || it == "started_on" && lacks_dates);
-        let wanted = needed.into_iter().chain(in_doubt);
-        let mut unsaid: Vec<_> = wanted.filter(|&field| !is_mapped(field)).map(String::from).collect();
+        let wanted = needed().chain(in_doubt);
+        let mut unsaid: Vec<_> = wanted.filter(|&field| !is_mapped(field)).map(|it| (it, it.into())).collect();
         let lacks_services = self.has("service") && !services::open_apps(table, self).is_empty();
-        unsaid.extend(lacks_services.then(|| "the service of each app".into()));
-        unsaid.extend(self.open_answers(table).into_iter().map(|it| format!("{it} (yes or no)")));
-        unsaid.extend(twelve_hours::is_open(table, self).then(|| "clock (AM or PM)".into()));
-        let read = self.fields.iter().filter(|(field, _)| !self.is_outranked(table, field));
-        for (field, source) in read.flat_map(|(field, source)| source.parts().map(move |part| (field, part))) {
-            let Some(column) = &source.column else { continue };
-            if table.find(column).is_none() && !source.has_value() {
-                return Err(ImportError::MissingColumn(column.clone()));
-            }
+        unsaid.extend(lacks_services.then(|| ("service", "the service of each app".into())));
+        unsaid.extend(self.open_answers(table).into_iter().map(|it| (it, format!("{it} (yes or no)"))));
+        unsaid.extend(twelve_hours::is_open(table, self).then(|| ("clock", "clock (AM or PM)".into())));
+        for (field, source) in self.parts_read(table).filter(|(_, it)| it.column.is_some()) {
             if source.lacks_unit(table, field) {
-                unsaid.push(format!("the unit of {field}"));
+                unsaid.push((field, format!("the unit of {field}")));
             }
             if source.zone.as_deref() == Some("") {
-                unsaid.push("the time zone".into());
+                unsaid.push((field, "the time zone".into()));
             }
         }
-        unsaid.extend(offsets::need_zone(table, self).then(|| "the time zone (its offsets are not its city's)".into()));
+        if offsets::need_zone(table, self) {
+            unsaid.push(("started_at", "the time zone (its offsets are not its city's)".into()));
+        }
+        unsaid
+    }
+
+    /// Each source that some row needs, and each that is added to one, with its field.
+    pub(super) fn parts_read(&self, table: &Table) -> impl Iterator<Item = (&str, &Source)> {
+        let read = self.fields.iter().filter(|(field, _)| !self.is_outranked(table, field));
+        read.flat_map(|(field, source)| source.parts().map(move |part| (field.as_str(), part)))
+    }
+
+    /// Whether it has a source for every field, and the table has every column that it cannot do without.
+    pub(super) fn check(&self, table: &Table) -> Result<(), ImportError> {
+        let is_known = |name: &str| needed().chain(OPTIONAL).chain(ANSWERS).any(|it| it == name);
+        if let Some(unknown) = self.fields.keys().find(|name| !is_known(name)) {
+            return Err(ImportError::UnknownField(unknown.clone()));
+        }
+        let mut columns = self.parts_read(table).filter(|(_, it)| !it.has_value()).flat_map(|(_, it)| &it.column);
+        if let Some(column) = columns.find(|it| table.find(it).is_none()) {
+            return Err(ImportError::MissingColumn(column.clone()));
+        }
+        let unsaid = Vec::from_iter(self.lacks(table).into_iter().map(|(_, words)| words));
         if !unsaid.is_empty() {
             return Err(ImportError::Unmapped(unsaid));
         }
         self.fields.values().flat_map(Source::columns).try_for_each(|column| table.check_single(column))
     }
+}
+
+fn needed<'a>() -> impl Iterator<Item = &'a str> {
+    COLUMNS[STARTED_AT..].iter().copied().chain(["currency"])
 }

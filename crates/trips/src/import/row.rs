@@ -283,7 +283,7 @@ impl RowReader<'_> {
         Ok(length)
     }
 
-    fn choice(&self, name: &str, known: &[String]) -> Result<usize, String> {
+    pub fn choice(&self, name: &str, known: &[String]) -> Result<usize, String> {
         self.field(name, |text, _| {
             let renamed = self.recipe.renamed(text);
             let find = |wanted: &str| known.iter().position(|it| it == wanted);
@@ -324,7 +324,9 @@ impl RowReader<'_> {
 
 fn within(value: u128, attribute: Attribute, text: &str) -> Result<u32, String> {
     let (min, max) = attribute.range().into_inner();
-    let is_within = (min.into()..=max.into()).contains(&value);
-    let direction = if value < min.into() { "less" } else { "more" };
-    is_within.then_some(value as u32).ok_or_else(|| format!("\"{text}\" is {direction} than the pool takes"))
+    match value {
+        _ if value < min.into() => Err(format!("\"{text}\" is less than the pool takes")),
+        _ if value > max.into() => Err(format!("\"{text}\" is more than the pool takes")),
+        _ => Ok(value as u32),
+    }
 }

@@ -21,7 +21,7 @@ fn app_in<'a>(table: &Table, recipe: &'a Recipe, row: &'a Row) -> Option<&'a str
     Some(apps.cell(table, row)).filter(|it| !it.is_empty()).or(apps.value.as_deref())
 }
 
-fn said_of<'a>(services: &'a Source, app: &str) -> Option<&'a String> {
+pub fn said_of<'a>(services: &'a Source, app: &str) -> Option<&'a String> {
     services.by_app.iter().find(|(it, _)| key(it) == key(app)).map(|(_, service)| service)
 }
 
@@ -30,17 +30,23 @@ pub fn said_in<'a>(table: &Table, recipe: &Recipe, row: &Row, source: &'a Source
     said_of(source, app_in(table, recipe, row)?)
 }
 
+/// The apps of those rows, by their keys.
+pub fn all_apps<'a>(table: &'a Table, recipe: &'a Recipe) -> BTreeMap<String, &'a str> {
+    let services = &recipe.fields.get("service").cloned().unwrap_or_default();
+    let is_left_to_cells = services.column.is_some() && !services.has_value();
+    if recipe.column("platform").is_none() && services.by_app.is_empty() || is_left_to_cells {
+        return BTreeMap::new();
+    }
+    let bare = table.rows.iter().filter(|row| services.cell(table, row).is_empty());
+    let spellings = BTreeSet::from_iter(bare.filter_map(|row| app_in(table, recipe, row)));
+    BTreeMap::from_iter(spellings.into_iter().rev().map(|app| (key(app), app)))
+}
+
 /// The apps whose kind of work the driver has yet to give. A service for the whole file does for its only app, unless that
 /// is named for another, and for the apps that are mostly for that service.
 pub fn open_apps<'a>(table: &'a Table, recipe: &'a Recipe) -> Vec<&'a str> {
     let services = &recipe.fields.get("service").cloned().unwrap_or_default();
-    let is_left_to_cells = services.column.is_some() && !services.has_value();
-    if recipe.column("platform").is_none() && services.by_app.is_empty() || is_left_to_cells {
-        return Vec::new();
-    }
-    let bare = table.rows.iter().filter(|row| services.cell(table, row).is_empty());
-    let spellings = BTreeSet::from_iter(bare.filter_map(|row| app_in(table, recipe, row)));
-    let apps = BTreeMap::from_iter(spellings.into_iter().rev().map(|app| (key(app), app)));
+    let apps = all_apps(table, recipe);
     let for_all = services.value.as_deref().and_then(|it| usual_name("service", recipe.renamed(it)));
     // An answer that fits no app may be meant for any.
     let all_fit = services.by_app.keys().all(|app| apps.contains_key(&key(app)));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::Table;
 use super::amount::{either_length, signed_in};
@@ -10,7 +10,7 @@ use super::clock::Order;
 use super::table::Row;
 
 /// With neither a column nor a value, the driver has yet to say.
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Source {
     /// The column that has it.
@@ -40,7 +40,7 @@ pub struct Source {
     /// The column with the same moment in UTC. The time's own offset is then ignored.
     pub utc_column: Option<String>,
     /// Whether the driver named the column.
-    #[serde(skip)]
+    #[serde(skip_deserializing)]
     pub is_told: bool,
     /// Whether some of the column's times have AM or PM.
     #[serde(skip)]

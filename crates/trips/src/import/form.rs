@@ -1,0 +1,230 @@
+//! An export as a form: what the driver has said goes in, and out comes all that a page shows, whether questions or trips.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use ledgerline_query::{Schema, Service, Traits, Trip};
+use serde::{Deserialize, Serialize};
+
+use super::amount::{either_length, units_of};
+use super::clock::Order;
+use super::guess::either_date;
+use super::row::RowReader;
+use super::words::{is_undone, looks, most};
+use super::{
+    Ambiguity, Doubt, Export, ImportError, Imported, Payments, Question, Recipe, Skipped, Source, Table, oddity,
+    offsets, read, services, vet,
+};
+
+/// All that a driver has said of an export. It has no guesses in it.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Said {
+    /// The columns to leave unread.
+    pub ignored: Vec<String>,
+    /// The fields whose guessed columns are wrong.
+    pub cleared: Vec<String>,
+    /// As for [`Export::tell`].
+    pub fields: BTreeMap<String, Source>,
+    /// As in a [`Recipe`].
+    pub renames: BTreeMap<String, String>,
+    /// The time zone to take if one is needed, and none is given.
+    pub usual_zone: Option<String>,
+}
+
+/// How an export reads, on what has been said so far.
+#[derive(Default, Serialize)]
+pub struct Form<'a> {
+    name: &'a str,
+    note: Option<&'a str>,
+    guessed: bool,
+    /// Each heading with its first cell, unless the table was joined from others.
+    columns: Vec<(&'a str, &'a str)>,
+    /// Where each field that some row needs is taken from.
+    fields: BTreeMap<&'a str, &'a Source>,
+    units: Vec<Units<'a>>,
+    /// The fields and the questions that are open.
+    lacks: Vec<&'a str>,
+    ambiguities: Vec<Ambiguity<'a>>,
+    questions: Vec<Question>,
+    /// The apps of the rows that name no kind of work, each with the one that has been given.
+    apps: Vec<(&'a str, Option<&'a String>)>,
+    /// For each ignored column of words, the cells that speak of money or of a trip that fell through.
+    remarks: BTreeMap<&'a str, BTreeSet<&'a str>>,
+    statuses: Vec<(&'a str, Option<bool>)>,
+    /// The names that the cooperative does not list, each with its field.
+    strangers: Vec<(&'a str, &'static str)>,
+    doubts: Vec<Doubt>,
+    skipped: Vec<Skipped>,
+    /// The rows that the driver has yet to agree to leave out.
+    lost: Vec<Skipped>,
+    /// Why nothing may be sent.
+    refusal: Option<String>,
+    /// The column on whose word that is, which the driver may say is something else.
+    disputed: Option<String>,
+    /// There are none while anything is open.
+    trips: Vec<Read>,
+    /// The trips that should be looked at again, by their index, each with the reason.
+    oddities: Vec<(usize, &'static str)>,
+    payments: Option<Payments>,
+}
+
+#[derive(Serialize)]
+struct Read {
+    #[serde(flatten)]
+    trip: Trip,
+    #[serde(flatten)]
+    traits: Option<Traits>,
+}
+
+/// How a column's numbers or dates may be read.
+#[derive(Serialize)]
+struct Units<'a> {
+    field: &'a str,
+    column: &'a str,
+    sample: &'a str,
+    /// None while it is open.
+    chosen: Option<&'a str>,
+    choices: Vec<&'static str>,
+}
+
+impl Export {
+    /// Takes this in place of all that was said before.
+    pub fn hear(&mut self, said: Said) -> Result<(), ImportError> {
+        self.recipe = self.untold.clone();
+        self.recipe.renames = said.renames;
+        said.ignored.iter().try_for_each(|column| self.ignore(column))?;
+        for field in said.cleared {
+            match Recipe::usual_value(&field) {
+                None => self.recipe.fields.remove(&field),
+                value => self.recipe.fields.insert(field, Source { value, ..Source::default() }),
+            };
+        }
+        said.fields.into_iter().try_for_each(|(field, source)| self.tell(field, source))?;
+        let is_foreign = offsets::need_zone(&self.table, &self.recipe);
+        if let Some(start) = self.recipe.fields.get_mut("started_at")
+            && (is_foreign || start.zone.as_deref() == Some(""))
+        {
+            start.zone = said.usual_zone.or(start.zone.take());
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Form<'a> {
+    /// `now_s` is the Unix time.
+    pub fn of(export: &'a Export, schema: &Schema, now_s: i64) -> Self {
+        let Export { table, recipe, spans, .. } = export;
+        let sampled = |column: &'a String| (column.as_str(), table.filled(column).first().copied().unwrap_or_default());
+        let needed = recipe.fields.iter().filter(|(field, _)| !recipe.is_outranked(table, field));
+        let mut form = Self {
+            name: &recipe.name,
+            note: recipe.note.as_deref(),
+            guessed: recipe.guessed,
+            columns: table.header.iter().filter(|_| spans.is_none()).map(sampled).collect(),
+            fields: needed.map(|(field, source)| (field.as_str(), source)).collect(),
+            units: recipe.parts_read(table).filter_map(|(field, part)| Units::of(table, field, part)).collect(),
+            apps: apps(table, recipe),
+            remarks: recipe.ignored.iter().map(|it| (it.as_str(), remarks(&table.filled(it)))).collect(),
+            statuses: export.statuses().into_iter().collect(),
+            ..Self::default()
+        };
+        match read(export, schema) {
+            Ok(imported) => form.take(export, schema, imported, now_s),
+            Err(why) => form.stop(export, why),
+        }
+        form
+    }
+
+    fn take(&mut self, export: &'a Export, schema: &Schema, imported: Imported, now_s: i64) {
+        let verdict = vet(export, &imported);
+        let Imported { trips, origin, skipped, doubts, payments, .. } = imported;
+        self.strangers = strangers(export, schema, &skipped);
+        self.skipped = skipped;
+        self.doubts = doubts;
+        if let Err(why) = verdict {
+            return self.stop(export, why);
+        }
+        self.oddities = trips.iter().enumerate().filter_map(|(at, trip)| Some((at, oddity(trip, now_s)?))).collect();
+        self.trips = (0..).zip(trips).map(|(at, trip)| Read { trip, traits: origin.traits(at).cloned() }).collect();
+        self.payments = payments;
+    }
+
+    fn stop(&mut self, export: &'a Export, why: ImportError) {
+        let Export { table, recipe, .. } = export;
+        match why {
+            ImportError::Unmapped(_) => {
+                self.lacks = recipe.lacks(table).into_iter().map(|(field, _)| field).collect();
+                self.lacks.dedup();
+                self.ambiguities = export.ambiguities();
+                self.questions = export.questions();
+            }
+            ImportError::Unused(questions) => self.questions = questions,
+            ImportError::Doubts(_) => self.lacks.push("real_trips"),
+            ImportError::LeftOut(lost) => self.lost = lost,
+            why => {
+                let is_deniable = matches!(why, ImportError::MayBeShifts) && !recipe.has("rows_are_trips");
+                self.lacks.extend(is_deniable.then_some("rows_are_trips"));
+                self.refusal = Some(why.to_string());
+                if let ImportError::Total { column, .. } = why {
+                    self.disputed = Some(column);
+                }
+            }
+        }
+    }
+}
+
+impl<'a> Units<'a> {
+    fn of(table: &'a Table, field: &'a str, part: &'a Source) -> Option<Self> {
+        let (column, unit) = (part.column.as_deref()?, part.unit.as_deref()?);
+        let cells = table.filled(column);
+        let (all, telling) = match units_of(field) {
+            [] => ([Order::Month, Order::Day, Order::Year].map(Order::name).to_vec(), either_date(&cells)),
+            units => (units.iter().map(|it| it.name.as_str()).collect(), either_length(&cells)),
+        };
+        let settles = |unit: &str| !Source { unit: Some(unit.into()), ..part.clone() }.lacks_unit(table, field);
+        let is_apt = |it: &str| !it.contains(':') || it == unit || cells.iter().any(|cell| cell.contains(':'));
+        Some(Self {
+            field,
+            column,
+            sample: telling.or(cells.first().copied()).unwrap_or_default(),
+            chosen: Some(unit).filter(|it| settles(it)),
+            choices: all.into_iter().filter(|it| settles(it) && is_apt(it)).collect(),
+        })
+    }
+}
+
+fn apps<'a>(table: &'a Table, recipe: &'a Recipe) -> Vec<(&'a str, Option<&'a String>)> {
+    let open = HashSet::<_>::from_iter(services::open_apps(table, recipe));
+    let service = |app| {
+        let source = recipe.fields.get("service").filter(|_| !open.contains(app))?;
+        services::said_of(source, app).or(source.value.as_ref())
+    };
+    services::all_apps(table, recipe).into_values().map(|app| (app, service(app))).collect()
+}
+
+fn remarks<'a>(cells: &[&'a str]) -> BTreeSet<&'a str> {
+    if most(cells, |it| !it.chars().any(char::is_alphabetic) || looks(it, "number")) {
+        return BTreeSet::new();
+    }
+    let mut remarks = BTreeSet::from_iter(cells.iter().copied());
+    remarks.retain(|it| is_undone(it) || looks(it, "dollars"));
+    remarks
+}
+
+/// The names for which rows are left out, or would be if the driver had not renamed them.
+fn strangers<'a>(export: &'a Export, schema: &Schema, skipped: &[Skipped]) -> Vec<(&'a str, &'static str)> {
+    let Export { table, recipe, .. } = export;
+    let reasons = HashSet::<&str>::from_iter(skipped.iter().map(|it| it.reason.as_str()));
+    let services = Service::ALL.map(|it| it.name().to_owned());
+    let mut found = Vec::new();
+    for (field, known) in [("city", schema.cities()), ("platform", schema.platforms()), ("service", &services)] {
+        let names = BTreeMap::from_iter(table.rows.iter().map(|row| (recipe.cell(table, row, field), row)));
+        for (name, row) in names.into_iter().filter(|(name, _)| !name.is_empty()) {
+            let why = RowReader { table, row, recipe }.choice(field, known).err();
+            if recipe.renames.contains_key(name) || why.is_some_and(|it| reasons.contains(it.as_str())) {
+                found.push((name, field));
+            }
+        }
+    }
+    found
+}
