@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Rules(pub u16);
 
-static CURRENT: AtomicU16 = AtomicU16::new(3);
+static CURRENT: AtomicU16 = AtomicU16::new(4);
 
 impl Rules {
     /// Those of the first release, which wrote the number nowhere.
@@ -163,5 +163,9 @@ features! {
         PresentTags,
         /// A node marks how far it has vouched for the log.
         VouchedMark,
+    }
+    4 => {
+        /// The state has the section of rules 4.
+        FourthSection,
     }
 }

@@ -36,8 +36,8 @@ pub(super) async fn sign(
     let has_stopped = snapshot.map(|path| take_snapshot(client, path)).transpose()?.is_some();
     let is_for_volunteers = has_stopped || (home.rules() < Rules::current() && runs_another_release(client).await);
     if is_for_volunteers && not_before_ms == 0 {
-        let advice = "this program cannot put the call in the log; sign with the one that the nodes run, or if they run the first \
-             release or their log has stopped, give the switch a time with --at";
+        let advice = "this program cannot put the call in the log; sign with the one that the nodes run, or if this one is \
+             not the release after theirs, or their log has stopped, give the switch a time with --at";
         return Err(Failure::BadInput(advice.into()));
     }
     let current = if is_for_volunteers { client.replica().current() } else { client.ready().await };

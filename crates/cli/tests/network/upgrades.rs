@@ -1,5 +1,6 @@
 //! A network that an earlier release left, at whatever moment, becomes this release's, and loses nothing.
 
+mod calls;
 mod kinds;
 mod previous;
 mod second;
@@ -13,6 +14,9 @@ use crate::books::await_full_strength;
 use crate::harness::{Cooperative, PROGRAM, eventually};
 use crate::recorded::{Answer, Load, Recorded};
 use crate::trips::Row;
+
+/// That of this release's folders.
+const FORMAT: u32 = 8;
 
 /// The last line of a command that succeeds.
 #[track_caller]
@@ -118,7 +122,7 @@ fn upgrades_from(rules: Rules, name: &str, was_stopped: impl Fn(&State) -> bool)
 
     old.network.restart();
     assert_eq!(old.network.status()["rules"], Rules::current().0);
-    assert!(old.formats().iter().all(|&format| format > 6));
+    assert!(old.formats().iter().all(|&format| format == FORMAT));
     old.check_old_jobs();
     old.check_resent_trips();
     old.hand_over();
@@ -198,11 +202,11 @@ fn until_the_groups_sign_nothing_is_computed_or_raised_and_a_late_node_catches_u
 
     old.sign(2);
     assert_says_all(&last(network, &["result", job]), &old.told.running[0]);
-    assert_eq!(old.formats(), [7, 7, 7, 5]);
+    assert_eq!(old.formats(), [FORMAT, FORMAT, FORMAT, 5]);
     old.check_new_trips();
     old.start(3..4);
     await_full_strength(network);
-    assert_eq!(old.formats(), [7; 4]);
+    assert_eq!(old.formats(), [FORMAT; 4]);
 
     network.local("upgrade", "").ok();
     old.check_old_versions();
@@ -223,7 +227,7 @@ fn nodes_that_are_all_killed_as_their_formats_are_raised_lose_nothing() {
         old.network.kill(&[0, 1, 2, 3, 4]);
         old.start(0..5);
     });
-    eventually("every node has switched", || old.formats().iter().all(|&format| format > 6));
+    eventually("every node has switched", || old.formats().iter().all(|&format| format == FORMAT));
     old.check_old_versions();
     old.check_resent_trips();
 }
@@ -233,5 +237,5 @@ fn a_node_that_cannot_start_does_not_keep_a_local_network_from_switching() {
     let old = Recorded::unpack_under(Rules(2), "decree").reserved();
     std::fs::remove_file(old.network.dir().join("nodes/3/vouch")).unwrap();
     old.network.local("upgrade", "--timeout 180s").fails(1, "nodes/3 exited");
-    assert_eq!(old.formats(), [7, 7, 7, 6]);
+    assert_eq!(old.formats(), [FORMAT, FORMAT, FORMAT, 6]);
 }

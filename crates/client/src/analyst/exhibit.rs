@@ -16,9 +16,10 @@ use crate::follower::Turns;
 use crate::wire::{self, Follow, Update};
 use crate::{BadUpdate, Client, Refused, Replica};
 
-const FORMAT: [u8; 21] = *b"ledgerline exhibit 5\n";
+const FORMAT: [u8; 21] = *b"ledgerline exhibit 6\n";
 /// The same layout, with a log of earlier rules.
-const EARLIER_FORMATS: [[u8; 21]; 2] = [*b"ledgerline exhibit 3\n", *b"ledgerline exhibit 4\n"];
+const EARLIER_FORMATS: [[u8; 21]; 3] =
+    [*b"ledgerline exhibit 3\n", *b"ledgerline exhibit 4\n", *b"ledgerline exhibit 5\n"];
 const PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(50);
 

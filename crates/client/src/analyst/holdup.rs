@@ -96,9 +96,9 @@ pub enum Holdup {
 }
 
 impl Holdup {
-    /// What a log under earlier rules waits for.
+    /// What a log under earlier rules waits for. A call is only ever for the next, which may not be this program's.
     pub(crate) fn of_rules(state: &State) -> Option<Self> {
-        let due_ms = state.proposal().and_then(|it| it.due_ms);
+        let due_ms = state.proposal().filter(|_| state.rules().next() == Rules::current()).and_then(|it| it.due_ms);
         let holdup = due_ms.map_or(Self::Upgrade(state.rules()), |due_ms| Self::Switch { due_ms });
         (state.rules() < Rules::current()).then_some(holdup)
     }

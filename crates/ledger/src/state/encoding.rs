@@ -1,4 +1,4 @@
-//! A state's bytes: those of the first release, and before them, under later rules, the [`Extension`].
+//! A state's bytes: those of the first release. Later rules put the [`Extension`] before them, and their own sections after.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
 use super::extension::Extension;
+use super::fourth::Fourth;
 use super::third::Third;
 use crate::{Feature, Position, Rules};
 
@@ -37,12 +38,18 @@ impl BorshSerialize for State {
         }
         let mut extended = self.partitions.iter().filter(|_| self.has(Feature::Extension));
         extended.try_for_each(|partition| partition.write_extension(writer))?;
-        if !self.has(Feature::ThirdSection) {
+        if self.has(Feature::ThirdSection) {
+            self.extension.third.serialize(writer)?;
+            self.jobs.contributors().try_for_each(|it| it.others.serialize(writer))?;
+        } else {
             debug_assert!(self.extension.third == Third::default(), "a snapshot would lose this");
-            return Ok(());
         }
-        self.extension.third.serialize(writer)?;
-        self.jobs.contributors().try_for_each(|it| it.others.serialize(writer))
+        if self.has(Feature::FourthSection) {
+            self.write_fourth(writer)?;
+        } else {
+            debug_assert!(self.fourth == Fourth::default(), "a snapshot would lose this");
+        }
+        Ok(())
     }
 }
 
@@ -71,6 +78,7 @@ impl BorshDeserialize for State {
             verdicts: read(reader)?,
             witnesses: read(reader)?,
             public: read(reader)?,
+            fourth: Fourth::default(),
         };
         if state.has(Feature::Extension) {
             Arc::make_mut(&mut state.jobs).extension = read(reader)?;
@@ -81,6 +89,9 @@ impl BorshDeserialize for State {
             for contributors in Arc::make_mut(&mut state.jobs).contributors_mut() {
                 contributors.others = read(reader)?;
             }
+        }
+        if state.has(Feature::FourthSection) {
+            state.read_fourth(reader)?;
         }
         Ok(state)
     }

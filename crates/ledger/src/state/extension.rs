@@ -1,4 +1,4 @@
-//! The state's section for all that rules 1 did not have. Under those it takes no bytes, so their checkpoints keep their hashes.
+//! The state's section for all that came with rules 2 and 3. Under rules 1 it takes no bytes, so those checkpoints keep their hashes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
@@ -45,7 +45,7 @@ pub(crate) struct Extension {
     pub short_registration: Option<Opening>,
     /// Recent times, each with the size of the [fullest](crate::State::filling) partition then.
     pub sizes: Vec<(u64, u64)>,
-    /// Every new field goes in here. Its bytes are the state's last.
+    /// Its bytes follow those of the partitions.
     #[borsh(skip)]
     pub third: Third,
 }

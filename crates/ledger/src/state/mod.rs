@@ -8,6 +8,7 @@ mod encoding;
 mod exclude;
 mod extension;
 mod filling;
+mod fourth;
 mod heirs;
 mod holding;
 mod packing;
@@ -26,6 +27,7 @@ use ledgerline_sharing::Digest;
 pub use self::apply::Accepted;
 use self::extension::Extension;
 pub use self::filling::Filling;
+use self::fourth::Fourth;
 use self::heirs::Search;
 use crate::clock::Clock;
 use crate::landmarks::Landmarks;
@@ -57,8 +59,9 @@ pub struct State {
     verdicts: Arc<Vec<Named>>,
     pub(crate) witnesses: Arc<Witnesses>,
     public: Arc<Volumes>,
-    /// Every new field goes in here.
     pub(crate) extension: Extension,
+    /// Every new field goes in here.
+    pub(crate) fourth: Fourth,
 }
 
 impl State {

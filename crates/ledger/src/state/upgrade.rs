@@ -110,6 +110,9 @@ impl State {
         if begins(Feature::ThirdSection) {
             self.begin_rules_3(now);
         }
+        if begins(Feature::FourthSection) {
+            self.begin_rules_4();
+        }
         let opened = Arc::make_mut(&mut self.jobs).restart(now);
         Ok(self.publish(Event::Upgraded { rules, opened }))
     }

@@ -13,6 +13,7 @@ use ledgerline_ledger::{Entry, Resolution, Resolved, Rules};
 use ledgerline_node::Folder;
 use tokio::time::timeout;
 
+use super::FORMAT;
 use crate::handoffs::names_in;
 use crate::harness::{PROGRAM, eventually};
 use crate::recorded::Recorded;
@@ -71,7 +72,11 @@ fn a_file_that_the_log_would_not_take_is_refused_and_ends_no_program() {
     schedule(2).fails(2, "groups must sign");
 
     // As if a group had been admitted since the node was given it.
-    files::replace(&node.path().join("upgrade-3"), &wire::encode(&overdue(&old, Rules::current(), 2))).unwrap();
+    files::replace(
+        &node.path().join(format!("upgrade-{}", Rules::current())),
+        &wire::encode(&overdue(&old, Rules::current(), 2)),
+    )
+    .unwrap();
     let supervisor = Supervisor::start(&old, Rules(2), &node);
     supervisor.awaits("the previous release runs on");
     supervisor.awaits("the stand-in runs");
@@ -90,7 +95,7 @@ fn a_late_node_changes_programs_on_one_nodes_proof_though_its_hints_are_gone() {
     let supervisor = Supervisor::start(&old, Rules::FIRST, &late);
     supervisor.awaits("the stand-in runs");
     (0..3).for_each(|group| old.sign(group));
-    eventually("it has switched", || old.formats() == [7; 4]);
+    eventually("it has switched", || old.formats() == [FORMAT; 4]);
 }
 
 #[test]
@@ -178,7 +183,7 @@ fn a_folder_that_is_made_again_around_data_from_after_the_switch_is_run_by_this_
     let supervisor = Supervisor::start(&old, Rules(2), &node);
     let has_child = || fs::read_to_string(&supervisor.log).unwrap().contains("the stand-in runs");
     eventually("a program runs", || node.is_locked() || has_child());
-    assert!(!has_child() && old.formats()[0] == 7);
+    assert!(!has_child() && old.formats()[0] == FORMAT);
 }
 
 #[test]

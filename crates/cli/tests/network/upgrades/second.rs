@@ -1,12 +1,11 @@
-//! What only the second release left: misdated trips, and a call for later rules.
+//! What only the second release left: misdated trips.
 
-use ledgerline_ledger::{Entry, Position, Resolution, Resolved, Rules};
+use ledgerline_ledger::{Position, Rules};
 use ledgerline_query::Days;
 use serde_json::json;
 
 use super::last;
-use crate::harness::{eventually, in_time};
-use crate::log::connect;
+use crate::harness::eventually;
 use crate::recorded::Recorded;
 
 const SECOND: Rules = Rules(2);
@@ -57,25 +56,4 @@ fn an_answer_that_was_given_while_trips_were_misdated_says_so_and_no_other_does(
             assert_eq!(last(&old.network, &command)["may_be_misdated"], caveat, "{command:?} of {asked}");
         }
     }
-}
-
-#[test]
-fn groups_that_have_signed_for_a_later_switch_are_told_its_time_and_not_to_sign() {
-    let old = Recorded::unpack_under(SECOND, "handoff").reserved();
-    old.start(0..5);
-    let status = || {
-        let mut command = std::process::Command::new(crate::harness::PROGRAM);
-        command.arg("--network").arg(old.network.dir()).arg("status");
-        String::from_utf8(command.output().unwrap().stdout).unwrap()
-    };
-    eventually("they are told to sign", || status().contains("ledgerline group upgrade"));
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = connect(&old.network).await;
-        let upgrade = Resolved::new(Resolution::Upgrade { rules: Rules(3), not_before_ms: 32_503_680_000_000 });
-        let keys = (0..3).map(|group| old.network.home().key(&format!("group-{group}")).unwrap());
-        let call = Entry::Proposal(keys.fold(upgrade, |it, key| it.signed_by(client.network(), &key)));
-        in_time("the log has their call", client.submit(&call)).await.unwrap();
-    });
-    eventually("they are told the time", || status().contains("switches to rules 3 at 3000-01-01"));
-    assert!(!status().contains("ledgerline group upgrade"));
 }
