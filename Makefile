@@ -3,7 +3,7 @@ SEED ?= 1
 export LOGS := $(abspath $(TARGET))/test-logs
 
 SUITES := test-network test-simulated test-units test-doc test-python test-checks test-web
-.PHONY: demo pages test $(SUITES) test-programs test-open-bugs setup-nextest setup-checks setup-web setup-browser \
+.PHONY: demo importer pages test $(SUITES) test-programs test-open-bugs setup-nextest setup-checks setup-web setup-browser \
 	lint lint-rust lint-python lint-web package release check check-planted check-privacy check-slow check-prying check-cases check-web check-exports
 
 demo:
@@ -11,7 +11,10 @@ demo:
 	@$(MAKE) --no-print-directory pages || echo "Going on without the web pages."
 	$(TARGET)/release/ledgerline demo
 
-pages: setup-web
+importer:
+	@.ci/stage importer web/build-importer
+
+pages: setup-web importer
 	@.ci/stage pages npm --prefix web run --silent build
 
 # One build, and then all suites side by side, each with its share of the machine: see docs/testing.md.

@@ -1,5 +1,6 @@
 // Builds the pages into dist/. Each file also gets a gzipped twin, for servers that look for one.
 
+import { createHash } from "node:crypto";
 import { cpSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { gzipSync } from "node:zlib";
 import { build } from "esbuild";
@@ -23,6 +24,8 @@ for (const file of readdirSync("languages")) {
   cpSync(`languages/${file}`, `dist/${file}`);
   languages[file.replace(".json", "")] = JSON.parse(readFileSync(`languages/${file}`, "utf8")).name;
 }
+const importer = `importer-${createHash("sha256").update(readFileSync("importer.wasm")).digest("hex").slice(0, 8)}.wasm`;
+cpSync("importer.wasm", `dist/${importer}`);
 await build({
   entryPoints: [
     ...PAGES.map(({ script }) => ({ in: `src/${script}/main.tsx`, out: script })),
@@ -30,10 +33,9 @@ await build({
   ],
   outdir: "dist",
   bundle: true,
-  // The reader of workbooks is fetched only by those who need it.
   splitting: true,
   minify: true,
-  define: { LANGUAGES: JSON.stringify(languages) },
+  define: { LANGUAGES: JSON.stringify(languages), IMPORTER: JSON.stringify(importer) },
   format: "esm",
   target: ["chrome103", "firefox100", "safari16"],
   // The HPKE library falls back on this module outside browsers.

@@ -6,9 +6,8 @@ import { sift } from "../src/saving/sifting.ts";
 import { tagOf } from "../src/saving/tag.ts";
 import type { Trip } from "../src/trips/trip.ts";
 import { Dice } from "./support/dice.ts";
-import { byPage } from "./support/importers.ts";
 import { startNetwork } from "./support/network.ts";
-import { schema } from "./support/reading.ts";
+import { notes, schema } from "./support/reading.ts";
 
 const LINES = ["Date,Start,Minutes,Distance,Pay,Tip", "3/9/2024,11:20,20,3,10,2", "3/9/2024,12:15,25,4,12,3"];
 
@@ -54,11 +53,11 @@ const freshAfter = (first: Tagged, second: Tagged) =>
 
 test("the page knows a file again, whichever answers are corrected", () => {
   const dice = new Dice(1);
+  const files = [2, 3].map((lines) => notes(...LINES.slice(0, lines)));
   for (let left = 1000; left > 0; left--) {
     const rows = 1 + dice.below(2);
-    const files = [{ name: "notes.csv", bytes: Buffer.from(LINES.slice(0, 1 + rows).join("\n")) }];
     const said = [answers(dice).fields, answers(dice).fields];
-    const [first, second] = said.map((fields) => tagged(byPage({ files, fields }).trips));
+    const [first, second] = said.map((fields) => tagged(files[rows - 1].read({ fields }, schema).trips));
     const fresh = freshAfter(first, second);
     assert.deepEqual([second.size, fresh], [rows, []], JSON.stringify(said));
   }
@@ -71,7 +70,7 @@ test("another day is new work, though two of its three trips began at the same h
   ].map(([day, last, pay]) => {
     const lines = ["Start,Minutes,Miles,Pay", ...["17:00", "18:00", last].map((it) => `${it},20,3,${pay}`)];
     const fields = { ...answers(new Dice(1)).fields, started_on: { value: `2024-06-${day}` } };
-    return tagged(byPage({ files: [{ name: "day.csv", bytes: Buffer.from(lines.join("\n")) }], fields }).trips);
+    return tagged(notes(...lines).read({ fields }, schema).trips);
   });
   assert.equal(freshAfter(first, second).length, 3);
 });
@@ -80,8 +79,7 @@ test("a day's notes are known again though they have grown, and their date and t
   const day = (trips: number, minute: string, date: string, pay: number) => {
     const rows = Array.from({ length: trips }, (_, at) => `${13 + at}:${minute},20,3,${pay}`);
     const fields = { ...answers(new Dice(1)).fields, started_on: { value: date } };
-    const bytes = Buffer.from(["Start,Minutes,Miles,Pay", ...rows].join("\n"));
-    return tagged(byPage({ files: [{ name: "day.csv", bytes }], fields }).trips);
+    return tagged(notes("Start,Minutes,Miles,Pay", ...rows).read({ fields }, schema).trips);
   };
   for (const [before, after, minute] of [
     [6, 8, "03"],

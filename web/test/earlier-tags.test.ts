@@ -6,16 +6,13 @@ import { test } from "node:test";
 import earlier from "../../crates/trips/tests/exports/earlier-tags.json";
 import { sift } from "../src/saving/sifting.ts";
 import { tagOf } from "../src/saving/tag.ts";
-import { openExport } from "../src/trips/export.ts";
-import { importTrips } from "../src/trips/import.ts";
 import { cases } from "./support/cases.ts";
-import { schema, told } from "./support/reading.ts";
+import { open, schema } from "./support/reading.ts";
 
 for (const [about, tags] of Object.entries(earlier)) {
   test(`nothing counts twice where ${about}`, () => {
-    const { picked, fields = {}, ignored, renames } = cases.find((it) => it.about === about)!;
-    const opened = openExport(picked);
-    const { trips } = importTrips(opened, { ...told(opened, fields, ignored), renames }, schema);
+    const { picked, said } = cases.find((it) => it.about === about)!;
+    const { trips } = open(picked).read(said, schema);
     const file = new Map(trips.map((trip) => [tagOf(new Uint8Array(32), schema.platforms, trip), trip]));
     const { fresh, doubtful } = sift(new Map(tags.map((tag) => [tag, 0])), file, new Set());
     assert.deepEqual([fresh, doubtful], [[], []]);

@@ -9,11 +9,9 @@ import { Courier, InDoubt } from "../src/saving/courier.ts";
 import { Driver } from "../src/saving/driver.ts";
 import { enrol } from "../src/saving/enrol.ts";
 import { hex, unhex } from "../src/sharing/borsh.ts";
-import { openExport } from "../src/trips/export.ts";
-import { importTrips } from "../src/trips/import.ts";
 import { PHONE, device, inspect, join, launch, press, see } from "./support/browser.ts";
 import { type Network, startNetwork } from "./support/network.ts";
-import { told } from "./support/reading.ts";
+import { open } from "./support/reading.ts";
 
 /** Files by name, in which every fare is $10. */
 type Sent = { texts: Record<string, string>; zone?: string; said?: Record<string, string> };
@@ -193,12 +191,12 @@ async function newDriver() {
   const [charter, secret] = [{ ...network.charter, desk: network.url.slice(0, -1) }, randomBytes(32)];
   const enrolment = await enrol(charter, secret, (await network.invite()).split("=")[1]);
   const page = async ({ texts, zone, said = {} }: Sent) => {
-    const opened = openExport(Object.entries(texts).map(([name, text]) => ({ name, bytes: Buffer.from(text) })));
+    const opened = open(Object.entries(texts).map(([name, text]) => ({ name, bytes: Buffer.from(text) })));
     const values = Object.fromEntries(Object.entries(said).map(([field, value]) => [field, { value }]));
-    const recipe = told(opened, { ...(zone && { started_at: { zone }, service: { value: "ride" } }), ...values });
+    const fields = { ...(zone && { started_at: { zone }, service: { value: "ride" } }), ...values };
     const watch = { signal: new AbortController().signal, heldUp() {} };
     const courier = new Courier(new Pool(charter, () => {}), new Driver(secret, unhex(enrolment)), watch);
-    await courier.contribute(importTrips(opened, recipe, charter).trips, () => {});
+    await courier.contribute(opened.read({ fields }, charter).trips, () => {});
     return courier.leftOut.length;
   };
   const send = withKey(`${hex(secret)}\n${enrolment}`);

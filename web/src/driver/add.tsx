@@ -1,36 +1,34 @@
 // Choosing a file, and a sheet of it.
 
-import { useEffect, useMemo, useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { Refusal } from "../pool/trouble.ts";
 import { Courier } from "../saving/courier.ts";
-import { type Picked, isWorkbook, openExport } from "../trips/export.ts";
-import { Unusable, attempt } from "../trips/table.ts";
-import { t } from "../ui/language.ts";
+import { type Export, type Picked, Unusable, openExport } from "../trips/importer.ts";
+import { reworded, t } from "../ui/language.ts";
 import { Choice } from "../ui/parts.tsx";
 import { Doing, useLoaded, useWork } from "../ui/work.tsx";
+import { newImporter } from "./importing.ts";
 import { Opened } from "./opened.tsx";
 import { type Own, driverOf } from "./wallet.ts";
 
 interface Chosen {
-  names: string[];
-  at: number;
-  /** What to open for each sheet of a workbook. Any other files are one sheet, with no name. */
-  sheets: Map<string, Picked[]>;
+  files: Picked[];
+  /** Those of a workbook that has several. */
+  sheets?: string[];
   sheet?: string;
+  opened?: Export;
 }
 
-const refusal = (name: string, why: Unusable) => t("{0} cannot be used: {1}.", name, why.message);
+const load = async (file: File) => ({ name: file.name, bytes: new Uint8Array(await file.arrayBuffer()) });
 
-async function read(files: File[]): Promise<Chosen["sheets"]> {
-  const load = async (file: File) => ({ name: file.name, bytes: new Uint8Array(await file.arrayBuffer()) });
-  const picked = await Promise.all(files.map(load));
-  if (!picked.some(isWorkbook)) return new Map([["", picked]]);
-  if (picked.length > 1) throw new Unusable(t("it has several tables, and is not Uber's. Choose one at a time"));
-  const { sheetsOf } = await import("../trips/workbook.ts").catch(() => {
-    throw new Refusal(t("The reader of workbooks did not load. Check your connection, and reload the page."));
-  });
-  const sheets = [...(await sheetsOf(picked[0].bytes))];
-  return new Map(sheets.map(([sheet, held]) => [sheet, [{ name: picked[0].name, ...held }]]));
+function open(importer: WebAssembly.Instance, { files, sheet }: Chosen): Pick<Chosen, "sheets" | "opened"> {
+  try {
+    const found = openExport(importer, files, sheet || undefined);
+    return Array.isArray(found) ? { sheets: found } : { opened: found };
+  } catch (why) {
+    if (!(why instanceof Unusable)) throw why;
+    throw new Refusal(t("{0} cannot be used: {1}.", files[0].name, reworded(why.message)));
+  }
 }
 
 export function Add(own: Own) {
@@ -47,17 +45,15 @@ export function Add(own: Own) {
     if (files.length === 0) return;
     setChosen(undefined);
     setChoices(choices + 1);
-    const names = files.map(({ name }) => name);
-    reading.start(async ({ signal }) => {
-      const sheets = await read(files).catch((why) => {
-        throw why instanceof Unusable ? new Refusal(refusal(names[0], why)) : why;
-      });
-      const sheet = sheets.size === 1 ? [...sheets.keys()][0] : undefined;
-      if (!signal.aborted) setChosen({ names, at: Date.now(), sheets, sheet });
-    });
+    read(Promise.all(files.map(load)).then((files) => ({ files })));
   };
-  const files = chosen?.sheet === undefined ? undefined : chosen.sheets.get(chosen.sheet);
-  const opened = useMemo(() => files && attempt(() => openExport(files)), [files]);
+  const read = (coming: Promise<Chosen> | Chosen) =>
+    reading.start(async ({ signal }) => {
+      const [importer, next] = await Promise.all([newImporter(), coming]);
+      if (signal.aborted) return;
+      setChosen(next);
+      setChosen({ ...next, ...open(importer, next) });
+    });
   return (
     <>
       <section class="card">
@@ -71,16 +67,14 @@ export function Add(own: Own) {
             onChange={(event) => pick(event.currentTarget)}
           />
         </label>
-        <Doing work={opened instanceof Unusable ? { ...reading, failure: refusal(chosen!.names[0], opened) } : reading}>
-          {t("Reading it…")}
-        </Doing>
-        {chosen && <p class="faint picked">{chosen.names.join(", ")}</p>}
-        {chosen && chosen.sheets.size > 1 && !sending && (
+        <Doing work={reading}>{t("Reading it…")}</Doing>
+        {chosen && <p class="faint picked">{chosen.files.map(({ name }) => name).join(", ")}</p>}
+        {chosen?.sheets && !sending && (
           <Choice
             label={t("Which sheet has your trips? Send one at a time.")}
             value={chosen.sheet}
-            options={[["", t("Choose…")], ...[...chosen.sheets.keys()].map((name) => [name])]}
-            onChoose={(sheet) => setChosen({ ...chosen, sheet })}
+            options={[["", t("Choose…")], ...chosen.sheets.map((name) => [name])]}
+            onChoose={(sheet) => read({ ...chosen, sheet, opened: undefined })}
           />
         )}
         {!chosen && (
@@ -91,11 +85,12 @@ export function Add(own: Own) {
           </p>
         )}
       </section>
-      {opened && !(opened instanceof Unusable) && (
+      {chosen?.opened && (
         <Opened
-          key={`${chosen!.at} ${chosen!.sheet}`}
+          key={`${choices} ${chosen.sheet}`}
           {...own}
-          {...{ opened, recalled, sending }}
+          {...{ recalled, sending }}
+          opened={chosen.opened}
           onSending={setSending}
         />
       )}

@@ -1,11 +1,8 @@
 // Asking the driver about each column that nothing reads, and that could change a trip.
 
-import { unitsOf } from "../trips/amount.ts";
-import { type Field, type Recipe, sourcesOf } from "../trips/recipe.ts";
-import { partsOf } from "../trips/source.ts";
-import type { Table } from "../trips/table.ts";
-import { added, freed, ignoring, mapped } from "../trips/telling.ts";
-import type { Question } from "../trips/unused.ts";
+import { useRef } from "preact/hooks";
+import { type Field, type Question, byField } from "../trips/form.ts";
+import { type Said, added, freed, ignoring, mapped } from "../trips/said.ts";
 import { t } from "../ui/language.ts";
 import { Choice } from "../ui/parts.tsx";
 import { type Editing, Unit } from "./mapping.tsx";
@@ -39,7 +36,27 @@ const uses = () => [
   ],
 ];
 
-export function Columns({ asked, ...rest }: Editing & { table: Table; asked: Question[] }) {
+export function Columns({ asked, ...rest }: Editing & { asked: Question[] }) {
+  const answered = useRef(new Set<string>()).current;
+  // One that has been made a field's own elsewhere is shown with that field, and only there.
+  const isElsewhere = (column: string) => {
+    const use = useOf(rest.said, column);
+    return (
+      use?.startsWith("map") &&
+      !(
+        answered.has(column) &&
+        uses()
+          .flat()
+          .some(([option]) => option === use)
+      )
+    );
+  };
+  const here = asked.filter(({ column }) => !isElsewhere(column));
+  const changing = (column: string) => (said: Said) => {
+    answered.add(column);
+    rest.onChange(said);
+  };
+  if (here.length === 0) return null;
   return (
     <section class="card">
       <h2>{t("What are these columns?")}</h2>
@@ -48,55 +65,34 @@ export function Columns({ asked, ...rest }: Editing & { table: Table; asked: Que
           "They could change your pay or your hours. Ignore tolls, fuel, and anything that your pay already includes.",
         )}
       </p>
-      {asked.map((question) => (
-        <Use key={question.column} {...rest} {...question} />
+      {here.map((question) => (
+        <Use key={question.column} {...rest} {...question} onChange={changing(question.column)} />
       ))}
     </section>
   );
 }
 
-function Use({
-  recipe,
-  onChange,
-  table,
-  column,
-  field: likely,
-  sample,
-  differs_in,
-}: Editing & Question & { table: Table }) {
-  const [field, part] = useOf(recipe, column) ?? [];
-  const isFor =
-    (wanted?: Field) =>
-    ([option]: string[]) =>
-      option.endsWith(` ${wanted}`);
+function Use({ column, field: likely, sample, differs_in, ...editing }: Editing & Question) {
+  const { form, said, onChange } = editing;
+  const isLikely = (kind: string[][]) => Number(kind.some(([option]) => option.endsWith(` ${likely}`)));
   // The likeliest kind comes first. A column of bare numbers may be of any.
-  const kinds = uses().sort((a, b) => Number(b.some(isFor(likely))) - Number(a.some(isFor(likely))));
-  const fitting = kinds.flat().filter(isFor(field));
-  const [chosen = "above"] = (part === recipe.fields[field!] ? fitting.at(-1) : fitting[0]) ?? [];
-  const inUse = field && (part?.is_subtracted ? `subtract ${field}` : chosen.replace("subtract", "add"));
-  const options = [
-    inUse === "above" ? [inUse, t("It is used above")] : ["", t("Choose…")],
-    ["ignore", t("Ignore it")],
-    ...kinds.flat(),
-  ];
+  const kinds = uses().sort((a, b) => isLikely(b) - isLikely(a));
   const choose = (option: string) => {
     const [verb, field] = option.split(" ") as [string, Field];
-    if (verb === "map") onChange(mapped(freed(recipe, column), table, field, column));
-    else if (field) onChange(added(recipe, table, field, { column, is_subtracted: verb === "subtract" }));
-    else onChange(verb === "ignore" ? ignoring(recipe, column) : freed(recipe, column));
+    if (verb === "map") onChange(mapped(said, form, field, column));
+    else if (field) onChange(added(said, form, field, { column, is_subtracted: verb === "subtract" }));
+    else onChange((verb === "ignore" ? ignoring : freed)(said, form, column));
   };
-  const label = t("Column “{0}” ({1})", column, sample.slice(0, 24));
+  const use = useOf(said, column);
   return (
     <div class="origin">
       <Choice
-        label={label}
-        value={recipe.ignored?.includes(column) ? "ignore" : inUse}
-        options={options}
+        label={t("Column “{0}” ({1})", column, sample.slice(0, 24))}
+        value={use}
+        options={[["", t("Choose…")], ["ignore", t("Ignore it")], ...kinds.flat()]}
         onChoose={choose}
       />
-      {field && unitsOf(field).length > 0 && (
-        <Unit name={column} {...{ recipe, onChange, table, field }} part={part!} />
-      )}
+      {use && <Unit {...editing} name={column} units={form.units.find((it) => it.column === column)} />}
       {differs_in && (
         <p class="faint">{t("In row {0} it is not the time from the start to the end.", String(differs_in))}</p>
       )}
@@ -104,7 +100,12 @@ function Use({
   );
 }
 
-function useOf(recipe: Recipe, column: string) {
-  const all = sourcesOf(recipe).flatMap(([field, source]) => partsOf(source).map((part) => [field, part] as const));
-  return all.find(([, part]) => part.column === column && part.is_told);
+/** The option that is chosen for a column. */
+function useOf({ fields, ignored }: Said, column: string): string | undefined {
+  if (ignored?.includes(column)) return "ignore";
+  const [own] = byField(fields).find(([, it]) => it.column === column) ?? [];
+  if (own) return `map ${own}`;
+  const parts = byField(fields).flatMap(([field, { plus = [] }]) => plus.map((it) => ({ field, ...it })));
+  const part = parts.find((it) => it.column === column);
+  return part && `${part.is_subtracted ? "subtract" : "add"} ${part.field}`;
 }

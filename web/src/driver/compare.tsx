@@ -3,7 +3,6 @@
 import { routineAnalyst } from "../pool/interim.ts";
 import type { Job, Listed, Rows } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
-import { median } from "../trips/plausible.ts";
 import { type Trip, hourlyPay } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
 import { Bar } from "../ui/parts.tsx";
@@ -12,6 +11,8 @@ import { moment, money, named } from "../ui/words.ts";
 import { Doing, useLoaded } from "../ui/work.tsx";
 
 const MOST_CITIES = 3;
+
+const median = (numbers: number[]) => numbers.sort((a, b) => a - b)[(numbers.length - 1) >> 1];
 
 interface Published {
   rows: Rows["rows"];

@@ -7,7 +7,7 @@ import { missing } from "../saving/missing.ts";
 import { paddedRows } from "../saving/row.ts";
 import { sift } from "../saving/sifting.ts";
 import { tolerated } from "../sharing/dealing.ts";
-import type { Trip } from "../trips/trip.ts";
+import { type Trip, began } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
 import { Arrival } from "../ui/parts.tsx";
 import { Doing, useWork } from "../ui/work.tsx";
@@ -202,7 +202,7 @@ function Rivals({ trips, onDispute }: { trips: Trip[]; onDispute(): void }) {
         <summary>{t("When they began")}</summary>
         <ul class="faint">
           {trips.map((trip) => (
-            <li>{trip.started_at.slice(0, 16).replace("T", " ")}</li>
+            <li>{began(trip)}</li>
           ))}
         </ul>
       </details>

@@ -1,19 +1,9 @@
 // Asking the driver what a file does not say.
 
 import type { Charter } from "../pool/charter.ts";
-import { eitherLength, unitsOf } from "../trips/amount.ts";
-import { ORDERS } from "../trips/clock.ts";
-import { eitherDate } from "../trips/guess.ts";
-import type { Imported } from "../trips/import.ts";
-import { pastMidnight } from "../trips/nights.ts";
-import { needZone } from "../trips/offsets.ts";
-import { type Field, NEEDED, OTHER, type Recipe, isOutranked, withSource } from "../trips/recipe.ts";
-import { choicesOf } from "../trips/row.ts";
-import { type Source, lacksUnit, partsOf } from "../trips/source.ts";
-import { swappedExample } from "../trips/swapped-dates.ts";
-import { type Table, filled } from "../trips/table.ts";
-import { mapped } from "../trips/telling.ts";
-import { clockExample } from "../trips/twelve-hours.ts";
+import { type Ambiguity, DATES, type Field, type Form, type Units, isNeeded } from "../trips/form.ts";
+import { type Said, cleared, mapped, renaming, telling, withUnit } from "../trips/said.ts";
+import { SERVICES } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
 import { Choice } from "../ui/parts.tsx";
 import { named } from "../ui/words.ts";
@@ -49,53 +39,37 @@ const names = (): Record<Field, string> => ({
 });
 /** These have cards of their own. */
 export const OF_ROWS: Field[] = ["real_trips", "leave_out"];
-/** Each finds a cell that shows why its question is asked. */
-const EXAMPLES: Partial<Record<Field, (table: Table, recipe: Recipe) => string | undefined>> = {
-  clock: clockExample,
-  dates_swapped: swappedExample,
-  next_day: (table, recipe) => [...pastMidnight(table, recipe).values()][0],
-};
 const HOURS = Array.from({ length: 11 }, (_, at) => at + 1);
-const OWN_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
+export const OWN_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 const ZONES = [...new Set([OWN_ZONE, ...Intl.supportedValuesOf("timeZone")])];
-
-/** Offers the device's time zone, if the file needs one. */
-export function zoned(table: Table, recipe: Recipe): Recipe {
-  const start = recipe.fields.started_at;
-  return start?.zone === "" || needZone(table, recipe)
-    ? withSource(recipe, "started_at", { ...start, zone: OWN_ZONE })
-    : recipe;
-}
 
 export interface Editing {
   schema: Charter;
-  recipe: Recipe;
-  onChange(recipe: Recipe): void;
+  form: Form;
+  said: Said;
+  onChange(said: Said): void;
 }
 
 interface Asking {
-  table: Table;
-  known: Recipe;
-  /** The fields that lack an answer now, and all that ever have. */
-  lacks: Field[];
+  /** All the fields that have been guessed or have lacked an answer, and the cells that show why some did. */
   asked: Field[];
+  ambiguities: Ambiguity[];
 }
 
-/** Asks for what the `known` recipe lacks. If it was guessed, the guesses are shown too, and the rest is offered. */
-export function Mapping({ table, known, lacks, asked, ...editing }: Editing & Asking) {
+/** Asks for what the file does not say. If its columns were guessed, the guesses are shown too, and the rest is offered. */
+export function Mapping({ asked, ambiguities, ...editing }: Editing & Asking) {
+  const { guessed, lacks } = editing.form;
   const fields = (Object.keys(names()) as Field[]).filter((it) => !OF_ROWS.includes(it));
-  const isGuessed = (field: Field) =>
-    known.guessed && known.fields[field]?.column && !isOutranked(editing.recipe, table, field);
-  const shown = fields.filter((field) => asked.includes(field) || isGuessed(field));
+  const shown = fields.filter((field) => asked.includes(field));
   const ask = (field: Field) => (
-    <Origin key={field} {...editing} table={table} field={field} isOpen={lacks.includes(field)} />
+    <Origin key={field} {...editing} field={field} why={Object.assign({}, ...ambiguities)} />
   );
-  const left = lacks.map((field) => names()[field].toLowerCase());
+  const left = fields.filter((it) => lacks.includes(it)).map((field) => names()[field].toLowerCase());
   return (
     <section class="card">
-      <h2>{known.guessed ? t("Check what is where") : t("What the file does not say")}</h2>
+      <h2>{guessed ? t("Check what is where") : t("What the file does not say")}</h2>
       {shown.map(ask)}
-      {known.guessed && (
+      {guessed && (
         <details>
           <summary>{t("Other columns")}</summary>
           {fields.filter((field) => !shown.includes(field)).map(ask)}
@@ -104,6 +78,11 @@ export function Mapping({ table, known, lacks, asked, ...editing }: Editing & As
       <div role="status">{left.length > 0 && <p class="faint">{t("Still needed: {0}.", left.join(", "))}</p>}</div>
     </section>
   );
+}
+
+function choicesOf(field: Field, { cities, platforms }: Charter): string[] {
+  const lists: Partial<Record<Field, string[]>> = { city: cities, platform: platforms, service: SERVICES };
+  return [...(lists[field] ?? [])].sort();
 }
 
 /** The values that a field may be given for all rows, each with its name. */
@@ -147,143 +126,111 @@ function answers(field: Field, schema: Charter): string[][] {
       ...HOURS.map((hour) => [`from-${hour}pm`, t("From {0} PM until {0} AM", hour)]),
     ];
   if (field === "distance_m") return [["0", t("Not in this file")]];
-  return [...(choicesOf(field, schema) ?? [])].sort().map((value) => [value, t("Always {0}", named(value))]);
+  return choicesOf(field, schema).map((value) => [value, t("Always {0}", named(value))]);
 }
 
-function Origin({
-  schema,
-  recipe,
-  onChange,
-  table,
-  field,
-  isOpen,
-}: Editing & { table: Table; field: Field; isOpen: boolean }) {
-  const source = recipe.fields[field] ?? {};
-  const set = (next?: Source) => onChange(withSource(recipe, field, next));
+function Origin({ field, why, ...editing }: Editing & { field: Field; why: Ambiguity }) {
+  const { schema, form, said, onChange } = editing;
+  const { column, value, zone, plus = [] } = form.fields[field] ?? {};
   const choices = answers(field, schema);
   const isOfWholeTable = field === "clock" || choices[0]?.[0] === "no";
-  const sample = (column: string) => filled(table, column)[0]?.slice(0, 24) ?? "";
-  const columns = (recipe.guessed || recipe.marks) && !isOfWholeTable ? table.header : [];
-  const isNeeded = isOfWholeTable || (NEEDED.includes(field) && !OTHER.fields[field]);
-  const isInDoubt = !isNeeded && source.column === undefined && isOpen;
+  const isRequired = isOfWholeTable || isNeeded(field);
+  const isInDoubt = !isRequired && !column && form.lacks.includes(field);
+  const columns = isOfWholeTable ? [] : form.columns;
   const options = [
     ...(isInDoubt ? [["?", t("Choose…")]] : []),
-    ["", source.by_app ? t("By the app") : isNeeded ? t("Choose…") : t("Not in this file")],
+    ["", said.fields[field]?.by_app ? t("By the app") : isRequired ? t("Choose…") : t("Not in this file")],
     ...choices.map(([value, name]) => [`value ${value}`, name]),
-    ...columns.map((column) => [`column ${column}`, t("Column “{0}” ({1})", column, sample(column))]),
+    ...columns.map(([column, sample]) => [`column ${column}`, t("Column “{0}” ({1})", column, sample.slice(0, 24))]),
   ];
   const choose = (option: string) => {
     const name = option.slice(option.indexOf(" ") + 1);
-    if (option.startsWith("column")) onChange(mapped(recipe, table, field, name));
-    else if (option) set({ value: name });
-    else set(OTHER.fields[field] && { ...OTHER.fields[field], plus: source.plus?.filter((it) => it.is_told) });
+    if (option.startsWith("column")) onChange(mapped(said, form, field, name));
+    else if (option !== "?") onChange(cleared(said, field, name || undefined));
   };
-  const value = choices.length > 0 && source.value ? `value ${source.value}` : isInDoubt ? "?" : "";
-  const example = EXAMPLES[field]?.(table, recipe);
-  const guessedParts = source.plus?.filter((it) => !it.is_told).map((it) => it.column) ?? [];
+  const forAll = choices.length > 0 && value ? `value ${value}` : isInDoubt ? "?" : "";
+  const example = { clock: why.clock, dates_swapped: why.swapped, next_day: why.night?.sample }[field as string];
+  const guessedParts = plus.filter((it) => !it.is_told).map((it) => it.column);
   return (
     <div class="origin">
       {options.length > 1 && (
         <Choice
           label={names()[field]}
-          value={source.column ? `column ${source.column}` : value}
+          value={column ? `column ${column}` : forAll}
           options={options}
           onChoose={choose}
         />
       )}
-      {field === "service" && <Services {...{ table, recipe, onChange }} />}
+      {field === "service" && <Services {...editing} />}
       {example && <p class="faint">{t("Such as {0}.", example)}</p>}
-      {example && field === "next_day" && (
+      {why.night && field === "next_day" && (
         <p class="faint">
           {t(
             "A yes moves just these rows, so correct the dates in the file if they are not the right ones: {0}.",
-            [...pastMidnight(table, recipe).keys()].join(", "),
+            why.night.rows.join(", "),
           )}
         </p>
       )}
-      {source.unit !== undefined && (
-        <Unit name={names()[field]} {...{ recipe, onChange, table, field }} part={source} />
-      )}
+      <Unit
+        {...editing}
+        name={names()[field]}
+        units={form.units.find((it) => it.field === field && it.column === column)}
+      />
       {guessedParts.length > 0 && <p class="faint">{t("Added to it: {0}.", guessedParts.join(", "))}</p>}
-      {field === "started_on" && !source.column && (
+      {field === "started_on" && !column && (
         <label>
           {t("Or the day of all these trips")}
           <input
             type="date"
-            value={source.value}
-            onChange={({ currentTarget: { value } }) => set(value ? { value } : undefined)}
+            value={value ?? ""}
+            onChange={({ currentTarget: { value } }) => onChange(cleared(said, field, value || undefined))}
           />
         </label>
       )}
-      {source.zone && (
+      {zone && (
         <Choice
           label={t("Time zone you drove in")}
-          value={source.zone}
-          options={ZONES.map((zone) => [zone])}
-          onChoose={(zone) => set({ ...source, zone })}
+          value={zone}
+          options={[...new Set([zone, ...ZONES])].map((zone) => [zone])}
+          onChoose={(zone) => onChange(telling(said, field, { zone }))}
         />
       )}
     </div>
   );
 }
 
-/** Asks for the unit of one of a field's columns. */
-export function Unit({
-  name,
-  recipe,
-  onChange,
-  table,
-  field,
-  part,
-}: Omit<Editing, "schema"> & { name: string; table: Table; field: Field; part: Source }) {
-  const isDate = unitsOf(field).length === 0;
-  const cells = filled(table, part.column ?? "");
-  const settles = (unit: string) => !lacksUnit({ ...part, unit }, table, field);
-  const isApt = (unit: string) => !unit.includes(":") || unit === part.unit || cells.some((it) => it.includes(":"));
-  const units = (isDate ? [...ORDERS] : unitsOf(field).map(({ name }) => name)).filter(settles).filter(isApt);
-  const choose = (unit: string) => {
-    const [first, ...plus] = partsOf(recipe.fields[field]).map((it) => (it === part ? { ...it, unit } : it));
-    onChange(withSource(recipe, field, { ...first, plus }));
-  };
-  const sample = ((isDate ? eitherDate(cells) : eitherLength(cells)) ?? cells[0] ?? "").slice(0, 24);
-  const options = [["", t("Choose how to read {0}…", sample)], ...units.map((unit) => [unit, named(unit)])];
-  const label = isDate ? t("{0}: its order", name) : t("{0}: its unit", name);
+/** Asks for the unit of one of a field's columns, if it has any. */
+export function Unit({ name, units, said, onChange }: Editing & { name: string; units?: Units }) {
+  if (!units) return null;
+  const { chosen, choices, sample } = units;
+  const open = chosen === null ? [["", t("Choose how to read {0}…", sample.slice(0, 24))]] : [];
   return (
     <Choice
-      label={label}
+      label={DATES.includes(units.field) ? t("{0}: its order", name) : t("{0}: its unit", name)}
       unseen
-      value={settles(part.unit ?? "") ? part.unit : ""}
-      options={options}
-      onChoose={choose}
+      value={chosen ?? ""}
+      options={[...open, ...choices.map((unit) => [unit, named(unit)])]}
+      onChoose={(unit) => onChange(withUnit(said, units, unit))}
     />
   );
 }
 
 const MOST_RENAMED = 20;
 
-export function Renames({ schema, recipe, onChange, strangers }: Editing & Pick<Imported, "strangers">) {
-  const ask = ([name, field]: [string, Field]) => {
-    const options = [
-      ["", t("Leave these trips out")],
-      ...choicesOf(field, schema)!
-        .map((it) => [it, named(it)])
-        .sort(),
-    ];
-    const rename = (ours: string) => onChange({ ...recipe, renames: { ...recipe.renames, [name]: ours } });
-    return (
-      <Choice
-        key={name}
-        label={`${names()[field]} “${name}”`}
-        value={recipe.renames?.[name]}
-        options={options}
-        onChoose={rename}
-      />
-    );
-  };
+export function Renames({ schema, form, said, onChange }: Editing) {
+  const ask = ([name, field]: [string, Field]) => (
+    <Choice
+      key={name}
+      label={`${names()[field]} “${name}”`}
+      value={said.renames?.[name]}
+      options={[["", t("Leave these trips out")], ...choicesOf(field, schema).map((it) => [it, named(it)])]}
+      onChoose={(ours) => onChange(renaming(said, name, ours))}
+    />
+  );
   return (
     <section class="card">
       <h2>{t("Names that the cooperative does not list")}</h2>
-      {[...strangers].slice(0, MOST_RENAMED).map(ask)}
+      {form.strangers.slice(0, MOST_RENAMED).map(ask)}
     </section>
   );
 }

@@ -1,7 +1,7 @@
 // Asking whether trips that resemble saved ones are other work.
 
 import { useState } from "preact/hooks";
-import { type Trip, pay } from "../trips/trip.ts";
+import { type Trip, began, pay } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
 import { Arrival } from "../ui/parts.tsx";
 import { money } from "../ui/words.ts";
@@ -20,7 +20,7 @@ export function Overlaps({ trips, onAnswer }: { trips: Trip[]; onAnswer(others: 
       {trips.map((trip) => (
         <label class="tick">
           <input type="checkbox" checked={others.has(trip)} onChange={() => toggle(trip)} />
-          {trip.started_at.slice(0, 16).replace("T", " ")}, {Math.round(trip.duration_s / 60)} min, {money(pay(trip))}
+          {began(trip)}, {Math.round(trip.duration_s / 60)} min, {money(pay(trip))}
         </label>
       ))}
       <button class="main" onClick={() => onAnswer(others)}>

@@ -1,8 +1,7 @@
 // The driver's own trips and pay, worked out on the device.
 
-import type { Imported } from "../trips/import.ts";
+import type { Form, Sums } from "../trips/form.ts";
 import { type Trip, hourlyPay, pay, wallClock } from "../trips/trip.ts";
-import type { Sums } from "../trips/uber/payments.ts";
 import { locale, t } from "../ui/language.ts";
 import { Figures, Table } from "../ui/parts.tsx";
 import { money, named, whole } from "../ui/words.ts";
@@ -13,7 +12,7 @@ const total = (trips: Trip[], of: (trip: Trip) => number) => trips.reduce((sum, 
 const dates = (options: Intl.DateTimeFormatOptions) => new Intl.DateTimeFormat(locale, { ...options, timeZone: "UTC" });
 
 /** The trips come latest first. */
-export function Pay({ trips, payments }: Pick<Imported, "trips" | "payments">) {
+export function Pay({ trips, payments }: Pick<Form, "trips" | "payments">) {
   const earned = total(trips, pay);
   const working = total(trips, (trip) => trip.duration_s);
   const waiting = total(trips, (trip) => trip.wait_s);
@@ -65,7 +64,7 @@ function Cut({ trips }: { trips: Trip[] }) {
   );
 }
 
-function Statement({ all, imported }: NonNullable<Imported["payments"]>) {
+function Statement({ all, imported }: NonNullable<Form["payments"]>) {
   const kinds: [keyof Sums, string][] = [
     ["fares", t("Fares")],
     ["commission", t("Commission")],

@@ -1,18 +1,17 @@
 // Asking which rows in doubt are trips, and whether those that cannot be read may be left out.
 
 import { useState } from "preact/hooks";
-import { type Doubt, isReal } from "../trips/doubts.ts";
-import { withSource } from "../trips/recipe.ts";
-import { pay } from "../trips/trip.ts";
-import { t } from "../ui/language.ts";
+import type { Doubt } from "../trips/form.ts";
+import { telling } from "../trips/said.ts";
+import { began, pay } from "../trips/trip.ts";
+import { reworded, t } from "../ui/language.ts";
 import { money } from "../ui/words.ts";
 import type { Editing } from "./mapping.tsx";
 
-export function Doubts({ recipe, onChange, doubts }: Editing & { doubts: Doubt[] }) {
+export function Doubts({ said, onChange, form: { doubts } }: Editing) {
   const [ticked, setTicked] = useState(new Set<number>());
-  const isAnswered = isReal(recipe, doubts[0].row) !== undefined;
-  const answer = (rows: Set<number>) =>
-    onChange(withSource(recipe, "real_trips", { value: [...rows].join() || "none" }));
+  const isAnswered = said.fields.real_trips !== undefined;
+  const answer = (rows: Set<number>) => onChange(telling(said, "real_trips", { value: [...rows].join() || "none" }));
   const tick = (some: Doubt[], label: string) => {
     const isTicked = some.every(({ row }) => ticked.has(row));
     const toggle = () => {
@@ -28,13 +27,12 @@ export function Doubts({ recipe, onChange, doubts }: Editing & { doubts: Doubt[]
       </label>
     );
   };
-  const line = ({ row, trip }: Doubt) =>
-    t("Row {0}: {1}", String(row), `${trip.started_at.slice(0, 16).replace("T", " ")}, ${money(pay(trip))}`);
+  const line = ({ row, trip }: Doubt) => t("Row {0}: {1}", String(row), `${began(trip)}, ${money(pay(trip))}`);
   const group = (reason: string) => {
     const some = doubts.filter((it) => it.reason === reason);
     return (
       <>
-        <p class="faint">{t("Asked because {0}:", reason)}</p>
+        <p class="faint">{t("Asked because {0}:", reworded(reason))}</p>
         {some.length > 1 && tick(some, t("All {0} of these", some.length))}
         {some.map((it) => tick([it], line(it)))}
       </>
@@ -54,13 +52,14 @@ export function Doubts({ recipe, onChange, doubts }: Editing & { doubts: Doubt[]
   );
 }
 
-export function Agreement({ recipe, onChange, lost }: Editing & { lost: number }) {
+export function Agreement({ said, onChange, form }: Editing) {
+  const lost = form.lost.length;
   return (
     <p class="notice warn" role="alert">
       {t(
         "Without the rows that cannot be used, your pay may be misstated. Correct the file or your answers if you can.",
       )}{" "}
-      <button onClick={() => onChange(withSource(recipe, "leave_out", { value: String(lost) }))}>
+      <button onClick={() => onChange(telling(said, "leave_out", { value: String(lost) }))}>
         {t("Go on without {0} {0|row|rows}", lost)}
       </button>
     </p>

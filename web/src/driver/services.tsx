@@ -1,8 +1,6 @@
 // Asking for the kind of work on each app, where a file gives only the app.
 
-import { withSource } from "../trips/recipe.ts";
-import { servicesOf, withService } from "../trips/services.ts";
-import type { Table } from "../trips/table.ts";
+import { withService } from "../trips/said.ts";
 import { SERVICES } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
 import { Choice } from "../ui/parts.tsx";
@@ -12,17 +10,15 @@ import type { Editing } from "./mapping.tsx";
 const MOST_APPS = 50;
 
 /** An only app is left to the question about the whole file, if that can settle it. */
-export function Services({ table, recipe, onChange }: Omit<Editing, "schema"> & { table: Table }) {
-  const source = recipe.fields.service ?? {};
-  const apps = servicesOf(table, recipe);
-  if (apps.length === 1 && apps[0][1] === source.value) return null;
+export function Services({ form: { apps, fields }, said, onChange }: Editing) {
+  if (apps.length === 1 && apps[0][1] === (fields.service?.value ?? null) && !said.fields.service?.by_app) return null;
   const ask = ([app, service]: (typeof apps)[number]) => (
     <Choice
       key={app}
       label={t("Your work on “{0}”", app.slice(0, 40))}
       value={service ?? ""}
       options={[...(service ? [] : [["", t("Choose…")]]), ...SERVICES.map((it) => [it, named(it)])]}
-      onChoose={(chosen) => onChange(withSource(recipe, "service", withService(source, app, chosen)))}
+      onChoose={(chosen) => onChange(withService(said, app, chosen))}
     />
   );
   return <>{apps.slice(0, MOST_APPS).map(ask)}</>;

@@ -1,9 +1,6 @@
 // Asking which words of a column of statuses mean a trip that was completed.
 
-import { statusesOf } from "../trips/left-out.ts";
-import { withSource } from "../trips/recipe.ts";
-import type { Table } from "../trips/table.ts";
-import { isCompleted } from "../trips/words.ts";
+import { renaming, telling } from "../trips/said.ts";
 import { t } from "../ui/language.ts";
 import { Choice } from "../ui/parts.tsx";
 import type { Editing } from "./mapping.tsx";
@@ -11,27 +8,22 @@ import type { Editing } from "./mapping.tsx";
 const MOST_STATUSES = 20;
 
 /** It is shown if the driver named the column, or if it has a word that no list has. */
-export function Statuses({ table, recipe, onChange }: Editing & { table: Table }) {
-  const { column, is_told } = recipe.fields.status ?? {};
-  if (column === undefined) return null;
-  const meanings = statusesOf(table, recipe);
-  const words = [...meanings.keys()];
-  if (!is_told && words.every((word) => isCompleted(column, word) !== undefined)) return null;
-  const ask = (word: string) => {
-    const isDone = meanings.get(word);
+export function Statuses({ form: { fields, statuses }, said, onChange }: Editing) {
+  const { column, value, is_told } = fields.status ?? {};
+  if (!column) return null;
+  const isKnown = ([word, isDone]: (typeof statuses)[number]) =>
+    isDone !== null && !(word ? said.renames?.[word] : value);
+  if (!is_told && statuses.every(isKnown)) return null;
+  const ask = ([word, isDone]: (typeof statuses)[number]) => {
     const choose = (meaning: string) =>
-      onChange(
-        word
-          ? { ...recipe, renames: { ...recipe.renames, [word]: meaning } }
-          : withSource(recipe, "status", { ...recipe.fields.status, value: meaning }),
-      );
+      onChange(word ? renaming(said, word, meaning) : telling(said, "status", { value: meaning }));
     return (
       <Choice
         key={word}
         label={word ? `${column}: “${word.slice(0, 40)}”` : t("{0}: left empty", column)}
-        value={isDone === undefined ? "" : isDone ? "completed" : "not-completed"}
+        value={isDone === null ? "" : isDone ? "completed" : "not-completed"}
         options={[
-          ...(isDone === undefined ? [["", t("Choose…")]] : []),
+          ...(isDone === null ? [["", t("Choose…")]] : []),
           ["completed", t("It means completed")],
           ["not-completed", t("Leave these trips out")],
         ]}
@@ -42,7 +34,7 @@ export function Statuses({ table, recipe, onChange }: Editing & { table: Table }
   return (
     <section class="card">
       <h2>{t("Which trips did you complete?")}</h2>
-      {words.slice(0, MOST_STATUSES).map(ask)}
+      {statuses.slice(0, MOST_STATUSES).map(ask)}
     </section>
   );
 }

@@ -3,7 +3,8 @@
 
 import { openDB } from "idb";
 import type { Drafted, Receipt } from "../saving/courier.ts";
-import type { Answers } from "../trips/remembering.ts";
+import type { EarlierAnswers } from "../trips/earlier-answers.ts";
+import type { Memory } from "../trips/remembering.ts";
 import { stash, stashed } from "../ui/stash.ts";
 
 const DATABASE = "ledgerline";
@@ -24,7 +25,8 @@ export interface Wallet {
   withdrawing?: number;
   /** Goes up as a withdrawal begins and ends here, which stops any sending and clears its receipt from the screen. */
   resets?: number;
-  answers?: Answers;
+  memories?: Memory[];
+  answers?: EarlierAnswers;
 }
 
 /** Two tabs that send one file each get a receipt, and only one of those counts its trips as new. */

@@ -4,7 +4,7 @@ import type { ComponentChildren } from "preact";
 import { useEffect, useRef } from "preact/hooks";
 import type { Charter } from "../pool/charter.ts";
 import type { Errors, Question } from "../pool/jobs.ts";
-import { FIELDS } from "../trips/recipe.ts";
+import { FIELDS } from "../trips/form.ts";
 import { SERVICES } from "../trips/trip.ts";
 import { Choice } from "../ui/parts.tsx";
 import { useStashed } from "../ui/stash.ts";

@@ -1,84 +1,72 @@
-// What a driver has said of one file, as it holds for their next file of the same layout.
+// What a driver has said of one file, as it holds for their next file with the same headings.
 
 import { hex, text } from "../sharing/borsh.ts";
 import { digest } from "../sharing/digest.ts";
-import type { Export } from "./export.ts";
-import { sourceOf } from "./guess.ts";
-import { OTHER, type Recipe, sourcesOf, withSource } from "./recipe.ts";
-import { servicesOf, withService } from "./services.ts";
-import { type Table, filled } from "./table.ts";
-import { INCLUDED } from "./totals.ts";
-import { isUndone, looks, most } from "./words.ts";
+import { DATES, type Field, type Form, byField } from "./form.ts";
+import type { Export, Lists } from "./importer.ts";
+import { type Said, type Told, telling, withService, withUnit, without } from "./said.ts";
 
-/** Each is a layout and the recipe that it was last sent by. The latest comes first. */
-export type Answers = [string, Recipe][];
+export interface Memory {
+  /** A digest of the headings. */
+  layout: string;
+  said: Said;
+  /** How its columns were read, for a file whose cells leave that open. */
+  read: Partial<Record<Field, Pick<Told, "column" | "unit">>>;
+  /** Digests of the remarks that the driver chose to ignore. */
+  remarks: string[];
+}
 
 const MOST_LAYOUTS = 8;
-/** How these are written is found anew in each file. */
-const DATES = ["started_at", "started_on"] as const;
+/** What was said of one file's hours, its days or its rows may be wrong for the next. */
+const PASSING: Field[] = ["rows_are_trips", "dates_swapped", "next_day", "real_trips", "leave_out"];
 
-/** The same for files that have the same headings, and whose cells lead to the same guesses. */
-function layoutOf({ table, recipe }: Export): string {
-  const guesses = sourcesOf(recipe).map(([field, source]) =>
-    DATES.some((it) => it === field) ? [field, { ...source, unit: "", has_half_days: false }] : [field, source],
-  );
-  return hex(digest("layout", text(JSON.stringify([table.header, guesses]))));
-}
+const digestOf = (what: unknown) => hex(digest("layout", text(JSON.stringify(what)))).slice(0, 16);
+const layoutOf = ({ headings }: Export) => digestOf(headings);
 
-/** What was said of one file's hours, its days or its rows may be wrong for the next, and is not kept. */
-export function remembering(answers: Answers = [], opened: Export, recipe: Recipe): Answers {
-  const { clock, rows_are_trips, dates_swapped, next_day, real_trips, leave_out, started_on, ...rest } = withServices(
-    opened.table,
-    recipe,
-  ).fields;
-  const fields = started_on?.column ? { ...rest, started_on: { ...started_on, value: undefined } } : rest;
-  const layout = layoutOf(opened);
-  const latest: Answers = [[layout, { ...recipe, fields }]];
-  return latest.concat(answers.filter(([other]) => other !== layout)).slice(0, MOST_LAYOUTS);
-}
-
-/** A kind of work holds for the apps that it was said of. The next file may have others. */
-function withServices(table: Table, recipe: Recipe): Recipe {
-  for (const [app, service] of servicesOf(table, recipe)) {
-    const source = { ...recipe.fields.service, value: undefined };
-    if (service) recipe = withSource(recipe, "service", withService(source, app, service));
+/** The latest comes first. */
+export function remembering(memories: Memory[] = [], opened: Export, form: Form, said: Said): Memory[] {
+  const read: Memory["read"] = {};
+  for (const [field, { column }] of byField(form.fields)) {
+    const order = form.units.find((it) => it.field === field && DATES.includes(field))?.chosen;
+    if (column !== null) read[field] = { column, unit: order ?? undefined };
   }
-  return recipe;
+  const remarks = Object.values(form.remarks).flat().map(digestOf);
+  const latest = { layout: layoutOf(opened), said: lasting(form, said), read, remarks };
+  return [latest, ...memories.filter((it) => it.layout !== latest.layout)].slice(0, MOST_LAYOUTS);
 }
 
-export function remembered(answers: Answers = [], opened: Export): Recipe | undefined {
-  const earlier = new Map(answers).get(layoutOf(opened));
-  if (!earlier) return undefined;
-  const { renames, count_column } = earlier;
-  const fields = lasting(opened.table, earlier.fields);
-  const ignored = earlier.ignored?.filter((column) => !earlier.guessed || !hasNews(filled(opened.table, column)));
-  let recipe: Recipe = { ...opened.recipe, fields, ignored, renames, count_column };
-  for (const field of DATES) {
-    const said = fields[field];
-    if (!said?.column) continue;
-    const { unit, has_half_days } = sourceOf(opened.table, field, said.column);
-    recipe = withSource(recipe, field, { ...said, has_half_days, unit: unit === "" ? (said.unit ?? "") : unit });
+function lasting(form: Form, all: Said): Said {
+  let said = without(all, all.fields.clock?.value === "24-hour" ? PASSING : [...PASSING, "clock"]);
+  // A kind of work holds for the apps that it was said of. The next file may have others.
+  for (const [app, service] of form.apps) {
+    if (service) said = telling(withService(said, app, service), "service", { value: undefined });
   }
-  return recipe;
+  // A file's own dates outrank the order that was said, and an empty date or status may mean something else next time.
+  for (const field of [...DATES, "status" as const].filter((it) => said.fields[it])) {
+    const { unit, value, ...rest } = said.fields[field]!;
+    said = Object.values(rest).some(Boolean) ? telling(without(said, [field]), field, rest) : without(said, [field]);
+  }
+  return said;
 }
 
-/** Whether notes speak of money or of a trip that fell through, as those that were ignored may not have. */
-const hasNews = (cells: string[]) =>
-  !most(cells, (it) => looks(it, "number") || /^\W*\$[\d\W]*$/.test(it)) &&
-  cells.some((it) => isUndone(it) || looks(it, "dollars"));
+export const memoryOf = (memories: Memory[] = [], opened: Export) =>
+  memories.find((it) => it.layout === layoutOf(opened));
 
-/**
- * An empty status may mean something else next time. An earlier release kept one service for all apps, and a tip that was
- * added as if it were the app's.
- */
-function lasting(table: Table, { ...fields }: Recipe["fields"]): Recipe["fields"] {
-  if (fields.status?.column) fields.status = { ...fields.status, value: undefined };
-  if (fields.service?.value && filled(table, fields.platform?.column ?? "").length > 0)
-    fields.service = { ...fields.service, value: undefined };
-  for (const [field, answer] of INCLUDED) {
-    if (!fields[field]?.is_told) continue;
-    fields[field] = { ...fields[field], value: fields[field].value ?? OTHER.fields[field]!.value };
-    if (fields[answer]?.value === "yes" && fields[field].plus) delete fields[answer];
+/** The answers that hold for this file. A column that was ignored is asked about again if it has a new remark. */
+export function recalled(memory: Memory, opened: Export, lists: Lists, usual_zone?: string): Said {
+  let said: Said = { usual_zone, ...memory.said };
+  const { remarks, lacks, questions, fields } = opened.read(said, lists);
+  const known = new Set(memory.remarks);
+  const isNews = (column: string) => remarks[column]?.some((it) => !known.has(digestOf(it)));
+  said = { ...said, ignored: said.ignored?.filter((column) => !isNews(column)) };
+  for (const [field, { column }] of byField(memory.read)) {
+    const isOpen = lacks.includes(field) || questions.some((it) => it.column === column);
+    if (isOpen && !fields[field]?.column) said = telling(said, field, { column });
   }
-  return fields;
+  for (const units of opened.read(said, lists).units) {
+    const { column, unit = "" } = memory.read[units.field] ?? {};
+    if (units.chosen === null && units.column === column && units.choices.includes(unit))
+      said = withUnit(said, units, unit);
+  }
+  return said;
 }

@@ -53,8 +53,7 @@ export function encodeTrip(trip: Trip): Bytes {
   );
 }
 
-/** Latest first. A trip that is repeated counts once, as it will in the pool. */
-export const distinct = (trips: Trip[]) =>
-  [...new Map(trips.map((trip) => [JSON.stringify(trip), trip])).values()].sort((a, b) =>
-    a.started_at < b.started_at ? 1 : -1,
-  );
+export const latestFirst = (trips: Trip[]) => [...trips].sort((a, b) => (a.started_at < b.started_at ? 1 : -1));
+
+/** Its start on the driver's clock, to the minute. */
+export const began = (trip: Trip) => trip.started_at.slice(0, 16).replace("T", " ");

@@ -21,7 +21,7 @@ export async function switchTo(tag: string) {
   const fetched = () => fetch(`${tag}.json`).then((reply) => reply.json());
   const file = tag === ENGLISH ? { texts: {} } : await fetched().catch(() => undefined);
   if (!file) return;
-  speak(tag, file.texts);
+  speak(tag, file.texts, file.importer);
   document.documentElement.lang = tag;
   document.title = `Ledgerline: ${t("pool your pay, and keep it private")}`;
 }

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { existsSync, readFileSync } from "node:fs";
 import { beforeEach, it } from "node:test";
 import type { Page } from "playwright-core";
-import { speak, t } from "../../src/ui/language.ts";
+import { reworded, speak, t } from "../../src/ui/language.ts";
 import { money } from "../../src/ui/words.ts";
 import { PHONE, device, inspect, press, see } from "../support/browser.ts";
 import { uberExport } from "../support/week.ts";
@@ -15,7 +15,8 @@ const EXPORTS = "../crates/trips/tests/exports";
 /** The cities must be no other test's. */
 export function flows(stage: Stage, language: string, [city, otherCity]: string[]) {
   const file = `languages/${language}.json`;
-  beforeEach(() => speak(language, existsSync(file) ? JSON.parse(readFileSync(file, "utf8")).texts : {}));
+  const { texts = {}, importer } = existsSync(file) ? JSON.parse(readFileSync(file, "utf8")) : {};
+  beforeEach(() => speak(language, texts, importer));
   const look = (page: Page, name: string) => inspect(page, `${language}-${name}`);
 
   async function joined(): Promise<Page> {
@@ -107,7 +108,7 @@ export function flows(stage: Stage, language: string, [city, otherCity]: string[
     await page.getByRole("combobox", { name: /^\S+ .Time to pickup/ }).selectOption("add added_s");
     await see(page, "$18.25");
     await see(page, t("{0} {0|row|rows} cannot be used", 1));
-    await see(page, t("the pay is not in US dollars"));
+    await see(page, reworded("the pay is not in US dollars"));
     await look(page, "table");
     await contribute(page, 2);
   });

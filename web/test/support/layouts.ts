@@ -1,7 +1,7 @@
 // A notebook as a file, with rows that are no trips among those that are.
 
 import { type CellStyle, writeXlsx } from "hucre/xlsx";
-import type { Picked } from "../../src/trips/export.ts";
+import type { Picked } from "../../src/trips/importer.ts";
 import type { Dice } from "./dice.ts";
 import { Notebook, type Offer } from "./notebook.ts";
 

@@ -1,7 +1,7 @@
 // Known work, written down in one of the many ways in which drivers do, with what its driver would say if asked.
 // Half of the words are made up, so that no list can have them.
 
-import type { Source } from "../../src/trips/source.ts";
+import type { Told } from "../../src/trips/said.ts";
 import type { Dice } from "./dice.ts";
 
 /** An offer in June 2024, or the sum of several. */
@@ -44,9 +44,9 @@ export class Notebook {
   readonly offers: Offer[] = [];
   readonly columns: Column[] = [];
   /** The answer to each question about a field. */
-  readonly fields: Record<string, Source> = {};
+  readonly fields: Record<string, Told> = {};
   /** The answer to each question about a column. Any other is to be ignored. */
-  readonly uses = new Map<string, [string, Source]>();
+  readonly uses = new Map<string, [string, Told]>();
   /** Whether each status means a completed trip. */
   readonly statuses = new Map<string, boolean>();
   private readonly isForeign: boolean;
@@ -157,7 +157,7 @@ export class Notebook {
     return heading;
   }
 
-  private give(field: string, column: string, rest: Source = {}) {
+  private give(field: string, column: string, rest: Told = {}) {
     this.fields[field] = { column, ...JSON.parse(JSON.stringify(rest)) };
     this.uses.set(column, [field, this.fields[field]]);
   }
