@@ -8,14 +8,15 @@ use ledgerline_client::wire::{self, Call, Health, Message, Probe, Request};
 use ledgerline_committee::PublicKey;
 use ledgerline_net::{BoxFuture, Host, Standing};
 
-use crate::amending::Amending;
-use crate::intake::Intake;
-use crate::jobs::Jobs;
-use crate::keeping::Keeping;
-use crate::relay::Relay;
-use crate::seat::Seating;
-use crate::tasks::Tasks;
-use crate::{Node, council, log, reach, witness};
+use crate::{reach, witness};
+use ledgerline_intake::Intake;
+use ledgerline_jobs::Jobs;
+use ledgerline_node_core::relay::Relay;
+use ledgerline_node_core::{Node, council, log};
+use ledgerline_repair::Amending;
+use ledgerline_repair::Keeping;
+use ledgerline_seat::Seating;
+use ledgerline_tasks::Tasks;
 
 /// The parts of a node that peers talk to.
 pub(crate) struct Parts {
@@ -94,7 +95,7 @@ impl Parts {
             Request::DialBack(call) => answer(call, |call| reach::dial_back(&self.node, from, call)).await,
             Request::Knock(call) => answer(call, |call| reach::knock(&self.node, from, call)).await,
             Request::Locate(call) => {
-                answer(call, |call| async move { self.node.follower.share_notices(from, call) }).await
+                answer(call, |call| async move { self.node.follower().share_notices(from, call) }).await
             }
             Request::Inventory(call) => answer(call, |call| self.jobs.inventory(call)).await,
             Request::Watch(call) => answer(call, |call| self.jobs.news(call)).await,
@@ -150,7 +151,7 @@ impl Host for Dispatch {
                 .state
                 .roster()
                 .nodes()
-                .any(|node| parts.node.follower.find(node).address.ip().to_canonical() == address.to_canonical())
+                .any(|node| parts.node.follower().find(node).address.ip().to_canonical() == address.to_canonical())
         };
         self.0.get().is_some_and(is_there)
     }

@@ -7,9 +7,9 @@ use std::time::Duration;
 use ledgerline_ledger::{PartitionId, State};
 use tokio::time::sleep;
 
-use crate::detector::Detector;
-use crate::siren::Siren;
-use crate::{Node, NodeError};
+use ledgerline_node_core::{Node, NodeError};
+use ledgerline_tasks::detector::Detector;
+use ledgerline_tasks::siren::Siren;
 
 /// While this node is on the council, it looks at one partition in each grace period. Each councillor starts at another.
 pub(crate) async fn run(node: Arc<Node>, detector: Arc<Detector>) -> Result<(), NodeError> {

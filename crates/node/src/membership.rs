@@ -7,8 +7,9 @@ use ledgerline_client::reach::Reachability;
 use ledgerline_ledger::{Contact, Entry, Reached, Rejection, Signed, Snapshot, Vouch};
 use tokio::time::{sleep, timeout};
 
-use crate::seat::Duty;
-use crate::{Node, NodeError, blocking};
+use crate::blocking;
+use ledgerline_node_core::ailments::Duty;
+use ledgerline_node_core::{Node, NodeError};
 
 /// How often the folder is looked at for a wish to leave, and how soon a failure is tried again.
 const PAUSE: Duration = Duration::from_secs(1);

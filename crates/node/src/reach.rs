@@ -15,7 +15,8 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Address, Node, NodeError, blocking};
+use crate::blocking;
+use ledgerline_node_core::{Address, Node, NodeError};
 
 /// How often a node that has been reached asks again. Several tries may fail before the last signatures are too old.
 const RENEWAL: Duration = Duration::from_millis(Reached::LIFE_MS / 5);
@@ -50,7 +51,7 @@ async fn renew(node: &Node, vouch: &Signed<Vouch>, doubt: &Notify) -> Infallible
     loop {
         node.caught_up().await;
         let found = match configured(node).await {
-            Some(address) => reach::check(&node.follower, vouch, address).await,
+            Some(address) => reach::check(node.follower(), vouch, address).await,
             None => Reachability::Unknown,
         };
         failures = if matches!(found, Reachability::Reached(..)) { 0 } else { failures + 1 };
@@ -67,7 +68,7 @@ async fn renew(node: &Node, vouch: &Signed<Vouch>, doubt: &Notify) -> Infallible
 
 /// While the log stands still, or seems to, tells others where this node is and learns where they are.
 async fn regroup(node: &Node, vouch: &Signed<Vouch>, doubt: &Notify) -> Infallible {
-    let (follower, mut due, mut noted) = (&node.follower, Instant::now(), Vec::new());
+    let (follower, mut due, mut noted) = (node.follower(), Instant::now(), Vec::new());
     loop {
         follower.await_standstill().await;
         let witnesses = follower.ask_around(Follower::FEW).await;
@@ -77,7 +78,7 @@ async fn regroup(node: &Node, vouch: &Signed<Vouch>, doubt: &Notify) -> Infallib
                 doubt.notify_one();
             }
             if let Some(address) = sighted {
-                follower.give_notice(&node.keys.signing, address);
+                follower.give_notice(&node.keys().signing, address);
                 due = Instant::now() + SIGHTING;
             }
         }
@@ -91,7 +92,7 @@ async fn regroup(node: &Node, vouch: &Signed<Vouch>, doubt: &Notify) -> Infallib
 
 /// A few witnesses can confirm the address that this node is known by, or its volunteer's. For another it asks as many as it can find, since they may lie.
 async fn sight(node: &Node, vouch: &Signed<Vouch>, few: &[Peer]) -> Option<SocketAddr> {
-    let (follower, address) = (&node.follower, configured(node).await?);
+    let (follower, address) = (node.follower(), configured(node).await?);
     let sighted = reach::sight(follower, vouch, address, few).await?;
     if sighted == address || follower.locate(&node.id())?.address == sighted {
         return Some(sighted);
@@ -101,7 +102,7 @@ async fn sight(node: &Node, vouch: &Signed<Vouch>, few: &[Peer]) -> Option<Socke
 
 /// Adds to the hints on disk. Or nodes that moved and restarted in turn would in the end know nobody.
 async fn note_moves(node: &Node, mut moved: Vec<Peer>) {
-    let path = node.folder.hints();
+    let path = node.folder().hints();
     moved.retain(|peer| peer.key != node.id());
     let write = move || {
         let mut hints = files::read_hints(&path);
@@ -119,19 +120,19 @@ async fn configured(node: &Node) -> Option<SocketAddr> {
         Address::Ip(address) => Some(address),
         name => blocking(move || name.resolve()).await.inspect_err(|error| tracing::warn!(%error)).ok(),
     };
-    configured.or_else(|| Some(node.follower.peer(&node.id())?.address))
+    configured.or_else(|| Some(node.follower().peer(&node.id())?.address))
 }
 
 /// Connects to a caller's port. It goes by the roster's address alone, where others have signed that the caller is.
 pub(crate) async fn knock(node: &Node, from: PublicKey, Knock(port): Knock) -> Option<bool> {
     let listed = node.replica().current().state.roster().node(&from)?.contact.address;
-    (node.follower.peer(&from)?.address == listed).then_some(())?;
+    (node.follower().peer(&from)?.address == listed).then_some(())?;
     Some(matches!(timeout(DialBack::PATIENCE, TcpStream::connect((listed.ip(), port))).await, Ok(Ok(_))))
 }
 
 /// Dials a caller where it says, or else says where it has called from.
 pub(crate) async fn dial_back(node: &Node, from: PublicKey, call: DialBack) -> Result<Signature, Option<IpAddr>> {
-    let source = node.follower.endpoint().source_of(&from).map(|ip| ip.to_canonical());
+    let source = node.follower().endpoint().source_of(&from).map(|ip| ip.to_canonical());
     dial(node, from, call).await.ok_or(source)
 }
 
@@ -143,6 +144,6 @@ async fn dial(node: &Node, from: PublicKey, DialBack { vouch, dialled }: DialBac
     (dialled.node == from && is_timely && groups.knows(network, &vouch.signer)).then_some(())?;
     vouch.is_for(network, from, Role::Node).ok()?;
     let peer = Peer { key: from, address: dialled.address };
-    wire::call(node.follower.endpoint(), peer, Probe, DialBack::PATIENCE).await.ok()?;
-    Some(node.keys.signing.sign(&dialled.digest(network)))
+    wire::call(node.follower().endpoint(), peer, Probe, DialBack::PATIENCE).await.ok()?;
+    Some(node.keys().signing.sign(&dialled.digest(network)))
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_ledger::{Entry, PartitionId, Routine, Snapshot};
 use tokio::time::{sleep, timeout};
 
-use crate::{Node, NodeError};
+use ledgerline_node_core::{Node, NodeError};
 
 /// How long each member leaves it to the one before it.
 const TURN: Duration = Duration::from_secs(1);

@@ -1,11 +1,8 @@
 //! Changing from one release's program to the next. `docs/upgrades.md` has the whole switch.
-//!
-//! The latest program is installed under the node's own command, and the one before it beside that, with `-rules-N` after its name.
 
 mod order;
 mod previous;
 
-use std::ffi::OsString;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,23 +16,16 @@ use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
 pub use self::order::schedule;
+pub(crate) use self::previous::run_previous;
 pub use self::previous::{NO_PREVIOUS, previous_program, serving_program};
-pub(crate) use self::previous::{kept_rules, match_network, run_previous};
-use crate::{Node, NodeError};
-
-/// Set for a program that the one before it has started, since the time has come.
-pub(crate) const IS_DUE: &str = "LEDGERLINE_SWITCH_IS_DUE";
+use ledgerline_node_core::programs::installed;
+use ledgerline_node_core::{Node, NodeError};
 
 const POLL: Duration = Duration::from_secs(2);
 /// For a peer or a program to answer.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// So many nodes are asked which release they run.
 const SAMPLE: usize = 64;
-
-/// The command by which this process was started.
-pub(crate) fn installed() -> OsString {
-    std::env::args_os().next().unwrap_or_default()
-}
 
 async fn probe(endpoint: &Endpoint, peers: &[Peer]) -> Vec<Result<Health, NoReply>> {
     join_all(peers.iter().map(|&peer| wire::call(endpoint, peer, Probe, PATIENCE))).await
@@ -49,7 +39,7 @@ pub(crate) async fn complete(node: Arc<Node>) -> Result<(), NodeError> {
             return Ok(());
         }
         let armed = current.state.proposal().filter(|it| it.due_ms.is_some()).map(|it| it.upgrade.clone());
-        let scheduled = order::scheduled(&node.folder).map(|it| order::without_former_members(it, node.replica()));
+        let scheduled = order::scheduled(node.folder()).map(|it| order::without_former_members(it, node.replica()));
         for upgrade in armed.into_iter().chain(scheduled) {
             match node.submit(&upgrade.into()).await {
                 Ok(_) | Err(Rejection::Repeated | Rejection::NotDue) => {}
@@ -81,7 +71,7 @@ async fn announce(node: &Node) -> std::convert::Infallible {
             && proposal.is_ready(&node.id()) != is_next_installed().await
         {
             let word = Installation { rules, serial: proposal.serial(&node.id()) + 1 };
-            _ = node.submit(&Entry::Installation(Signed::new(node.network(), &node.keys.signing, word))).await;
+            _ = node.submit(&Entry::Installation(Signed::new(node.network(), &node.keys().signing, word))).await;
         }
         sleep(PATIENCE).await;
     }
@@ -106,9 +96,9 @@ async fn missed(node: &Node) {
         if is_current(&node.replica().current()) {
             continue;
         }
-        let council = probe(node.follower.endpoint(), &node.follower.council()).await;
-        let sample = Vec::from_iter(node.follower.everybody().into_iter().take(SAMPLE));
-        let some = probe(node.follower.endpoint(), &sample).await;
+        let council = probe(node.follower().endpoint(), &node.follower().council()).await;
+        let sample = Vec::from_iter(node.follower().everybody().into_iter().take(SAMPLE));
+        let some = probe(node.follower().endpoint(), &sample).await;
         let (refusing, answering) = (some.iter().filter(refuses).count(), some.iter().flatten().count());
         if 2 * council.iter().filter(refuses).count() > council.len()
             || refusing > answering.max(node.network().council_faults())

@@ -21,8 +21,9 @@ use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::intake::Intake;
-use crate::{Node, blocking};
+use crate::blocking;
+use ledgerline_intake::Intake;
+use ledgerline_node_core::Node;
 
 /// How many questions are listed.
 const LISTED: usize = 20;
@@ -73,7 +74,7 @@ pub async fn testify(
         }
     };
     let account = Account(json!({"asked": asked, "found": found}).to_string());
-    Some(Testimony { signature: node.keys.signing.sign(&account.digest(node.network())), account })
+    Some(Testimony { signature: node.keys().signing.sign(&account.digest(node.network())), account })
 }
 
 /// Receipts and withdrawals rest on this, so it is of a state that is later than the call. An upload that is withdrawn or

@@ -16,8 +16,9 @@ use ledgerline_client::{age, is_current};
 use ledgerline_ledger::{PartitionId, Snapshot};
 use tokio::net::TcpListener;
 
-use crate::jobs::Jobs;
-use crate::{Node, NodeError, lock};
+use crate::lock;
+use ledgerline_jobs::Jobs;
+use ledgerline_node_core::{Node, NodeError};
 
 /// The node at one moment.
 struct Status {
@@ -144,7 +145,7 @@ fn posts(node: &Node, current: &Snapshot) -> Vec<Post> {
 }
 
 fn figures(node: &Node, Snapshot { tip, state }: &Snapshot, seats: &[Post], stock: u64) -> Vec<Figure> {
-    let (traffic, used) = (node.follower.endpoint().traffic(), *lock(&node.used));
+    let (traffic, used) = (node.follower().endpoint().traffic(), *lock(&node.used));
     let behind = seats.iter().filter(|seat| seat.stage == "sitting" && !seat.holds_all).count();
     let counts = [
         ("seats", "Seats on committees", seats.len() as u64),

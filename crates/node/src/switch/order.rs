@@ -6,7 +6,7 @@ use ledgerline_client::files::{self, FileError};
 use ledgerline_client::{Replica, wire};
 use ledgerline_ledger::{Rejection, Resolved, Rules};
 
-use crate::{Folder, log};
+use ledgerline_node_core::{Folder, log};
 
 /// The second release obeys any file that is called just `upgrade`, whatever its rules and its signers.
 fn file_name() -> String {

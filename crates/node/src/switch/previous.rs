@@ -16,9 +16,10 @@ use ledgerline_net::Endpoint;
 use ledgerline_sharing::Seed;
 use tokio::time::sleep;
 
-use super::{IS_DUE, PATIENCE, POLL, installed, order, probe};
-use crate::run::patiently;
-use crate::{Folder, NodeError, log, mount};
+use super::{PATIENCE, POLL, order, probe};
+use crate::patience::patiently;
+use ledgerline_node_core::programs::{IS_DUE, installed, kept_rules, program_of};
+use ledgerline_node_core::{Folder, NodeError, log, mount};
 
 /// Set for a child, to its parent's rules.
 const PARENT: &str = "LEDGERLINE_SUPERVISOR";
@@ -28,40 +29,6 @@ const HANDS_BACK: i32 = 75;
 pub const NO_PREVIOUS: &str = "LEDGERLINE_NO_PREVIOUS";
 /// So many nodes are asked for their state at a time.
 const WITNESSES: usize = 3;
-
-fn program_of(rules: Rules) -> Command {
-    let mut program = installed();
-    program.push(format!("-rules-{rules}"));
-    Command::new(program)
-}
-
-/// The earlier rules, from `earliest` on, whose programs are kept beside this one, the latest first.
-pub(crate) fn kept_rules(earliest: Rules) -> impl Iterator<Item = Rules> {
-    let is_absent =
-        |rules| program_of(rules).arg("--version").output().is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
-    (earliest.0..Rules::current().0).rev().map(Rules).filter(move |&rules| !is_absent(rules))
-}
-
-/// Gives a node that has never met its network the format of the kept program that can speak to that, if there is a choice.
-pub(crate) fn match_network(folder: &Folder) -> Result<(), FileError> {
-    if folder.rules()? == Rules::current() || mount::has_run(folder.dir()?)? {
-        return Ok(());
-    }
-    let network = folder.network()?;
-    let kept = Vec::from_iter(kept_rules(network.founding_rules()));
-    if kept.len() < 2 || log::peek(folder)?.current().tip.height > 0 {
-        return Ok(());
-    }
-    // A client leaves files in its folder.
-    let home = tempfile::tempdir_in(folder.path()).map_err(FileError::at(folder.path()))?;
-    files::create_charter(&home.path().join("charter"), &network)?;
-    files::write_hints(&home.path().join("hints"), &files::read_hints(&folder.hints()))?;
-    let reaches = |&rules: &Rules| {
-        let asked = program_of(rules).arg("--network").arg(home.path()).args(["status", "--timeout", "10s"]).output();
-        asked.is_ok_and(|said| said.status.success())
-    };
-    kept.into_iter().find(reaches).map_or(Ok(()), |rules| folder.set_format(rules))
-}
 
 /// This process's command line, for the earlier program that is kept and can still run on the folder.
 pub fn previous_program(folder: &Folder) -> Option<Command> {

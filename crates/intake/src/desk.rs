@@ -1,0 +1,262 @@
+//! What drivers ask of one seat.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::poll_immediate;
+use ledgerline_client::saving::{
+    DRIVERS_ROWS, DRIVERS_UPLOADS, Fate, Filing, MAX_ROWS, Manifest, Offer, Papers, Recall, Recalled, Refusal,
+    TAG_BYTES,
+};
+use ledgerline_committee::{PublicKey, UploadError};
+use ledgerline_ledger::{Extent, Position, State};
+use ledgerline_sharing::Fp;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, timeout};
+
+use super::pool::{Admission, LARGE_ROOM, Piece, Pool};
+use super::staged::Signatures;
+use crate::blocking;
+use ledgerline_seat::{Index, Seat};
+use ledgerline_tasks::spill::SpillStore;
+
+/// How long an offer waits for room, or for this member to see in the log what the driver has seen there.
+pub const WAIT: Duration = Duration::from_secs(10);
+/// How many parcels are opened at once.
+const OPENERS: usize = 2;
+/// How many recalls read the disk at once. Anybody may ask, and must not get a thread for it.
+const READERS: usize = 8;
+/// The disk space that uploads leave for the log.
+const RESERVE: u64 = 8 << 20;
+/// An answer to a recall ends after this many uploads, or with the one that passes this many bytes of tags.
+const RECALL_UPLOADS: usize = 256;
+const RECALL_BYTES: usize = 1 << 19;
+
+pub(super) struct Desk {
+    pub(crate) seat: Arc<Seat>,
+    /// Its receivers wake when an upload or a piece comes.
+    pub(crate) pool: watch::Sender<Pool>,
+    pub(crate) signatures: watch::Sender<Signatures>,
+    index: watch::Receiver<Index>,
+    openers: Arc<Semaphore>,
+    readers: Semaphore,
+    spill_store: Arc<SpillStore>,
+}
+
+impl Desk {
+    pub(crate) fn new(seat: Arc<Seat>, spill_store: Arc<SpillStore>) -> Self {
+        Self {
+            pool: watch::Sender::default(),
+            signatures: watch::Sender::default(),
+            index: seat.index(),
+            openers: Arc::new(Semaphore::new(OPENERS)),
+            readers: Semaphore::new(READERS),
+            spill_store,
+            seat,
+        }
+    }
+
+    pub(crate) async fn offer(self: Arc<Self>, offer: Offer) -> Fate {
+        self.admit(offer).await.err().unwrap_or(Fate::Held)
+    }
+
+    pub(crate) fn inquire(&self, manifest: &Manifest) -> Fate {
+        self.pool.send_if_modified(|pool| pool.revive(manifest, Instant::now()));
+        // The pool first: an upload leaves it only after the index shows its batch.
+        let fate = self.pool.borrow().fate(manifest, Instant::now());
+        self.spent(manifest).unwrap_or(fate)
+    }
+
+    pub(crate) async fn recall(&self, Recall { driver, from, .. }: Recall) -> Recalled {
+        let (uploads, batches) = {
+            let index = self.index.borrow();
+            let numbers = index.uploads_of(&driver);
+            let wanted = numbers.iter().skip(usize::try_from(from).unwrap_or(usize::MAX)).take(RECALL_UPLOADS);
+            (numbers.len() as u64, Vec::from_iter(wanted.map(|&number| index.batches[number as usize].clone())))
+        };
+        let (mut filings, mut bytes) = (Vec::new(), 0);
+        for saved in batches {
+            if self.seat.lost().contains(saved.number) {
+                filings.push(Filing { record: saved.number, position: saved.position, papers: None });
+                continue;
+            }
+            let _turn = self.readers.acquire().await;
+            let Some(batch) = self.seat.fetch_papers(&saved).await else { break };
+            let Some(papers) = batch.iter().find(|papers| papers.manifest.driver == driver) else { break };
+            filings.push(Filing { record: saved.number, position: saved.position, papers: Some(papers.clone()) });
+            bytes += papers.tags.len();
+            if bytes > RECALL_BYTES {
+                break;
+            }
+        }
+        Recalled { uploads, filings }
+    }
+
+    pub(crate) fn places_of(&self, driver: &PublicKey) -> Vec<(u64, Position)> {
+        let index = self.index.borrow();
+        index.uploads_of(driver).iter().map(|&number| (number, index.batches[number as usize].position)).collect()
+    }
+
+    /// Drops from the pool what no batch will take.
+    pub(crate) fn prune(&self) {
+        let is_spent = |driver: &PublicKey, sequence| self.index.borrow().uploads_of(driver).len() as u64 > sequence;
+        self.pool.send_if_modified(|pool| pool.prune(Instant::now(), is_spent));
+    }
+
+    async fn admit(self: &Arc<Self>, offer: Offer) -> Result<(), Fate> {
+        let piece = self.open_in_turn(offer.clone()).await?;
+        let mut ready = pin!(self.get_ready_for(&offer));
+        let piece = match poll_immediate(&mut ready).await {
+            Some(ready) => ready.map(|()| piece)?,
+            None => {
+                // A parcel may be a seed that stands for megabytes, so it waits unopened.
+                drop(piece);
+                ready.await?;
+                self.open_in_turn(offer.clone()).await?
+            }
+        };
+        let mut held = false;
+        self.pool.send_modify(|pool| held = pool.add(piece, Instant::now()));
+        held.then_some(()).ok_or(Fate::Unknown)
+    }
+
+    async fn open_in_turn(self: &Arc<Self>, offer: Offer) -> Result<Piece, Fate> {
+        let (desk, opener) = (self.clone(), self.openers.clone().acquire_owned().await);
+        blocking(move || (desk.open(offer), opener).0).await.map_err(Fate::Refused)
+    }
+
+    /// Waits until a piece can be taken.
+    async fn get_ready_for(&self, Offer { manifest, piece, seen, .. }: &Offer) -> Result<(), Fate> {
+        timeout(WAIT, self.catch_up_with(manifest)).await.map_err(|_| Fate::Unknown)?;
+        if let fate @ (Fate::Spent { .. } | Fate::Refused(_)) = self.inquire(manifest) {
+            return Err(fate);
+        } else if self.is_outdated(&manifest.driver, *seen)
+            || !manifest.has_cities_of(&self.seat.node.replica().format(None))
+        {
+            // The driver or this member has yet to hear of a decree, or of a loss.
+            return Err(Fate::Unknown);
+        }
+        let is_new = *piece == 0 && self.pool.borrow().pieces(manifest) == 0;
+        if is_new && is_over_quota(&self.index.borrow(), manifest) {
+            return Err(Fate::Refused(Refusal::OverQuota));
+        } else if is_new && !manifest.is_empty() && self.is_full(manifest) {
+            return Err(Fate::Refused(Refusal::PartitionFull));
+        }
+        self.find_room(manifest, *piece as usize).await
+    }
+
+    /// The pool has none of these, since the desk is then a new one.
+    fn is_outdated(&self, driver: &PublicKey, seen: Position) -> bool {
+        seen < self.seat.node.replica().current().state.numbered_since(driver)
+    }
+
+    /// Waits until the log has all that an upload takes it to have: the driver's earlier uploads, and so many cities.
+    async fn catch_up_with(&self, manifest: &Manifest) {
+        let (node, mut index) = (&self.seat.node, self.index.clone());
+        let cities = |state: &State| state.cities().count(node.network(), state.position());
+        node.replica().until(|current| (cities(&current.state) >= manifest.cities as usize).then_some(())).await;
+        let in_turn = index.wait_for(|index| index.uploads_of(&manifest.driver).len() as u64 >= manifest.sequence);
+        in_turn.await.map(drop).expect("the seat keeps its index");
+    }
+
+    /// Makes every check that needs only the offer, and opens its parcel.
+    fn open(&self, offer: Offer) -> Result<Piece, Refusal> {
+        let Offer { enrolment, manifest, piece, tags, dealing, parcel, .. } = offer;
+        let (seat, network) = (&self.seat, self.seat.node.network());
+        if enrolment.driver != manifest.driver || enrolment.verify(network).is_err() {
+            return Err(Refusal::NotEnrolled);
+        } else if seat.node.replica().current().state.exclusions().is_revoked(&manifest.driver) {
+            return Err(Refusal::Revoked);
+        } else if manifest.rows() > MAX_ROWS || manifest.elements(&seat.format) > LARGE_ROOM {
+            return Err(Refusal::TooLarge);
+        } else if (dealing.driver, dealing.manifest) != (manifest.driver, manifest.of_piece(piece)) {
+            return Err(Refusal::Forged);
+        }
+        let tags_fit = match piece {
+            0 => tags.len() == manifest.rows() * TAG_BYTES && Manifest::hash_tags(&tags) == manifest.tags,
+            _ => tags.is_empty(),
+        };
+        let elements = manifest.pieces(&seat.format).nth(piece as usize);
+        let elements =
+            elements.filter(|_| tags_fit && manifest.is_well_formed(&seat.format)).ok_or(Refusal::Misshapen)?;
+        let secret = &seat.keys.as_ref().ok_or(Refusal::DiskFailed)?.epoch;
+        let shares = dealing.unpack(&network.id(), &seat.committee, elements.len(), seat.place, secret, &parcel);
+        let shares = shares.map_err(|error| match error {
+            UploadError::Forged => Refusal::Forged,
+            UploadError::Misshapen => Refusal::Misshapen,
+            UploadError::Parcel(_) => Refusal::BadParcel,
+        })?;
+        self.check_space(&manifest)?;
+        let shares = self.spill_store.stow(shares);
+        if self.spill_store.overflows() {
+            return Err(Refusal::DiskFull);
+        }
+        Ok(Piece { index: piece as usize, papers: Papers { manifest, tags, dealings: Vec::new() }, dealing, shares })
+    }
+
+    /// Uploads that are in the pool already may still take the partition past its bound, by no more than the pool holds.
+    fn is_full(&self, manifest: &Manifest) -> bool {
+        let node = &self.seat.node;
+        let bound = node.replica().current().state.roster().groups().partition_rows(node.network());
+        let index = self.index.borrow();
+        let (rows, logbooks) = (index.rows + manifest.rows() as u64, index.runs + manifest.runs.len() as u64);
+        Extent { rows, logbooks, ..Extent::default() }.bulk() > bound
+    }
+
+    /// Refuses while the disk still has room for the log, without which a node could not even say why it stopped.
+    fn check_space(&self, manifest: &Manifest) -> Result<(), Refusal> {
+        let free = self.seat.node.free_bytes().map_err(|_| Refusal::DiskFailed)?;
+        let needed = RESERVE + (manifest.elements(&self.seat.format) * size_of::<Fp>()) as u64;
+        (free >= needed).then_some(()).ok_or(Refusal::DiskFull)
+    }
+
+    /// Waits in line, which slows a bulk load to the committee's pace.
+    async fn find_room(&self, manifest: &Manifest, piece: usize) -> Result<(), Fate> {
+        let (elements, mut pool) = (manifest.elements(&self.seat.format), self.pool.subscribe());
+        self.pool.send_modify(|pool| _ = pool.claim(manifest, piece, elements, Instant::now()));
+        let turn = timeout(WAIT, pool.wait_for(|pool| pool.admission(manifest, piece) != Admission::Wait)).await;
+        let has_room = matches!(turn, Ok(Ok(pool)) if pool.admission(manifest, piece) == Admission::Come);
+        has_room.then_some(()).ok_or_else(|| self.spent(manifest).unwrap_or(Fate::Unknown))
+    }
+
+    fn spent(&self, manifest: &Manifest) -> Option<Fate> {
+        let index = self.index.borrow();
+        let number = *index.uploads_of(&manifest.driver).get(usize::try_from(manifest.sequence).ok()?)?;
+        Some(Fate::Spent { record: number })
+    }
+}
+
+/// All members agree on this, since they ask it only once they have seen the driver's earlier uploads.
+fn is_over_quota(index: &Index, manifest: &Manifest) -> bool {
+    manifest.sequence >= DRIVERS_UPLOADS as u64 || index.rows_of(&manifest.driver) + manifest.rows() > DRIVERS_ROWS
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_sharing::Digest;
+
+    use super::*;
+
+    #[test]
+    fn a_driver_may_save_only_so_many_uploads_and_rows() {
+        let over = |sequence: usize, rows: usize| {
+            let (driver, tags, runs) = (PublicKey([1; 32]), Digest::default(), vec![rows as u32]);
+            is_over_quota(
+                &Index::default(),
+                &Manifest {
+                    driver,
+                    sequence: sequence as u64,
+                    previous: tags,
+                    nonce: [0; 16],
+                    cities: 1,
+                    names: tags,
+                    runs,
+                    tags,
+                    has_short_pieces: false,
+                },
+            )
+        };
+        assert!(!over(DRIVERS_UPLOADS - 1, DRIVERS_ROWS) && over(DRIVERS_UPLOADS, 1) && over(0, DRIVERS_ROWS + 1));
+    }
+}

@@ -1,0 +1,260 @@
+//! Summing one chunk of a partition's version.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use ledgerline_committee::{Context, Fallback, Halt, Input, Place, Program, one_of_each, one_of_each_and_extra};
+use ledgerline_engine::{Chunk, Portion, Round, Summed, Wanted};
+use ledgerline_ledger::Snapshot;
+use ledgerline_store::{BatchId, Error};
+
+use super::crews::Crews;
+use super::derived::DerivedBatches;
+use super::disk_mask_pool::Allotment;
+use super::excuses::Excuses;
+use super::pieces::Pieces;
+use super::slices::Slices;
+use super::slot::Slot;
+use ledgerline_seat::cuts::Term;
+use ledgerline_seat::cuts::{Cut, Reader, Source};
+use ledgerline_seat::{Seat, Tenure};
+use ledgerline_tasks::spill::{SpillStore, Stowed};
+
+/// For each chunk, the first of its long driver's pieces, or else itself.
+pub(super) fn firsts(portions: impl Iterator<Item = Portion>) -> Arc<[usize]> {
+    let mut firsts = Vec::new();
+    for (at, portion) in portions.enumerate() {
+        let pieces = portion.pieces(at);
+        firsts.push(pieces.start);
+        firsts[pieces.clone()].fill(pieces.start);
+    }
+    firsts.into()
+}
+
+/// The task of summing one chunk. Its first input is the sharings of the chunk's batches, named together, and then come any
+/// pieces that it closes. Last is what the round before made of the chunk, and mask batches of masks, unless somebody lacks them.
+#[derive(Clone)]
+pub(super) struct SumChunk {
+    pub(crate) seat: Arc<Seat>,
+    pub(crate) round: Arc<Round>,
+    pub(crate) cut: Arc<Cut>,
+    pub(crate) pieces: Pieces,
+    pub(crate) slices: Slices,
+    pub(crate) before: Arc<Slot<Stowed<Summed>>>,
+    /// Whether attempts have failed on inputs that some lacked. Liars may be claiming what the round before left with too few honest members.
+    pub(crate) is_doubted: Arc<AtomicBool>,
+    pub(crate) masks: Allotment,
+    pub(crate) excuses: Arc<Excuses>,
+    pub(crate) crews: Arc<Crews>,
+    pub(crate) spill_store: Arc<SpillStore>,
+    pub(crate) memory: usize,
+    /// The same, if it lacks what the round before left.
+    pub(crate) memory_afresh: usize,
+    /// By its job's position in the log, and then by its index.
+    pub(crate) rank: u64,
+}
+
+impl SumChunk {
+    /// Waits until the log says that the committee has been given the chunk's batches. A round that went on without them would
+    /// be found lacking again and again, and each time have all the rest summed anew.
+    pub(crate) async fn handed_over(&self) {
+        let (Tenure { partition, number }, batches) = (self.seat.tenure, &self.cut.batches);
+        let has_them = |current: &Arc<Snapshot>| {
+            let custody = current.state.partition(partition).ok()?.custody(number)?;
+            (!custody.unshared().meets(batches)).then(|| current.clone())
+        };
+        self.seat.reach(&*self.seat.node.replica().until(has_them).await).await;
+    }
+
+    pub(crate) fn has_rows(&self) -> bool {
+        self.held().is_some()
+    }
+
+    pub(crate) fn is_crew_only(&self) -> bool {
+        self.fallback().is_some_and(|fallback| !fallback.is_taken())
+    }
+
+    /// What an attempt is expected to hold, but for unpacking. One member that lacks the round before has all the others begin afresh
+    /// too, and they go no faster than it admits their attempts.
+    pub(crate) fn memory_to_sum(&self) -> usize {
+        let has_before = if self.is_crew_only() { !self.before.is_empty() } else { self.kept().next().is_some() };
+        let resumes = (has_before || self.before.is_excused()) && !self.is_doubted.load(Relaxed);
+        if resumes { self.memory } else { self.memory_afresh }
+    }
+
+    /// How many inputs it cannot do without.
+    fn needed(&self) -> usize {
+        1 + self.pieces.range.len()
+    }
+
+    /// What it can offer of the round before.
+    fn kept(&self) -> impl Iterator<Item = Input> {
+        self.before.offers(self.needed()).into_iter().filter(|result| self.crews.has_kept(result))
+    }
+
+    /// Chooses inputs, and with them what the round before left if `enough` hold that.
+    fn choose_resuming_with(&self, enough: usize, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
+        // Of a piece that was summed again, the result that most hold is taken, so that whoever asked for it can join.
+        let widest = if self.pieces.range.is_empty() { quorum } else { offers.len() };
+        let without_before = || (quorum..=widest).rev().find_map(|it| one_of_each_and_extra(self.needed(), offers, it));
+        let mut inputs = one_of_each(self.needed() + 1, offers, enough).or_else(without_before)?;
+        inputs.retain(|input| input.slot <= self.needed());
+        let resumes = inputs.len() > self.needed();
+        if resumes && self.round.derived_circuit(true).is_none() {
+            return Some(inputs);
+        }
+        [self.derived(), DerivedBatches::default()].iter().find_map(|derived| {
+            let inputs = inputs.iter().copied().chain(derived.offer()).collect();
+            self.slices.choose(inputs, &self.lacking(derived, resumes), offers, quorum)
+        })
+    }
+
+    /// The rows of a sliced chunk that need derived columns, and have none in some batches.
+    fn lacking(&self, derived: &DerivedBatches, resumes: bool) -> Vec<usize> {
+        if self.slices.is_empty() || self.round.derived_circuit(resumes).is_none() {
+            return Vec::new();
+        }
+        derived.locate(&self.seat, &self.cut.batches, &self.cut.rows).lacking()
+    }
+
+    /// Those that are expected to. This blocks.
+    pub(crate) fn rows_to_derive(&self) -> Vec<usize> {
+        let logged = DerivedBatches::logged(&self.seat, &self.cut.batches, self.round.derived_sets());
+        self.lacking(&logged, !self.before.is_empty() || self.before.is_excused())
+    }
+
+    pub(crate) fn held(&self) -> Option<(Input, Vec<BatchId>)> {
+        self.cut.held(&self.seat)
+    }
+
+    fn derived(&self) -> DerivedBatches {
+        DerivedBatches::held(&self.seat, &self.cut.batches, self.round.derived_sets())
+    }
+
+    async fn sum(
+        &self,
+        cx: &mut Context,
+        (source, derived): (&Source, &DerivedBatches),
+        before: Option<Arc<Summed>>,
+        completed: impl FnOnce(Chunk) -> Chunk,
+    ) -> Result<Summed, Halt> {
+        let Cut { batches, rows, runs, first, .. } = &*self.cut;
+        let located = self.cut.locate(&self.seat, source).map_err(|error| self.abstain(&error))?;
+        let derived = derived.locate(&self.seat, batches, rows);
+        let trip = |stored: Reader, at| derived.read(at).unwrap_or_else(|| stored(at));
+        let chunk = located.read(|stored, city| {
+            self.round.chunk((*first, runs.clone()), before.as_deref(), derived.lacking(), |at| trip(stored, at), city)
+        });
+        drop(before);
+        let chunk = completed(chunk.map_err(|error| self.abstain(&error))?);
+        let reader = |wanted: &Wanted| {
+            located.read(|stored, city| wanted.read(|at| trip(stored, at), city)).map_err(|error| self.abstain(&error))
+        };
+        self.round.sum_chunk(cx, &chunk, &reader).await
+    }
+
+    pub(crate) fn abstain(&self, error: &Error) -> Halt {
+        self.cut.abstain(&self.seat, error)
+    }
+
+    fn stow(&self, mut summed: Summed) -> Stowed<Summed> {
+        summed.sums = self.cut.term.of(summed.sums);
+        self.spill_store.stow(summed)
+    }
+}
+
+impl Program for SumChunk {
+    type Output = Stowed<Summed>;
+
+    fn holdings(&self) -> Vec<Input> {
+        let pieces = self.pieces.offers().into_iter().chain(self.masks.offers()).chain(self.derived().offer());
+        self.held()
+            .map(|held| held.0)
+            .into_iter()
+            .chain(pieces)
+            .chain(self.slices.offers())
+            .chain(self.kept())
+            .collect()
+    }
+
+    fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
+        // A coordinator that lacks what the round before made, and was not excused from it, must not leave itself out.
+        let may_spare = (!self.before.is_empty() || self.before.is_excused()) && !self.is_doubted.load(Relaxed);
+        let enough = if may_spare { self.excuses.enough(offers.len(), quorum) } else { offers.len() };
+        let inputs = self.choose_resuming_with(enough, offers, quorum)?;
+        Some(self.masks.choose(inputs, offers))
+    }
+
+    /// A piece's subtotals are for everybody. A lookup has no product to spare.
+    fn fallback(&self) -> Option<&Fallback> {
+        let is_plain = self.cut.portion == Portion::Whole && matches!(self.cut.term, Term::Added | Term::Tested(_));
+        Some(&self.crews.fallback).filter(|_| is_plain && self.cut.unpacking.is_none() && self.round.suits_crew_only())
+    }
+
+    /// The crew of the round before goes on from what it has kept, if the coordinator was one of it.
+    fn choose_for_crew(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
+        let enough = if self.kept().next().is_some() { quorum } else { offers.len() };
+        let inputs = self.choose_resuming_with(enough, offers, quorum)?;
+        Some(self.masks.choose_for_crew(inputs, offers, quorum))
+    }
+
+    fn excuses(&self, left_out: Place) -> bool {
+        !matches!(self.cut.portion, Portion::Piece { .. }) && self.excuses.grant(left_out)
+    }
+
+    fn is_chunk(&self) -> bool {
+        true
+    }
+
+    fn memory(&self) -> usize {
+        self.memory_to_sum() + self.cut.unpacking.unwrap_or(0)
+    }
+
+    fn rank(&self) -> u64 {
+        self.rank
+    }
+
+    /// It is the same in every round, so that a chunk keeps its crew.
+    fn rotation(&self) -> Option<usize> {
+        Some(self.rank as usize)
+    }
+
+    async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
+        if cx.is_idle() {
+            self.masks.discard(cx.inputs());
+            return Ok(self.stow(self.crews.follow(cx, &self.round, &self.cut.runs).await?));
+        }
+        let (batches, ids) = self.held().ok_or(Halt::Abstained)?;
+        let mut inputs = cx.inputs().to_vec();
+        cx.allow_masks();
+        cx.bring(self.masks.take(&mut inputs).ok_or(Halt::Abstained)?);
+        let derived = self.derived().chosen(&mut inputs).ok_or(Halt::Abstained)?;
+        let resumes = inputs.iter().any(|input| input.slot == self.needed());
+        let slices = self.slices.chosen(&mut inputs, &self.lacking(&derived, resumes)).ok_or(Halt::Abstained)?;
+        if inputs.first() != Some(&batches) {
+            return Err(Halt::Abstained);
+        }
+        if let Term::LookedUp(lookup) = &self.cut.term {
+            let sums = lookup.sums(ids.iter().map(|&id| self.seat.page(id))).map_err(|error| self.abstain(&error))?;
+            return Ok(self.stow(Summed::from_vectors(0, vec![sums])));
+        }
+        let (pieces, len) = (inputs.get(1..self.needed()), self.round.subtotals(self.cut.runs.len()));
+        let subtotals = pieces.and_then(|inputs| self.pieces.chosen(inputs, len)).ok_or(Halt::Abstained)?;
+        let before = match &inputs[self.needed()..] {
+            [] => None,
+            [before] if self.crews.has_kept(before) => {
+                Some(self.before.fetch(self.needed(), before).ok_or(Halt::Abstained)?)
+            }
+            _ => return Err(Halt::Abstained),
+        };
+        let members = cx.members().len();
+        tracing::debug!(batches = ?self.cut.batches, members, resumes, "summing a chunk");
+        let source = Source::open(cx, (&self.seat, &self.cut), &ids, || self.round.reads(resumes)).await?;
+        let completed = |chunk: Chunk| chunk.being(self.cut.portion, subtotals).given(&self.round, slices);
+        let mut summed = self.sum(cx, (&source, &derived), before, completed).await?;
+        if let Term::Subtracted = self.cut.term {
+            summed.sums = self.round.without_stripes(cx, summed.sums).await?;
+        }
+        Ok(self.stow(self.round.share(cx, summed).await?))
+    }
+}

@@ -1,0 +1,95 @@
+//! A partition's part in a job: while its committee sits, sum each round that is called for.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_client::rounds::Order;
+use ledgerline_engine::Progress;
+use ledgerline_ledger::{Snapshot, Summary};
+use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinSet;
+
+use super::post::Post;
+use super::summing::Summing;
+use super::tree::Tree;
+use super::work::{Work, supervise};
+use super::{derived, partial_sum};
+use crate::blocking;
+use ledgerline_seat::Seating;
+use ledgerline_tasks::Pace;
+
+impl Post {
+    pub(crate) async fn play(self: Arc<Self>, seating: Arc<Seating>, orders: mpsc::Receiver<Order>, pace: Pace) {
+        let Ok(job) = self.work.plan().await.cloned() else { return };
+        let (post, seating, orders) = (&self, &seating, &tokio::sync::Mutex::new(orders));
+        let sit = |view: Option<(Tree, Option<Summary>)>| async move {
+            if let Some(view) = view {
+                post.find_rows(seating).await;
+                post.sit(view, &mut *orders.lock().await, pace).await;
+            }
+        };
+        let is_large = self.work.node.network().summarises(self.work.version.extent.rows);
+        let looks_up = is_large && blocking(move || job.reads_summary()).await;
+        let view = |current: &Snapshot| {
+            self.sits(current).then(|| (self.work.tree(current), self.summary(current).filter(|_| looks_up)))
+        };
+        tokio::join!(self.work.whenever(view, sit), partial_sum::relay(&self));
+    }
+
+    /// Sums the log's last round, and any other that it is ordered to.
+    async fn sit(
+        self: &Arc<Self>,
+        (tree, summary): (Tree, Option<Summary>),
+        orders: &mut mpsc::Receiver<Order>,
+        pace: Pace,
+    ) {
+        let (mut rounds, mut tasks) = (BTreeMap::<u32, Arc<Notify>>::new(), JoinSet::new());
+        let first = self.work.last_logged();
+        let mut unseen = first;
+        loop {
+            let order = tokio::select! {
+                biased;
+                () = supervise(&mut tasks) => return,
+                (round, _) = self.work.next_logged(unseen) => {
+                    unseen = round + 1;
+                    self.forget_before(self.work.first_needed());
+                    Order { job: self.work.id, round, after: None, again: false }
+                }
+                Some(order) = orders.recv() => order,
+            };
+            if let Some(again) = rounds.get(&order.round) {
+                order.again.then(|| again.notify_one());
+            } else if order.round >= self.work.first_needed()
+                && let Some(progress) = self.ordered(&order)
+            {
+                // The others begin any later round together with this member.
+                let pace = match order.round.cmp(&first) {
+                    Ordering::Less => Pace::Behind,
+                    Ordering::Equal => pace,
+                    Ordering::Greater => Pace::InTurn,
+                };
+                let leg = self.work.leg(order.round, progress).await;
+                if leg.fits.is_err() {
+                    continue;
+                }
+                tasks.spawn(derived::demand(self.clone(), leg.clone()));
+                let summing = Summing::new(self.clone(), &*self.rows(&leg, summary.clone()).await, leg, pace);
+                let again = rounds.entry(order.round).or_default().clone();
+                let (round, part) = (order.round, summing.run(tree.clone(), Order { again: false, ..order }, again));
+                tasks.spawn(self.work.clone().while_needed(round, part));
+            }
+        }
+    }
+
+    /// The progress that an order follows, if the home really opened it. Summing under any other would answer another question.
+    fn ordered(&self, order: &Order) -> Option<Progress> {
+        let Work { node, id, .. } = &*self.work;
+        self.work.logged(order.round).or_else(|| {
+            let after =
+                order.after.as_ref().filter(|it| (it.statement.job, it.statement.round) == (*id, order.round - 1))?;
+            node.replica().current().state.check_at_home(node.network(), id, after).ok()?;
+            borsh::from_slice(&after.statement.progress).ok()
+        })
+    }
+}

@@ -1,0 +1,184 @@
+//! What a member holds of one job for one of a partition's committees: the rows, and what each round has made of them.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use ledgerline_committee::{Committee, Place, PublicKey};
+use ledgerline_engine::{ChunkLimit, Lookup, Portion, Summed};
+use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, Summary};
+use ledgerline_query::Days;
+use ledgerline_sharing::Digest;
+use tokio::sync::watch;
+
+use super::REPEAT;
+use super::chunks::{self};
+use super::cover::{PartialSum, Sums};
+use super::crews::Crews;
+use super::excuses::Excuses;
+use super::slot::Slot;
+use super::summary::cut_around;
+use super::work::{Leg, Work};
+use crate::{blocking, lock};
+use ledgerline_seat::cuts::cut_with_packs;
+use ledgerline_seat::cuts::{Cut, name_of_cuts};
+use ledgerline_seat::{Seat, Seating};
+use ledgerline_tasks::spill::Stowed;
+
+/// How long each member leaves it to the one before it to coordinate, where turns are not left to the workers.
+const TURN: Duration = Duration::from_millis(250);
+
+/// A member's post in one job, on one of a partition's committees, from its draw to its release.
+pub(super) struct Post {
+    pub(crate) work: Arc<Work>,
+    pub(crate) partition: PartitionId,
+    pub(crate) tenure: u64,
+    pub(crate) committee: Committee,
+    pub(crate) place: Place,
+    pub(crate) excuses: Arc<Excuses>,
+    pub(crate) crews: Arc<Crews>,
+    /// Whether the job was running before the committee sat, so that another may have summed some of it.
+    pub(crate) is_heir: bool,
+    uncut: watch::Sender<Option<(Arc<Seat>, Arc<Uncut>)>>,
+    /// Each cut of the whole version that a round has needed.
+    rows: tokio::sync::Mutex<Vec<(ChunkLimit, Arc<Rows>)>>,
+    /// By round.
+    partial_sums: Mutex<BTreeMap<u32, Arc<Slot<PartialSum>>>>,
+    /// By the round that follows, which takes what they kept, and by cut.
+    results: Mutex<BTreeMap<(u32, Digest), Results>>,
+}
+
+type Results = Arc<[Arc<Slot<Stowed<Summed>>>]>;
+
+/// The partition's rows in the job's version, once the committee sits.
+type Uncut = dyn Fn(ChunkLimit, Option<(Summary, Arc<Lookup>)>) -> Rows + Send + Sync;
+
+/// Those rows, cut into chunks.
+pub(super) struct Rows {
+    pub(crate) seat: Arc<Seat>,
+    pub(crate) cuts: Vec<Arc<Cut>>,
+    name: Digest,
+}
+
+impl Post {
+    pub(crate) fn new(work: Arc<Work>, partition: &Partition, custody: &Custody) -> Arc<Self> {
+        let (committee, tenure) = (custody.committee.clone(), custody.tenure);
+        let place = committee.seat_of(&work.node.id()).expect("the log gave the node this seat");
+        let ((uncut, rows, partial_sums, results), is_heir) = (Default::default(), tenure != partition.tenure);
+        Arc::new(Self {
+            work,
+            partition: partition.id,
+            tenure,
+            excuses: Excuses::new(&committee).into(),
+            crews: Arc::default(),
+            committee,
+            place,
+            is_heir,
+            uncut,
+            rows,
+            partial_sums,
+            results,
+        })
+    }
+
+    pub(crate) fn sits(&self, current: &Snapshot) -> bool {
+        current.state.partition(self.partition).is_ok_and(|partition| partition.tenure == self.tenure)
+    }
+
+    /// How long this member leaves it to others to ask for what they may all lack, on some occasion.
+    pub(crate) fn turn(&self, occasion: &Digest) -> Duration {
+        TURN * self.work.tasks.turn(&self.committee, occasion)
+    }
+
+    /// Whether a node sits on the committee that this one sends to.
+    pub(crate) fn obeys(&self, node: &PublicKey) -> bool {
+        let current = self.work.node.replica().current();
+        Work::committee(&current, self.work.tree(&current).parent(self.partition)).seat_of(node).is_some()
+    }
+
+    /// Waits until the committee has sat, and cuts its rows for a round: around a summary, if the round can read one.
+    pub(crate) async fn rows(&self, leg: &Leg, summary: Option<Summary>) -> Arc<Rows> {
+        let uncut = self.uncut.subscribe().wait_for(Option::is_some).await.ok().and_then(|uncut| uncut.clone());
+        let ((seat, uncut), round) = (uncut.expect("the post holds the sender"), leg.round.clone());
+        let (limit, around) =
+            blocking(move || (round.limit(), summary.and_then(|it| Some((it, round.lookup()?.clone()))))).await;
+        if around.is_some() {
+            seat.reach(&self.work.node.replica().current()).await;
+            return Arc::new(blocking(move || uncut(limit, around)).await);
+        }
+        let mut known = self.rows.lock().await;
+        if let Some((_, rows)) = known.iter().find(|known| known.0 == limit) {
+            return rows.clone();
+        }
+        let rows = Arc::new(blocking(move || uncut(limit, None)).await);
+        known.push((limit, rows.clone()));
+        rows
+    }
+
+    pub(crate) fn partial_sums(&self, round: u32) -> Arc<Slot<PartialSum>> {
+        lock(&self.partial_sums).entry(round).or_insert_with(Slot::new).clone()
+    }
+
+    /// What the round before this one has made of each chunk. That is nothing, if it was cut otherwise.
+    pub(crate) fn results_before(&self, rows: &Rows, round: u32) -> Results {
+        lock(&self.results)
+            .entry((round, rows.name))
+            .or_insert_with(|| rows.cuts.iter().map(|_| Slot::new()).collect())
+            .clone()
+    }
+
+    /// Lets go of what the rounds before one have made.
+    pub(crate) fn forget_before(&self, round: u32) {
+        lock(&self.partial_sums).retain(|&own, _| own >= round);
+        lock(&self.results).retain(|&(following, _), _| following >= round);
+    }
+
+    pub(crate) fn sums(&self, rows: &Rows, leg: &Leg) -> Sums {
+        let (chunks, partial_sums) = (self.results_before(rows, leg.number + 1), self.partial_sums(leg.number));
+        let closings = rows.cuts.iter().filter(|cut| matches!(cut.portion, Portion::Closing { .. }));
+        let room = closings.map(|cut| leg.round.subtotals(cut.runs.len())).max().unwrap_or(0);
+        Sums {
+            cut: rows.name,
+            chunks,
+            partial_sums,
+            firsts: chunks::firsts(rows.cuts.iter().map(|cut| cut.portion)),
+            room,
+        }
+    }
+
+    pub(crate) async fn find_rows(&self, seating: &Seating) {
+        while self.uncut.borrow().is_none() {
+            let Some(seat) = seating.get(self.partition).await.filter(|seat| seat.tenure.number == self.tenure) else {
+                tokio::time::sleep(REPEAT).await;
+                continue;
+            };
+            let mut version = seat.version(self.work.version.position).await;
+            let (position, since) = (self.work.version.position, self.work.old_until);
+            let current = self.work.node.replica().current();
+            let packed =
+                current.state.partition(self.partition).map(|it| it.packed_for(self.work.began_ms)).unwrap_or_default();
+            let days = self.work.plan().await.map_or(Days::ALL, |job| job.plan().days());
+            let is_read = current.state.saved_on(days, position);
+            version.batches.retain(move |batch| is_read(batch.position));
+            self.uncut.send_replace(Some((
+                seat.clone(),
+                Arc::new(move |limit, around| {
+                    let may_repeat =
+                        |it: &PublicKey| version.bereft.contains(it) || current.state.may_repeat(position, it);
+                    let is_old =
+                        |saved, driver: &PublicKey| since.is_some_and(|since| saved <= since || may_repeat(driver));
+                    // A summary counts every day's trips.
+                    let around = around.filter(|_| days == Days::ALL);
+                    let around =
+                        around.and_then(|it| cut_around((&seat, &packed), &it, (&version, position), is_old, limit));
+                    let cuts = around.unwrap_or_else(|| cut_with_packs((&seat, &packed), &version, is_old, limit));
+                    Rows {
+                        seat: seat.clone(),
+                        name: name_of_cuts(&cuts),
+                        cuts: cuts.into_iter().map(Arc::new).collect(),
+                    }
+                }),
+            )));
+        }
+    }
+}

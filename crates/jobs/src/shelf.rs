@@ -1,0 +1,72 @@
+//! Masks for one round at a job's home. They are few, and stay in memory.
+
+use ledgerline_committee::gadget::Stock;
+use ledgerline_committee::{Class, Context, Halt, Input, Program};
+use ledgerline_sharing::Digest;
+use tokio::sync::watch;
+
+/// Two coordinators may each make a mask batch for one shelf, and members need not get them in the same order.
+const MASK_BATCHES_A_SHELF: usize = 2;
+
+/// Mask batches, each under the name of the attempt that made it.
+#[derive(Default)]
+pub(super) struct Shelf(watch::Sender<Vec<(Digest, Stock)>>);
+
+impl Shelf {
+    pub(crate) fn offers(&self, slot: usize) -> Vec<Input> {
+        self.0.borrow().iter().map(|mask_batch| Input { slot, name: mask_batch.0 }).collect()
+    }
+
+    /// Gives up a mask batch, which is then spent whatever becomes of the attempt.
+    pub(crate) fn take(&self, name: &Digest) -> Option<Stock> {
+        let mut taken = None;
+        self.0
+            .send_modify(|mask_batches| taken = mask_batches.extract_if(.., |mask_batch| mask_batch.0 == *name).next());
+        taken.map(|mask_batch| mask_batch.1).inspect(|_| tracing::info!(mask_batch = %name, "masks are spent"))
+    }
+
+    pub(crate) fn clear(&self) {
+        self.0.send_modify(Vec::clear);
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.borrow().is_empty()
+    }
+
+    pub(crate) fn put(&self, name: Digest, mask_batch: Stock) {
+        self.0.send_modify(|mask_batches| {
+            mask_batches.insert(0, (name, mask_batch));
+            mask_batches.truncate(MASK_BATCHES_A_SHELF);
+        });
+    }
+
+    pub(crate) async fn stocked(&self) {
+        _ = self.0.subscribe().wait_for(|mask_batches| !mask_batches.is_empty()).await;
+    }
+}
+
+/// Makes so many masks.
+pub(super) struct MakeMaskBatch(pub usize);
+
+/// About how many bytes an attempt holds for each mask that it makes or spends.
+pub(super) const HELD_FOR_A_MASK: usize = 9 << 10;
+
+impl Program for MakeMaskBatch {
+    type Output = Stock;
+
+    fn class(&self) -> Class {
+        Class::Background
+    }
+
+    fn memory(&self) -> usize {
+        self.0 * HELD_FOR_A_MASK
+    }
+
+    fn wants_everybody(&self) -> bool {
+        true
+    }
+
+    async fn run(&self, cx: &mut Context) -> Result<Stock, Halt> {
+        Stock::new(cx, self.0).await
+    }
+}

@@ -1,0 +1,181 @@
+//! Preprocessing: masks that are made ahead of time, so that a job need not make them while the researcher waits. Products need none.
+//!
+//! The [home's](super::shelf) are few, and are made whatever else is running. The [chunks'](super::disk mask pool) are made while no handoff
+//! is, and no job that may soon end.
+//! All are lost at a restart or a handoff, so they can be neither replayed from an old disk nor found on one. Without them a job
+//! is slower, and no less exact.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use ledgerline_client::wire::Stocked;
+use ledgerline_committee::{Committee, Task, gadget};
+use ledgerline_engine::masks_a_round;
+use ledgerline_ledger::Snapshot;
+use ledgerline_sharing::Digest;
+use tokio::time::sleep;
+
+use super::disk_mask_pool::{DiskMaskPool, MASKS_A_BAY};
+use super::shelf::{MakeMaskBatch, Shelf};
+use crate::{blocking, lock};
+use ledgerline_seat::Seat;
+use ledgerline_tasks::{Report, Running, Tasks};
+
+/// One for each round of a usual median.
+const SHELVES: usize = 3;
+/// What the median driver takes. The disk mask pool holds that, and twice as much once a job has drawn on it.
+const MASKS_A_LOGBOOK: usize = 3;
+/// Twice this is 403 MB.
+const MOST_BAYS: usize = 64;
+/// With two, one can send while the other proves.
+const BAYS_AT_ONCE: usize = 2;
+/// How long things must have been quiet, so that no bay is begun between jobs that follow each other, or during a bulk load.
+const QUIET: Duration = Duration::from_secs(2);
+/// A job that has run so long may go on for hours, and must not keep the disk mask pool empty for all who ask meanwhile.
+const LONG_JOB_MS: u64 = 180_000;
+/// Shares come first: no masks go on a disk with less room than this.
+const ROOM: u64 = 1 << 30;
+
+/// The stock of each committee that the node sits on.
+#[derive(Default)]
+pub(super) struct Stocks(Mutex<HashMap<Digest, Weak<Stock>>>);
+
+#[derive(Default)]
+pub(super) struct Stock {
+    shelves: [Arc<Shelf>; SHELVES],
+    pub(crate) disk_mask_pool: Arc<DiskMaskPool>,
+}
+
+impl Stocks {
+    /// A committee's stock, which lasts for as long as anybody uses it.
+    pub fn of(&self, committee: &Committee) -> Arc<Stock> {
+        let (mut all, name) = (lock(&self.0), Digest::of("committee", committee));
+        all.retain(|_, stock| stock.strong_count() > 0);
+        let stock = all.get(&name).and_then(Weak::upgrade).unwrap_or_default();
+        all.insert(name, Arc::downgrade(&stock));
+        stock
+    }
+
+    /// Makes what a seat lacks, at first and whenever a job has ended.
+    pub(crate) fn keep(&self, tasks: Arc<Tasks>, seat: Arc<Seat>) -> impl Future<Output = ()> + use<> {
+        let stock = self.of(&seat.committee);
+        async move {
+            seat.node.caught_up().await;
+            let (stock, tasks, seat) = (&stock, &tasks, &seat);
+            let shelves = |ended| join_all((0..SHELVES).map(move |shelf| stock.fill(shelf, tasks, seat, ended)));
+            let bays =
+                |spell: Spell| join_all((0..2 * spell.bays).map(move |bay| stock.fill_bay(bay, tasks, seat, spell)));
+            tokio::join!(at_each(seat, occasion, shelves), at_each(seat, idle_spell, bays));
+        }
+    }
+}
+
+/// Works at each of some occasions for as long as it lasts.
+async fn at_each<T: Copy + PartialEq, Work: Future>(
+    seat: &Seat,
+    occasion: fn(&Snapshot, &Seat) -> Option<T>,
+    work: impl Fn(T) -> Work,
+) {
+    loop {
+        let now = seat.node.replica().until(|current| occasion(current, seat)).await;
+        let over = seat.node.replica().until(|current| (occasion(current, seat) != Some(now)).then_some(()));
+        tokio::select! {
+            () = over => {}
+            _ = work(now) => {}
+        }
+    }
+}
+
+/// A name for the next refill that all members share, if the seat's committee should keep stock.
+///
+/// Stock does not survive a handoff and is costly beside a small one. So a new committee first sees its handoff through, and
+/// then makes stock again only if anybody has ever asked for a job.
+fn occasion(current: &Snapshot, seat: &Seat) -> Option<u64> {
+    let (state, partition) = (&current.state, current.state.partition(seat.tenure.partition).ok()?);
+    let is_wanted = state.extent().rows > 0 && (seat.tenure.number == 0 || state.jobs().has_versions());
+    // The two halves of a split have one committee, and would both make the same mask batches.
+    let is_settled = partition.outgoing().next().is_none() && seat.forebear.is_none();
+    (is_wanted && is_settled).then(|| state.public().count())
+}
+
+/// A time with no jobs but long ones, by a name that all members share, and how many bays the median driver takes.
+#[derive(Clone, Copy, PartialEq)]
+struct Spell {
+    name: u64,
+    bays: usize,
+}
+
+/// The present spell. A partition that is too small for one bay has none.
+fn idle_spell(current: &Snapshot, seat: &Seat) -> Option<Spell> {
+    let (name, partition) = (occasion(current, seat)?, current.state.partition(seat.tenure.partition).ok()?);
+    let bays = (partition.extent.logbooks as usize * MASKS_A_LOGBOOK / MASKS_A_BAY).min(MOST_BAYS);
+    let is_long = |began_ms: u64| began_ms.saturating_add(LONG_JOB_MS) <= current.tip.moment.time_ms;
+    let is_idle = partition.incoming().is_none() && current.state.jobs().under_way().all(|job| is_long(job.0.began_ms));
+    (is_idle && bays > 0).then_some(Spell { name, bays })
+}
+
+/// Joins in whenever a member wishes for so many masks.
+fn stand_by(tasks: &Arc<Tasks>, seat: &Seat, work: Digest, masks: usize) -> Running<gadget::Stock> {
+    let (network, committee) = (seat.node.network().id_with_rules(), seat.committee.clone());
+    tasks.stand_by(Arc::new(Task { network, work, committee, senders: None }), seat.place, MakeMaskBatch(masks))
+}
+
+impl Stock {
+    pub(crate) fn shelf(&self, round: u32) -> Option<Arc<Shelf>> {
+        self.shelves.get(round as usize).cloned()
+    }
+
+    pub(crate) fn level(&self, seat: &Seat) -> Stocked {
+        let mask_batches = self.shelves.iter().filter(|shelf| !shelf.is_empty()).count();
+        Stocked { masks: (mask_batches * masks_a_round(&seat.format) + self.disk_mask_pool.masks()) as u64 }
+    }
+
+    /// Serves every member's wish for a mask batch, for ever, and wishes for one too if the shelves before it are full and it is not.
+    async fn fill(&self, index: usize, tasks: &Arc<Tasks>, seat: &Seat, occasion: u64) {
+        let work = Digest::of("lot of masks", &(occasion, index));
+        let mut running = stand_by(tasks, seat, work, masks_a_round(&seat.format));
+        let mut its_turn = join_all(self.shelves[..index].iter().map(|earlier| earlier.stocked())).fuse();
+        loop {
+            tokio::select! {
+                _ = &mut its_turn => if self.shelves[index].is_empty() {
+                    running.coordinate();
+                },
+                report = running.next() => if let Report::Done { name, output, .. } = report {
+                    tracing::info!(mask_batch = %name, "masks are in stock");
+                    self.shelves[index].put(name, output);
+                },
+            }
+        }
+    }
+
+    /// The same for a bay. A member whose disk takes none gets no further than the first, and so costs the others little.
+    async fn fill_bay(&self, bay: usize, tasks: &Arc<Tasks>, seat: &Seat, spell: Spell) {
+        let mut running = stand_by(tasks, seat, Digest::of("bay of masks", &(spell.name, bay)), MASKS_A_BAY);
+        let its_turn = async {
+            sleep(QUIET).await;
+            self.disk_mask_pool.full(0..(bay + 1).saturating_sub(BAYS_AT_ONCE)).await;
+        };
+        let mut its_turn = pin!(its_turn.fuse());
+        loop {
+            tokio::select! {
+                () = &mut its_turn => if !self.disk_mask_pool.is_full(bay) && (bay < spell.bays || self.disk_mask_pool.was_lent()) {
+                    running.coordinate();
+                },
+                report = running.next() => if let Report::Done { name, output, .. } = report {
+                    let (node, disk_mask_pool) = (seat.node.clone(), self.disk_mask_pool.clone());
+                    let put = move || match node.free_bytes().is_ok_and(|free| free > ROOM) {
+                        true => disk_mask_pool.put(node.folder().data_dir()?, bay, name, output),
+                        false => Ok(()),
+                    };
+                    if let Err(error) = blocking(put).await {
+                        tracing::warn!(%error, "cannot put masks on disk");
+                    }
+                },
+            }
+        }
+    }
+}

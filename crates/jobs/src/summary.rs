@@ -1,0 +1,56 @@
+//! A job's use of its partition's summary.
+//!
+//! The log says which summary a quorum holds, so all members cut the round alike: one chunk looks the summary up, and the others have
+//! the rows in which the version differs from it. The total is a sharing of the same sums as a scan's. Whenever the log says
+//! otherwise the round is cut anew, and a cut's name keeps its chunks from meeting any other's.
+
+use std::sync::Arc;
+
+use ledgerline_committee::PublicKey;
+use ledgerline_engine::{ChunkLimit, Lookup};
+use ledgerline_ledger::{Position, Ranges, Snapshot, Summary};
+
+use super::post::Post;
+use ledgerline_seat::cuts::Cut;
+use ledgerline_seat::cuts::Term;
+use ledgerline_seat::cuts::cut_with_packs;
+use ledgerline_seat::{Difference, Seat, Selection};
+
+/// A job that has run for so long scans. Liars may be among a summary's holders, and a rescue of it may never come.
+const PATIENCE_MS: u64 = 180_000;
+
+impl Post {
+    /// The summary that the job's rounds read in some state, if they can.
+    pub(crate) fn summary(&self, current: &Snapshot) -> Option<Summary> {
+        (current.tip.moment.time_ms < self.work.began_ms.saturating_add(PATIENCE_MS)).then_some(())?;
+        current.state.partition(self.partition).ok()?.summary(current.state.roster()).cloned()
+    }
+}
+
+/// Cuts a round around a summary, unless that would leave as many rows as the version has. The seat must have read its batches' records.
+pub(super) fn cut_around(
+    packs @ (seat, _): (&Seat, &Ranges),
+    (summary, lookup): &(Summary, Arc<Lookup>),
+    (version, position): (&Selection, Position),
+    is_old: impl Fn(Position, &PublicKey) -> bool,
+    limit: ChunkLimit,
+) -> Option<Vec<Cut>> {
+    let batches = Ranges::from_iter(version.batches.iter().map(|saved| saved.number));
+    let (current, counted) =
+        (seat.node.replica().current(), [(&summary.batches, summary.exclusions), (&batches, position)]);
+    let is_tested = |saved, driver: &PublicKey| lookup.tests().is_some() && !is_old(saved, driver);
+    let Difference { added, subtracted, common } =
+        seat.index().borrow().difference(current.state.exclusions(), counted, is_tested);
+    (added.rows() + subtracted.rows() < version.rows()).then_some(())?;
+
+    let pages = lookup.pages().map(|page| summary.page(page).number()).collect();
+    let mut cuts = vec![Cut::without_rows(pages).being(Term::LookedUp(lookup.clone()))];
+    cuts.extend(cut_with_packs(packs, &added, &is_old, limit));
+    cuts.extend(
+        cut_with_packs(packs, &subtracted, |_, _| true, limit).into_iter().map(|cut| cut.being(Term::Subtracted)),
+    );
+    let tested =
+        lookup.tests().into_iter().flat_map(|tests| cut_with_packs(packs, &common, |_, _| false, tests.own_limit()));
+    cuts.extend(tested.map(|cut| cut.being(Term::Tested(lookup.clone()))));
+    Some(cuts)
+}

@@ -1,0 +1,111 @@
+//! Calling a committee's members together.
+
+use std::future::ready;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_client::wire::Call;
+use ledgerline_committee::{Committee, Signature};
+use ledgerline_ledger::{Attested, Seats, Statement};
+use tokio::time::Instant;
+
+use super::{READYING, Repairer};
+use crate::lock;
+
+/// How long those who lag are waited for once 2t+1 have answered, and they have no excuse left.
+const STRAGGLING: Duration = Duration::from_secs(4);
+/// The same, for those who can be done without.
+const GLANCE: Duration = Duration::from_millis(200);
+
+/// Some members of a committee.
+#[derive(Clone, Copy)]
+pub struct Audience<'a> {
+    pub(crate) committee: &'a Committee,
+    pub(crate) seats: Seats,
+    /// Those who are not worth a long wait.
+    pub(crate) spare: Seats,
+}
+
+impl Repairer {
+    /// Some of this member's fellows. One that has lately taken no part must not slow every repair session.
+    pub(super) fn fellows(&self, seats: Seats) -> Audience<'_> {
+        Audience { committee: &self.seat.committee, seats, spare: lock(&self.leading).idlers() }
+    }
+
+    /// Asks some fellows to sign a statement, and keeps the genuine signatures.
+    pub(super) async fn attest<T, C>(&self, seats: Seats, statement: T, request: impl Fn(T) -> C) -> Attested<T>
+    where
+        T: Statement + Clone,
+        C: Call<Reply = Option<Signature>> + Clone,
+    {
+        let (members, digest) = (&self.seat.committee.members, statement.digest(self.seat.node.network()));
+        let genuine = |seat: usize, reply: C::Reply| reply.filter(|it| members[seat].id.signed(&digest, it));
+        let replies = self.ask(self.fellows(seats), request(statement.clone()), READYING, ready(()), genuine).await;
+        Attested { statement, signatures: replies.into_iter().map(|(seat, it)| (seat as u8, it)).collect() }
+    }
+
+    /// Returns those who say yes to a call.
+    pub(super) async fn poll<C>(&self, audience: Audience<'_>, call: C, patience: Duration) -> Seats
+    where
+        C: Call<Reply = bool> + Clone,
+    {
+        self.poll_until(audience, call, patience, ready(())).await
+    }
+
+    /// The same, but those who lag have an excuse until `overdue`.
+    pub(super) async fn poll_until<C>(
+        &self,
+        audience: Audience<'_>,
+        call: C,
+        patience: Duration,
+        overdue: impl Future<Output = ()>,
+    ) -> Seats
+    where
+        C: Call<Reply = bool> + Clone,
+    {
+        let replies = self.ask(audience, call, patience, overdue, |_, yes| yes.then_some(())).await;
+        replies.iter().map(|reply| reply.0).collect()
+    }
+
+    async fn ask<C: Call + Clone, T>(
+        &self,
+        Audience { committee, seats, spare }: Audience<'_>,
+        call: C,
+        patience: Duration,
+        overdue: impl Future<Output = ()>,
+        accept: impl Fn(usize, C::Reply) -> Option<T>,
+    ) -> Vec<(usize, T)> {
+        let mut calls = FuturesUnordered::new();
+        for (seat, call) in seats.iter().zip(std::iter::repeat(call)) {
+            calls.push(async move { (seat, self.seat.node.ask(&committee.members[seat].id, call).await) });
+        }
+        let (began, mut heard, mut good) = (Instant::now(), spare, Vec::new());
+        let (mut overdue, mut is_overdue) = (pin!(overdue), false);
+        let mut quorate_after = None;
+        let mut limits = FuturesUnordered::from_iter([self.timing.sleep_from(began, patience)]);
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut overdue, if !is_overdue => is_overdue = true,
+                answer = calls.next() => {
+                    let Some((seat, reply)) = answer else { break };
+                    heard = heard.with(seat);
+                    good.extend(reply.and_then(|reply| Some((seat, accept(seat, reply)?))));
+                }
+                _ = limits.next() => break,
+            }
+            if good.len() >= committee.quorum() {
+                let now = Instant::now();
+                let took = *quorate_after.get_or_insert(now - began);
+                if seats.without(heard).is_empty() {
+                    limits.push(self.timing.sleep_from(now + took, GLANCE));
+                } else if is_overdue {
+                    limits.push(self.timing.sleep_from(now + took, STRAGGLING));
+                }
+            }
+        }
+        good
+    }
+}

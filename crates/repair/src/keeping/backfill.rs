@@ -1,0 +1,251 @@
+//! Making the derived batches that the log says are due, one at a time and while no job runs.
+//!
+//! Every member reads the same state, so all take up the same batch. Whoever coordinated its sealing gathers the signatures. Members
+//! that were left out are then [topped up](super::derived). Nothing of an unfinished batch outlives the process.
+
+mod tries;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures::future::select_all;
+use ledgerline_client::repair_sessions::Certify;
+use ledgerline_committee::{Place, PublicKey, Signature, Task};
+use ledgerline_ledger::{Derivation, Entry, History, Kind, Snapshot, Statement};
+use ledgerline_sharing::{Digest, Shares};
+use tokio::sync::{OnceCell, watch};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use self::tries::Tries;
+use super::deriving::{Deriving, Step};
+use super::dock::Dock;
+use super::recipe::Due;
+use super::serve::ABANDONED;
+use super::{Repairer, custody_of};
+use crate::{blocking, lock};
+use ledgerline_seat::{Bid, Saved};
+use ledgerline_tasks::{Report, Running};
+
+/// A batch that t+1 members are said to hold is made again only if they have failed for this long to rescue it.
+const FOR_A_RESCUE: Duration = Duration::from_secs(120);
+/// How long the sealing may come to nothing before it is [tried again](tries).
+const FIRST_PATIENCE: Duration = Duration::from_secs(20);
+
+/// What each coordinator has had sealed.
+#[derive(Default)]
+pub(super) struct Sealings {
+    /// Its last batch, in memory.
+    last: watch::Sender<BTreeMap<Place, Arc<Sealed>>>,
+    /// Those on disk.
+    docks: Mutex<BTreeMap<Place, Dock>>,
+}
+
+struct Sealed {
+    /// But for its time.
+    derivation: Derivation,
+    batch: Saved,
+    elements: Shares,
+    /// Set once it is on disk.
+    staged: OnceCell<()>,
+}
+
+impl Repairer {
+    pub(super) async fn backfill(&self) {
+        let replica = self.seat.node.replica();
+        loop {
+            let due = replica.until(|current| self.next_due(current)).await;
+            tokio::select! {
+                biased;
+                () = replica.until(|current| (self.next_due(current).as_ref() != Some(&due)).then_some(())) => {}
+                () = self.make(due.clone()) => {}
+            }
+            self.sealings.last.send_replace(BTreeMap::new());
+        }
+    }
+
+    /// The first batch that is due and has a whole row group. Those that may yet be rescued come last. A summary takes far longer
+    /// than any of them, so it comes after those.
+    fn next_due(&self, current: &Snapshot) -> Option<Due> {
+        let (partition, own) = custody_of(&self.seat, current)?;
+        let of_a_row_group = || {
+            let mut due = Some(current.state.derived_due_from(partition, own.tenure)).filter(|due| !due.is_empty())?;
+            let within_reach = partition.derived_within_reach(current.state.roster());
+            due.sort_by_key(|batch| within_reach.contains(batch.number()));
+            let old =
+                current.state.indexed_rows_of(partition).map_or(0, |rows| self.seat.index().borrow().before_last(rows));
+            due.into_iter().find_map(|batch| {
+                let sources = self.seat.row_group(partition, batch.index)?;
+                let can_make = match partition.retired.sources(batch.number()) {
+                    Some(_) => self.seat.index().borrow().has_shared(&sources),
+                    None => batch.kind != Kind::Pack || sources.is_tidy_below(old),
+                };
+                can_make.then_some(Due::OfRowGroup(batch, sources))
+            })
+        };
+        let page = || (own.tenure == partition.tenure).then(|| self.seat.next_page(&current.state, partition))?;
+        of_a_row_group().or_else(|| page().map(Due::Page))
+    }
+
+    /// It never ends. A job ends the attempts that are under way, and the parts that are done wait in memory.
+    async fn make(&self, due: Due) {
+        let (seat, replica) = (self.seat.clone(), self.seat.node.replica());
+        let current = seat.node.caught_up().await;
+        seat.reach(&current).await;
+        let roster = current.state.roster();
+        let may_be_rescued = custody_of(&seat, &current).is_some_and(|(partition, _)| match &due {
+            Due::OfRowGroup(batch, _) => partition.derived_within_reach(roster).contains(batch.number()),
+            Due::Page(page) => page.to.pages == 0 && partition.may_rescue_summary(roster),
+        });
+        if may_be_rescued {
+            sleep(FOR_A_RESCUE).await;
+        }
+        while !self.has_room_to_spare().await {
+            sleep(FIRST_PATIENCE).await;
+        }
+        // Or else an analyst could keep a partition from ever getting smaller, or cost it its summary.
+        let kind = due.batch().kind;
+        let cannot_wait = |current: &Snapshot| match kind {
+            Kind::Pack => true,
+            Kind::Summary => {
+                custody_of(&self.seat, current).is_some_and(|(partition, _)| partition.has_confined_summary())
+            }
+            Kind::Columns(_) => false,
+        };
+        let deriving = Arc::new(blocking(move || Deriving::new(seat, due)).await);
+        let is_idle = |current: &Snapshot| cannot_wait(current) || current.state.jobs().under_way().next().is_none();
+        loop {
+            replica.until(|current| is_idle(current).then_some(())).await;
+            let mut workers = Vec::from_iter(deriving.parts().map(|step| self.stand_by(step)));
+            tokio::select! {
+                biased;
+                () = replica.until(|current| (!is_idle(current)).then_some(())) => {}
+                () = self.work_through(&deriving, &mut workers) => {}
+            }
+            workers.into_iter().for_each(Running::end);
+        }
+    }
+
+    pub(super) async fn has_room_to_spare(&self) -> bool {
+        let seat = self.seat.clone();
+        blocking(move || seat.has_room_to_spare()).await
+    }
+
+    fn stand_by(&self, step: Step) -> Running<Shares> {
+        let (network, committee) = (self.seat.node.network().id_with_rules(), self.seat.committee.clone());
+        let task = Task { network, work: step.name(), committee, senders: None };
+        self.tasks.stand_by(task.into(), self.seat.place, step)
+    }
+
+    /// Works towards one part after another, and then the sealing, for ever.
+    async fn work_through(&self, deriving: &Arc<Deriving>, workers: &mut Vec<Running<Shares>>) {
+        let (sealing, mut tries) = (workers.len(), Tries::default());
+        let (mut wanted, mut begun) = (Vec::from_iter((0..=sealing).map(|step| !deriving.has(step))), None);
+        let mut deadline = None;
+        loop {
+            // A roll call waits for a member that is silent, and leaves out one that answers a moment before it has the last part.
+            if workers.len() == sealing && !wanted[..sealing].contains(&true) {
+                workers.push(self.stand_by(deriving.sealing()));
+            }
+            if let Some(next) = wanted.iter().position(|&it| it).filter(|&next| begun != Some(next)) {
+                workers[next].coordinate();
+                begun = Some(next);
+            }
+            if deadline.is_none() && !wanted[..sealing].contains(&true) {
+                deadline = Some(Instant::now() + tries.patience(self.seat.committee.t()));
+            }
+            let reports = select_all(workers.iter_mut().map(|worker| Box::pin(worker.next())));
+            let (report, step) = tokio::select! {
+                biased;
+                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
+                    // The sealing is cheap, so it has a second chance by itself.
+                    let first = if tries.is_empty() { sealing } else { 0 };
+                    tries.add(!wanted[sealing]);
+                    wanted[first..].fill(true);
+                    (begun, deadline) = (None, None);
+                    continue;
+                }
+                (report, step, _) = reports => (report, step),
+            };
+            let Report::Done { name, coordinator, output } = report else { continue };
+            wanted[step] = false;
+            if step < sealing {
+                deriving.keep(step, coordinator, name, output);
+                continue;
+            }
+            let derivation = self.keep_sealed(deriving, coordinator, name, output);
+            if coordinator == self.seat.place {
+                self.submit(derivation).await;
+            }
+        }
+    }
+
+    /// A coordinator has room for one in memory.
+    fn keep_sealed(&self, deriving: &Deriving, coordinator: Place, name: Digest, elements: Shares) -> Derivation {
+        let (derivation, batch) = deriving.result(name);
+        let sealed = Sealed { derivation: derivation.clone(), batch, elements, staged: OnceCell::new() };
+        self.sealings.last.send_modify(|all| _ = all.insert(coordinator, sealed.into()));
+        derivation
+    }
+
+    /// Gives a coordinator's last sealing its place on disk, unless a signature on an earlier one of that batch still counts.
+    /// Returns those to discard for it. The seat must have reached the log's time `now_ms`.
+    fn admit_sealed(
+        &self,
+        coordinator: Place,
+        sealed: &Arc<Sealed>,
+        now_ms: u64,
+        until_ms: u64,
+    ) -> Option<Vec<Digest>> {
+        // One that was pushed out must not come back, since its file may be about to go.
+        let mut docks = lock(&self.sealings.docks);
+        self.sealings.last.borrow().get(&coordinator).filter(|last| Arc::ptr_eq(last, sealed))?;
+        let (dock, id) = (docks.entry(coordinator).or_default(), sealed.batch.id());
+        dock.follow(now_ms, |name| self.seat.index().borrow().has_load(name));
+        let mut ousted = dock.admit(id.name, [id.sequence].into_iter().collect(), until_ms)?;
+        ousted.retain(|name| *name != id.name);
+        Some(ousted)
+    }
+
+    async fn submit(&self, derivation: Derivation) {
+        let (node, present) = (&self.seat.node, self.tasks.detector.of(&self.seat.committee).await);
+        // The statement's short life begins at the last block's date.
+        node.follower().wake().await;
+        let made_ms = node.caught_up().await.tip.moment.time_ms;
+        let attested = self.attest(present, Derivation { made_ms, ..derivation }, Certify).await;
+        let (batch, holders) = (attested.statement.batch, attested.signatures.len());
+        tracing::info!(tenure = ?self.seat.tenure, ?batch, holders, "made a derived batch");
+        if holders >= self.seat.committee.quorum() {
+            _ = node.submit(&Entry::Derivation(attested)).await;
+        }
+    }
+
+    /// Writes a batch that the caller has had sealed to disk, and signs for it.
+    pub(super) async fn certify(&self, caller: PublicKey, derivation: Derivation) -> Option<Signature> {
+        let (node, coordinator) = (&self.seat.node, self.seat.committee.seat_of(&caller)?);
+        let undated = Derivation { made_ms: 0, ..derivation.clone() };
+        let has_it = |all: &BTreeMap<_, Arc<Sealed>>| all.get(&coordinator).is_some_and(|it| it.derivation == undated);
+        let sealed = self.sealings.last.subscribe().wait_for(has_it).await.ok()?[&coordinator].clone();
+        // Waiting for the log's clock keeps a signature from being dated ahead.
+        let reached = |now: &Arc<Snapshot>| (now.tip.moment.time_ms >= derivation.made_ms).then(|| now.clone());
+        let current = node.replica().until(reached).await;
+        self.seat.reach(&current).await;
+
+        let (seat, it) = (self.seat.clone(), sealed.clone());
+        let now_ms = current.tip.moment.time_ms;
+        let until_ms = now_ms + ABANDONED.as_millis() as u64;
+        let stage = async move {
+            let ousted = self.admit_sealed(coordinator, &it, now_ms, until_ms).ok_or(())?;
+            let owner = seat.clone();
+            _ = blocking(move || owner.discard_loads(&ousted)).await;
+            let batches = [it.batch.clone()];
+            let papers = seat.fetch_all_papers(&batches).await.ok_or(())?;
+            let stage = move || seat.stage_together(Bid::Load { until_ms }, &batches, &papers, &it.elements);
+            blocking(stage).await.map_err(drop)
+        };
+        sealed.staged.get_or_try_init(|| stage).await.ok()?;
+        lock(&self.sealings.docks).get_mut(&coordinator)?.pledge(&[sealed.batch.sharing], derivation.made_ms)?;
+        let is_kept = node.has_on_disk(History::Custody(derivation.partition, derivation.tenure), &current).await;
+        is_kept.then(|| node.keys().signing.sign(&derivation.digest(node.network())))
+    }
+}

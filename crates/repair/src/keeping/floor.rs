@@ -1,0 +1,260 @@
+//! One leader at a time, since two repair pipelines would mostly carry the same batches.
+//!
+//! This is mutual exclusion by consent (Ricart and Agrawala, 1981). A member leads once it has asked the fellows who might, and none
+//! has objected. One objects while it leads, or while it asks too and has the better rank.
+//!
+//! A liar can always object. So a fellow owes a member the time for which that has waited, and what the member gains meanwhile
+//! pays it off. The t who are furthest overdrawn are not heeded. All others are, or a crowd that slowed every leader would have all lead at once.
+//! But a member that has waited for nothing as long as any repair session lasts gives way only to those who outrank it, until it gains again.
+
+use std::cmp::Reverse;
+use std::sync::{Arc, MutexGuard};
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_client::repair_sessions::Claim;
+use ledgerline_committee::{Place, PublicKey};
+use ledgerline_ledger::{Position, Ranges, Seats, Snapshot};
+use ledgerline_sharing::Digest;
+use tokio::time::{Instant, sleep};
+
+use super::payload::PART;
+use super::serve::ABANDONED;
+use super::{READYING, Repairer, TURN, custody_of};
+use crate::lock;
+use ledgerline_seat::Seat;
+
+/// How long a part may take to arrive, from the call to join it.
+pub const COURTESY: Duration = super::ATTEMPTS.saturating_add(READYING);
+
+/// What one member knows of who leads, for saved batches or for derived ones.
+pub struct Floor {
+    /// By seat.
+    accounts: Vec<Account>,
+    /// The fellows whom this member outranks.
+    juniors: Seats,
+    /// What all fellows owe together, up to [`ABANDONED`]. At that, parts lengthen nobody's credit, or liars would each have it by turns.
+    debt: Duration,
+    /// Each claim of this member's that is being answered has a clone.
+    asking: Arc<()>,
+    /// How many repair pipelines it leads, or is about to.
+    repair_pipelines: usize,
+    /// The last re-sharing when one of those ended.
+    ended: Position,
+    /// How many parts have arrived, whoever led.
+    pub(crate) parts: u64,
+    /// When the last did.
+    pub(crate) arrival: Option<Instant>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Account {
+    /// When the fellow was last seen to want the floor, unless it has since said that it does not.
+    claimed: Option<Instant>,
+    debt: Duration,
+    /// The elements that its repair sessions have brought. They lengthen its credit, and pay nothing until the log has them.
+    brought: usize,
+}
+
+/// The floor, which is free again once this is dropped.
+pub struct Lead<'a> {
+    repairer: &'a Repairer,
+    /// Which floor. A pack goes over to that of the saved batches when its sources are retired.
+    is_derived: bool,
+}
+
+/// The wait that so many elements are worth.
+fn worth(elements: usize) -> Duration {
+    COURTESY.mul_f64(elements as f64 / PART as f64)
+}
+
+fn occasion(seat: &Seat) -> Digest {
+    Digest::of("turn to lead", &seat.tenure.number)
+}
+
+impl Floor {
+    fn new(seats: usize) -> Self {
+        let (debt, asking, repair_pipelines, ended, parts, arrival) = Default::default();
+        Self {
+            accounts: vec![Account::default(); seats],
+            juniors: Seats::default(),
+            debt,
+            asking,
+            repair_pipelines,
+            ended,
+            parts,
+            arrival,
+        }
+    }
+
+    pub fn of(seat: &Seat) -> Self {
+        let (seats, rank) = (seat.committee.n(), |place| seat.committee.rank(place, &occasion(seat)));
+        Self { juniors: (0..seats).filter(|&fellow| rank(fellow) > rank(seat.place)).collect(), ..Self::new(seats) }
+    }
+
+    /// Notes that a fellow leads, or may be about to.
+    pub(crate) fn hear(&mut self, leader: Place) {
+        self.accounts[leader].claimed = Some(Instant::now());
+    }
+
+    /// Notes that a part has arrived.
+    pub(crate) fn credit(&mut self, leader: Place, elements: usize) {
+        (self.parts, self.arrival) = (self.parts + 1, Some(Instant::now()));
+        self.accounts[leader].brought += elements;
+    }
+
+    /// Notes that this member lacks nothing.
+    pub(crate) fn forgive(&mut self) {
+        self.debt = Duration::ZERO;
+        self.accounts.iter_mut().for_each(|it| *it = Account { claimed: it.claimed, ..Account::default() });
+    }
+
+    /// Answers a fellow's claim. One that has not seen this member's last entry would carry its batches again.
+    fn consents(&mut self, claimant: Place, outranks: bool, previous: Position) -> bool {
+        let is_asking = Arc::strong_count(&self.asking) > 1;
+        let consents = self.repair_pipelines == 0 && previous >= self.ended && (outranks || !is_asking);
+        if consents {
+            self.hear(claimant);
+        }
+        consents
+    }
+
+    /// Takes a fellow's answer to this member's claim, which says nothing of what the fellow has claimed since.
+    fn note_answer(&mut self, fellow: Place, asked: Instant, consents: bool) {
+        match consents {
+            true => _ = self.accounts[fellow].claimed.take_if(|claimed| *claimed <= asked),
+            false => self.hear(fellow),
+        }
+    }
+
+    /// Charges some fellows for a wait, in which this member has gained so many elements.
+    fn charge(&mut self, awaited: Seats, wait: Duration, gained: usize) {
+        if !awaited.is_empty() {
+            self.debt = ABANDONED.min((self.debt + wait).saturating_sub(worth(gained)));
+        }
+        for fellow in awaited.iter() {
+            let debt = &mut self.accounts[fellow].debt;
+            *debt = (*debt + wait).saturating_sub(worth(gained));
+        }
+    }
+
+    fn defaulters(&self) -> Seats {
+        let most = if self.debt < ABANDONED { ABANDONED } else { COURTESY };
+        let overdraft = |it: &Account| it.debt.checked_sub(most.min(COURTESY + worth(it.brought)));
+        let mut overdrawn =
+            Vec::from_iter((0..).zip(&self.accounts).filter_map(|(seat, it)| Some((seat, overdraft(it)?))));
+        overdrawn.sort_by_key(|&(_, overdraft)| Reverse(overdraft));
+        overdrawn.into_iter().take(self.accounts.len() / 3).map(|(seat, _)| seat).collect()
+    }
+
+    /// Those whose claims are heeded, and still stand.
+    fn claimants(&self, stands: impl Fn(Instant) -> bool) -> Seats {
+        let passed_over = if self.debt < ABANDONED { Seats::default() } else { self.juniors };
+        let claims = |&seat: &Place| self.accounts[seat].claimed.is_some_and(&stands);
+        Seats::from_iter((0..self.accounts.len()).filter(claims)).without(self.defaulters()).without(passed_over)
+    }
+}
+
+impl Repairer {
+    /// The floor for batches like these, saved or derived.
+    pub(super) fn floor(&self, batches: &Ranges) -> MutexGuard<'_, Floor> {
+        self.floor_of(self.seat.can_remake(batches))
+    }
+
+    pub(super) fn floor_of(&self, is_derived: bool) -> MutexGuard<'_, Floor> {
+        lock(&self.floors[usize::from(is_derived)])
+    }
+
+    /// Waits for this member's turn, and for its fellows' consent. `None` as soon as it `wants` nothing.
+    pub(super) async fn await_floor(&self, wants: impl Fn(&Snapshot) -> Option<Ranges>) -> Option<Lead<'_>> {
+        let (node, mut awaited) = (&self.seat.node, Seats::default());
+        let mut wanted = wants(&node.replica().current())?;
+        loop {
+            let (began, stretch) = (Instant::now(), self.timing.stretch());
+            let turn = TURN * self.turn_among(self.lacking(&wanted)?.0, &occasion(&self.seat));
+            let pause = if awaited.is_empty() { turn } else { (TURN + turn).mul_f64(stretch) };
+            self.unless(|it| wants(it).is_none(), sleep(pause)).await?;
+            let still_wanted = wants(&*node.caught_up().await)?;
+            let outcome = self.claim(&still_wanted).await?;
+            // It is nobody's fault if this member or the log has stood still.
+            let wait = began.elapsed().div_f64(stretch).min(TURN + turn + READYING);
+            let gained = self.seat.stored_len(&wanted.without(&still_wanted));
+            self.floor(&wanted).charge(awaited, wait, gained);
+            match outcome {
+                Ok(lead) => return Some(lead),
+                Err(rivals) => (awaited, wanted) = (rivals, still_wanted),
+            }
+        }
+    }
+
+    /// Takes the floor without asking, for a repair pipeline that a fellow's could not stand in for.
+    pub(super) fn seize_floor(&self, batches: &Ranges) -> Lead<'_> {
+        let is_derived = self.seat.can_remake(batches);
+        Lead::new(self, &mut self.floor_of(is_derived), is_derived)
+    }
+
+    pub(super) fn consents(&self, caller: &PublicKey, claim: Claim) -> bool {
+        let rank = |seat| self.seat.committee.rank(seat, &occasion(&self.seat));
+        self.seat.committee.seat_of(caller).is_some_and(|claimant| {
+            self.floor_of(claim.is_derived).consents(claimant, rank(claimant) < rank(self.seat.place), claim.previous)
+        })
+    }
+
+    /// Takes the floor, or says who is in the way. A fellow that does not answer is, if it was last seen to want it.
+    async fn claim(&self, batches: &Ranges) -> Option<Result<Lead<'_>, Seats>> {
+        let (seat, members) = (&self.seat, &self.seat.committee.members);
+        let (lacking, previous) = self.lacking(batches)?;
+        let (partition, tenure) = (seat.tenure.partition, seat.tenure.number);
+        let claim = Claim { partition, tenure, is_derived: self.seat.can_remake(batches), previous };
+        let stands = |claimed| self.timing.is_running(claimed, COURTESY);
+        let (asked, _asking) = (Instant::now(), self.floor(batches).asking.clone());
+        let claimants = self.floor(batches).claimants(stands);
+        let fellows =
+            Seats::from_iter(lacking.iter().chain(claimants.iter())).without(self.floor(batches).defaulters());
+        let ask = async |fellow: Place| {
+            if let Some(consents) = seat.node.ask(&members[fellow].id, claim).await {
+                self.floor(batches).note_answer(fellow, asked, consents);
+            }
+        };
+        self.timing.timeout(READYING, join_all(fellows.among(self.present()).iter().map(ask))).await;
+        let (present, mut floor) = (self.present(), self.floor_of(claim.is_derived));
+        let rivals = floor.claimants(stands).among(present);
+        Some(if rivals.is_empty() { Ok(Lead::new(self, &mut floor, claim.is_derived)) } else { Err(rivals) })
+    }
+
+    /// The members who lack any of some batches and are not absent, and the last re-sharing of any like those.
+    fn lacking(&self, batches: &Ranges) -> Option<(Seats, Position)> {
+        let current = self.seat.node.replica().current();
+        let (_, own) = custody_of(&self.seat, &current)?;
+        let serving = current.state.roster().serving(&own.committee);
+        Some((serving.without(own.holders_of_all(batches)), own.reshared_like(batches)))
+    }
+
+    /// The fellows who have not been missed for long. A busy one misses a probe now and then, and while links lag it is most
+    /// likely behind its own repair session's bytes.
+    fn present(&self) -> Seats {
+        let (members, lags) = (&self.seat.committee.members, !self.tasks.lags.own().is_zero());
+        let is_present = |&seat: &Place| lags || self.tasks.detector.silence(&members[seat].id) < READYING;
+        (0..members.len()).filter(|&seat| seat != self.seat.place).filter(is_present).collect()
+    }
+}
+
+impl<'a> Lead<'a> {
+    fn new(repairer: &'a Repairer, floor: &mut Floor, is_derived: bool) -> Self {
+        floor.repair_pipelines += 1;
+        Self { repairer, is_derived }
+    }
+}
+
+impl Drop for Lead<'_> {
+    fn drop(&mut self) {
+        let current = self.repairer.seat.node.replica().current();
+        let own = custody_of(&self.repairer.seat, &current).map(|it| it.1);
+        let last = own.map(|own| if self.is_derived { own.derived.reshared } else { own.reshared }).unwrap_or_default();
+        let mut floor = self.repairer.floor_of(self.is_derived);
+        (floor.repair_pipelines, floor.ended) = (floor.repair_pipelines - 1, last);
+    }
+}
+
+#[cfg(test)]
+mod tests;

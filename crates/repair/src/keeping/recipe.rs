@@ -1,0 +1,154 @@
+//! How each kind of derived batch is cut into parts, worked out, and put together.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use ledgerline_committee::{Context, Halt};
+use ledgerline_engine::DerivedCircuit;
+use ledgerline_ledger::{Derived, Kind, Ranges, Update};
+use ledgerline_sharing::{Digest, Shares};
+use ledgerline_store::{BatchId, Error};
+
+use super::packing::Packing;
+use super::summarising::Summarising;
+use ledgerline_seat::{NextPage, Seat, TRIPS};
+
+/// A derived batch that is due.
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize)]
+pub(super) enum Due {
+    /// With the saved batches of its row group.
+    OfRowGroup(Derived, Ranges),
+    Page(NextPage),
+}
+
+impl Due {
+    pub(crate) fn batch(&self) -> Derived {
+        match self {
+            Self::OfRowGroup(batch, _) => *batch,
+            Self::Page(NextPage { to, .. }) => to.page(to.pages),
+        }
+    }
+
+    pub(crate) fn sources(&self) -> &Ranges {
+        match self {
+            Self::OfRowGroup(_, sources) => sources,
+            Self::Page(NextPage { to, .. }) => &to.batches,
+        }
+    }
+
+    pub(crate) fn update(&self) -> Option<Update> {
+        let Self::Page(NextPage { from, to, .. }) = self else { return None };
+        Some(Update { from: from.as_ref().map(|from| from.generation), exclusions: to.exclusions })
+    }
+}
+
+pub(super) enum Recipe {
+    Columns(Box<Columns>),
+    Page(Summarising),
+    Pack(Packing),
+}
+
+/// Each part works the columns out for some rows.
+pub(super) struct Columns {
+    sources: Ranges,
+    circuit: DerivedCircuit,
+    parts: Vec<Range<usize>>,
+}
+
+/// A member that cannot read its store abstains, and has it scrubbed.
+pub(super) fn read<T>(seat: &Seat, read: impl FnOnce() -> Result<T, Error>) -> Result<T, Halt> {
+    read().inspect_err(|_| seat.doubt()).map_err(|_| Halt::Abstained)
+}
+
+impl Columns {
+    fn new(seat: &Seat, batch: Derived, sources: Ranges) -> Self {
+        let Kind::Columns(set) = batch.kind else { unreachable!("a pack has a recipe of its own") };
+        let circuit = DerivedCircuit::new(&seat.format, seat.format.derived().of_set(set));
+        let rows = seat.index().borrow().derived_from(batch, &sources).rows();
+        let count = rows.div_ceil(circuit.most_rows());
+        Self { sources, circuit, parts: (0..count).map(|at| rows * at / count..rows * (at + 1) / count).collect() }
+    }
+
+    async fn compute(&self, cx: &mut Context, seat: &Seat, part: usize, ids: &[BatchId]) -> Result<Shares, Halt> {
+        let chunk = read(seat, || {
+            let trips = seat.store.snapshot(ids)?.select(TRIPS, self.parts[part].clone())?;
+            let mut columns = trips.columns();
+            self.circuit.chunk(self.parts[part].len(), |column| Ok(columns.read(column)?.into()))
+        })?;
+        Ok(Shares::concat(self.circuit.run(cx, &chunk).await?.iter().map(|column| &column[..])))
+    }
+}
+
+impl Recipe {
+    /// The seat must have read the records of the sources.
+    pub(crate) fn new(seat: &Seat, due: &Due) -> Self {
+        match due {
+            Due::OfRowGroup(Derived { kind: Kind::Pack, .. }, sources) => Self::Pack(Packing::new(seat, sources)),
+            Due::OfRowGroup(batch, sources) => Self::Columns(Columns::new(seat, *batch, sources.clone()).into()),
+            Due::Page(page) => Self::Page(Summarising::new(seat, page)),
+        }
+    }
+
+    /// Commits to what its parts compute.
+    pub(crate) fn name(&self) -> Digest {
+        match self {
+            Self::Columns(it) => Digest::of("circuit of derived columns", &it.circuit),
+            Self::Page(it) => it.name(),
+            Self::Pack(it) => it.name(),
+        }
+    }
+
+    pub(crate) fn parts(&self) -> usize {
+        match self {
+            Self::Columns(it) => it.parts.len(),
+            Self::Page(it) => it.cuts.len(),
+            Self::Pack(it) => it.cuts.len(),
+        }
+    }
+
+    /// The batches that a part reads.
+    pub(crate) fn reads(&self, part: usize) -> &Ranges {
+        match self {
+            Self::Columns(it) => &it.sources,
+            Self::Page(it) => &it.cuts[part].batches,
+            Self::Pack(it) => &it.cuts[part].batches,
+        }
+    }
+
+    /// About how many bytes an attempt at a part holds.
+    pub(crate) fn memory(&self, part: usize) -> usize {
+        match self {
+            Self::Columns(it) => it.circuit.memory(it.parts[part].len()),
+            Self::Page(it) => it.memory(part),
+            Self::Pack(it) => it.memory(part),
+        }
+    }
+
+    /// Works a part out from these sharings of what it reads.
+    pub(crate) async fn compute(
+        &self,
+        cx: &mut Context,
+        seat: &Seat,
+        part: usize,
+        ids: &[BatchId],
+    ) -> Result<Shares, Halt> {
+        match self {
+            Self::Columns(it) => it.compute(cx, seat, part, ids).await,
+            Self::Page(it) => it.compute(cx, seat, part, ids).await,
+            Self::Pack(it) => it.compute(cx, seat, part, ids).await,
+        }
+    }
+
+    /// The batch's columns, one after another, from a result of each part.
+    pub(crate) fn assemble(&self, parts: &[Arc<Shares>]) -> Shares {
+        match self {
+            Self::Columns(it) => {
+                let width = it.circuit.width();
+                let column = |at| parts.iter().map(move |part| &part[at * part.len() / width..][..part.len() / width]);
+                Shares::concat((0..width).flat_map(column))
+            }
+            Self::Page(it) => parts.iter().fold(Shares::zeros(it.page.elements()), |page, part| page + &**part),
+            Self::Pack(it) => it.assemble(parts),
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Choosing what the next repair sessions carry, from whom, and how.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use futures::future::join_all;
+use ledgerline_client::repair_sessions::{Content, RepairSession};
+use ledgerline_ledger::{Custody, Derived, Load, Ranges, Seats, Snapshot};
+use ledgerline_sharing::{Digest, Prg, Seed};
+
+use super::payload::{LOAD, PART, fewest_senders};
+use super::{Repairer, custody_of};
+use crate::lock;
+
+/// A repair pipeline has at most so many, which is a full partition. The links run dry between one repair pipeline and the next.
+const MOST_LOADS: usize = 1024;
+
+/// The repair sessions of one repair pipeline, and who seems able to take part.
+pub struct Route {
+    /// At least one. They have one source and one method.
+    pub(crate) repair_sessions: Vec<RepairSession>,
+    pub(crate) senders: Seats,
+    pub(crate) receivers: Seats,
+    /// If that source has only the first part of the partition's range, those that have the [rest](super::jigsaw), in order.
+    pub(crate) onward: Vec<Leg>,
+}
+
+/// Some members of one committee, and the sharing that they have of each of some batches.
+pub struct Leg {
+    pub(crate) from: u64,
+    pub(crate) senders: Seats,
+    pub(crate) sharings: BTreeMap<u64, Digest>,
+    pub(crate) content: Content,
+}
+
+impl Leg {
+    /// The repair session that gets their part of another's batches.
+    pub(crate) fn continues(&self, repair_session: &RepairSession) -> RepairSession {
+        let sharings = repair_session.batches.iter().filter_map(|batch| self.sharings.get(&batch).copied()).collect();
+        RepairSession { from: self.from, sharings, content: self.content, ..repair_session.clone() }
+    }
+}
+
+impl Repairer {
+    /// The next repair sessions for some of `wanted` that enough members are there to send. They are rescues if they must be, and a
+    /// salvage if the log knows of too few holders, or those have just failed.
+    pub(super) async fn route(
+        &self,
+        current: &Snapshot,
+        wanted: &Ranges,
+        failed: &Ranges,
+        rescue: bool,
+    ) -> Option<Route> {
+        self.seat.reach(current).await;
+        let wanted = &custody_of(&self.seat, current)?.0.retired.stored_for(wanted);
+        match self.route_by_the_log(current, wanted, failed, rescue).await {
+            Some(route) if !lock(&self.leading).salvages => Some(route),
+            route => self.salvage(current, wanted).await.or(route),
+        }
+    }
+
+    /// Batches closest to loss go first, except that those which have `failed` must not keep the member from others.
+    pub(super) async fn route_by_the_log(
+        &self,
+        current: &Snapshot,
+        wanted: &Ranges,
+        failed: &Ranges,
+        rescue: bool,
+    ) -> Option<Route> {
+        let (partition, own) = custody_of(&self.seat, current)?;
+        let probed =
+            partition.custodies().map(async |custody| (custody, self.tasks.detector.of(&custody.committee).await));
+        let sources = join_all(probed).await;
+        let receivers = sources.iter().find(|source| source.0.tenure == own.tenure)?.1;
+        if receivers.count() < own.committee.quorum() {
+            return None;
+        }
+        let mut stretches = stretches(wanted, failed, &sources);
+        stretches.retain(|stretch| !receivers.without(own.holders_of(stretch.start)).is_empty());
+        stretches.retain(|stretch| best_source(&sources, stretch.start).is_some());
+        stretches.sort_by_cached_key(|Range { start, .. }| {
+            (failed.contains(*start), best_source(&sources, *start).map(|source| holders(source, *start)))
+        });
+        let first = stretches.first()?.start;
+        let (source, senders) = best_source(&sources, first)?;
+        // Those who have lost their epoch keys can send only in a rescue.
+        let keyed = senders.without(source.resigned);
+        let is_short = |batch| holders((source, keyed), batch) < source.committee.quorum();
+        let rescue = rescue || is_short(first);
+        let senders = if rescue { senders } else { keyed };
+        // A rescue takes the others along, or a liar could make one batch after another short, and a repair pipeline of each.
+        let is_alike = |batch: u64| {
+            failed.contains(batch) == failed.contains(first)
+                && (rescue || !is_short(batch))
+                && best_source(&sources, batch).is_some_and(|best| best.0.tenure == source.tenure)
+        };
+        stretches.retain(|stretch| is_alike(stretch.start));
+
+        let mut next = None;
+        let repair_session = |batches| {
+            let repair_session = self.repair_session(source, own, batches, rescue);
+            let (nonce, parts) =
+                (next.unwrap_or(repair_session.nonce), self.seat.stored_len(&repair_session.batches).div_ceil(PART));
+            next = Some(nonce.wrapping_add(parts as u64));
+            RepairSession { nonce, ..repair_session }
+        };
+        let repair_sessions = self.pack(stretches, (source, senders), rescue).into_iter().map(repair_session).collect();
+        Some(Route { repair_sessions, senders, receivers, onward: Vec::new() })
+    }
+
+    /// A new repair session from one committee to this member's.
+    pub(super) fn repair_session(
+        &self,
+        source: &Custody,
+        own: &Custody,
+        batches: Ranges,
+        rescue: bool,
+    ) -> RepairSession {
+        RepairSession {
+            partition: self.seat.tenure.partition,
+            from: source.tenure,
+            to: own.tenure,
+            previous: own.reshared_like(&batches),
+            batches,
+            sharings: Vec::new(),
+            content: Content::Stored,
+            rescue,
+            is_hopeful: !lock(&self.leading).doubts_senders,
+            lane: 0,
+            nonce: u64::from_le_bytes(Prg::new(&Seed::fresh()).bytes()),
+        }
+    }
+
+    /// Fills load after load, each with batches that enough senders have in common.
+    fn pack(&self, stretches: Vec<Range<u64>>, (source, present): Source<'_>, rescue: bool) -> Vec<Ranges> {
+        let mut loads = Vec::<Ranges>::new();
+        let (mut common, mut elements) = (Seats::default(), 0);
+        for stretch in stretches {
+            let holders = source.holders_of(stretch.start).among(present);
+            // A rescue can spare no holder, for it is not known which of them are honest.
+            let suffice = |common: Seats| {
+                if rescue { common == holders } else { common.among(holders).count() >= source.committee.quorum() }
+            };
+            for batch in stretch {
+                let size = self.seat.batch(batch).map_or(LOAD, |saved| self.seat.shape(&saved).stored_len());
+                // A sender may have the batches from before a split only in the store of the whole, and the rest in its own.
+                let is_inherited = |batch| source.forebear.is_some_and(|forebear| batch < forebear.batches);
+                let width = |batch| self.seat.batch(batch).map(|saved| self.seat.shape(&saved).width);
+                let is_alike = |first| is_inherited(first) == is_inherited(batch) && width(first) == width(batch);
+                let has_room = |load: &Ranges| {
+                    load.count() < Load::MAX_BATCHES
+                        && load.as_slice().len() < Load::MAX_RANGES
+                        && load.iter().take(1).all(is_alike)
+                        && !has_a_pack(load, batch)
+                };
+                if !(loads.last().is_some_and(has_room) && suffice(common) && elements + size <= LOAD) {
+                    if loads.len() == MOST_LOADS {
+                        return loads;
+                    }
+                    loads.push(Ranges::default());
+                    (common, elements) = (holders, 0);
+                }
+                loads.last_mut().expect("there is one by now").insert(batch..batch + 1);
+                (common, elements) = (common.among(holders), elements + size);
+            }
+        }
+        loads
+    }
+}
+
+/// Whether a load with one more batch would have a pack, which must go alone.
+pub(super) fn has_a_pack(load: &Ranges, batch: u64) -> bool {
+    load.iter().take(1).chain([batch]).any(Derived::is_pack)
+}
+
+/// A committee, and its members who are present.
+type Source<'a> = (&'a Custody, Seats);
+
+/// Cuts `wanted` wherever anybody's holdings change, so that the work of choosing does not grow with the batches.
+fn stretches(wanted: &Ranges, failed: &Ranges, sources: &[Source<'_>]) -> Vec<Range<u64>> {
+    let shelves =
+        sources.iter().flat_map(|(custody, _)| (0..custody.committee.n()).filter_map(|seat| custody.missing(seat)));
+    let ranges = shelves.chain([wanted, failed]).flat_map(Ranges::as_slice);
+    let derived = wanted.as_slice().iter().filter(|range| range.start >= Derived::SERIES).cloned().flatten();
+    let cuts = Vec::from_iter(BTreeSet::from_iter(ranges.flat_map(|range| [range.start, range.end]).chain(derived)));
+    cuts.windows(2).map(|pair| pair[0]..pair[1]).filter(|stretch| wanted.contains(stretch.start)).collect()
+}
+
+/// The committee with the most holders present, if they are enough for a rescue.
+fn best_source<'a>(sources: &[Source<'a>], batch: u64) -> Option<Source<'a>> {
+    let best = sources.iter().copied().max_by_key(|&source| holders(source, batch))?;
+    (holders(best, batch) >= fewest_senders(&best.0.committee, true)).then_some(best)
+}
+
+fn holders((custody, present): Source<'_>, batch: u64) -> usize {
+    custody.holders_of(batch).among(present).count()
+}

@@ -1,0 +1,144 @@
+//! A seat's derived batches: which rows each stands for, and whether there is room for more.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_ledger::{Derived, Kind, Load, Partition, Position, Ranges, Retired, Seats, Summary};
+use ledgerline_query::{ColumnSet, PackFormat};
+use ledgerline_sharing::Digest;
+use ledgerline_store::BatchId;
+
+use super::{Index, Saved, Seat};
+
+/// A derived batch is written only while the disk has so many times the room that the seat's saved batches take. Those need as
+/// much again in a handoff, and the node steps aside well before its limit.
+const HEADROOM: u64 = 3;
+
+/// The derived batches that a committee has had.
+#[derive(Debug, Default)]
+pub(super) struct DerivedIndex {
+    /// The log's row groups, as of the last record that was read or later.
+    pub(crate) groups: Vec<Ranges>,
+    /// Likewise.
+    pub(crate) retired: Arc<Retired>,
+    batches: BTreeMap<u64, Saved>,
+}
+
+impl DerivedIndex {
+    pub fn get(&self, number: u64) -> Option<&Saved> {
+        self.batches.get(&number)
+    }
+}
+
+/// A page of a summary without a sharing. It has no runs.
+fn page(batch: Derived) -> Saved {
+    let (sharing, signers) = Default::default();
+    Saved { number: batch.number(), position: Position(0), sharing, signers, runs: [].into() }
+}
+
+/// Some runs, with their lengths in the sealed rows of a derived batch.
+fn in_rows_of(batch: Derived, saved: Saved) -> Saved {
+    let sealed = |&(driver, rows): &(_, usize)| (driver, rows / PackFormat::TRIPS_A_SEAL);
+    if batch.kind == Kind::Pack { Saved { runs: saved.runs.iter().map(sealed).collect(), ..saved } } else { saved }
+}
+
+impl Index {
+    /// A derived batch without a sharing. All those of one row group share their runs.
+    pub fn derived_from(&self, batch: Derived, sources: &Ranges) -> Saved {
+        if batch.kind == Kind::Summary {
+            return page(batch);
+        }
+        let sibling = ColumnSet::ALL.into_iter().find_map(|set| self.get(Derived::columns(set, batch.index).number()));
+        let runs = || sources.iter().flat_map(|number| &*self.batches[number as usize].runs).copied().collect();
+        let (runs, (sharing, signers)) = (sibling.map_or_else(runs, |it| it.runs.clone()), Default::default());
+        in_rows_of(batch, Saved { number: batch.number(), position: Position(0), sharing, signers, runs })
+    }
+
+    /// A pack, without a sharing if the committee has had none.
+    pub(super) fn pack_mut(&mut self, pack: Derived) -> &mut Saved {
+        let known = self.derived.batches.remove(&pack.number());
+        let saved = known.unwrap_or_else(|| self.derived_from(pack, &self.derived.groups[pack.index as usize]));
+        self.derived.batches.entry(pack.number()).or_insert(saved)
+    }
+
+    /// What a member stores for all the saved batches, as far as the committee has had that.
+    pub(super) fn stored(&self) -> impl Iterator<Item = &Saved> {
+        let numbers = self.derived.retired.stored_for(&(0..self.batches.len() as u64).into());
+        numbers.as_slice().to_owned().into_iter().flatten().filter_map(|number| self.get(number))
+    }
+
+    /// Takes note of a derived batch's new sharing, and returns the one that it replaces.
+    pub(super) fn reshare_derived(&mut self, batch: Derived, sharing: Digest, signers: Seats) -> Option<BatchId> {
+        let unshared = match batch.kind {
+            Kind::Summary => page(batch),
+            _ => self.derived_from(batch, &self.derived.groups[batch.index as usize]),
+        };
+        let new = Saved { sharing, signers, ..unshared };
+        self.derived.batches.insert(new.number, new).map(|old| old.id())
+    }
+
+    /// Lets go of the pages of the generations that a partition no longer had at some position.
+    pub(super) fn spend_pages(&mut self, at: Position, partition: &Partition) {
+        let is_spent = |(generation, _)| partition.summary_generations().all(|kept| kept != generation);
+        let spent = self.derived.batches.extract_if(.., |&number, _| Summary::numbered(number).is_some_and(is_spent));
+        self.spent.extend(spent.map(|(_, page)| (at, page.id())));
+    }
+
+    /// The saved batches that some batches have the rows of, counted in those rows.
+    pub(super) fn sources(&self, batches: &[Saved]) -> Vec<Saved> {
+        let of = |batch: &Saved| match Derived::numbered(batch.number) {
+            Some(Derived { kind: Kind::Summary, .. }) => Vec::new(),
+            Some(derived) => {
+                let sources = self.derived.groups[derived.index as usize].iter().filter_map(|it| self.get(it));
+                sources.map(|source| in_rows_of(derived, source.clone())).collect()
+            }
+            None => vec![batch.clone()],
+        };
+        batches.iter().flat_map(of).collect()
+    }
+}
+
+impl Seat {
+    /// A saved batch that the seat has read of, or a derived one whose sources it has, even if its committee has yet to get that.
+    pub fn batch(&self, number: u64) -> Option<Saved> {
+        let (current, index) = (self.node.replica().current(), self.index.borrow());
+        index.get(number).cloned().or_else(|| {
+            let batch = Derived::numbered(number)?;
+            if batch.kind == Kind::Summary {
+                return Some(page(batch));
+            }
+            let sources =
+                current.state.partition(self.tenure.partition).ok()?.row_groups().get(batch.index as usize)?;
+            sources.is_tidy_below(index.batches.len() as u64).then(|| index.derived_from(batch, sources))
+        })
+    }
+
+    /// Some batches that a peer has named, if one repair session may carry them: saved ones, or derived ones of one kind. A pack
+    /// goes alone, for its papers may be megabytes.
+    pub fn load(&self, batches: &Ranges) -> Option<Vec<Saved>> {
+        let series = batches.as_slice().first()?.start / Derived::SERIES;
+        let batch = |number| self.batch(number).filter(|_| number / Derived::SERIES == series);
+        let may_travel =
+            Load::may_cover(batches) && (batches.count() == 1 || !Derived::is_pack(series * Derived::SERIES));
+        may_travel.then(|| batches.iter().map(batch).collect())?
+    }
+
+    /// The saved batches of a row group. Those of the next are the first that are in none, if they have the rows to fill it.
+    pub fn row_group(&self, partition: &Partition, group: u32) -> Option<Ranges> {
+        if let Some(known) = partition.row_groups().get(group as usize) {
+            return Some(known.clone());
+        }
+        let (index, ungrouped, mut rows) = (self.index.borrow(), partition.ungrouped(), 0);
+        let last = ungrouped.iter().map_while(|number| index.get(number)).find(|saved| {
+            rows += saved.rows() as u64;
+            rows >= self.node.network().parameters().row_group_rows()
+        })?;
+        Some(ungrouped.below(last.number + 1))
+    }
+
+    /// Whether one more derived batch would leave the saved ones all the room that they can need. This blocks.
+    pub fn has_room_to_spare(&self) -> bool {
+        let saved: usize = self.index.borrow().stored().map(|saved| self.shape(saved).stored_len()).sum();
+        self.node.free_bytes().is_ok_and(|free| free >= HEADROOM * (saved * size_of::<u64>()) as u64)
+    }
+}
