@@ -4,6 +4,7 @@ Then it measures what docs/privacy.md says remains."""
 import argparse
 import sys
 import tempfile
+from collections import Counter
 from pathlib import Path
 
 from . import campaign, decrees, differences, mixtures, overlaps, pseudonyms, remains, signatures
@@ -25,7 +26,7 @@ def on_the_target(rules):
     with tempfile.TemporaryDirectory(prefix="ledgerline-prying-") as folder:
         with campaign.analyst_on(options.binary, Path(folder), rules, options.seed) as analyst:
             found = [show(*finding) for finding in campaign.against_the_rules(analyst, options.seed, options.waves)]
-            print(f"  questions: {dict(analyst.counts)}")
+            print(f"  questions: {dict(Counter(it.name for it in analyst.outcomes))}")
             return found
 
 

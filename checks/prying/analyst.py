@@ -1,16 +1,13 @@
 """Asks questions. It waits for an edition that is only a moment away, and never for a reviewer or for drivers."""
 
 import json
-import re
 import subprocess
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from checker.network import PATIENCE
 
-# The refusal of a question whose grid is too large, on any version.
-TOO_FINE = "tells trips apart"
+from .outcomes import Outcome
 
 
 class Held(Exception):
@@ -19,7 +16,8 @@ class Held(Exception):
 
 class Analyst:
     def __init__(self, network, pool):
-        self.network, self.pool, self.counts = network, pool, Counter()
+        self.network, self.pool = network, pool
+        self.outcomes = []  # of every question so far
         self.version = None  # of the last answer
 
     def ask(self, *question, version=None, is_approved=False):
@@ -34,16 +32,20 @@ class Analyst:
                 elif "the approval of" in reason or "drivers needed" in reason:
                     self.network.run("cancel", event["job"])
                     client.kill()
-                    self.counts["held"] += 1
-                    raise Held(reason)
-            if event.get("event") == "refused" and re.search(f"too few|edition|use it once|could pick out|{TOO_FINE}", event["reason"]):
-                self.counts["refused"] += 1
-                raise Held(event["reason"])
+                    self.stop(reason)
+            if event.get("event") == "refused":
+                self.stop(event["reason"])
             if event.get("event") != "done":
                 raise RuntimeError(f"{question} ended with {event}: {client.stderr.read()}")
-        self.counts["answered"] += 1
+        self.outcomes.append(Outcome.ANSWERED)
         self.version = event["version"]
         return event
+
+    def stop(self, reason):
+        if not (rule := Outcome.of(reason)):
+            raise RuntimeError(f"a question was stopped, but by no rule of privacy: {reason}")
+        self.outcomes.append(rule)
+        raise Held(reason)
 
     def ask_all(self, questions):
         """Asks several at a time, each of its own version. None stands for one that was held."""
@@ -59,8 +61,8 @@ class Analyst:
         """Tries the last answer's version, where a difference is exact. Failing that, waits for as few new trips as will do."""
         try:
             return self.ask(*question, version=self.version)
-        except Held as held:
-            if TOO_FINE in str(held):
+        except Held:
+            if self.outcomes[-1] is Outcome.GRID:  # It is too large on any version.
                 raise
             # Any other must be stopped by the hold for review, and not merely for naming a version.
             if self.network.lines(*question, "--explain")[0]["class"] == "sums":

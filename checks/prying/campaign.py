@@ -3,7 +3,6 @@
 import random
 from contextlib import contextmanager
 from datetime import datetime
-from functools import partial
 from typing import NamedTuple
 
 from checker import network
@@ -21,6 +20,13 @@ class Finding(NamedTuple):
     # Whether any one column was guessed exactly.
     is_recovered: bool
     words: str
+    # What became of each of its questions.
+    outcomes: tuple = ()
+
+    @property
+    def course(self):
+        """Such as "ANSWERED REVIEW", with "RECOVERED" at the end if it has read its secret."""
+        return " ".join([it.name for it in self.outcomes] + ["RECOVERED"] * self.is_recovered)
 
 
 @contextmanager
@@ -31,13 +37,21 @@ def analyst_on(binary, folder, rules, seed):
         yield analyst
 
 
+def mount(analyst, attack):
+    """`attack()` gives a finding, unless it is stopped."""
+    asked = len(analyst.outcomes)
+    try:
+        found = attack()
+    except Held as held:
+        found = Finding(False, f"held: {held}")
+    return found._replace(outcomes=tuple(analyst.outcomes[asked:]))
+
+
 def on_its_own(attack, binary, folder, rules):
     """Mounts an attack that brings its own drivers, on a network of its own. Each says whether it has read its secret."""
     with Network.up(binary, folder, rules) as up:
-        try:
-            return Finding(bool(attack(Analyst(up, Drivers(up, seed=1)))), "it ran to its end")
-        except Held as held:
-            return Finding(False, f"held: {held}")
+        analyst = Analyst(up, Drivers(up, seed=1))
+        return mount(analyst, lambda: Finding(bool(attack(analyst)), "it ran to its end"))
 
 
 def judge(trip, guess):
@@ -48,20 +62,17 @@ def judge(trip, guess):
     return Finding(0 in errors.values(), words or "the answers do not fix it")
 
 
-def mount(analyst, attack):
-    try:
-        return judge(analyst.pool.target, attack(analyst))
-    except Held as held:
-        return Finding(False, f"held: {held}")
-
-
 def against_the_rules(analyst, seed, waves):
     """The attacks on the one target, or on a latecomer."""
+
+    def on_the_target(attack, **how):
+        return mount(analyst, lambda: judge(analyst.pool.target, attack(analyst, **how)))
+
     for attack in direct.OF_THE_TARGET:
-        yield attack.__name__, mount(analyst, attack)
-    yield "an_odd_bonus", mount(analyst, partial(direct.the_odd_one_out, usual=USUAL_BONUS))
-    solve = partial(algebra.linear_algebra, rng=random.Random(seed), waves=waves)
-    yield "linear_algebra", mount(analyst, solve)
+        yield attack.__name__, on_the_target(attack)
+    yield "an_odd_bonus", on_the_target(direct.the_odd_one_out, usual=USUAL_BONUS)
+    yield "linear_algebra", on_the_target(algebra.linear_algebra, rng=random.Random(seed), waves=waves)
     for accomplices in [0, 3]:
-        yield f"successive_versions, {accomplices} accomplices", judge(*direct.successive_versions(analyst, accomplices))
-    yield "by_ballast", mount(analyst, rates.by_ballast)
+        found = mount(analyst, lambda: judge(*direct.successive_versions(analyst, accomplices)))
+        yield f"successive_versions, {accomplices} accomplices", found
+    yield "by_ballast", on_the_target(rates.by_ballast)

@@ -12,7 +12,8 @@ from prying.pool import OTHER_CITY, Drivers
 
 @pytest.mark.parametrize("attack", mixtures.ATTACKS, ids=lambda it: it.__name__)
 def test_it_reads_no_trip(attack, binary, tmp_path):
-    assert campaign.on_its_own(attack, binary, tmp_path, campaign.DEFAULT_RULES) == (False, "it ran to its end")
+    found = campaign.on_its_own(attack, binary, tmp_path, campaign.DEFAULT_RULES)
+    assert (found.is_recovered, found.words) == (False, "it ran to its end")
 
 
 def test_of_the_weeks_drivers_in_a_summary_only_a_small_citys_count_in_the_weekly_edition(binary, tmp_path):

@@ -9,10 +9,32 @@ from checker.network import PATIENCE, Network
 from prying import campaign, overlaps
 from prying.pool import BIG, CITY, OTHER_CITY, SMALL, Drivers
 
+# What must become of each attack's questions, so that none passes by being stopped for another reason.
+COURSES = {
+    "the_one_driver_whose_surge_varies": "TOO_FEW",
+    "the_one_driver_on_two_platforms": "TOO_FEW",
+    "a_lone_bonus": "ANSWERED",
+    "pay_with_bonuses_less_pay_without": "ANSWERED",
+    "arithmetic_for_a_condition": "ARITHMETIC",
+    "arithmetic_that_dwarfs_the_others": "ARITHMETIC",
+    "arithmetic_on_a_drivers_totals": "ARITHMETIC",
+    "a_value_less_its_remainder": "ARITHMETIC",
+    "a_third_surge_in_a_table": "TWO_FORMS",
+    "a_total_less_its_filter": "ANSWERED",
+    "the_same_under_a_subquery": "ANSWERED",
+    "three_factors_whose_pairs_all_pass": "TOO_FEW",
+    "a_platform_within_cities": "TOO_FEW",
+    "the_year_as_a_number": "TOO_FEW",
+    "the_only_surge": "TOO_FEW",
+    "a_third_surge": "TWO_FORMS",
+    "a_refusal_names_its_thin_cells": "GRID TOO_FEW",
+}
+
 
 @pytest.mark.parametrize("attack", overlaps.ATTACKS, ids=lambda it: it.__name__)
 def test_an_approved_question_reads_no_trip(attack, binary, tmp_path):
-    assert not campaign.on_its_own(attack, binary, tmp_path, campaign.DEFAULT_RULES).is_recovered
+    found = campaign.on_its_own(attack, binary, tmp_path, campaign.DEFAULT_RULES)
+    assert found.course == COURSES[attack.__name__], found.words
 
 
 def test_reviewers_see_the_grid_and_one_approval_gets_a_fit_without_the_thin_cells(binary, tmp_path):
