@@ -5,6 +5,7 @@ pub mod corrupt;
 mod counters;
 pub mod flood;
 pub mod fuzz;
+pub mod holding;
 pub mod hostile;
 pub mod liar;
 pub mod misleading;

@@ -4,12 +4,14 @@ mod interpose;
 
 use std::fmt::Display;
 use std::num::NonZero;
+use std::sync::Arc;
 
 use anyhow::ensure;
 use clap::Parser;
 use ledgerline_cli::LINK_THREADS;
 use ledgerline_lab::bench::{core, jobs};
 use ledgerline_lab::corrupt::Orders;
+use ledgerline_lab::holding::Holding;
 use ledgerline_lab::sweep::Sweep;
 use ledgerline_lab::trial::Trial;
 use ledgerline_lab::{flood, world};
@@ -21,7 +23,7 @@ use serde::Serialize;
 enum Command {
     /// Restart a node of a local network as a liar. Once it is killed, `ledgerline local start` brings back an honest one
     Corrupt(Orders),
-    /// What `corrupt` starts
+    /// What `corrupt` starts, and tests that hold a job
     #[command(hide = true, subcommand)]
     Node(NodeCommand),
     /// Assault a local network as an outsider, a driver, an analyst and a node, and count the refusals
@@ -124,7 +126,11 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Node(NodeCommand::Run { folder }) => {
             ledgerline_node::share_one_heap();
             ledgerline_cli::log_to_stderr()?;
-            block_on(Orders::obey(ledgerline_node::Folder::new(folder)))?
+            let folder = ledgerline_node::Folder::new(folder);
+            match Holding::of(&folder) {
+                Some(tap) => block_on(async { match ledgerline_node::run_tapped(folder, Arc::new(tap)).await? {} })?,
+                None => block_on(Orders::obey(folder))?,
+            }
         }
         Command::Flood { options, json } => block_on(async {
             let report = options.run().await?;

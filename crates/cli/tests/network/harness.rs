@@ -11,6 +11,11 @@ use serde_json::Value;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_ledgerline");
 
+/// Cargo builds it for `cargo test --workspace`. With `--test network` it does not, so run `cargo build` first.
+pub fn lab_program() -> PathBuf {
+    Path::new(PROGRAM).with_file_name("ledgerline-lab")
+}
+
 /// For what should take a second or two, on a small and busy machine.
 pub const DEADLINE: Duration = Duration::from_secs(180);
 
@@ -149,10 +154,9 @@ impl Cooperative {
         move || fs::remove_dir_all(&data).and_then(|()| fs::rename(copy, data)).unwrap()
     }
 
-    /// `ledgerline-lab VERB DIR`. Cargo builds that program for `cargo test --workspace`.
-    /// With `--test network` it does not, so run `cargo build` first: an old program makes a poor liar.
+    /// `ledgerline-lab VERB DIR`
     pub fn lab(&self, verb: &str) -> Command {
-        let mut lab = Command::new(Path::new(PROGRAM).with_file_name("ledgerline-lab"));
+        let mut lab = Command::new(lab_program());
         lab.arg(verb).arg(&self.dir);
         lab
     }

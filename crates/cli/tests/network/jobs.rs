@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_client::Client;
@@ -14,6 +15,7 @@ use crate::books::await_full_strength;
 use crate::decrees::pass;
 use crate::handoffs::{apart_from_the_council, await_no_handoff};
 use crate::harness::{Cooperative, eventually, in_time};
+use crate::holding::{Hold, held};
 use crate::log::connect;
 use crate::trips::{Row, UNGUARDED};
 
@@ -96,16 +98,23 @@ pub fn logged(network: &Cooperative, nodes: impl IntoIterator<Item = usize>, mes
 
 #[test]
 fn a_job_goes_on_through_handoff_after_handoff_from_where_it_was() {
-    let (network, rows) = loaded("--nodes 6 --council 4 --epoch 2s --grace 10s", 2_500);
+    let (network, rows, hold) = held(u32::MAX, "--nodes 6 --council 4 --epoch 2s --grace 10s", 2_500);
     let tenure = || network.status()["partitions"][0]["tenure"].as_u64().unwrap();
-    // However fast the machine, one of these is long enough.
-    let mut lengths = [8, 16].into_iter().chain([24].repeat(100));
-    eventually("a job has outlasted three committees", || {
-        let question = Quantiles(lengths.next().unwrap());
+    let outlasts_three = |question: Quantiles, is_held: bool| {
+        hold.move_to(if is_held { 0 } else { u32::MAX });
         let (job, first) = (question.begin(&network), tenure());
+        for round in (0..3).filter(|_| is_held) {
+            hold.move_to(round);
+            eventually("another committee sits", || tenure() > first + u64::from(round));
+        }
+        hold.release();
         question.check(&network, &job, &rows);
         tenure() >= first + 3
-    });
+    };
+    // If none is long enough by itself, each round of the last waits for a handoff.
+    assert!(
+        [8, 16, 24].into_iter().any(|it| outlasts_three(Quantiles(it), false)) || outlasts_three(Quantiles(24), true)
+    );
     let resumed = logged(&network, 0..6, "summing a round");
     assert!(resumed.iter().any(|it| it["carried"].as_u64() > Some(0)), "no committee went on from a partial sum");
     assert!(!logged(&network, 0..6, "the home is handed its ranks").is_empty(), "no home went on from another's ranks");
@@ -138,21 +147,24 @@ fn a_long_drivers_pieces_are_summed_again_by_a_committee_that_takes_over_among_t
 #[test]
 fn a_long_driver_is_closed_though_a_restarted_member_must_make_up_the_quorum() {
     let (network, sql, expected) = with_long_drivers("--nodes 7 --council 7 --grace 10m");
+    let hold = Hold::at(1, &network);
     let (onlooker, members) = (Onlooker::new(&network), network.members(0));
     let job = network.run(&["query", sql, "--detach"]).ok()[0]["job"].as_str().unwrap().to_owned();
     onlooker.await_milestones(1);
     network.kill(&members[..2]);
+    hold.release();
     network.local("start", &members[0].to_string()).ok();
     assert_eq!(network.run(&["result", &job, "--timeout", "600s"]).ok().last().unwrap()["rows"], expected);
 }
 
 #[test]
 fn a_job_outlives_its_whole_home_and_the_other_partition_goes_on() {
-    let ((network, rows), question) = (loaded("--nodes 10 --council 4 --grace 10m", 4_000), Quantiles(8));
+    let ((network, rows, hold), question) = (held(2, "--nodes 10 --council 4 --grace 10m", 4_000), Quantiles(8));
     let (onlooker, members) = (Onlooker::new(&network), [0, 1].map(|partition| network.members(partition)));
     let job = question.begin(&network);
     let home = onlooker.await_milestones(2);
     network.kill(&members[home]);
+    hold.release();
     let times = |message, round: u32| {
         let lines = logged(&network, members[home].clone(), message).into_iter().filter(|it| it["round"] == round);
         BTreeSet::from_iter(lines.map(|it| it["timestamp"].as_str().unwrap().to_owned()))
@@ -205,10 +217,11 @@ fn a_restarted_member_is_handed_what_it_missed_and_then_makes_up_the_quorum() {
 
 #[test]
 fn a_restarted_member_sums_again_what_too_few_others_are_left_to_hand_it() {
-    let ((network, rows), question) = (loaded("--nodes 7 --council 7 --grace 10m", 3_000), Quantiles(8));
+    let ((network, rows, hold), question) = (held(1, "--nodes 7 --council 7 --grace 10m", 3_000), Quantiles(8));
     let (onlooker, members, job) = (Onlooker::new(&network), network.members(0), question.begin(&network));
     onlooker.await_milestones(1);
     network.kill(&members[..2]);
+    hold.release();
     network.local("start", &members[0].to_string()).ok();
     question.check(&network, &job, &rows);
 }
@@ -297,22 +310,25 @@ fn silent_holders_are_not_waited_for_beyond_the_timeout() {
     assert!(asked.code == Some(4) && !asked.stderr.contains("are left"), "{asked:#?}");
 }
 
-/// Each of these takes seconds to solve.
+/// A list spends two seconds on all fits together, so it takes more of them the quicker they are solved.
 #[test]
 fn wide_fits_do_not_hold_up_the_list_of_jobs() {
     let (network, _) = loaded("--nodes 4", 6000);
     let factors = ["hour", "dayofweek", "month", "day"].map(|part| format!("factor({part}(started_at))")).join(" + ");
-    for shift in 0..3 {
-        let terms = format!(
-            "distance_m + duration_s + wait_s + {factors} + factor(city) + distance_m:factor(hour(started_at))"
-        );
-        network
-            .run(&["regress", &format!("I(base_pay_cents + {shift}) ~ {terms}"), "--detach", "--timeout", "180s"])
-            .ok();
-    }
-    eventually("they are answered", || network.status()["open_jobs"] == 0);
-    let listed = network.run(&["jobs"]).ok();
-    assert!(listed.iter().any(|job| job["reason"].to_string().contains("too long to work out")), "{listed:#?}");
+    let terms =
+        format!("distance_m + duration_s + wait_s + {factors} + factor(city) + distance_m:factor(hour(started_at))");
+    let list_after = |shifts: Range<u32>| {
+        for shift in shifts {
+            let formula = format!("I(base_pay_cents + {shift}) ~ {terms}");
+            network.run(&["regress", &formula, "--detach", "--timeout", "180s"]).ok();
+        }
+        eventually("they are answered", || network.status()["open_jobs"] == 0);
+        network.run(&["jobs", "--limit", "100"]).ok()
+    };
+    let is_cut_short =
+        |listed: &Vec<Value>| listed.iter().any(|job| job["reason"].to_string().contains("too long to work out"));
+    let mut lists = [0..3, 3..10, 10..30, 30..100].into_iter().map(list_after);
+    let listed = lists.find(is_cut_short).expect("the list waits for every fit");
     for job in &listed {
         assert_eq!(job["state"] == "published", job["reason"].to_string().contains("too long to work out"), "{job}");
     }

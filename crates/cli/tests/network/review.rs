@@ -104,7 +104,11 @@ fn a_question_that_is_not_standard_waits_for_two_groups_and_counts_what_came_mea
     for _ in 0..2 {
         assert_eq!(network.as_group(0, &["approve", &job]).ok()[0]["signatures"], 1);
     }
-    network.run(&["result", &job, "--timeout", "1s"]).fails(4, "2 member groups");
+    eventually("it is said to wait for both", || {
+        let waited = network.run(&["result", &job, "--timeout", "1s"]);
+        waited.fails(4, "");
+        waited.stderr.contains("2 member groups")
+    });
     network.load(&network.waited(40..50, 1, "uber")).ok();
     network.as_group(1, &["approve", &job]).ok();
     assert_eq!(first.done()["rows"], json!([[490]]));

@@ -8,6 +8,7 @@ use ledgerline_query::{Plan, Question};
 use serde_json::{Value, json};
 
 use crate::harness::{Cooperative, eventually, in_time};
+use crate::holding::held;
 use crate::jobs::{Quantiles, loaded, logged};
 use crate::log::connect;
 use crate::trips::totals;
@@ -18,7 +19,7 @@ fn states(network: &Cooperative, options: &[&str]) -> Vec<Value> {
 
 #[test]
 fn a_short_job_passes_long_ones_which_can_be_listed_cancelled_and_rejoined() {
-    let ((network, rows), long, last) = (loaded("--nodes 4", 4_000), Quantiles(24), Quantiles(4));
+    let ((network, rows, hold), long, last) = (held(1, "--nodes 4", 4_000), Quantiles(24), Quantiles(4));
     let [first, second, third] = [&long, &long, &last].map(|question| question.begin(&network));
     assert_eq!(network.totals(), totals(&rows));
     eventually("the short job's outcome is in the log", || states(&network, &[])[0] == "done");
@@ -32,6 +33,7 @@ fn a_short_job_passes_long_ones_which_can_be_listed_cancelled_and_rejoined() {
     }
     assert_eq!(network.run(&["cancel", &second]).ok()[0]["event"], "cancelled");
     network.run(&["result", &second]).fails(3, "cancelled");
+    hold.release();
     let lines = last.check(&network, &third, &rows);
     network.run(&["cancel", &third]).fails(3, "already ended");
     let done = Vec::from_iter(lines.iter().filter_map(|line| line["done"].as_f64()));
@@ -70,7 +72,7 @@ async fn a_job_that_understates_its_weight_is_refused() {
 
 #[test]
 fn a_revoked_analysts_jobs_end_whether_running_or_queued() {
-    let (network, _) = loaded("--nodes 4", 4_000);
+    let (network, ..) = held(1, "--nodes 4", 4_000);
     let jobs = [(); 3].map(|()| Quantiles(24).begin(&network));
     let (group, analyst) = (network.dir().join("keys/group-0.key"), network.home().key("analyst").unwrap().public());
     network.run(&["group", "--key", group.to_str().unwrap(), "revoke", &analyst.to_string()]).ok();
