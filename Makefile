@@ -2,7 +2,7 @@ TARGET := $(or $(CARGO_TARGET_DIR),target)
 SEED ?= 1
 export LOGS := $(abspath $(TARGET))/test-logs
 
-SUITES := test-network test-simulated test-units test-doc test-python test-checks test-web
+SUITES := test-simulated test-network test-checks test-web test-python test-units test-doc
 .PHONY: demo importer pages test $(SUITES) test-programs test-open-bugs setup-nextest setup-checks setup-web setup-browser \
 	lint lint-rust lint-python lint-web package release check check-planted check-privacy check-slow check-prying check-cases check-web check-exports
 
@@ -17,9 +17,10 @@ importer:
 pages: setup-web importer
 	@.ci/stage pages npm --prefix web run --silent build
 
-# One build, and then all suites side by side, each with its share of the machine: see docs/testing.md.
+# One build, and then the suites side by side, each with its share of the machine: see docs/testing.md. Each runs at least
+# one test, so on a few cores they take turns, beside the simulated one.
 test:
-	@.ci/report $(MAKE) --jobs --keep-going --no-print-directory $(SUITES) $(ALSO)
+	@.ci/report $(MAKE) --jobs $$(($$(.ci/slots 100 2000) + 1)) --keep-going --no-print-directory $(SUITES) $(ALSO)
 
 # All that any suite runs, the Python module too. No later call of cargo then replaces a program under a test.
 test-programs:
@@ -32,13 +33,13 @@ NETWORK := package(ledgerline-cli) & kind(test)
 SIMULATED := package(ledgerline-lab) & kind(test) | package(/^ledgerline-(sharing|committee|query|ledger|engine|forecast)$$/)
 
 test-network: test-programs setup-nextest
-	@TMPDIR=$$(.ci/scratch) .ci/stage network $(NEXTEST) -j $$(.ci/slots 100 2000) -E '$(NETWORK)'
+	@TMPDIR=$$(.ci/scratch) .ci/stage network $(NEXTEST) -j $$(.ci/slots 160 2000) -E '$(NETWORK)'
 
 test-simulated: test-programs setup-nextest
-	@LEDGERLINE_LAB_THREADS=1 .ci/stage simulated nice -n 15 $(NEXTEST) -j $$(.ci/slots 100 2000) -E '$(SIMULATED)'
+	@LEDGERLINE_LAB_THREADS=1 .ci/stage simulated .ci/idle $(NEXTEST) -j $$(.ci/slots 100 2000) -E '$(SIMULATED)'
 
 test-units: test-programs setup-nextest
-	@.ci/stage units $(NEXTEST) -j $$(.ci/slots 500 4000) -E 'not ($(NETWORK) | $(SIMULATED))'
+	@.ci/stage units $(NEXTEST) -j $$(.ci/slots 800 4000) -E 'not ($(NETWORK) | $(SIMULATED))'
 
 test-doc: test-programs
 	@.ci/stage doc cargo test --workspace --locked --doc
@@ -49,7 +50,7 @@ test-python: test-programs
 PYTEST := checks/python -m pytest --verbose --binary=$(TARGET)/debug/ledgerline
 
 test-checks: test-programs setup-checks
-	@.ci/stage checks $(PYTEST) -n $$(.ci/slots 400 8000) --durations=20 checks
+	@.ci/stage checks $(PYTEST) -n $$(.ci/slots 530 8000) --durations=20 checks
 
 test-web: test-programs pages setup-browser
 	@LEDGERLINE=$(abspath $(TARGET))/debug/ledgerline FILES_AT_ONCE=$$(.ci/slots 800 8000) TMPDIR=$$(.ci/scratch) \
