@@ -20,8 +20,12 @@ For a day after a leap of two days or more, no withdrawal's, held job's or postp
 
 The first draft noted a block's date before an edition that the same block made. A later jump could then have changed that edition's days.
 
-**Left.** Clocks that stay a month ahead for over a day still end those waits. A version that is made under wrong clocks keeps its days, and so do clocks that were wrong from the founding. [C37](C37-long-and-old-spells.md) has long spells, and what rules 2 misdated.
+**Left.** Clocks that stay a month ahead for over a day still end those waits. A version that is made under wrong clocks keeps its days, and so do clocks that were slow from the founding. [C37](C37-long-and-old-spells.md) has long spells, and what rules 2 misdated.
 A job's charge goes by the days as first noted.
+
+**Read again for rules 4.** Clocks that were ahead from the founding had been given up, since their correction has the same blocks as right clocks that fall behind. But that is so only at first: wrong clocks get noticed.
+So a step back of 15 hours or more, to before every noted day, is now [believed](C38-wrong-clocks-at-the-switch.md) once a trip has been saved two dates later. If the clocks were slow after all, the jump that puts them right undoes it.
+Nothing untried was found for the rest. A month's leap that stands for a day has the blocks of an outage, and waiting longer for one only moves the limit, at every real outage's cost. The draws' beacon is the council's own, so it has no time to offer.
 
 **Tests.** The ledger's `dating.rs`, which also has expected failures for what is left, and the case `clocks_put_right` on real nodes.
 

@@ -18,4 +18,4 @@
 **Tests.** In the ledger's `dating.rs`: `the_switch_mends_a_lone_day_of_rules_2_that_is_still_to_come_and_none_that_may_be_right`, and the two after it.
 
 **Cost.** Twenty bytes of state for each mended day. Both rules take the likelier of two histories with the same blocks, and misdate right trips in the other:
-if an outage happens to be within ten minutes of a step back that nothing else explains, or if the clocks are days slow at the very switch, and fall between the last two days with uploads.
+if an outage happens to be within ten minutes of a step back that nothing else explains, or if the clocks are days slow at the very switch, and fall between the last two days with uploads. That became [C38](C38-wrong-clocks-at-the-switch.md).

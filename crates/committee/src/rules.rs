@@ -167,5 +167,7 @@ features! {
     4 => {
         /// The state has the section of rules 4.
         FourthSection,
+        /// `saved_at` allows for clocks that were wrong at the switch from rules 1 or 2, or at the founding.
+        WrongOutset,
     }
 }

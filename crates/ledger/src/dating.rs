@@ -10,9 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Moment, Position};
 
-const DAY_MS: u64 = 86_400_000;
+pub(crate) const DAY_MS: u64 = 86_400_000;
 /// Under any difference between time zones, and far over the time between two blocks.
-const LEAST_JUMP_MS: u64 = 10 * 60_000;
+pub(crate) const LEAST_JUMP_MS: u64 = 10 * 60_000;
 /// A shorter jump forward takes little off a month.
 const LEAST_LEAP_MS: u64 = 2 * DAY_MS;
 /// How long volunteers have to put their clocks right after a leap.
@@ -20,7 +20,7 @@ const DOUBT_MS: u64 = DAY_MS;
 /// Time zones differ by whole numbers of these, and half of one is less than a jump.
 const QUARTER_MS: u64 = 15 * 60_000;
 /// No zone is this far from UTC.
-const BEYOND_ZONES_MS: i128 = 15 * 3_600_000;
+pub(crate) const BEYOND_ZONES_MS: i128 = 15 * 3_600_000;
 
 /// Two consecutive blocks whose dates are far apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -59,6 +59,15 @@ impl Jump {
             && earlier.from_ms < self.to_ms.saturating_add(LEAST_JUMP_MS)
             && (self.to_ms < earlier.to_ms.min(self.from_ms) || self.from_ms < earlier.from_ms.min(self.to_ms))
     }
+}
+
+/// A move of the date that no later one has undone: a jump, or what a spell's jumps come to.
+pub(crate) struct Shift {
+    /// The first position after it.
+    pub first: Position,
+    pub from_day: u32,
+    pub to_day: u32,
+    pub length_ms: i128,
 }
 
 /// How the log's date has moved.
@@ -179,6 +188,27 @@ impl Dating {
             }
         }
         corrections
+    }
+
+    /// The shifts that were known when a version was made.
+    pub fn shifts(&self, version: Position) -> Vec<Shift> {
+        let (spells, mut shifts, mut next) = (self.corrections(version), Vec::new(), 0);
+        while self.jumps.get(next).is_some_and(|jump| jump.first <= version) {
+            let end =
+                spells.iter().filter(|it| it.jumps.start == next).map(|it| it.jumps.end).max().unwrap_or(next + 1);
+            let (first, last) = (self.jumps[next], self.jumps[end - 1]);
+            let [from_day, to_day] = [first.from_ms, last.to_ms].map(|ms| (ms / DAY_MS) as u32);
+            let length_ms = self.jumps[next..end].iter().map(Jump::length_ms).sum();
+            shifts.push(Shift { first: last.first, from_day, to_day, length_ms });
+            next = end;
+        }
+        shifts.retain(|shift| shift.length_ms.abs() >= LEAST_JUMP_MS.into());
+        shifts
+    }
+
+    /// How far the log's clock was ahead of the date before the first jump.
+    pub fn first_ahead_ms(&self) -> i128 {
+        self.jumps.first().map_or(0, |it| i128::from(it.time_ms) - i128::from(it.to_ms) - i128::from(it.gained_ms))
     }
 
     /// The spells that a later jump has [undone](Jump::undoes).

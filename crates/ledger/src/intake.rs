@@ -53,6 +53,11 @@ impl DailyIntake {
         alone.map(|at| (self.0[at].first..self.0.get(at + 1).map_or(next, |run| run.first), days[at - 1])).collect()
     }
 
+    /// The first position and the day of each run that a version has.
+    pub(crate) fn runs(&self, version: Position) -> Vec<(Position, u32)> {
+        self.0.iter().take_while(|run| run.first <= version).map(|run| (run.first, run.day)).collect()
+    }
+
     /// The day of the block that saved the batch at a position.
     pub(crate) fn day(&self, batch: Position) -> u32 {
         self.0[..self.0.partition_point(|run| run.first <= batch)].last().map_or(0, |run| run.day)

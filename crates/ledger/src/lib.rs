@@ -33,6 +33,7 @@ mod landmarks;
 mod loss;
 mod mark;
 mod merkle;
+mod outset;
 mod pack;
 mod partition;
 mod proposal;

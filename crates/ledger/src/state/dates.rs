@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ledgerline_query::Days;
 
 use super::State;
+use crate::outset::{Outset, Spell};
 use crate::{Feature, Job, JobId, Moment, Position, Rules};
 
 impl State {
@@ -13,18 +14,46 @@ impl State {
         let dating = &self.extension.third.dating;
         let corrections = dating.corrections(version);
         let redated = if self.rules_at(version).has(Feature::Dating) { &self.extension.third.redated[..] } else { &[] };
+        let spell = self.spell_at_outset(version);
+        let first_switch = self.first_switch().unwrap_or_default();
         move |batch| {
-            let redated = redated.iter().find(|(positions, _)| positions.contains(&batch));
-            let noted = redated.map_or_else(|| self.jobs.intake().day(batch), |&(_, day)| day);
+            let noted = self.jobs.intake().day(batch);
+            let is_vindicated = spell.as_ref().is_some_and(|spell| spell.vindicates(noted));
+            let redated = redated.iter().find(|(positions, _)| positions.contains(&batch) && !is_vindicated);
+            let day = redated.map_or(noted, |&(_, day)| day);
             let correction = corrections.iter().find(|it| it.positions().contains(&batch));
-            (days.first..days.end).contains(&correction.map_or(noted, |it| dating.true_day(it, batch, noted)))
+            let day = correction.map_or(day, |it| dating.true_day(it, batch, day));
+            // The first release's batches have the date of the switch from it.
+            let day = spell.as_ref().map_or(day, |spell| spell.true_day(batch.max(first_switch), day));
+            (days.first..days.end).contains(&day)
         }
+    }
+
+    /// The position of the switch from rules 1.
+    pub(super) fn first_switch(&self) -> Option<Position> {
+        self.extension.ended.first().filter(|(rules, _)| *rules == Rules::FIRST).map(|&(_, at)| at)
+    }
+
+    /// The wrong clocks under which the log began to note jumps, as far as a version knows of any.
+    fn spell_at_outset(&self, version: Position) -> Option<Spell> {
+        if !self.rules_at(version).has(Feature::WrongOutset) {
+            return None;
+        }
+        let dating = &self.extension.third.dating;
+        let switch = self.extension.ended.iter().rfind(|(rules, _)| !rules.has(Feature::Dating)).map(|&(_, at)| at);
+        let outset = Outset {
+            start: switch.unwrap_or_default(),
+            dates_first_release: switch.is_some() && switch == self.first_switch(),
+            ahead_ms: dating.first_ahead_ms(),
+            runs: self.jobs.intake().runs(version),
+        };
+        outset.spell(&dating.shifts(version))
     }
 
     /// Whether the answer at a position may have read other trips than those of its days. Under rules 2 a node could give the
     /// first release's batches any day up to that of the switch, and nothing records which.
     pub fn may_have_misdated(&self, days: Days, answered: Position) -> bool {
-        let Some(&(Rules::FIRST, switch)) = self.extension.ended.first() else { return false };
+        let Some(switch) = self.first_switch() else { return false };
         let day = self.jobs.intake().day(Position(switch.0 - 1));
         let takes_all_or_none = days.first == 0 && day < days.end || day < days.first;
         let rules = self.rules_at(answered);

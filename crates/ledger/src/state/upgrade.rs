@@ -121,7 +121,7 @@ impl State {
     fn begin_rules_3(&mut self, now: Moment) {
         self.mend_exclusions();
         self.keep_recent_sinces();
-        if let Some(&(Rules::FIRST, first_switch)) = self.extension.ended.first() {
+        if let Some(first_switch) = self.first_switch() {
             let saved = self.extent();
             Arc::make_mut(&mut self.jobs).extension.intake.mend(first_switch, saved);
         }

@@ -353,7 +353,7 @@ mod open_bugs {
         super::waits_end_after(&[31 * 24, 25, -31 * 24, 28 * 24, 25]);
     }
 
-    /// C29. The blocks are the same as if right clocks had just fallen behind.
+    /// C29. For a day, the blocks are the same as if right clocks had just fallen behind.
     #[test]
     #[should_panic(expected = "it keeps its day")]
     fn a_batch_gets_its_true_day_after_clocks_were_forty_days_ahead_from_the_founding() {

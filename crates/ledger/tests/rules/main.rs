@@ -17,6 +17,7 @@ mod lost_quorums;
 mod membership;
 mod minorities;
 mod obstruction;
+mod outset;
 mod postponing;
 mod prolonging;
 mod proposals;
