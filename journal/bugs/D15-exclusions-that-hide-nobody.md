@@ -1,6 +1,6 @@
 # D15. Exclusions that changed nothing counted towards the ten
 
-**Status:** fixed for revoked and withdrawn drivers; open for those whose trips were lost, or who saved none
+**Status:** fixed, but for revocations of drivers with no trips in a large or upgraded pool
 
 **Found by.** A test of withdrawals beside revocations, without editions.
 
@@ -13,9 +13,22 @@
 **Not chosen.** Asking whether one in effect covers it wholly misses the other order: a revocation covers all positions, and the state does not know whether a driver who withdrew has uploaded since.
 Giving such an exclusion effect at once would then publish those later uploads alone.
 
-**What is left.** The state has the numbers of lost batches, but not their drivers, and a withdrawal names only its first batch. Not counting any withdrawal that spans a loss would make every older driver wait a month, so that was not built.
-A revocation of a pseudonym that saved nothing counts too. With editions, the next version still waits for ten contributors.
+**Drivers with no trips.** Rules 3 still counted the exclusion of a driver whose trips were lost, or who saved none. The state has the numbers of lost batches, but not their drivers,
+and not counting any withdrawal that spans a loss would make every older driver wait a month.
 
-**Tests.** `drivers_who_are_left_out_already_are_no_cover_for_a_withdrawal` in the ledger's `exclusions.rs`, and one in its `open_bugs`.
+But one batch that is not lost is enough to show that an exclusion leaves something out, and a withdrawal names one: the client begins it at the first upload that still has trips.
+Rules 4 keep that number while the withdrawal waits, and ask at each count whether the batch is lost, since the loss may come later. A revocation names none, so a pool of up to 1,024 drivers keeps each one's last batch (`ledger/src/cover.rs`).
 
-**Cost.** Such an exclusion may wait longer, up to the month. That includes the revocation of a driver who withdrew and then uploaded again.
+| Other ways, for revocations | Why not |
+| --- | --- |
+| The last signer adds the record of an upload | Exact at any size. But a group is a stranger to the nodes, and a full batch's record is more than they take from one |
+| A member of the committee posts that record | Exact too, for a new kind of entry and a new duty. The tenth revocation would take effect some time after its command had returned |
+| They never count | Ten drivers who send rubbish would stay in every answer for a month |
+| Keep the table where there are editions too | Written first. It broke the test of the state's size, and gains nothing: the next edition waits for ten contributors |
+
+**What is left.** A revocation counts whenever the state cannot know: in a larger pool, or for a driver who has saved nothing since the switch to rules 4, while any batch from before it is left. That takes a majority of the groups.
+
+**Tests.** `drivers_who_are_left_out_already_are_no_cover_for_a_withdrawal` in the ledger's `exclusions.rs`, and its `cover.rs`, of which three failed without the second fix, and one is an expected failure.
+
+**Cost.** Such an exclusion may wait longer, up to the month. That includes the revocation of a driver who withdrew and then uploaded again, and the exclusion of one whose named batch is lost while others are not.
+Without editions the state grows by 16 bytes a driver, up to 16 kB.

@@ -188,9 +188,9 @@ impl Command {
                 Act::Exclude { uploads, unrescued, petition } => {
                     let target = uploads.target(&client, unrescued, &petition).await?;
                     let signed = sign(&poster, &own, target, &petition, output).await?;
-                    let (current, gap) = (client.replica().current(), home.network().parameters().version_gap);
+                    let current = client.replica().current();
                     let waits = uploads.driver.is_some_and(|it| current.state.exclusions().pending().contains(&it));
-                    Ok(if waits { format!("{signed} {}", waiting(&current.state, gap)) } else { signed })
+                    Ok(if waits { format!("{signed} {}", waiting(&current.state, home.network())) } else { signed })
                 }
             }
         };

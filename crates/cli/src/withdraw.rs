@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::Args;
 use ledgerline_client::saving::Withdrawn;
-use ledgerline_ledger::State;
+use ledgerline_ledger::{Network, State};
 use serde_json::json;
 
 use crate::load::own_loader;
@@ -42,7 +42,7 @@ impl Command {
         );
         output.say(if had_any { "All your trips are withdrawn." } else { "You have no trips left to withdraw." });
         if is_pending {
-            output.say(waiting(&secured.state, home.network().parameters().version_gap));
+            output.say(waiting(&secured.state, home.network()));
         } else if had_any {
             output.say("No new version counts them. Their shares are erased at your committee's next handoff.");
         }
@@ -54,8 +54,8 @@ impl Command {
 }
 
 /// Says what pending exclusions wait for.
-pub(crate) fn waiting(state: &State, gap: u32) -> String {
-    let more = gap as usize - state.exclusions().crowd(state.rules());
+pub(crate) fn waiting(state: &State, network: &Network) -> String {
+    let more = (network.parameters().version_gap as usize).saturating_sub(state.crowd(network)).max(1);
     format!(
         "So that nobody's trips stand out by their absence, this takes effect once {more} more drivers have withdrawn or \
          been excluded, or within a month."

@@ -169,5 +169,7 @@ features! {
         FourthSection,
         /// `saved_at` allows for clocks that were wrong at the switch from rules 1 or 2, or at the founding.
         WrongOutset,
+        /// Without editions, only an exclusion that leaves out some trip hides others.
+        Cover,
     }
 }

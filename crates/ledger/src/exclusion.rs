@@ -11,7 +11,7 @@ use ledgerline_committee::PublicKey;
 
 use crate::{
     Abort, Batch, Enrolment, Event, Feature, Job, Moment, Network, Outage, PartitionId, Position, Proved, Ranges,
-    Rejection, Resolved, Rules, Signed, Span, State, Statement,
+    Rejection, Resolved, Rules, Signed, Span, State, Statement, Upload,
 };
 
 /// How long an exclusion waits for others to take effect with.
@@ -51,6 +51,12 @@ impl Withdrawal {
     /// The position of the first upload that it takes back.
     pub fn first_saved(&self) -> Position {
         self.receipt.record.position
+    }
+
+    /// Whether that upload has any trips.
+    pub(crate) fn begins_with_trips(&self) -> bool {
+        let has_trips = |upload: &Upload| upload.driver == self.enrolment.driver && !upload.runs.is_empty();
+        matches!(&self.receipt.record.event, Event::Saved { batch, .. } if batch.uploads.iter().any(has_trips))
     }
 }
 
@@ -273,11 +279,14 @@ impl Exclusions {
     }
 
     /// How many of those hide each other. An exclusion that meets one in effect may leave out nothing more, and so hides nobody.
-    pub fn crowd(&self, rules: Rules) -> usize {
+    /// Nor does one that `has_trips` denies, given its driver, its ground and its first position.
+    pub(crate) fn crowd(&self, rules: Rules, has_trips: impl Fn(&PublicKey, Ground, Position) -> bool) -> usize {
         let counts = |driver: &&PublicKey| {
             let (in_effect, waiting): (Vec<_>, Vec<_>) = self.removals(driver).partition(|it| it.effective.is_some());
-            !rules.has(Feature::OverlappingExclusions)
-                || waiting.iter().any(|it| !in_effect.iter().any(|other| other.meets(&it.saved)))
+            let hides = |it: &&Removal| {
+                !in_effect.iter().any(|other| other.meets(&it.saved)) && has_trips(driver, it.ground, *it.saved.start())
+            };
+            !rules.has(Feature::OverlappingExclusions) || waiting.iter().any(hides)
         };
         self.pending.iter().filter(counts).count()
     }
@@ -388,10 +397,10 @@ impl Exclusions {
         self.pending_since_ms = moved(self.pending_since_ms);
     }
 
-    /// Gives effect to the pending exclusions, if they are of `gap` drivers or one has waited long enough by a time that is believed.
-    pub(crate) fn settle(&mut self, (at, rules): (Position, Rules), now: Option<Moment>, gap: usize) {
+    /// Gives effect to the pending exclusions, if they are a crowd, or one has waited long enough by a time that is believed.
+    pub(crate) fn settle(&mut self, at: Position, now: Option<Moment>, is_a_crowd: bool) {
         let due_ms = self.pending_since_ms.saturating_add(LONGEST_WAIT_MS);
-        if self.crowd(rules) >= gap || now.is_some_and(|now| now.time_ms >= due_ms) {
+        if is_a_crowd || now.is_some_and(|now| now.time_ms >= due_ms) {
             for driver in std::mem::take(&mut self.pending) {
                 self.drivers.get_mut(&driver).into_iter().flatten().for_each(|it| _ = it.effective.get_or_insert(at));
                 self.changed = at;

@@ -17,6 +17,7 @@ mod cities;
 mod clock;
 mod contributors;
 mod council;
+mod cover;
 mod custody;
 mod dating;
 mod deed;

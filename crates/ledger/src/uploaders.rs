@@ -10,7 +10,7 @@ use crate::{Position, Span};
 
 /// The state may not grow with the drivers. Two answers of a larger pool differ by a newcomer only if every one of its drivers sends
 /// just what was lost between them, and nothing else.
-const MOST: usize = 1024;
+pub(crate) const MOST: usize = 1024;
 
 /// Each driver is known by its [place](Span::locate) among the ranges.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

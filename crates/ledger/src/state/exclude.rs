@@ -6,7 +6,7 @@ use ledgerline_committee::PublicKey;
 
 use super::State;
 use crate::contributors::{Contributor, Contributors};
-use crate::{Batch, Exclusion, Feature, Moment, Network, Partition, Position, Rejection, Span, Target};
+use crate::{Batch, Exclusion, Feature, Ground, Moment, Network, Partition, Position, Rejection, Span, Target};
 
 impl State {
     /// Whether a driver's later trips may be ones that an earlier version had, since it has withdrawn some, or its partition has lost
@@ -29,12 +29,44 @@ impl State {
         decree.max(self.partition_of(driver).ok().and_then(loss)).unwrap_or_default()
     }
 
+    /// How many of the drivers whose exclusions wait hide each other.
+    pub fn crowd(&self, network: &Network) -> usize {
+        let has_trips = |driver: &PublicKey, ground, first| {
+            self.partition_of(driver).is_ok_and(|partition| match ground {
+                Ground::Revoked => self.fourth.cover.has_revocation(partition, driver),
+                _ => self.fourth.cover.has_withdrawal(partition, *driver, first),
+            })
+        };
+        self.exclusions
+            .crowd(self.rules(), |driver, ground, first| !self.needs_cover(network) || has_trips(driver, ground, first))
+    }
+
+    /// With editions, the next version waits for new drivers anyway.
+    fn needs_cover(&self, network: &Network) -> bool {
+        self.has(Feature::Cover) && network.parameters().version_gap > 1 && !network.parameters().has_editions()
+    }
+
+    /// Gives effect to the exclusions that wait, if their time has come.
+    fn settle(&mut self, network: &Network, now: Moment) {
+        let is_a_crowd = self.crowd(network) >= network.parameters().version_gap as usize;
+        let (at, believed) = (self.next(), self.believed(now));
+        Arc::make_mut(&mut self.exclusions).settle(at, believed, is_a_crowd);
+        if self.needs_cover(network) {
+            Arc::make_mut(&mut self.fourth.cover).retain(|driver| self.exclusions.pending().contains(driver));
+        }
+    }
+
     pub(super) fn exclude(&mut self, network: &Network, now: Moment, exclusion: &Exclusion) -> Result<(), Rejection> {
         let at = self.next();
         match exclusion {
             Exclusion::ByDriver(signed) => {
                 signed.check(network, self, now)?;
                 Arc::make_mut(&mut self.exclusions).withdraw(now, signed.signer, &signed.statement);
+                if self.needs_cover(network) {
+                    let (withdrawal, cover) = (&signed.statement, Arc::make_mut(&mut self.fourth.cover));
+                    let batch = withdrawal.begins_with_trips().then_some(withdrawal.batch);
+                    cover.note_withdrawal(signed.signer, withdrawal.first_saved(), batch);
+                }
             }
             Exclusion::ByGroups(resolved) => {
                 // That comes before the signatures, which may have been a majority then and be none now.
@@ -64,9 +96,7 @@ impl State {
                 }
             }
         }
-        let believed = self.believed(now);
-        let rules = self.rules();
-        Arc::make_mut(&mut self.exclusions).settle((at, rules), believed, network.parameters().version_gap as usize);
+        self.settle(network, now);
         self.recount_contributors(network);
         self.stop_barred_jobs();
         Ok(())
@@ -80,6 +110,10 @@ impl State {
         for driver in drivers.clone() {
             if self.has(Feature::Uploaders) && network.parameters().has_editions() {
                 Arc::make_mut(&mut self.extension.third.uploaders).note(&driver);
+            }
+            if self.needs_cover(network) {
+                let number = self.partitions[batch.partition.0 as usize].extent.batches - 1;
+                Arc::make_mut(&mut self.fourth.cover).note_upload(&driver, number);
             }
             if self.exclusions.pending().contains(&driver) {
                 Arc::make_mut(&mut self.exclusions).replace(at, &driver);
@@ -103,13 +137,13 @@ impl State {
     /// Follows a draw, given the partitions as they were before it. Erasure begins only here, in the entry that makes a
     /// tenure, so that all who send to that committee leave out the same uploads.
     pub(super) fn erase_withdrawn(&mut self, network: &Network, now: Moment, before: &[Arc<Partition>]) {
-        let (at, mut exclusions) = (self.next(), Arc::unwrap_or_clone(self.exclusions.clone()));
+        self.settle(network, now);
+        let mut exclusions = Arc::unwrap_or_clone(self.exclusions.clone());
         let drawn = |driver: &PublicKey| {
             let partition = self.partition_of(driver).ok()?;
             let tenure = partition.incoming()?.tenure;
             before.get(partition.id.0 as usize).is_none_or(|it| it.custody(tenure).is_none()).then_some(tenure)
         };
-        exclusions.settle((at, self.rules()), self.believed(now), network.parameters().version_gap as usize);
         exclusions.erase(self.rules(), self.jobs.open(), |job| self.extension.postponed.contains_key(&job.id), drawn);
         self.exclusions = exclusions.into();
         crate::summary::confine(&mut self.partitions, &self.exclusions);

@@ -4,18 +4,26 @@
 //! with `#[borsh(skip)]`, and is added to both functions here. [`State::begin_rules_4`] gives either its first value.
 
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
+use crate::cover::Cover;
 
 /// Under earlier rules every field must keep its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Fourth {}
+pub(crate) struct Fourth {
+    /// Only where exclusions wait for each other, and there are no editions.
+    #[borsh(serialize_with = "crate::sparse::write", deserialize_with = "crate::sparse::read")]
+    pub cover: Arc<Cover>,
+}
 
 impl State {
     /// Works out, at the switch, what earlier rules did not keep.
-    pub(super) fn begin_rules_4(&mut self) {}
+    pub(super) fn begin_rules_4(&mut self) {
+        self.fourth.cover = Cover::after(self.widest().batches).into();
+    }
 
     pub(super) fn write_fourth(&self, writer: &mut impl Write) -> io::Result<()> {
         self.fourth.serialize(writer)

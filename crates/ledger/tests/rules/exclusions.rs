@@ -74,7 +74,7 @@ pub fn lost(log: &Log, needed: usize, batches: std::ops::Range<u64>) -> Target {
     Target::Lost { partition: FIRST, outage: Outage::in_state(&log.state, needed), batches: batches.into() }
 }
 
-fn give_up(log: &mut Log, batches: std::ops::Range<u64>) -> Result<Position, Rejection> {
+pub fn give_up(log: &mut Log, batches: std::ops::Range<u64>) -> Result<Position, Rejection> {
     exclude(log, lost(log, 3, batches), 3)
 }
 
@@ -541,20 +541,6 @@ fn an_edition_gets_its_routine_questions_after_a_loss() {
 
 mod open_bugs {
     use super::*;
-
-    /// D15.
-    #[test]
-    #[should_panic(expected = "two versions differ by one driver")]
-    fn drivers_whose_trips_were_lost_are_no_cover_for_a_withdrawal() {
-        let mut log = Log::founded(4, 3);
-        let (gone, kept) = (log.save(0..3, ALL), log.save(3..9, ALL));
-        lose(&mut log, &[0, 1, 2], (0..1).into());
-        give_up(&mut log, 0..1).unwrap();
-        for (who, saved) in [(0, gone), (1, gone), (3, kept)] {
-            withdraw(&mut log, who, saved);
-        }
-        assert!(!is_excluded(&log, 3, kept), "two versions differ by one driver");
-    }
 
     /// K56.
     #[test]

@@ -2,6 +2,7 @@
 
 mod batches;
 mod council;
+mod cover;
 mod dating;
 mod derived;
 mod exclusions;
