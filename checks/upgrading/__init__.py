@@ -1,0 +1,1 @@
+"""Networks of earlier releases, run by their real programs, become this release's under load."""
