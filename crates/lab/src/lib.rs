@@ -24,3 +24,10 @@ pub fn default_threads() -> std::num::NonZero<usize> {
         Err(_) => std::thread::available_parallelism().unwrap_or(std::num::NonZero::<usize>::MIN),
     }
 }
+
+/// Reads a committee's size from the command line.
+pub fn committee_size(text: &str) -> anyhow::Result<usize> {
+    let n: usize = text.parse()?;
+    anyhow::ensure!(n % 3 == 1 && (4..=127).contains(&n), "a committee has 3t+1 members, from 4 to 127");
+    Ok(n)
+}

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use anyhow::ensure;
 use clap::Parser;
 use ledgerline_cli::LINK_THREADS;
-use ledgerline_lab::bench::{core, jobs};
+use ledgerline_lab::bench::{cipher, core, fragments, jobs};
 use ledgerline_lab::corrupt::Orders;
 use ledgerline_lab::holding::Holding;
 use ledgerline_lab::sweep::Sweep;
 use ledgerline_lab::trial::Trial;
-use ledgerline_lab::{flood, world};
+use ledgerline_lab::{committee_size, flood, world};
 use serde::Serialize;
 
 /// Attacks and measures Ledgerline.
@@ -80,6 +80,10 @@ enum NodeCommand {
 enum BenchPart {
     /// The protocol core's CPU and bytes in a committee of 13, beside plain arithmetic and MPyC
     Core(core::Options),
+    /// How fast one committee encrypts rows for the archive, or restores them, on simulated home links
+    Cipher(cipher::Options),
+    /// The CPU and bytes of building, reading and repairing one object of the archive
+    Fragments(fragments::Options),
     /// Whole jobs on a network that is spread over machines, in parts that each run by themselves
     #[command(subcommand)]
     Apart(jobs::apart::Part),
@@ -93,12 +97,6 @@ enum BenchPart {
     /// How full bare endpoints keep home links, and how long urgent messages then wait. It needs root
     #[cfg(target_os = "linux")]
     Links(jobs::home::endpoints::Options),
-}
-
-fn committee_size(text: &str) -> anyhow::Result<usize> {
-    let n: usize = text.parse()?;
-    ensure!(n % 3 == 1 && (4..=127).contains(&n), "a committee has 3t+1 members, from 4 to 127");
-    Ok(n)
 }
 
 fn print(report: &(impl Display + Serialize), json: bool) -> serde_json::Result<()> {
@@ -156,6 +154,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench { part: Some(BenchPart::Apart(part)), json, .. } => {
             part.run()?.map_or(Ok(()), |findings| print(&findings, json))?
         }
+        Command::Bench { part: Some(BenchPart::Cipher(options)), json, .. } => print(&options.measure()?, json)?,
+        Command::Bench { part: Some(BenchPart::Fragments(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: Some(BenchPart::Storm(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: Some(BenchPart::Handoff(options)), json, .. } => print(&options.measure()?, json)?,
         #[cfg(target_os = "linux")]

@@ -33,7 +33,7 @@ impl Accumulator {
     }
 
     /// Whether `path` leads from `leaf`, at `index`, to the root above it.
-    pub(crate) fn contains(&self, index: u64, leaf: Digest, path: &[Digest]) -> bool {
+    pub fn contains(&self, index: u64, leaf: Digest, path: &[Digest]) -> bool {
         let Some(height) = height_above(index, self.count).filter(|&height| height == path.len()) else { return false };
         let root = path.iter().enumerate().fold(leaf, |node, (level, sibling)| match index >> level & 1 {
             0 => parent(&node, sibling),

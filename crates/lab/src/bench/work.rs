@@ -176,7 +176,7 @@ fn logbooks(rows: usize) -> Vec<usize> {
 }
 
 /// The CPU time that this thread spends on `work`, in the kernel too.
-fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+pub(super) fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
     let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("CPU time is not negative");
     let start = now();
     (work(), now() - start)

@@ -91,18 +91,9 @@ impl Options {
         }
         let folder = tempfile::Builder::new().prefix("ledgerline-world-").tempdir_in(MEMORY)?;
         end_at_any_panic(folder.path());
-        let (root, mut meter, (done, outcome)) =
-            (folder.path().to_owned(), Meter::default(), std::sync::mpsc::channel());
+        let (root, mut meter) = (folder.path().to_owned(), Meter::default());
         meter.prints = self.trace;
-        std::thread::Builder::new().stack_size(STACK).spawn(move || {
-            kernel::boot(&Seed([0; 32]).derive(&("world", seed)), meter);
-            _ = done.send(Run::play(&scenario, seed, &root));
-            // The machines are not taken apart: their connections would outlive the kernel.
-            loop {
-                std::thread::park();
-            }
-        })?;
-        outcome.recv()?
+        on_simulators_thread(Seed([0; 32]).derive(&("world", seed)), meter, move || Run::play(&scenario, seed, &root))
     }
 
     fn sweep(&self) -> anyhow::Result<Vec<Report>> {
@@ -157,6 +148,24 @@ impl Options {
             println!("  slowest to heal: {time:.1?} (seed {seed})");
         }
     }
+}
+
+/// Makes this process a simulation, and plays it on a new thread.
+pub(super) fn on_simulators_thread<T: Send + 'static>(
+    seed: Seed,
+    meter: Meter,
+    play: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let (done, outcome) = std::sync::mpsc::channel();
+    std::thread::Builder::new().stack_size(STACK).spawn(move || {
+        kernel::boot(&seed, meter);
+        _ = done.send(play());
+        // The machines are not taken apart: their connections would outlive the kernel.
+        loop {
+            std::thread::park();
+        }
+    })?;
+    outcome.recv()?
 }
 
 /// Tokio would catch a task's panic, and the run might go on to pass.

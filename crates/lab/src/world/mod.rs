@@ -6,6 +6,7 @@
 
 mod clients;
 mod command;
+pub(crate) mod committee;
 mod council;
 mod disk;
 mod failures;

@@ -1,0 +1,195 @@
+//! What names an object, and lets any part of it be found and checked without the rest.
+
+use std::fmt;
+use std::ops::{Range, RangeInclusive};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_ledger::{Accumulator, PartitionId};
+use ledgerline_sharing::Digest;
+
+use crate::code::{SHARD, STRIPE};
+use crate::{Listing, SLOTS, sample_hash};
+
+/// An object has 128 MiB at most. Eight row groups take an eighth of that, or half if every upload has one row.
+pub(crate) const MOST_STRIPES: usize = 1024;
+/// The numbers of the [cipher](crate::cipher), and of the code with its listings. Any change to either needs another.
+const FORMAT: Format = Format { cipher: 1, code: 1 };
+
+/// The hash of an object's header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Name(pub Digest);
+
+impl Name {
+    /// Enough of it to ask whether an object is held. Only committees name objects, so nobody can search for a collision.
+    pub fn short(&self) -> u64 {
+        u64::from_be_bytes(*self.0.0.first_chunk().expect("a digest is longer"))
+    }
+
+    /// All the names that have one short name.
+    pub(crate) fn shortened_to(short: u64) -> RangeInclusive<Self> {
+        let ending_in = |byte| Self(Digest(std::array::from_fn(|at| *short.to_be_bytes().get(at).unwrap_or(&byte))));
+        ending_in(0)..=ending_in(u8::MAX)
+    }
+
+    /// Reads one as it is displayed, and in no other spelling.
+    pub fn parse(text: &str) -> Option<Self> {
+        hex::FromHex::from_hex(text).ok().map(|bytes| Self(Digest(bytes))).filter(|name| name.to_string() == text)
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Which uploads an object has.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Scope {
+    /// The partition that archived them.
+    pub partition: PartitionId,
+    /// The numbers of their batches.
+    pub batches: Range<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Format {
+    cipher: u8,
+    code: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Stripe {
+    hash: Digest,
+    /// The [sample hash](sample_hash) of the listing that has the stripe's first byte.
+    first_driver: u64,
+    /// Where that listing lies in the object.
+    first_listing: Range<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Fields {
+    format: Format,
+    scope: Scope,
+    /// The bytes of the listings. Zeros fill the last stripe.
+    len: u32,
+    stripes: Vec<Stripe>,
+    fragments: Accumulator,
+}
+
+/// An object's header. It has been checked against its name, and its offsets lie within the object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header {
+    fields: Fields,
+    name: Name,
+}
+
+/// Where the listings of some drivers lie.
+pub(crate) struct Extent {
+    pub stripes: Range<usize>,
+    /// Whole listings, counted from the first of those stripes. Other drivers' may be among them.
+    pub bytes: Range<usize>,
+}
+
+impl Header {
+    /// The most bytes that one takes.
+    pub const LONGEST: usize = 128 + MOST_STRIPES * size_of::<Stripe>();
+
+    /// Describes some whole stripes, given each listing's sample hash and end.
+    pub(crate) fn new(scope: Scope, stripes: &[u8], ends: &[(u64, u32)], fragments: Accumulator) -> Self {
+        let describe = |(number, stripe): (usize, &[u8])| {
+            let listing = ends.partition_point(|&(_, end)| end as usize <= number * STRIPE);
+            let (start, (first_driver, end)) = (ends[..listing].last().map_or(0, |it| it.1), ends[listing]);
+            Stripe { hash: hash_stripe(stripe), first_driver, first_listing: start..end }
+        };
+        let stripes = stripes.chunks(STRIPE).enumerate().map(describe).collect();
+        Self::named(Fields { format: FORMAT, scope, len: ends[ends.len() - 1].1, stripes, fragments })
+    }
+
+    fn named(fields: Fields) -> Self {
+        Self { name: Name(Digest::of("archived object", &fields)), fields }
+    }
+
+    /// Reads the header that has this name.
+    pub fn decode(name: &Name, bytes: &[u8]) -> Option<Self> {
+        let fields: Fields = borsh::from_slice(Some(bytes).filter(|it| it.len() <= Self::LONGEST)?).ok()?;
+        let has_first_byte = |(number, stripe): (usize, &Stripe)| {
+            stripe.first_listing.contains(&((number * STRIPE) as u32)) && stripe.first_listing.end <= fields.len
+        };
+        let is_sound = fields.format == FORMAT
+            && fields.fragments.count() == SLOTS as u64
+            && (1..=MOST_STRIPES).contains(&fields.stripes.len())
+            && fields.stripes.len() == (fields.len as usize).div_ceil(STRIPE)
+            && fields.stripes.iter().enumerate().all(has_first_byte)
+            && fields.stripes.is_sorted_by_key(|stripe| stripe.first_driver);
+        is_sound.then(|| Self::named(fields)).filter(|header| header.name == *name)
+    }
+
+    /// Its bytes.
+    pub fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(&self.fields).expect("a vector accepts every write")
+    }
+
+    /// The object's name.
+    pub fn name(&self) -> Name {
+        self.name
+    }
+
+    /// Which uploads the object has.
+    pub fn scope(&self) -> &Scope {
+        &self.fields.scope
+    }
+
+    /// How many stripes it has.
+    pub fn stripes(&self) -> usize {
+        self.fields.stripes.len()
+    }
+
+    /// The bytes of a fragment, without this header and its path.
+    pub fn fragment_len(&self) -> usize {
+        self.stripes() * SHARD
+    }
+
+    pub(crate) fn listings_len(&self) -> usize {
+        self.fields.len as usize
+    }
+
+    pub(crate) fn fragments(&self) -> &Accumulator {
+        &self.fields.fragments
+    }
+
+    /// Whether these are the object's stripes with those numbers.
+    pub(crate) fn has_stripes(&self, numbers: Range<usize>, bytes: &[u8]) -> bool {
+        self.fields.stripes[numbers].iter().map(|stripe| stripe.hash).eq(bytes.chunks(STRIPE).map(hash_stripe))
+    }
+
+    /// The fewest stripes that are sure to have all the listings of a range of sample hashes.
+    pub(crate) fn extent(&self, drivers: &RangeInclusive<u64>) -> Extent {
+        let stripes = &self.fields.stripes;
+        let before = stripes[..stripes.partition_point(|it| it.first_driver < *drivers.start())].last();
+        let after = stripes.get(stripes.partition_point(|it| it.first_driver <= *drivers.end()));
+        let start = before.map_or(0, |it| it.first_listing.end) as usize;
+        let end = after.map_or(self.fields.len, |it| it.first_listing.start) as usize;
+        if start >= end {
+            return Extent { stripes: 0..0, bytes: 0..0 };
+        }
+        let first = start / STRIPE;
+        Extent { stripes: first..end.div_ceil(STRIPE), bytes: start % STRIPE..end - first * STRIPE }
+    }
+}
+
+impl Extent {
+    /// The listings of `drivers` in its stripes, unless those hold something else.
+    pub fn listings(&self, stripes: &[u8], drivers: &RangeInclusive<u64>) -> Option<Vec<Listing>> {
+        let (mut rest, mut listings) = (&stripes[self.bytes.clone()], Vec::new());
+        while !rest.is_empty() {
+            let listing = Listing::deserialize(&mut rest).ok()?;
+            listings.extend(drivers.contains(&sample_hash(&listing.upload.driver)).then_some(listing));
+        }
+        Some(listings)
+    }
+}
+
+fn hash_stripe(stripe: &[u8]) -> Digest {
+    Digest::of("stripe of an object", &()).keyed(stripe)
+}

@@ -1,0 +1,62 @@
+//! When to make an object's missing fragments again. A repair reads the whole object however few are missing, so it waits
+//! until many are. This is pure logic: see journal/archive-fragments.md for its numbers.
+
+use crate::{Census, NEEDED, Name, SLOTS, SlotSet};
+
+/// Each further member waits until so many fewer are held. So t that shirk delay a repair, and two seldom make the same one.
+const LATER_BY: usize = 4;
+/// With so few left, a quarter of the slots' withholding and a storm would bring an object near to loss.
+const SCARCE: usize = 640;
+
+/// With how many fragments left an object is due. On a smaller roster each node that goes takes more with it.
+pub fn due_at(nodes: usize) -> usize {
+    let spread = (3600 * 3600 / nodes.max(1)).isqrt().div_ceil(2);
+    (SCARCE + spread).min(SLOTS)
+}
+
+/// The bytes that a member may spend on repair between one census and the next: a fifth of its link.
+pub fn allowance(link_bytes_a_second: u64, census_ms: u64) -> u64 {
+    link_bytes_a_second.saturating_mul(census_ms) / 5000
+}
+
+/// One object to read, and the slots to send its fragments to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Repair {
+    /// The object.
+    pub name: Name,
+    /// The slots whose owners have answered, and lack it.
+    pub missing: SlotSet,
+    /// How many slots have it.
+    pub held: usize,
+}
+
+impl Repair {
+    /// How many fragments it reads and writes.
+    pub fn traffic(&self) -> usize {
+        NEEDED + self.missing.count()
+    }
+
+    /// What it takes of an [`allowance`], if each fragment has so many bytes. A scarce object's counts for a third, so those may
+    /// have three fifths of the link. Else liars who ask for every fragment keep the queue so long that one which they claim starves.
+    pub fn cost(&self, fragment_bytes: usize) -> u64 {
+        let discount = if self.held <= SCARCE { 3 } else { 1 };
+        self.traffic() as u64 * fragment_bytes as u64 / discount
+    }
+}
+
+/// The repairs that a member should make, the most urgent first. It makes as many as its allowance has room for, and takes
+/// a census of each object alone just before, since a fellow may have got there first.
+///
+/// `turn` is how many members come before it for an object. That counts in the order too, or after a storm all would begin with
+/// the same. An object that is [out of reach](Census::out_of_reach) is left out, or it would go first for ever.
+pub fn due(census: &Census, nodes: usize, turn: impl Fn(&Name) -> usize) -> Vec<Repair> {
+    let (mut due, threshold) = (Vec::new(), due_at(nodes));
+    for (&name, held) in census.held.iter().filter(|(_, held)| held.count() >= NEEDED) {
+        let (ease, missing) = (held.count() + LATER_BY * turn(&name), census.answered.without(held));
+        if ease <= threshold && missing.count() > 0 {
+            due.push((ease, Repair { name, missing, held: held.count() }));
+        }
+    }
+    due.sort_by_key(|&(ease, _)| ease);
+    due.into_iter().map(|(_, repair)| repair).collect()
+}

@@ -1,0 +1,179 @@
+//! The real dealing and the real policy of repair, through two months of churn and storms on 800 nodes in 40 groups.
+//!
+//! Some groups lie. They keep no fragment, and say that they hold one object and lack the rest, so that repair goes to the rest.
+//! They rejoin under new keys, with twice their share of nodes, to gather slots. The first seven members in turn for that
+//! object are theirs, and never repair. Honest nodes vanish at 5% an hour, and an eighth of them at once every five days.
+
+use std::collections::BTreeMap;
+
+use ledgerline_archive::repair::{self, Repair};
+use ledgerline_archive::{Candidate, Census, NEEDED, Name, SLOTS, Slot, SlotSet, Slots};
+use ledgerline_committee::PublicKey;
+use ledgerline_sharing::{Digest, Prg};
+
+use crate::*;
+
+const NODES: usize = 800;
+const GROUPS: usize = 40;
+const SEATS: usize = 22;
+const LIARS: usize = 7;
+const STEPS_AN_HOUR: u64 = 6;
+/// Each stands for 122 of a partition's objects in its tenth year, and so costs that many times a fragment's 66 kB.
+const OBJECTS: usize = 60;
+const FRAGMENT: usize = 122 * 66_000;
+
+struct Node {
+    candidate: Candidate,
+    lies: bool,
+    /// When it vanished. It keeps its slots for an hour.
+    gone: Option<u64>,
+}
+
+struct World {
+    coins: Prg,
+    nodes: Vec<Node>,
+    keys: usize,
+    flickers: bool,
+    slots: Slots,
+    /// The slots of honest owners that are there, and those of liars.
+    honest: SlotSet,
+    lying: SlotSet,
+    /// The fragments that honest owners have.
+    held: BTreeMap<Name, SlotSet>,
+    credit: [i64; SEATS],
+    outcome: Outcome,
+}
+
+#[derive(Debug)]
+struct Outcome {
+    fewest_fragments: usize,
+    most_lying_slots: usize,
+    /// Fragments read and written in repair.
+    traffic: u64,
+}
+
+impl World {
+    fn new(lying_groups: usize, flickers: bool) -> Self {
+        let extra = (NODES..NODES + lying_groups * NODES / GROUPS).map(|node| (node, node % lying_groups));
+        let node = |(node, group)| Node { candidate: candidate(node, group), lies: group < lying_groups, gone: None };
+        let nodes = Vec::from_iter((0..NODES).map(|node| (node, node % GROUPS)).chain(extra).map(node));
+        // An object's first byte is the seat whose turn comes first.
+        let name = |number: usize| Name(Digest(std::array::from_fn(|at| [number % SEATS, number][at.min(1)] as u8)));
+        Self {
+            coins: Prg::new(&SEED),
+            keys: nodes.len(),
+            flickers,
+            slots: dealt(&Vec::from_iter(nodes.iter().map(|node| node.candidate)), LIARS),
+            nodes,
+            honest: SlotSet::default(),
+            lying: SlotSet::default(),
+            held: (0..OBJECTS).map(|number| (name(number), Slot::all().collect())).collect(),
+            credit: [0; SEATS],
+            outcome: Outcome { fewest_fragments: SLOTS, most_lying_slots: 0, traffic: 0 },
+        }
+    }
+
+    fn churn(&mut self, step: u64) {
+        let per_million = 50_000 / STEPS_AN_HOUR + if step % (120 * STEPS_AN_HOUR) == 100 { 125_000 } else { 0 };
+        let (mut was_there, before) = (BTreeMap::new(), self.slots.clone());
+        for node in &mut self.nodes {
+            if self.coins.below(1_000_000) < per_million {
+                node.gone.get_or_insert(step);
+            }
+            was_there.insert(node.candidate.id, node.gone.is_none());
+            if node.gone.is_some_and(|gone| node.lies || step >= gone + STEPS_AN_HOUR) {
+                self.keys += 1;
+                (node.candidate.id, node.gone) = (key("node", self.keys), None);
+            }
+        }
+        let away = (self.flickers && step % STEPS_AN_HOUR == 5).then(|| key("group", 0));
+        let roster = Vec::from_iter(self.nodes.iter().map(|node| node.candidate).filter(|it| Some(it.group) != away));
+        deal(&mut self.slots, &roster, LIARS, step * HOUR / STEPS_AN_HOUR);
+
+        let nodes: BTreeMap<PublicKey, &Node> = self.nodes.iter().map(|node| (node.candidate.id, node)).collect();
+        let owner = |slot| nodes[&self.slots.owner(slot).unwrap()];
+        self.lying = Slot::all().filter(|&slot| owner(slot).lies).collect();
+        self.honest = Slot::all().filter(|&slot| !owner(slot).lies && owner(slot).gone.is_none()).collect();
+        // An owner that is still there hands its fragments on.
+        let is_lost = |&slot: &Slot| !self.honest.contains(slot) || !was_there[&before.owner(slot).unwrap()];
+        let lost = Slot::all().filter(is_lost).collect();
+        self.held.values_mut().for_each(|held| *held = held.without(&lost));
+        let fewest = self.held.values().map(SlotSet::count).min().unwrap();
+        self.outcome.fewest_fragments = self.outcome.fewest_fragments.min(fewest);
+        self.outcome.most_lying_slots = self.outcome.most_lying_slots.max(self.lying.count());
+    }
+
+    /// Members take their censuses at different times, so each sees what those before it have done.
+    fn repair(&mut self, step: u64) {
+        let answered = self.honest.iter().chain(self.lying.iter()).collect();
+        for seat in (LIARS..SEATS).filter(|&seat| seat as u64 % 3 == step % 3) {
+            let mut census = Census { answered, held: self.held.clone() };
+            let mut starved = census.held.first_entry().unwrap();
+            starved.insert(starved.get().iter().chain(self.lying.iter()).collect());
+            let allowance = repair::allowance(50_000_000 / 8, HOUR / 2) as i64;
+            // One object here costs more than an allowance, so a member runs into debt, and pays that off first.
+            self.credit[seat] = self.credit[seat].min(0) + allowance;
+            for due in repair::due(&census, NODES, |name| (seat + SEATS - usize::from(name.0.0[0])) % SEATS) {
+                if self.credit[seat] <= 0 {
+                    break;
+                }
+                self.credit[seat] -= due.cost(FRAGMENT) as i64;
+                self.carry_out(due);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, repair: Repair) {
+        self.outcome.traffic += repair.traffic() as u64;
+        let held = self.held.get_mut(&repair.name).unwrap();
+        if held.count() >= NEEDED {
+            repair.missing.without(&self.lying).iter().for_each(|slot| held.insert(slot));
+        }
+    }
+}
+
+const DAYS: u64 = 60;
+
+fn play(lying_groups: usize, flickers: bool) -> Outcome {
+    let mut world = World::new(lying_groups, flickers);
+    for step in 0..DAYS * 24 * STEPS_AN_HOUR {
+        world.churn(step);
+        world.repair(step);
+    }
+    println!("{lying_groups} lying groups: {:?}", world.outcome);
+    world.outcome
+}
+
+#[test]
+fn the_threshold_rises_as_the_roster_shrinks() {
+    assert_eq!([4, 22, 23, 40, 100, 800, 10_000].map(repair::due_at), [1024, 1024, 1015, 925, 820, 704, 658]);
+}
+
+#[test]
+fn among_honest_owners_repair_is_lazy_and_far_from_loss() {
+    let outcome = play(0, false);
+    // Fragments fall from 974 to 704 in six and a half hours, and a repair moves 256 and the 270 between.
+    let calculated = (256.0 + 270.0) * 24.0 / 6.5;
+    let daily = outcome.traffic as f64 / (DAYS * OBJECTS as u64) as f64;
+    assert!(outcome.fewest_fragments > 2 * NEEDED && (0.9..1.1).contains(&(daily / calculated)), "{daily}");
+}
+
+#[test]
+fn t_groups_that_gather_slots_and_withhold_starve_no_object() {
+    let outcome = play(7, false);
+    assert_eq!(outcome.most_lying_slots, 7 * 36);
+    assert!(outcome.fewest_fragments >= NEEDED);
+}
+
+/// One of them leaves each hour and comes straight back, to be given honest owners' slots and throw their fragments away.
+#[test]
+fn nor_do_they_by_having_slots_evened_out_to_them_again_and_again() {
+    assert!(play(7, true).fewest_fragments >= NEEDED);
+}
+
+/// This is the stated limit. It also shows that the simulation can lose an object.
+#[test]
+fn a_third_of_the_slots_can_destroy_one() {
+    let outcome = play(10, false);
+    assert!(outcome.most_lying_slots > SLOTS / 3 && outcome.fewest_fragments < NEEDED);
+}

@@ -1,0 +1,73 @@
+//! The archive's formats, fragments, slots and repair. The cipher on shares is tested in the lab, among liars.
+
+mod access;
+mod churn;
+mod copy;
+mod directory;
+mod format;
+mod slots;
+mod store;
+
+use ledgerline_archive::cipher::{Ciphertext, Nonce};
+use ledgerline_archive::{Candidate, Clock, Encrypted, Listing, Object, SLOTS, Scope, Slot, Slots};
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::{PartitionId, Position, Upload};
+use ledgerline_sharing::{Digest, Prg, Seed};
+
+const SEED: Seed = Seed([3; 32]);
+const HOUR: u64 = 3_600_000;
+const EVERYBODY: std::ops::RangeInclusive<u64> = 0..=u64::MAX;
+
+fn key(kind: &str, number: usize) -> PublicKey {
+    PublicKey(Digest::of(kind, &number).0)
+}
+
+fn slot(index: usize) -> Slot {
+    Slot::new(index).unwrap()
+}
+
+/// Uploads of so many rows. Two in a row are one driver's, and every seventh was withdrawn.
+fn listings(rows: impl IntoIterator<Item = usize>) -> Vec<Listing> {
+    let mut coins = Prg::new(&SEED);
+    let listing = |(number, rows): (usize, usize)| {
+        let (nonce, key_check) = (Nonce::random(&mut coins), coins.element());
+        let ciphertext = Ciphertext { nonce, key_check, elements: coins.elements(4 * rows) };
+        let (driver, sequence) = (key("driver", number / 2), number as u64 % 2);
+        Listing {
+            upload: Upload { driver, sequence, digest: Digest(coins.bytes()), runs: vec![rows as u32] },
+            batch: 10 + number as u64,
+            record: 20 + number as u64,
+            position: Position(30 + number as u64),
+            tags_nonce: coins.bytes(),
+            tags: (0..rows).flat_map(|_| coins.bytes::<16>()).collect(),
+            rows: (number % 7 != 6).then_some(Encrypted { key: number as u64 / 2, ciphertext }),
+        }
+    };
+    rows.into_iter().enumerate().map(listing).collect()
+}
+
+fn scope(listings: &[Listing]) -> Scope {
+    Scope { partition: PartitionId(2), batches: 10..10 + listings.len() as u64 }
+}
+
+fn object(listings: &[Listing]) -> Object {
+    Object::new(scope(listings), listings.to_vec()).unwrap()
+}
+
+fn candidate(node: usize, group: usize) -> Candidate {
+    Candidate { id: key("node", node), group: key("group", group), room: SLOTS }
+}
+
+fn roster(nodes: usize, groups: usize) -> Vec<Candidate> {
+    (0..nodes).map(|node| candidate(node, node % groups)).collect()
+}
+
+fn deal(slots: &mut Slots, roster: &[Candidate], t: usize, now_ms: u64) {
+    slots.deal(roster, t, &Digest::of("beacon", &now_ms), Clock { now_ms, epoch_ms: 4 * HOUR });
+}
+
+fn dealt(roster: &[Candidate], t: usize) -> Slots {
+    let mut slots = Slots::default();
+    deal(&mut slots, roster, t, 0);
+    slots
+}

@@ -1,0 +1,116 @@
+//! A node's fragments outlast it, and damage is found and never served.
+
+use std::fs;
+use std::sync::{Arc, Mutex};
+
+use ledgerline_archive::wire::{LONGEST, Request};
+use ledgerline_archive::{DiskStore, Name, Object, Scrubbed, Store};
+use ledgerline_disk::Dir;
+use ledgerline_disk::faults::{self, Call};
+use tempfile::TempDir;
+
+use crate::*;
+
+fn open(folder: &TempDir) -> DiskStore {
+    DiskStore::open(Dir::open(folder.path()).unwrap()).unwrap()
+}
+
+/// A store with slot 5 of some objects, in the order of their names.
+fn filled(count: usize) -> (TempDir, DiskStore, Vec<Object>, Vec<Name>) {
+    let (folder, mut objects) =
+        (TempDir::new().unwrap(), Vec::from_iter((1..=count).map(|it| object(&listings([it])))));
+    let mut store = open(&folder);
+    objects.sort_by_key(|object| object.header().name());
+    objects.iter().for_each(|object| store.put(&object.fragment(slot(5))).unwrap());
+    let names = objects.iter().map(|object| object.header().name()).collect();
+    (folder, store, objects, names)
+}
+
+fn file(folder: &TempDir, name: &Name) -> std::path::PathBuf {
+    folder.path().join("0005").join(name.to_string())
+}
+
+fn held(store: &DiskStore, names: &[Name]) -> Vec<bool> {
+    names.iter().map(|name| store.holds(name.short(), slot(5))).collect()
+}
+
+#[test]
+fn fragments_outlast_a_restart_and_half_written_ones_do_not() {
+    let (folder, mut store, objects, names) = filled(3);
+    store.remove(&names[1], slot(5)).unwrap();
+    let (draft, stranger) = (file(&folder, &names[1]).with_extension("draft"), folder.path().join("0005/notes.txt"));
+    [&draft, &stranger].into_iter().for_each(|path| fs::write(path, "half").unwrap());
+
+    let mut store = open(&folder);
+    assert_eq!((held(&store, &names), draft.exists(), stranger.exists()), (vec![true, false, true], false, true));
+    assert!(store.slots().eq([slot(5)]) && !store.holds(names[0].short(), slot(6)));
+    assert_eq!(store.get(&names[2], slot(5)).unwrap().unwrap().encode(), objects[2].fragment(slot(5)).encode());
+}
+
+#[test]
+fn a_fragment_is_acknowledged_only_once_its_bytes_and_its_name_are_synced() {
+    let (folder, mut store, objects, names) = filled(1);
+    let put = || Request::Put(names[0], slot(6), objects[0].fragment(slot(6)).encode());
+    for call in [Call::Write, Call::Sync, Call::Rename] {
+        let _failing = faults::fail(folder.path(), call);
+        assert!(put().answer(&mut store, |_, _| true).is_err() && !store.holds(names[0].short(), slot(6)));
+    }
+    let calls = Arc::new(Mutex::new(Vec::new()));
+    let seen = calls.clone();
+    let _watching = faults::inject(folder.path(), move |call, _| {
+        seen.lock().unwrap().extend(matches!(call, Call::Sync | Call::Rename).then_some(call));
+        Ok(())
+    });
+    assert_eq!(put().answer(&mut store, |_, _| true).unwrap(), [1]);
+    assert!(calls.lock().unwrap().ends_with(&[Call::Sync, Call::Rename, Call::Sync]));
+}
+
+#[test]
+fn scrubbing_drops_what_is_damaged_or_gone_and_keeps_what_it_cannot_read() {
+    let (folder, mut store, objects, names) = filled(5);
+    let mut bytes = fs::read(file(&folder, &names[0])).unwrap();
+    bytes[100] ^= 1;
+    fs::write(file(&folder, &names[0]), bytes).unwrap();
+    fs::remove_file(file(&folder, &names[1])).unwrap();
+    fs::write(file(&folder, &names[2]), objects[2].fragment(slot(600)).encode()).unwrap();
+    let failing = faults::fail(&file(&folder, &names[3]), Call::Read);
+
+    let scrubbed = store.scrub(slot(5), &store.names(slot(5)).unwrap());
+    assert_eq!(scrubbed, Scrubbed { sound: 1, lost: names[..3].to_vec(), unavailable: vec![names[3]] });
+    assert_eq!(held(&store, &names), [false, false, false, false, true]);
+
+    drop(failing);
+    store.put(&objects[0].fragment(slot(5))).unwrap();
+    assert_eq!(store.scrub(slot(5), &store.names(slot(5)).unwrap()), Scrubbed { sound: 3, ..Scrubbed::default() });
+    assert_eq!(held(&store, &names), [true, false, false, true, true]);
+}
+
+#[test]
+fn an_owner_stores_only_sound_fragments_that_it_wants_and_serves_only_parts_that_exist() {
+    let (_folder, mut store, objects, names) = filled(2);
+    let mut answer = |request: Request, wants: bool| request.answer(&mut store, |_, _| wants).unwrap();
+    let fragment = objects[0].fragment(slot(7)).encode();
+    assert!(answer(Request::Put(names[0], slot(7), fragment.clone()), false).is_empty());
+    assert!(answer(Request::Put(names[1], slot(7), fragment.clone()), true).is_empty());
+    assert!(answer(Request::Put(names[0], slot(8), fragment), true).is_empty());
+    let (slots, shorts) = ([5, 7, 8].map(slot).into(), vec![names[0].short(), 0, names[1].short()]);
+    assert_eq!(answer(Request::Held(slots, shorts), true), [0b101, 0, 0]);
+
+    let shard = answer(Request::Shards(names[0], slot(5), 0..1), true);
+    assert_eq!(shard, objects[0].fragment(slot(5)).encode()[4..][..512]);
+    for stripes in [0..0, 0..9, 0..u32::MAX, u32::MAX - 1..u32::MAX] {
+        assert!(answer(Request::Shards(names[0], slot(5), stripes), true).is_empty());
+    }
+}
+
+#[test]
+fn requests_past_their_limits_are_refused() {
+    let name = Name(Default::default());
+    let decodes = |request: Request| Request::decode(&request.encode()).is_some();
+    assert!(decodes(Request::Held([slot(1)].into(), vec![0; 8192])));
+    assert!(!decodes(Request::Held([slot(1)].into(), vec![0; 8193])));
+    assert!(!decodes(Request::Put(name, slot(1), vec![0; LONGEST])));
+    let mut bytes = Request::Header(name, slot(1023)).encode();
+    *bytes.last_mut().unwrap() += 1;
+    assert!(Request::decode(&bytes).is_none());
+}
