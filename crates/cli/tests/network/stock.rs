@@ -30,7 +30,7 @@ fn a_median_is_the_same_with_stock_after_a_restart_and_with_a_liar_who_is_named(
 
     let mask_batches = |saying: &str| {
         let log = std::fs::read_to_string(network.log(0)).unwrap();
-        let mask_batch = |line: &str| Some(line.split_once(r#""lot":"#)?.1.split('"').nth(1)?.to_owned());
+        let mask_batch = |line: &str| Some(line.split_once(r#""mask_batch":"#)?.1.split('"').nth(1)?.to_owned());
         BTreeSet::from_iter(log.lines().filter(|line| line.contains(saying)).filter_map(mask_batch))
     };
 
