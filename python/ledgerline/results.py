@@ -157,6 +157,9 @@ class Fit(Result):
         self.aliased: list[str] = answer["aliased"]
         #: If the formula ends with `, thin = drop`, the cells that it ran on, as conditions in SQL. It has no other trips.
         self.cells: list[str] = answer.get("cells", [])
+        #: If it leaves out thin cells, the terms that have no trips in the others, and each factor's reference level.
+        self.absent: list[str] = answer.get("absent", [])
+        self.references: dict[str, Value] = answer.get("references", {})
 
     def _note(self, found: dict[str, Any]) -> None:
         super()._note(found)

@@ -515,15 +515,27 @@ fn is_a_mistake(refusal: &Refusal) -> bool {
         Refusal::OfQuestion { why, .. } => is_a_mistake(why),
         SinglesOut(_) | Extreme(_) | TooFewDrivers(_) | Uncertain(_) | ForeignOutputs => false,
         TooIntricate | TooLarge { .. } | Refusal::Grid { .. } | Refusal::Rounding(_) | TooWide => false,
+        Refusal::Confounded(_) => false,
         _ => true,
     }
 }
 
-fn show_fit(fit: &Fit, question: &Question, output: Output) {
+/// Prints why a question that has run has no answer. As JSON, that joins `record`.
+pub(crate) fn show_refusal(mut record: serde_json::Value, reason: &str, output: Output) {
+    join(&mut record, json!({"event": "refused", "reason": reason}));
+    output.record(&record);
+    output.say(format!("\nIt is refused: {}.", plain(reason)));
+}
+
+pub(crate) fn show_coefficients(fit: &Fit, output: Output) {
     let rows =
         fit.coef.iter().zip(fit.printed_errors()).map(|((term, it), error)| vec![term.clone(), it.printed(), error]);
     output.say("");
     output.table(&["term", "coefficient", "standard error"], &Vec::from_iter(rows));
+}
+
+fn show_fit(fit: &Fit, question: &Question, output: Output) {
+    show_coefficients(fit, output);
     output.say(format!("\n{} trips{}.", fit.n, fit.r2.map(|r2| format!(", R² {r2:.4}")).unwrap_or_default()));
     if let Question::Regression { errors, .. } = question {
         output.say(format!("It has {}.", kind_of(*errors)));

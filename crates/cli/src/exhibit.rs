@@ -10,7 +10,7 @@ use ledgerline_council::GroupKey;
 use ledgerline_ledger::JobId;
 use serde_json::json;
 
-use crate::analysis::{date, parse_job, show};
+use crate::analysis::{date, parse_job, show, show_coefficients, show_refusal};
 use crate::home::anonymous;
 use crate::jobs::words;
 use crate::output::plain;
@@ -75,7 +75,7 @@ impl Verify {
         let trusted = self.council_key.unwrap_or_else(known);
         let (output, name) = (options.output(), self.file.display());
         let bytes = std::fs::read(&self.file).map_err(|error| Failure::BadInput(format!("{name}: {error}")))?;
-        let Shown { key, job, analyst, question, answered_ms, caveats, answer } =
+        let Shown { key, job, analyst, question, answered_ms, caveats, answer, superseded } =
             Exhibit::verify(&network, trusted, &bytes)
                 .map_err(|why| Failure::Refused(format!("{name} shows no answer: {}", plain(&why.to_string()))))?;
         let (answered, version) = (date(answered_ms), caveats.version);
@@ -86,7 +86,18 @@ impl Verify {
             "event": "verified", "network": network.id().to_string(), "job": job.to_string(),
             "analyst": analyst.to_string(), "question": question, "answered": answered,
         });
-        show(record, &question, &answer, &caveats, output);
+        for (name, fit) in superseded {
+            output.record(&json!({"event": "superseded", "job": job.to_string(), "name": name, "fit": fit}));
+            let name = name.map(|name| format!(" for {:?}", plain(&name))).unwrap_or_default();
+            output.say(format!(
+                "\nEarlier releases gave this fit{name}. Do not rely on it: it is now refused, as is said below."
+            ));
+            show_coefficients(&fit, output);
+        }
+        match answer {
+            Ok(answer) => show(record, &question, &answer, &caveats, output),
+            Err(why) => show_refusal(record, &why.to_string(), output),
+        }
         Ok(())
     }
 }

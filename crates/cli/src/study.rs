@@ -52,11 +52,7 @@ pub(crate) fn show(record: &Value, study: &Question, answer: &StudyAnswer, cavea
         output.say(format!("\n== {}", plain(name)));
         match own {
             Ok(own) => analysis::show(record, &asked.question, own, caveats, output),
-            Err(reason) => {
-                (record["event"], record["reason"]) = (json!("refused"), json!(reason));
-                output.record(&record);
-                output.say(format!("\nIt is refused: {}.", plain(reason)));
-            }
+            Err(reason) => analysis::show_refusal(record, reason, output),
         }
     }
 }

@@ -131,6 +131,12 @@ pub struct Fit {
     /// If it was to leave out thin cells, those that it ran on, as conditions in SQL. Each of its trips meets one.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub cells: Vec<String>,
+    /// If it was to leave out thin cells, the terms that have no trips in the others.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub absent: Vec<String>,
+    /// Likewise each factor's reference level, which is the first that has trips there.
+    #[serde(serialize_with = "as_map", skip_serializing_if = "Vec::is_empty")]
+    pub references: Vec<(String, Value)>,
 }
 
 impl Fit {

@@ -34,8 +34,7 @@ impl Estimate {
 
 /// Solves `gram * b = moments`. The first so many columns are `hidden`, and their variances are left at zero.
 pub(crate) fn solve(gram: &[Vec<RBig>], moments: &[RBig], hidden: usize) -> Solution {
-    let mut columns: Vec<_> = (0..gram.len()).collect();
-    columns.sort_by_key(|&i| gram[i].iter().filter(|entry| !entry.is_zero()).count());
+    let mut columns = sparsest_first(gram);
     let mut factors = Factors::new(gram, &columns);
     let aliased = factors.aliased();
     if !aliased.is_empty() {
@@ -52,7 +51,8 @@ pub(crate) fn solve(gram: &[Vec<RBig>], moments: &[RBig], hidden: usize) -> Solu
     let coefficients = factors.backward(scaled);
     let mut estimates = vec![None; gram.len()];
     for &Step { column, .. } in factors.regular() {
-        let spread = if column < hidden { vec![RBig::ZERO; gram.len()] } else { factors.forward(factors.unit(column)) };
+        let spread =
+            if column < hidden { vec![RBig::ZERO; gram.len()] } else { factors.forward(unit(gram.len(), column)) };
         let terms = factors.regular().filter(|step| !spread[step.column].is_zero());
         let float = |fraction: &RBig| fraction.to_f64().value();
         let (mut unit_variance, mut roots) = (0.0, vec![0.0; gram.len()]);
@@ -66,15 +66,30 @@ pub(crate) fn solve(gram: &[Vec<RBig>], moments: &[RBig], hidden: usize) -> Solu
     Solution { estimates, explained }
 }
 
-/// The columns of the inverse of a regular matrix.
-pub(crate) fn inverse(gram: &[Vec<RBig>]) -> Vec<Vec<RBig>> {
-    let factors = Factors::new(gram, &Vec::from_iter(0..gram.len()));
-    let column = |column| {
-        let mut reduced = factors.forward(factors.unit(column));
+fn sparsest_first(gram: &[Vec<RBig>]) -> Vec<usize> {
+    let mut columns: Vec<_> = (0..gram.len()).collect();
+    columns.sort_by_key(|&i| gram[i].iter().filter(|entry| !entry.is_zero()).count());
+    columns
+}
+
+/// Solves a regular matrix for each of some right sides.
+pub(crate) fn solve_each(gram: &[Vec<RBig>], sides: impl Iterator<Item = Vec<RBig>>) -> Vec<Vec<RBig>> {
+    let factors = Factors::new(gram, &sparsest_first(gram));
+    let solution = |side| {
+        let mut reduced = factors.forward(side);
         factors.regular().for_each(|step| reduced[step.column] /= &step.pivot);
         factors.backward(reduced)
     };
-    (0..gram.len()).map(column).collect()
+    sides.map(solution).collect()
+}
+
+/// The columns of the inverse of a regular matrix.
+pub(crate) fn inverse(gram: &[Vec<RBig>]) -> Vec<Vec<RBig>> {
+    solve_each(gram, (0..gram.len()).map(|column| unit(gram.len(), column)))
+}
+
+fn unit(size: usize, column: usize) -> Vec<RBig> {
+    (0..size).map(|i| u8::from(i == column).into()).collect()
 }
 
 /// A product, paid for with the sum that it goes into. Both are reduced, which takes the square of their length.
@@ -121,10 +136,6 @@ impl Factors {
         self.steps.iter().filter(|step| !step.pivot.is_zero())
     }
 
-    fn unit(&self, column: usize) -> Vec<RBig> {
-        (0..self.size).map(|i| u8::from(i == column).into()).collect()
-    }
-
     /// Divides by `L`.
     fn forward(&self, mut vector: Vec<RBig>) -> Vec<RBig> {
         for step in &self.steps {
@@ -150,7 +161,7 @@ impl Factors {
     fn aliased(&self) -> Vec<usize> {
         let mut basis: Vec<(usize, Vec<RBig>)> = Vec::new();
         for step in self.steps.iter().filter(|step| step.pivot.is_zero()) {
-            let mut null = self.backward(self.unit(step.column));
+            let mut null = self.backward(unit(self.size, step.column));
             while let Some(last) = null.iter().rposition(|entry| !entry.is_zero()) {
                 let Some((_, earlier)) = basis.iter().find(|(end, _)| *end == last) else {
                     basis.push((last, null));

@@ -5,6 +5,7 @@ mod study;
 use std::sync::Arc;
 
 pub use self::study::{Course, Study};
+use crate::audit::{Kept, Omission};
 use crate::budget::{FOR_A_GRID, FOR_A_PLAN, metered};
 use crate::formula::Formula;
 use crate::lower::Counts;
@@ -36,8 +37,10 @@ pub struct Plan {
     wording: Wording,
     /// Those of a query's columns.
     units: Vec<Option<Unit>>,
-    /// What it was made for, if it may have to be audited.
-    schema: Option<Schema>,
+    /// What it was made for.
+    schema: Schema,
+    /// Whether a fit that leaves out cells is [checked](Refusal::Confounded).
+    checks_meaning: bool,
 }
 
 /// The kinds of plan.
@@ -84,9 +87,16 @@ impl Plan {
         self
     }
 
+    /// The same, but that it gives a [confounded](Refusal::Confounded) fit as releases before rules 4 did. That is only to show
+    /// where a figure in an old exhibit came from.
+    #[must_use]
+    pub fn unchecked(self) -> Self {
+        Self { checks_meaning: false, ..self }
+    }
+
     /// The analysis with its audit, unless it is a standard one. That has a budget of its own.
     fn audited(&self) -> Result<Analysis, Refusal> {
-        let Some(schema) = &self.schema else { return Ok(self.analysis.clone()) };
+        let (schema, Class::Review(_)) = (&self.schema, &self.class) else { return Ok(self.analysis.clone()) };
         let audited = || match &self.analysis {
             Analysis::Table(table) => Ok(Analysis::Table(table.audited(schema)?.into())),
             Analysis::Regression(regression) => {
@@ -143,8 +153,7 @@ impl Plan {
             Question::Study(_) => unreachable!("a study has a plan of its own, and none within it"),
         };
         let class = disclosure::classify(schema, &analysis).on(days);
-        let schema = matches!(class, Class::Review(_)).then(|| schema.clone());
-        Ok(Self { analysis, days, class, template, asks, wording, units, schema })
+        Ok(Self { analysis, days, class, template, asks, wording, units, schema: schema.clone(), checks_meaning: true })
     }
 
     /// Whether the question is a standard one, or needs review.
@@ -212,9 +221,11 @@ impl Plan {
         match (&self.analysis, outputs) {
             (Analysis::Table(table), Outputs::Cells(cells)) => table.finish(cells, &self.units).map(Answer::Rows),
             (Analysis::Regression(regression), Outputs::CrossProducts(sums)) => {
-                regression.finish(sums, false).map(Answer::Fit)
+                self.fit(regression, (sums, false), None).map(Answer::Fit)
             }
-            (Analysis::Regression(regression), Outputs::Within(sums)) => regression.finish(sums, true).map(Answer::Fit),
+            (Analysis::Regression(regression), Outputs::Within(sums)) => {
+                self.fit(regression, (sums, true), None).map(Answer::Fit)
+            }
             (Analysis::Regression(regression), Outputs::Thin(cells)) => {
                 Err(Refusal::TooFewDrivers(regression.thin(&self.wording, cells)))
             }
@@ -224,7 +235,9 @@ impl Plan {
             (Analysis::Regression(_), Outputs::AuditedSums { fat, sums }) => {
                 self.finish_audited(fat, sums.as_deref()).map(Answer::Fit)
             }
-            (Analysis::Study(study), Outputs::Study(outputs)) => study.finish(outputs).map(Answer::Study),
+            (Analysis::Study(study), Outputs::Study(outputs)) => {
+                study.finish(outputs, self.checks_meaning).map(Answer::Study)
+            }
             _ => Err(Refusal::ForeignOutputs),
         }
     }
@@ -244,6 +257,24 @@ impl Plan {
             _ => return Err(Refusal::ForeignOutputs),
         };
         let cells = if regression.drops_thin { self.wording.within(&audit.cells(fat)) } else { Vec::new() };
-        Ok(Fit { cells, ..regression.finish(sums, regression.absorbs_drivers)? })
+        let kept = regression.drops_thin.then(|| Kept::Atoms(audit.passing(fat)));
+        Ok(Fit { cells, ..self.fit(&regression, (sums, regression.absorbs_drivers), kept)? })
+    }
+
+    /// `kept` is there if an audit has left cells out. The question's own filter may have, too.
+    fn fit(
+        &self,
+        regression: &Regression,
+        (sums, is_secret): (&[u128], bool),
+        kept: Option<Kept>,
+    ) -> Result<Fit, Refusal> {
+        let first =
+            self.wording.undropped().filter(|_| kept.is_none()).and_then(|it| Self::new(&self.schema, &it).ok());
+        let (asked, kept) = first.as_ref().map_or((self, kept), |first| (first, Some(Kept::Filtered)));
+        let (Analysis::Regression(whole), Some(kept), true) = (&asked.analysis, kept, self.checks_meaning) else {
+            return regression.finish(sums, is_secret, None);
+        };
+        let omission = Omission { schema: &self.schema, scope: &whole.filter, text: asked.wording.text(), kept };
+        stacker::grow(STACK, || regression.finish(sums, is_secret, Some(&omission)))
     }
 }

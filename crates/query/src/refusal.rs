@@ -75,6 +75,11 @@ pub enum Refusal {
     #[error("{0}")]
     TooFewDrivers(Thin),
     #[error(
+        "{0}. The coefficients would not mean what the formula says, so none is given; ask again once more drivers have such \
+         trips, or reword it for the cells that pass"
+    )]
+    Confounded(String),
+    #[error(
         "rounding leaves {0} uncertain within six digits; clip a variable that could be very large with least(), or \
          leave out a term that is nearly a combination of others"
     )]

@@ -3,6 +3,7 @@
 mod design;
 mod limbs;
 mod logarithms;
+mod meaning;
 mod moments;
 mod robust;
 mod rounding;
@@ -18,6 +19,7 @@ use self::design::Column;
 pub(crate) use self::design::{Block, Part};
 pub use self::limbs::{Narrow, Squares};
 pub(crate) use self::logarithms::rest;
+use self::meaning::Losses;
 pub(crate) use self::moments::Shifted;
 use self::moments::{Moments, Variable};
 pub(crate) use self::robust::MAX_SCORES;
@@ -28,6 +30,7 @@ pub(crate) use self::thin::{Wording, listed};
 pub use self::within::Between;
 pub(crate) use self::within::MAX_WITHIN;
 use self::within::Within;
+use crate::audit::Omission;
 use crate::least_squares::{self, Estimate, Solution};
 use crate::{
     Expr, Filter, Fit, Float, Fraction, Grouping, LOG_REST_BITS, Refusal, RegressionAudit, Rounded, SmallCities,
@@ -158,12 +161,14 @@ impl Regression {
         Ok(solved)
     }
 
-    /// `is_secret` says whether the absorbed levels have stayed so.
-    pub(crate) fn finish(&self, sums: &[u128], is_secret: bool) -> Result<Fit, Refusal> {
+    /// `is_secret` says whether the absorbed levels have stayed so. There is an `omission` if thin cells were left out.
+    pub(crate) fn finish(&self, sums: &[u128], is_secret: bool, omission: Option<&Omission>) -> Result<Fit, Refusal> {
         let mut sums = sums.iter().copied();
         let is_possible = if is_secret { self.between().is_some() } else { !self.absorbs_drivers };
         is_possible.then_some(()).ok_or(Refusal::ForeignOutputs)?;
         let solved = self.solve(&mut sums, is_secret)?;
+        let Losses { absent, references } =
+            omission.map(|it| self.check_meaning(&solved, it)).transpose()?.unwrap_or_default();
         let Solved { moments, columns, residual, total, bounds, .. } = &solved;
 
         let reported = || solved.estimated().filter(|(column, _)| column.name.is_some());
@@ -191,6 +196,8 @@ impl Regression {
             coef_bound: Vec::new(),
             se_bound: Vec::new(),
             cells: Vec::new(),
+            absent,
+            references,
         };
         let scale =
             |of, scale: i128| RBig::from(scale) * RBig::from(self.rest_of(of).map_or(1, |_| 1 << LOG_REST_BITS));

@@ -63,6 +63,9 @@ export interface Fit {
   se_bound: Record<string, number>;
   /** If it was to leave out thin cells, those that it ran on, as conditions in SQL. */
   cells?: string[];
+  /** Likewise the terms that have no trips there, and each factor's reference level. */
+  absent?: string[];
+  references?: Record<string, string | number | boolean>;
 }
 
 export interface Study {

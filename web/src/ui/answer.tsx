@@ -218,7 +218,8 @@ const wrappable = (term: string) => (
 );
 
 function Terms({ source, ...fit }: Fit & { se_type: Errors; source?: Source }) {
-  const { n, r2, coef, se, se_type, aliased, rounded, coef_bound, se_bound, cells } = fit;
+  const { n, r2, coef, se, se_type, aliased, rounded, coef_bound, se_bound, cells, absent, references } = fit;
+  const levels = Object.entries(references ?? {}).map(([factor, level]) => `${factor} = ${level}`);
   const terms = (fit.terms ?? Object.keys(coef)).map((term) => [term, coef[term]] as const);
   const missing = (term: string) => (term in se_bound ? `< ${(1.01 * se_bound[term]).toPrecision(3)}` : t("none"));
   const rows = terms.map(([term, value]) => [
@@ -253,6 +254,13 @@ function Terms({ source, ...fit }: Fit & { se_type: Errors; source?: Source }) {
       )}
       {cells && (
         <p class="faint">{t("It leaves out any thin cells, and rests on the trips where: {0}.", cells.join("; "))}</p>
+      )}
+      {references && <p class="faint">{t("The reference levels are: {0}.", levels.join("; "))}</p>}
+      {absent && (
+        <details class="faint">
+          <summary>{t("Terms that have no trips in its cells: {0}", absent.length)}</summary>
+          {absent.join(", ")}
+        </details>
       )}
       {!isExact && <p class="faint">{t("These coefficients rest on rounding. The file bounds the error of each.")}</p>}
       {rounded.includes("residuals") && <p class="faint">{t("The standard errors rest on rounding.")}</p>}

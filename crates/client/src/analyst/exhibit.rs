@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{Event, JobId, Network, Proved, Record, Snapshot, SnapshotError, Volumes};
-use ledgerline_query::{Answer, Plan, Question};
+use ledgerline_query::{Answer, Fit, Plan, Question};
 
 use super::backwards::Backwards;
 use super::{Caveats, check_whole, is_interim};
@@ -46,8 +46,11 @@ pub struct Shown {
     pub answered_ms: u64,
     /// What it ran on.
     pub caveats: Caveats,
-    /// What came out, worked out afresh from the published outputs.
-    pub answer: Answer,
+    /// What came out, worked out afresh from the published outputs. It is refused only if there is something [superseded](Self::superseded).
+    pub answer: Result<Answer, Refused>,
+    /// The fits that are refused as [confounded](ledgerline_query::Refusal::Confounded), with their names if they are a study's. Earlier
+    /// releases gave them, so a figure of theirs may be in print.
+    pub superseded: Vec<(Option<String>, Fit)>,
 }
 
 /// Why an exhibit proves nothing.
@@ -108,11 +111,36 @@ impl Exhibit {
         let schema = certified.state.cities().schema(network, outcome.version);
         let plan = Plan::new(&schema, &question).map_err(Refused::from)?;
         let caveats = caveats.answered(&certified.state, &plan, position);
-        let answer = caveats.finish(plan, outcome.answer)?;
-        if let Err(why @ Refused::InFull(_)) = check_whole(&answer) {
-            return Err(why.into());
+        let answer = caveats.finish(plan.clone(), outcome.answer.clone());
+        let superseded = superseded(&answer, || caveats.finish(plan.unchecked(), outcome.answer));
+        let answer = match answer {
+            answer if !superseded.is_empty() => answer,
+            Ok(answer) if let Err(why @ Refused::InFull(_)) = check_whole(&answer) => return Err(why.into()),
+            answer => Ok(answer?),
+        };
+        Ok(Shown { key, job: outcome.job, analyst, question, answered_ms: time_ms, caveats, answer, superseded })
+    }
+}
+
+/// The fits that an answer refuses, and that it would give `unchecked`.
+fn superseded(
+    answer: &Result<Answer, Refused>,
+    unchecked: impl FnOnce() -> Result<Answer, Refused>,
+) -> Vec<(Option<String>, Fit)> {
+    if answer.as_ref().is_ok_and(|it| check_whole(it).is_ok()) {
+        return Vec::new();
+    }
+    match (answer, unchecked()) {
+        (Err(_), Ok(Answer::Fit(fit))) => vec![(None, fit)],
+        (Ok(Answer::Study(now)), Ok(Answer::Study(then))) => {
+            let refused = then.questions.into_iter().zip(&now.questions).filter(|(_, now)| now.answer.is_err());
+            refused
+                .filter_map(
+                    |(it, _)| if let Ok(Answer::Fit(fit)) = it.answer { Some((Some(it.name), fit)) } else { None },
+                )
+                .collect()
         }
-        Ok(Shown { key, job: outcome.job, analyst, question, answered_ms: time_ms, caveats, answer })
+        _ => Vec::new(),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use ledgerline_query::{Answer, Rows, Value};
+use ledgerline_query::{Answer, Fit, Rows, Value};
 
 use super::Caveats;
 
@@ -51,8 +51,10 @@ impl Caveats {
         if self.may_be_misdated {
             notes.push(MISDATED.into());
         }
-        if let Answer::Rows(table) = answer {
-            notes.extend(self.on_withholding(table));
+        match answer {
+            Answer::Rows(table) => notes.extend(self.on_withholding(table)),
+            Answer::Fit(fit) => notes.extend(on_cells_left_out(fit)),
+            Answer::Study(_) => {}
         }
         notes.extend(held_out.map(|held_out| {
             format!("Every figure is exact for fifteen sixteenths of the trips: all but those where {held_out}.")
@@ -99,12 +101,23 @@ impl Caveats {
     }
 }
 
+fn on_cells_left_out(fit: &Fit) -> impl Iterator<Item = String> {
+    let references = Vec::from_iter(fit.references.iter().map(|(factor, level)| format!("{level} for {factor}")));
+    let references = (!references.is_empty()).then(|| format!("The reference levels are {}.", references.join("; ")));
+    let absent = first_few(fit.absent.iter().cloned());
+    references.into_iter().chain(absent.map(|terms| format!("These terms have no trips in its cells: {terms}.")))
+}
+
 /// The first few of some cells by their keys, if there are any.
 fn listed(cells: &[&Vec<Value>]) -> Option<String> {
-    let names = Vec::from_iter(cells.iter().take(MOST_LISTED).map(|keys| printed_row(keys, &[]).join("/"))).join(", ");
-    match cells.len() {
+    first_few(cells.iter().map(|keys| printed_row(keys, &[]).join("/")))
+}
+
+fn first_few(all: impl ExactSizeIterator<Item = String>) -> Option<String> {
+    let (count, names) = (all.len(), Vec::from_iter(all.take(MOST_LISTED)).join(", "));
+    match count {
         0 => None,
         1..=MOST_LISTED => Some(names),
-        count => Some(format!("{names} and {} more", count - MOST_LISTED)),
+        _ => Some(format!("{names} and {} more", count - MOST_LISTED)),
     }
 }

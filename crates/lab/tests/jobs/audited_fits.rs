@@ -14,14 +14,21 @@ fn regression(formula: &str, errors: StandardErrors) -> Question {
 }
 
 /// As a client reads it, which does not plan the question to run it.
-fn fit(trips: &Trips, reviewers: u32, question: &Question) -> Result<Fit, Thin> {
+pub fn finish(trips: &Trips, reviewers: u32, question: &Question, plan: fn(Plan) -> Plan) -> Result<Fit, Refusal> {
     let pool = pool(trips, reviewers);
     let outputs = pool.run(&pool.job(question).unwrap()).outputs;
-    match Plan::new(&oracle::schema(), question).unwrap().finish(&outputs) {
-        Ok(Answer::Fit(fit)) => Ok(fit),
-        Err(Refusal::TooFewDrivers(thin)) => Err(thin),
-        other => panic!("{other:?}"),
-    }
+    let answer = plan(Plan::new(&oracle::schema(), question).unwrap()).finish(&outputs)?;
+    if let Answer::Fit(fit) = answer { Ok(fit) } else { panic!("{answer:?}") }
+}
+
+fn fit(trips: &Trips, reviewers: u32, question: &Question) -> Result<Fit, Thin> {
+    finish(trips, reviewers, question, |it| it)
+        .map_err(|why| if let Refusal::TooFewDrivers(thin) = why { thin } else { panic!("{why}") })
+}
+
+/// Without what it says of the cells that it has left out.
+pub fn figures(fit: Fit) -> Fit {
+    Fit { cells: Vec::new(), absent: Vec::new(), references: Vec::new(), ..fit }
 }
 
 /// Every pair of Oslo or Lima, Uber or Lyft, and rides or parcels has drivers enough. No Lyft parcel is in Lima.
@@ -56,8 +63,14 @@ fn a_trip_in_a_thin_atom_has_a_regression_refused_or_is_left_out_of_it() {
         let (trips, question) = (with(2, change), regression(formula, Classical));
         assert!(fit(&trips, 0, &question).is_ok(), "{formula}");
         let offered = fit(&trips, 2, &question).expect_err(formula).dropped.unwrap();
-        let dropped = Fit { cells: Vec::new(), ..fit(&trips, 2, &offered).unwrap() };
-        assert_eq!(Ok(dropped), fit(&with(0, change), 0, &question), "{formula}");
+        // What is left has one year, one minute or no long trip, so another term would take that slope over.
+        assert_eq!(
+            matches!(finish(&trips, 2, &offered, |it| it), Err(Refusal::Confounded(_))),
+            ["year", "minute", "least"].iter().any(|it| formula.contains(it)),
+            "{formula}"
+        );
+        let dropped = finish(&trips, 2, &offered, Plan::unchecked).unwrap();
+        assert_eq!(Ok(figures(dropped)), fit(&with(0, change), 0, &question), "{formula}");
     }
 }
 
@@ -113,7 +126,7 @@ fn trips_that_are_left_out_are_in_no_later_pass() {
         let question = regression(formula, errors);
         let dropped = fit(&with(2, |it| it.platform = "bolt".into()), 2, &question.clone().dropping_thin()).unwrap();
         assert_eq!(dropped.cells, ["platform IN ('uber', 'lyft')"]);
-        assert_eq!(Ok(Fit { cells: Vec::new(), ..dropped }), fit(&with(0, AS_USUAL), 0, &question), "{formula}");
+        assert_eq!(Ok(figures(dropped)), fit(&with(0, AS_USUAL), 0, &question), "{formula}");
     }
 }
 
@@ -130,7 +143,7 @@ fn the_cells_that_a_fit_lists_choose_just_its_trips() {
         assert!(dropped.n < 150, "{formula} leaves nothing out");
         let filter = Some(dropped.cells.join(" OR "));
         let chosen = fit(&trips, 0, &Question::Regression { formula: formula.into(), filter, errors: Classical });
-        assert_eq!(Ok(Fit { cells: Vec::new(), ..dropped }), chosen, "{formula}");
+        assert_eq!(Ok(figures(dropped)), chosen, "{formula}");
     }
 }
 

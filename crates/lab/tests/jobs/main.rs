@@ -11,6 +11,7 @@ mod effects;
 mod estimates;
 mod gains;
 mod general;
+mod meaning;
 mod nulls;
 mod oracle;
 mod overlaps;

@@ -38,6 +38,17 @@ impl Period {
         }
     }
 
+    /// The first day of each period in which a filter allows a trip. If it allows none, a key still needs a level.
+    fn starts(self, filter: &Filter) -> Vec<NaiveDate> {
+        let (first, last) = Attribute::Year.range().into_inner();
+        let [first, end] = [first, last + 1].map(|year| NaiveDate::from_yo_opt(year as i32, 1).expect("it is a year"));
+        let (allowed, all) =
+            (allowed(filter), std::iter::successors(Some(self.start(first)), |it| Some(self.after(*it))));
+        let all = all.take_while(|start| *start < end).inspect(|_| spend(8));
+        let starts = Vec::from_iter(all.filter(|&start| allowed.meets(position(start), position(self.after(start)))));
+        if starts.is_empty() { vec![self.start(first)] } else { starts }
+    }
+
     fn after(self, start: NaiveDate) -> NaiveDate {
         match self {
             Self::Year => start + Months::new(12),
@@ -79,32 +90,36 @@ pub(crate) fn allowed(filter: &Filter) -> Ranges {
     }
 }
 
+/// Each day on which a filter may choose a trip, as all that is true of its trips' dates.
+pub(crate) fn days(filter: &Filter) -> impl Iterator<Item = Filter> + use<> {
+    Period::Day.starts(filter).into_iter().map(|day| {
+        let parts = [
+            (Attribute::Month, day.month0()),
+            (Attribute::Day, day.day0()),
+            (Attribute::Weekday, day.weekday().num_days_from_sunday()),
+        ];
+        let part =
+            |(of, at): (_, u32)| Filter::Within(Scale::Attribute(of), Ranges::between(at.into(), (at + 1).into()));
+        let clock = Filter::Within(Scale::Clock, Ranges::between(position(day), position(day) + Scale::DAY));
+        Filter::All(parts.map(part).into_iter().chain([clock]).collect())
+    })
+}
+
 impl Rows {
     pub fn is_moment(&self, scalar: &Scalar) -> bool {
         matches!(scalar, Scalar::Column(at) if matches!(self.columns[*at], Column::Moment))
     }
 
-    /// The first day of each period in which the filter allows a trip. If it allows none, a key still needs a level.
-    fn starts(&self, period: Period) -> Vec<NaiveDate> {
-        let (first, last) = Attribute::Year.range().into_inner();
-        let [first, end] = [first, last + 1].map(|year| NaiveDate::from_yo_opt(year as i32, 1).expect("it is a year"));
-        let (allowed, all) =
-            (allowed(&self.filter), std::iter::successors(Some(period.start(first)), |it| Some(period.after(*it))));
-        let all = all.take_while(|start| *start < end).inspect(|_| spend(8));
-        let starts = Vec::from_iter(all.filter(|&start| allowed.meets(position(start), position(period.after(start)))));
-        if starts.is_empty() { vec![period.start(first)] } else { starts }
-    }
-
     /// The first day of a trip's period. It is right only on the trips that count.
     pub fn periods(&self, period: Period) -> Result<Expr, Refusal> {
-        let starts = self.starts(period);
+        let starts = period.starts(&self.filter);
         Refusal::at_most(MAX_CHOICES, starts.len(), "periods, unless WHERE bounds started_at")?;
         Ok(by_period(&starts, |start| Value::Date(start.to_string())))
     }
 
     /// If a key is the year, and the filter rules some out, the same for that.
     pub fn year_allowed(&self, key: &Scalar) -> Option<Expr> {
-        let starts = is_year(key).then(|| self.starts(Period::Year))?;
+        let starts = is_year(key).then(|| Period::Year.starts(&self.filter))?;
         (starts.len() < Attribute::Year.range().count())
             .then(|| by_period(&starts, |start| Value::Integer(start.year().into())))
     }

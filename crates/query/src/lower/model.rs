@@ -10,7 +10,7 @@ use crate::formula::{self, Formula, Term};
 use crate::key::MAX_CELLS;
 use crate::ratio::Ratio;
 use crate::regression::{Block, MAX_SCORES, MAX_WITHIN, Part, Shifted, Wording, rest};
-use crate::tree::Operator;
+use crate::tree::{Function, Operator, Scalar};
 use crate::{Expr, Filter, Fraction, Grouping, Key, Level, Refusal, Regression, Schema, StandardErrors, Value};
 
 /// These bound the dense part of the normal equations, which is solved in fractions of thousands of digits.
@@ -23,6 +23,8 @@ struct Variable {
     value: Ratio,
     /// Its levels, if it is a factor.
     key: Option<Key>,
+    /// See [`Part::is_coded`].
+    is_coded: bool,
 }
 
 impl Variable {
@@ -33,11 +35,20 @@ impl Variable {
             rest(&value)?;
             let labels = pooled.iter().map(|level| label(&rows.value(level)?, &value));
             let key = pool(key, &labels.collect::<Result<_, Refusal>>()?);
-            return Ok(Self { name, value: value.into(), key: Some(key) });
+            let is_code = |(_, arm): &(Filter, Expr)| {
+                matches!(arm, Expr::Constant(Value::Boolean(_) | Value::Integer(_) | Value::Null))
+            };
+            let is_coded = matches!(&value, Expr::Case(arms) if arms.iter().all(is_code))
+                && !matches!(of.scalar, Scalar::Call(Function::Part(_), _));
+            return Ok(Self { name, value: value.into(), key: Some(key), is_coded });
         }
         let value = rows.value(&of.scalar)?;
         rest(&value.above)?;
-        if value.scale().is_some() { Ok(Self { name, value, key: None }) } else { Err(Refusal::Fraction(name)) }
+        if value.scale().is_some() {
+            Ok(Self { name, value, key: None, is_coded: false })
+        } else {
+            Err(Refusal::Fraction(name))
+        }
     }
 }
 
@@ -172,11 +183,12 @@ impl Model {
         let mut blocks = Vec::new();
         for (at, term) in terms.iter().enumerate() {
             let part = |&variable: &usize| {
-                let (Variable { name, key, .. }, rest) = (&variables[variable], term - &Term::from([variable]));
+                let (Variable { name, key, is_coded, .. }, rest) =
+                    (&variables[variable], term - &Term::from([variable]));
                 let is_covered = rest.is_empty() || terms[..at].iter().any(|earlier| earlier.is_superset(&rest));
                 let has_reference = key.is_some() && is_covered && std::mem::replace(&mut has_constant, true);
                 let labels = key.as_ref().map(|key| key.levels.iter().map(|level| level.label.clone()).collect());
-                Part { name: name.clone(), labels, has_reference }
+                Part { name: name.clone(), labels, has_reference, is_coded: *is_coded }
             };
             let parts = term.iter().map(part).collect();
             let (keys, numbers): (Vec<_>, Vec<_>) =

@@ -4,13 +4,13 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use super::{Analysis, MAX_TEXT_BYTES, Plan, STACK};
-use crate::audit::{Decision, Glossary};
+use crate::audit::{Decision, Glossary, Kept};
 use crate::budget::{FOR_A_STUDY, metered};
 use crate::disclosure::{classify, is_standard_fraction};
 use crate::lower::Counts;
 use crate::regression::Wording;
 use crate::{
-    Answer, Class, Expr, Filter, Grouping, HELD_OUT, Measure, NamedAnswer, NamedQuestion, Outputs, Question,
+    Answer, Class, Expr, Filter, Fit, Grouping, HELD_OUT, Measure, NamedAnswer, NamedQuestion, Outputs, Question,
     QuestionOutputs, Refusal, Regression, RegressionAudit, Review, Schema, StandardErrors, StudyAnswer, StudyAudit,
     StudyOutputs, Table, TableAudit, Verdict,
 };
@@ -111,7 +111,8 @@ impl Plan {
             asks,
             wording: Wording::default(),
             units: Vec::new(),
-            schema: None,
+            schema: schema.clone(),
+            checks_meaning: true,
         })
     }
 
@@ -133,6 +134,16 @@ impl Plan {
             stacker::grow(STACK, || metered(FOR_A_STUDY, words))
         };
         (read(asked)? == read(now)?).then_some(()).ok_or(Refusal::CityAdded)
+    }
+
+    fn finish_in_study(&self, QuestionOutputs { outputs, cells }: &QuestionOutputs) -> Result<Answer, Refusal> {
+        match (&self.analysis, outputs) {
+            (Analysis::Regression(regression), Outputs::CrossProducts(sums)) if !cells.is_empty() => {
+                let fit = self.fit(regression, (sums, false), Some(Kept::Untold))?;
+                Ok(Answer::Fit(Fit { cells: self.wording.within(cells), ..fit }))
+            }
+            _ => self.finish(outputs),
+        }
     }
 
     fn with(&self, analysis: Analysis) -> Self {
@@ -231,17 +242,13 @@ impl Study {
         lines.into_iter().chain(glossary.definitions()).chain(audit.into_iter().flatten()).collect()
     }
 
-    pub(super) fn finish(&self, outputs: &StudyOutputs) -> Result<StudyAnswer, Refusal> {
+    pub(super) fn finish(&self, outputs: &StudyOutputs, checks_meaning: bool) -> Result<StudyAnswer, Refusal> {
         (outputs.questions.len() == self.plans.len()).then_some(()).ok_or(Refusal::ForeignOutputs)?;
         let mut questions = Vec::new();
         for ((name, plan), own) in self.names.iter().zip(&self.plans).zip(&outputs.questions) {
             let answer = match own {
                 Err(reason) => Err(reason.clone()),
-                Ok(QuestionOutputs { outputs, cells }) => match plan.finish(outputs) {
-                    Ok(Answer::Fit(mut fit)) => {
-                        fit.cells.extend(plan.wording.within(cells));
-                        Ok(Answer::Fit(fit))
-                    }
+                Ok(own) => match (Plan { checks_meaning, ..plan.clone() }).finish_in_study(own) {
                     // That is the caller's budget, and says nothing of the question.
                     Err(Refusal::TooIntricate) => return Err(Refusal::TooIntricate),
                     answer => answer.map_err(|why| why.to_string()),

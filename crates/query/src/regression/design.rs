@@ -14,6 +14,8 @@ pub(crate) struct Part {
     pub labels: Option<Vec<Value>>,
     /// Whether its first level present has no column.
     pub has_reference: bool,
+    /// Whether its levels are the sides of the question's own conditions, and not the values of a column.
+    pub is_coded: bool,
 }
 
 /// A term, and where its columns are found.
@@ -36,6 +38,9 @@ pub(super) struct Column {
     pub scale: i128,
 }
 
+/// Some levels, by their factors' numbers and their own.
+type Levels<'a> = &'a dyn Fn(usize, usize) -> bool;
+
 impl Regression {
     pub(crate) fn factor(&self, number: usize) -> &Key {
         &self.groupings[1 + number].keys()[0]
@@ -57,16 +62,25 @@ impl Regression {
 
     /// The columns, given which levels of which factors have trips.
     pub(super) fn design(&self, is_present: impl Fn(usize, usize) -> bool) -> Vec<Column> {
+        self.columns(&is_present, &is_present)
+    }
+
+    /// The same with the same references, but with columns for the levels that have no trips too.
+    pub(super) fn design_with_absent(&self, is_present: impl Fn(usize, usize) -> bool) -> Vec<Column> {
+        self.columns(&is_present, &|_, _| true)
+    }
+
+    fn columns(&self, is_present: Levels, is_listed: Levels) -> Vec<Column> {
         let plain = |name, variable| Column { name, variable, scale: 1 };
         let constants = match self.absorbed {
             Some(factor) => {
-                let levels = (0..self.factor(factor).levels.len()).filter(|&level| is_present(factor, level));
+                let levels = (0..self.factor(factor).levels.len()).filter(|&level| is_listed(factor, level));
                 levels.map(|level| plain(None, Variable::Level(factor, level))).collect()
             }
             None if self.absorbs_drivers => Vec::new(),
             None => Vec::from_iter(self.has_intercept.then(|| plain(Some("(Intercept)".to_owned()), Variable::One))),
         };
-        constants.into_iter().chain(self.blocks.iter().flat_map(|block| block.columns(&is_present))).collect()
+        constants.into_iter().chain(self.blocks.iter().flat_map(|block| block.columns(is_present, is_listed))).collect()
     }
 
     /// The trips outside which a number is zero: those of its level, if its term has a factor.
@@ -91,18 +105,33 @@ impl Regression {
     }
 }
 
+impl Part {
+    fn width(&self) -> usize {
+        self.labels.as_ref().map_or(1, Vec::len)
+    }
+}
+
 impl Block {
+    /// Each part's own levels that occur in some levels of the term's factor.
+    pub(super) fn own_levels(&self, has: &dyn Fn(usize) -> bool) -> Vec<Vec<usize>> {
+        let mut stride: usize = self.parts.iter().map(Part::width).product();
+        let chosen = Vec::from_iter((0..stride).filter(|&level| has(level)));
+        let own = |part: &Part| {
+            stride /= part.width();
+            Vec::from_iter(BTreeSet::from_iter(chosen.iter().map(|level| level / stride % part.width())))
+        };
+        self.parts.iter().map(own).collect()
+    }
+
     /// The first factor changes fastest, as in R.
-    fn columns(&self, is_present: impl Fn(usize, usize) -> bool) -> Vec<Column> {
-        let width = |part: &Part| part.labels.as_ref().map_or(1, Vec::len);
-        let all: usize = self.parts.iter().map(width).product();
-        let present =
-            Vec::from_iter((0..all).filter(|&level| self.factor.is_none_or(|factor| is_present(factor, level))));
-        let (mut columns, mut stride) = (vec![(Vec::new(), 0)], all);
-        for part in &self.parts {
-            stride /= width(part);
-            let own = (0..width(part)).filter(|&own| present.iter().any(|level| level / stride % width(part) == own));
-            let extended = own.skip(part.has_reference.into()).flat_map(|own| {
+    fn columns(&self, is_present: Levels, is_listed: Levels) -> Vec<Column> {
+        let [present, listed] = [is_present, is_listed]
+            .map(|has| self.own_levels(&|level| self.factor.is_none_or(|factor| has(factor, level))));
+        let (mut columns, mut stride) = (vec![(Vec::new(), 0)], self.parts.iter().map(Part::width).product::<usize>());
+        for ((part, present), listed) in self.parts.iter().zip(present).zip(listed) {
+            stride /= part.width();
+            let reference = present.first().filter(|_| part.has_reference);
+            let extended = listed.into_iter().filter(|own| Some(own) != reference).flat_map(|own| {
                 let label = part.labels.as_ref().map(|labels| labels[own].to_string()).unwrap_or_default();
                 let name = vec![format!("{}{label}", part.name)];
                 columns.iter().map(move |(names, level)| ([&names[..], &name].concat(), level + own * stride))

@@ -11,6 +11,9 @@ const SHOWN: usize = 5;
 /// How much it says of the cells that pass an audit.
 const SHOWN_CHARACTERS: usize = 1000;
 
+/// In a filter, what follows this leaves out thin cells. Whoever reads the answer can then check the fit as its analyst does.
+const THIN_CELLS: &str = "/* thin cells */ ";
+
 /// How a regression was written, so that it can be written again.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Wording {
@@ -161,9 +164,29 @@ impl Wording {
         let outside = |set: &Vec<Levels>| {
             Some(format!("NOT ({})", set.iter().map(inside).collect::<Option<Vec<_>>>()?.join(" AND ")))
         };
-        let conditions = filter.iter().map(|filter| Some(format!("({filter}\n)"))).chain(sets.iter().map(outside));
-        let filter = conditions.collect::<Option<Vec<_>>>().filter(|_| !sets.is_empty())?.join(" AND ");
+        let conditions =
+            sets.iter().map(outside).collect::<Option<Vec<_>>>().filter(|_| !sets.is_empty())?.join(" AND ");
+        let filter = match filter {
+            Some(filter) if filter.contains(THIN_CELLS) => format!("{filter}\nAND {conditions}"),
+            Some(filter) => format!("({filter}\n) AND {THIN_CELLS}{conditions}"),
+            None => format!("{THIN_CELLS}{conditions}"),
+        };
         Some(Question::Regression { formula: formula.clone(), filter: Some(filter), errors: *errors })
+    }
+
+    /// The question that this one was made from by [dropping](Self::dropped) cells, if it was.
+    pub(crate) fn undropped(&self) -> Option<Question> {
+        let (own, _) = self.filter.as_ref()?.split_once(THIN_CELLS)?;
+        Some(Question::Regression {
+            formula: self.formula.clone(),
+            filter: Some(format!("{own}true")),
+            errors: self.errors,
+        })
+    }
+
+    /// All that its analyst wrote.
+    pub(crate) fn text(&self) -> String {
+        format!("{} {}", self.formula, self.filter.as_deref().unwrap_or_default())
     }
 }
 
