@@ -10,12 +10,14 @@ import type { Trip } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
 import { Delivery } from "./delivery.ts";
 import { MAX_ROWS, draft, rowsOf } from "./draft.ts";
-import { type Driver, type Saved, isGone } from "./driver.ts";
+import { type Driver, type Saved, hasTrips, isGone } from "./driver.ts";
 import { type Sifted, sift } from "./sifting.ts";
 
 /** How long the log is watched for an upload before it is pressed again, through another gateway. */
 const WATCH_MS = 8000;
 const POLL_MS = 150;
+/** How long the rest of a withdrawal is waited for. It takes about a second, unless its device has stopped. */
+const WITHDRAWING_MS = 10_000;
 /** About 2 MB for 13 members. */
 export const PART = 64;
 /** Members save no upload with this sequence number. */
@@ -124,6 +126,7 @@ export class Courier {
     };
     report({ step: "recalling", saved: 0, moving: 0, sent: 0 });
     await this.recall();
+    if (unsaved().length > 0) await this.awaitWithdrawal(() => unsaved().length < tagged.size);
     for (let left = unsaved(); left.length > 0; left = unsaved()) {
       this.watch.signal.throwIfAborted();
       const [next, saved] = [inParts ? left.slice(0, PART) : left, tagged.size - left.length];
@@ -168,6 +171,15 @@ export class Courier {
   async spend(sequence: number) {
     const { found } = await this.pool.persist(this.watch, async () => this.learn((await this.partition()).members));
     if (found.count === sequence && sequence < DRIVERS_UPLOADS && !found.revoked) await this.upload([], 0, () => {});
+  }
+
+  /** An empty upload is the first half of a withdrawal. The second would take the trips that a file leaves out, and not its others. */
+  private async awaitWithdrawal(leavesOut: () => boolean) {
+    const isWithdrawing = () => this.driver.uploads.slice(-1).some((last) => !hasTrips(last) && !isGone(last));
+    for (const start = Date.now(); isWithdrawing() && leavesOut() && Date.now() - start < WITHDRAWING_MS; ) {
+      await sleep(POLL_MS, this.watch.signal);
+      await this.recall();
+    }
   }
 
   /** Goes on until the log gives the next sequence number to an upload: this one, or one from another device. */

@@ -1,6 +1,6 @@
 //! Contributing: leaving out what is already saved, and having the rest acknowledged.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -37,6 +37,8 @@ pub(super) const PATIENCE: Backoff = Backoff::from_millis(2000, 60_000);
 pub(super) const PAUSE: Duration = Duration::from_millis(200);
 /// How many things are done early at once. A bulk load gains nothing by them.
 const AHEAD: usize = 4;
+/// How long after its empty upload a withdrawal is waited for. It takes about a second, unless its device has stopped.
+const WITHDRAWING_MS: u64 = 60_000;
 
 /// The log's acknowledgement of a contribution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -231,7 +233,9 @@ impl Courier {
         file: &[Sent<'_>],
         overlaps: &Overlaps,
     ) -> Result<Receipt, ContributeError> {
-        let (replica, mut new_trips, mut own) = (self.client.replica(), 0, None);
+        let replica = self.client.replica();
+        let mut sent = HashSet::new();
+        let mut own = None;
         // Whether the state is known to be later than this call: by an upload of its own, or else by a mark.
         let mut is_current = false;
         self.recall(partition, committee, driver, 0).await;
@@ -240,6 +244,10 @@ impl Courier {
             if current.state.exclusions().is_revoked(&driver.pseudonym()) {
                 self.secure(driver, Secured { era: current.state.era(), position: current.state.position() }).await;
                 return Err(ContributeError::Refused(Refusal::Revoked));
+            }
+            // The file was saved, and then taken back. To send it again would undo that.
+            if let Some(position) = own.filter(|&at| current.state.exclusions().is_withdrawn(&driver.pseudonym(), at)) {
+                return Ok(Receipt { position, new_trips: sent.len() });
             }
             let standings = driver.sift(&current.state, file, overlaps);
             let doubtful = file.iter().zip(&standings).filter(|it| matches!(it.1, Standing::Doubtful(_)));
@@ -263,12 +271,19 @@ impl Courier {
                     // They will be rescued, or else given up and sent again.
                     replica.until(|next| (next.state.position() != current.state.position()).then_some(())).await;
                 } else {
-                    return Ok(Receipt { position, new_trips });
+                    return Ok(Receipt { position, new_trips: sent.len() });
                 }
                 continue;
             }
+            // The trips that it would leave out are about to be taken back, and the rest would stay.
+            if new.len() < trips.len() && is_being_withdrawn(driver, &current) {
+                let has_moved = |next: &Snapshot| next.state.position() != current.state.position();
+                replica.until(|next| (has_moved(next) || !is_being_withdrawn(driver, next)).then_some(())).await;
+                continue;
+            }
             if let Some(position) = self.upload((current.state.era(), partition), committee, driver, &new).await? {
-                (new_trips, own, is_current) = (new.len(), Some(position), true);
+                sent.extend(new.iter().map(|(tag, trip)| (*tag, trip)));
+                (own, is_current) = (Some(position), true);
             }
         }
     }
@@ -373,6 +388,8 @@ impl Courier {
             for filing in chain {
                 driver.learn(&Filing { papers: filing.papers.clone().filter(|_| !is_lost(filing.record)), ..*filing });
             }
+            let is_empty = last.papers.as_ref().is_some_and(|it| it.manifest.runs.is_empty());
+            driver.withdrawing_ms = is_empty.then_some(taken.time_ms);
         }
     }
 
@@ -394,6 +411,10 @@ async fn unless<T>(outdated: impl Future<Output = ()>, work: impl Future<Output 
         () = outdated => None,
         done = work => Some(done),
     }
+}
+
+fn is_being_withdrawn(driver: &Driver, now: &Snapshot) -> bool {
+    driver.withdrawing_ms.is_some_and(|since| now.tip.moment.unix_ms().abs_diff(since) < WITHDRAWING_MS)
 }
 
 fn are_in_doubt(state: &State, driver: &Driver, batches: Ranges) -> bool {

@@ -156,7 +156,7 @@ impl Delivery<'_> {
             match timeout(PAUSE.longest(), check).await {
                 Ok(Some(taken)) => return Some(Ok(taken)),
                 Ok(None) if self.is_spent_in_blank(record, fates) => {
-                    return Some(Ok(Taken { digest: Digest::default(), record, position: Position(0) }));
+                    return Some(Ok(Taken { digest: Digest::default(), record, position: Position(0), time_ms: 0 }));
                 }
                 _ => {}
             }

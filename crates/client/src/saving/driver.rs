@@ -40,6 +40,8 @@ pub struct Driver {
     copies: Vec<(Tag, Position)>,
     /// The number of the batch at the position of each upload.
     batches: HashMap<Position, u64>,
+    /// If the last is an empty one from another device, its date. A withdrawal is about to follow that.
+    pub(super) withdrawing_ms: Option<u64>,
 }
 
 impl Driver {
@@ -59,6 +61,7 @@ impl Driver {
             above: HashSet::new(),
             copies: Vec::new(),
             batches: HashMap::new(),
+            withdrawing_ms: None,
         }
     }
 
@@ -77,7 +80,7 @@ impl Driver {
 
     fn forget_all(&mut self) {
         (self.uploads, self.previous) = (0, Digest(self.pseudonym().0));
-        (self.saved, self.copies, self.batches) = Default::default();
+        (self.saved, self.copies, self.batches, self.withdrawing_ms) = Default::default();
     }
 
     pub(super) fn next_sequence(&self) -> u64 {
@@ -133,6 +136,7 @@ impl Driver {
         }
         self.batches.insert(filing.position, filing.record);
         self.uploads += 1;
+        self.withdrawing_ms = None;
         self.previous = filing.link();
     }
 

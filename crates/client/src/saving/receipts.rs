@@ -26,6 +26,14 @@ pub(super) struct Taken {
     /// The index of its batch in the partition's history.
     pub record: u64,
     pub position: Position,
+    /// The date of its block, in Unix time.
+    pub time_ms: u64,
+}
+
+impl Taken {
+    fn new(upload: &Upload, index: u64, record: &Record) -> Self {
+        Self { digest: upload.digest, record: index, position: record.position, time_ms: record.time_ms }
+    }
 }
 
 type Fetched = ((Era, PartitionId, u64), Arc<OnceCell<Record>>);
@@ -61,7 +69,7 @@ impl Receipts {
             let mut awaited = lock(&self.awaited);
             for filed in step.applied.iter().filter_map(|applied| applied.outcome.as_ref().ok()?.filed.as_ref()) {
                 for upload in uploads(&filed.record) {
-                    let taken = Taken { digest: upload.digest, record: filed.index, position: filed.record.position };
+                    let taken = Taken::new(upload, filed.index, &filed.record);
                     awaited.remove(&(upload.driver, upload.sequence)).inspect(|it| _ = it.send(Some(taken)));
                 }
             }
@@ -80,7 +88,7 @@ impl Receipts {
         };
         let record = cell.get_or_init(fetch).await;
         let upload = uploads(record).iter().find(|upload| (upload.driver, upload.sequence) == slot)?;
-        Some(Taken { digest: upload.digest, record: index, position: record.position })
+        Some(Taken::new(upload, index, record))
     }
 
     /// Whether the groups have given a batch up. One that is forgotten too takes no sequence number, whatever members that lag may say.
