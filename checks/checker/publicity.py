@@ -40,10 +40,8 @@ def verify(record, network, job, path, stderr):
     for bit in rng.sample(range(8 * len(content)), min(FORGERIES, len(content))) + bits_of_question(content):
         again = run(flipped(content, bit))
         if again.returncode not in (2, 3):
-            forged.append((bit, again.returncode, again.stdout))
+            forged.append(bit)
     verified = run(content)
-    # Some bytes are not read at all, and then all that is shown must stay the same.
-    forged = [bit for bit, *shown in forged if shown != [0, verified.stdout]]
     said = fields((verified.stdout.splitlines() or [""])[-1])
     record.add("exhibit", job=job, said=said, forged=forged, stderr=stderr + verified.stderr)
 

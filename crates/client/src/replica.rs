@@ -215,12 +215,15 @@ impl Replica {
     /// Checks and applies what is new in `update`, and keeps no block. So a term's last certificate is enough: the hashes that chain
     /// the blocks extend it to the others.
     pub fn take(&self, update: Update) -> Result<(), BadUpdate> {
-        let verified = self.check(update, 1)?;
+        self.check(update, 1).map(|verified| self.apply(verified))
+    }
+
+    /// Applies what has just been checked against its present state.
+    pub(crate) fn apply(&self, verified: Verified) {
         if let Some((_, snapshot)) = verified.snapshot {
             self.publish(snapshot.into());
         }
         verified.blocks.iter().for_each(|certified| self.publish(self.step(&certified.block)));
-        Ok(())
     }
 
     /// Checks that a final block is the next on this replica's branch, and that this program can apply it.

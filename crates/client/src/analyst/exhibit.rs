@@ -1,13 +1,16 @@
 //! A job's question and answer as one file, which anybody who has the charter can check with no network.
 
+use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::PublicKey;
+use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_council::GroupKey;
-use ledgerline_ledger::{Event, JobId, Network, Proved, Record, Snapshot, SnapshotError, Volumes};
+use ledgerline_ledger::{
+    Decreed, Event, JobId, Network, Pledge, Proved, Record, Rules, Snapshot, SnapshotError, Statement, Volumes,
+};
 use ledgerline_query::{Answer, Fit, Plan, Question};
 
 use super::backwards::Backwards;
@@ -16,10 +19,10 @@ use crate::follower::Turns;
 use crate::wire::{self, Follow, Update};
 use crate::{BadUpdate, Client, Refused, Replica};
 
-const FORMAT: [u8; 21] = *b"ledgerline exhibit 6\n";
-/// The same layout, with a log of earlier rules.
-const EARLIER_FORMATS: [[u8; 21]; 3] =
-    [*b"ledgerline exhibit 3\n", *b"ledgerline exhibit 4\n", *b"ledgerline exhibit 5\n"];
+/// The last release that named its own format, whatever the rules of the log. Later ones name that of those rules.
+const THIRD: Rules = Rules(3);
+/// A node ends an update with the block that takes it past this. Earlier releases then kept the height that it had reached.
+const CUT_BYTES: usize = 1 << 20;
 const PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -73,19 +76,42 @@ pub enum BadExhibit {
     Refused(#[from] Refused),
 }
 
+/// The first line of an exhibit. All have one layout, and differ in the rules of their logs.
+fn format(Rules(rules): Rules) -> [u8; 21] {
+    format!("ledgerline exhibit {}\n", rules + 2).into_bytes().try_into().expect("it has one digit")
+}
+
 impl Exhibit {
+    /// Checks all of a file's log, and gives the state that it leads to. No byte of it may be idle, or free to differ.
+    fn certified(network: &Arc<Network>, name: [u8; 21], log: Update) -> Result<Arc<Snapshot>, BadExhibit> {
+        let (height, parts) = (log.height, (log.snapshot.is_some(), log.blocks.len()));
+        let is_cut = borsh::object_length(&log.blocks).is_ok_and(|bytes| bytes > CUT_BYTES);
+        let decreed = log.snapshot.as_ref().and_then(|snapshot| snapshot.decreed.as_ref());
+        let is_bare = log.pieces.is_empty() && decreed.is_none_or(|it| genuine_pledges(network, it) == it.pledges);
+
+        let replica = Replica::new(network.clone());
+        let verified = replica.verify_own(log)?;
+        let is_all_read = parts == (verified.snapshot.is_some(), verified.blocks.len());
+        replica.apply(verified);
+        let certified = replica.current();
+        let (rules, tip) = (certified.state.rules(), certified.tip.height);
+        let is_named = (rules.0..=rules.max(THIRD).0).any(|it| format(Rules(it)) == name);
+        let has_its_height = height == tip || (is_cut && rules <= THIRD && height > tip);
+        (is_bare && is_all_read && is_named && has_its_height).then_some(certified).ok_or(BadExhibit::Format)
+    }
+
     /// Checks a file, trusting nothing but the charter and one council's key. A later key counts by its decree's
     /// [pedigree](ledgerline_ledger::Pedigree).
     pub fn verify(network: &Arc<Network>, trusted: GroupKey, bytes: &[u8]) -> Result<Shown, BadExhibit> {
-        let is_known = |exhibit: &Self| exhibit.format == FORMAT || EARLIER_FORMATS.contains(&exhibit.format);
-        let exhibit = borsh::from_slice(bytes).ok().filter(is_known);
-        let Self { log, records, .. } = exhibit.ok_or(BadExhibit::Format)?;
+        let is_known = |it: &Self| (Rules::FIRST.0..=Rules::current().0).any(|rules| format(Rules(rules)) == it.format);
+        let exhibit = borsh::from_slice(bytes).ok().filter(|it| is_known(it) && wire::encode(it) == bytes);
+        let Self { format, log, records } = exhibit.ok_or(BadExhibit::Format)?;
         let decreed = log.snapshot.as_ref().and_then(|snapshot| snapshot.decreed.as_ref());
         let key = GroupKey(decreed.map_or(network.charter().council_key, |decreed| decreed.decree.key));
         let endorsed = |key, digest: &_, endorsement: &_| GroupKey(key).endorsed(digest, endorsement);
         let is_trusted = key == trusted || decreed.is_some_and(|it| it.descends_from(network, trusted.0, endorsed));
         let unendorsed = log.snapshot.as_ref().filter(|it| it.endorsement.is_none()).map(|it| it.height);
-        let certified = certified(network, log)?;
+        let certified = Self::certified(network, format, log)?;
         if !is_trusted {
             return Err(BadExhibit::OtherKey(key.into()));
         } else if unendorsed == Some(certified.tip.height) {
@@ -144,9 +170,22 @@ fn superseded(
     }
 }
 
-fn certified(network: &Arc<Network>, log: Update) -> Result<Arc<Snapshot>, BadUpdate> {
+fn genuine_pledges(network: &Network, decreed: &Decreed) -> BTreeMap<PublicKey, Signature> {
+    let (digest, mut pledges) = (Pledge(&decreed.decree).digest(network), decreed.pledges.clone());
+    pledges.retain(|node, pledge| node.signed(&digest, pledge));
+    pledges
+}
+
+/// A node's update as an exhibit has it, without anything that is idle or false, and the state that it leads to.
+fn canonical(network: &Arc<Network>, log: Update) -> Result<(Update, Arc<Snapshot>), BadUpdate> {
     let replica = Replica::new(network.clone());
-    replica.take(log).map(|()| replica.current())
+    let verified = replica.verify_own(log)?;
+    let (mut snapshot, blocks) = (verified.snapshot.as_ref().map(|it| it.0.clone()), verified.blocks.clone());
+    if let Some(decreed) = snapshot.as_mut().and_then(|it| it.decreed.as_mut()) {
+        decreed.pledges = genuine_pledges(network, decreed);
+    }
+    replica.apply(verified);
+    Ok((Update { height: replica.current().tip.height, snapshot, pieces: Vec::new(), blocks }, replica.current()))
 }
 
 impl Client {
@@ -161,9 +200,8 @@ impl Client {
             let against = certified.state.history(volume).expect("the state has the answer");
             (record, self.follower().proofs(volume, index, 1, || ready(against.clone())).await.swap_remove(0))
         };
-        Some(
-            wire::encode(&Exhibit { format: FORMAT, log, records: [prove(asked).await, prove(answered).await] }).into(),
-        )
+        let (format, records) = (format(certified.state.rules()), [prove(asked).await, prove(answered).await]);
+        Some(wire::encode(&Exhibit { format, log, records }).into())
     }
 
     /// Where the public history has a job's question and its outcome.
@@ -186,12 +224,12 @@ impl Client {
             let round = turns.round(self.replica().current().state.roster(), self.follower().everybody());
             for peer in round {
                 if let Ok(log) = self.follower().ask(peer, Follow::AFRESH, PATIENCE).await
-                    && let Ok(certified) = certified(self.network(), log.clone())
+                    && let Ok((log, certified)) = canonical(self.network(), log)
                     && certified.state.era() == self.replica().current().state.era()
                     && certified.tip.height > certified.state.council().decree().map_or(0, |it| it.from.height + 1)
                     && record < certified.state.public().count()
                 {
-                    return (Update { pieces: Vec::new(), ..log }, certified);
+                    return (log, certified);
                 }
             }
             tokio::time::sleep(PAUSE).await;
