@@ -19,7 +19,7 @@ The report named only the first. The others came from reading the types, field b
 **What is still free.** Releases up to rules 3 wrote their own format on a log of any earlier rules, so a 4 on a log of rules 2 may become a 5. That is the very file which the next release would have written. They also kept the node's height
 where it had cut its update at 1 MB, so in such a file any greater height passes. And anybody can make *another* genuine exhibit of one answer from the public log, with more blocks or fewer.
 
-**Options.** Leaving the middle certificates out would have cost no time, but needs a second layout, and old files must be checked anyway. Checking each by itself took `verify` from 11–21 ms to 13–69 ms on the 59 recorded exhibits.
-So a term's certificates are checked in one batch, under random weights: BATCHED. Followers check two certificates a term, as before.
+**Options.** Leaving the middle certificates out would have cost no time, but needs a second layout, and old files must be checked anyway. Checking each by itself took `verify` from 11–21 ms to 13–69 ms on the 58 recorded exhibits.
+So a term's certificates are checked in one batch, under random weights. On a busy machine the mean is then 24 ms against 18 before, and the slowest 38 against 22. Followers check two certificates a term, as before.
 
 **Tests.** `network/exhibits.rs` changes a bit of every byte of a new exhibit, and of one from each earlier release, one of them under a decree. The checker no longer excuses a change that shows the same.

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use ledgerline_council::{Block, CertifiedBlock, Forged, GroupKey, Header, Opening, Stage, leader};
+use ledgerline_council::{Block, Certificate, CertifiedBlock, Forged, GroupKey, Header, Opening, Stage, leader};
 use ledgerline_ledger::{
     Accepted, Beacon, CertifiedSnapshot, Council, Endorsed, Entry, Item, LastBlock, Network, Position, Rejection,
     Snapshot, SnapshotError, State, Tip, is_unknown,
@@ -268,9 +268,11 @@ impl Replica {
         let mut terms = blocks.split_inclusive(|certified| certified.block.header.stage == Stage::Last).peekable();
         while let Some(term @ [first, rest @ ..]) = terms.next() {
             // The first is always checked, so that no relay can raise the alarm of a fork.
-            for CertifiedBlock { block, certificate } in rest.iter().rev().take(certificates).chain([first]) {
-                certificate.verify(&self.term_key(&start.state), &block.header)?;
-            }
+            let checked = rest.iter().rev().take(certificates).chain([first]);
+            Certificate::verify_all(
+                &self.term_key(&start.state),
+                checked.map(|it| (&it.certificate, &it.block.header)),
+            )?;
             continues(&start, &first.block.header)?;
             term.iter().try_for_each(|certified| check_known(&certified.block))?;
             if terms.peek().is_some() {

@@ -5,10 +5,12 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Copying, DecodeExt, EncodeFixed};
-use commonware_consensus::simplex::types::Proposal;
+use commonware_consensus::simplex::types::{Proposal, Subject};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::blake3;
+use commonware_cryptography::certificate::Verifier;
 use commonware_parallel::Sequential;
+use commonware_utils::iter::NonEmpty;
 use commonware_utils::sys_rng;
 
 use crate::chain::Finalization;
@@ -107,15 +109,26 @@ impl Certificate {
 
     /// Checks that the council of `group` finalized `header`.
     pub fn verify(&self, group: &GroupKey, header: &Header) -> Result<(), Forged> {
-        if header.stage == Stage::Void {
-            return Err(Forged::Void);
-        } else if header.round == 0 {
+        Self::verify_all(group, [(self, header)])
+    }
+
+    /// The same for each of some. They are checked together under random weights, which saves most of the pairings.
+    pub fn verify_all<'a>(
+        group: &GroupKey,
+        all: impl IntoIterator<Item = (&'a Self, &'a Header)>,
+    ) -> Result<(), Forged> {
+        let finalization = |(certificate, header): (&Self, &Header)| match header {
+            Header { stage: Stage::Void, .. } => Err(Forged::Void),
             // A term's stand-in is the true parent of a final block, and no block itself.
-            return Err(Forged::Signature);
-        }
-        let finalization = self.finalization(header)?;
-        let scheme = group.verifier().ok_or(Forged::Signature)?;
-        if finalization.verify(&mut sys_rng(), &scheme, &Sequential) { Ok(()) } else { Err(Forged::Signature) }
+            Header { round: 0, .. } => Err(Forged::Signature),
+            _ => certificate.finalization(header),
+        };
+        let all = all.into_iter().map(finalization).collect::<Result<Vec<_>, _>>()?;
+        let signed = all.iter().map(|it| (Subject::Finalize { proposal: &it.proposal }, &it.certificate));
+        let (Some(signed), scheme) = (NonEmpty::try_new(signed), group.verifier().ok_or(Forged::Signature)?) else {
+            return Ok(());
+        };
+        scheme.verify_certificates(&mut sys_rng(), signed, &Sequential).then_some(()).ok_or(Forged::Signature)
     }
 }
 
