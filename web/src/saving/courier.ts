@@ -176,7 +176,7 @@ export class Courier {
   /** An empty upload is the first half of a withdrawal. The second would take the trips that a file leaves out, and not its others. */
   private async awaitWithdrawal(leavesOut: () => boolean) {
     const isWithdrawing = () => this.driver.uploads.slice(-1).some((last) => !hasTrips(last) && !isGone(last));
-    for (const start = Date.now(); isWithdrawing() && leavesOut() && Date.now() - start < WITHDRAWING_MS; ) {
+    for (const start = Date.now(); isWithdrawing() && leavesOut() && Date.now() - start < WITHDRAWING_MS;) {
       await sleep(POLL_MS, this.watch.signal);
       await this.recall();
     }
