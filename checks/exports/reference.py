@@ -40,6 +40,17 @@ SELECT 'uber', date_diff('second', began, ended), metres,
 FROM rides JOIN payments USING (requested) GROUP BY began, ended, metres
 """
 
+# Only neighbours overlap in these files. Each has half of that time, and the running total is rounded.
+SHARED = """
+WITH given (platform, began, seconds, metres, pay, tip, bonus) AS ({}),
+spans AS (SELECT *, epoch(began)::BIGINT AS first, first + seconds AS last FROM given),
+shares AS (
+    SELECT *, seconds - (greatest(lag(last) OVER w - first, 0) + greatest(last - lead(first) OVER w, 0)) / 2 AS share
+    FROM spans WINDOW w AS (ORDER BY first))
+SELECT platform, floor(sum(share) OVER w + 0.5) - floor(sum(share) OVER w - share + 0.5), metres, pay, tip, bonus
+FROM shares WINDOW w AS (ORDER BY first)
+"""
+
 READERS = {
     "uber_2021": UBER.format(
         "request_timestamp_local",
@@ -51,20 +62,21 @@ READERS = {
     "uber_2025": UBER.format(
         "Local Request Timestamp", "Local Dropoff Timestamp", "Trip Distance (miles)", "Local Timestamp", "Local Amount"
     ),
-    "argyle": """
-        SELECT lower(employer),
+    "argyle": SHARED.format("""
+        SELECT lower(employer), all_datetimes.accept_at::TIMESTAMP,
             date_diff('second', all_datetimes.accept_at::TIMESTAMP, all_datetimes.dropoff_at::TIMESTAMP),
             metres(distance), cents(income.pay), cents(income.tips), cents(income.bonus)
         FROM (SELECT unnest(results, max_depth := 2) FROM read_json($files))
-        WHERE status = 'completed' AND earning_type = 'work'""",
-    "english_notes": """
-        SELECT 'doordash',
+        WHERE status = 'completed' AND earning_type = 'work'"""),
+    "english_notes": SHARED.format("""
+        SELECT 'doordash', strptime(Date || ' ' || Accepted, '%m/%d/%Y %I:%M %p'),
             (date_diff('second', strptime(Accepted, '%I:%M %p'), strptime(Delivered, '%I:%M %p')) + 86400) % 86400,
             metres(Miles), cents("Base pay"), cents(Tip) + cents("Cash tip"), cents("Peak pay")
-        FROM read_csv($files, all_varchar = true, skip = 1, header = true) WHERE Status = 'Delivered'""",
-    "spanish_notes": """
-        SELECT 'doordash', 60 * figure(Minutos), 1000 * figure(Km), cents("Pago base"), cents(Propina), cents(Bono)
-        FROM read_csv($files, all_varchar = true, delim = ';') WHERE Estado = 'Entregado'""",
+        FROM read_csv($files, all_varchar = true, skip = 1, header = true) WHERE Status = 'Delivered'"""),
+    "spanish_notes": SHARED.format("""
+        SELECT 'doordash', strptime(Fecha || ' ' || Hora, '%d/%m/%Y %H:%M'),
+            60 * figure(Minutos), 1000 * figure(Km), cents("Pago base"), cents(Propina), cents(Bono)
+        FROM read_csv($files, all_varchar = true, delim = ';') WHERE Estado = 'Entregado'"""),
 }
 
 

@@ -32,3 +32,5 @@
 **What passes still.** `load` promises to pass over further columns, so it knows statuses and money by their words: `abgebrochen` under `ergebnis`, and 1.50 under `trinkgeld`, pass. It takes `NULL` for an id, which is any text.
 In notes, a remark in unknown words within a column of names passes, such as "Ann (3 extra)". [FL43](FL43-nights-headings-and-stacks.md) has a try at that, and the fix for a dated row of averages.
 One service for several apps was [fixed later](FL42-one-service-for-all-apps.md). A title such as "Driving in Sterling" reads like "Figures in sterling", and still refuses its file.
+
+**The title, later.** Sterling, Canadian and Rand are now towns if they have a capital, and the line either places them (", VA", "County") or has no word of money. "Earnings in Sterling" is still refused. The test is in `crates/trips/tests/notes/columns.rs`.

@@ -2,7 +2,7 @@
 
 mod asking;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
@@ -10,7 +10,7 @@ use std::time::UNIX_EPOCH;
 use clap::Args;
 use ledgerline_query::{Schema, Trip};
 use ledgerline_trips::import::{
-    Export, File, ImportError, Imported, Payments, Skipped, Source, dollars, import, is_workbook, oddity,
+    Export, File, ImportError, Imported, Payments, Place, Skipped, Source, dollars, import, is_workbook, oddity,
 };
 use ledgerline_trips::{ReadError, Reader};
 use serde_json::json;
@@ -19,6 +19,8 @@ pub use self::asking::quoted;
 use self::asking::{MOST_LISTED, advice, columns, open_statuses};
 use crate::output::plain;
 use crate::{Failure, Output};
+
+const METRES_A_MILE: f64 = 1609.344;
 
 /// What the driver knows of the file that the file does not say.
 #[derive(Args, Default, PartialEq)]
@@ -36,6 +38,9 @@ pub struct Mapping {
     /// Leave a column unread, such as Tolls
     #[arg(long = "ignore", value_name = "COLUMN")]
     ignored: Vec<String>,
+    /// Read a cell as this in place of what the file has, such as 4:Miles=5.2 for row 4
+    #[arg(long = "cell", value_name = "ROW:COLUMN=TEXT", value_parser = cell)]
+    cells: Vec<(usize, String, String)>,
     /// Give a field one value wherever the file has none, such as city=chicago, currency=usd or, for one app, service:Lyft=ride
     #[arg(long = "set", value_name = "FIELD=VALUE", value_parser = pair)]
     values: Vec<(String, String)>,
@@ -52,6 +57,15 @@ pub struct Mapping {
 
 fn pair(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("expected NAME=VALUE")
+}
+
+fn cell(text: &str) -> Result<(usize, String, String), &'static str> {
+    let parts = || {
+        let (place, value) = text.rsplit_once('=')?;
+        let (row, column) = place.split_once(':')?;
+        Some((row.parse().ok()?, column.into(), value.into()))
+    };
+    parts().ok_or("expected ROW:COLUMN=TEXT")
 }
 
 impl Mapping {
@@ -129,6 +143,7 @@ impl Mapping {
             };
             export.tell(field.into(), said)?;
         }
+        self.cells.iter().try_for_each(|(row, column, text)| export.correct(*row, column, text))?;
         export.tell("started_at".into(), Source { zone: self.timezone.clone(), ..Source::default() })?;
         export.recipe.renames.extend(self.renames.iter().cloned());
         Ok(())
@@ -175,12 +190,34 @@ fn explain(Export { recipe, table, .. }: &Export, output: Output) {
     output.record(&json!({"event": "guessed", "fields": guesses}));
 }
 
-fn report(export: &Export, Imported { trips, skipped, payments, .. }: &Imported, output: Output) {
+/// Shows the first trip, the best paid and the last beside their rows, for the driver to compare.
+fn show_samples(Imported { trips, places, .. }: &Imported, output: Output) {
+    let earned = |trip: &Trip| trip.base_pay_cents + trip.tip_cents + trip.bonus_cents;
+    let last = trips.len().saturating_sub(1);
+    let best = (1..last).max_by_key(|&at| earned(&trips[at]));
+    for at in BTreeSet::from_iter([0, last].into_iter().chain(best).filter(|&at| at < trips.len())) {
+        let (trip, Place { file, row }) = (&trips[at], &places[at][0]);
+        output.record(&json!({"event": "sample", "file": file, "row": row, "trip": trip}));
+        let (minutes, miles) = (f64::from(trip.duration_s) / 60.0, f64::from(trip.distance_m) / METRES_A_MILE);
+        let [pay, tip, bonus, all] =
+            [trip.base_pay_cents, trip.tip_cents, trip.bonus_cents, earned(trip)].map(|it| dollars(it.into()));
+        output.say(format!(
+            "Row {row}: {}, {} {}, {minutes:.0} minutes, {miles:.1} miles, {pay} + {tip} tip + {bonus} bonus = {all}",
+            trip.started_at.local().format("%a %b %-d %Y, %-I:%M %p"),
+            trip.platform,
+            trip.service.name(),
+        ));
+    }
+}
+
+fn report(export: &Export, imported: &Imported, output: Output) {
+    let Imported { trips, skipped, payments, shared_s, .. } = imported;
     let unused = Vec::from_iter(export.unused().into_iter().map(|it| plain(it)));
     if export.recipe.guessed && !unused.is_empty() {
+        output.record(&json!({"event": "unused", "columns": unused}));
         output.say(format!("Not needed: {}.", unused.join(", ")));
     }
-    for Skipped { place, reason } in skipped {
+    for Skipped { place, reason, .. } in skipped {
         output.record(&json!({"event": "skipped", "file": place.file, "row": place.row, "reason": reason}));
         output.say(plain(&format!("Left out row {} of {}: {reason}", place.row, place.file)));
     }
@@ -200,6 +237,14 @@ fn report(export: &Export, Imported { trips, skipped, payments, .. }: &Imported,
             dollars(all.earned() - imported.earned()),
         ));
     }
+    if *shared_s > 0 {
+        output.record(&json!({"event": "shared", "seconds": shared_s}));
+        let minutes = *shared_s as f64 / 60.0;
+        output.say(format!(
+            "Some trips were driven at once. They share that time, or {minutes:.0} minutes would count twice."
+        ));
+    }
+    show_samples(imported, output);
     sum_up(trips, output);
     output.record(&json!({"event": "read", "trips": trips.len(), "skipped": skipped.len()}));
     output.say(format!("{} trips can be used, and {} rows cannot.", trips.len(), skipped.len()));
@@ -223,7 +268,7 @@ pub fn sum_up(trips: &[Trip], output: Output) {
         "event": "figures", "trips": trips.len(), "first": first.to_string(), "last": last.to_string(), "duration_s": seconds,
         "distance_m": metres, "pay_cents": pay, "tip_cents": tips, "bonus_cents": bonuses, "hourly_pay": hourly,
     }));
-    let (hours, miles) = (seconds as f64 / 3600.0, metres as f64 / 1609.344);
+    let (hours, miles) = (seconds as f64 / 3600.0, metres as f64 / METRES_A_MILE);
     output.say(format!("{} trips, from {first} to {last}: {hours:.2} hours and {miles:.1} miles.", trips.len()));
     let [pay, tips, bonuses, hourly] = [pay, tips, bonuses, hourly].map(dollars);
     output.say(format!("Pay of {pay}, with {tips} of tips and {bonuses} of bonuses in it: {hourly} an hour."));

@@ -97,6 +97,9 @@ pub struct Traits {
     /// If several rides or deliveries were merged into it, the length of the shortest, each counted from the trip's start.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shortest_leg_s: Option<u32>,
+    /// The seconds that were taken off its duration, since other trips were under way too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shared_s: Option<u32>,
     /// Whether its platform is the driver's word, and not the file's.
     pub is_platform_told: bool,
     /// Whether it is from the driver's own notes, where a date may be mistyped.

@@ -35,6 +35,10 @@ pub enum ReadError {
     Parquet(#[from] parquet::errors::ParquetError),
     #[error("the Parquet file is damaged")]
     Damaged,
+    #[error(
+        "its schema has over 10,000 columns, or nests them over 100 deep; save the columns of the trips by themselves"
+    )]
+    LargeSchema,
     #[error("its lines end in a carriage return alone; save it with line feeds")]
     BareReturn,
     #[error("it is not UTF-8 text; save it as CSV in UTF-8")]

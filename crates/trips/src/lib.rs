@@ -13,6 +13,8 @@ mod header;
 pub mod import;
 #[cfg(not(target_family = "wasm"))]
 mod parquet_file;
+#[cfg(not(target_family = "wasm"))]
+mod parquet_footer;
 mod quoting;
 #[cfg(not(target_family = "wasm"))]
 mod reader;

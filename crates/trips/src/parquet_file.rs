@@ -15,7 +15,7 @@ use parquet::schema::types::ColumnDescriptor;
 
 use crate::columns::{self, Positions, READ, Record, STARTED_AT, Source};
 use crate::extra::Extra;
-use crate::{Place, ReadError};
+use crate::{Place, ReadError, parquet_footer};
 
 /// The rows decoded at a time.
 const BATCH: usize = 1024;
@@ -36,7 +36,8 @@ pub(crate) struct ParquetSource {
 
 impl ParquetSource {
     pub fn new(file: File, needs_driver: bool) -> Result<Self, ReadError> {
-        let file = guarded(|| Ok(SerializedFileReader::new(file)?))?;
+        let thread = std::thread::Builder::new().stack_size(parquet_footer::STACK_BYTES);
+        let file = thread.spawn(|| guarded(|| parquet_footer::open(file)))?.join().or(Err(ReadError::Damaged))??;
         let leaves = file.metadata().file_metadata().schema_descr().columns();
         let header: Vec<_> =
             leaves.iter().map(|leaf| leaf.path().parts().first().cloned().unwrap_or_default()).collect();

@@ -70,38 +70,35 @@ fn read(case: &Value, schema: &Schema) -> Result<Imported, ImportError> {
     import(&export, schema)
 }
 
+/// What became of a case, under the names by which cases say what should.
+fn outcome(case: &Value, schema: &Schema) -> Vec<(&'static str, Value)> {
+    match read(case, schema) {
+        Ok(mut imported) => {
+            imported.skipped.iter_mut().for_each(|it| it.cell = None);
+            ["trips", "skipped", "payments"].map(|part| (part, json!(imported)[part].take())).into()
+        }
+        Err(ImportError::Unmapped(unsaid)) => vec![("lacks", json!([case["lacks"][0], unsaid.join(", ")]))],
+        Err(ImportError::Unused(asked)) => {
+            vec![("asks", asked.iter().map(|it| json!([it.column, it.field])).collect())]
+        }
+        Err(ImportError::Doubts(doubts)) => {
+            vec![("doubts", doubts.iter().map(|it| json!([it.row, it.reason])).collect())]
+        }
+        Err(ImportError::LeftOut(lost)) => vec![("lost", lost.iter().map(|it| it.place.row).collect())],
+        Err(why) => vec![("refused", why.to_string().into())],
+    }
+}
+
 #[test]
 fn each_export_gives_its_trips_and_the_reason_for_every_other_row_or_is_refused_whole() {
     let (schema, cases) = expected();
+    let mut wrong = Vec::new();
     for case in cases.into_iter().chain(tables()) {
-        let about = &case["about"];
-        match read(&case, &schema) {
-            Ok(imported) => {
-                for part in ["trips", "skipped", "payments"] {
-                    assert_eq!(json!(imported)[part], case[part], "{about}");
-                }
-            }
-            Err(ImportError::Unmapped(unsaid)) => assert_eq!(unsaid.join(", "), case["lacks"][1], "{about}"),
-            Err(ImportError::Unused(questions)) => {
-                assert_eq!(
-                    Value::from_iter(questions.iter().map(|it| json!([it.column, it.field]))),
-                    case["asks"],
-                    "{about}"
-                );
-            }
-            Err(ImportError::Doubts(doubts)) => {
-                assert_eq!(
-                    Value::from_iter(doubts.iter().map(|it| json!([it.row, it.reason]))),
-                    case["doubts"],
-                    "{about}"
-                );
-            }
-            Err(ImportError::LeftOut(lost)) => {
-                assert_eq!(Value::from_iter(lost.iter().map(|it| it.place.row)), case["lost"], "{about}");
-            }
-            Err(why) => assert_eq!(why.to_string(), case["refused"], "{about}"),
+        for (part, found) in outcome(&case, &schema).into_iter().filter(|(part, found)| case[part] != *found) {
+            wrong.push(format!("{}: {part} is {found}, not {}", case["about"], case[part]));
         }
     }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
 
 #[test]
@@ -152,14 +149,6 @@ mod open_bugs {
     #[should_panic(expected = "it is saved as it stands")]
     fn a_short_shift_or_a_whole_fare_that_nothing_shows_is_asked_about() {
         assert!(is_asked_about(["6/15/2024 17:00,40,9,21", "6/16/2024 17:00,35,8,19"]), "it is saved as it stands");
-    }
-
-    /// FL40. It reads like "Figures in sterling".
-    #[test]
-    #[should_panic(expected = "OtherMoney")]
-    fn a_title_may_name_a_town_that_is_called_like_a_currency() {
-        let lines = ["Driving in Sterling", "Start,Minutes,Miles,Pay", "2024-06-15 10:00,20,3,10"];
-        read(&json!({"lines": lines, "fields": tables()[0]["fields"]}), &expected().0).unwrap();
     }
 
     /// N10. Chicago's offset is -05:00.

@@ -379,6 +379,24 @@ fn a_parquet_page_whose_checksum_is_wrong_refuses_the_file() {
 }
 
 #[test]
+fn a_parquet_schema_that_is_very_deep_is_refused() {
+    let nested = |levels: usize| {
+        // The version, and a list of groups with one child each, which ends in a number.
+        let mut footer = vec![0x15, 2, 0x19, 0xfc];
+        footer.extend([0, 7].map(|bits| ((levels + 1) >> bits) as u8 | 0x80));
+        footer.push(((levels + 1) >> 14) as u8);
+        footer.extend(b"\x35\x00\x18\x01g\x15\x02\x00".repeat(levels));
+        // No rows, and no groups of them.
+        footer.extend(b"\x15\x02\x25\x00\x18\x01n\x00\x16\x00\x19\x0c\x00");
+        complaint(csv([b"PAR1", &footer[..], &(footer.len() as u32).to_le_bytes(), b"PAR1"].concat()))
+    };
+    assert!(nested(100).starts_with("there is no column driver_id"), "{}", nested(100));
+    for levels in [101, 9_999, 200_000] {
+        assert!(nested(levels).contains("nests them over 100 deep"), "{levels}");
+    }
+}
+
+#[test]
 fn a_column_of_currencies_must_name_no_other_than_dollars_in_either_format() {
     for (currency, is_dollars) in [("USD", true), ("usd", true), ("", true), ("MXN", false)] {
         let (header, row) = (format!("{HEADER},Currency"), format!("{ROW},{currency}"));

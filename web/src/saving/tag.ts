@@ -19,7 +19,8 @@ export function tagOf(key: Bytes, platforms: string[], trip: Trip): string {
   view.setUint16(5, Math.max(1, Math.min(trip.span_s ?? trip.duration_s, 0xffff)), true);
   if (trip.shortest_leg_s !== undefined) tag[7] = Math.max(1, Math.min(Math.ceil(trip.shortest_leg_s / 60), 255));
   tag.set(digest("trip's amounts", key, u32(trip.distance_m), u32(trip.base_pay_cents)).subarray(0, 2), 8);
-  tag.set(digest("trip's tag", key, encodeTrip({ ...trip, started_at: `${clock}+00:00` })).subarray(0, 4), 10);
+  const whole = { ...trip, started_at: `${clock}+00:00`, duration_s: trip.duration_s + (trip.shared_s ?? 0) };
+  tag.set(digest("trip's tag", key, encodeTrip(whole)).subarray(0, 4), 10);
   view.setInt16(14, (ahead[0] === "-" ? -1 : 1) * (60 * Number(ahead.slice(1, 3)) + Number(ahead.slice(4))), true);
   return hex(tag);
 }

@@ -32,6 +32,8 @@ export interface Trip {
   rereadings?: number[];
   /** Nor whether its date is the driver's word. */
   is_day_told?: boolean;
+  /** The seconds that were taken off its duration, since other trips were under way too. */
+  shared_s?: number;
 }
 
 export const pay = (trip: Trip) => trip.base_pay_cents + trip.tip_cents + trip.bonus_cents;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_trips::import::{Ambiguity, Doubt, Export, ImportError, Question};
+use ledgerline_trips::import::{Ambiguity, Doubt, Export, ImportError, OddCell, Place, Question, Skipped};
 use serde_json::json;
 
 use crate::Output;
@@ -56,8 +56,8 @@ pub fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String>
         ImportError::Unused(questions) => questions.iter().map(ask).collect(),
         ImportError::Unmapped(_) | ImportError::MissingColumn(_) | ImportError::UnknownField(_) => {
             let options = "Give each by --map FIELD=COLUMN[:UNIT], --set FIELD=VALUE or --timezone ZONE.".to_owned();
-            let is_lost =
-                export.recipe.guessed && export.recipe.fields.get("started_at").is_none_or(|it| it.column.is_none());
+            let lacks = |field| export.recipe.fields.get(field).is_none_or(|it| it.column.is_none());
+            let is_lost = export.recipe.guessed && lacks("started_at") && lacks("ended_at");
             let header = Vec::from_iter(
                 is_lost.then(|| format!("Row {} was taken for its headings.", export.table.rows_above + 1)),
             );
@@ -78,10 +78,7 @@ pub fn advice(export: &Export, why: &ImportError, output: Output) -> Vec<String>
         ImportError::Doubts(doubts) => ask_about_rows(doubts, output),
         ImportError::LeftOut(lost) => {
             output.record(&json!({"event": "question", "field": "leave_out", "rows": lost}));
-            let rows = lost
-                .iter()
-                .take(MOST_LISTED)
-                .map(|it| format!("Row {} of {}: {}", it.place.row, it.place.file, it.reason));
+            let rows = lost.iter().take(MOST_LISTED).map(ask_about_cell);
             let agree = format!("Correct them, or give --set leave_out={} to save the rest without them.", lost.len());
             rows.chain(open_statuses(export)).chain([agree]).collect()
         }
@@ -132,6 +129,13 @@ fn choice(ambiguity: &Ambiguity) -> String {
             format!("{column} has {sample:.40}. {question}? Give --map (or --add) {}", options.join(" or "))
         }
     }
+}
+
+fn ask_about_cell(Skipped { place: Place { file, row }, reason, cell }: &Skipped) -> String {
+    let option = |it: &OddCell| {
+        format!(". To say what it should be, give --cell {}", quoted(&format!("{row}:{}=TEXT", it.column)))
+    };
+    format!("Row {row} of {file}: {reason}{}", cell.as_ref().map(option).unwrap_or_default())
 }
 
 fn ask_about_rows(doubts: &[Doubt], output: Output) -> Vec<String> {

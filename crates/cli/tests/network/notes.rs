@@ -1,6 +1,6 @@
 //! What `contribute` asks of a driver with a table of their own, and what it makes of the answers.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::{Cooperative, Ran};
 use crate::trips::UNGUARDED;
@@ -88,4 +88,49 @@ fn a_trip_that_resembles_a_saved_one_is_left_out_if_it_must_be_the_same_work_and
     send(&network, &table, &format!("{SAID} --map started_at=Pickup --ignore Accepted --ignore Extra")).ok();
     assert_eq!(left_out(send(&network, &table, &format!("{SAID} --add base_pay_cents=Extra"))), json!([0]));
     assert_eq!(network.totals()[0][0], 4);
+}
+
+#[test]
+fn a_stack_counts_each_second_once_and_is_known_again_if_its_orders_were_saved_whole() {
+    let network = up();
+    let notes = |rows: &[&str], options| {
+        send(&network, &[&["Start,End,Miles,Pay"], rows].concat(), &format!("{SAID} {options}"))
+    };
+    let worked =
+        || network.run(&["query", "SELECT count(*), sum(duration_s) FROM trips"]).ok().pop().unwrap()["rows"].take();
+    notes(&["2024-06-01 17:48,18:09,3,7", "2024-06-01 17:52,18:20,4,8"], "--set real_trips=all").ok();
+    assert_eq!(worked(), json!([[2, 32 * 60]]));
+
+    let stack = ["2024-06-02 17:48,18:09,2,6", "2024-06-02 17:52,18:20,5,9"];
+    notes(&stack[..1], "").ok();
+    notes(&stack[1..], "--other-trips 2").ok();
+    let saved = worked();
+    let again = notes(&stack, "--set real_trips=all").ok();
+    assert_eq!((&again.last().unwrap()["left_out"], worked()), (&Value::Null, saved));
+
+    // A second order that is noted later is no rival of the first.
+    let stack = ["2024-06-03 13:11,13:35,6,11", "2024-06-03 13:13,13:46,6,11"];
+    notes(&stack[..1], "").ok();
+    notes(&stack, "--set real_trips=all").ok();
+    assert_eq!(worked()[0][0], 6);
+}
+
+#[test]
+fn an_odd_cell_is_asked_about_and_three_rows_are_shown_as_they_were_read() {
+    let network = up();
+    let table = [
+        "Start,Minutes,Miles,Pay,Store,ZIP",
+        "2024-06-01 13:00,20,3,10,Aldi,60614",
+        "2024-06-01 14:00,25,,9,Aldi,60613",
+        "2024-06-01 15:00,35,6,17,KFC,60614",
+        "2024-06-01 16:00,15,2,7,Aldi,60657",
+    ];
+    let said = "--set city=boston --set platform=lyft --set service=ride --dry-run";
+    send(&network, &table, said).fails(2, "Miles: it is empty. To say what it should be, give --cell '3:Miles=TEXT'");
+    let lines = send(&network, &table, &format!("{said} --cell 3:Miles=4")).ok();
+    let of = |event: &'static str| lines.iter().filter(move |it| it["event"] == event);
+    let samples = Vec::from_iter(of("sample").map(|it| json!([it["row"], it["trip"]["base_pay_cents"]])));
+    assert_eq!(json!(samples), json!([[2, 1000], [4, 1700], [5, 700]]));
+    assert_eq!(of("unused").next().unwrap()["columns"], json!(["Store", "ZIP"]));
+    assert_eq!(of("figures").next().unwrap()["pay_cents"], 4300);
 }

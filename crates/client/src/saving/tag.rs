@@ -29,7 +29,9 @@ pub(super) fn tag(key: &Seed, schema: &Schema, trip: &Trip, origin: &Origin, ind
     tag[5..7].copy_from_slice(&(span.clamp(1, u16::MAX.into()) as u16).to_le_bytes());
     tag[7] = exported.and_then(|it| it.shortest_leg_s).map_or(0, |leg| leg.div_ceil(60).clamp(1, 255) as u8);
     tag[8..10].copy_from_slice(&Digest::of("trip's amounts", &(key, trip.distance_m, trip.base_pay_cents)).0[..2]);
-    tag[10..14].copy_from_slice(&digest(key, trip));
+    // It is the same trip whichever others its file has beside it.
+    let duration_s = trip.duration_s + exported.and_then(|it| it.shared_s).unwrap_or(0);
+    tag[10..14].copy_from_slice(&digest(key, &Trip { duration_s, ..trip.clone() }));
     tag[14..].copy_from_slice(&offset.to_le_bytes());
     tag
 }

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use regex_lite::Regex;
 use serde::Deserialize;
 
-use super::words::looks;
+use super::words::{looks, says};
 use super::{Table, embedded, pattern};
 
 #[derive(Deserialize)]
@@ -23,11 +23,19 @@ static UNITS: LazyLock<HashMap<String, Vec<Unit>>> =
     LazyLock::new(|| embedded(include_str!("../../recipes/units.json")));
 static DECIMAL: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"^([1-9]\d{0,2}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$"));
-static WITH_UNITS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^([$\d.,]+ ?[a-z]+ ?)+$"));
+static WITH_UNITS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^([$\d.,]+ ?[a-z]+ ?)+\.?$"));
 static WITH_UNIT: LazyLock<Regex> = LazyLock::new(|| pattern(r"([$\d.,]+) ?([a-z]+)"));
 static STOPWATCH: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d{1,3}(:[0-5]\d){1,2}$"));
 /// A spreadsheet saves a length of 0:25:00 as 12:25:00 AM.
 static AFTER_MIDNIGHT: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(?:12|0?(\d))(:\d\d:\d\d) AM$"));
+/// Lengths as programs write them: pandas's 0 days 00:25:00, a stopwatch's 0:25:00.4, and PT25M.
+static PROGRAMS: LazyLock<[(Regex, &str); 3]> = LazyLock::new(|| {
+    [
+        (pattern(r"^0 days?,? \+?(\d\d?:)"), "$1"),
+        (pattern(r"^(\d+:\d\d:\d\d)\.\d+$"), "$1"),
+        (pattern(r"^P(?:0D)?T((?:[\d.]+[HMS])+)$"), "$1"),
+    ]
+});
 static DECIMAL_COMMA: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[^.]*(\.\d{3})*,\d+\D*$"));
 /// A number whose one mark could part the thousands or the fraction.
 static EITHER_MARK: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?:^|[^\d.,])[1-9]\d{0,2}([.,])\d{3}(?:$|[^\d.,])"));
@@ -47,9 +55,18 @@ pub fn unit_called(field: &str, word: &str) -> Option<&'static Unit> {
 /// The amount in `field`'s own unit, with a half rounded up. Units in the text, as in 12 min 30 s, outrank `unit`.
 pub fn amount(text: &str, field: &str, unit: Option<&str>) -> Result<u128, String> {
     match own_parts(text, field, unit) {
+        Some(parts) if parts.iter().any(|(number, word)| number.contains('$') && !is_plain_money(word, field)) => {
+            Err(format!("\"{text}\" has a word that may change its amount"))
+        }
         Some(parts) => parts.iter().map(|(number, unit)| convert(number, field, Some(unit))).sum(),
         None => convert(text, field, unit),
     }
+}
+
+/// Whether dollars with this word after them are just that. "$5 cash" is, and "$5 removed" or "$8 each" is not.
+fn is_plain_money(word: &str, field: &str) -> bool {
+    let names_its_field = |own: &str| says(word, own) && [own, "cents", "total_cents"].contains(&field);
+    looks(word, "how_paid") || ["tip_cents", "bonus_cents"].into_iter().any(names_its_field)
 }
 
 /// A value that the driver has set is in its field's unit, unless it names another. 2.00 was hardly meant as cents.
@@ -91,6 +108,9 @@ pub fn either_length<'a>(cells: &[&'a str]) -> Option<&'a str> {
 
 /// The numbers of a text that names its own units, each with its unit. 16:55 needs `unit` to say what the 16 is.
 pub fn own_parts(text: &str, field: &str, unit: Option<&str>) -> Option<Vec<(String, String)>> {
+    let rewrite = |text: String, (from, to): &(Regex, &str)| from.replace(&text, *to).into_owned();
+    let is_programs = field.ends_with("_s") && text.contains([':', 'P']);
+    let text = &if is_programs { PROGRAMS.iter().fold(text.into(), rewrite) } else { text.to_owned() };
     if field.ends_with("_s")
         && let text = AFTER_MIDNIGHT.replace(text, "0$1$2")
         && STOPWATCH.is_match(&text)
@@ -102,7 +122,7 @@ pub fn own_parts(text: &str, field: &str, unit: Option<&str>) -> Option<Vec<(Str
         };
         return Some(text.split(':').zip(units).map(|(number, &unit)| (number.into(), unit.into())).collect());
     }
-    let lower = text.to_lowercase();
+    let lower = text.to_lowercase().replace(", ", " ");
     WITH_UNITS
         .is_match(&lower)
         .then(|| WITH_UNIT.captures_iter(&lower).map(|it| (it[1].into(), it[2].into())).collect())

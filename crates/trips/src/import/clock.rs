@@ -12,12 +12,14 @@ use super::words::CELLS;
 
 static TIME: LazyLock<Regex> = LazyLock::new(|| {
     pattern(
-        r"(?i)^((?:19[7-9]|20\d)\d-\d\d-\d\d)[T ](\d\d:\d\d)(?:(:[0-5]\d)(?:\.\d{1,9})?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$",
+        r"(?i)^((?:19[7-9]|20\d)\d-\d\d-\d\d)[T ](\d\d:\d\d)(?:(:[0-5]\d)(?:\.\d{1,9})?)? ?(Z|UTC|[+-]\d\d:?(?:00|30|45))?$",
     )
 });
 
 static LOOSE: LazyLock<Regex> = LazyLock::new(|| {
-    pattern(r"(?i)^(\d{1,4})[/.-](\d\d?)[/.-](\d{1,4}),? (\d\d?):(\d\d?)(:\d\d)? ?(?:([AP])\.? ?M?\.?)?$")
+    pattern(
+        r"(?i)^(\d{1,4})[/.-](\d\d?)[/.-](\d{1,4}),? (\d\d?):(\d\d?)(?:(:\d\d)(?:\.\d{1,9})?)? ?(?:([AP])\.? ?M?\.?)?$",
+    )
 });
 
 static REWRITES: LazyLock<Vec<(Regex, &str)>> =
@@ -65,8 +67,37 @@ pub enum Hint<'a> {
     Zone(&'a str),
 }
 
+/// The zone that followed a time in its cell.
+#[derive(Clone, Copy)]
+pub enum Written {
+    /// Minutes ahead of UTC.
+    Offset(i64),
+    /// People write CST all the year round, so such a name gives only the region.
+    Region(Tz),
+}
+
+impl Written {
+    /// Nothing if it names the driver's own region.
+    fn offset(self, wall: NaiveDateTime, hint: &Hint) -> Option<i64> {
+        let in_winter = |zone: Tz| zone.offset_from_utc_date(&wall.date().with_ordinal(1).unwrap_or_default()).fix();
+        match (self, hint) {
+            (Self::Offset(minutes), _) => Some(minutes),
+            (Self::Region(region), Hint::Zone(own)) if zone(own).map(in_winter) == Some(in_winter(region)) => None,
+            (Self::Region(region), _) => {
+                Some(i64::from(region.offset_from_local_datetime(&wall).earliest()?.fix().local_minus_utc()) / 60)
+            }
+        }
+    }
+}
+
 pub fn timestamp(text: &str, order: Order, hint: Hint) -> Result<Timestamp, String> {
+    timestamp_in(text, None, order, hint)
+}
+
+/// The same for a time whose zone was taken out of its cell.
+pub fn timestamp_in(text: &str, written: Option<Written>, order: Order, hint: Hint) -> Result<Timestamp, String> {
     let (wall, offset) = read(text, order)?;
+    let offset = offset.or_else(|| written?.offset(wall, &hint));
     let local = match hint {
         Hint::Nothing => at(wall, offset.ok_or_else(|| format!("\"{text}\" does not say which time zone it is in"))?),
         Hint::Utc(utc) => {
@@ -94,6 +125,11 @@ fn zone(name: &str) -> Option<Tz> {
 /// The minutes by which a time says that it is ahead of UTC, if it says.
 pub fn own_offset(text: &str) -> Option<i64> {
     read(text, Order::Month).ok()?.1
+}
+
+/// Its Unix time, in whole seconds.
+pub fn instant(time: Timestamp) -> i64 {
+    time.local().and_utc().timestamp() - 60 * i64::from(time.offset_minutes())
 }
 
 /// What the clock showed, in seconds, whatever zone the text claims.

@@ -8,11 +8,12 @@ use serde::Serialize;
 use super::amount::stand_in;
 use super::clock::time_of_day;
 use super::row::RowReader;
+use super::stacks::span;
 use super::sums::{Summand, sums_among};
 use super::table::Row;
 use super::totals::EARNED;
 use super::words::looks;
-use super::{Recipe, Table};
+use super::{Recipe, Table, copies};
 
 const TOTAL: &str = "it looks like a total of other rows";
 const SHIFT_S: u32 = 3 * 3600;
@@ -38,11 +39,11 @@ pub fn find(table: &Table, recipe: &Recipe, schema: &Schema, read: &[(&Row, &Tri
             let length = shift_length(trip, most_s).filter(|_| recipe.shift_columns.is_some()).map(String::from);
             Some((row.place.row, length.or_else(|| table.signs.get(&row.place.row).cloned())?))
         };
-        return read.iter().filter_map(reason).collect();
+        return copies::likely(table, recipe, read).into_iter().chain(read.iter().filter_map(reason)).collect();
     }
     let trips = read.iter().map(|(row, trip)| summand(row, trip)).collect();
     let sums = &sums_among(trips) | &sums_of_offers(table, recipe, schema, read.len());
-    let mut found = BTreeMap::new();
+    let mut found = copies::likely(table, recipe, read);
     for (row, trip) in read {
         let is_total = sums.contains(&row.place.row)
             || row.cells.iter().any(|it| looks(it, "mentions_total") || looks(it, "total"));
@@ -101,12 +102,8 @@ pub fn is_real(recipe: &Recipe, row: usize) -> Option<bool> {
     recipe.said("real_trips")?.split(',').try_fold(false, |found, part| Some(has_row(part.trim())? || found))
 }
 
-fn earned(trip: &Trip) -> i64 {
+pub fn earned(trip: &Trip) -> i64 {
     (trip.base_pay_cents + trip.tip_cents + trip.bonus_cents).into()
-}
-
-fn start(trip: &Trip) -> i64 {
-    trip.started_at.local().and_utc().timestamp() - 60 * i64::from(trip.started_at.offset_minutes())
 }
 
 fn impossibility(trip: &Trip) -> Option<&'static str> {
@@ -129,7 +126,7 @@ fn shift_length(trip: &Trip, shift_s: u32) -> Option<&'static str> {
 
 /// The longer of each two rows that share over half of the shorter's time.
 fn overlapping(mut rows: Vec<(usize, &Trip)>) -> Vec<usize> {
-    let end = |trip| start(trip) + i64::from(trip.duration_s);
+    let (start, end) = (|trip| span(trip).0, |trip| span(trip).1);
     rows.sort_by_key(|it| start(it.1));
     let Some(mut last) = rows.first().copied() else { return Vec::new() };
     let mut found = Vec::new();

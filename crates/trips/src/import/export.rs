@@ -8,8 +8,8 @@ use super::uber::{self, Sums};
 use super::unpacking::Unpacked;
 use super::words::is_completed;
 use super::{
-    ImportError, Place, Question, Recipe, Skipped, Source, Table, layout, marks, nights, remarks, services,
-    swapped_dates, twelve_hours, unused,
+    ImportError, Place, Question, Recipe, Skipped, Source, Table, dates, layout, marks, nights, ranges, remarks,
+    services, swapped_dates, twelve_hours, unused, zones,
 };
 
 /// A file's name, and what it holds.
@@ -29,6 +29,18 @@ pub struct Export {
     pub(super) spans: Option<Vec<Span>>,
     /// The recipe before the driver has said anything.
     pub(super) untold: Recipe,
+    pub(super) original: Original,
+}
+
+/// The table as it was opened, once an answer may have rewritten its cells.
+#[derive(Default)]
+pub(super) struct Original(pub Option<Table>);
+
+impl Original {
+    fn keep<'a>(&mut self, table: &'a mut Table) -> &'a mut Table {
+        self.0.get_or_insert_with(|| table.clone());
+        table
+    }
 }
 
 /// Something that can be read in two ways, with a cell that shows it.
@@ -69,7 +81,9 @@ impl Export {
         given.into_iter().try_for_each(|file| unpacked.take(file, sheet))?;
         let mut tables =
             unpacked.texts.iter().map(|it| Table::parse(&it.name, &it.text)).collect::<Result<Vec<_>, _>>()?;
-        if tables.iter().any(uber::is_ubers) {
+        // A driver may have added their pay to Uber's list of trips.
+        let is_list = matches!(&tables[..], [only] if uber::is_list(only)) && !unpacked.texts[0].was_zipped;
+        if !is_list && tables.iter().any(uber::is_ubers) {
             let other = unpacked.texts.iter().zip(&tables).find(|(it, table)| !it.was_zipped && !uber::is_ubers(table));
             return other.map_or_else(|| uber::join(&tables), |(it, _)| Err(ImportError::NotUbers(it.name.clone())));
         }
@@ -82,13 +96,23 @@ impl Export {
         let mut table = tables.pop().filter(|table| !table.rows.is_empty()).ok_or(ImportError::NoTable)?;
         let mut recipe = Recipe::of(&table);
         if recipe.guessed {
-            layout::sort_rows(&mut table, &recipe);
-            recipe = Recipe::of(&table);
+            recipe = tidy(&mut table, recipe);
+        }
+        if is_list {
+            uber::fit_list(&table, &mut recipe);
         }
         remarks::heed(&mut table)?;
         marks::note(&mut table, &unpacked.marks);
         let skipped = table.skipped().collect();
-        Ok(Self { untold: recipe.clone(), recipe, table, skipped, payments: None, spans: None })
+        Ok(Self {
+            untold: recipe.clone(),
+            recipe,
+            table,
+            skipped,
+            payments: None,
+            spans: None,
+            original: Original::default(),
+        })
     }
 
     /// Adds what the driver says of a field to the recipe: its column, its value, its unit or its zone.
@@ -96,7 +120,17 @@ impl Export {
         if let Some(column) = &said.column {
             self.table.find(column).ok_or_else(|| ImportError::MissingColumn(column.clone()))?;
             self.recipe.free(column, Some(&field));
+            if self.recipe.guessed && (field == "started_at" || field == "started_on") {
+                dates::complete(self.original.keep(&mut self.table), column);
+            }
+            if self.recipe.guessed && field == "started_at" {
+                split_ranges(self.original.keep(&mut self.table), &mut self.recipe, column);
+            }
         }
+        if field == "started_on" && said.value.is_some() {
+            dates::take_back(self.original.keep(&mut self.table));
+        }
+        let is_remapped = said.column.is_some() && matches!(&*field, "started_at" | "started_on" | "ended_at");
         let mapped = said.column.map(|column| Source::of(&self.table, &field, &column));
         // What an empty status means depends on its column.
         let is_status = field == "status";
@@ -112,7 +146,18 @@ impl Export {
         source.by_app.extend(said.by_app);
         source.unit = said.unit.or(source.unit.take());
         source.zone = said.zone.or(source.zone.take());
-        said.plus.into_iter().try_for_each(|part| self.add(&field, part))
+        said.plus.into_iter().try_for_each(|part| self.add(&field, part))?;
+        self.recipe.settle_end(&self.table);
+        if is_remapped && self.recipe.guessed {
+            dates::carry_down(self.original.keep(&mut self.table), &self.recipe);
+        }
+        Ok(())
+    }
+
+    /// Reads a cell as the driver now gives it.
+    pub fn correct(&mut self, row: usize, column: &str, text: &str) -> Result<(), ImportError> {
+        let at = self.table.find(column).ok_or_else(|| ImportError::MissingColumn(column.into()))?;
+        self.original.keep(&mut self.table).set(row, at, text.trim().into()).ok_or(ImportError::MissingRow(row))
     }
 
     fn add(&mut self, field: &str, said: Source) -> Result<(), ImportError> {
@@ -135,6 +180,7 @@ impl Export {
         self.table.find(column).ok_or_else(|| ImportError::MissingColumn(column.into()))?;
         self.recipe.free(column, None);
         self.recipe.ignored.push(column.into());
+        self.recipe.settle_end(&self.table);
         Ok(())
     }
 
@@ -186,4 +232,29 @@ impl Export {
         let words = BTreeSet::from_iter(self.table.rows.iter().map(|row| self.table.cell(row, column)));
         words.into_iter().map(|word| (word, meaning(word))).collect()
     }
+}
+
+/// Brings a driver's table to one shape by a first guess at its columns, and guesses again.
+fn tidy(table: &mut Table, mut first: Recipe) -> Recipe {
+    let dated = first.column("started_on").or(first.column(first.timed()));
+    if zones::take_from_cells(table) | dated.is_some_and(|it| dates::complete(table, it)) {
+        first = Recipe::of(table);
+    }
+    dates::carry_down(table, &first);
+    layout::sort_rows(table, &first);
+    let mut recipe = Recipe::of(table);
+    if let Some(column) = recipe.column("started_at").map(String::from)
+        && split_ranges(table, &mut recipe, &column)
+    {
+        recipe.fields.insert("started_at".into(), Source::of(table, "started_at", &column));
+    }
+    recipe.settle_end(table);
+    recipe
+}
+
+/// Whether a column of starts had ends in it too. They are the trips' ends, unless another column gives those.
+fn split_ranges(table: &mut Table, recipe: &mut Recipe, column: &str) -> bool {
+    let Some(ends) = ranges::split(table, column) else { return false };
+    recipe.fields.entry("ended_at".into()).or_insert_with(|| Source::of(table, "ended_at", &ends));
+    true
 }

@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use super::amount::{either_length, units_of};
 use super::clock::Order;
 use super::guess::either_date;
+use super::reading::Reading;
 use super::row::RowReader;
 use super::words::{is_undone, looks, most};
 use super::{
     Ambiguity, Doubt, Export, ImportError, Imported, Payments, Question, Recipe, Skipped, Source, Table, oddity,
-    offsets, read, services, vet,
+    services, unsaid, zones,
 };
 
 /// All that a driver has said of an export. It has no guesses in it.
@@ -27,6 +28,8 @@ pub struct Said {
     pub fields: BTreeMap<String, Source>,
     /// As in a [`Recipe`].
     pub renames: BTreeMap<String, String>,
+    /// As for [`Export::correct`]. They hold for this file alone.
+    pub corrections: Vec<(usize, String, String)>,
     /// The time zone to take if one is needed, and none is given.
     pub usual_zone: Option<String>,
 }
@@ -66,6 +69,8 @@ pub struct Form<'a> {
     /// The trips that should be looked at again, by their index, each with the reason.
     oddities: Vec<(usize, &'static str)>,
     payments: Option<Payments>,
+    /// The seconds that stacked trips would have counted twice.
+    shared_s: u64,
 }
 
 #[derive(Serialize)]
@@ -91,6 +96,9 @@ impl Export {
     /// Takes this in place of all that was said before.
     pub fn hear(&mut self, said: Said) -> Result<(), ImportError> {
         self.recipe = self.untold.clone();
+        if let Some(table) = self.original.0.take() {
+            self.table = table;
+        }
         self.recipe.renames = said.renames;
         said.ignored.iter().try_for_each(|column| self.ignore(column))?;
         for field in said.cleared {
@@ -100,7 +108,9 @@ impl Export {
             };
         }
         said.fields.into_iter().try_for_each(|(field, source)| self.tell(field, source))?;
-        let is_foreign = offsets::need_zone(&self.table, &self.recipe);
+        said.corrections.iter().try_for_each(|(row, column, text)| self.correct(*row, column, text))?;
+        self.recipe = self.recipe.implied(&self.table);
+        let is_foreign = zones::are_foreign(&self.table, &self.recipe);
         if let Some(start) = self.recipe.fields.get_mut("started_at")
             && (is_foreign || start.zone.as_deref() == Some(""))
         {
@@ -128,16 +138,16 @@ impl<'a> Form<'a> {
             statuses: export.statuses().into_iter().collect(),
             ..Self::default()
         };
-        match read(export, schema) {
-            Ok(imported) => form.take(export, schema, imported, now_s),
+        match Reading::of(export, schema) {
+            Ok(reading) => form.take(export, schema, reading, now_s),
             Err(why) => form.stop(export, why),
         }
         form
     }
 
-    fn take(&mut self, export: &'a Export, schema: &Schema, imported: Imported, now_s: i64) {
-        let verdict = vet(export, &imported);
-        let Imported { trips, origin, skipped, doubts, payments, .. } = imported;
+    fn take(&mut self, export: &'a Export, schema: &Schema, mut reading: Reading, now_s: i64) {
+        let verdict = reading.vet();
+        let Imported { trips, origin, skipped, doubts, payments, shared_s, .. } = reading.imported;
         self.strangers = strangers(export, schema, &skipped);
         self.skipped = skipped;
         self.doubts = doubts;
@@ -147,13 +157,14 @@ impl<'a> Form<'a> {
         self.oddities = trips.iter().enumerate().filter_map(|(at, trip)| Some((at, oddity(trip, now_s)?))).collect();
         self.trips = (0..).zip(trips).map(|(at, trip)| Read { trip, traits: origin.traits(at).cloned() }).collect();
         self.payments = payments;
+        self.shared_s = shared_s;
     }
 
     fn stop(&mut self, export: &'a Export, why: ImportError) {
         let Export { table, recipe, .. } = export;
         match why {
             ImportError::Unmapped(_) => {
-                self.lacks = recipe.lacks(table).into_iter().map(|(field, _)| field).collect();
+                self.lacks = unsaid::all(table, recipe).into_iter().map(|(field, _)| field).collect();
                 self.lacks.dedup();
                 self.ambiguities = export.ambiguities();
                 self.questions = export.questions();
@@ -194,12 +205,12 @@ impl<'a> Units<'a> {
 }
 
 fn apps<'a>(table: &'a Table, recipe: &'a Recipe) -> Vec<(&'a str, Option<&'a String>)> {
-    let open = HashSet::<_>::from_iter(services::open_apps(table, recipe));
     let service = |app| {
-        let source = recipe.fields.get("service").filter(|_| !open.contains(app))?;
+        let source = recipe.fields.get("service")?;
         services::said_of(source, app).or(source.value.as_ref())
     };
-    services::all_apps(table, recipe).into_values().map(|app| (app, service(app))).collect()
+    let apps = services::bare_apps(table, recipe).into_iter();
+    apps.map(|(app, is_open)| (app, service(app).filter(|_| !is_open))).collect()
 }
 
 fn remarks<'a>(cells: &[&'a str]) -> BTreeSet<&'a str> {
@@ -221,7 +232,7 @@ fn strangers<'a>(export: &'a Export, schema: &Schema, skipped: &[Skipped]) -> Ve
         let names = BTreeMap::from_iter(table.rows.iter().map(|row| (recipe.cell(table, row, field), row)));
         for (name, row) in names.into_iter().filter(|(name, _)| !name.is_empty()) {
             let why = RowReader { table, row, recipe }.choice(field, known).err();
-            if recipe.renames.contains_key(name) || why.is_some_and(|it| reasons.contains(it.as_str())) {
+            if recipe.renames.contains_key(name) || why.is_some_and(|it| reasons.contains(it.reason.as_str())) {
                 found.push((name, field));
             }
         }

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use regex_lite::Regex;
 
 use super::amount::{own_parts, unit_called, units_of};
-use super::clock::{Order, SHORT_NAMED, own_offset, respelt, time_of_day};
+use super::clock::{Order, SHORT_NAMED, date_in, own_offset, respelt, time_of_day};
 use super::recipe::{Check, NOT_DOLLARS, Recipe};
 use super::words::{
     HEADINGS, is_a_currency, is_completed, is_rate, looks, most, names_other_money, says, usual_name, words,
@@ -31,6 +31,11 @@ pub fn guess(table: &Table, mut recipe: Recipe) -> Recipe {
             recipe.other_starts = by_pattern.concat();
         }
         let mut columns = by_pattern.into_iter().find(|it| !it.is_empty()).unwrap_or_default();
+        // A date alone is no start.
+        if field == "started_at" {
+            let is_date = |cell: &&str| looks(&respelt(date_in(cell)), "date") && time_of_day(cell) <= Some(0);
+            columns.retain(|it| !table.filled(it).iter().all(is_date));
+        }
         if let [column] = &columns[..] {
             let source = Source::of(table, field, column);
             let value = recipe.fields.remove(field).and_then(|it| it.value).or(source.value.clone());
@@ -137,7 +142,10 @@ impl Source {
         let cells = table.filled(column);
         let mut source = Self { column: Some(column.into()), ..Self::default() };
         match field {
-            "started_on" => source.unit = date_order(&cells).map(String::from),
+            "started_on" => {
+                source.unit = date_order(&cells).map(String::from);
+                source.has_moments = are_moments(&cells);
+            }
             "started_at" => {
                 source.unit = date_order(&cells).map(String::from);
                 source.zone = (!are_local(&cells)).then(String::new);
@@ -148,6 +156,15 @@ impl Source {
         }
         source
     }
+}
+
+/// Whether dates have times that mean something. A program may put one placeholder after them all, or the driver's midnight
+/// in UTC, which moves by an hour with the season.
+fn are_moments(cells: &[&str]) -> bool {
+    let times = BTreeSet::from_iter(cells.iter().filter(|it| it.contains(':')).filter_map(|it| time_of_day(it)));
+    let Some((&first, &last)) = times.first().zip(times.last()) else { return false };
+    let is_midnight = LOCAL_OFFSETS.contains(&(-first / 60)) && last - first <= 3600;
+    times.iter().any(|it| it % 3600 != 0) || !(is_midnight || first == last && first % (12 * 3600) == 0)
 }
 
 /// Whether starts need no time zone. A stray one in UTC, or with no offset, is left out by itself.

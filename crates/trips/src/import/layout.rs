@@ -1,10 +1,10 @@
 //! The rows of a driver's table that are plainly no trips. They are set aside first, so that they decide nothing about the rest.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::clock::{respelt, time_of_day};
 use super::table::Row;
-use super::words::{is_amount, looks};
+use super::words::{is_amount, looks, says};
 use super::{Recipe, Table};
 use crate::header::FEWEST_COLUMNS;
 
@@ -18,10 +18,10 @@ type Figures = [i128; SUMMED.len()];
 /// The driver may yet correct the guess, so a row stays if any other cell could make it a trip.
 pub fn sort_rows(table: &mut Table, recipe: &Recipe) {
     let mut above = Above { sums: vec![Figures::default()], by_pay: HashMap::new() };
-    let mut caption = None;
+    let (mut caption, gapped) = (None, gapped_rows(table));
     let (mut rows, called) = (std::mem::take(&mut table.rows), std::mem::take(&mut table.totals));
     let (timed, others): (Vec<_>, _) =
-        called.into_iter().partition(|row| time_of_day(recipe.cell(table, row, "started_at")).is_some());
+        called.into_iter().partition(|row| time_of_day(recipe.cell(table, row, recipe.timed())).is_some());
     table.totals = others;
     rows.extend(timed);
     rows.sort_by_key(|row| row.place.row);
@@ -40,8 +40,7 @@ pub fn sort_rows(table: &mut Table, recipe: &Recipe) {
         } else if line.is_blank() {
             table.blanks.push(row.place.row);
         } else {
-            let is_short = row.cells.len() < table.header.len();
-            let sign = table.check_width(&row).err().filter(|_| is_short).or(caption.clone());
+            let sign = table.check_width(&row).err().filter(|_| gapped.contains(&row.place.row)).or(caption.clone());
             table.signs.extend(sign.map(|it| (row.place.row, it)));
             row.cells.resize(row.cells.len().max(table.header.len()), String::new());
             table.rows.push(row);
@@ -49,6 +48,32 @@ pub fn sort_rows(table: &mut Table, recipe: &Recipe) {
         }
     }
     table.totals.sort_by_key(|row| row.place.row);
+}
+
+/// The short rows that may lack a cell in the middle. Many writers leave off the empty cells at a row's end, but then they
+/// do so in several rows, whose cells look like those above and below them.
+fn gapped_rows(table: &Table) -> HashSet<usize> {
+    let is_short = |row: &&Row| row.cells.len() < table.header.len();
+    let (short, full): (Vec<_>, Vec<_>) = table.rows.iter().filter(|it| it.cells.len() > 1).partition(is_short);
+    let shapes = |row: &Row| {
+        let shape = |at: usize, cell: &str| {
+            let is_stray_amount =
+                looks(cell, "cents") && !table.header.get(at).is_none_or(|it| says(it, "money") || says(it, "total"));
+            ([':', '/', '$'].map(|it| cell.contains(it)), is_stray_amount)
+        };
+        let figures = row.cells.iter().enumerate().filter(|(_, it)| it.contains(|it: char| it.is_ascii_digit()));
+        Vec::from_iter(figures.map(|(at, cell)| (at, shape(at, cell))))
+    };
+    let usual = HashSet::<_>::from_iter(full.iter().take_while(|_| !short.is_empty()).flat_map(|row| shapes(row)));
+    let columns = HashSet::<_>::from_iter(usual.iter().map(|it| it.0));
+    let keeps_empty_ends = full.iter().any(|row| row.cells.last().is_some_and(String::is_empty));
+    let is_habit = short.len() > 1 && !keeps_empty_ends;
+    // A spreadsheet drops a last zero.
+    let is_usual =
+        |&(at, (signs, has_cents)): &_| [has_cents, true].iter().any(|&it| usual.contains(&(at, (signs, it))));
+    let fits = |row: &Row| is_habit && shapes(row).iter().all(|it| is_usual(it) || !columns.contains(&it.0));
+    let lone = table.rows.iter().filter(|it| it.cells.len() <= 1).filter(is_short);
+    short.iter().copied().filter(|row| !fits(row)).chain(lone).map(|row| row.place.row).collect()
 }
 
 /// The running sums of the rows that were kept.
@@ -108,7 +133,7 @@ impl Line<'_> {
     /// Whether nothing says when it began. A start may be midnight.
     fn is_undated(&self) -> bool {
         let is_time = |cell: &str| time_of_day(cell).is_some();
-        let has_both = ["started_on", "started_at"].iter().all(|it| self.recipe.column(it).is_some());
+        let has_both = ["started_on", self.recipe.timed()].iter().all(|it| self.recipe.column(it).is_some());
         let lengths = usize::from(has_both && is_time(self.cell("duration_s")));
         self.row.cells.iter().filter(|it| is_time(it)).count() == lengths
     }

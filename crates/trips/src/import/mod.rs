@@ -5,37 +5,43 @@
 
 mod amount;
 mod clock;
+mod copies;
+mod dates;
 mod doubts;
 mod export;
 mod form;
 mod guess;
+mod inert;
 mod layout;
 mod left_out;
 mod marks;
 mod nights;
-mod offsets;
 mod plausible;
+mod ranges;
+mod reading;
 mod recipe;
 mod remarks;
 mod rereadings;
 mod row;
 mod services;
 mod source;
+mod stacks;
 mod sums;
 mod swapped_dates;
 mod table;
+mod times;
 mod totals;
 mod twelve_hours;
 mod uber;
 mod unpacking;
+mod unsaid;
 mod unused;
 mod words;
 mod workbook;
 mod workbook_xml;
+mod zones;
 
-use std::collections::HashMap;
-
-use ledgerline_query::{Origin, Schema, Traits, Trip};
+use ledgerline_query::{Origin, Schema, Trip};
 use regex_lite::Regex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -45,8 +51,8 @@ pub use self::doubts::Doubt;
 pub use self::export::{Ambiguity, Export, File};
 pub use self::form::{Form, Said};
 pub use self::plausible::oddity;
+use self::reading::Reading;
 pub use self::recipe::Recipe;
-use self::row::RowReader;
 pub use self::source::Source;
 pub use self::table::{Place, Table};
 pub use self::totals::dollars;
@@ -123,6 +129,8 @@ pub enum ImportError {
     UnknownField(String),
     #[error("there is no column {0}")]
     MissingColumn(String),
+    #[error("row {0} is not among its trips")]
+    MissingRow(usize),
     #[error("it does not give {}", .0.join(", "))]
     Unmapped(Vec<String>),
     #[error("{0} is not an amount that columns can be added to")]
@@ -165,6 +173,9 @@ pub struct Imported {
     /// The rows that the driver is asked about, or has been.
     #[serde(skip)]
     pub doubts: Vec<Doubt>,
+    /// The seconds that were taken off trips which were driven at once, so that none counts twice.
+    #[serde(skip)]
+    pub shared_s: u64,
     /// If it has a file of payments.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payments: Option<Payments>,
@@ -187,115 +198,30 @@ pub struct Skipped {
     pub place: Place,
     /// For the driver to read.
     pub reason: String,
+    /// The one cell that is to blame, which [`Export::correct`] can mend.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cell: Option<OddCell>,
+}
+
+/// A cell that cannot be read.
+#[derive(Clone, Debug, Serialize)]
+pub struct OddCell {
+    /// Its heading.
+    pub column: String,
+    /// What it holds, which may be nothing.
+    pub text: String,
+}
+
+impl Skipped {
+    fn new(place: Place, reason: impl Into<String>) -> Self {
+        Self { place, reason: reason.into(), cell: None }
+    }
 }
 
 /// Reads every row, unless something has yet to be said about them or the trips make no sense.
 pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError> {
-    let imported = read(export, schema)?;
-    vet(export, &imported).map(|()| imported)
-}
-
-/// The trips, which are yet to be vetted.
-fn read(export: &Export, schema: &Schema) -> Result<Imported, ImportError> {
-    let Export { table, recipe, .. } = export;
-    plausible::check_counts(table, recipe)?;
-    recipe.check(table)?;
-    let questions = export.questions();
-    if !questions.is_empty() {
-        return Err(ImportError::Unused(questions));
-    }
-    totals::check_included(table, recipe)?;
-    totals::check_signs(table, recipe)?;
-    totals::check_columns(table, recipe)?;
-    read_rows(export, schema)
-}
-
-/// Whether the trips may be sent.
-fn vet(export: &Export, imported: &Imported) -> Result<(), ImportError> {
-    let Export { table, recipe, .. } = export;
-    if let Some(why) = plausible::doubt(&imported.trips) {
-        return Err(ImportError::Implausible(why));
-    }
-    if plausible::may_be_shifts(table, recipe, &imported.trips) {
-        return Err(ImportError::MayBeShifts);
-    }
-    if imported.doubts.first().is_some_and(|it| doubts::is_real(recipe, it.row).is_none()) {
-        return Err(ImportError::Doubts(imported.doubts.clone()));
-    }
-    let lost = left_out::unagreed(export, imported);
-    if lost.is_empty() { Ok(()) } else { Err(ImportError::LeftOut(lost)) }
-}
-
-/// The rows that are in doubt are among the trips, unless the driver has said otherwise.
-fn read_rows(export: &Export, schema: &Schema) -> Result<Imported, ImportError> {
-    let Export { table, recipe, skipped, payments, spans, .. } = export;
-    let mut recipe = recipe.clone();
-    recipe.is_overruled = totals::overrule(table, &recipe);
-    if recipe.answer("next_day") == Some(true) {
-        recipe.next_day_rows = nights::past_midnight(table, &recipe).into_keys().collect();
-    }
-    let recipe = &recipe;
-    let read = Vec::from_iter(table.rows.iter().map(|row| RowReader { table, row, recipe }.trip(schema)));
-    let readable = table.rows.iter().zip(&read).filter_map(|(row, trip)| Some((row, trip.as_ref().ok()?)));
-    let doubts = doubts::find(table, recipe, schema, &Vec::from_iter(readable));
-    let mut imported = Imported { skipped: skipped.clone(), ..Imported::default() };
-    let (mut used, mut seen) = (Vec::new(), HashMap::new());
-    for (index, (row, trip)) in table.rows.iter().zip(read).enumerate() {
-        let places = spans.as_ref().map_or_else(|| vec![row.place.clone()], |spans| spans[index].places.clone());
-        if let (Some(reason), Ok(trip)) = (doubts.get(&row.place.row), &trip) {
-            imported.doubts.push(Doubt { row: row.place.row, reason: reason.clone(), trip: trip.clone() });
-        }
-        let kept = |trip: Trip| {
-            if doubts.contains_key(&row.place.row) && doubts::is_real(recipe, row.place.row) == Some(false) {
-                return Err(left_out::DISOWNED.into());
-            }
-            match *seen.entry(trip.clone()).or_insert(index) {
-                first if first == index => Ok(trip),
-                first if recipe.guessed && table.rows[first].cells != row.cells => Err(left_out::TWIN.into()),
-                _ => Err(left_out::REPEATED.into()),
-            }
-        };
-        match trip.and_then(kept) {
-            Ok(trip) => {
-                totals::check_row(
-                    table,
-                    recipe,
-                    row,
-                    (trip.base_pay_cents + trip.tip_cents + trip.bonus_cents).into(),
-                )?;
-                imported.places.push(places);
-                imported.trips.push(trip);
-                used.push(index);
-            }
-            Err(reason) => {
-                imported.skipped.extend(places.into_iter().map(|place| Skipped { place, reason: reason.clone() }))
-            }
-        }
-    }
-    let traits = |(&index, trip)| traits(export, recipe, schema, index, trip);
-    imported.origin = Origin::Export { traits: used.iter().zip(&imported.trips).map(traits).collect() };
-    imported.skipped.sort_by(|a, b| a.place.cmp(&b.place));
-    imported.payments = payments
-        .as_ref()
-        .map(|(all, by_row)| Payments { all: *all, imported: used.iter().map(|&index| by_row[index]).sum() });
-    Ok(imported)
-}
-
-/// A trip that rests on the driver's word may come again with another word, and so is known by its time, as an export's is.
-fn traits(export: &Export, recipe: &Recipe, schema: &Schema, index: usize, trip: &Trip) -> Option<Traits> {
-    let Export { table, spans, untold, .. } = export;
-    let stated = RowReader { table, row: &table.rows[index], recipe: untold };
-    let told = RowReader { recipe, ..stated };
-    let span = spans.as_ref().map(|spans| &spans[index]);
-    (!recipe.own_columns || stated.trip(schema).as_ref() != Ok(trip)).then(|| Traits {
-        span_s: span.map_or(trip.duration_s, |it| it.seconds),
-        shortest_leg_s: span.and_then(|it| it.shortest_leg_s),
-        is_platform_told: stated.platform(schema) != Some(&trip.platform),
-        is_typed: recipe.guessed,
-        other_starts: told.other_starts(trip.started_at),
-        rereadings: rereadings::rereadings(&told, trip.started_at.local()),
-        is_day_told: recipe.day(table, told.row).is_empty(),
-    })
+    let mut reading = Reading::of(export, schema)?;
+    reading.vet().map(|()| reading.imported)
 }
 
 fn embedded<T: DeserializeOwned>(json: &str) -> T {

@@ -10,7 +10,7 @@ use super::{Recipe, Table};
 
 /// Between an evening's last trip and the night's first. After dawn, half of that ends the night.
 const LONGEST_PAUSE_S: i64 = 8 * 3600;
-const DAWN_S: i64 = 6 * 3600;
+pub const DAWN_S: i64 = 6 * 3600;
 /// A trip that is further from the evening may be an early run.
 const EVENINGS_END_S: i64 = 2 * 3600;
 
@@ -26,14 +26,15 @@ struct Start<'a> {
 /// The starts that may be on the day after their date, by their rows. They carry on from an evening of that date.
 pub fn past_midnight<'a>(table: &'a Table, recipe: &Recipe) -> BTreeMap<usize, &'a str> {
     let start = |row: &'a Row| {
-        let cell = Some(recipe.cell(table, row, "started_at")).filter(|it| own_offset(it).is_none())?;
+        let cell = Some(recipe.cell(table, row, recipe.timed())).filter(|it| own_offset(it).is_none())?;
         let seconds = time_of_day(&first_hour(recipe).map_or(cell.into(), |first| from_hour(cell, first)))?;
         let date = recipe.day(table, row);
         let midnight = timestamp(&format!("{} 00:00", as_meant(recipe, date)), recipe.date_order(), Hint::Zone("UTC"));
         let day = midnight.map(|it| it.local().and_utc().timestamp()).or(Err(date));
         Some(Start { row: row.place.row, day, cell, seconds })
     };
-    let starts = Vec::from_iter(table.rows.iter().take_while(|_| recipe.guessed).filter_map(start));
+    let has_moments = recipe.fields.get("started_on").is_some_and(|it| it.has_moments);
+    let starts = Vec::from_iter(table.rows.iter().take_while(|_| recipe.guessed && !has_moments).filter_map(start));
     let days = Vec::from_iter(starts.chunk_by(|a, b| a.day == b.day));
     let hours: i64 = days.iter().copied().map(direction).sum();
     let dates: i64 = days.windows(2).filter_map(|it| between(&it[0][0], &it[1][0])).map(i64::signum).sum();

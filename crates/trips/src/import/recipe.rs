@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ledgerline_query::Service;
 use serde::Deserialize;
 
 use super::clock::{Order, date_in, is_dateless};
 use super::guess::{currency_checks, date_order, guess};
 use super::table::Row;
-use super::words::{looks, most, says};
-use super::{ImportError, Source, Table, embedded, nights, offsets, services, swapped_dates, totals, twelve_hours};
-use crate::columns::{COLUMNS, STARTED_AT};
+use super::words::{names_other_money, says};
+use super::{Source, Table, embedded, swapped_dates, zones};
 
 /// The first whose marks a table has is taken.
 const MARKED: [&str; 2] = [include_str!("../../recipes/canonical.json"), include_str!("../../recipes/argyle.json")];
@@ -17,19 +17,7 @@ const MARKED: [&str; 2] = [include_str!("../../recipes/canonical.json"), include
 /// Beside a trip's own fields and its `currency`, a recipe may give: the date, where `started_at` is only a time of day;
 /// the end, in place of `duration_s`; time that the duration leaves out, such as the drive to the pickup; whether the trip
 /// was completed; and all that it earned, as a check.
-const OPTIONAL: [&str; 5] = ["started_on", "ended_at", "added_s", "status", "total_cents"];
-/// What a driver may have to answer of the whole table.
-const ANSWERS: [&str; 8] = [
-    "pay_has_tips",
-    "pay_has_bonus",
-    "rows_are_trips",
-    "clock",
-    "dates_swapped",
-    "next_day",
-    "real_trips",
-    "leave_out",
-];
-
+pub(super) const OPTIONAL: [&str; 5] = ["started_on", "ended_at", "added_s", "status", "total_cents"];
 pub(super) const NOT_DOLLARS: &str = "the pay is not in US dollars";
 
 /// How to read one kind of export. The driver may add to it.
@@ -59,11 +47,22 @@ pub struct Recipe {
     pub(super) ignored: Vec<String>,
     /// The start and the end of a row's shift. A row that lasts from one to the other is that shift.
     pub(super) shift_columns: Option<[String; 2]>,
+    /// The id of an app's record, and when the app last changed it.
+    pub(super) record_columns: Option<[String; 2]>,
+    /// Whether it has one word for meals, groceries and parcels.
+    #[serde(default)]
+    pub(super) calls_all_deliveries: bool,
+    /// What that word means instead, by the app.
+    #[serde(skip)]
+    pub(super) finer_deliveries: BTreeMap<String, Service>,
     /// The column that says how many trips a row stands for.
     pub(super) count_column: Option<String>,
     /// The columns that another reading of the file may have taken for the start.
     #[serde(default)]
     pub(super) other_starts: Vec<String>,
+    /// Whether its table is Uber's list of trips, without the payments.
+    #[serde(skip)]
+    pub(super) is_ubers_list: bool,
     /// Whether its table has dates with the year first.
     #[serde(skip)]
     pub(super) has_stored_dates: bool,
@@ -193,7 +192,7 @@ impl Recipe {
 
     /// A row's date, as it is written.
     pub(super) fn day<'a>(&self, table: &Table, row: &'a Row) -> &'a str {
-        let start = self.cell(table, row, "started_at");
+        let start = self.cell(table, row, self.timed());
         date_in(if is_dateless(start) { self.cell(table, row, "started_on") } else { start })
     }
 
@@ -201,9 +200,54 @@ impl Recipe {
         self.fields.get(field).is_some_and(|it| it.column.is_some() || it.has_value())
     }
 
+    /// The field that says when a trip was. A table with only an end and a length is read back from its end.
+    pub(super) fn timed(&self) -> &'static str {
+        let has_start =
+            self.has("started_at") || self.fields.get("started_at").is_some_and(|it| !it.candidates.is_empty());
+        if has_start || self.column("ended_at").is_none() || !self.has("duration_s") {
+            "started_at"
+        } else {
+            "ended_at"
+        }
+    }
+
+    /// Has the end asked about as a start is, for as long as it stands in for one.
+    pub(super) fn settle_end(&mut self, table: &Table) {
+        let stands_in = self.timed() == "ended_at";
+        let Some(end) = self.fields.get_mut("ended_at") else { return };
+        end.unit.take_if(|it| it.is_empty());
+        if let Some(column) = end.column.as_ref().filter(|_| stands_in) {
+            let Source { unit, zone, has_half_days, .. } = Source::of(table, "started_at", column);
+            (end.unit, end.has_half_days) = (end.unit.take().or(unit), has_half_days);
+            let start = self.fields.entry("started_at".into()).or_default();
+            start.zone = start.zone.take().or(zone);
+        }
+    }
+
+    /// With what follows from the rest, and so is never asked. Cities of the United States pay in dollars, and have their zone.
+    pub(super) fn implied(&self, table: &Table) -> Self {
+        let mut recipe = self.clone();
+        let Some(zones) = zones::of_cities(table, self) else { return recipe };
+        let names_other_money = table.header.iter().any(|it| names_other_money(it));
+        if self.guessed
+            && !names_other_money
+            && !self.has("currency")
+            && self.fields.get("currency").is_none_or(|it| it.candidates.is_empty())
+        {
+            recipe.fields.entry("currency".into()).or_default().value = Some("usd".into());
+        }
+        if let Some(start) = recipe.fields.get_mut("started_at").filter(|it| it.zone.as_deref() == Some(""))
+            && zones.len() == 1
+            && zones::are_on_the_clock(table, self)
+        {
+            start.zone = zones.first().map(|&it| it.into());
+        }
+        recipe
+    }
+
     /// Whether a field is a length that no row needs, since an end gives all of it.
     pub fn is_outranked(&self, table: &Table, field: &str) -> bool {
-        if field != "duration_s" || self.fields.get(field).is_some_and(|it| it.is_told) {
+        if field != "duration_s" || self.timed() == "ended_at" || self.fields.get(field).is_some_and(|it| it.is_told) {
             return false;
         }
         let is_filled =
@@ -212,76 +256,9 @@ impl Recipe {
             && table.rows.iter().all(|row| is_filled("ended_at", row) || !is_filled(field, row))
     }
 
-    /// The questions of yes or no that matter and are not settled, or whose answer is neither.
-    fn open_answers(&self, table: &Table) -> Vec<&'static str> {
-        let pay_says = |what| self.column("base_pay_cents").is_some_and(|it| says(it, what));
-        let is_bare = !self.guessed || pay_says("base") && !pay_says("inclusive");
-        let may_include = |field| {
-            !is_bare
-                && self.column(field).is_some_and(|it| table.filled(it).iter().any(|cell| !looks(cell, "zero")))
-                && !totals::show_apart(table, self, &self.fields[field])
-        };
-        let asked = [
-            ("pay_has_tips", may_include("tip_cents")),
-            ("pay_has_bonus", may_include("bonus_cents")),
-            ("dates_swapped", swapped_dates::example(table, self).is_some()),
-            ("next_day", !nights::past_midnight(table, self).is_empty()),
-            ("rows_are_trips", false),
-        ];
-        let is_open = |&(name, matters): &(&str, bool)| (matters || self.has(name)) && self.answer(name).is_none();
-        asked.into_iter().filter(is_open).map(|it| it.0).collect()
-    }
-
-    /// The fields and the questions that the driver has yet to settle, each with the words for what it lacks.
-    pub(super) fn lacks(&self, table: &Table) -> Vec<(&str, String)> {
-        let is_mapped = |field| self.has(field) || self.is_outranked(table, field);
-        let lacks_dates = self.column("started_at").is_some_and(|it| most(&table.filled(it), |it| is_dateless(it)));
-        let in_doubt =
-            OPTIONAL.into_iter().filter(|&it| self.fields.contains_key(it) || it == "started_on" && lacks_dates);
-        let wanted = needed().chain(in_doubt);
-        let mut unsaid: Vec<_> = wanted.filter(|&field| !is_mapped(field)).map(|it| (it, it.into())).collect();
-        let lacks_services = self.has("service") && !services::open_apps(table, self).is_empty();
-        unsaid.extend(lacks_services.then(|| ("service", "the service of each app".into())));
-        unsaid.extend(self.open_answers(table).into_iter().map(|it| (it, format!("{it} (yes or no)"))));
-        unsaid.extend(twelve_hours::is_open(table, self).then(|| ("clock", "clock (AM or PM)".into())));
-        for (field, source) in self.parts_read(table).filter(|(_, it)| it.column.is_some()) {
-            if source.lacks_unit(table, field) {
-                unsaid.push((field, format!("the unit of {field}")));
-            }
-            if source.zone.as_deref() == Some("") {
-                unsaid.push((field, "the time zone".into()));
-            }
-        }
-        if offsets::need_zone(table, self) {
-            unsaid.push(("started_at", "the time zone (its offsets are not its city's)".into()));
-        }
-        unsaid
-    }
-
     /// Each source that some row needs, and each that is added to one, with its field.
     pub(super) fn parts_read(&self, table: &Table) -> impl Iterator<Item = (&str, &Source)> {
         let read = self.fields.iter().filter(|(field, _)| !self.is_outranked(table, field));
         read.flat_map(|(field, source)| source.parts().map(move |part| (field.as_str(), part)))
     }
-
-    /// Whether it has a source for every field, and the table has every column that it cannot do without.
-    pub(super) fn check(&self, table: &Table) -> Result<(), ImportError> {
-        let is_known = |name: &str| needed().chain(OPTIONAL).chain(ANSWERS).any(|it| it == name);
-        if let Some(unknown) = self.fields.keys().find(|name| !is_known(name)) {
-            return Err(ImportError::UnknownField(unknown.clone()));
-        }
-        let mut columns = self.parts_read(table).filter(|(_, it)| !it.has_value()).flat_map(|(_, it)| &it.column);
-        if let Some(column) = columns.find(|it| table.find(it).is_none()) {
-            return Err(ImportError::MissingColumn(column.clone()));
-        }
-        let unsaid = Vec::from_iter(self.lacks(table).into_iter().map(|(_, words)| words));
-        if !unsaid.is_empty() {
-            return Err(ImportError::Unmapped(unsaid));
-        }
-        self.fields.values().flat_map(Source::columns).try_for_each(|column| table.check_single(column))
-    }
-}
-
-fn needed<'a>() -> impl Iterator<Item = &'a str> {
-    COLUMNS[STARTED_AT..].iter().copied().chain(["currency"])
 }

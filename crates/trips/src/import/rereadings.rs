@@ -10,7 +10,7 @@ use super::twelve_hours::{NOON_S, is_bare};
 pub fn rereadings(RowReader { table, row, recipe }: &RowReader, start: NaiveDateTime) -> Vec<i64> {
     let written = start.date() - TimeDelta::days(recipe.next_day_rows.contains(&row.place.row).into());
     let has_order = recipe.has("dates_swapped") || date_order(&[recipe.day(table, row)]) == Some("");
-    let has_half = recipe.has("clock") && is_bare(recipe.cell(table, row, "started_at"));
+    let has_half = recipe.has("clock") && is_bare(recipe.cell(table, row, recipe.timed()));
     let own = i64::from(start.num_seconds_from_midnight());
     // In the morning, in the evening, and in the night that follows.
     let halves: &[i64] = match (has_half, recipe.has("next_day") && own < NOON_S) {

@@ -3,26 +3,43 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::LazyLock;
 
+use ledgerline_query::Service;
+
 use super::table::Row;
 use super::words::{slug, usual_name};
 use super::{Recipe, Source, Table, embedded};
 
-/// What each of the usual apps is mostly for. That only ever saves a question.
+/// What each of the usual apps is mostly for.
 static USUAL: LazyLock<HashMap<String, String>> =
     LazyLock::new(|| embedded(include_str!("../../recipes/services.json")));
 
-/// The same for "DoorDash" and "door dash". Uber and Uber Eats are one platform, and two apps.
+/// The same for "DoorDash" and "door dash". Any word or symbol may tell two apps of one platform apart.
 fn key(app: &str) -> String {
-    slug(app).replace('-', "")
+    app.to_lowercase().replace(|it: char| it.is_whitespace() || it == '-' || it == '_', "")
 }
 
-fn app_in<'a>(table: &Table, recipe: &'a Recipe, row: &'a Row) -> Option<&'a str> {
+/// Nothing is known of an app that its driver has marked, as in "Uber 🍔".
+fn is_marked(app: &str) -> bool {
+    !key(app).chars().all(char::is_alphanumeric)
+}
+
+fn usual(app: &str) -> Option<&'static str> {
+    let platform = usual_name("platform", app).map_or_else(|| slug(app), String::from);
+    USUAL.get(&platform).map(String::as_str).filter(|_| !is_marked(app))
+}
+
+/// A row's app, as it is written.
+pub fn app_in<'a>(table: &Table, recipe: &'a Recipe, row: &'a Row) -> Option<&'a str> {
     let apps = recipe.fields.get("platform")?;
     Some(apps.cell(table, row)).filter(|it| !it.is_empty()).or(apps.value.as_deref())
 }
 
+/// An answer for another spelling does, unless two such answers differ.
 pub fn said_of<'a>(services: &'a Source, app: &str) -> Option<&'a String> {
-    services.by_app.iter().find(|(it, _)| key(it) == key(app)).map(|(_, service)| service)
+    services.by_app.get(app).or_else(|| {
+        let mut answers = services.by_app.iter().filter(|(it, _)| key(it) == key(app)).map(|(_, service)| service);
+        answers.next().filter(|&first| answers.all(|it| it == first))
+    })
 }
 
 /// What the driver has said of a row's app.
@@ -30,30 +47,74 @@ pub fn said_in<'a>(table: &Table, recipe: &Recipe, row: &Row, source: &'a Source
     said_of(source, app_in(table, recipe, row)?)
 }
 
-/// The apps of those rows, by their keys.
-pub fn all_apps<'a>(table: &'a Table, recipe: &'a Recipe) -> BTreeMap<String, &'a str> {
-    let services = &recipe.fields.get("service").cloned().unwrap_or_default();
-    let is_left_to_cells = services.column.is_some() && !services.has_value();
-    if recipe.column("platform").is_none() && services.by_app.is_empty() || is_left_to_cells {
-        return BTreeMap::new();
-    }
-    let bare = table.rows.iter().filter(|row| services.cell(table, row).is_empty());
-    let spellings = BTreeSet::from_iter(bare.filter_map(|row| app_in(table, recipe, row)));
-    BTreeMap::from_iter(spellings.into_iter().rev().map(|app| (key(app), app)))
+/// The apps of a table, and what is said of their services.
+struct Apps<'a> {
+    services: &'a Source,
+    /// By each spelling, whether some row of it gives no service.
+    has_gaps: BTreeMap<&'a str, bool>,
+    keys: BTreeSet<String>,
+    /// The driver's service for the whole file.
+    for_all: Option<&'static str>,
 }
 
-/// The apps whose kind of work the driver has yet to give. A service for the whole file does for its only app, unless that
-/// is named for another, and for the apps that are mostly for that service.
-pub fn open_apps<'a>(table: &'a Table, recipe: &'a Recipe) -> Vec<&'a str> {
-    let services = &recipe.fields.get("service").cloned().unwrap_or_default();
-    let apps = all_apps(table, recipe);
-    let for_all = services.value.as_deref().and_then(|it| usual_name("service", recipe.renamed(it)));
+impl<'a> Apps<'a> {
+    fn of(table: &'a Table, recipe: &'a Recipe) -> Self {
+        static UNSAID: LazyLock<Source> = LazyLock::new(Source::default);
+        let services = recipe.fields.get("service").unwrap_or(&UNSAID);
+        let mut has_gaps = BTreeMap::new();
+        for row in &table.rows {
+            if let Some(app) = app_in(table, recipe, row) {
+                *has_gaps.entry(app).or_default() |= services.cell(table, row).is_empty();
+            }
+        }
+        let keys = has_gaps.keys().map(|it| key(it)).collect();
+        let for_all = services.value.as_deref().and_then(|it| usual_name("service", recipe.renamed(it)));
+        Self { services, has_gaps, keys, for_all }
+    }
+
+    /// A service for the whole file does for its only app, unless that is named for another, and for the apps that are
+    /// mostly for that service.
+    fn is_covered(&self, app: &str) -> bool {
+        let named = usual_name("service", app).filter(|_| self.keys.len() == 1 || !is_marked(app));
+        let likely = named.or_else(|| if self.keys.len() == 1 { self.for_all } else { usual(app) });
+        self.services.value.is_some() && likely == self.for_all
+    }
+}
+
+/// The apps of the rows that name no kind of work, each in one spelling, and whether the driver has yet to give it.
+pub fn bare_apps<'a>(table: &'a Table, recipe: &'a Recipe) -> Vec<(&'a str, bool)> {
+    let apps = Apps::of(table, recipe);
+    let services = apps.services;
+    let is_left_to_cells = services.column.is_some() && !services.has_value();
+    if recipe.column("platform").is_none() && services.by_app.is_empty() || is_left_to_cells {
+        return Vec::new();
+    }
     // An answer that fits no app may be meant for any.
-    let all_fit = services.by_app.keys().all(|app| apps.contains_key(&key(app)));
-    let is_covered = |app: &str| {
-        let usual = || Some(USUAL.get(usual_name("platform", app)?)?.as_str());
-        let likely = usual_name("service", app).or_else(|| if apps.len() == 1 { for_all } else { usual() });
-        all_fit && services.value.is_some() && likely == for_all
+    let all_fit = services.by_app.keys().all(|app| apps.keys.contains(&key(app)));
+    let is_open = |app: &str| said_of(services, app).is_none() && !(all_fit && apps.is_covered(app));
+    let mut listed = BTreeSet::new();
+    let bare = apps.has_gaps.iter().filter(|it| *it.1).map(|(&app, _)| (app, is_open(app)));
+    bare.filter(|&(app, is_open)| listed.insert((key(app), is_open))).collect()
+}
+
+pub fn open_apps<'a>(table: &'a Table, recipe: &'a Recipe) -> Vec<&'a str> {
+    bare_apps(table, recipe).into_iter().filter(|it| it.1).map(|it| it.0).collect()
+}
+
+/// The apps on which "delivery" means groceries or parcels. The driver's answer says so, unless it may be meant for the gaps
+/// between their own words. Where an export has no other word for those, so does what the app is for.
+pub fn finer_deliveries(table: &Table, recipe: &Recipe) -> BTreeMap<String, Service> {
+    let apps = Apps::of(table, recipe);
+    let finer = |(&app, &has_gaps): (&&str, &bool)| {
+        let said = said_of(apps.services, app).and_then(|it| usual_name("service", recipe.renamed(it)));
+        let service = if recipe.calls_all_deliveries {
+            let for_all = apps.for_all.filter(|&it| apps.keys.len() == 1 && !has_gaps && it != "ride");
+            said.or(for_all).or_else(|| usual(app))
+        } else {
+            said.filter(|_| !has_gaps && !recipe.own_columns)
+        };
+        let service = service?.parse().ok().filter(|it| matches!(it, Service::Grocery | Service::Parcel))?;
+        Some((app.to_owned(), service))
     };
-    apps.values().copied().filter(|app| said_of(services, app).is_none() && !is_covered(app)).collect()
+    apps.has_gaps.iter().filter_map(finer).collect()
 }

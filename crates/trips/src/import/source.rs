@@ -8,6 +8,7 @@ use super::Table;
 use super::amount::{either_length, signed_in};
 use super::clock::Order;
 use super::table::Row;
+use super::words::looks;
 
 /// With neither a column nor a value, the driver has yet to say.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -45,6 +46,9 @@ pub struct Source {
     /// Whether some of the column's times have AM or PM.
     #[serde(skip)]
     pub has_half_days: bool,
+    /// Whether its dates have times of their own, which may show that a trip was on another day.
+    #[serde(skip)]
+    pub has_moments: bool,
     /// The columns that put the field in doubt. A value for the field answers for them all.
     #[serde(skip)]
     pub candidates: Vec<String>,
@@ -88,7 +92,7 @@ impl Source {
     /// What its own cell adds to a field. An empty one adds nothing.
     pub(super) fn term(&self, table: &Table, row: &Row, field: &str) -> Result<i128, String> {
         let amount = match self.cell(table, row) {
-            "" => 0,
+            cell if cell.is_empty() || is_no_extra(cell, field) => 0,
             cell => signed_in(table, cell, field, self.unit.as_deref())?,
         };
         Ok(if self.is_subtracted { -amount.abs() } else { amount })
@@ -98,4 +102,9 @@ impl Source {
     pub(super) fn sum(&self, table: &Table, row: &Row, field: &str) -> Option<i128> {
         self.parts().map(|part| part.term(table, row, field).ok()).sum()
     }
+}
+
+/// Whether a cell says no to a tip or a bonus.
+pub(super) fn is_no_extra(cell: &str, field: &str) -> bool {
+    matches!(field, "tip_cents" | "bonus_cents") && looks(cell, "no")
 }

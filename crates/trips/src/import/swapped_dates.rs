@@ -24,7 +24,7 @@ fn in_figures(recipe: &Recipe, cell: &str) -> String {
 
 /// One that may be. All stored dates must allow it, and either others were left as text, or a workbook has fewer days than months.
 pub fn example<'a>(table: &'a Table, recipe: &Recipe) -> Option<&'a str> {
-    let cells = table.filled(recipe.column("started_on").or(recipe.column("started_at")).filter(|_| recipe.guessed)?);
+    let cells = table.filled(recipe.column("started_on").or(recipe.column(recipe.timed())).filter(|_| recipe.guessed)?);
     let parts = |cell: &'a str| {
         let text = in_figures(recipe, cell);
         let parts = STORED.captures(&text)?;

@@ -8,8 +8,8 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::amount::unit_called;
-use super::clock::time_of_day;
-use super::left_out::{BLANK, TOTALS};
+use super::clock::{Written, time_of_day};
+use super::left_out::{ABOVE, BLANK, TOTALS};
 use super::words::{is_amount, looks, words};
 use super::{ImportError, Skipped, pattern};
 use crate::columns::{COLUMNS, is_currency};
@@ -24,7 +24,7 @@ static JSON_VALUE: LazyLock<Regex> =
     LazyLock::new(|| pattern(r#""[^"\\]*(?:\\.[^"\\]*)*"|-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][+-]?\d+)?"#));
 
 /// Rows under a header. Every cell is trimmed.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Table {
     /// The file's name, without its folder.
     pub(super) file: String,
@@ -48,8 +48,13 @@ pub struct Table {
     pub(super) decimal_comma: bool,
     /// The decimal marks that its cells show.
     pub(super) marks: BTreeSet<String>,
+    /// The zones that followed times in their cells, by row and column.
+    pub(super) zones: HashMap<(usize, usize), Written>,
+    /// The cells that were given the date above them, by row and column.
+    pub(super) carried: Vec<(usize, usize)>,
 }
 
+#[derive(Clone)]
 pub struct Row {
     pub place: Place,
     pub cells: Vec<String>,
@@ -106,18 +111,36 @@ impl Table {
         self.find(column).and_then(|at| row.cells.get(at)).map_or("", String::as_str)
     }
 
+    /// Rewrites a cell, if there is such a row.
+    pub(super) fn set(&mut self, row: usize, column: usize, text: String) -> Option<()> {
+        let at = self.rows.binary_search_by_key(&row, |it| it.place.row).ok()?;
+        *self.rows[at].cells.get_mut(column)? = cleaned(text);
+        Some(())
+    }
+
+    /// Adds a column, whose cells are made of the others. Short rows must have been filled up.
+    pub(super) fn append(&mut self, heading: String, cell: impl Fn(&mut [String]) -> Option<String>) {
+        let at = self.header.len();
+        for row in self.rows.iter_mut().filter(|row| row.cells.len() >= at) {
+            let cell = cell(&mut row.cells).unwrap_or_default();
+            row.cells.insert(at, cell);
+        }
+        self.positions.entry(heading.to_lowercase()).or_default().push(at);
+        self.header.push(heading);
+    }
+
     pub(super) fn check_single(&self, column: &str) -> Result<(), ImportError> {
         if self.positions(column).len() > 1 { Err(ImportError::RepeatedColumn(column.into())) } else { Ok(()) }
     }
 
     /// The rows that have figures, and are not among `rows`.
     pub(super) fn skipped(&self) -> impl Iterator<Item = Skipped> {
-        let strays = self.strays.iter().map(|&row| (row, "it is above the headings"));
+        let strays = self.strays.iter().map(|&row| (row, ABOVE));
         let totals = self.totals.iter().map(|it| (it.place.row, TOTALS));
         strays
             .chain(totals)
             .chain(self.blanks.iter().map(|&row| (row, BLANK)))
-            .map(|(row, why)| Skipped { place: Place { file: self.file.clone(), row }, reason: why.into() })
+            .map(|(row, why)| Skipped::new(Place { file: self.file.clone(), row }, why))
     }
 
     /// Whether the table leaves it open what this mark means in such as 4.800.

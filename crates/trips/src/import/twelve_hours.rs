@@ -36,7 +36,7 @@ pub fn is_open(table: &Table, recipe: &Recipe) -> bool {
 
 /// A start in a driver's notes that could be either. None can if the notes show a clock of 24 hours, and keep to it.
 pub fn example<'a>(table: &'a Table, recipe: &Recipe) -> Option<&'a str> {
-    let starts = table.filled(recipe.column("started_at").filter(|_| recipe.guessed)?);
+    let starts = table.filled(recipe.column(recipe.timed()).filter(|_| recipe.guessed)?);
     let any = |what| starts.iter().any(|it| looks(it, what));
     let is_shown = any("full_day") && !any("half_day");
     let open = starts.iter().copied().find(|it| BARE.is_match(it) && (!is_shown || looks(it, "unpadded")));
@@ -46,7 +46,7 @@ pub fn example<'a>(table: &'a Table, recipe: &Recipe) -> Option<&'a str> {
 /// A start that would follow the one above it if it were PM, unless the latest rows come first throughout.
 fn out_of_turn<'a>(table: &'a Table, recipe: &Recipe) -> Option<&'a str> {
     let starts = Vec::from_iter(table.rows.iter().filter_map(|row| {
-        let start = recipe.cell(table, row, "started_at");
+        let start = recipe.cell(table, row, recipe.timed());
         Some((recipe.day(table, row), time_of_day(start)?, start))
     }));
     let steps = Vec::from_iter(starts.windows(2).filter(|it| it[0].0 == it[1].0).map(|it| (it[0].1, it[1].1, it[1].2)));

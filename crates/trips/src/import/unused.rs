@@ -1,7 +1,7 @@
 //! The columns that a recipe does not read. Any that could change a trip is put to the driver.
 //!
-//! In a driver's own table no heading excuses figures, times or a few repeated words. Only the cells can: they say nothing,
-//! or in every row they say again what is read from other columns.
+//! In a driver's own table no heading alone excuses figures, times or a few repeated words. The cells must say nothing, or
+//! say again what is read from other columns, or be [inert](super::inert).
 
 use std::collections::HashSet;
 
@@ -11,11 +11,12 @@ use super::amount::{amount_in, own_parts, unit_called};
 use super::clock::{respelt, time_of_day};
 use super::remarks::is_telling;
 use super::table::Row;
+use super::totals::EARNED;
 use super::words::{
     answers_heading, heads_undone, is_bare_rate, is_completed, is_rate, is_undone, looks, most, names_other_money,
     says, shows_statuses, speaks_of_other_money, usual_name, words,
 };
-use super::{Recipe, Source, Table, pattern};
+use super::{Recipe, Source, Table, dates, inert, pattern};
 
 const DAY_S: i128 = 86_400;
 /// Times and lengths are often rounded to the minute.
@@ -53,7 +54,7 @@ pub fn questions(table: &Table, recipe: &Recipe) -> Vec<Question> {
     let question = |heading: &String| {
         let column = Column { table, recipe, heading, cells: table.filled(heading) };
         let first = column.cells.first()?;
-        let field = column.choice().or_else(|| if column.has_figures() { column.figure() } else { column.text() })?;
+        let field = column.choice().or_else(|| column.other_use())?;
         let differing = if recipe.column("duration_s") == Some(heading) { column.uncounted_length() } else { None };
         let undone = column.cells.iter().find(|it| looks(it, "undone"));
         let telling = undone.or_else(|| column.cells.iter().find(|it| looks(it, "something"))).unwrap_or(first);
@@ -105,7 +106,51 @@ impl<'a> Column<'a> {
             "city" => most(&self.cells, |it| is_of(field, it)),
             _ => is_named(field) || self.cells.iter().any(|it| is_of(field, it)),
         };
-        ["platform", "service", "city"].into_iter().find(|&field| self.recipe.column(field).is_none() && fits(field))
+        let repeats_answer = |field| {
+            let said = self.recipe.said(field).and_then(|it| usual_name(field, &it));
+            // One platform may have two apps.
+            let is_same =
+                |cell: &&&str| usual_name(field, cell) == said && (field == "service" || !is_of("service", cell));
+            said.is_some() && self.is_full() && different.len() == 1 && different.iter().all(is_same)
+        };
+        let is_open =
+            |&field: &&'static str| self.recipe.column(field).is_none() && fits(field) && !repeats_answer(field);
+        ["platform", "service", "city"].into_iter().find(is_open)
+    }
+
+    /// The field that it most likely belongs to, if it is none of those.
+    fn other_use(&self) -> Option<&'static str> {
+        if dates::contradicts(self.table, self.recipe, self.heading) {
+            return Some("started_on");
+        }
+        if inert::is_inert(self.heading, &self.cells, self.table.rows.len()) {
+            return None;
+        }
+        let field = if self.has_figures() { self.figure() } else { self.text() }?;
+        // An odd cell among addresses or ids may mark its trip, but without a sign of money it is no pay.
+        let is_mark = field.ends_with("_cents") && inert::is_headed_so(self.heading) && !self.any("dollars");
+        Some(if is_mark { "status" } else { field })
+    }
+
+    /// Whether it is the pay for a mile or an hour, as worked out from the rest of each row.
+    fn is_derived_rate(&self) -> bool {
+        let Self { table, recipe, .. } = *self;
+        let agrees = |row: &Row, cell: &str| {
+            let sum = |field| recipe.fields.get(field).and_then(|it| it.sum(table, row, field));
+            let rate = amount_in(table, cell.split('/').next()?, "cents", Some("dollars")).ok()? as i128;
+            let [pay, tip, bonus] = EARNED.map(|it| sum(it).unwrap_or(0));
+            let (metres, seconds) = (sum("distance_m").unwrap_or(0), self.span(row).or(sum("duration_s")).unwrap_or(0));
+            let measures = [(metres, 1609), (metres, 1000), (seconds, 3600), (seconds, 60)];
+            let gives = |cents: i128| {
+                measures.iter().any(|&(size, unit)| size > 0 && (cents * unit / size - rate).abs() <= 1 + rate / 40)
+            };
+            Some([pay, pay + tip, pay + tip + bonus].into_iter().any(gives))
+        };
+        is_rate(self.heading)
+            && table.rows.iter().all(|row| {
+                let cell = table.cell(row, self.heading);
+                !looks(cell, "something") || agrees(row, cell) == Some(true)
+            })
     }
 
     fn is_full(&self) -> bool {
@@ -124,7 +169,8 @@ impl<'a> Column<'a> {
     fn figure(&self) -> Option<&'static str> {
         // A zero in some rows only may be a mark.
         let is_nothing = self.cells.iter().all(|it| looks(it, "zero")) && (self.is_full() || self.says("money"));
-        if is_nothing || self.counts_rows() || self.counts_trips() || !self.recipe.guessed && self.is_programs_own() {
+        let is_repeated = self.counts_rows() || self.counts_trips() || self.is_derived_rate();
+        if is_nothing || is_repeated || !self.recipe.guessed && self.is_programs_own() {
             return None;
         }
         let money = match (self.says("tip_cents"), self.says("incentive")) {

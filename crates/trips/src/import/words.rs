@@ -106,11 +106,15 @@ pub fn speaks_of_other_money(text: &str) -> bool {
         |word: &str| !is_shouted && text.contains(&(word.to_uppercase() + if word.len() == 3 { "" } else { "$" }));
     let is_abbreviation =
         |word: &str| word.len() == 3 && word.is_ascii() && text.contains(' ') && !text.contains(&format!("({word})"));
+    // Sterling is a town, in a line that places it or has nothing to do with money.
+    let is_about_money = || ["money", "figures"].iter().any(|it| says(text, it));
+    let is_town =
+        |word: &str| looks(word, "town") && !text.contains(word) && (looks(text, "placed_town") || !is_about_money());
     let all = words(text);
     let all = Vec::from_iter(all.split(' '));
     let is_telling = |&at: &usize| {
-        let is_placed =
-            at > 0 && ["in", "en"].contains(&all[at - 1]) || all.get(at + 1).is_some_and(|it| it.starts_with("dollar"));
+        let is_placed = at > 0 && ["in", "en"].contains(&all[at - 1]) && !is_town(all[at])
+            || all.get(at + 1).is_some_and(|it| it.starts_with("dollar"));
         is_placed || is_code(all[at]) || !looks(all[at], "everyday_word") && !is_abbreviation(all[at])
     };
     OTHER_MONEY.is_match(&Vec::from_iter((0..all.len()).filter(is_telling).map(|at| all[at])).join(" "))

@@ -15,11 +15,11 @@ pub use self::payments::Sums;
 use self::sheet::{FILES, Sheet, signed_cents};
 use super::amount::amount;
 use super::clock::{nears_change_of_clocks, wall_seconds, wall_text};
-use super::export::Span;
+use super::export::{Original, Span};
 use super::left_out::{NOT_COMPLETED, OTHER_FILE, REPEATED};
 use super::table::Row;
 use super::words::is_undone;
-use super::{Export, ImportError, Place, Recipe, Skipped, Table, embedded, pattern};
+use super::{Export, ImportError, Place, Recipe, Skipped, Table, embedded, pattern, unused};
 
 const HEADER: &str = "start start_utc city product currency seconds metres pay tips bonuses fare surge";
 
@@ -31,6 +31,29 @@ pub fn is_wanted(path: &str) -> bool {
 pub fn is_ubers(table: &Table) -> bool {
     let sheet = Sheet::new(table);
     sheet.is_trips() || sheet.is_payments()
+}
+
+/// Whether it is a list of trips, which is read as a driver's own table if it comes alone.
+pub fn is_list(table: &Table) -> bool {
+    Sheet::new(table).is_trips()
+}
+
+fn is_own_column(heading: &str) -> bool {
+    pattern(&FILES.own).is_match(&heading.to_lowercase())
+}
+
+/// Adds what is known of such a list. Only the columns that the driver has added are asked about.
+pub fn fit_list(table: &Table, recipe: &mut Recipe) {
+    recipe.fields.entry("platform".into()).or_default().value = Some("uber".into());
+    let unread = unused::unused(table, recipe).into_iter().filter(|it| is_own_column(it));
+    recipe.ignored.extend(Vec::from_iter(unread.cloned()));
+    recipe.is_ubers_list = true;
+}
+
+/// None of its own amounts is pay.
+pub fn check_list(recipe: &Recipe) -> Result<(), ImportError> {
+    let lacks_pay = recipe.is_ubers_list && recipe.column("base_pay_cents").is_none_or(is_own_column);
+    if lacks_pay { Err(ImportError::NoPayments) } else { Ok(()) }
 }
 
 pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
@@ -45,15 +68,14 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
         [sheet] => (&sheet.table.file, payments::read(sheet)?),
     };
     let all = payments.values().filter(|it| it.currency.eq_ignore_ascii_case("usd")).map(|it| it.sums).sum();
-    let other =
-        |table: &Table| Skipped { place: Place { file: table.file.clone(), row: 1 }, reason: OTHER_FILE.into() };
+    let other = |table: &Table| Skipped::new(Place { file: table.file.clone(), row: 1 }, OTHER_FILE);
     let mut skipped = Vec::from_iter(tables.iter().filter(|it| !is_ubers(it) && !it.rows.is_empty()).map(other));
     skipped.extend(trips.iter().flat_map(|sheet| sheet.table.skipped()));
     let jobs = matching::jobs(read_legs(&trips, &mut skipped), payments.clone());
     let claimed = HashSet::<_>::from_iter(jobs.iter().flat_map(|job| &job.payments).map(|it| it.at));
     for tip in payments.values().filter(|it| it.sums.tips != 0 && it.sums.fares == 0 && !claimed.contains(&it.at)) {
         let place = Place { file: file.clone(), row: tip.row };
-        skipped.push(Skipped { place, reason: "it is a tip whose trip cannot be found".into() });
+        skipped.push(Skipped::new(place, "it is a tip whose trip cannot be found"));
     }
 
     let mut table = Table::new("", HEADER.split(' ').map(String::from).collect());
@@ -63,7 +85,7 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
         let work = Work::of(&job.legs, busy_until);
         busy_until = work.end;
         if let Some(reason) = objection(job) {
-            skipped.extend(job.legs.iter().map(|leg| Skipped { place: leg.place.clone(), reason: reason.clone() }));
+            skipped.extend(job.legs.iter().map(|leg| Skipped::new(leg.place.clone(), &reason)));
         } else {
             table.rows.push(Row { place: job.legs[0].place.clone(), cells: cells(job, &work) });
             by_row.push(sum(&job.payments));
@@ -77,22 +99,30 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
         }
     }
     let recipe = recipe(&table);
-    Ok(Export { untold: recipe.clone(), recipe, table, skipped, payments: Some((all, by_row)), spans: Some(spans) })
+    Ok(Export {
+        untold: recipe.clone(),
+        recipe,
+        table,
+        skipped,
+        payments: Some((all, by_row)),
+        spans: Some(spans),
+        original: Original::default(),
+    })
 }
 
 fn sum(payments: &[Payment]) -> Sums {
     payments.iter().map(|payment| payment.sums).sum()
 }
 
-/// The completed trips, in order of time. A ride whose fare was split is listed twice.
+/// The completed trips, in order of time. A ride whose fare was split is listed twice. Two orders may be accepted at once.
 fn read_legs<'a>(sheets: &[Sheet<'a>], skipped: &mut Vec<Skipped>) -> Vec<Leg<'a>> {
     let mut legs = Vec::new();
-    let mut rides = HashSet::new();
+    let mut seen = HashSet::new();
     for sheet in sheets {
         for row in &sheet.table.rows {
-            let mut skip = |reason| skipped.push(Skipped { place: row.place.clone(), reason });
+            let mut skip = |reason: String| skipped.push(Skipped::new(row.place.clone(), reason));
             match leg(sheet, row) {
-                Ok(leg) if leg.is_delivery || rides.insert(leg.requested) => legs.push(leg),
+                Ok(leg) if seen.insert((leg.requested, leg.is_delivery.then_some(&row.cells))) => legs.push(leg),
                 Ok(_) => skip(REPEATED.into()),
                 Err(reason) => skip(reason),
             }

@@ -1,12 +1,13 @@
 //! Uber's payments file, added up by trip.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::iter::Sum;
 
 use serde::{Deserialize, Serialize};
 
 use super::sheet::{FILES, Sheet, signed_cents};
 use crate::import::clock::wall_seconds;
+use crate::import::table::Row;
 use crate::import::{ImportError, pattern};
 
 #[derive(Clone, Copy, Deserialize, PartialEq)]
@@ -88,7 +89,7 @@ pub fn read<'a>(sheet: &Sheet<'a>) -> Result<BTreeMap<i64, Payment<'a>>, ImportE
     let kinds: Vec<_> = FILES.kinds.iter().map(|(kind, text)| (*kind, pattern(text))).collect();
     let delivery = pattern(&FILES.delivery);
     let mut payments = BTreeMap::new();
-    for row in &sheet.table.rows {
+    for row in without_copies(sheet) {
         let cell = |column| sheet.cell(row, column);
         let line = sheet
             .table
@@ -109,4 +110,28 @@ pub fn read<'a>(sheet: &Sheet<'a>) -> Result<BTreeMap<i64, Payment<'a>>, ImportE
         }
     }
     Ok(payments)
+}
+
+/// Two equal lines may both have been paid. But if most lines of a moment come again, two exports were pasted
+/// together. A late tip or an adjustment may be in only one of them.
+fn without_copies<'a>(sheet: &Sheet<'a>) -> Vec<&'a Row> {
+    let mut by_moment = HashMap::<_, Vec<_>>::new();
+    sheet.table.rows.iter().for_each(|row| by_moment.entry(sheet.cell(row, "paid")).or_default().push(row));
+    let once = |lines: Vec<&'a Row>| {
+        let mut counts = HashMap::<_, usize>::new();
+        lines.iter().for_each(|row| *counts.entry(&row.cells).or_default() += 1);
+        let is_tip = |row: &Row| sheet.cell(row, "classification").ends_with("tip");
+        let mut usual =
+            Vec::from_iter(lines.iter().filter(|row| !is_tip(row)).map(|row| (counts[&row.cells], &row.cells)));
+        usual.sort_unstable();
+        usual.dedup();
+        let times = usual.get(usual.len().saturating_sub(1) / 2).map_or(1, |it| it.0);
+        counts.values_mut().for_each(|count| *count = count.div_ceil(times));
+        let is_left =
+            |row: &&Row| counts.get_mut(&row.cells).is_some_and(|it| std::mem::replace(it, it.saturating_sub(1)) > 0);
+        Vec::from_iter(lines.into_iter().filter(is_left))
+    };
+    let mut rows = Vec::from_iter(by_moment.into_values().flat_map(once));
+    rows.sort_by_key(|row| row.place.row);
+    rows
 }

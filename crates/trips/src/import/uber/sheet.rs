@@ -19,6 +19,8 @@ pub struct Files {
     pub unwanted: String,
     /// The headings under which each column has been seen.
     columns: HashMap<String, Vec<String>>,
+    /// Fits the headings of the times and amounts in a list of trips.
+    pub own: String,
     pub completed: Vec<String>,
     /// Fits a line of a delivery's payment: its category, a space and its classification.
     pub delivery: String,

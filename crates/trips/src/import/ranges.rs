@@ -1,0 +1,57 @@
+//! A start and an end in one cell, such as 9:30-9:55.
+
+use std::sync::LazyLock;
+
+use regex_lite::Regex;
+
+use super::clock::{is_dateless, time_of_day};
+use super::twelve_hours::{from_hour, is_bare};
+use super::words::{looks, most};
+use super::{Table, pattern};
+
+/// A time is hardly followed by an offset that, as a time, would be so soon after it.
+const LONGEST_S: i64 = 3 * 3600;
+
+static RANGE: LazyLock<Regex> = LazyLock::new(|| {
+    let half = r" ?[ap]\.?m?\.?";
+    let time = format!(r"\d\d?(?:(?::\d\d){{1,2}}(?:{half})?|{half})");
+    pattern(&format!(r"(?i)^((?:.* )?{time})(?: ?[-–—~→/] ?| ?-> ?| to | a | until )({time})$"))
+});
+/// As a program writes an offset from UTC.
+static OFFSET: LazyLock<Regex> = LazyLock::new(|| pattern(r"\d\d:\d\d ?-(0\d|1[0-2]):[03]0$"));
+
+/// Leaves the starts in a column of ranges, and moves the ends to a new column, whose heading it returns.
+pub fn split(table: &mut Table, column: &str) -> Option<String> {
+    let at = table.find(column)?;
+    let ranges = Vec::from_iter(table.filled(column).into_iter().filter_map(|cell| Some((cell, halves(cell)?))));
+    if !most(&ranges, |(cell, halves)| !is_offset(cell, halves)) {
+        return None;
+    }
+    let heading = format!("{} (end)", table.header[at]);
+    table.append(heading.clone(), |cells| {
+        let cell = cells.get_mut(at)?;
+        let [start, end] = halves(cell)?;
+        *cell = start;
+        Some(end)
+    });
+    Some(heading)
+}
+
+/// One AM or PM does for both.
+fn halves(cell: &str) -> Option<[String; 2]> {
+    let parts = RANGE.captures(cell)?;
+    let (start, end) = (&parts[1], &parts[2]);
+    let hour = |time| Some((time_of_day(time)? / 3600) as u32);
+    Some(match [start, end].map(|it| looks(it, "half_day")) {
+        [true, false] if is_bare(end) => [start.into(), from_hour(end, hour(start)?)],
+        [false, true] if is_bare(start) => [from_hour(start, (hour(end)? + 13) % 24), end.into()],
+        _ => [start.into(), end.into()],
+    })
+}
+
+/// Only programs write offsets, and they give a date or seconds.
+fn is_offset(cell: &str, [start, end]: &[String; 2]) -> bool {
+    let length = time_of_day(start).zip(time_of_day(end)).map(|(start, end)| end - start);
+    let is_short = length.is_some_and(|it| (1..=LONGEST_S).contains(&it));
+    OFFSET.is_match(cell) && (start.matches(':').count() > 1 || !is_dateless(start) && !is_short)
+}

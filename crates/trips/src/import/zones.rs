@@ -1,0 +1,111 @@
+//! What a table and its cities say of the time zone.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::LazyLock;
+
+use chrono_tz::{America, Pacific};
+use regex_lite::Regex;
+
+use super::clock::{Hint, Order, Written, own_offset, timestamp};
+use super::table::Row;
+use super::words::{says, usual_name};
+use super::{Recipe, Table, embedded, pattern};
+
+/// Some programs write one offset all the year round, beside the right time.
+const SEASONS: [&str; 2] = ["2024-01-01 12:00", "2024-07-01 12:00"];
+
+/// The usual cities, by their time zones. All are in the United States.
+static ZONES: LazyLock<HashMap<String, Vec<String>>> =
+    LazyLock::new(|| embedded(include_str!("../../recipes/zones.json")));
+
+/// A time, and then the name of a zone, or an offset that cannot be the end of a range.
+static ZONED: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"(?i)^(.*?\d(?::\d\d(?:\.\d+)?(?: ?[ap]\.?m\.?)?| ?[ap]\.?m\.?)) ?\(?(?:",
+        r"((?:[ecmph]|ak)[sd]?t|(?:eastern|central|mountain|pacific)(?: standard| daylight)?(?: time)?)",
+        r"|(?:utc|gmt) ?(?:([+-]\d\d?)(?::?([03]0))?)?|([+-]\d\d)([03]0)(?: utc)?|z)\)?(?: \(.*\))?$",
+    ))
+});
+static IN_UTC: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?i)^(.*\d:\d\d(?:\.\d+)?) ?(Z|UTC|\+00:?00( UTC)?)$"));
+
+/// Moves the zones that follow a driver's times out of their cells, so that the times read as any others do. Uber puts a Z
+/// after local times too, and so under a heading that says local it means nothing. Returns whether there were any.
+pub fn take_from_cells(table: &mut Table) -> bool {
+    let mut has_any = false;
+    let are_local = Vec::from_iter(table.header.iter().map(|it| says(it, "local") && !says(it, "utc")));
+    for row in &mut table.rows {
+        for (at, (cell, &is_local)) in row.cells.iter_mut().zip(&are_local).enumerate() {
+            let may_end_in_one = cell.contains(':') && cell.contains(['T', 't', 'Z', 'z', 'C', 'c', '+', '-']);
+            if !may_end_in_one {
+                continue;
+            }
+            if is_local && let Some(parts) = IN_UTC.captures(cell) {
+                (*cell, has_any) = (parts[1].into(), true);
+            } else if let Some((time, zone)) = split(cell).filter(|_| own_offset(cell).is_none()) {
+                table.zones.insert((row.place.row, at), zone);
+                (*cell, has_any) = (time, true);
+            }
+        }
+    }
+    has_any
+}
+
+fn split(cell: &str) -> Option<(String, Written)> {
+    let parts = ZONED.captures(cell)?;
+    let number = |one, other| parts.get(one).or(parts.get(other)).and_then(|it| it.as_str().parse::<i64>().ok());
+    let zone = match parts.get(2).map(|it| it.as_str().to_lowercase()).as_deref().map(str::as_bytes) {
+        None => {
+            let hours = number(3, 5).unwrap_or(0);
+            Written::Offset(60 * hours + hours.signum() * number(4, 6).unwrap_or(0))
+        }
+        Some(b"mst") => Written::Region(America::Phoenix),
+        Some([b'e', ..]) => Written::Region(America::New_York),
+        Some([b'c', ..]) => Written::Region(America::Chicago),
+        Some([b'm', ..]) => Written::Region(America::Denver),
+        Some([b'p', ..]) => Written::Region(America::Los_Angeles),
+        Some([b'h', ..]) => Written::Region(Pacific::Honolulu),
+        Some(_) => Written::Region(America::Anchorage),
+    };
+    Some((parts[1].into(), zone))
+}
+
+fn city_in<'a>(table: &Table, recipe: &'a Recipe, row: &'a Row) -> Option<&'a str> {
+    let name = Some(recipe.cell(table, row, "city")).filter(|it| !it.is_empty());
+    Some(recipe.renamed(name.or(recipe.fields.get("city")?.value.as_deref())?))
+}
+
+fn zone_of(city: &str) -> Option<&'static str> {
+    let city = usual_name("city", city)?;
+    ZONES.iter().find(|(_, cities)| cities.iter().any(|it| it == city)).map(|(zone, _)| zone.as_str())
+}
+
+/// The zones of a table's cities, if it has some and all are known.
+pub fn of_cities(table: &Table, recipe: &Recipe) -> Option<BTreeSet<&'static str>> {
+    let cities = BTreeSet::from_iter(table.rows.iter().filter_map(|row| city_in(table, recipe, row)));
+    cities.into_iter().map(zone_of).collect::<Option<BTreeSet<_>>>().filter(|it| !it.is_empty())
+}
+
+/// Whether all starts are as the driver's clock showed them. The pool keeps only that, so the zone then moves no trip.
+pub fn are_on_the_clock(table: &Table, recipe: &Recipe) -> bool {
+    let has_offset =
+        |row| [recipe.timed(), "started_on"].iter().any(|it| own_offset(recipe.cell(table, row, it)).is_some());
+    table.zones.values().all(|it| matches!(it, Written::Region(_))) && !table.rows.iter().any(has_offset)
+}
+
+/// Whether some start has an offset that its city never has, as a phone or a server far away writes, and nothing says in
+/// which zone it was driven.
+pub fn are_foreign(table: &Table, recipe: &Recipe) -> bool {
+    let claim = |row| {
+        let offset = own_offset(recipe.cell(table, row, recipe.timed())).filter(|&it| it != 0)?;
+        Some((city_in(table, recipe, row)?, offset))
+    };
+    let is_foreign = |(city, offset)| {
+        zone_of(city).is_some_and(|zone| {
+            let mut own = SEASONS.iter().flat_map(|it| timestamp(it, Order::Month, Hint::Zone(zone)));
+            own.all(|it| i64::from(it.offset_minutes()) != offset)
+        })
+    };
+    recipe.guessed
+        && recipe.fields.get("started_at").is_some_and(|it| it.zone.is_none() && it.zone_column.is_none())
+        && BTreeSet::from_iter(table.rows.iter().filter_map(claim)).into_iter().any(is_foreign)
+}
