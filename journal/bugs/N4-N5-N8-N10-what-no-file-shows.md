@@ -17,3 +17,15 @@
 Both importers show the trips' hours and pay before anything is sent, the command by `--dry-run`.
 
 **Test.** `open_bugs` in `crates/trips/tests/exports.rs`.
+
+## Read once more
+
+| Id | Idea | Why not |
+| --- | --- | --- |
+| N4, N5, N8 | Show the driver their own rows as they were read | Done: the command prints three, with AM or PM spelt out. It helps one who looks, and is no fix. |
+| N4 | Doubt a morning in a table whose other days are all evenings | A first airport run looks the same, and questions are what drivers give up on. |
+| N8 | Compare the pay an hour with the pool's for that city | It would question the best paid, and so bend the figure that the pool exists to find. |
+| N10 | Take the zone from the city, as notes now do | In Ledgerline's own columns the wall clock may be right and the offset lazy. Moving it would break those. |
+| FL16 | Have `load` refuse any further column that is not of a [harmless kind](../fewer-questions.md) | It promises to pass over further columns, and programs rely on that. |
+| FL26, FL27, N7, U4 | Put an export's id, or a longer hash, into new tags | Old tags stay as they are, so FL26 stays. Files with N7 and U4 have no ids. FL27 would only get rarer than one pair in four billion, for a second format of tags. |
+| N9 | Tell a driver that a saved trip now reads otherwise | Already so: it is listed as changed. Only they can withdraw it. |
