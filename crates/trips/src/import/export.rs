@@ -154,9 +154,13 @@ impl Export {
         Ok(())
     }
 
-    /// Reads a cell as the driver now gives it.
+    /// Reads a cell as the driver now gives it. A table that was joined from others has none of theirs.
     pub fn correct(&mut self, row: usize, column: &str, text: &str) -> Result<(), ImportError> {
-        let at = self.table.find(column).ok_or_else(|| ImportError::MissingColumn(column.into()))?;
+        let at = self
+            .table
+            .find(column)
+            .filter(|_| self.spans.is_none())
+            .ok_or_else(|| ImportError::MissingColumn(column.into()))?;
         self.original.keep(&mut self.table).set(row, at, text.trim().into()).ok_or(ImportError::MissingRow(row))
     }
 
