@@ -231,8 +231,13 @@ test("a driver who leaves during a later part is told how many trips were not sa
   await holdOffers(page, `document.body.textContent.includes("64 trips saved so far")`);
   await press(page, "Contribute 150 trips");
   await see(page, "64 trips saved so far");
-  const news = await (await reopened(page)).getByText("it saved 64 trips").textContent();
-  assert.match(news!, /86 more were not saved. Send the same file again/);
+  const again = await reopened(page);
+  const news = again.getByText("it saved 64 trips");
+  assert.match((await news.textContent())!, /86 more were not saved. Send the same file again/);
+  await pick(again, `${stage.network.dir}/150.zip`);
+  await press(again, "Contribute 86 new trips");
+  await see(again, "86 trips saved");
+  assert.equal(await news.count(), 0);
 });
 
 test("a phone whose clock is two hours out takes trips back", async () => {

@@ -81,8 +81,7 @@ fn serve<'a>(export: &'a mut Option<Export>, request: Request, mut bytes: &[u8])
         Request::Read { said, cities, platforms, now_s } => {
             let export = export.as_mut().expect("it has been opened");
             let schema = Schema::new(cities, platforms).expect("the lists are a charter's");
-            export.hear(said)?;
-            Ok(Response::Form(Box::new(Form::of(export, &schema, now_s))))
+            Ok(Response::Form(Box::new(Form::of(export, said, &schema, now_s))))
         }
     }
 }

@@ -1,10 +1,11 @@
 // Asking the driver about each column that nothing reads, and that could change a trip.
 
 import { useRef } from "preact/hooks";
-import { type Field, type Question, byField } from "../trips/form.ts";
+import { type Field, type Question, byField, mayGive } from "../trips/form.ts";
 import { type Said, added, freed, ignoring, mapped } from "../trips/said.ts";
 import { t } from "../ui/language.ts";
 import { Choice } from "../ui/parts.tsx";
+import { sampled } from "../ui/words.ts";
 import { type Editing, Unit } from "./mapping.tsx";
 
 /** What may be done with a column of each kind: a verb and a field, and its name. */
@@ -87,9 +88,13 @@ function Use({ column, field: likely, sample, differs_in, ...editing }: Editing 
   return (
     <div class="origin">
       <Choice
-        label={t("Column “{0}” ({1})", column, sample.slice(0, 24))}
+        label={t("Column “{0}” ({1})", column, sampled(sample))}
         value={use}
-        options={[["", t("Choose…")], ["ignore", t("Ignore it")], ...kinds.flat()]}
+        options={[
+          ["", t("Choose…")],
+          ["ignore", t("Ignore it")],
+          ...kinds.flat().filter(([it]) => mayGive(form, column, it.split(" ")[1] as Field)),
+        ]}
         onChoose={choose}
       />
       {use && <Unit {...editing} name={column} units={form.units.find((it) => it.column === column)} />}

@@ -7,15 +7,18 @@ import { missing } from "../saving/missing.ts";
 import { paddedRows } from "../saving/row.ts";
 import { sift } from "../saving/sifting.ts";
 import { tolerated } from "../sharing/dealing.ts";
-import { type Trip, began } from "../trips/trip.ts";
+import { type Trip, began, pay } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
 import { Arrival } from "../ui/parts.tsx";
+import { money } from "../ui/words.ts";
 import { Doing, useWork } from "../ui/work.tsx";
 import { Overlaps } from "./overlaps.tsx";
 import { KeepReceipt } from "./receipts.tsx";
 import type { Wallet } from "./store.ts";
 import { note, settled } from "./unconfirmed.tsx";
 import { type Amend, type Own, driverOf } from "./wallet.ts";
+
+const MOST_LISTED = 5;
 
 const steps = (): Record<Progress["step"], string> => ({
   recalling: t("Checking which trips you have sent before…"),
@@ -39,24 +42,26 @@ interface Sending {
   withAnswers(wallet: Wallet): Wallet;
 }
 
-/** Those that the driver has yet to be asked about count as new. */
-function newAmong({ charter }: Own["pool"], driver: Driver, trips: Trip[]): Trip[] {
+/** Those that the driver has yet to be asked about count as new. The `changed` are other forms of saved trips. */
+function sorted({ charter }: Own["pool"], driver: Driver | undefined, trips: Trip[]) {
+  if (!driver?.saved.size) return { offered: trips, changed: [], lacked: [] };
   const tagged = new Map(trips.map((it) => [driver.tag(charter, it), it]));
-  const { fresh, doubtful } = sift(driver.saved, tagged, new Set());
-  return [...fresh, ...doubtful].map((tag) => tagged.get(tag)!);
-}
-
-function lackedBy({ charter }: Own["pool"], driver: Driver, trips: Trip[]): string[] {
-  const tags = trips.map((it) => driver.tag(charter, it));
-  return missing(driver.saved, tags);
+  const { fresh, doubtful, rivals } = sift(driver.saved, tagged, new Set());
+  doubtful.forEach((tag) => rivals.delete(tag));
+  const tripsOf = (tags: string[]) => tags.map((tag) => tagged.get(tag)!);
+  return {
+    offered: tripsOf([...fresh, ...doubtful]),
+    changed: tripsOf([...rivals.keys()]),
+    lacked: missing(driver.saved, [...tagged.keys()]),
+  };
 }
 
 export function Contribute({ pool, wallet, amend, trips, recalled, onSending, withAnswers }: Own & Sending) {
   const [corrected, setCorrected] = useState<Driver>();
   const known = corrected ?? recalled;
-  const offered = useMemo(() => (known ? newAmong(pool, known, trips) : trips), [known, trips]);
+  const { offered, changed, lacked } = useMemo(() => sorted(pool, known, trips), [known, trips]);
   const fresh = offered.length;
-  const lacked = useMemo(() => (known ? lackedBy(pool, known, trips) : []), [known, trips]);
+  const repeated = trips.length - fresh - changed.length;
   const [[progress, setProgress], [receipt, setReceipt], work] = [useState<Progress>(), useState<Receipt>(), useWork()];
   const [isKept, setKept] = useState(true);
   // Saving in parts is off by default. It gets receipts over a link that cannot carry the whole file within one tenure;
@@ -121,13 +126,14 @@ export function Contribute({ pool, wallet, amend, trips, recalled, onSending, wi
           seats,
         )}
       </p>
-      {fresh < trips.length && (
+      {repeated > 0 && (
         <p class="notice">
-          {fresh > 0
-            ? t("You have sent {0} of these {1} before.", trips.length - fresh, trips.length)
+          {repeated < trips.length
+            ? t("You have sent {0} of these {1} before.", repeated, trips.length)
             : t("Nothing in this file is new.")}
         </p>
       )}
+      {changed.length > 0 && <Changed trips={changed} />}
       {lacked.length > 0 && (
         <p class="notice warn">
           {t(
@@ -161,6 +167,26 @@ export function Contribute({ pool, wallet, amend, trips, recalled, onSending, wi
         )}
       </p>
     </section>
+  );
+}
+
+function Changed({ trips }: { trips: Trip[] }) {
+  return (
+    <div class="notice warn">
+      {t(
+        "{0} {0|trip differs from the saved one|trips differ from the saved ones}, and will not be sent:",
+        trips.length,
+      )}
+      <ul>
+        {trips.slice(0, MOST_LISTED).map((trip) => (
+          <li>{`${began(trip)}, ${money(pay(trip))}`}</li>
+        ))}
+        {trips.length > MOST_LISTED && <li>…</li>}
+      </ul>
+      {t(
+        "The pool keeps what you sent first. To correct it, take your trips back under Receipts, and send this file again.",
+      )}
+    </div>
   );
 }
 

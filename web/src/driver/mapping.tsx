@@ -1,12 +1,13 @@
 // Asking the driver what a file does not say.
 
+import { useState } from "preact/hooks";
 import type { Charter } from "../pool/charter.ts";
-import { type Ambiguity, DATES, type Field, type Form, type Units, isNeeded } from "../trips/form.ts";
+import { type Ambiguity, DATES, type Field, type Form, type Units, isNeeded, mayGive } from "../trips/form.ts";
 import { type Said, cleared, mapped, renaming, telling, withUnit } from "../trips/said.ts";
 import { SERVICES } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
-import { Choice } from "../ui/parts.tsx";
-import { named } from "../ui/words.ts";
+import { Choice, useAllSoFar } from "../ui/parts.tsx";
+import { named, sampled } from "../ui/words.ts";
 import { Services } from "./services.tsx";
 
 const names = (): Record<Field, string> => ({
@@ -38,7 +39,7 @@ const names = (): Record<Field, string> => ({
   leave_out: t("Whether to leave rows out"),
 });
 /** These have cards of their own. */
-export const OF_ROWS: Field[] = ["real_trips", "leave_out"];
+const OF_ROWS: Field[] = ["real_trips", "leave_out"];
 const HOURS = Array.from({ length: 11 }, (_, at) => at + 1);
 export const OWN_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 const ZONES = [...new Set([OWN_ZONE, ...Intl.supportedValuesOf("timeZone")])];
@@ -50,33 +51,49 @@ export interface Editing {
   onChange(said: Said): void;
 }
 
-interface Asking {
-  /** All the fields that have been guessed or have lacked an answer, and the cells that show why some did. */
-  asked: Field[];
-  ambiguities: Ambiguity[];
+/** The city may settle these, so they wait for it. */
+const AFTER_CITY: Field[] = ["currency"];
+
+const allFields = () => (Object.keys(names()) as Field[]).filter((it) => !OF_ROWS.includes(it));
+
+/** The fields that are in plain view: those that are open, and those that the driver has answered there. */
+export function useAsked({ lacks, guessed, is_zone_offered }: Form, said: Said, answered: Field[]): Field[] {
+  const open = lacks.filter((it) => !(AFTER_CITY.includes(it) && lacks.includes("city")));
+  // The device's zone is only offered, so the driver must see it.
+  const timed: Field[] = is_zone_offered && !(guessed && lacks.includes("city")) ? ["started_at"] : [];
+  const ever = useAllSoFar([...answered, ...open, ...timed], (field) => field);
+  const isSaid = (field: Field) => said.fields[field] !== undefined || said.cleared?.includes(field);
+  return allFields().filter((it) => ever.includes(it) && (open.includes(it) || timed.includes(it) || isSaid(it)));
 }
 
-/** Asks for what the file does not say. If its columns were guessed, the guesses are shown too, and the rest is offered. */
-export function Mapping({ asked, ambiguities, ...editing }: Editing & Asking) {
-  const { guessed, lacks } = editing.form;
-  const fields = (Object.keys(names()) as Field[]).filter((it) => !OF_ROWS.includes(it));
-  const shown = fields.filter((field) => asked.includes(field));
-  const ask = (field: Field) => (
-    <Origin key={field} {...editing} field={field} why={Object.assign({}, ...ambiguities)} />
-  );
-  const left = fields.filter((it) => lacks.includes(it)).map((field) => names()[field].toLowerCase());
+export function Unsaid({ asked, ...editing }: Editing & { asked: Field[] }) {
+  const { lacks, ambiguities } = editing.form;
+  const why = Object.assign({}, ...useAllSoFar(ambiguities, (it) => Object.keys(it)[0]));
+  const left = asked.filter((it) => lacks.includes(it)).map((field) => names()[field].toLowerCase());
+  if (asked.length === 0) return null;
   return (
     <section class="card">
-      <h2>{guessed ? t("Check what is where") : t("What the file does not say")}</h2>
-      {shown.map(ask)}
-      {guessed && (
-        <details>
-          <summary>{t("Other columns")}</summary>
-          {fields.filter((field) => !shown.includes(field)).map(ask)}
-        </details>
-      )}
+      <h2>{t("What the file does not say")}</h2>
+      {asked.map((field) => (
+        <Origin key={field} {...editing} {...{ field, why }} />
+      ))}
       <div role="status">{left.length > 0 && <p class="faint">{t("Still needed: {0}.", left.join(", "))}</p>}</div>
     </section>
+  );
+}
+
+/** Every other field, with those that were found in the file first. */
+export function Corrections({ asked, ...editing }: Editing & { asked: Field[] }) {
+  const [found] = useState(editing.form.fields);
+  const rest = allFields().filter((it) => !asked.includes(it));
+  const fields = [true, false].flatMap((is) => rest.filter((it) => !!found[it]?.column === is));
+  return (
+    <details>
+      <summary>{t("Correct how it is read")}</summary>
+      {fields.map((field) => (
+        <Origin key={field} {...editing} field={field} why={{}} />
+      ))}
+    </details>
   );
 }
 
@@ -136,12 +153,12 @@ function Origin({ field, why, ...editing }: Editing & { field: Field; why: Ambig
   const isOfWholeTable = field === "clock" || choices[0]?.[0] === "no";
   const isRequired = isOfWholeTable || isNeeded(field);
   const isInDoubt = !isRequired && !column && form.lacks.includes(field);
-  const columns = isOfWholeTable ? [] : form.columns;
+  const columns = isOfWholeTable ? [] : form.columns.filter(([it]) => it === column || mayGive(form, it, field));
   const options = [
     ...(isInDoubt ? [["?", t("Choose…")]] : []),
     ["", said.fields[field]?.by_app ? t("By the app") : isRequired ? t("Choose…") : t("Not in this file")],
     ...choices.map(([value, name]) => [`value ${value}`, name]),
-    ...columns.map(([column, sample]) => [`column ${column}`, t("Column “{0}” ({1})", column, sample.slice(0, 24))]),
+    ...columns.map(([column, sample]) => [`column ${column}`, t("Column “{0}” ({1})", column, sampled(sample))]),
   ];
   const choose = (option: string) => {
     const name = option.slice(option.indexOf(" ") + 1);
@@ -203,7 +220,7 @@ function Origin({ field, why, ...editing }: Editing & { field: Field; why: Ambig
 export function Unit({ name, units, said, onChange }: Editing & { name: string; units?: Units }) {
   if (!units) return null;
   const { chosen, choices, sample } = units;
-  const open = chosen === null ? [["", t("Choose how to read {0}…", sample.slice(0, 24))]] : [];
+  const open = chosen === null ? [["", t("Choose how to read {0}…", sampled(sample))]] : [];
   return (
     <Choice
       label={DATES.includes(units.field) ? t("{0}: its order", name) : t("{0}: its unit", name)}

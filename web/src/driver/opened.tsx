@@ -3,21 +3,23 @@
 import { useMemo, useRef, useState } from "preact/hooks";
 import type { Driver } from "../saving/driver.ts";
 import { earlierMemory } from "../trips/earlier-answers.ts";
-import { type Field, type Form, type Question, type Skipped, byField } from "../trips/form.ts";
+import { type Field, type Form, type Question, byField } from "../trips/form.ts";
 import type { Export, Lists } from "../trips/importer.ts";
-import { memoryOf, recalled as recalledFor, remembering } from "../trips/remembering.ts";
-import { type Said, ignoring, without } from "../trips/said.ts";
-import { began, latestFirst } from "../trips/trip.ts";
+import { type Memory, memoryOf, recalled as recalledFor, remembering } from "../trips/remembering.ts";
+import { type Said, ignoring } from "../trips/said.ts";
+import { type Trip, began, latestFirst } from "../trips/trip.ts";
+import { type Verdicts, judged, verdictsOfSaved } from "../trips/verdicts.ts";
 import { reworded, t, translated } from "../ui/language.ts";
-import { Download } from "../ui/parts.tsx";
-import { Doing, useTerms } from "../ui/work.tsx";
+import { useAllSoFar } from "../ui/parts.tsx";
+import { Doing, type Work, useTerms } from "../ui/work.tsx";
 import { AskForCity } from "./city.tsx";
 import { Columns } from "./columns.tsx";
 import { Compare } from "./compare.tsx";
 import { Contribute } from "./contribute.tsx";
-import { Mapping, OF_ROWS, OWN_ZONE, Renames } from "./mapping.tsx";
+import { Corrections, type Editing, OWN_ZONE, Renames, Unsaid, useAsked } from "./mapping.tsx";
 import { Pay } from "./pay.tsx";
-import { Agreement, Doubts } from "./rows.tsx";
+import { Preview } from "./preview.tsx";
+import { Agreement, Doubts, LeftOut, OddCells } from "./rows.tsx";
 import { Statuses } from "./statuses.tsx";
 import type { Wallet } from "./store.ts";
 import type { Own } from "./wallet.ts";
@@ -25,65 +27,76 @@ import type { Own } from "./wallet.ts";
 const MOST_LISTED = 20;
 const NOTHING: Said = { fields: {}, usual_zone: OWN_ZONE };
 
-export function Opened({
+type Props = Own & { opened: Export; recalled?: Driver; sending: boolean; onSending(is: boolean): void };
+
+export function Opened(props: Props) {
+  const { wallet, opened, pool } = props;
+  const [memory, setMemory] = useState(() => memoryIn(wallet, opened, pool.charter));
+  return <Reading key={!memory} {...props} memory={memory} onForget={() => setMemory(undefined)} />;
+}
+
+function memoryIn({ memories, answers }: Wallet, opened: Export, lists: Lists): Memory | undefined {
+  return memoryOf(memories, opened) ?? (answers && earlierMemory(answers, opened, opened.read(NOTHING, lists)));
+}
+
+function Reading({
   opened,
   recalled,
   sending,
   onSending,
+  memory,
+  onForget,
   ...own
-}: Own & { opened: Export; recalled?: Driver; sending: boolean; onSending(is: boolean): void }) {
+}: Props & { memory?: Memory; onForget(): void }) {
   const [schema, listing] = useTerms(own.pool);
-  const [earlier] = useState(() => saidBefore(own.wallet, opened, schema));
-  const [said, setSaid] = useState(earlier ?? NOTHING);
-  const form = opened.read(said, schema);
-  const [answered] = useState(() => answeredBy(form, said));
-  const [isFilledIn, setFilledIn] = useState(answered.fields.length + answered.columns.length > 0);
-  const trips = useMemo(() => latestFirst(form.trips), [form]);
-  // The device's zone is only offered, so the driver must see it.
-  const offered: Field[] = form.fields.started_at?.zone ? ["started_at"] : [];
-  const lacks = form.lacks.filter((it) => !OF_ROWS.includes(it));
-  const guesses = byField(form.fields).filter(([, it]) => form.guessed && it.column && !it.is_told);
-  const fields = useAllSoFar(
-    [...guesses.map(([field]) => field), ...offered, ...answered.fields, ...lacks],
-    (field) => field,
+  const [said, setSaid] = useState(() => (memory ? recalledFor(memory, opened, schema, OWN_ZONE) : NOTHING));
+  const [given, setGiven] = useState<Verdicts>({});
+  const [isConfirmed, setConfirmed] = useState(!!memory);
+  // They outlast `recalled`, which is gone for a moment after each sending.
+  const before = useRef({ ...memory?.verdicts }).current;
+  useMemo(() => {
+    if (!recalled) return;
+    const tag = (trip: Trip) => recalled.tag(schema, trip);
+    Object.assign(before, verdictsOfSaved(opened.read(said, schema), recalled.saved.keys(), tag));
+  }, [said, recalled, schema.cities.length]);
+  const verdicts = { ...before, ...given };
+  const form = useMemo(
+    () => judged(opened, said, schema, verdicts),
+    [said, JSON.stringify(verdicts), schema.cities.length],
   );
-  const columns = useAllSoFar([...answered.columns, ...form.questions], ({ column }) => column);
-  const ambiguities = useAllSoFar(form.ambiguities, (it) => Object.keys(it)[0]);
-  const stranger = form.strangers.find(([name, field]) => field === "city" && !said.renames?.[name]);
-  const unlisted = stranger?.[0] ?? (lacks.includes("city") ? "" : undefined);
-  // Another reading puts other rows in doubt.
-  const editing = { schema, form, said, onChange: (next: Said) => setSaid(without(next, OF_ROWS)) };
-  const ofRows = { ...editing, onChange: setSaid };
-  const startAfresh = () => {
-    setSaid(NOTHING);
-    setFilledIn(false);
-  };
-  const withAnswers = (kept: Wallet) => ({ ...kept, memories: remembering(kept.memories, opened, form, said) });
+  const trips = useMemo(() => latestFirst(form.trips), [form]);
+  const [answered] = useState(() => answeredBy(form, said));
+  const asked = useAsked(form, said, answered.fields);
+  const editing = { schema, form, said, onChange: setSaid };
+  const judging = { form, verdicts, onJudge: (more: Verdicts) => setGiven({ ...given, ...more }) };
+  const mustConfirm = form.unused.length > 0 && !isConfirmed;
+  const withAnswers = (kept: Wallet) => ({
+    ...kept,
+    memories: remembering(kept.memories, opened, form, said, verdicts),
+  });
   return (
     <>
       <p class="faint" role="status">
         {t("Read as {0}.", translated(form.name))} {form.note && translated(form.note)}
       </p>
       <div class="stack" hidden={sending}>
-        {isFilledIn && (
+        {answered.fields.length + answered.columns.length > 0 && (
           <p class="notice">
             {t("Your answers from last time are filled in. Check that they hold for these trips.")}{" "}
-            <button class="quiet" onClick={startAfresh}>
+            <button class="quiet" onClick={onForget}>
               {t("Answer afresh")}
             </button>
           </p>
         )}
-        {(form.guessed || fields.length > 0) && <Mapping {...editing} asked={fields} ambiguities={ambiguities} />}
-        {columns.length > 0 && <Columns {...editing} asked={columns} />}
-        <Statuses {...editing} />
-        {form.strangers.length > 0 && (
-          <>
-            <Doing work={listing}>{t("Asking whether any cities have been added…")}</Doing>
-            <Renames {...editing} />
-          </>
+        <Unsaid {...editing} asked={asked} />
+        <Questions {...editing} answered={answered.columns} listing={listing} pool={own.pool} />
+        {form.doubts.length > 0 && !form.refusal && <Doubts {...judging} before={before} />}
+        <OddCells {...editing} />
+        {form.guessed && (
+          <Preview form={form} onConfirm={mustConfirm ? () => setConfirmed(true) : undefined}>
+            <Corrections {...editing} asked={asked} />
+          </Preview>
         )}
-        {unlisted !== undefined && <AskForCity key={unlisted} pool={own.pool} name={unlisted} />}
-        {form.doubts.length > 0 && !form.refusal && <Doubts {...ofRows} />}
       </div>
       <div role="alert">
         {form.refusal && <p class="notice bad">{t("This cannot be sent: {0}.", reworded(form.refusal))}</p>}
@@ -94,27 +107,45 @@ export function Opened({
         </button>
       )}
       {form.skipped.length > 0 && <LeftOut {...form} />}
-      {form.lost.length > 0 && <Agreement {...ofRows} />}
+      <Agreement {...judging} />
       <Oddities {...form} />
       {trips.length > 0 && <Pay trips={trips} payments={form.payments} />}
       {trips.length > 0 && <Compare pool={own.pool} trips={trips} />}
-      {trips.length > 0 && (
+      {trips.length > 0 && !mustConfirm && (
         <Contribute
-          key={JSON.stringify([said, trips.length, own.wallet.resets])}
+          key={JSON.stringify([said, given, trips.length, own.wallet.resets])}
           {...own}
-          trips={trips}
-          recalled={recalled}
-          onSending={onSending}
-          withAnswers={withAnswers}
+          {...{ trips, recalled, onSending, withAnswers }}
         />
       )}
     </>
   );
 }
 
-function saidBefore({ memories, answers }: Wallet, opened: Export, lists: Lists): Said | undefined {
-  const memory = memoryOf(memories, opened) ?? (answers && earlierMemory(answers, opened, opened.read(NOTHING, lists)));
-  return memory && recalledFor(memory, opened, lists, OWN_ZONE);
+/** All that is asked of the file's columns and its names. */
+function Questions({
+  answered,
+  listing,
+  pool,
+  ...editing
+}: Editing & { answered: Question[]; listing: Work; pool: Own["pool"] }) {
+  const { form, said } = editing;
+  const columns = useAllSoFar([...answered, ...form.questions], ({ column }) => column);
+  const stranger = form.strangers.find(([name, field]) => field === "city" && !said.renames?.[name]);
+  const unlisted = stranger?.[0] ?? (form.lacks.includes("city") ? "" : undefined);
+  return (
+    <>
+      {unlisted !== undefined && <AskForCity key={unlisted} pool={pool} name={unlisted} />}
+      {columns.length > 0 && <Columns {...editing} asked={columns} />}
+      <Statuses {...editing} />
+      {form.strangers.length > 0 && (
+        <>
+          <Doing work={listing}>{t("Asking whether any cities have been added…")}</Doing>
+          <Renames {...editing} />
+        </>
+      )}
+    </>
+  );
 }
 
 /** What was answered last time, which must be in view to be checked. */
@@ -129,13 +160,6 @@ function answeredBy(form: Form, { fields, cleared = [], ignored = [] }: Said) {
   return { fields: [...own, ...cleared], columns: [...added, ...ignored.map((it) => question(it, "base_pay_cents"))] };
 }
 
-/** A question stays in view once it is answered, so that the answer can be changed. */
-function useAllSoFar<T>(questions: T[], nameOf: (question: T) => string): T[] {
-  const all = useRef(new Map<string, T>()).current;
-  for (const question of questions) if (!all.has(nameOf(question))) all.set(nameOf(question), question);
-  return [...all.values()];
-}
-
 function Oddities({ trips, oddities: odd }: Form) {
   if (odd.length === 0) return null;
   return (
@@ -147,28 +171,5 @@ function Oddities({ trips, oddities: odd }: Form) {
         ))}
       </ul>
     </div>
-  );
-}
-
-function LeftOut({ skipped }: Form) {
-  const hasSeveralFiles = skipped.some(({ file }) => file !== skipped[0].file);
-  const line = ({ file, row, reason }: Skipped) =>
-    t("Row {0}: {1}", hasSeveralFiles ? `${row} (${file})` : String(row), reworded(reason));
-  return (
-    <details open>
-      <summary>{t("{0} {0|row|rows} cannot be used", skipped.length)}</summary>
-      <ul class="faint">
-        {skipped.slice(0, MOST_LISTED).map((it) => (
-          <li>{line(it)}</li>
-        ))}
-      </ul>
-      {skipped.length > MOST_LISTED && (
-        <p>
-          <Download name="unusable-rows.txt" text={() => skipped.map((it) => `${line(it)}\n`).join("")}>
-            {t("Download the whole list")}
-          </Download>
-        </p>
-      )}
-    </details>
   );
 }

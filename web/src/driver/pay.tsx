@@ -1,5 +1,6 @@
 // The driver's own trips and pay, worked out on the device.
 
+import { useState } from "preact/hooks";
 import type { Form, Sums } from "../trips/form.ts";
 import { type Trip, hourlyPay, pay, wallClock } from "../trips/trip.ts";
 import { locale, t } from "../ui/language.ts";
@@ -92,7 +93,9 @@ function Statement({ all, imported }: NonNullable<Form["payments"]>) {
   );
 }
 
+/** Its rows take a slow phone a second to format, so they wait until they are asked for. */
 function Trips({ trips }: { trips: Trip[] }) {
+  const [isOpen, setOpen] = useState(false);
   const start = dates({ month: "short", day: "numeric", hour: "numeric", minute: "2-digit" });
   const row = (trip: Trip) => [
     <>
@@ -105,7 +108,7 @@ function Trips({ trips }: { trips: Trip[] }) {
     money(hourlyPay(trip)),
   ];
   return (
-    <details>
+    <details onToggle={(event) => setOpen(event.currentTarget.open)}>
       <summary>
         {trips.length > MOST_LISTED
           ? t("See the latest {0} trips", MOST_LISTED)
@@ -115,7 +118,7 @@ function Trips({ trips }: { trips: Trip[] }) {
         label={t("Your trips")}
         columns={[t("Trip"), t("Pay"), t("An hour")]}
         words={1}
-        rows={trips.slice(0, MOST_LISTED).map(row)}
+        rows={trips.slice(0, isOpen ? MOST_LISTED : 0).map(row)}
       />
     </details>
   );

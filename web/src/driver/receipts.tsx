@@ -3,11 +3,13 @@
 import { useState } from "preact/hooks";
 import { Courier, type Receipt, bearsOut, hasLapsed, unreceipted } from "../saving/courier.ts";
 import type { Driver } from "../saving/driver.ts";
+import { workOf } from "../saving/tag.ts";
 import { tolerated } from "../sharing/dealing.ts";
-import { t } from "../ui/language.ts";
+import { locale, t } from "../ui/language.ts";
 import { Download, Figures } from "../ui/parts.tsx";
 import { moment, whole } from "../ui/words.ts";
 import { Doing, useLoaded, useWork } from "../ui/work.tsx";
+import { withReceipt } from "./store.ts";
 import { type Own, driverOf } from "./wallet.ts";
 import { Withdraw, type Withdrawal } from "./withdraw.tsx";
 
@@ -26,7 +28,10 @@ export function Receipts(own: Own & { withdrawal: Withdrawal }) {
   for (const [sequence, trips] of held ? unreceipted(held.driver, receipts) : []) {
     const { position } = held!.driver.uploads[sequence];
     const next = cards.findLastIndex((it) => it.position > position) + 1;
-    cards.splice(next, 0, { position, card: <Elsewhere key={position} {...own} {...{ position, sequence, trips }} /> });
+    cards.splice(next, 0, {
+      position,
+      card: <Elsewhere key={position} {...own} {...{ position, sequence, trips }} driver={held!.driver} />,
+    });
   }
   return (
     <>
@@ -61,18 +66,25 @@ export function Receipts(own: Own & { withdrawal: Withdrawal }) {
 function Elsewhere({
   pool,
   wallet,
+  amend,
+  driver,
   position,
   sequence,
   trips,
-}: Own & { position: number; sequence: number; trips: number }) {
+}: Own & { driver: Driver; position: number; sequence: number; trips: number }) {
   const [[receipt, setReceipt], work] = [useState<Receipt>(), useWork()];
   const get = () =>
-    work.start((watch) => new Courier(pool, driverOf(wallet), watch).receiptOf(sequence).then(setReceipt));
+    work.start(async (watch) => {
+      const got = await new Courier(pool, driverOf(wallet), watch).receiptOf(sequence);
+      // A device with no room still offers it for download.
+      await amend((kept) => withReceipt(kept, got)).catch(() => setReceipt(got));
+    });
   return (
     <article class="card">
       <div>
         <h2>{t("{0} {0|trip|trips}", trips)}</h2>
         <p class="faint">{t("Saved at position {0} of the shared log", position)}</p>
+        <Driven driver={driver} sequence={sequence} />
       </div>
       <Doing work={work}>{t("Asking the volunteers who hold your shares…")}</Doing>
       <p>
@@ -88,6 +100,15 @@ function Elsewhere({
   );
 }
 
+/** The log does not say on what day an upload was saved, but its tags say when its trips were driven. */
+function Driven({ driver, sequence }: { driver: Driver; sequence: number }) {
+  const starts = [...driver.saved].flatMap(([tag, it]) => (it === sequence ? 1000 * workOf(tag).start : []));
+  if (starts.length === 0) return null;
+  starts.sort((a, b) => a - b);
+  const days = new Intl.DateTimeFormat(locale, { dateStyle: "medium", timeZone: "UTC" });
+  return <p class="faint">{t("Driven: {0}", days.formatRange(starts[0], starts.at(-1)!))}</p>;
+}
+
 function Kept({ receipt, driver }: { receipt: Receipt; driver?: Driver }) {
   const lapsed = driver && hasLapsed(driver, receipt);
   const borneOut = driver && !lapsed ? bearsOut(driver, receipt) : undefined;
@@ -95,7 +116,16 @@ function Kept({ receipt, driver }: { receipt: Receipt; driver?: Driver }) {
     <article class="card">
       <div>
         <h2>{receipt.new_trips > 0 ? t("{0} {0|trip|trips}", receipt.new_trips) : t("No new trips")}</h2>
-        <p class="faint">{t("{0}, at position {1} of the shared log", moment(receipt.time_ms), receipt.position)}</p>
+        <p class="faint">
+          {receipt.is_fetched
+            ? t(
+                "Saved at position {0} of the shared log. Receipt fetched on {1}",
+                receipt.position,
+                moment(receipt.time_ms),
+              )
+            : t("{0}, at position {1} of the shared log", moment(receipt.time_ms), receipt.position)}
+        </p>
+        {receipt.is_fetched && driver && <Driven driver={driver} sequence={receipt.uploads[0].sequence} />}
         {receipt.new_trips < receipt.trips && (
           <p class="faint">{t("The file also had {0} that you had sent before.", receipt.trips - receipt.new_trips)}</p>
         )}

@@ -29,15 +29,21 @@ export interface Wallet {
   answers?: EarlierAnswers;
 }
 
-/** Two tabs that send one file each get a receipt, and only one of those counts its trips as new. */
+/** A receipt for nothing new only repeats others. Two tabs that send one file each get a receipt, and only one counts its trips as new. */
 export function withReceipt(wallet: Wallet, receipt: Receipt): Wallet {
   const { receipts = [] } = wallet;
   const at = receipts.findIndex(({ position, trips }) => position === receipt.position && trips === receipt.trips);
-  if (receipt.trips === 0 || receipts[at]?.new_trips >= receipt.new_trips) return wallet;
+  if (receipt.new_trips === 0 || receipts[at]?.new_trips >= receipt.new_trips) return wallet;
   return {
     ...wallet,
-    receipts: at < 0 ? [receipt, ...receipts] : receipts.map((it) => (it === receipts[at] ? receipt : it)),
+    receipts: at < 0 ? placed(receipt, receipts) : receipts.map((it) => (it === receipts[at] ? receipt : it)),
   };
+}
+
+/** One that was fetched for an old upload goes among those of its time. */
+function placed(receipt: Receipt, receipts: Receipt[]): Receipt[] {
+  const at = receipt.is_fetched ? receipts.findLastIndex((it) => it.position > receipt.position) + 1 : 0;
+  return [...receipts.slice(0, at), receipt, ...receipts.slice(at)];
 }
 
 /** Returns a network's wallet, after any `change`. That starts from what is stored, which another tab may have added to. */

@@ -30,7 +30,11 @@ export function Unconfirmed({ pool, wallet, amend }: Own) {
   const { unconfirmed = [] } = wallet;
   const nonces = noncesOf(wallet);
   const [news, setNews] = useState<{ of: string; is: "asking" | "unsaved" }>();
-  const [found, setFound] = useState<{ saved: number; unsaved: number }>();
+  const [outcome, setFound] = useState<{ saved: number; unsaved: number; position: number; resets?: number }>();
+  // It is old news once more has been saved, or all has been taken back.
+  const isPast =
+    outcome && (wallet.resets !== outcome.resets || wallet.receipts?.some((it) => it.position > outcome.position));
+  const found = isPast ? undefined : outcome;
   const [dismissed, setDismissed] = useState<string>();
   const [, work] = useLoaded(async (watch) => {
     if (unconfirmed.length === 0) return;
@@ -50,7 +54,15 @@ export function Unconfirmed({ pool, wallet, amend }: Own) {
       if (over.length > 0) {
         await amend((kept) => settled(kept, over, receipt));
         const last = unconfirmed.find(({ nonce }) => nonce === receipt?.uploads.at(-1)?.nonce);
-        return receipt && setFound({ saved: receipt.trips, unsaved: last?.later ?? 0 });
+        return (
+          receipt &&
+          setFound({
+            saved: receipt.trips,
+            unsaved: last?.later ?? 0,
+            position: receipt.position,
+            resets: wallet.resets,
+          })
+        );
       }
       setNews({ of: nonces, is: "unsaved" });
       await sleep(backoff(tries, FIRST_PAUSE_MS, LONGEST_PAUSE_MS), watch.signal);

@@ -28,6 +28,8 @@ export interface Receipt {
   pseudonym: string;
   /** When this device learnt of it. */
   time_ms: number;
+  /** Whether it was asked for afterwards, so that its trips were saved before that. */
+  is_fetched?: boolean;
   trips: number;
   /** How many of them had not been sent before. */
   new_trips: number;
@@ -155,7 +157,7 @@ export class Courier {
     const saved = new Map([...this.driver.saved].filter(([, it]) => it === sequence));
     if (saved.size === 0) throw new Overtaken();
     const receipt = await this.pool.persist(this.watch, () => this.receipt({ saved, rivals: new Map() }));
-    return { ...receipt, new_trips: saved.size };
+    return { ...receipt, new_trips: saved.size, is_fetched: true };
   }
 
   /** Learns all of the driver's uploads from the committee that holds them now, and returns that. */

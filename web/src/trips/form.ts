@@ -59,6 +59,7 @@ export interface Skipped {
   file: string;
   row: number;
   reason: string;
+  cell?: { column: string; text: string };
 }
 
 export type Sums = Record<"fares" | "commission" | "bonuses" | "tips" | "passed_on" | "unknown", number>;
@@ -69,6 +70,9 @@ export interface Form {
   guessed: boolean;
   columns: [heading: string, sample: string][];
   fields: Partial<Record<Field, Source>>;
+  is_zone_offered: boolean;
+  unused: string[];
+  labels: string[];
   units: Units[];
   lacks: Field[];
   ambiguities: Ambiguity[];
@@ -83,6 +87,9 @@ export interface Form {
   refusal: string | null;
   disputed: string | null;
   trips: Trip[];
+  samples: [row: number, trip: number][];
+  cells: Record<number, string[]>;
+  shared_s: number;
   oddities: [trip: number, reason: string][];
   payments: { all: Sums; imported: Sums } | null;
 }
@@ -94,3 +101,7 @@ export const byField = <T>(fields: Partial<Record<Field, T>>) =>
 /** The field whose own column this is. */
 export const fieldOf = ({ fields }: Form, column: string) =>
   byField(fields).find(([, it]) => it.column === column)?.[0];
+
+/** An address, a ZIP code or an id is never offered as money. */
+export const mayGive = ({ labels }: Form, column: string, field: Field) =>
+  !field.endsWith("_cents") || !labels.includes(column);

@@ -22,6 +22,9 @@ export interface Export {
 /** Its message is the importer's, in English. */
 export class Unusable extends Error {}
 
+/** Verdicts on rows take a few readings, which are not made again at each tick. */
+const MOST_FORMS = 4;
+
 interface Exports {
   memory: WebAssembly.Memory;
   room(bytes: number): number;
@@ -46,12 +49,13 @@ export function openExport(instance: WebAssembly.Instance, picked: Picked[], she
   const files = picked.map(({ name, bytes }) => [name, bytes.length]);
   const { headings, sheets } = call(exports, { open: { files, sheet } }, picked);
   if (sheets) return sheets;
-  let last: { key: string; form: Form } | undefined;
+  const latest = new Map<string, Form>();
   const read: Export["read"] = (said, { cities, platforms }) => {
     const key = JSON.stringify([said, cities, platforms]);
     const request = { read: { said, cities, platforms, now_s: Math.floor(Date.now() / 1000) } };
-    if (last?.key !== key) last = { key, form: call(exports, request).form };
-    return last.form;
+    if (!latest.has(key)) latest.set(key, call(exports, request).form);
+    if (latest.size > MOST_FORMS) latest.delete([...latest.keys()][0]);
+    return latest.get(key)!;
   };
   return { headings, read };
 }

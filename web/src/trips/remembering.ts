@@ -5,6 +5,7 @@ import { digest } from "../sharing/digest.ts";
 import { DATES, type Field, type Form, byField } from "./form.ts";
 import type { Export, Lists } from "./importer.ts";
 import { type Said, type Told, telling, withService, withUnit, without } from "./said.ts";
+import type { Verdicts } from "./verdicts.ts";
 
 export interface Memory {
   /** A digest of the headings. */
@@ -14,28 +15,35 @@ export interface Memory {
   read: Partial<Record<Field, Pick<Told, "column" | "unit">>>;
   /** Digests of the remarks that the driver chose to ignore. */
   remarks: string[];
+  verdicts?: Verdicts;
 }
 
 const MOST_LAYOUTS = 8;
 /** What was said of one file's hours, its days or its rows may be wrong for the next. */
-const PASSING: Field[] = ["rows_are_trips", "dates_swapped", "next_day", "real_trips", "leave_out"];
+const PASSING: Field[] = ["rows_are_trips", "dates_swapped", "next_day"];
 
-const digestOf = (what: unknown) => hex(digest("layout", text(JSON.stringify(what)))).slice(0, 16);
+export const digestOf = (what: unknown) => hex(digest("layout", text(JSON.stringify(what)))).slice(0, 16);
 const layoutOf = ({ headings }: Export) => digestOf(headings);
 
 /** The latest comes first. */
-export function remembering(memories: Memory[] = [], opened: Export, form: Form, said: Said): Memory[] {
+export function remembering(
+  memories: Memory[] = [],
+  opened: Export,
+  form: Form,
+  said: Said,
+  verdicts?: Verdicts,
+): Memory[] {
   const read: Memory["read"] = {};
   for (const [field, { column }] of byField(form.fields)) {
     const order = form.units.find((it) => it.field === field && DATES.includes(field))?.chosen;
     if (column !== null) read[field] = { column, unit: order ?? undefined };
   }
   const remarks = Object.values(form.remarks).flat().map(digestOf);
-  const latest = { layout: layoutOf(opened), said: lasting(form, said), read, remarks };
+  const latest = { layout: layoutOf(opened), said: lasting(form, said), read, remarks, verdicts };
   return [latest, ...memories.filter((it) => it.layout !== latest.layout)].slice(0, MOST_LAYOUTS);
 }
 
-function lasting(form: Form, all: Said): Said {
+function lasting(form: Form, { corrections, ...all }: Said): Said {
   let said = without(all, all.fields.clock?.value === "24-hour" ? PASSING : [...PASSING, "clock"]);
   // A kind of work holds for the apps that it was said of. The next file may have others.
   for (const [app, service] of form.apps) {

@@ -18,6 +18,7 @@ export interface Said {
   ignored?: string[];
   cleared?: Field[];
   renames?: Record<string, string>;
+  corrections?: [row: number, column: string, text: string][];
   usual_zone?: string;
 }
 
@@ -86,3 +87,8 @@ export const renaming = (said: Said, name: string, ours: string): Said => ({
   ...said,
   renames: { ...said.renames, [name]: ours },
 });
+
+export function correcting(said: Said, row: number, column: string, text: string): Said {
+  const others = said.corrections?.filter((it) => it[0] !== row || it[1] !== column) ?? [];
+  return { ...said, corrections: [...others, [row, column, text]] };
+}

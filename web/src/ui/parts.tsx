@@ -87,6 +87,13 @@ export function useTab<T extends string>(tabs: readonly T[]): [T, (tab: T) => vo
   return [tab, open];
 }
 
+/** A question stays in view once it is answered, so that the answer can be changed. */
+export function useAllSoFar<T>(questions: T[], nameOf: (question: T) => string): T[] {
+  const all = useRef(new Map<string, T>()).current;
+  for (const question of questions) if (!all.has(nameOf(question))) all.set(nameOf(question), question);
+  return [...all.values()];
+}
+
 export function Tabs<T extends string>(props: {
   label: string;
   tabs: readonly T[];

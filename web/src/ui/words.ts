@@ -8,6 +8,10 @@ export const money = (cents: number) => (cents / 100).toLocaleString(locale, { s
 export const moment = (ms: number) => new Date(ms).toLocaleString(locale, { dateStyle: "medium", timeStyle: "short" });
 export const short = (name: string) => name.slice(0, 12);
 
+/** The start of a cell. A formula's result has many more digits than its spreadsheet shows. */
+export const sampled = (cell: string) =>
+  cell.replace(/\b\d+\.\d{8,}/, (number) => Number(number).toFixed(2)).slice(0, 24);
+
 /** A slug such as new-york. */
 export const titled = (slug: string) =>
   slug.replaceAll("-", " ").replace(/(^| )\p{L}/gu, (first) => first.toUpperCase());

@@ -1,47 +1,13 @@
-// Files that are easily misread, or sent twice. Each test has a year of its own, by which it finds what the pool has.
+// Files that are easily misread, or sent twice.
 
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import { PHONE, device, inspect, join, pick, press, see } from "../support/browser.ts";
+import { inspect, pick, press, see } from "../support/browser.ts";
+import { OWN, driverIn } from "./driver.ts";
 import type { Stage } from "./stage.ts";
 
-const OWN =
-  "started_at,city,platform,service,duration_s,wait_s,distance_m,base_pay_cents,tip_cents,bonus_cents,rider_fare_cents,surge_pct";
-
 export function files(stage: Stage) {
-  async function driverOf(year: number) {
-    const { browser, network } = stage;
-    const page = await device(browser, PHONE);
-    // A figure takes three drivers. These two add a second each, and no pay.
-    const others = ["a", "b"].map((id) => `${id},${year}-01-01T12:00:00-10:00,honolulu,lyft,ride,1,0,0,0,0,0,,100`);
-    await Promise.all([
-      join(page, network),
-      network.run("load", network.write(`${year}-others.csv`, [`driver_id,${OWN}`, ...others].join("\n"))),
-    ]);
-    const choose = (lines: string[]) => pick(page, network.write(`${year}.csv`, lines.join("\n")));
-    return {
-      page,
-      choose,
-      /** Each row begins with its month, its day and its time. */
-      notes: (header: string, ...rows: string[]) =>
-        choose([
-          `City,App,Service,Currency,Start,${header}`,
-          ...rows.map((row) => `Honolulu,Lyft,ride,USD,${year}-${row}`),
-        ]),
-      answer: (name: string | RegExp, label: string) =>
-        page.getByRole("combobox", { name }).first().selectOption({ label }),
-      canSend: async () => (await page.getByRole("button", { name: "Contribute" }).count()) > 0,
-      async send(trips: number | string, outcome: string | RegExp = /\d trips? saved$/) {
-        await press(page, `Contribute ${trips} trip`);
-        await see(page, outcome);
-      },
-      async hasSaved(trips: number, minutes: number, dollars: number) {
-        const figures = "count(*), sum(duration_s), sum(base_pay_cents + tip_cents + bonus_cents)";
-        const sql = `SELECT ${figures} FROM trips WHERE started_at >= '${year}-01-01' AND started_at < '${year + 1}-01-01'`;
-        assert.deepEqual((await network.run("query", sql)).at(-1).rows, [[trips + 2, 60 * minutes + 2, 100 * dollars]]);
-      },
-    };
-  }
+  const driverOf = (year: number) => driverIn(stage, year);
 
   it("corrects a file and chooses it again under the same name", async () => {
     const { page, notes, send, hasSaved } = await driverOf(2011);
@@ -62,6 +28,7 @@ export function files(stage: Stage) {
     await choose([OWN, row(10, 0), row(11, 100)]);
     await send(2);
     await choose([OWN, row(10, 0), row(11, 400)]);
+    await see(page, "1 trip differs from the saved one");
     await press(page, "Check that they are saved");
     await see(page, "1 trip left out");
     await page.getByText("When they began").click();
@@ -152,7 +119,6 @@ export function files(stage: Stage) {
     await see(page, "cut-short.xlsx cannot be used: the workbook is damaged");
     await pick(page, "../crates/trips/tests/exports/workbooks/months.xlsx");
     await answer("Which sheet", "June");
-    await answer("Currency", "US dollars");
     await answer(/^City/, "Always Honolulu");
     await answer(/^App/, "Always Lyft");
     await answer("Kind of work", "Always Ride");

@@ -106,11 +106,22 @@ export function flows(stage: Stage, language: string, [city, otherCity]: string[
       await page.getByRole("combobox", { name, exact: true }).selectOption(`value ${value}`);
     }
     await page.getByRole("combobox", { name: /^\S+ .Time to pickup/ }).selectOption("add added_s");
-    await see(page, "$18.25");
     await see(page, t("{0} {0|row|rows} cannot be used", 1));
     await see(page, reworded("the pay is not in US dollars"));
+    await press(page, t("Go on without {0} {0|row|rows}", 1));
+    await see(page, "$18.25");
     await look(page, "table");
     await contribute(page, 2);
+  });
+
+  it("has every tab within the bar, though the text is twice as large", async () => {
+    const page = await joined();
+    await page.locator(".tabs").waitFor();
+    await page.evaluate(`document.documentElement.style.fontSize = "200%"`);
+    const overflows = await page
+      .locator(".tabs, .tabs button")
+      .evaluateAll((all) => all.map((it) => it.scrollWidth > it.clientWidth));
+    assert.deepEqual(overflows, Array(5).fill(false));
   });
 
   it("takes their trips back, though a gateway drops that, and a corrected file counts in their place", async () => {

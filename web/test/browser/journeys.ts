@@ -65,6 +65,9 @@ export function journeys(stage: Stage) {
     await press(fresh, "Get its receipt");
     await fresh.getByRole("button", { name: "Download the receipt" }).nth(1).waitFor();
     assert.deepEqual(await fresh.locator("article h2").allTextContents(), ["2 trips", "3 trips"]);
+    await fresh.reload();
+    await see(fresh, /Receipt fetched on \w+ \d+, 20/);
+    await see(fresh, "Driven: Jun 2, 2025");
     await inspect(fresh, "desktop-restored");
     await fresh.goBack();
     await fresh.getByRole("heading", { name: "Add trips" }).waitFor();
@@ -86,7 +89,6 @@ export function journeys(stage: Stage) {
     const answers = {
       "Start time: its order": "month",
       "Whether the times are AM or PM": "They are on a 24",
-      Currency: "US dollars",
       City: "Always New York",
       "Kind of work": "Always Delivery",
       "Your work on “Lyft”": "Ride",
@@ -126,7 +128,7 @@ export function journeys(stage: Stage) {
     await pick(page, `${EXPORTS}/uber-2021/02 - Driver Lifetime Trips.csv`);
     await see(page, "does not say what you were paid");
     await pick(page, `${EXPORTS}/pesos.csv`);
-    const answers = { Currency: "usd", City: "chicago", App: "uber", "Kind of work": "ride" };
+    const answers = { City: "chicago", Currency: "usd", App: "uber", "Kind of work": "ride" };
     for (const [name, value] of Object.entries(answers)) {
       await page.getByRole("combobox", { name, exact: true }).selectOption(`value ${value}`);
     }

@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use super::amount::{either_length, units_of};
 use super::clock::Order;
 use super::guess::either_date;
+use super::left_out::BLANK;
 use super::reading::Reading;
 use super::row::RowReader;
 use super::words::{is_undone, looks, most};
 use super::{
-    Ambiguity, Doubt, Export, ImportError, Imported, Payments, Question, Recipe, Skipped, Source, Table, oddity,
+    Ambiguity, Doubt, Export, ImportError, Imported, Payments, Question, Recipe, Skipped, Source, Table, inert, oddity,
     services, unsaid, zones,
 };
 
@@ -30,7 +31,7 @@ pub struct Said {
     pub renames: BTreeMap<String, String>,
     /// As for [`Export::correct`]. They hold for this file alone.
     pub corrections: Vec<(usize, String, String)>,
-    /// The time zone to take if one is needed, and none is given.
+    /// The time zone to take if one is needed, and neither the driver nor the city of their notes gives it.
     pub usual_zone: Option<String>,
 }
 
@@ -44,6 +45,12 @@ pub struct Form<'a> {
     columns: Vec<(&'a str, &'a str)>,
     /// Where each field that some row needs is taken from.
     fields: BTreeMap<&'a str, &'a Source>,
+    /// Whether the time zone is one that the file does not give.
+    is_zone_offered: bool,
+    /// The columns of a driver's own table that have something in them, and are neither read nor asked about.
+    unused: Vec<&'a String>,
+    /// The columns that are headed as addresses, ids and the like, and have no sign of money.
+    labels: Vec<&'a String>,
     units: Vec<Units<'a>>,
     /// The fields and the questions that are open.
     lacks: Vec<&'a str>,
@@ -66,6 +73,10 @@ pub struct Form<'a> {
     disputed: Option<String>,
     /// There are none while anything is open.
     trips: Vec<Read>,
+    /// A few rows of a driver's own table, each with the index of its trip.
+    samples: Vec<(usize, usize)>,
+    /// The cells of those rows, and of those that are in doubt or lost, unless the table was joined from others.
+    cells: BTreeMap<usize, &'a [String]>,
     /// The trips that should be looked at again, by their index, each with the reason.
     oddities: Vec<(usize, &'static str)>,
     payments: Option<Payments>,
@@ -93,8 +104,9 @@ struct Units<'a> {
 }
 
 impl Export {
-    /// Takes this in place of all that was said before.
-    pub fn hear(&mut self, said: Said) -> Result<(), ImportError> {
+    /// Takes this in place of all that was said before. Returns whether the time zone is one that the driver has given, or is to check.
+    fn hear(&mut self, said: Said) -> Result<bool, ImportError> {
+        let mut is_zone_offered = said.fields.values().any(|it| it.zone.is_some());
         self.recipe = self.untold.clone();
         if let Some(table) = self.original.0.take() {
             self.table = table;
@@ -111,18 +123,23 @@ impl Export {
         said.corrections.iter().try_for_each(|(row, column, text)| self.correct(*row, column, text))?;
         self.recipe = self.recipe.implied(&self.table);
         let is_foreign = zones::are_foreign(&self.table, &self.recipe);
+        let of_cities = zones::of_cities(&self.table, &self.recipe).filter(|it| self.recipe.guessed && it.len() == 1);
+        let of_city = of_cities.and_then(|it| it.first().map(|&zone| zone.into()));
         if let Some(start) = self.recipe.fields.get_mut("started_at")
             && (is_foreign || start.zone.as_deref() == Some(""))
         {
-            start.zone = said.usual_zone.or(start.zone.take());
+            start.zone = of_city.or(said.usual_zone).or(start.zone.take());
+            is_zone_offered = true;
         }
-        Ok(())
+        Ok(is_zone_offered)
     }
 }
 
 impl<'a> Form<'a> {
     /// `now_s` is the Unix time.
-    pub fn of(export: &'a Export, schema: &Schema, now_s: i64) -> Self {
+    pub fn of(export: &'a mut Export, said: Said, schema: &Schema, now_s: i64) -> Self {
+        let heard = export.hear(said);
+        let export = &*export;
         let Export { table, recipe, spans, .. } = export;
         let sampled = |column: &'a String| (column.as_str(), table.filled(column).first().copied().unwrap_or_default());
         let needed = recipe.fields.iter().filter(|(field, _)| !recipe.is_outranked(table, field));
@@ -136,25 +153,39 @@ impl<'a> Form<'a> {
             apps: apps(table, recipe),
             remarks: recipe.ignored.iter().map(|it| (it.as_str(), remarks(&table.filled(it)))).collect(),
             statuses: export.statuses().into_iter().collect(),
+            is_zone_offered: matches!(heard, Ok(true)),
+            labels: table.header.iter().filter(|it| is_label(table, it)).collect(),
             ..Self::default()
         };
-        match Reading::of(export, schema) {
+        match heard.and_then(|_| Reading::of(export, schema)) {
             Ok(reading) => form.take(export, schema, reading, now_s),
             Err(why) => form.stop(export, why),
         }
+        let lost = form.lost.iter().map(|it| it.place.row);
+        let shown = HashSet::<_>::from_iter(
+            lost.chain(form.doubts.iter().map(|it| it.row)).chain(form.samples.iter().map(|it| it.0)),
+        );
+        let rows = table.rows.iter().filter(|row| spans.is_none() && shown.contains(&row.place.row));
+        form.cells = rows.map(|row| (row.place.row, &row.cells[..])).collect();
         form
     }
 
     fn take(&mut self, export: &'a Export, schema: &Schema, mut reading: Reading, now_s: i64) {
         let verdict = reading.vet();
-        let Imported { trips, origin, skipped, doubts, payments, shared_s, .. } = reading.imported;
+        let Imported { trips, places, origin, mut skipped, doubts, payments, shared_s, .. } = reading.imported;
         self.strangers = strangers(export, schema, &skipped);
+        // A template's unused rows are nothing to the driver.
+        skipped.retain(|it| it.reason != BLANK);
         self.skipped = skipped;
         self.doubts = doubts;
         if let Err(why) = verdict {
             return self.stop(export, why);
         }
         self.oddities = trips.iter().enumerate().filter_map(|(at, trip)| Some((at, oddity(trip, now_s)?))).collect();
+        if export.recipe.guessed {
+            self.samples = samples(&trips).into_iter().map(|at| (places[at][0].row, at)).collect();
+            self.unused = export.unused().into_iter().filter(|it| !export.table.filled(it).is_empty()).collect();
+        }
         self.trips = (0..).zip(trips).map(|(at, trip)| Read { trip, traits: origin.traits(at).cloned() }).collect();
         self.payments = payments;
         self.shared_s = shared_s;
@@ -202,6 +233,17 @@ impl<'a> Units<'a> {
             choices: all.into_iter().filter(|it| settles(it) && is_apt(it)).collect(),
         })
     }
+}
+
+fn is_label(table: &Table, column: &str) -> bool {
+    inert::is_headed_so(column) && !table.filled(column).iter().any(|it| looks(it, "dollars"))
+}
+
+/// The first trip, the last, and the one between them that has most beside its pay, in which a mistake shows best.
+fn samples(trips: &[Trip]) -> BTreeSet<usize> {
+    let Some(last) = trips.len().checked_sub(1) else { return BTreeSet::new() };
+    let extras = |&at: &usize| (trips[at].tip_cents + trips[at].bonus_cents, trips[at].duration_s);
+    [0, last].into_iter().chain((1..last).max_by_key(extras)).collect()
 }
 
 fn apps<'a>(table: &'a Table, recipe: &'a Recipe) -> Vec<(&'a str, Option<&'a String>)> {
