@@ -1,13 +1,15 @@
 //! Decimal text as a whole number of seconds, metres or cents. No float is involved, so every machine agrees.
 
-use std::collections::HashMap;
 use std::sync::LazyLock;
 
-use regex_lite::Regex;
+use foldhash::HashMap;
+use regex::Regex;
 use serde::Deserialize;
 
-use super::words::{looks, says};
+use super::words::{is_plain_figure, looks, lower, says};
 use super::{Table, embedded, pattern};
+
+const MOST_PLACES: usize = 18;
 
 #[derive(Deserialize)]
 pub struct Unit {
@@ -21,8 +23,7 @@ pub struct Unit {
 /// By the last word of a field's name.
 static UNITS: LazyLock<HashMap<String, Vec<Unit>>> =
     LazyLock::new(|| embedded(include_str!("../../recipes/units.json")));
-static DECIMAL: LazyLock<Regex> =
-    LazyLock::new(|| pattern(r"^([1-9]\d{0,2}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$"));
+static DECIMAL: LazyLock<Regex> = LazyLock::new(|| pattern(r"^([1-9]\d{0,2}(,\d{3}){1,3}|\d{1,12}|)(\.\d+)?$"));
 static WITH_UNITS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^([$\d.,]+ ?[a-z]+ ?)+\.?$"));
 static WITH_UNIT: LazyLock<Regex> = LazyLock::new(|| pattern(r"([$\d.,]+) ?([a-z]+)"));
 static STOPWATCH: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d{1,3}(:[0-5]\d){1,2}$"));
@@ -39,8 +40,7 @@ static PROGRAMS: LazyLock<[(Regex, &str); 3]> = LazyLock::new(|| {
 static DECIMAL_COMMA: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[^.]*(\.\d{3})*,\d+\D*$"));
 /// A number whose one mark could part the thousands or the fraction.
 static EITHER_MARK: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?:^|[^\d.,])[1-9]\d{0,2}([.,])\d{3}(?:$|[^\d.,])"));
-static DOLLAR_SIGN: LazyLock<Regex> =
-    LazyLock::new(|| pattern(r"(?i)^(?:(?:US ?)?\$|USD) *([\d.,]+)$|^([\d.,]+) ?\$$"));
+static DOLLAR_SIGN: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?i)^((US ?)?\$|USD) *[\d.,]+$|^[\d.,]+ ?\$$"));
 /// With a minus, or in an accountant's brackets.
 static NEGATIVE: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\$?) *(?:[-−]([^()]+)|\(([^()]+)\))$"));
 
@@ -80,8 +80,7 @@ pub fn stand_in(text: &str, field: &str) -> Result<u128, String> {
 
 /// A cell's amount, by the decimal mark of its table.
 pub fn amount_in(table: &Table, text: &str, field: &str, unit: Option<&str>) -> Result<u128, String> {
-    let mark = EITHER_MARK.captures(text).map(|it| it[1].to_owned());
-    if mark.is_some_and(|mark| table.doubts(&mark)) {
+    if EITHER_MARK.is_match(text) && EITHER_MARK.captures(text).is_some_and(|it| table.doubts(&it[1])) {
         return Err(format!("\"{text}\" could be thousands, or a fraction"));
     }
     if unit == Some("miles") && own_parts(text, field, unit).is_some_and(|parts| parts[0].1 == "m") {
@@ -95,8 +94,10 @@ pub fn amount_in(table: &Table, text: &str, field: &str, unit: Option<&str>) -> 
 
 /// The same for a cell that may be negative.
 pub fn signed_in(table: &Table, text: &str, field: &str, unit: Option<&str>) -> Result<i128, String> {
-    let sign = if NEGATIVE.is_match(text) { -1 } else { 1 };
-    Ok(sign * amount_in(table, &NEGATIVE.replace(text, "$1$2$3"), field, unit)? as i128)
+    if NEGATIVE.is_match(text) {
+        return Ok(-(amount_in(table, &NEGATIVE.replace(text, "$1$2$3"), field, unit)? as i128));
+    }
+    Ok(amount_in(table, text, field, unit)? as i128)
 }
 
 /// A cell such as 1:05 in a column of minutes, unless another has a first number too large for a trip's hours.
@@ -108,6 +109,9 @@ pub fn either_length<'a>(cells: &[&'a str]) -> Option<&'a str> {
 
 /// The numbers of a text that names its own units, each with its unit. 16:55 needs `unit` to say what the 16 is.
 pub fn own_parts(text: &str, field: &str, unit: Option<&str>) -> Option<Vec<(String, String)>> {
+    if is_plain_figure(text) {
+        return None;
+    }
     let rewrite = |text: String, (from, to): &(Regex, &str)| from.replace(&text, *to).into_owned();
     let is_programs = field.ends_with("_s") && text.contains([':', 'P']);
     let text = &if is_programs { PROGRAMS.iter().fold(text.into(), rewrite) } else { text.to_owned() };
@@ -129,16 +133,21 @@ pub fn own_parts(text: &str, field: &str, unit: Option<&str>) -> Option<Vec<(Str
 }
 
 fn convert(text: &str, field: &str, unit: Option<&str>) -> Result<u128, String> {
-    let bare = DOLLAR_SIGN.replace(text, "$1$2");
     // A dollar sign outranks a heading, and is no unit of time or distance.
-    let unit = if bare == text { unit } else { Some("dollars") };
-    let parts = DECIMAL.captures(&bare).map(|it| (it[1].replace(',', ""), it.get(2).map_or("", |it| it.as_str())));
-    let digits = parts.and_then(|(whole, part)| Some(((whole + part).parse::<u128>().ok()?, part.len() as u32)));
-    let (digits, places) = digits.ok_or_else(|| format!("\"{text}\" is not a number of zero or more"))?;
+    let (bare, unit) = match DOLLAR_SIGN.is_match(text) {
+        true => (text.trim_matches(|it: char| !it.is_ascii_digit() && it != '.' && it != ','), Some("dollars")),
+        false => (text, unit),
+    };
+    if bare.is_empty() || !DECIMAL.is_match(bare) {
+        return Err(format!("\"{text}\" is not a number of zero or more"));
+    }
+    let (whole, fraction) = bare.split_once('.').unwrap_or((bare, ""));
+    let fraction = &fraction[..fraction.len().min(MOST_PLACES)];
+    let figures = whole.bytes().filter(u8::is_ascii_digit).chain(fraction.bytes());
+    let digits = figures.fold(0, |number, digit| 10 * number + u128::from(digit - b'0'));
+    let places = fraction.len() as u32;
     let (times, over) = match unit {
-        Some(unit) => {
-            unit_called(field, &unit.to_lowercase()).ok_or_else(|| format!("\"{unit}\" is not a unit for it"))?.is
-        }
+        Some(unit) => unit_called(field, &lower(unit)).ok_or_else(|| format!("\"{unit}\" is not a unit for it"))?.is,
         None if digits.is_multiple_of(10u128.pow(places)) => (1, 1),
         None => return Err(format!("\"{text}\" is not a whole number")),
     };

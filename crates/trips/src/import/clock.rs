@@ -2,18 +2,17 @@
 
 use std::sync::LazyLock;
 
-use chrono::{DateTime, Datelike, FixedOffset, NaiveDateTime, Offset, TimeZone, Weekday};
+use chrono::{DateTime, Datelike, FixedOffset, NaiveDate, NaiveDateTime, Offset, TimeZone, Weekday};
 use chrono_tz::{TZ_VARIANTS, Tz};
 use ledgerline_query::Timestamp;
-use regex_lite::Regex;
+use regex::Regex;
 
+use super::memo::Memo;
 use super::pattern;
-use super::words::CELLS;
+use super::words::{CELLS, is_plain_figure};
 
 static TIME: LazyLock<Regex> = LazyLock::new(|| {
-    pattern(
-        r"(?i)^((?:19[7-9]|20\d)\d-\d\d-\d\d)[T ](\d\d:\d\d)(?:(:[0-5]\d)(?:\.\d{1,9})?)? ?(Z|UTC|[+-]\d\d:?(?:00|30|45))?$",
-    )
+    pattern(r"(?i)^(19[7-9]|20\d)\d-\d\d-\d\d[T ]\d\d:\d\d(:[0-5]\d(\.\d{1,9})?)? ?(Z|UTC|[+-]\d\d:?(00|30|45))?$")
 });
 
 static LOOSE: LazyLock<Regex> = LazyLock::new(|| {
@@ -112,7 +111,9 @@ pub fn timestamp_in(text: &str, written: Option<Written>, order: Order, hint: Hi
             zoned.map(|moment| moment.with_timezone(&moment.offset().fix()))
         }
     };
-    local.and_then(|it| it.to_rfc3339().parse().ok()).ok_or_else(|| format!("no local clock showed \"{text}\""))
+    local
+        .and_then(|it| Timestamp::from_unix(it.timestamp(), it.offset().local_minus_utc()))
+        .ok_or_else(|| format!("no local clock showed \"{text}\""))
 }
 
 /// Browsers take a zone's name in any case. They differ on short ones such as CST, which mean several things.
@@ -139,7 +140,8 @@ pub fn wall_seconds(text: &str) -> Result<i64, String> {
 
 /// Whether it is a time that lacks its seconds, or is not written with its year first.
 pub fn is_loose(text: &str) -> bool {
-    !text.is_empty() && TIME.captures(text).is_none_or(|it| it.get(3).is_none()) && read(text, Order::Month).is_ok()
+    let is_whole = TIME.is_match(text) && has_seconds(text);
+    !is_whole && read(text, Order::Month).is_ok()
 }
 
 pub fn wall_text(wall_seconds: i64) -> String {
@@ -157,20 +159,41 @@ pub fn nears_change_of_clocks(from: i64, to: i64) -> bool {
 /// The clock's reading, and the minutes by which it says that it is ahead of UTC.
 fn read(text: &str, order: Order) -> Result<(NaiveDateTime, Option<i64>), String> {
     let parse = || {
-        let sorted = year_first(text, order).unwrap_or_else(|| text.to_owned());
-        let parts = TIME.captures(&sorted)?;
-        let seconds = parts.get(3).map_or(":00", |it| it.as_str());
-        let wall: NaiveDateTime = format!("{}T{}{seconds}", &parts[1], &parts[2]).parse().ok()?;
-        let number = parts.get(4).map(|it| it.as_str().replace(':', "").parse::<i64>().unwrap_or(0));
-        Some((wall, number.map(|it| it / 100 * 60 + it % 100)))
+        if TIME.is_match(text) {
+            parts_of(text)
+        } else {
+            parts_of(&year_first(text, order).filter(|it| TIME.is_match(it))?)
+        }
     };
     parse().ok_or_else(|| format!("\"{text}\" is not a date and time, such as 2024-03-01 17:30"))
 }
 
+/// Those of a time that fits [`TIME`], where each has its place.
+fn parts_of(text: &str) -> Option<(NaiveDateTime, Option<i64>)> {
+    let number = |from: usize, to: usize| text[from..to].parse::<u32>().ok();
+    let second = if has_seconds(text) { number(17, 19)? } else { 0 };
+    let date = NaiveDate::from_ymd_opt(number(0, 4)? as i32, number(5, 7)?, number(8, 10)?)?;
+    let wall = date.and_hms_opt(number(11, 13)?, number(14, 16)?, second)?;
+    let zone = text[16..].trim_start_matches(|it: char| it.is_ascii_digit() || ":. ".contains(it));
+    let ahead = match zone.as_bytes() {
+        [] => None,
+        [b'+' | b'-', ..] => zone.replace(':', "").parse::<i64>().ok(),
+        _ => Some(0),
+    };
+    Some((wall, ahead.map(|it| it / 100 * 60 + it % 100)))
+}
+
+fn has_seconds(time: &str) -> bool {
+    time[16..].starts_with(':')
+}
+
 /// A date or a time in figures: "Wed, Dec 16, 2026 at 5pm" is "2026-12-16 5:00 p".
 pub fn respelt(text: &str) -> String {
-    let rewrite = |text: String, (from, to): &(Regex, &str)| from.replace_all(&text, *to).into_owned();
-    if TIME.is_match(text) {
+    let rewrite = |text: String, (from, to): &(Regex, &str)| {
+        if from.is_match(&text) { from.replace_all(&text, *to).into_owned() } else { text }
+    };
+    // Each rewrite needs a space or a letter.
+    if TIME.is_match(text) || text.bytes().all(|it| it.is_ascii_graphic() && !it.is_ascii_alphabetic()) {
         return text.to_lowercase();
     }
     let text = REWRITES.iter().fold(text.to_lowercase(), rewrite);
@@ -189,21 +212,27 @@ pub fn date_in(text: &str) -> &str {
 
 /// Whether it is a time of day alone.
 pub fn is_dateless(text: &str) -> bool {
-    DATELESS.is_match(text) || DATELESS.is_match(&respelt(text))
+    DATELESS.is_match(text) || !TIME.is_match(text) && DATELESS.is_match(&respelt(text))
 }
 
 /// The seconds since midnight, whatever the date and the zone.
 pub fn time_of_day(text: &str) -> Option<i64> {
-    let text = respelt(text);
-    let parts = CLOCK.captures(&text)?;
-    let number = |at| parts.get(at).and_then(|it| it.as_str().parse().ok()).unwrap_or(0);
-    let hour = parts.get(4).map_or(number(1), |half| number(1) % 12 + 12 * i64::from(half.as_str() == "p"));
-    Some(3600 * hour + 60 * number(2) + number(3))
+    static MEMO: LazyLock<Memo<Option<i64>>> = LazyLock::new(Memo::default);
+    if is_plain_figure(text) {
+        return None;
+    }
+    MEMO.of(text, || {
+        let text = respelt(text);
+        let parts = CLOCK.captures(&text)?;
+        let number = |at| parts.get(at).and_then(|it| it.as_str().parse().ok()).unwrap_or(0);
+        let hour = parts.get(4).map_or(number(1), |half| number(1) % 12 + 12 * i64::from(half.as_str() == "p"));
+        Some(3600 * hour + 60 * number(2) + number(3))
+    })
 }
 
 /// Rewrites such as 6/1/24 7:00 PM.
 fn year_first(text: &str, order: Order) -> Option<String> {
-    let text = respelt(&SHORT_NAMED.replace(text, if order == Order::Year { "$3$2$1" } else { "$0" }));
+    let text = respelt(&if order == Order::Year { SHORT_NAMED.replace(text, "$3$2$1") } else { text.into() });
     let parts = LOOSE.captures(&text)?;
     let (year, month, day) = match (&parts[1], &parts[2], &parts[3]) {
         (year, month, day) if year.len() == 4 || order == Order::Year => (year, month, day),

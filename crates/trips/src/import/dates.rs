@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use regex_lite::Regex;
+use regex::Regex;
 
 use super::clock::{date_in, is_dateless, respelt, time_of_day};
 use super::nights::DAWN_S;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
-use regex_lite::Regex;
+use regex::Regex;
 
 use super::amount::{own_parts, unit_called, units_of};
 use super::clock::{Order, SHORT_NAMED, date_in, own_offset, respelt, time_of_day};

@@ -15,6 +15,7 @@ mod inert;
 mod layout;
 mod left_out;
 mod marks;
+mod memo;
 mod nights;
 mod plausible;
 mod ranges;
@@ -42,7 +43,7 @@ mod workbook_xml;
 mod zones;
 
 use ledgerline_query::{Origin, Schema, Trip};
-use regex_lite::Regex;
+use regex::Regex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -228,6 +229,17 @@ fn embedded<T: DeserializeOwned>(json: &str) -> T {
     serde_json::from_str(json).expect("the tests read each file of recipes/")
 }
 
+/// Digits, letters and spaces are ASCII's. The page's importer would be far larger with Unicode's tables.
 fn pattern(text: &str) -> Regex {
-    Regex::new(text).expect("the tests compile each")
+    let classes = [
+        (r"\d", "[0-9]"),
+        (r"\D", "[^0-9]"),
+        (r"\w", "[[:word:]]"),
+        (r"\W", "[[:^word:]]"),
+        (r"\s", "[[:space:]]"),
+        (r"\S", "[[:^space:]]"),
+        (r"\b", r"(?-u:\b)"),
+    ];
+    let spelt = |part: &str| classes.iter().fold(part.to_owned(), |text, (class, ascii)| text.replace(class, ascii));
+    Regex::new(&Vec::from_iter(text.split(r"\\").map(spelt)).join(r"\\")).expect("the tests compile each")
 }

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use regex_lite::Regex;
+use regex::Regex;
 
 use super::clock::{is_dateless, time_of_day};
 use super::twelve_hours::{from_hour, is_bare};

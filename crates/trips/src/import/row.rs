@@ -9,7 +9,7 @@ use super::recipe::NOT_DOLLARS;
 use super::source::is_no_extra;
 use super::table::Row;
 use super::times::Times;
-use super::words::{is_completed, names_other_money, slug, usual_name};
+use super::words::{is_completed, is_plain_figure, names_other_money, slug, usual_name};
 use super::{Recipe, Source, Table, services, totals};
 use crate::columns::with_numbers;
 
@@ -137,8 +137,12 @@ impl RowReader<'_> {
     fn is_in_dollars(&self) -> bool {
         let mut money =
             self.recipe.fields.iter().filter(|(name, _)| name.ends_with("_cents")).flat_map(|(_, it)| it.parts());
-        let is_other =
-            |it: &Source| names_other_money(&format!("{} {}", it.column.as_deref().unwrap_or_default(), self.text(it)));
+        let is_other = |it: &Source| match (it.column.as_deref().unwrap_or_default(), self.text(it)) {
+            (column, text) if !is_plain_figure(text) => names_other_money(&format!("{column} {text}")),
+            // The sign may end the name of a currency, as in R $.
+            (column, text) if text.starts_with('$') => names_other_money(&[column, "$"].join(" ")),
+            (column, _) => names_other_money(column),
+        };
         !money.any(is_other) && self.text(&self.recipe.fields["currency"]).eq_ignore_ascii_case("usd")
     }
 

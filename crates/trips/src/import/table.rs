@@ -1,16 +1,17 @@
 //! A file as rows of text, whether it was CSV or JSON.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
-use regex_lite::{Captures, Regex};
+use foldhash::HashMap;
+use regex::{Captures, Regex};
 use serde::Serialize;
 use serde_json::Value;
 
 use super::amount::unit_called;
 use super::clock::{Written, time_of_day};
 use super::left_out::{ABOVE, BLANK, TOTALS};
-use super::words::{is_amount, looks, words};
+use super::words::{is_amount, looks, lower, words};
 use super::{ImportError, Skipped, pattern};
 use crate::columns::{COLUMNS, is_currency};
 use crate::header::{self, Header};
@@ -19,7 +20,7 @@ use crate::quoting::Quoting;
 pub const MOST_COLUMNS: usize = 1000;
 
 /// A number whose mark can only be a decimal one.
-static FRACTION: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\$? ?\d+([.,])\d\d?( ?[a-z]+)?$"));
+static FRACTION: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\$? ?\d+[.,]\d\d?( ?[a-z]+)?$"));
 static JSON_VALUE: LazyLock<Regex> =
     LazyLock::new(|| pattern(r#""[^"\\]*(?:\\.[^"\\]*)*"|-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][+-]?\d+)?"#));
 
@@ -31,6 +32,8 @@ pub struct Table {
     pub(super) header: Vec<String>,
     /// Where each heading is, in lower case.
     positions: HashMap<String, Vec<usize>>,
+    /// The lower case of each heading that the file has.
+    spellings: HashMap<String, String>,
     pub(super) rows: Vec<Row>,
     /// The rows that add up others.
     pub(super) totals: Vec<Row>,
@@ -72,14 +75,15 @@ pub struct Place {
 impl Table {
     /// One with no rows yet. A column that has no heading is called by its number.
     pub(super) fn new(file: &str, mut header: Vec<String>) -> Self {
-        let mut positions = HashMap::<_, Vec<_>>::new();
+        let mut positions = HashMap::<_, Vec<_>>::default();
         for (at, name) in header.iter_mut().enumerate() {
             if name.is_empty() {
                 *name = format!("column {}", at + 1);
             }
             positions.entry(name.to_lowercase()).or_default().push(at);
         }
-        Self { file: file.into(), header, positions, ..Self::default() }
+        let spellings = header.iter().map(|it| (it.clone(), it.to_lowercase())).collect();
+        Self { file: file.into(), header, positions, spellings, ..Self::default() }
     }
 
     /// Reads CSV with a header, or a JSON list of objects, which may be the `results` of an object.
@@ -99,7 +103,9 @@ impl Table {
     }
 
     fn positions(&self, column: &str) -> &[usize] {
-        self.positions.get(&column.to_lowercase()).map_or(&[], Vec::as_slice)
+        // Mostly it is spelt as in the header.
+        let spelt = self.spellings.get(column).map_or_else(|| lower(column), |it| it.into());
+        self.positions.get(&*spelt).map_or(&[], Vec::as_slice)
     }
 
     pub(super) fn find(&self, column: &str) -> Option<usize> {
@@ -172,7 +178,7 @@ impl Table {
         let text = text.replace('\n', "\r\n");
         let mut builder = csv::ReaderBuilder::new();
         builder.delimiter(separator).terminator(csv::Terminator::Any(b'\n')).has_headers(false).flexible(true);
-        let cells = |record: csv::StringRecord| Vec::from_iter(record.iter().map(|it| trim(it).replace('\r', "")));
+        let cells = |record: csv::StringRecord| Vec::from_iter(record.iter().map(|it| without_returns(trim(it))));
         let mut records = builder.from_reader(text.as_bytes()).into_records().map(|record| record.map(cells));
         let header = records.next().transpose()?.unwrap_or_default();
         check_columns(header.len())?;
@@ -183,7 +189,11 @@ impl Table {
             if cells == header {
                 continue;
             }
-            table.marks.extend(cells.iter().filter_map(|cell| Some(FRACTION.captures(cell)?[1].to_owned())));
+            for mark in [".", ","] {
+                if !table.marks.contains(mark) && cells.iter().any(|it| it.contains(mark) && FRACTION.is_match(it)) {
+                    table.marks.insert(mark.into());
+                }
+            }
             table.push(row, cells);
         }
         table.other_headings().map_or(Ok(table), |row| Err(ImportError::OtherHeadings(row)))
@@ -255,13 +265,18 @@ impl Table {
     }
 }
 
+fn without_returns(cell: &str) -> String {
+    if cell.contains('\r') { cell.replace('\r', "") } else { cell.into() }
+}
+
 fn check_columns(count: usize) -> Result<(), ImportError> {
     if count > MOST_COLUMNS { Err(ImportError::TooWide) } else { Ok(()) }
 }
 
 /// A cell with plain spaces, and without the ways in which people write that there is nothing.
 fn cleaned(cell: String) -> String {
-    match cell.replace(['\u{a0}', '\u{2009}', '\u{202f}'], " ") {
+    match if cell.is_ascii() { cell } else { cell.replace(['\u{a0}', '\u{2009}', '\u{202f}'], " ") } {
+        cell if cell.is_empty() || cell.bytes().any(|it| it.is_ascii_digit()) => cell,
         cell if looks(&cell, "nothing") => String::new(),
         cell if looks(&cell, "accountants_zero") => "$0".into(),
         cell => cell,

@@ -1,11 +1,13 @@
 //! What headings and cells look like, by the patterns of `recipes/`.
 
-use std::collections::HashMap;
+use std::borrow::Cow;
 use std::sync::LazyLock;
 
-use regex_lite::Regex;
+use foldhash::HashMap;
+use regex::Regex;
 use serde::Deserialize;
 
+use super::memo::Memo;
 use super::{embedded, pattern};
 
 #[derive(Deserialize)]
@@ -39,15 +41,22 @@ pub struct Formats {
     pub rewrites: Vec<(String, String)>,
 }
 
+type Names = (Vec<(String, Regex)>, Memo<Option<&'static str>>);
+
 pub static HEADINGS: LazyLock<Headings> = LazyLock::new(|| embedded(include_str!("../../recipes/headings.json")));
 pub static CELLS: LazyLock<Cells> = LazyLock::new(|| embedded(include_str!("../../recipes/cells.json")));
-static SAYS: LazyLock<HashMap<&str, Regex>> = LazyLock::new(|| compiled(&HEADINGS.says));
+static SAYS: LazyLock<HashMap<&str, (Regex, Memo<bool>)>> = LazyLock::new(|| {
+    compiled(&HEADINGS.says).into_iter().map(|(what, fits)| (what, (fits, Memo::default()))).collect()
+});
 static LOOKS: LazyLock<HashMap<&str, Regex>> = LazyLock::new(|| compiled(&CELLS.looks));
 /// For each field that is a choice, its usual values, each with a pattern for the slugs that mean it.
-static NAMES: LazyLock<HashMap<String, Vec<(String, Regex)>>> = LazyLock::new(|| {
+static NAMES: LazyLock<HashMap<String, Names>> = LazyLock::new(|| {
     let fields: HashMap<String, Vec<(String, String)>> = embedded(include_str!("../../recipes/names.json"));
     let whole = |(name, text)| (name, pattern(&format!("^({text})$")));
-    fields.into_iter().map(|(field, names)| (field, names.into_iter().map(whole).collect())).collect()
+    fields
+        .into_iter()
+        .map(|(field, names)| (field, (names.into_iter().map(whole).collect(), Memo::default())))
+        .collect()
 });
 static OTHER_MONEY: LazyLock<Regex> = LazyLock::new(|| pattern(&format!("(^| )({})( |$)", HEADINGS.other_money)));
 static CURRENCY: LazyLock<Regex> = LazyLock::new(|| pattern(&format!("^(usd|{})$", HEADINGS.other_money)));
@@ -56,6 +65,20 @@ static WORD: LazyLock<Regex> = LazyLock::new(|| pattern("[a-z0-9à-ž]+|[%$£¥�
 
 fn compiled(patterns: &HashMap<String, String>) -> HashMap<&str, Regex> {
     patterns.iter().map(|(name, text)| (name.as_str(), pattern(text))).collect()
+}
+
+/// Most cells are figures, which need no copy.
+pub fn lower(text: &str) -> Cow<'_, str> {
+    if text.bytes().all(|it| it.is_ascii() && !it.is_ascii_uppercase()) {
+        text.into()
+    } else {
+        text.to_lowercase().into()
+    }
+}
+
+/// Whether it has only digits, marks and dollar signs, as most amounts have.
+pub fn is_plain_figure(text: &str) -> bool {
+    text.bytes().all(|it| it.is_ascii_digit() || b"$.,".contains(&it))
 }
 
 /// A heading as lower-case words: "TripDistance (km)" is "trip distance km".
@@ -72,12 +95,13 @@ pub fn slug(name: &str) -> String {
 
 /// Whether a heading fits a pattern of `headings.json`.
 pub fn says(heading: &str, what: &str) -> bool {
-    SAYS[what].is_match(&words(heading))
+    let (fits, memo) = &SAYS[what];
+    memo.of(heading, || fits.is_match(&words(heading)))
 }
 
 /// Whether a cell fits a pattern of `cells.json`.
 pub fn looks(cell: &str, what: &str) -> bool {
-    LOOKS[what].is_match(&cell.to_lowercase())
+    LOOKS[what].is_match(&lower(cell))
 }
 
 /// Whether a cell is a number, or has dollars in it. 5pm is none.
@@ -96,7 +120,8 @@ pub fn is_bare_rate(heading: &str) -> bool {
 }
 
 pub fn names_other_money(text: &str) -> bool {
-    OTHER_MONEY.is_match(&words(text))
+    static MEMO: LazyLock<Memo<bool>> = LazyLock::new(Memo::default);
+    MEMO.of(text, || OTHER_MONEY.is_match(&words(text)))
 }
 
 /// The same, where it is hardly by chance. RON is money, but Ron is a name, and so it is in RON'S TRIPS.
@@ -122,8 +147,11 @@ pub fn speaks_of_other_money(text: &str) -> bool {
 
 /// The usual name of a city, a platform, a service or a status: "Chicago, IL" is chicago.
 pub fn usual_name(field: &str, text: &str) -> Option<&'static str> {
-    let slug = slug(text);
-    NAMES[field].iter().find(|(_, fits)| fits.is_match(&slug)).map(|(name, _)| name.as_str())
+    let (names, memo) = &NAMES[field];
+    memo.of(text, || {
+        let slug = slug(text);
+        names.iter().find(|(_, fits)| fits.is_match(&slug)).map(|(name, _)| name.as_str())
+    })
 }
 
 /// Whether a cell is a currency and nothing else. Bob is a name, and BOB is Bolivia's money.

@@ -11,7 +11,7 @@ use calamine::{
     UnderlineStyle, Xlsx,
 };
 use chrono::{Days, NaiveDate, NaiveDateTime};
-use regex_lite::Regex;
+use regex::Regex;
 use zip::ZipArchive;
 
 use super::clock::respelt;

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::LazyLock;
 
 use chrono_tz::{America, Pacific};
-use regex_lite::Regex;
+use regex::Regex;
 
 use super::clock::{Hint, Order, Written, own_offset, timestamp};
 use super::table::Row;

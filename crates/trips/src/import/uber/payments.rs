@@ -1,8 +1,9 @@
 //! Uber's payments file, added up by trip.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::iter::Sum;
 
+use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
 
 use super::sheet::{FILES, Sheet, signed_cents};
@@ -88,7 +89,12 @@ pub struct Payment<'a> {
 pub fn read<'a>(sheet: &Sheet<'a>) -> Result<BTreeMap<i64, Payment<'a>>, ImportError> {
     let kinds: Vec<_> = FILES.kinds.iter().map(|(kind, text)| (*kind, pattern(text))).collect();
     let delivery = pattern(&FILES.delivery);
-    let mut payments = BTreeMap::new();
+    let meaning = |(category, name): &(&str, &str)| {
+        let label = format!("{category} {name}").to_lowercase();
+        let kind = kinds.iter().find(|(_, fits)| fits.is_match(&label)).map_or(Kind::Unknown, |&(kind, _)| kind);
+        (kind, delivery.is_match(&label), label.ends_with(".vat"))
+    };
+    let (mut payments, mut meanings) = (BTreeMap::new(), HashMap::new());
     for row in without_copies(sheet) {
         let cell = |column| sheet.cell(row, column);
         let line = sheet
@@ -97,14 +103,13 @@ pub fn read<'a>(sheet: &Sheet<'a>) -> Result<BTreeMap<i64, Payment<'a>>, ImportE
             .and_then(|()| Ok((wall_seconds(cell("paid"))?, signed_cents(cell("amount"))?)));
         let (at, cents) = line.map_err(|why| ImportError::Payment { row: row.place.row, why })?;
         let (name, currency) = (cell("classification"), cell("currency"));
-        let label = format!("{} {name}", cell("category")).to_lowercase();
-        let kind = kinds.iter().find(|(_, fits)| fits.is_match(&label)).map_or(Kind::Unknown, |&(kind, _)| kind);
+        let (kind, is_delivery, is_vat) = *meanings.entry((cell("category"), name)).or_insert_with_key(meaning);
 
         let fresh = Payment { at, row: row.place.row, city: cell("city"), currency, ..Payment::default() };
         let payment = payments.entry(at).or_insert(fresh);
         *payment.sums.of_kind(kind) += cents;
-        payment.is_delivery |= delivery.is_match(&label);
-        payment.has_vat |= label.ends_with(".vat");
+        payment.is_delivery |= is_delivery;
+        payment.has_vat |= is_vat;
         if (kind == Kind::Unknown && cents != 0) || currency != payment.currency {
             payment.stranger.get_or_insert(name);
         }

@@ -1,8 +1,8 @@
 //! Uber's tables, whatever they call their columns this year.
 
-use std::collections::HashMap;
 use std::sync::LazyLock;
 
+use foldhash::{HashMap, HashMapExt};
 use serde::Deserialize;
 
 use crate::import::amount::amount;
