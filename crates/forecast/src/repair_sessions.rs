@@ -1,4 +1,4 @@
-//! How fast repair sessions go, by the rules of the node's `keeping/window.rs`. The constants are fitted to the runs in `tests/simulation/fit.rs`.
+//! How fast repair sessions go, by the rules of the node's `repairer/window.rs`. The constants are fitted to the runs in `tests/simulation/fit.rs`.
 
 use crate::Scenario;
 

@@ -1,9 +1,40 @@
-//! Keeping what a node's seats hold alive: their shares ([`Keeping`]), and their partitions' records ([`Amending`]).
+//! Keeping alive what a node's seats hold: their shares ([`Keeping`]), and their partitions' records ([`Amending`]).
+//!
+//! Each seat has a repairer, which gets every batch to every member that should hold it, and a deriver, which makes new batches
+//! out of the saved ones. Neither uses the other.
 
 mod amending;
+mod audit;
+mod canvass;
+mod derive;
+mod dock;
 mod keeping;
+mod repairer;
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_client::{blocking, lock};
+use ledgerline_ledger::{Custody, Partition, Snapshot};
+use ledgerline_seat::Seat;
 
 pub use amending::Amending;
 pub use keeping::Keeping;
+
+/// How long a member may take to reach the state that a request rests on, and to read or fetch what it needs.
+const READYING: Duration = Duration::from_secs(5);
+/// How long each member waits for each one ahead of it in turn.
+const TURN: Duration = Duration::from_secs(1);
+/// A repair session whose leader has said nothing for this long is forgotten.
+const ABANDONED: Duration = Duration::from_secs(180);
+
+/// A seat's partition and its own committee's custody, unless that has ended.
+fn custody_of<'a>(seat: &Seat, current: &'a Snapshot) -> Option<(&'a Partition, &'a Custody)> {
+    let partition = current.state.partition(seat.tenure.partition).ok()?;
+    Some((partition, partition.custody(seat.tenure.number)?))
+}
+
+async fn has_room_to_spare(seat: &Arc<Seat>) -> bool {
+    let seat = seat.clone();
+    blocking(move || seat.has_room_to_spare()).await
+}

@@ -14,7 +14,6 @@ use ledgerline_store::{BatchId, Error, Snapshot};
 
 use super::stretches::{self, Stretch};
 use super::{Directory, Saved, Seat, Shape, TRIPS};
-use crate::lock;
 
 /// One sharing of a pack, read whole.
 struct Pack {
@@ -36,7 +35,7 @@ impl Seat {
     fn dropped_packs(&self) -> impl Iterator<Item = (Snapshot, BatchId)> {
         let numbers = Ranges::from(Derived::pack(0).number()..Derived::pack(u32::MAX).number());
         let numbers = numbers.without(&self.retired().packs());
-        let stores = [self.store.clone()].into_iter().chain(lock(&self.wholes).clone());
+        let stores = [self.store.clone()].into_iter().chain(self.inheritance.wholes());
         stores.flat_map(move |store| {
             let held = numbers.as_slice().iter().filter_map(|range| store.list(range.clone()).ok());
             let ids = Vec::from_iter(held.flat_map(|listing| listing.held).map(|held| held.id));

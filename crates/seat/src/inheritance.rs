@@ -9,13 +9,14 @@
 //! long as the seat lasts, and the estate stays until they are copied.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use ledgerline_client::Backoff;
 use ledgerline_client::saving::Papers;
 use ledgerline_ledger::{Derived, Forebear, Ranges, State};
 use ledgerline_query::PackFormat;
 use ledgerline_store::{BatchId, Error, Listing, Snapshot, Store};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::stretches::{self, Stretch, View};
@@ -32,6 +33,23 @@ pub(super) struct Half {
     pub(crate) whole: Snapshot,
     pub(crate) views: Vec<View>,
     pub(crate) papers: Vec<Vec<Papers>>,
+}
+
+/// How far a seat that came of a split is with copying its half.
+#[derive(Default)]
+pub(super) struct Inheritance {
+    /// The batches below this number need no more copying from the forebear's store.
+    inherited: watch::Sender<u64>,
+    /// That store, once it can be read and until all has been.
+    estate: watch::Sender<Option<Store>>,
+    /// The stores that it was to be copied from, if a decree has dropped its split.
+    wholes: Mutex<Vec<Store>>,
+}
+
+impl Inheritance {
+    pub fn wholes(&self) -> Vec<Store> {
+        lock(&self.wholes).clone()
+    }
 }
 
 impl Seating {
@@ -51,11 +69,11 @@ impl Seating {
             heir.note(Duty::Stage, true);
             tracing::info!(tenure = ?heir.tenure, took = ?began.elapsed(), "took this half's rows from the whole");
         }
-        heir.inherited.send_replace(u64::MAX);
+        heir.inheritance.inherited.send_replace(u64::MAX);
         if let Some(estate) = heir.estate() {
             heir.inherit_in_the_end(estate, unread).await;
         }
-        heir.estate.send_replace(None);
+        heir.inheritance.estate.send_replace(None);
         if heir.forebear.is_some() {
             heir.await_deed().await;
             heir.secure(heir.opened_at).await;
@@ -75,7 +93,7 @@ impl Seating {
                 _ = seats.changed().await;
                 continue;
             };
-            lock(&half.wholes).push(whole.store.clone());
+            lock(&half.inheritance.wholes).push(whole.store.clone());
             half.reach(&self.node.replica().current()).await;
             let all = Ranges::from(0..half.index.borrow().batches.len() as u64);
             half.inherit_in_the_end(whole.store.clone(), half.retired().stored_for(&all)).await;
@@ -87,7 +105,9 @@ impl Seating {
     pub(super) fn estates(&self, state: &State) -> Vec<Tenure> {
         let seats = self.seats.borrow();
         let is_done = |seat: &Seat| {
-            *seat.inherited.borrow() == u64::MAX && seat.estate().is_none() && *seat.secured.borrow() >= seat.opened_at
+            *seat.inheritance.inherited.borrow() == u64::MAX
+                && seat.estate().is_none()
+                && *seat.secured.borrow() >= seat.opened_at
         };
         let has_all = |heir| matches!(seats.get(&heir), Some(Some(seat)) if is_done(seat));
         let heirs = state.custodies_of(self.node.id()).filter(|(partition, it, _)| !has_all(Tenure::of(partition, it)));
@@ -99,17 +119,17 @@ impl Seating {
         heir.reach_records(Read { batches: forebear.batches, resharings: forebear.resharings }).await;
         let (seat, store) = (heir.clone(), estate.clone());
         blocking(move || seat.wind_up(&store)).await?;
-        heir.estate.send_replace(Some(estate.clone()));
+        heir.inheritance.estate.send_replace(Some(estate.clone()));
         let (seat, store) = (heir.clone(), estate.clone());
         unread.add(&blocking(move || seat.inherit_all(&store, &seat.retired().packs())).await?);
-        while *heir.inherited.borrow() < forebear.batches {
-            let (seat, estate, first) = (heir.clone(), estate.clone(), *heir.inherited.borrow());
+        while *heir.inheritance.inherited.borrow() < forebear.batches {
+            let (seat, estate, first) = (heir.clone(), estate.clone(), *heir.inheritance.inherited.borrow());
             let (next, is_whole) =
                 blocking(move || seat.inherit(&estate, first..forebear.batches.min(first + WINDOW))).await?;
             if !is_whole {
                 unread.insert(first..next);
             }
-            heir.inherited.send_replace(next);
+            heir.inheritance.inherited.send_replace(next);
         }
         Ok(())
     }
@@ -133,12 +153,12 @@ impl Seating {
 impl Seat {
     /// Waits until none of the batches below a number is still to be copied from an estate.
     pub async fn inherited(&self, below: u64) {
-        _ = self.inherited.subscribe().wait_for(|&inherited| inherited >= below).await;
+        _ = self.inheritance.inherited.subscribe().wait_for(|&inherited| inherited >= below).await;
     }
 
     /// Waits until they can be read, here or in the estate. A member without room for a copy must still hand them over.
     pub async fn within_reach(&self, below: u64) {
-        let mut estate = self.estate.subscribe();
+        let mut estate = self.inheritance.estate.subscribe();
         tokio::select! {
             biased;
             () = self.inherited(below) => {}
@@ -148,7 +168,7 @@ impl Seat {
 
     /// The estate, while some of it is still to be copied.
     pub(super) fn estate(&self) -> Option<Store> {
-        self.estate.borrow().clone()
+        self.inheritance.estate.borrow().clone()
     }
 
     /// The old seat stopped following the log at the split, and may have left its last sharings staged. This blocks.

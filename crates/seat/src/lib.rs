@@ -49,6 +49,7 @@ use self::commit::commit_taken;
 pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS, Unsealed};
 pub use self::directory::Directory;
 pub use self::index::{Index, Saved, Selection};
+use self::inheritance::Inheritance;
 pub use self::papers::read as read_papers;
 pub use self::seating::Seating;
 pub use self::stretches::Stretch;
@@ -111,12 +112,7 @@ pub struct Seat {
     settled: watch::Sender<Read>,
     /// Held while committing and discarding, so that nothing that the log has taken is discarded.
     settling: Mutex<()>,
-    /// The batches below this number need no more copying from the forebear's store.
-    inherited: watch::Sender<u64>,
-    /// That store, once it can be read and until all has been.
-    estate: watch::Sender<Option<Store>>,
-    /// The stores that it was to be copied from, if a decree has dropped its split.
-    wholes: Mutex<Vec<Store>>,
+    inheritance: Inheritance,
     /// The log's position when the seat was opened, which is at or after its draw, or its split.
     pub opened_at: Position,
     /// The last position that it has [secured](Self::secure) since.
@@ -146,7 +142,7 @@ impl Seat {
         let forgotten = node.replica().current().state.partition(tenure.partition).map_or(0, |it| it.forgotten.count());
         let index = watch::Sender::new(Index::after(forgotten));
         let settled = watch::Sender::new(Read { batches: forgotten, resharings: 0 });
-        let (settling, inherited, estate, secured, has_deed, recent, doubts) = Default::default();
+        let (settling, inheritance, secured, has_deed, recent, doubts) = Default::default();
         let opened_at = node.replica().current().state.position();
         Ok(Self {
             node,
@@ -165,9 +161,7 @@ impl Seat {
             index,
             settled,
             settling,
-            inherited,
-            estate,
-            wholes: Mutex::default(),
+            inheritance,
             opened_at,
             secured,
             has_deed,

@@ -2,6 +2,7 @@
 
 use std::future::ready;
 use std::pin::pin;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -9,15 +10,18 @@ use futures::stream::FuturesUnordered;
 use ledgerline_client::wire::Call;
 use ledgerline_committee::{Committee, Signature};
 use ledgerline_ledger::{Attested, Seats, Statement};
+use ledgerline_seat::Seat;
+use ledgerline_tasks::timing::Timing;
 use tokio::time::Instant;
 
-use super::{READYING, Repairer};
-use crate::lock;
+use crate::{READYING, lock};
 
 /// How long those who lag are waited for once 2t+1 have answered, and they have no excuse left.
 const STRAGGLING: Duration = Duration::from_secs(4);
 /// The same, for those who can be done without.
 const GLANCE: Duration = Duration::from_millis(200);
+/// How long a member remembers who took no part in its repair sessions.
+const MEMORY: Duration = Duration::from_secs(120);
 
 /// Some members of a committee.
 #[derive(Clone, Copy)]
@@ -28,14 +32,37 @@ pub struct Audience<'a> {
     pub(crate) spare: Seats,
 }
 
-impl Repairer {
+/// How one seat asks its fellows, or another committee, and how long it waits for them.
+pub struct Canvass {
+    seat: Arc<Seat>,
+    /// For every wait that bytes on their way can lengthen.
+    pub timing: Timing,
+    /// Who answered probes and yet did not sign for the last repair session that it led, and when they last had a fair wait.
+    idlers: Mutex<Option<(Seats, Instant)>>,
+}
+
+impl Canvass {
+    pub fn new(seat: Arc<Seat>, timing: Timing) -> Arc<Self> {
+        Arc::new(Self { seat, timing, idlers: Mutex::default() })
+    }
+
+    pub fn idlers(&self) -> Seats {
+        remembered(*lock(&self.idlers))
+    }
+
+    pub fn note_idlers(&self, seats: Seats) {
+        let mut idlers = lock(&self.idlers);
+        let known = idlers.filter(|_| !seats.is_empty() && seats.without(remembered(*idlers)).is_empty());
+        *idlers = Some((seats, known.map_or_else(Instant::now, |(_, at)| at)));
+    }
+
     /// Some of this member's fellows. One that has lately taken no part must not slow every repair session.
-    pub(super) fn fellows(&self, seats: Seats) -> Audience<'_> {
-        Audience { committee: &self.seat.committee, seats, spare: lock(&self.leading).idlers() }
+    pub fn fellows(&self, seats: Seats) -> Audience<'_> {
+        Audience { committee: &self.seat.committee, seats, spare: self.idlers() }
     }
 
     /// Asks some fellows to sign a statement, and keeps the genuine signatures.
-    pub(super) async fn attest<T, C>(&self, seats: Seats, statement: T, request: impl Fn(T) -> C) -> Attested<T>
+    pub async fn attest<T, C>(&self, seats: Seats, statement: T, request: impl Fn(T) -> C) -> Attested<T>
     where
         T: Statement + Clone,
         C: Call<Reply = Option<Signature>> + Clone,
@@ -47,7 +74,7 @@ impl Repairer {
     }
 
     /// Returns those who say yes to a call.
-    pub(super) async fn poll<C>(&self, audience: Audience<'_>, call: C, patience: Duration) -> Seats
+    pub async fn poll<C>(&self, audience: Audience<'_>, call: C, patience: Duration) -> Seats
     where
         C: Call<Reply = bool> + Clone,
     {
@@ -55,7 +82,7 @@ impl Repairer {
     }
 
     /// The same, but those who lag have an excuse until `overdue`.
-    pub(super) async fn poll_until<C>(
+    pub async fn poll_until<C>(
         &self,
         audience: Audience<'_>,
         call: C,
@@ -108,4 +135,8 @@ impl Repairer {
         }
         good
     }
+}
+
+fn remembered(idlers: Option<(Seats, Instant)>) -> Seats {
+    idlers.filter(|(_, at)| at.elapsed() < MEMORY).map_or(Seats::default(), |(seats, _)| seats)
 }

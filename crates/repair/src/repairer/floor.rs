@@ -18,10 +18,11 @@ use ledgerline_ledger::{Position, Ranges, Seats, Snapshot};
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep};
 
+use super::Repairer;
 use super::payload::PART;
-use super::serve::ABANDONED;
-use super::{READYING, Repairer, TURN, custody_of};
+use crate::ABANDONED;
 use crate::lock;
+use crate::{READYING, TURN, custody_of};
 use ledgerline_seat::Seat;
 
 /// How long a part may take to arrive, from the call to join it.
@@ -170,7 +171,7 @@ impl Repairer {
         let (node, mut awaited) = (&self.seat.node, Seats::default());
         let mut wanted = wants(&node.replica().current())?;
         loop {
-            let (began, stretch) = (Instant::now(), self.timing.stretch());
+            let (began, stretch) = (Instant::now(), self.canvass.timing.stretch());
             let turn = TURN * self.turn_among(self.lacking(&wanted)?.0, &occasion(&self.seat));
             let pause = if awaited.is_empty() { turn } else { (TURN + turn).mul_f64(stretch) };
             self.unless(|it| wants(it).is_none(), sleep(pause)).await?;
@@ -193,7 +194,7 @@ impl Repairer {
         Lead::new(self, &mut self.floor_of(is_derived), is_derived)
     }
 
-    pub(super) fn consents(&self, caller: &PublicKey, claim: Claim) -> bool {
+    pub(crate) fn consents(&self, caller: &PublicKey, claim: Claim) -> bool {
         let rank = |seat| self.seat.committee.rank(seat, &occasion(&self.seat));
         self.seat.committee.seat_of(caller).is_some_and(|claimant| {
             self.floor_of(claim.is_derived).consents(claimant, rank(claimant) < rank(self.seat.place), claim.previous)
@@ -206,7 +207,7 @@ impl Repairer {
         let (lacking, previous) = self.lacking(batches)?;
         let (partition, tenure) = (seat.tenure.partition, seat.tenure.number);
         let claim = Claim { partition, tenure, is_derived: self.seat.can_remake(batches), previous };
-        let stands = |claimed| self.timing.is_running(claimed, COURTESY);
+        let stands = |claimed| self.canvass.timing.is_running(claimed, COURTESY);
         let (asked, _asking) = (Instant::now(), self.floor(batches).asking.clone());
         let claimants = self.floor(batches).claimants(stands);
         let fellows =
@@ -216,7 +217,7 @@ impl Repairer {
                 self.floor(batches).note_answer(fellow, asked, consents);
             }
         };
-        self.timing.timeout(READYING, join_all(fellows.among(self.present()).iter().map(ask))).await;
+        self.canvass.timing.timeout(READYING, join_all(fellows.among(self.present()).iter().map(ask))).await;
         let (present, mut floor) = (self.present(), self.floor_of(claim.is_derived));
         let rivals = floor.claimants(stands).among(present);
         Some(if rivals.is_empty() { Ok(Lead::new(self, &mut floor, claim.is_derived)) } else { Err(rivals) })

@@ -8,8 +8,8 @@ use ledgerline_ledger::Derivation;
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::BatchId;
 
-use super::custody_of;
 use super::recipe::{Due, Recipe};
+use crate::custody_of;
 use crate::lock;
 use ledgerline_seat::{Saved, Seat, Shape, Tenure};
 

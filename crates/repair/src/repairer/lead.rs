@@ -15,14 +15,13 @@ use super::floor::COURTESY;
 use super::rate_limit::{FORGIVENESS, REST, RateLimit};
 use super::repair_pipeline::{RepairPipeline, Setback};
 use super::route::Route;
-use super::{ATTEMPTS, Repairer, TURN, custody_of};
+use super::{ATTEMPTS, Repairer};
 use crate::lock;
+use crate::{TURN, custody_of};
 use ledgerline_seat::Index;
 
 /// A member that did not sign a batch may be about to have it. It waits this long, which also gathers small batches.
 const SETTLING: Duration = Duration::from_millis(2500);
-/// How long a member remembers who took no part in its repair sessions.
-const MEMORY: Duration = Duration::from_secs(120);
 /// For how long after a failed transfer it leads rescues, which cost twice as much. Each further failure doubles this.
 const MISTRUST: Duration = Duration::from_secs(8);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
@@ -30,8 +29,6 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 /// What a member has learnt from repair sessions.
 #[derive(Default)]
 pub struct Leading {
-    /// Who answered probes and yet did not sign for the last one that it led, and when they last had a fair wait.
-    idlers: Option<(Seats, Instant)>,
     /// Whether the senders of any have disagreed.
     pub(crate) doubts_senders: bool,
     /// Whether its next repair sessions are to be a [salvage](super::salvage).
@@ -62,15 +59,6 @@ impl Plea {
 }
 
 impl Leading {
-    pub(crate) fn idlers(&self) -> Seats {
-        self.idlers.filter(|(_, at)| at.elapsed() < MEMORY).map_or(Seats::default(), |(seats, _)| seats)
-    }
-
-    pub(crate) fn note_idlers(&mut self, seats: Seats) {
-        let known = self.idlers.filter(|_| !seats.is_empty() && seats.without(self.idlers()).is_empty());
-        self.idlers = Some((seats, known.map_or_else(Instant::now, |(_, at)| at)));
-    }
-
     /// How many dealers have been found to keep parcels back.
     pub(crate) fn withholders(&self) -> usize {
         self.withholders.len()
@@ -171,7 +159,7 @@ impl Repairer {
             // The plea may have come of a salvage, and then it takes one to answer it.
             for _ in 0..2 {
                 if !unmet.is_empty()
-                    && !plea.passed_over.without(lock(&self.leading).idlers()).is_empty()
+                    && !plea.passed_over.without(self.canvass.idlers()).is_empty()
                     && let Some(route) = self.route(&current, &unmet, &Ranges::default(), true).await
                     && let Err(Setback::Senders) =
                         self.lead(&route, route.receivers.without(plea.passed_over), Some(leader as u8), 0).await
@@ -190,7 +178,11 @@ impl Repairer {
         loop {
             let (previous, holders, lacked) = node.replica().until(|current| self.scarcity(current)).await;
             let (since, turn) = (Instant::now(), self.turn_among(holders, &Digest::of("turn to relieve", &previous)));
-            if self.unless(|it| self.is_past(it, previous), self.timing.sleep(COURTESY * (1 + turn))).await.is_none() {
+            if self
+                .unless(|it| self.is_past(it, previous), self.canvass.timing.sleep(COURTESY * (1 + turn)))
+                .await
+                .is_none()
+            {
                 continue;
             }
             let current = node.caught_up().await;

@@ -11,10 +11,11 @@ use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Custody, Load, Partition, Ranges, Resharing, Seats, Snapshot};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
+use super::Repairer;
 use super::payload::{LOAD, fewest_senders};
 use super::route::{Leg, Route, has_a_pack};
-use super::{READYING, Repairer, custody_of};
 use crate::blocking;
+use crate::{READYING, custody_of};
 
 /// The most sharings that are read of one member's reply.
 const MOST_NAMED: usize = 128 * Load::MAX_BATCHES as usize;
@@ -31,7 +32,7 @@ struct Found<'a> {
 
 impl Repairer {
     /// Tells a member of one of the partition's committees what this one has.
-    pub(super) async fn rummage(
+    pub(crate) async fn rummage(
         &self,
         caller: PublicKey,
         Rummage { batches, is_packed, .. }: Rummage,
@@ -95,7 +96,7 @@ impl Repairer {
         };
         let ask = async |seat: usize| {
             let answer = self.seat.node.ask(&source.committee.members[seat].id, call.clone());
-            (seat, self.timing.timeout(READYING, answer).await.flatten())
+            (seat, self.canvass.timing.timeout(READYING, answer).await.flatten())
         };
         let mut holders = BTreeMap::<Sharing, Seats>::new();
         for (seat, reply) in join_all(self.tasks.detector.of(&source.committee).await.iter().map(ask)).await {

@@ -1,7 +1,7 @@
 //! Making the derived batches that the log says are due, one at a time and while no job runs.
 //!
 //! Every member reads the same state, so all take up the same batch. Whoever coordinated its sealing gathers the signatures. Members
-//! that were left out are then [topped up](super::derived). Nothing of an unfinished batch outlives the process.
+//! that were left out are then [topped up](crate::repairer). Nothing of an unfinished batch outlives the process.
 
 mod tries;
 
@@ -18,11 +18,13 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::tries::Tries;
+use super::Deriver;
 use super::deriving::{Deriving, Step};
-use super::dock::Dock;
 use super::recipe::Due;
-use super::serve::ABANDONED;
-use super::{Repairer, custody_of};
+use crate::ABANDONED;
+use crate::custody_of;
+use crate::dock::Dock;
+use crate::has_room_to_spare;
 use crate::{blocking, lock};
 use ledgerline_seat::{Bid, Saved};
 use ledgerline_tasks::{Report, Running};
@@ -50,7 +52,7 @@ struct Sealed {
     staged: OnceCell<()>,
 }
 
-impl Repairer {
+impl Deriver {
     pub(super) async fn backfill(&self) {
         let replica = self.seat.node.replica();
         loop {
@@ -100,7 +102,7 @@ impl Repairer {
         if may_be_rescued {
             sleep(FOR_A_RESCUE).await;
         }
-        while !self.has_room_to_spare().await {
+        while !has_room_to_spare(&self.seat).await {
             sleep(FIRST_PATIENCE).await;
         }
         // Or else an analyst could keep a partition from ever getting smaller, or cost it its summary.
@@ -124,11 +126,6 @@ impl Repairer {
             }
             workers.into_iter().for_each(Running::end);
         }
-    }
-
-    pub(super) async fn has_room_to_spare(&self) -> bool {
-        let seat = self.seat.clone();
-        blocking(move || seat.has_room_to_spare()).await
     }
 
     fn stand_by(&self, step: Step) -> Running<Shares> {
@@ -212,7 +209,7 @@ impl Repairer {
         // The statement's short life begins at the last block's date.
         node.follower().wake().await;
         let made_ms = node.caught_up().await.tip.moment.time_ms;
-        let attested = self.attest(present, Derivation { made_ms, ..derivation }, Certify).await;
+        let attested = self.canvass.attest(present, Derivation { made_ms, ..derivation }, Certify).await;
         let (batch, holders) = (attested.statement.batch, attested.signatures.len());
         tracing::info!(tenure = ?self.seat.tenure, ?batch, holders, "made a derived batch");
         if holders >= self.seat.committee.quorum() {
@@ -221,7 +218,7 @@ impl Repairer {
     }
 
     /// Writes a batch that the caller has had sealed to disk, and signs for it.
-    pub(super) async fn certify(&self, caller: PublicKey, derivation: Derivation) -> Option<Signature> {
+    pub(crate) async fn certify(&self, caller: PublicKey, derivation: Derivation) -> Option<Signature> {
         let (node, coordinator) = (&self.seat.node, self.seat.committee.seat_of(&caller)?);
         let undated = Derivation { made_ms: 0, ..derivation.clone() };
         let has_it = |all: &BTreeMap<_, Arc<Sealed>>| all.get(&coordinator).is_some_and(|it| it.derivation == undated);

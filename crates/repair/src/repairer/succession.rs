@@ -12,9 +12,10 @@ use ledgerline_ledger::{
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::audit::{lacking, unlisted};
+use super::Repairer;
 use super::floor::COURTESY;
-use super::{Repairer, TURN, custody_of};
+use crate::audit::{lacking, unlisted};
+use crate::{TURN, custody_of};
 use ledgerline_node_core::log::has_secured;
 use ledgerline_tasks::siren::Siren;
 
@@ -219,7 +220,7 @@ impl Repairer {
         let Some((partition, _)) = custody_of(&self.seat, &current) else { return false };
         let (made_ms, lower) = (current.tip.moment.time_ms, self.lower(partition));
         let handover = Handover { partition: tenure.partition, tenure: tenure.number, stride, made_ms, lower };
-        let attested = self.attest(present, handover, Approve).await;
+        let attested = self.canvass.attest(present, handover, Approve).await;
         tracing::info!(?tenure, ?stride, signers = attested.signatures.len(), "asking for a step of a handoff");
         attested.signatures.len() >= self.seat.committee.quorum()
             && node.submit(&Entry::Handover(attested)).await.is_ok()
@@ -231,7 +232,7 @@ impl Repairer {
     }
 
     /// Signs for a step if this member's disk, and not only the log, says that it has what the step calls for.
-    pub(super) async fn approve(&self, caller: PublicKey, handover: Handover) -> Option<Signature> {
+    pub(crate) async fn approve(&self, caller: PublicKey, handover: Handover) -> Option<Signature> {
         self.seat.committee.seat_of(&caller)?;
         // Waiting for the log's clock keeps a signature from being dated ahead.
         let reached = |now: &Arc<Snapshot>| (now.tip.moment.time_ms >= handover.made_ms).then(|| now.clone());
@@ -262,7 +263,7 @@ impl Repairer {
     fn awaits_top_up(&self, current: &Snapshot, own: &Custody, batches: &Ranges) -> bool {
         let holders = own.holders_of_all(batches);
         current.state.roster().serving(&own.committee).iter().any(|seat| !holders.contains(seat))
-            && self.floor_of(false).arrival.is_some_and(|arrival| self.timing.is_running(arrival, COURTESY))
+            && self.floor_of(false).arrival.is_some_and(|arrival| self.canvass.timing.is_running(arrival, COURTESY))
             && self.awaited_top_ups.get_or_init(Instant::now).elapsed() < FOR_TOP_UPS
     }
 

@@ -13,9 +13,10 @@ use ledgerline_ledger::{Confirmation, Derived, Entry, History, Partition, Ranges
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep};
 
-use super::audit::lacking;
-use super::{Repairer, TURN, custody_of};
+use super::Deriver;
+use crate::audit::lacking;
 use crate::lock;
+use crate::{TURN, custody_of};
 
 /// Longer than a liar's repair pipeline can keep the floor, or a Release waits for the same.
 const FOR_TOP_UPS: Duration = Duration::from_secs(300);
@@ -23,7 +24,7 @@ const FOR_TOP_UPS: Duration = Duration::from_secs(300);
 /// Since when each pack has been due for its confirmation, as far as this member has seen.
 pub(super) type Waits = BTreeMap<u64, Instant>;
 
-impl Repairer {
+impl Deriver {
     pub(super) async fn confirm_packs(&self) {
         let (node, committee) = (&self.seat.node, &self.seat.committee);
         loop {
@@ -38,7 +39,7 @@ impl Repairer {
             let Some(word) = self.ready(&current).first().and_then(|&it| self.confirmation(&current, it)) else {
                 continue;
             };
-            let attested = self.attest(present, word, Confirm).await;
+            let attested = self.canvass.attest(present, word, Confirm).await;
             tracing::info!(tenure = ?self.seat.tenure, ?word.batch, signers = attested.signatures.len(), "confirming a pack");
             if attested.signatures.len() >= committee.quorum() {
                 _ = node.submit(&Entry::Confirmation(attested)).await;
@@ -60,7 +61,7 @@ impl Repairer {
         due.retain(|pack| {
             let since = *waits.entry(pack.number()).or_insert_with(Instant::now);
             fellows.without(partition.holders_of(pack.number())).is_empty()
-                || !self.timing.is_running(since, FOR_TOP_UPS)
+                || !self.canvass.timing.is_running(since, FOR_TOP_UPS)
         });
         due
     }
@@ -81,7 +82,7 @@ impl Repairer {
     }
 
     /// Signs if every byte of the pack reads back from this member's disk.
-    pub(super) async fn confirm(&self, caller: PublicKey, word: Confirmation) -> Option<Signature> {
+    pub(crate) async fn confirm(&self, caller: PublicKey, word: Confirmation) -> Option<Signature> {
         self.seat.committee.seat_of(&caller)?;
         // Waiting for the log's clock keeps a signature from being dated ahead.
         let reached = |now: &Arc<Snapshot>| (now.tip.moment.time_ms >= word.made_ms).then(|| now.clone());

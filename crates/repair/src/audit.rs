@@ -7,8 +7,8 @@ use ledgerline_ledger::{Custody, Disclaimer, Entry, Holding, Ranges, Rejection, 
 use ledgerline_store::{BatchId, Error};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::custody_of;
 use crate::blocking;
+use crate::custody_of;
 use ledgerline_node_core::ailments::Duty;
 use ledgerline_seat::Seat;
 

@@ -11,7 +11,9 @@ use tokio::time::sleep;
 
 use super::rate_limit::RateLimit;
 use super::repair_pipeline::{RepairPipeline, Setback};
-use super::{ATTEMPTS, Repairer, TURN, custody_of};
+use super::{ATTEMPTS, Repairer};
+use crate::has_room_to_spare;
+use crate::{TURN, custody_of};
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 
@@ -65,7 +67,7 @@ impl Repairer {
 
     /// Leads one repair pipeline, unless a fellow's comes first. After a failure it is a rescue.
     async fn lead_in_turn(&self, failed: &mut Ranges, failures: u32) -> Result<(), Setback> {
-        self.has_room_to_spare().await.then_some(()).ok_or(Setback::Crowded)?;
+        has_room_to_spare(&self.seat).await.then_some(()).ok_or(Setback::Crowded)?;
         // Its saved batches may need the allowance.
         while !self.own_limit(RateLimit::can_spare) {
             sleep(TURN).await;

@@ -8,8 +8,9 @@ use ledgerline_client::repair_sessions::{Content, RepairSession};
 use ledgerline_ledger::{Custody, Derived, Load, Ranges, Seats, Snapshot};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
+use super::Repairer;
 use super::payload::{LOAD, PART, fewest_senders};
-use super::{Repairer, custody_of};
+use crate::custody_of;
 use crate::lock;
 
 /// A repair pipeline has at most so many, which is a full partition. The links run dry between one repair pipeline and the next.

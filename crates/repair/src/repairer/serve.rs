@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::mem::take;
 use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
 
 use ledgerline_client::repair_sessions::{Adopt, Content, Countersign, Join, RepairSession};
 use ledgerline_client::saving::Papers;
@@ -15,21 +14,21 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::dock::Dock;
+use super::Repairer;
 use super::jigsaw::Jigsaw;
 use super::lead::Plea;
 use super::payload::{Carry, PART, Payload};
 use super::rate_limit::RateLimit;
 use super::receive_slot::{Arrival, Fetched, Parts, ReceiveSlot, Receiving};
 use super::unpacking::{NewKey, Reseal};
-use super::{READYING, Repairer, custody_of};
+use crate::ABANDONED;
+use crate::dock::Dock;
+use crate::{READYING, custody_of};
 use crate::{blocking, lock};
 use ledgerline_seat::{Bid, Saved, Shape};
 use ledgerline_tasks::Running;
 use ledgerline_tasks::spill::Stowed;
 
-/// A repair session whose leader has said nothing for this long is forgotten.
-pub const ABANDONED: Duration = Duration::from_secs(180);
 /// How often the seat looks for staged loads that are as old as that.
 const EXPIRY_PERIOD_MS: u64 = 30_000;
 /// The bytes of papers for each row: its tag, and its part of the rest of a small upload's.
@@ -135,7 +134,7 @@ fn holders(repair_session: &RepairSession, current: &Snapshot) -> Option<usize> 
 
 impl Repairer {
     /// Takes this member's place in one part. Shares go only to a committee that a fresh state says should have them.
-    pub(super) async fn join(&self, leader: PublicKey, Join { repair_session, part, sending }: Join) -> Option<()> {
+    pub(crate) async fn join(&self, leader: PublicKey, Join { repair_session, part, sending }: Join) -> Option<()> {
         let reached = |current: &Arc<Snapshot>| {
             let partition = current.state.partition(repair_session.partition).ok()?;
             let is_abreast =
@@ -344,7 +343,7 @@ impl Repairer {
     }
 
     /// Waits for the result that the leader names, and keeps it. With the last part it stages the batches.
-    pub(super) async fn adopt(
+    pub(crate) async fn adopt(
         self: Arc<Self>,
         caller: PublicKey,
         Adopt { repair_session, part, name }: Adopt,
@@ -425,7 +424,7 @@ impl Repairer {
     }
 
     /// Signs for sharings that are on this member's disk, unless that would drop a holder that it has no reason to.
-    pub(super) async fn countersign(&self, caller: PublicKey, call: Countersign) -> Option<Signature> {
+    pub(crate) async fn countersign(&self, caller: PublicKey, call: Countersign) -> Option<Signature> {
         let Countersign { resharing } = call;
         let (node, leader, batches) = (&self.seat.node, self.seat.committee.seat_of(&caller)?, resharing.batches()?);
         // So the signature is not dated ahead, nor after the log took any of its loads, which it then soon forgets.
@@ -441,7 +440,7 @@ impl Repairer {
             return None;
         }
         self.has_room(resharing.sponsor, &batches).then_some(())?;
-        let mut doubtful = resharing.passed_over.without(lock(&self.leading).idlers());
+        let mut doubtful = resharing.passed_over.without(self.canvass.idlers());
         if !doubtful.is_empty() {
             doubtful = doubtful.among(self.tasks.detector.of(&self.seat.committee).await);
         }
@@ -493,7 +492,7 @@ impl Repairer {
         while states.changed().await.is_ok() {
             let current = self.seat.node.replica().current();
             let is_live = |repair_session: &RepairSession, joined: Instant| {
-                self.timing.is_running(joined, ABANDONED) && committees(repair_session, &current).is_some()
+                self.canvass.timing.is_running(joined, ABANDONED) && committees(repair_session, &current).is_some()
             };
             let is_taken = |lane: &Lane| {
                 lane.try_lock().is_ok_and(|it| it.iter().any(|it| is_live(&it.repair_session, it.joined)))

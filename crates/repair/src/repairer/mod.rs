@@ -1,0 +1,109 @@
+//! Keeping the data alive: getting every batch to every member that should hold it.
+//!
+//! Each member [audits](crate::audit) its own disk, and tells the log what it lacks. Then it [leads](lead) *repair sessions* until it
+//! lacks nothing, a [repair pipeline] of them at a time, with a [window] of parts under way, and its fellows [serve] them. So nothing is done
+//! for a member that is not there, and all that is done counts against the [rate limit](rate_limit) of the one who asked. A committee
+//! that has just been drawn lacks everything, so a handoff is the same repair sessions, and then the two steps of the
+//! [succession]. `docs/keeping.md` has the whole story.
+
+mod derived;
+mod floor;
+mod jigsaw;
+mod lead;
+mod payload;
+mod rate_limit;
+mod receive_slot;
+mod repair_pipeline;
+mod route;
+mod salvage;
+mod serve;
+mod succession;
+mod unpacking;
+mod window;
+
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use self::floor::Floor;
+use self::lead::Leading;
+use self::serve::Serving;
+use self::succession::ReadBack;
+use crate::canvass::Canvass;
+use ledgerline_seat::Seat;
+use ledgerline_tasks::Tasks;
+use ledgerline_tasks::spill::SpillStore;
+
+/// How long one part may take at first. Each failure adds as much again.
+const ATTEMPTS: Duration = Duration::from_secs(30);
+/// Looks after one seat.
+pub(crate) struct Repairer {
+    seat: Arc<Seat>,
+    tasks: Arc<Tasks>,
+    canvass: Arc<Canvass>,
+    serving: Serving,
+    /// For the parts of all the node's repair sessions.
+    spill_store: Arc<SpillStore>,
+    /// When the seat was opened.
+    since: Instant,
+    leading: Mutex<Leading>,
+    /// Held while it leads a repair pipeline, since its fellows have room for one.
+    helm: tokio::sync::Mutex<()>,
+    /// For saved batches, and for derived ones.
+    floors: [Mutex<Floor>; 2],
+    /// Wakes the member when a fellow wants a repair session led.
+    pleaded: tokio::sync::Notify,
+    read_back: watch::Sender<ReadBack>,
+    /// Wakes the member when that does not cover a Release.
+    unread: tokio::sync::Notify,
+    /// When it first put off a Release for the sake of a top-up.
+    awaited_top_ups: OnceLock<Instant>,
+}
+
+impl Repairer {
+    pub fn new(seat: Arc<Seat>, tasks: Arc<Tasks>, canvass: Arc<Canvass>, spill_store: Arc<SpillStore>) -> Arc<Self> {
+        let (leading, helm, pleaded, read_back, unread, awaited_top_ups) = Default::default();
+        let (serving, floors) = (Serving::new(&seat.committee), [(); 2].map(|()| Floor::of(&seat).into()));
+        let since = Instant::now();
+        Arc::new(Self {
+            seat,
+            tasks,
+            canvass,
+            serving,
+            spill_store,
+            since,
+            leading,
+            helm,
+            floors,
+            pleaded,
+            read_back,
+            unread,
+            awaited_top_ups,
+        })
+    }
+
+    /// A member without its keys can receive nothing, and so leads nothing.
+    pub async fn run(&self) {
+        let lead = async {
+            if self.seat.keys.is_some() {
+                _ = tokio::join!(self.catch_up(), self.stand_in(), self.relieve(), self.fetch_derived());
+            }
+        };
+        _ = tokio::join!(
+            lead,
+            self.sweep(),
+            self.clear_docks(),
+            self.read_back(),
+            self.watch(),
+            self.tell_of_headway(),
+            self.hand_over()
+        );
+    }
+
+    /// How many parts of saved batches have reached the seat.
+    pub fn parts(&self) -> u64 {
+        self.floor_of(false).parts
+    }
+}
