@@ -12,10 +12,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::Subcommand;
-use ledgerline_client::{files, wire};
+use ledgerline_client::files;
 use ledgerline_committee::PublicKey;
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{Charter, CouncilSeat, Councillor, Network, Parameters, group_cap};
+use ledgerline_messages::wire;
 use ledgerline_node::Folder;
 use serde_json::json;
 

@@ -11,14 +11,14 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use clap::{Args, Subcommand};
-use ledgerline_client::{Client, files, wire};
+use ledgerline_client::{Client, files};
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{
     Entry, JobId, Network, Outage, PartitionId, Rejection, Resolution, Resolved, Role, Signed, Snapshot, State,
     Statement, Target, Vouch,
 };
-
+use ledgerline_messages::wire;
 use serde_json::json;
 
 use crate::analysis::parse_job;

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use ledgerline_client::wire::{self, Exhibit};
 use ledgerline_client::{Client, files};
 use ledgerline_committee::{PublicKey, Verdict};
 use ledgerline_ledger::{Accusation, Event, Finding, Named, Network};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Exhibit;
 use serde_json::json;
 
 use crate::home::anonymous;

@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::Subcommand;
-use ledgerline_client::{Survey, age, files, gather_pledges, has_stopped, now_ms, survey, wire};
+use ledgerline_client::{Survey, age, files, gather_pledges, has_stopped, now_ms, survey};
 use ledgerline_committee::{Committee, SigningKey};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{
     CertifiedBulletin, CertifiedSnapshot, Councillor, Decree, Decreed, Era, Groups, PartitionId, Pedigree, Restart,
     Snapshot, Statement,
 };
+use ledgerline_messages::wire;
 use ledgerline_net::{Endpoint, Peer};
 use serde_json::json;
 

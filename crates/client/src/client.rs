@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Accepted, Entry, Era, History, Network, Position, Record, Rejection, Snapshot, Volumes};
+use ledgerline_messages::wire;
 use ledgerline_net::{Endpoint, Peer};
 use ledgerline_query::Format;
 use ledgerline_sharing::Digest;
@@ -13,7 +14,6 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::files::{self, FileError};
-use crate::wire;
 use crate::{Follower, Listed, Replica, age, is_current};
 
 /// How long a client looks for a fresh state before it settles for one that is merely younger than an epoch.

@@ -47,8 +47,8 @@ pub fn read_charter(path: &Path) -> Result<Network, FileError> {
 /// Writes a charter, in a new file.
 pub fn create_charter(path: &Path, network: &Network) -> Result<(), FileError> {
     let (version, body) = match network.founding_rules() {
-        Rules::FIRST => (FIRST_CHARTER_VERSION, crate::wire::encode(network.charter())),
-        rules => (CHARTER_VERSION, crate::wire::encode(&(rules, network.charter()))),
+        Rules::FIRST => (FIRST_CHARTER_VERSION, ledgerline_messages::wire::encode(network.charter())),
+        rules => (CHARTER_VERSION, ledgerline_messages::wire::encode(&(rules, network.charter()))),
     };
     create(path, &[format!("{CHARTER}{version}\n").as_bytes(), &body].concat())
 }

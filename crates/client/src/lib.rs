@@ -4,7 +4,6 @@
 //! worst that such a gateway can do is to say nothing. Nodes follow the log with these same two parts.
 
 mod alarms;
-pub mod amending;
 mod analyst;
 mod backoff;
 mod client;
@@ -13,15 +12,11 @@ pub mod files;
 mod follower;
 pub mod home;
 pub mod reach;
-pub mod repair_sessions;
 mod replica;
-pub mod rounds;
 pub mod saving;
 pub mod securing;
 mod survey;
-pub mod testimony;
 mod upgrade;
-pub mod wire;
 
 pub use alarms::{alarms, has_left};
 pub use analyst::{

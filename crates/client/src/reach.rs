@@ -1,40 +1,22 @@
 //! Finding out whether others can reach a node, by asking them to dial it.
 
 use std::net::{IpAddr, SocketAddr, TcpListener};
-use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use ledgerline_ledger::{Dialled, Reached, Signed, Statement, Vouch};
+use ledgerline_messages::addresses::{DialBack, Knock};
+use ledgerline_messages::wire;
 use ledgerline_net::Peer;
 
+use crate::Follower;
 use crate::follower::shuffled;
-use crate::{Follower, wire};
 
 /// So many of the nodes that are present are asked at most.
 pub const ASKED: usize = 12;
 const AT_ONCE: usize = 3;
 /// So many are asked to [`Knock`], all at once, since a roll call is waiting.
 const KNOCKERS: usize = 5;
-
-/// Asks a node whether it can connect to this port of the caller's, at the roster's address.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Knock(pub u16);
-
-/// Asks a node to dial the caller, and to sign if it is answered. Otherwise it says where the call came from.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct DialBack {
-    /// Shows that the caller is a node, though it may not be on the roster yet.
-    pub vouch: Signed<Vouch>,
-    /// What is to be signed.
-    pub dialled: Dialled,
-}
-
-impl DialBack {
-    /// How long the dialling may take.
-    pub const PATIENCE: Duration = Duration::from_secs(4);
-}
 
 /// What came of asking.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -7,11 +7,11 @@ use ledgerline_ledger::{
     Accepted, Beacon, CertifiedSnapshot, Council, Endorsed, Entry, Item, LastBlock, Network, Position, Rejection,
     Snapshot, SnapshotError, State, Tip, is_unknown,
 };
+use ledgerline_messages::wire::Update;
 use ledgerline_query::Format;
 use ledgerline_sharing::Digest;
 use tokio::sync::{broadcast, watch};
 
-use crate::wire::Update;
 use crate::{blocking, clock, lock};
 
 /// How many steps a subscriber may fall behind before it misses some.

@@ -6,9 +6,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{Entry, Era, Position, Rejection, State};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Secured;
 use tokio::time::sleep;
 
-use crate::wire::{self, Secured};
 use crate::{Backoff, Client, Follower};
 
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);

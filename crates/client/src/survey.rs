@@ -10,12 +10,13 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{CertifiedSnapshot, Decreed, Network, PartitionId, Pledge, Snapshot, State, Statement};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Follow, Health, Probe, Summon, Update};
 use ledgerline_net::{Endpoint, Peer};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::clock::{age, is_ahead, is_fresh};
-use crate::wire::{self, Follow, Health, Probe, Summon, Update};
 use crate::{Follower, Replica};
 
 const PATIENCE: Duration = Duration::from_secs(5);

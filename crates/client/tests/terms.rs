@@ -5,11 +5,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use ledgerline_client::wire::{self, Update};
 use ledgerline_client::{BadUpdate, Follower, Replica, now_ms, survey};
 use ledgerline_committee::{EpochKey, PublicKey, SigningKey};
 use ledgerline_council::{Block, CertifiedBlock, Forged, Header, Notary, Opening, Stage};
 use ledgerline_ledger::*;
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Update;
 use ledgerline_net::{BoxFuture, Endpoint, Host, Peer, Standing};
 use ledgerline_query::Schema;
 use ledgerline_sharing::{Digest, Seed};

@@ -9,11 +9,12 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use ledgerline_client::saving::{Fate, Inquire, Offer, Refusal};
-use ledgerline_client::testimony::{Account, Testify};
-use ledgerline_client::wire::{self, Call};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::Statement;
+use ledgerline_messages::saving::{Fate, Inquire, Offer, Refusal};
+use ledgerline_messages::testimony::{Account, Testify};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Call;
 use serde::Deserialize;
 use serde_json::{Value, json};
 

@@ -9,10 +9,11 @@ use axum::body::Bytes;
 use axum::extract::State;
 use borsh::BorshDeserialize;
 use futures::future::join_all;
-use ledgerline_client::wire::{self, Inventory, Probe};
 use ledgerline_client::{Upgrade, age, alarms, has_left, lock};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{CertifiedBulletin, Partition, Trail};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Inventory, Probe};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 

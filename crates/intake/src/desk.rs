@@ -5,21 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::poll_immediate;
-use ledgerline_client::saving::{
+use ledgerline_committee::{PublicKey, UploadError};
+use ledgerline_ledger::{Extent, Position, State};
+use ledgerline_messages::saving::{
     DRIVERS_ROWS, DRIVERS_UPLOADS, Fate, Filing, MAX_ROWS, Manifest, Offer, Papers, Recall, Recalled, Refusal,
     TAG_BYTES,
 };
-use ledgerline_committee::{PublicKey, UploadError};
-use ledgerline_ledger::{Extent, Position, State};
+use ledgerline_seat::{Index, Seat};
 use ledgerline_sharing::Fp;
+use ledgerline_tasks::spill::SpillStore;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
 use super::pool::{Admission, LARGE_ROOM, Piece, Pool};
 use super::staged::Signatures;
 use crate::blocking;
-use ledgerline_seat::{Index, Seat};
-use ledgerline_tasks::spill::SpillStore;
 
 /// How long an offer waits for room, or for this member to see in the log what the driver has seen there.
 pub const WAIT: Duration = Duration::from_secs(10);

@@ -16,20 +16,20 @@ mod staged;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 
-use ledgerline_client::saving::{AwaitSaved, Fate, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
-use ledgerline_client::wire::{BatchSignature, Follow, Secured};
 use ledgerline_client::{blocking, lock};
 use ledgerline_committee::PublicKey;
 use ledgerline_committee::budget::Use;
 use ledgerline_ledger::{PartitionId, Position};
-use tokio::time::timeout;
-
-use self::desk::Desk;
-use self::guests::Guests;
+use ledgerline_messages::saving::{AwaitSaved, Fate, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
+use ledgerline_messages::wire::{BatchSignature, Follow, Secured};
 use ledgerline_node_core::{Node, NodeError, log};
 use ledgerline_seat::Seating;
 use ledgerline_tasks::Tasks;
 use ledgerline_tasks::spill::SpillStore;
+use tokio::time::timeout;
+
+use self::desk::Desk;
+use self::guests::Guests;
 
 /// The part of a node that drivers talk to.
 pub struct Intake {

@@ -17,13 +17,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::saving::{Fate, Manifest, Papers, Refusal};
 use ledgerline_committee::{PublicKey, Upload};
+use ledgerline_messages::saving::{Fate, Manifest, Papers, Refusal};
 use ledgerline_sharing::{Digest, Shares};
+use ledgerline_tasks::spill::Stowed;
 use tokio::time::Instant;
 
 use super::quota::Quota;
-use ledgerline_tasks::spill::Stowed;
 
 /// The room, in elements, for uploads of one piece: eight batches.
 const SMALL_ROOM: usize = 1 << 24;
@@ -419,8 +419,8 @@ fn loser(line: &[&mut Entry], at: usize, now: Instant) -> Option<usize> {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_client::saving::PIECE;
     use ledgerline_committee::Signature;
+    use ledgerline_messages::saving::PIECE;
     use ledgerline_sharing::dealing::Commitment;
     use ledgerline_sharing::{Field, Fp};
 

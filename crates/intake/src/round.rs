@@ -4,11 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::saving::{Papers, Refusal};
 use ledgerline_committee::Task;
 use ledgerline_ledger::{Batch, History, Partition, Rejection, Upload};
+use ledgerline_messages::saving::{Papers, Refusal};
+use ledgerline_seat::{Bid, Seat};
 use ledgerline_sharing::Digest;
 use ledgerline_store::Error;
+use ledgerline_tasks::{Pace, Report, Running, Tasks};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -17,8 +19,6 @@ use super::pool::LIFE;
 use super::program::{Saving, Tested};
 use super::staged::{RIVALS, Staged};
 use crate::blocking;
-use ledgerline_seat::{Bid, Seat};
-use ledgerline_tasks::{Pace, Report, Running, Tasks};
 
 /// How long after an upload comes the coordinator is told, so that one message tells of many.
 const GATHER: Duration = Duration::from_millis(10);

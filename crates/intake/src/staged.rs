@@ -1,12 +1,11 @@
 //! A batch that this member has on disk and has signed, on its way to the log.
 
-use ledgerline_client::wire::{BatchSignature, Message};
 use ledgerline_ledger::{Batch, Dated, DatedSignature, Entry, Seats, Statement};
-use ledgerline_sharing::Digest;
-use tokio::time::Instant;
-
+use ledgerline_messages::wire::{BatchSignature, Message};
 use ledgerline_seat::Seat;
+use ledgerline_sharing::Digest;
 use ledgerline_tasks::quorum::{Inbox, Quorum};
+use tokio::time::Instant;
 
 /// How many rival batches of one number a member keeps track of.
 pub(super) const RIVALS: usize = 16;

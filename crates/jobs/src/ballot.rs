@@ -3,16 +3,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ledgerline_client::rounds::Vote;
-use ledgerline_client::wire::Message;
 use ledgerline_committee::{Committee, PublicKey, Signature};
 use ledgerline_ledger::{Attested, JobId, Statement};
+use ledgerline_messages::rounds::Vote;
+use ledgerline_messages::wire::Message;
+use ledgerline_node_core::Node;
+use ledgerline_tasks::quorum::{Inbox, Quorum};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::REPEAT;
-use ledgerline_node_core::Node;
-use ledgerline_tasks::quorum::{Inbox, Quorum};
 
 /// More than any job has.
 const MOST_MOTIONS: usize = 512;

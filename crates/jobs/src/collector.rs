@@ -3,11 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ledgerline_client::rounds::Order;
-use ledgerline_client::wire::Message;
 use ledgerline_committee::{Committee, Place};
 use ledgerline_ledger::PartitionId;
+use ledgerline_messages::rounds::Order;
+use ledgerline_messages::wire::Message;
 use ledgerline_sharing::Shares;
+use ledgerline_tasks::Pace;
+use ledgerline_tasks::spill::Stowed;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -17,8 +19,6 @@ use super::cover::ReceiveTotal;
 use super::slot::Slot;
 use super::tree::Tree;
 use super::work::{Duty, Leg, Work};
-use ledgerline_tasks::Pace;
-use ledgerline_tasks::spill::Stowed;
 
 pub(super) struct Collector {
     pub(crate) work: Arc<Work>,

@@ -10,13 +10,16 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use ledgerline_client::rounds::Order;
-use ledgerline_client::{weigh, wire};
+use ledgerline_client::weigh;
 use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
 use ledgerline_engine::{Conclusion, Progress};
 use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Opening, Outcome, PartitionId, Rejection, Rules};
+use ledgerline_messages::rounds::Order;
+use ledgerline_messages::wire;
 use ledgerline_query::{Outputs, Plan, Refusal, Sums};
 use ledgerline_sharing::Shares;
+use ledgerline_tasks::Pace;
+use ledgerline_tasks::spill::Stowed;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -32,8 +35,6 @@ use super::stock::Stock;
 use super::tree::Tree;
 use super::work::{Duty, Leg, Work, supervise};
 use crate::blocking;
-use ledgerline_tasks::Pace;
-use ledgerline_tasks::spill::Stowed;
 
 /// How long each member leaves it to the one before it to post to the log.
 const POSTING_TURN: Duration = Duration::from_millis(500);

@@ -42,12 +42,16 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::FutureExt;
-use ledgerline_client::rounds::{News, Order, Ready, Vote, Watch};
-use ledgerline_client::wire::{Inventory, Stocked};
 use ledgerline_client::{blocking, lock};
 use ledgerline_committee::PublicKey;
 use ledgerline_committee::budget::Use;
 use ledgerline_ledger::{Custody, Entry, Hindrance, Inability, JobId, Partition, PartitionId, Signed, Snapshot};
+use ledgerline_messages::rounds::{News, Order, Ready, Vote, Watch};
+use ledgerline_messages::wire::{Inventory, Stocked};
+use ledgerline_node_core::{Node, NodeError, memory};
+use ledgerline_seat::Seating;
+use ledgerline_tasks::spill::SpillStore;
+use ledgerline_tasks::{Pace, Tasks};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -60,10 +64,6 @@ use self::tree::has_rows;
 pub use self::tree::neighbours;
 use self::wariness::Wariness;
 use self::work::Work;
-use ledgerline_node_core::{Node, NodeError, memory};
-use ledgerline_seat::Seating;
-use ledgerline_tasks::spill::SpillStore;
-use ledgerline_tasks::{Pace, Tasks};
 
 /// How often something that may have been lost is said again.
 const REPEAT: Duration = Duration::from_secs(2);

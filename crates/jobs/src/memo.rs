@@ -1,8 +1,8 @@
 //! A note in `data` for the next run of the process. It is the process that dies, so the disk is not waited for.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_client::wire;
 use ledgerline_disk::{Dir, Found};
+use ledgerline_messages::wire;
 
 use crate::blocking;
 

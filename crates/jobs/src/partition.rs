@@ -4,9 +4,11 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_client::rounds::Order;
 use ledgerline_engine::Progress;
 use ledgerline_ledger::{Snapshot, Summary};
+use ledgerline_messages::rounds::Order;
+use ledgerline_seat::Seating;
+use ledgerline_tasks::Pace;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
@@ -16,8 +18,6 @@ use super::tree::Tree;
 use super::work::{Work, supervise};
 use super::{derived, partial_sum};
 use crate::blocking;
-use ledgerline_seat::Seating;
-use ledgerline_tasks::Pace;
 
 impl Post {
     pub(crate) async fn play(self: Arc<Self>, seating: Arc<Seating>, orders: mpsc::Receiver<Order>, pace: Pace) {

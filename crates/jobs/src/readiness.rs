@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_client::rounds::Ready;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::PartitionId;
+use ledgerline_messages::rounds::Ready;
 use tokio::sync::watch;
 
 /// For each seat of each partition, the member who last spoke for it, and the round that it has summed.

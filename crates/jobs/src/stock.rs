@@ -12,18 +12,18 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use ledgerline_client::wire::Stocked;
 use ledgerline_committee::{Committee, Task, gadget};
 use ledgerline_engine::masks_a_round;
 use ledgerline_ledger::Snapshot;
+use ledgerline_messages::wire::Stocked;
+use ledgerline_seat::Seat;
 use ledgerline_sharing::Digest;
+use ledgerline_tasks::{Report, Running, Tasks};
 use tokio::time::sleep;
 
 use super::disk_mask_pool::{DiskMaskPool, MASKS_A_BAY};
 use super::shelf::{MakeMaskBatch, Shelf};
 use crate::{blocking, lock};
-use ledgerline_seat::Seat;
-use ledgerline_tasks::{Report, Running, Tasks};
 
 /// One for each round of a usual median.
 const SHELVES: usize = 3;

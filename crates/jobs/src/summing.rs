@@ -9,10 +9,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
-use ledgerline_client::rounds::Order;
 use ledgerline_engine::CHUNKS_OF_A_JOB;
 use ledgerline_ledger::Snapshot;
+use ledgerline_messages::rounds::Order;
+use ledgerline_seat::cuts::Cut;
 use ledgerline_sharing::{Digest, Shares};
+use ledgerline_tasks::Pace;
+use ledgerline_tasks::spill::Stowed;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -29,9 +32,6 @@ use super::slot::{Backoff, Slot};
 use super::tree::Tree;
 use super::work::{Duty, Leg, Work, supervise};
 use crate::blocking;
-use ledgerline_seat::cuts::Cut;
-use ledgerline_tasks::Pace;
-use ledgerline_tasks::spill::Stowed;
 
 /// More than a job has chunks. It is prime, so that jobs begin at every seat of any committee.
 const RANKS_OF_A_JOB: u64 = 1_000_003;

@@ -1,18 +1,22 @@
 //! A running job, as all of a node's roles in it see it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use ledgerline_client::rounds::Ready;
-use ledgerline_client::wire::Message;
 use ledgerline_committee::{Committee, PublicKey, Task};
 use ledgerline_engine::{Job, Progress, Round, Terms};
 use ledgerline_ledger::{
     self as ledger, Extent, Hindrance, JobId, JobRequest, PartitionId, Position, Snapshot, Version,
 };
+use ledgerline_messages::rounds::Ready;
+use ledgerline_messages::wire::Message;
+use ledgerline_node_core::Node;
 use ledgerline_query::{Format, Plan, Question, Refusal, SmallCities};
 use ledgerline_sharing::Digest;
+use ledgerline_tasks::Tasks;
+use ledgerline_tasks::spill::SpillStore;
 use tokio::sync::{Notify, OnceCell};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -22,9 +26,6 @@ use super::readiness::Readiness;
 use super::stock::Stocks;
 use super::tree::Tree;
 use crate::{blocking, lock};
-use ledgerline_node_core::Node;
-use ledgerline_tasks::Tasks;
-use ledgerline_tasks::spill::SpillStore;
 
 pub(super) struct Work {
     pub(crate) node: Arc<Node>,

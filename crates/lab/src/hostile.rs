@@ -1,9 +1,9 @@
 //! A driver who skips the client's checks.
 
 use bytes::Bytes;
-use ledgerline_client::saving::{MAX_ROWS, Manifest, Offer, PIECE, TAG_BYTES};
 use ledgerline_committee::{Committee, SigningKey, Upload};
 use ledgerline_ledger::{Enrolment, Network, Position};
+use ledgerline_messages::saving::{MAX_ROWS, Manifest, Offer, PIECE, TAG_BYTES};
 use ledgerline_query::{Format, PRESENT, Trip};
 use ledgerline_sharing::dealing::{self, Commitment, Dealing};
 use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, Seed};

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ledgerline_client::wire::{self, Request, Update};
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::{Block, CertifiedBlock, Header, Stage};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Request, Update};
 use ledgerline_net::{BoxFuture, Endpoint, Host, Peer, Standing};
 use ledgerline_sharing::Seed;
 use tokio::sync::watch;

@@ -28,10 +28,10 @@ use std::process::Command;
 use std::sync::{Arc, OnceLock};
 
 use ledgerline_client::files::{self, FileError};
-use ledgerline_client::wire;
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_disk::Dir;
 use ledgerline_ledger::{Councillor, Network, Rejection, Role, Rules, Signed, Vouch};
+use ledgerline_messages::wire;
 use ledgerline_net::Peer;
 use ledgerline_sharing::Seed;
 

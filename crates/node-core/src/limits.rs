@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{DateTime, Datelike};
-use ledgerline_client::{now_ms, wire};
+use ledgerline_client::now_ms;
 use ledgerline_disk::{FileError, Found};
+use ledgerline_messages::wire;
 use serde::{Deserialize, Serialize};
 
 use crate::{Folder, Node, NodeError, blocking, lock};

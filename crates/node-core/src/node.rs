@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use ledgerline_client::files::{self, FileError};
 use ledgerline_client::reach::Reachability;
-use ledgerline_client::wire::{self, Call, Health, Message};
 use ledgerline_client::{Follower, Replica, is_current, was_fresh};
 use ledgerline_committee::{Class, Committee, PublicKey};
 use ledgerline_ledger::{
     Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Rules, Snapshot, State,
 };
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Call, Health, Message};
 use ledgerline_net::{Endpoint, Host, Peer, Topic};
 use tokio::sync::watch;
 

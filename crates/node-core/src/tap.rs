@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ledgerline_client::wire::Message;
 use ledgerline_committee::{Conduct, Honest, Keys, Place, PublicKey, Task};
 use ledgerline_ledger::{Entry, State};
+use ledgerline_messages::wire::Message;
 use ledgerline_net::BoxFuture;
 
 use crate::{Engine, Node};

@@ -4,19 +4,19 @@ use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use ledgerline_client::wire::{self, Call, Health, Message, Probe, Request};
 use ledgerline_committee::PublicKey;
-use ledgerline_net::{BoxFuture, Host, Standing};
-
-use crate::{reach, witness};
 use ledgerline_intake::Intake;
 use ledgerline_jobs::Jobs;
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Call, Health, Message, Probe, Request};
+use ledgerline_net::{BoxFuture, Host, Standing};
 use ledgerline_node_core::relay::Relay;
 use ledgerline_node_core::{Node, council, log};
-use ledgerline_repair::Amending;
-use ledgerline_repair::Keeping;
+use ledgerline_repair::{Amending, Keeping};
 use ledgerline_seat::Seating;
 use ledgerline_tasks::Tasks;
+
+use crate::{reach, witness};
 
 /// The parts of a node that peers talk to.
 pub(crate) struct Parts {

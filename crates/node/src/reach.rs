@@ -5,18 +5,20 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::reach::{self, DialBack, Knock, Reachability};
-use ledgerline_client::wire::{self, Probe};
-use ledgerline_client::{Backoff, Follower, files, now_ms};
+use ledgerline_client::reach::Reachability;
+use ledgerline_client::{Backoff, Follower, files, now_ms, reach};
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{Reached, Role, Signed, Statement, Vouch};
+use ledgerline_messages::addresses::{DialBack, Knock};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Probe;
 use ledgerline_net::Peer;
+use ledgerline_node_core::{Address, Node, NodeError};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::blocking;
-use ledgerline_node_core::{Address, Node, NodeError};
 
 /// How often a node that has been reached asks again. Several tries may fail before the last signatures are too old.
 const RENEWAL: Duration = Duration::from_millis(Reached::LIFE_MS / 5);

@@ -8,18 +8,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::wire::{self, Health, NoReply, Probe};
 use ledgerline_client::{is_current, now_ms};
 use ledgerline_ledger::{Entry, Installation, Rejection, Rules, Signed};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Health, NoReply, Probe};
 use ledgerline_net::{CallError, Endpoint, Peer};
+use ledgerline_node_core::programs::installed;
+use ledgerline_node_core::{Node, NodeError};
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
 pub use self::order::schedule;
 pub(crate) use self::previous::run_previous;
 pub use self::previous::{NO_PREVIOUS, previous_program, serving_program};
-use ledgerline_node_core::programs::installed;
-use ledgerline_node_core::{Node, NodeError};
 
 const POLL: Duration = Duration::from_secs(2);
 /// For a peer or a program to answer.

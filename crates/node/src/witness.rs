@@ -1,19 +1,22 @@
-//! Giving [testimony](ledgerline_client::testimony). All that it says is public, so anybody may ask.
+//! Giving [testimony](ledgerline_messages::testimony). All that it says is public, so anybody may ask.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use ledgerline_client::saving::{Filing, Recall};
-use ledgerline_client::testimony::{Account, Matter, Selection, Testify, Testimony};
 use ledgerline_client::{
     Brief, Caveats, Earlier, Precedents, Refused, Weighed, explanation, held_because, is_interim, offered_version,
-    weigh, wire,
+    weigh,
 };
 use ledgerline_committee::PublicKey;
 use ledgerline_gateway::Lanes;
+use ledgerline_intake::Intake;
 use ledgerline_ledger::{Event, JobId, JobRequest, Position, Record, Snapshot, Stage, Statement, Volumes};
+use ledgerline_messages::saving::{Filing, Recall};
+use ledgerline_messages::testimony::{Account, Matter, Selection, Testify, Testimony};
+use ledgerline_messages::wire;
+use ledgerline_node_core::Node;
 use ledgerline_query::budget::metered;
 use ledgerline_query::{Answer, Plan, Question, Refusal};
 use ledgerline_sharing::Digest;
@@ -22,8 +25,6 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::blocking;
-use ledgerline_intake::Intake;
-use ledgerline_node_core::Node;
 
 /// How many questions are listed.
 const LISTED: usize = 20;

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use ledgerline_client::wire::Call;
 use ledgerline_committee::{Committee, Signature};
 use ledgerline_ledger::{Attested, Seats, Statement};
+use ledgerline_messages::wire::Call;
 use ledgerline_seat::Seat;
 use ledgerline_tasks::timing::Timing;
 use tokio::time::Instant;

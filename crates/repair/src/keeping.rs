@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use ledgerline_client::repair_sessions::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Rummage};
 use ledgerline_committee::budget::Use;
 use ledgerline_committee::{Class, PublicKey, Signature};
 use ledgerline_ledger::{PartitionId, Resharing};
+use ledgerline_messages::repair_sessions::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Rummage};
 use ledgerline_node_core::NodeError;
 use ledgerline_seat::{Seat, Seating, Tenure};
 use ledgerline_sharing::Digest;

@@ -4,8 +4,8 @@
 //! sharing without a bid is never discarded.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_client::wire;
 use ledgerline_disk::{Dir, Entry, Result};
+use ledgerline_messages::wire;
 use ledgerline_sharing::Digest;
 
 use super::Index;

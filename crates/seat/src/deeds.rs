@@ -8,16 +8,16 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::wire;
 use ledgerline_council::GroupKey;
 use ledgerline_disk::{FileError, Found};
 use ledgerline_ledger::{Bequest, Descent, Entry, Rejection};
+use ledgerline_messages::wire;
+use ledgerline_node_core::Node;
+use ledgerline_node_core::tenure::orphans;
 use tokio::time::sleep;
 
 use super::{Seat, Tenure};
 use crate::blocking;
-use ledgerline_node_core::Node;
-use ledgerline_node_core::tenure::orphans;
 
 /// The file has the entries that show it, in their order.
 const DEED: &str = "deed";

@@ -4,9 +4,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use ledgerline_client::saving::Papers;
-use ledgerline_client::wire;
 use ledgerline_ledger::Position;
+use ledgerline_messages::saving::Papers;
+use ledgerline_messages::wire;
 use ledgerline_store::{BatchId, Error, Snapshot};
 
 use super::Saved;

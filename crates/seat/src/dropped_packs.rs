@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ledgerline_client::saving::Papers;
 use ledgerline_ledger::{Derived, Ranges};
+use ledgerline_messages::saving::Papers;
 use ledgerline_query::PackFormat;
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::{BatchId, Error, Snapshot};

@@ -12,8 +12,8 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use ledgerline_client::Backoff;
-use ledgerline_client::saving::Papers;
 use ledgerline_ledger::{Derived, Forebear, Ranges, State};
+use ledgerline_messages::saving::Papers;
 use ledgerline_query::PackFormat;
 use ledgerline_store::{BatchId, Error, Listing, Snapshot, Store};
 use tokio::sync::watch;

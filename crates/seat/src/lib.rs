@@ -29,14 +29,19 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_client::saving::Papers;
-use ledgerline_client::wire;
 use ledgerline_client::{blocking, lock};
 use ledgerline_committee::{Committee, Keys, Place};
 use ledgerline_disk::Dir;
 use ledgerline_ledger::{
     Derived, Event, Forebear, History, Kind, Origin, Position, Ranges, Record, Seats, Snapshot, Span,
 };
+use ledgerline_messages::saving::Papers;
+use ledgerline_messages::wire;
+use ledgerline_node_core::Node;
+use ledgerline_node_core::ailments::Duty;
+use ledgerline_node_core::owner::Owner;
+use ledgerline_node_core::tenure::SEATS;
+pub use ledgerline_node_core::tenure::Tenure;
 use ledgerline_query::Format;
 use ledgerline_sharing::{Digest, Fp, Shares};
 use ledgerline_store::{BatchId, Error, Held, Store};
@@ -55,11 +60,6 @@ pub use self::seating::Seating;
 pub use self::stretches::Stretch;
 use self::stretches::View;
 pub use self::summary::{Difference, NextPage};
-use ledgerline_node_core::Node;
-use ledgerline_node_core::ailments::Duty;
-use ledgerline_node_core::owner::Owner;
-use ledgerline_node_core::tenure::SEATS;
-pub use ledgerline_node_core::tenure::Tenure;
 
 /// The folder in a seat's own that has its store.
 const SHARES: &str = "shares";

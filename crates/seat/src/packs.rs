@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use ledgerline_client::saving::{MAX_ROWS, Papers};
 use ledgerline_ledger::{Derived, Load, Ranges, Retired};
+use ledgerline_messages::saving::{MAX_ROWS, Papers};
 use ledgerline_store::Store;
 
 use super::{Directory, Saved, Seat};

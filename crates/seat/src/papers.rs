@@ -4,10 +4,10 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use ledgerline_client::saving::{FetchPapers, MAX_ROWS, Papers};
-use ledgerline_client::wire;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Derived, Event, History, Ranges, Record};
+use ledgerline_messages::saving::{FetchPapers, MAX_ROWS, Papers};
+use ledgerline_messages::wire;
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error, Snapshot, Store};
 

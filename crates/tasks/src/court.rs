@@ -8,16 +8,17 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use ledgerline_client::wire::{self, Exhibit, Judge};
 use ledgerline_committee::{Committee, PublicKey, Verdict};
 use ledgerline_disk::{FileError, Found};
 use ledgerline_ledger::{Accusation, Entry, Finding, Oath, Snapshot, Statement};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Exhibit, Judge};
+use ledgerline_node_core::{Node, NodeError};
 use ledgerline_sharing::Digest;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::{blocking, lock};
-use ledgerline_node_core::{Node, NodeError};
 
 const EVIDENCE: &str = "evidence";
 /// How long each member leaves it to the one before it, and the first pause between tries.

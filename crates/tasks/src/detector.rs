@@ -12,15 +12,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_client::is_current;
-use ledgerline_client::wire::{self, Message, Probe};
 use ledgerline_committee::{Class, Committee, PublicKey, SuspectList, USUAL_RATE};
 use ledgerline_ledger::{Seats, State};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Message, Probe};
+use ledgerline_node_core::{Node, NodeError};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::lock;
 use crate::timing::{Lags, Scope};
-use ledgerline_node_core::{Node, NodeError};
 
 /// Time is counted in these, so that a pause of this node's own counts for little.
 const TICK: Duration = Duration::from_millis(100);

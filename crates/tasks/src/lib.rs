@@ -16,15 +16,15 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_client::age;
-use ledgerline_client::wire::Message;
-use ledgerline_client::{blocking, lock};
+use ledgerline_client::{age, blocking, lock};
 use ledgerline_committee::message::{self, Envelope, Pouch};
 use ledgerline_committee::{
     Class, Committee, Conduct, EpochSecret, Event, Host, Keys, Place, Program, PublicKey, Scheduler, SuspectList, Task,
     WaitingRoom, Worker,
 };
 use ledgerline_ledger::{Seats, Snapshot};
+use ledgerline_messages::wire::Message;
+use ledgerline_node_core::{Node, NodeError, memory};
 use ledgerline_sharing::{Digest, Seed};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -37,7 +37,6 @@ pub use self::threads::BLOCKING_THREADS;
 use self::threads::Threads;
 use self::timing::{Lags, Scope, TELLING, Timing};
 use self::turns::Turns;
-use ledgerline_node_core::{Node, NodeError, memory};
 
 /// A few slow round trips, unless its [`Timing`] stretches it. It decides only how soon a silent member is worked around.
 const TIMEOUT: Duration = Duration::from_secs(1);

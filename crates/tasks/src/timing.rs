@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use ledgerline_client::wire::Message;
 use ledgerline_committee::{Class, Committee, PublicKey, SuspectList, Task};
 use ledgerline_ledger::{PartitionId, Seats};
+use ledgerline_messages::wire::Message;
 use ledgerline_net::LONGEST_LAG;
+use ledgerline_node_core::Node;
 use tokio::time::{Instant, sleep_until};
 
 use crate::lock;
-use ledgerline_node_core::Node;
 
 /// A timeout lasts for so many lags. The speaker may have waited for one before it spoke, and a lag is known only as it grows.
 const LAGS: u32 = 4;

@@ -1,4 +1,4 @@
-// What t+1 members of a committee say that the log says: crates/client/src/testimony.rs.
+// What t+1 members of a committee say that the log says: crates/messages/src/testimony.rs.
 
 import { text, unhex } from "../sharing/borsh.ts";
 import { tolerated } from "../sharing/dealing.ts";

@@ -4,9 +4,10 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use humantime::Timestamp;
-use ledgerline_client::{Client, age, files, now_ms, wire};
+use ledgerline_client::{Client, age, files, now_ms};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Entry, Resolution, Resolved, Rules};
+use ledgerline_messages::wire;
 
 use super::{Poster, add_signature, carry_out};
 use crate::status::runs_another_release;

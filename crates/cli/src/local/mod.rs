@@ -15,10 +15,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::Subcommand;
-use ledgerline_client::wire::Health;
 use ledgerline_client::{files, is_fresh};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Rules, State};
+use ledgerline_messages::wire::Health;
 use ledgerline_node::{Config, Folder};
 use serde_json::json;
 

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use ledgerline_client::is_fresh;
-use ledgerline_client::wire::{self, Health, NoReply, Probe};
 use ledgerline_ledger::Rules;
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Health, NoReply, Probe};
 use ledgerline_net::Endpoint;
 use ledgerline_node::{Folder, NO_PREVIOUS};
 use rustix::process::{Pid, Signal, kill_process};

@@ -3,10 +3,10 @@
 use std::path::Path;
 use std::time::Duration;
 
-use ledgerline_client::wire::NoReply;
 use ledgerline_client::{files, is_current};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Rejection, Resolution, Resolved, Rules, State};
+use ledgerline_messages::wire::NoReply;
 use ledgerline_net::{CallError, Endpoint};
 use ledgerline_node::Folder;
 

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use ledgerline_client::reach::{self, Reachability};
-use ledgerline_client::wire::{self, Health, Probe};
 use ledgerline_client::{Client, files, now_ms};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Network, Role, Snapshot};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Health, Probe};
 use ledgerline_net::{Endpoint, Peer};
 use ledgerline_node::{Config, Folder};
 use serde_json::json;

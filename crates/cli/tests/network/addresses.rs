@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_cli::local::{self, folders};
-use ledgerline_client::wire::{self, Probe};
 use ledgerline_ledger::Snapshot;
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Probe;
 use ledgerline_node::{Address, Config, Folder};
 use tokio::io::copy_bidirectional;
 use tokio::net::TcpStream;

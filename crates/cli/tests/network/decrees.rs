@@ -8,13 +8,14 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use ledgerline_cli::local::{folders, spawn};
-use ledgerline_client::wire::{self, Call, Follow, Probe, Request, Secured, Summon};
 use ledgerline_client::{Client, files, now_ms};
 use ledgerline_lab::misleading::{Delayer, Laggard};
 use ledgerline_ledger::{
     CertifiedSnapshot, Councillor, Declaration, Decree, Decreed, Draw, Entry, Era, Item, JobRequest, PartitionId,
     Pedigree, Position, Restart, Signed, Snapshot, State, Statement,
 };
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Call, Follow, Probe, Request, Secured, Summon};
 use ledgerline_node::Folder;
 use rustix::process::Signal;
 use serde_json::{Value, json};

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use ledgerline_cli::local::{folders, spawn};
-use ledgerline_client::saving::Recall;
-use ledgerline_client::wire::{self, Probe};
 use ledgerline_client::{Refused, Scope, now_ms, weigh};
 use ledgerline_ledger::{Entry, JobRequest, Position, Signed};
+use ledgerline_messages::saving::Recall;
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Probe;
 use ledgerline_query::Question;
 use serde_json::json;
 

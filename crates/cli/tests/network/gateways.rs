@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::testimony::{Matter, Testify};
-use ledgerline_client::{Client, wire};
+use ledgerline_client::Client;
 use ledgerline_committee::SigningKey;
+use ledgerline_messages::testimony::{Matter, Testify};
+use ledgerline_messages::wire;
 use ledgerline_query::Question;
 use ledgerline_sharing::Seed;
 use serde_json::{Value, json};

@@ -5,9 +5,10 @@ use std::ops::Range;
 use std::path::Path;
 
 use ledgerline_cli::local::folders;
-use ledgerline_client::wire::{self, Probe};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Partition, PartitionId};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Probe;
 use ledgerline_query::Format;
 use ledgerline_sharing::Seed;
 use rustix::process::Signal;

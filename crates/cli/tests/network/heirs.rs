@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_cli::local::folders;
-use ledgerline_client::repair_sessions::{Join, RepairSession};
-use ledgerline_client::wire::{self, Request};
 use ledgerline_client::{Client, files};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{Entry, PartitionId, Position, Snapshot};
+use ledgerline_messages::repair_sessions::{Join, RepairSession};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Request;
 use ledgerline_net::Endpoint;
 use tokio::runtime::Runtime;
 use tokio::time::sleep;

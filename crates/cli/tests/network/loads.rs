@@ -6,10 +6,10 @@ use std::fs;
 use std::time::Duration;
 
 use ledgerline_cli::local::folders;
-use ledgerline_client::repair_sessions::Rummage;
-use ledgerline_client::wire;
 use ledgerline_lab::misleading::{Impostor, Misleader};
 use ledgerline_ledger::{Attested, Event, History, Load, PartitionId, Ranges, Resharing, Seats};
+use ledgerline_messages::repair_sessions::Rummage;
+use ledgerline_messages::wire;
 use ledgerline_sharing::Digest;
 use rustix::process::Signal;
 use tokio::runtime::Runtime;

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use ledgerline_cli::local::folders;
-use ledgerline_client::wire::{self, Call, Follow, Records, Update};
 use ledgerline_client::{BadUpdate, Client, Replica, files, now_ms};
 use ledgerline_committee::SigningKey;
-use ledgerline_council::GroupKey;
-use ledgerline_council::{Forged, Header};
+use ledgerline_council::{Forged, GroupKey, Header};
 use ledgerline_ledger::*;
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Call, Follow, Records, Update};
 use ledgerline_query::Question;
 use ledgerline_sharing::Seed;
 use rustix::process::Signal;

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_cli::local::{folders, spawn};
-use ledgerline_client::wire::{self, Follow, Probe};
 use ledgerline_client::{Client, Replica, files};
 use ledgerline_council::{CertifiedBlock, Stage};
 use ledgerline_lab::relay::{FalseRelay, stand_in, stuff};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Follow, Probe};
 use ledgerline_net::Peer;
 use rustix::process::Signal;
 

@@ -3,16 +3,17 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use ledgerline_client::repair_sessions::{Approve, Join, RepairSession, Rummage};
-use ledgerline_client::wire;
 use ledgerline_lab::misleading::{Asked, Impostor, Misleader, Slighter};
 use ledgerline_ledger::{
     Attested, Event, Handover, History, Load, PartitionId, Ranges, Resharing, Seats, Snapshot, Stride,
 };
+use ledgerline_messages::repair_sessions::{Approve, Join, RepairSession, Rummage};
+use ledgerline_messages::wire;
 use ledgerline_net::Endpoint;
 use ledgerline_node::Node;
 use ledgerline_sharing::Digest;

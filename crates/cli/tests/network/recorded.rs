@@ -6,9 +6,9 @@ use std::process::Command;
 use std::sync::Arc;
 
 use ledgerline_cli::local::folders;
-use ledgerline_client::wire::Update;
 use ledgerline_client::{Replica, files};
 use ledgerline_ledger::{Rules, Snapshot};
+use ledgerline_messages::wire::Update;
 use ledgerline_node::Config;
 use serde::Deserialize;
 use serde_json::{Value, json};

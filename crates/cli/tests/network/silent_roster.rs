@@ -4,9 +4,10 @@ use std::net::TcpListener;
 
 use ledgerline_cli::local::folders;
 use ledgerline_client::now_ms;
-use ledgerline_client::wire::{self, Message};
 use ledgerline_committee::{EpochKey, SigningKey};
 use ledgerline_ledger::{Contact, Dialled, Entry, Reached, Role, Signed, Statement, Vouch};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Message;
 use ledgerline_sharing::Seed;
 
 use crate::harness::{Cooperative, eventually};

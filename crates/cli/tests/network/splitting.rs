@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::thread::scope;
 
 use ledgerline_cli::local::folders;
-use ledgerline_client::saving::Papers;
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_ledger::{Partition, PartitionId, State};
+use ledgerline_messages::saving::Papers;
 use ledgerline_node::Folder;
 use ledgerline_sharing::Seed;
 use ledgerline_store::Store;

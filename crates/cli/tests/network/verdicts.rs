@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use ledgerline_cli::local::folders;
-use ledgerline_client::wire::{self, Judge};
 use ledgerline_committee::{Committee, EpochSecret, Keys, Task, Verdict};
 use ledgerline_lab::liar::{Attack, Liar, LyingTap};
 use ledgerline_lab::sim::{Cast, Script, Sim, Step, TIMEOUT};
 use ledgerline_ledger::{Accusation, Entry, Event, Finding, Rejection, Statement};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Judge;
 use ledgerline_net::Endpoint;
 use ledgerline_node::Folder;
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};

@@ -11,12 +11,12 @@ use ledgerline_council::GroupKey;
 use ledgerline_ledger::{
     Decreed, Event, JobId, Network, Pledge, Proved, Record, Rules, Snapshot, SnapshotError, Statement, Volumes,
 };
+use ledgerline_messages::wire::{self, Follow, Update};
 use ledgerline_query::{Answer, Fit, Plan, Question};
 
 use super::backwards::Backwards;
 use super::{Caveats, check_whole, is_interim};
 use crate::follower::Turns;
-use crate::wire::{self, Follow, Update};
 use crate::{BadUpdate, Client, Refused, Replica};
 
 /// The last release that named its own format, whatever the rules of the log. Later ones name that of those rules.

@@ -5,11 +5,12 @@ use std::fmt;
 use std::time::Duration;
 
 use ledgerline_ledger::{Job, JobId, Partition, PartitionId, Snapshot, Stage};
+use ledgerline_messages::rounds::{News, Watch};
+use ledgerline_messages::wire;
 use ledgerline_sharing::{Prg, Seed};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::rounds::{News, Watch};
-use crate::{Client, wire};
+use crate::Client;
 
 /// The pause after a member has failed to answer.
 const PAUSE: Duration = Duration::from_millis(20);

@@ -9,11 +9,12 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{JobId, Partition, PartitionId, Ranges, Rules, Seats, Snapshot, Stage, State};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Health, NoReply, Probe};
 use ledgerline_net::CallError;
 use tokio::time::sleep;
 
 use super::Backlog;
-use crate::wire::{self, Health, NoReply, Probe};
 use crate::{Client, age, held_because, is_current, is_fresh, when_to_switch};
 
 /// How long trips may be out of reach before a job is refused, once the log has waited its grace for their holders.

@@ -7,11 +7,12 @@ use std::path::PathBuf;
 
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::JobId;
+use ledgerline_messages::wire;
 use ledgerline_query::Question;
 
 use super::{Listed, Refused, Scope};
 use crate::home::Home;
-use crate::{Client, files, wire};
+use crate::{Client, files};
 
 impl Client {
     /// [Asks](Self::ask) from a folder. `sending` is told the job's name before its request leaves, since from then on it may run.

@@ -6,12 +6,13 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_ledger::{Snapshot, Trail};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Mark;
 use ledgerline_sharing::{Digest, Prg, Seed};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep_until};
 
 use super::{Follower, shuffled};
-use crate::wire::{self, Mark};
 use crate::{Backoff, Step, lock};
 
 /// How long a mark may stay out of the log before two more of the council are asked. It doubles each time.

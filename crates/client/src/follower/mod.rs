@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Snapshot, Trail};
+use ledgerline_messages::wire::{Follow, NoReply, Update};
 use ledgerline_net::{Endpoint, Peer};
 use ledgerline_sharing::{Prg, Seed};
 use tokio::sync::watch;
@@ -26,10 +27,8 @@ use tokio::time::Instant;
 
 pub use self::marking::Gatherer;
 use self::moves::Notices;
-pub use self::moves::{Locate, Notice};
 use self::search::Search;
 pub(crate) use self::turns::Turns;
-use crate::wire::{Follow, NoReply, Update};
 use crate::{Backoff, BadUpdate, Replica, Step, is_current};
 
 /// How long an answer may take beyond [`Follow::WAIT`]. It doubles after each late one, for the sake of slow links.

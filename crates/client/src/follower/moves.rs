@@ -9,17 +9,18 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Node, Reached, Signed, Statement};
+use ledgerline_ledger::{Node, Reached, Signed};
+use ledgerline_messages::addresses::{Locate, Notice};
+use ledgerline_messages::wire;
 use ledgerline_net::Peer;
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep};
 
 use super::{Follower, shuffled};
-use crate::{is_current, lock, now_ms, wire};
+use crate::{is_current, lock, now_ms};
 
 /// A log that is overdue, and has not grown for this long, stands still. It is also the pause between two rounds of asking.
 const STANDSTILL: Duration = Duration::from_secs(4);
@@ -30,37 +31,8 @@ const TRIED: usize = 24;
 const HEAD_START: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(8);
 
-/// A node's word on where it is. The greater of two is the later.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Notice {
-    /// The registration and the serial of the contact that it follows.
-    after: (u64, u64),
-    /// The date, or more if an earlier notice had that. The roster's own word has 0.
-    number: u64,
-    address: SocketAddr,
-}
-
-impl Statement for Notice {
-    const DOMAIN: &'static str = "notice of address";
-}
-
-impl From<&Node> for Notice {
-    fn from(Node { contact, .. }: &Node) -> Self {
-        Self { after: (contact.registration, contact.serial), number: 0, address: contact.address }
-    }
-}
-
 /// The latest of each node.
 pub(super) type Notices = BTreeMap<PublicKey, Signed<Notice>>;
-
-/// Asks a node for the notices that it has.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Locate {
-    /// Only its signer may bring a notice unasked, so nobody can misdirect a working network with an old one.
-    own: Option<Signed<Notice>>,
-    /// The moves that the caller knows of. A node that knows the same sends only its own notice.
-    known: Digest,
-}
 
 impl Follower {
     /// How many answers end a usual round of [asking](Self::ask_around).

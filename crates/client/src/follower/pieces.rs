@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::CertifiedSnapshot;
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Follow, NoReply, Piece, Update};
 use ledgerline_net::Peer;
 
 use super::Follower;
-use crate::wire::{self, Follow, NoReply, Piece, Update};
 
 /// For each piece. A line of 300 kbit/s will do.
 const PATIENCE: Duration = Duration::from_secs(30);

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use ledgerline_council::MAX_ENTRY_BYTES;
 use ledgerline_ledger::{Accepted, Entry, Rejection};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Message;
 use ledgerline_net::Peer;
 use ledgerline_sharing::Digest;
 use tokio::sync::broadcast::Receiver;
@@ -13,7 +15,6 @@ use tokio::time::{Instant, timeout_at};
 
 use super::reposts::Reposts;
 use super::{Follower, shuffled};
-use crate::wire::{self, Message};
 use crate::{Applied, Step, is_fresh};
 
 /// How often a poster looks whether its entry can still count.

@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_ledger::{Accumulator, History, Partition, Proved, Record, Snapshot, State};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Records;
 use ledgerline_net::Peer;
 use tokio::time::sleep;
 
 use super::{Follower, PATIENCE, PAUSE, shuffled};
-use crate::wire::{self, Records};
 
 /// Where all nodes are asked once, each has this long to itself before the next is asked too, and this long in all.
 const HEAD_START: Duration = Duration::from_millis(100);

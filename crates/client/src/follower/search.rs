@@ -3,11 +3,11 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{NoReply, Probe};
 use ledgerline_net::{Endpoint, Peer};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
-
-use crate::wire::{self, NoReply, Probe};
 
 /// How long one node is waited for before the next is called too.
 const HEAD_START: Duration = Duration::from_millis(250);

@@ -10,12 +10,15 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{Enrolment, Era, Partition, PartitionId, Position, Ranges, Snapshot, State};
+use ledgerline_messages::saving::{AwaitSaved, Filing, MAX_ROWS, Recall, Refusal};
+use ledgerline_messages::wire::Secured;
 use ledgerline_query::{Origin, Trip, TripError};
 use ledgerline_sharing::Seed;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Driver;
 use super::delivery::{Delivery, Depot};
 use super::draft::Draft;
 use super::links::Links;
@@ -24,8 +27,6 @@ use super::securing::Securing;
 use super::sifting::{Overlaps, Sent, Standing};
 use super::tag::Tag;
 use super::withdrawing::{WithdrawError, Withdrawing, Withdrawn};
-use super::{AwaitSaved, Driver, Filing, MAX_ROWS, Recall, Refusal};
-use crate::wire::Secured;
 use crate::{Backoff, Client, lock};
 
 /// The trips that may be on their way to one committee: enough to fill its next batch while it works on the last.

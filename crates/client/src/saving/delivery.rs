@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_ledger::{PartitionId, Position};
+use ledgerline_messages::saving::{Fate, Inquire, Offer, PIECE, Refusal};
 use ledgerline_sharing::{Digest, Fp};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
@@ -13,9 +14,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::draft::Draft;
 use super::links::Links;
 use super::receipts::{Receipts, Slot, Taken};
-use super::{Fate, Inquire, Offer, PIECE, Refusal};
-use crate::Backoff;
-use crate::blocking;
+use crate::{Backoff, blocking};
 
 /// The pause before members are asked about an upload that the log does not show. It doubles each time.
 const PAUSE: Backoff = Backoff::from_millis(500, 4000);

@@ -10,11 +10,12 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use ledgerline_committee::{Committee, SigningKey, Upload};
 use ledgerline_ledger::{Enrolment, Position};
+use ledgerline_messages::saving::{Manifest, Offer, Papers};
 use ledgerline_query::{Format, Trip, padded_rows};
 use ledgerline_sharing::{Digest, Field, Fp, Prg, Seed};
 
+use super::Driver;
 use super::tag::Tag;
-use super::{Driver, Manifest, Offer, Papers};
 
 pub(super) struct Draft {
     pub manifest: Manifest,

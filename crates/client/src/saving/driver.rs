@@ -10,13 +10,13 @@ use bytes::Bytes;
 use chrono::NaiveDateTime;
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_ledger::{Enrolment, Era, Exclusions, Feature, Partition, Position, State};
+use ledgerline_messages::saving::{Filing, TAG_BYTES};
 use ledgerline_query::{Origin, Schema, Trip};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
 use super::missing::missing;
 use super::sifting::{Overlaps, Sent, Standing, sift, with_former_tags};
 use super::tag::{Tag, tag};
-use super::{Filing, TAG_BYTES};
 
 const PADDING: Tag = [0; TAG_BYTES];
 
@@ -184,9 +184,9 @@ impl Driver {
 #[cfg(test)]
 mod tests {
     use ledgerline_committee::Signature;
+    use ledgerline_messages::saving::{Manifest, Papers};
 
     use super::*;
-    use crate::saving::{Manifest, Papers};
 
     #[test]
     fn the_first_copy_of_a_trip_is_withdrawn_too_and_is_not_sent_again_while_it_counts() {

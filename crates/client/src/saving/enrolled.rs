@@ -6,9 +6,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::Enrolment;
+use ledgerline_messages::saving::Recall;
 use tokio::time::sleep;
 
-use super::Recall;
 use super::links::Links;
 use crate::Client;
 

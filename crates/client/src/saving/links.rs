@@ -10,12 +10,13 @@ use std::time::Duration;
 use futures::future::select_all;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::Enrolment;
+use ledgerline_messages::saving::Introduce;
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Call;
 use ledgerline_net::Peer;
 use ledgerline_sharing::{Prg, Seed};
 use tokio::time::{sleep, timeout};
 
-use super::Introduce;
-use crate::wire::{self, Call};
 use crate::{Client, lock};
 
 const REMINDER: Duration = Duration::from_secs(2);

@@ -7,12 +7,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{Era, PartitionId, Position, Snapshot};
+use ledgerline_messages::saving::AwaitSaved;
+use ledgerline_messages::wire::Secured;
 use tokio::sync::watch;
 
-use super::AwaitSaved;
 use super::links::Links;
 use crate::securing::{PATIENCE, await_quorum};
-use crate::wire::Secured;
 use crate::{Replica, lock};
 
 #[derive(Default)]

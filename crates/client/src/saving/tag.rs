@@ -3,10 +3,9 @@
 //! A later export can give the same work with a late tip, from another start, merged with its neighbour, or in another time
 //! zone. So a *tag* says on which platform and when a trip was driven, and only the rest of it is a hash.
 
+use ledgerline_messages::saving::TAG_BYTES;
 use ledgerline_query::{Origin, Schema, Trip};
 use ledgerline_sharing::{Digest, Seed};
-
-use super::TAG_BYTES;
 
 /// The kind of file and the platform, the start on the wall clock, the span, the minutes to a merged trip's first drop-off,
 /// a keyed hash of the distance and the pay, one of the whole trip, and the offset from UTC.

@@ -8,14 +8,14 @@ use ledgerline_ledger::{
     Bulletin, CertifiedBulletin, CertifiedSnapshot, Checkpoint, Enrolment, JobRequest, Position, Signed, Sitting, Span,
     Statement, Trail,
 };
+use ledgerline_messages::testimony::Account;
+use ledgerline_messages::wire::encode;
 use ledgerline_query::{Format, Layout, Origin, Question, Schema, StandardErrors, Traits, Trip, padded_rows};
 use ledgerline_sharing::{Digest, Field, Fp, Seed};
 use serde_json::{Value, json};
 
 use super::Driver;
 use super::draft::Draft;
-use crate::testimony::Account;
-use crate::wire::encode;
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../web/vectors.json");
 const NETWORK: Digest = Digest([0x11; 32]);

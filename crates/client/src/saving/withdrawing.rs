@@ -9,10 +9,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{Entry, Exclusion, History, Partition, Position, Rejection, Signed, Snapshot, Withdrawal};
+use ledgerline_messages::saving::{Recall, Refusal};
 use tokio::time::sleep;
 
 use super::courier::{PATIENCE, PAUSE};
-use super::{ContributeError, Courier, Driver, Recall, Refusal};
+use super::{ContributeError, Courier, Driver};
 
 /// How a withdrawal has ended.
 pub struct Withdrawn {

@@ -9,12 +9,13 @@ use std::{fs, io};
 
 use anyhow::Context;
 use clap::ValueEnum;
-use ledgerline_client::{lock, wire};
+use ledgerline_client::lock;
 use ledgerline_committee::Signature;
 use ledgerline_council::{
     Block, Conduct, Config, Convened, Council, Faithful, MAX_BLOCK_ENTRIES, Opening, Referee, Stage, Work,
 };
 use ledgerline_ledger::{Entry, Item};
+use ledgerline_messages::wire;
 use ledgerline_node::Node;
 use ledgerline_sharing::{Digest, Prg, Seed};
 use serde::{Deserialize, Serialize};

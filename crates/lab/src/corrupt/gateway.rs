@@ -4,9 +4,10 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use ledgerline_client::saving::{Fate, Recalled, Refusal};
-use ledgerline_client::wire::{self, Follow, Request, Update};
 use ledgerline_ledger::{Answer, Event, Proved};
+use ledgerline_messages::saving::{Fate, Recalled, Refusal};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Follow, Request, Update};
 
 #[derive(Default)]
 pub struct Gateway {

@@ -1,8 +1,8 @@
 //! Lying in a job's home.
 
-use ledgerline_client::rounds::{Order, Vote};
-use ledgerline_client::wire::Message;
 use ledgerline_ledger::{Answer, Attested, Entry, Outcome, Stage, Statement};
+use ledgerline_messages::rounds::{Order, Vote};
+use ledgerline_messages::wire::Message;
 use ledgerline_node::Node;
 
 /// What is sent in place of a vote or an order. Liars agree on the wrong outcome, so that t of them sign it.

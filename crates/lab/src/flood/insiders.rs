@@ -5,10 +5,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
-use ledgerline_client::saving::{Fate, Introduce};
-use ledgerline_client::{blocking, wire};
+use ledgerline_client::blocking;
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Contact, Enrolment, Entry, Role, Signed, Vouch};
+use ledgerline_messages::saving::{Fate, Introduce};
+use ledgerline_messages::wire;
 use ledgerline_net::{Endpoint, Peer};
 use ledgerline_query::Question;
 

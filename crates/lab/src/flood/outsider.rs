@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use ledgerline_client::saving::Introduce;
-use ledgerline_client::wire::{self, Follow, Message, Request};
 use ledgerline_ledger::{Enrolment, Entry, Item};
+use ledgerline_messages::saving::Introduce;
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Follow, Message, Request};
 use ledgerline_net::{Endpoint, Peer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 

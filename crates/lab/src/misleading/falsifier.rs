@@ -3,9 +3,10 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
-use ledgerline_client::saving::{Filing, Recalled};
-use ledgerline_client::wire::{self, Request};
 use ledgerline_ledger::{Position, State};
+use ledgerline_messages::saving::{Filing, Recalled};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Request;
 use ledgerline_net::BoxFuture;
 use ledgerline_node::{Folder, Node, Tap};
 use tokio::runtime::Runtime;

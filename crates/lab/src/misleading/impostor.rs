@@ -1,14 +1,16 @@
 //! A node that leaves its repair sessions to a [`Misleader`].
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use ledgerline_client::repair_sessions::Countersign;
-use ledgerline_client::wire::{self, Message, Request};
 use ledgerline_committee::message::Envelope;
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{Entry, PartitionId, Resharing};
+use ledgerline_messages::repair_sessions::Countersign;
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Message, Request};
 use ledgerline_net::BoxFuture;
 use ledgerline_node::{Folder, Node, Tap};
 use tokio::runtime::Runtime;

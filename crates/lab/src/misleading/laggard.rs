@@ -3,8 +3,9 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
-use ledgerline_client::wire::{self, Request};
 use ledgerline_ledger::State;
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Request;
 use ledgerline_net::BoxFuture;
 use ledgerline_node::{Folder, Node, Tap};
 use tokio::runtime::Runtime;

@@ -17,14 +17,15 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::repair_sessions::{Adopt, Countersign, Join, RepairSession};
-use ledgerline_client::wire::{self, Call};
 use ledgerline_committee::message::{Envelope, Message, Word};
 use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{Committee, Place, Plan, Task, Ticket};
 use ledgerline_ledger::{
     Attested, Entry, Holding, Load, PartitionId, Ranges, Rejection, Resharing, Seats, Signed, Statement,
 };
+use ledgerline_messages::repair_sessions::{Adopt, Countersign, Join, RepairSession};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Call;
 use ledgerline_node::{Folder, Node, Tap};
 use ledgerline_sharing::{Digest, Prg, Seed};
 use tokio::runtime::Runtime;

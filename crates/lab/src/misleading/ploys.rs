@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_client::repair_sessions::{Join, RepairSession};
 use ledgerline_ledger::{Attested, Entry, Load, Position, Ranges, Resharing, Seats};
+use ledgerline_messages::repair_sessions::{Join, RepairSession};
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -4,9 +4,10 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use ledgerline_client::{lock, wire};
+use ledgerline_client::lock;
 use ledgerline_committee::message::{Envelope, Message, Word};
 use ledgerline_committee::{Keys, Place, PublicKey, Task};
+use ledgerline_messages::wire;
 use ledgerline_node::{Folder, Node, Tap};
 use ledgerline_sharing::Digest;
 use tokio::runtime::Runtime;

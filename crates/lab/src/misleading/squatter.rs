@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex, OnceLock};
 
-use ledgerline_client::{Client, lock, wire};
+use ledgerline_client::{Client, lock};
 use ledgerline_committee::message::{Envelope, Message};
 use ledgerline_committee::{Input, Keys, Place, Plan, PublicKey, Task, Ticket};
+use ledgerline_messages::wire;
 use ledgerline_node::{Folder, Node, Tap};
 use ledgerline_sharing::Digest;
 use tokio::runtime::Runtime;

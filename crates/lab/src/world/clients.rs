@@ -3,10 +3,11 @@
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use ledgerline_client::saving::{ContributeError, Courier, Driver, Refusal};
+use ledgerline_client::saving::{ContributeError, Courier, Driver};
 use ledgerline_client::{Client, Holdup, Scope, lock};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Enrolment, Entry, Position, Role, Signed, Span, Vouch};
+use ledgerline_messages::saving::Refusal;
 use ledgerline_net::Peer;
 use ledgerline_query::{Answer, Trip};
 use ledgerline_sharing::Seed;

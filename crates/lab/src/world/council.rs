@@ -6,13 +6,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_client::{Replica, lock, now_ms, wire};
+use ledgerline_client::{Replica, lock, now_ms};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::{
     Block, Blocks, CertifiedBlock, Endorsement, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Notary,
     Rejected, Stage, leader,
 };
 use ledgerline_ledger::{Entry, Filed, Item, Network, Snapshot};
+use ledgerline_messages::wire;
 use ledgerline_net::BoxFuture;
 use ledgerline_node::Engine;
 use ledgerline_sharing::Digest;

@@ -6,12 +6,12 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use ledgerline_client::lock;
-use ledgerline_client::repair_sessions::Approve;
-use ledgerline_client::wire::{Message, Request};
 use ledgerline_committee::message::{self, Envelope};
 use ledgerline_committee::{Conduct, Keys, Place, PublicKey, Signature, Task};
 use ledgerline_council::Blocks;
 use ledgerline_ledger::{Entry, Handover, History, Stride};
+use ledgerline_messages::repair_sessions::Approve;
+use ledgerline_messages::wire::{Message, Request};
 use ledgerline_net::BoxFuture;
 use ledgerline_node::{Engine, Node, Tap};
 use ledgerline_sharing::Digest;

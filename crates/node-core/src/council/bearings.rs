@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::now_ms;
-use ledgerline_client::wire::{self, Probe};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_council::Outside;
 use ledgerline_ledger::{Network, Partition, State};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Probe;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::reach::DialBack;
 use ledgerline_council::{Convened, Inheritance, Predecessor, Successor};
 use ledgerline_ledger::{Council, Entry, Feature, Motion, Readiness, Rotation, Signed, Snapshot, Speech, Statement};
+use ledgerline_messages::addresses::DialBack;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 

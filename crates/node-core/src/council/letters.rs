@@ -7,9 +7,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_client::Backoff;
 use ledgerline_client::reach::Reachability;
-use ledgerline_client::wire::{self, Bequeath, Collect};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::Letter;
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Bequeath, Collect};
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 

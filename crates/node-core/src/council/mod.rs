@@ -103,7 +103,7 @@ pub fn settings(folder: &Folder, era: Era, term: u32, members: &[Councillor]) ->
     Ok(Config {
         term,
         within: Some(folder.data_dir()?.clone()),
-        weigh: ledgerline_client::wire::weight,
+        weigh: ledgerline_messages::wire::weight,
         backlog: BACKLOG,
         ..usual
     })

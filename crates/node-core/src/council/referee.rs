@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_client::wire;
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
 use ledgerline_council::Work;
 use ledgerline_ledger::{Accusation, Beacon, Breach, Entry, Item, Network, Rules, Signed, State, Warrant, is_rubbish};
+use ledgerline_messages::wire;
 use tokio::sync::watch;
 
 use crate::{Folder, Node};

@@ -4,9 +4,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::wire::Follow;
 use ledgerline_client::{Backoff, Replica};
 use ledgerline_ledger::{CertifiedSnapshot, Snapshot};
+use ledgerline_messages::wire::Follow;
 
 use super::Log;
 use super::snapshots::Candidates;

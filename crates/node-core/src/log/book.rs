@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_client::wire::Records;
 use ledgerline_disk::{Dir, Result};
 use ledgerline_ledger::{Accumulator, Position, Proved, Ranges, Record, Tree, Volumes};
+use ledgerline_messages::wire::Records;
 use ledgerline_sharing::Digest;
 
 use super::frames::Frames;

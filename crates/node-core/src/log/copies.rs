@@ -1,8 +1,8 @@
 //! A file that is kept twice, since no other node may have what is in it. The second copy begins with a checksum.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_client::wire;
 use ledgerline_disk::{Dir, FileError, Result, Stamp};
+use ledgerline_messages::wire;
 use ledgerline_sharing::Digest;
 
 use super::frames::{Unknown, checksum, is_checksum_of};

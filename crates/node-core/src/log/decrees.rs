@@ -10,11 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::wire::{self, Follow, Health, Message, Probe, Secured, Summon, Update};
 use ledgerline_client::{Replica, is_current, now_ms};
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_disk::{Dir, FileError, Found};
 use ledgerline_ledger::{CertifiedSnapshot, Decree, Era, Pledge, Position, Restart, State, Statement};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Follow, Health, Message, Probe, Secured, Summon, Update};
 use ledgerline_net::Peer;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};

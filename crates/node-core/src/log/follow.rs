@@ -4,9 +4,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::wire::{self, Update};
 use ledgerline_client::{age, is_current, now_ms};
 use ledgerline_ledger::{Endorsed, Entry, Item, Reveal, Snapshot, Statement};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Update;
 use ledgerline_net::Peer;
 use tokio::time::{Instant, timeout};
 

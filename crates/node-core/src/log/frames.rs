@@ -4,8 +4,8 @@ use std::io;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_client::wire;
 use ledgerline_disk::{Dir, File, FileError, Result};
+use ledgerline_messages::wire;
 use ledgerline_sharing::Digest;
 
 /// A frame starts with the length of its value and the value's hash.

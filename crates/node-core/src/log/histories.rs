@@ -10,10 +10,10 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use ledgerline_client::wire::Records;
 use ledgerline_committee::PublicKey;
 use ledgerline_disk::{Dir, FileError, Result};
 use ledgerline_ledger::{Accumulator, History, PartitionId, Proved, Ranges, Record, State, Volumes};
+use ledgerline_messages::wire::Records;
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
 use tokio::time::Instant;

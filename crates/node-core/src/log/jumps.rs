@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::wire::Update;
 use ledgerline_client::{BadUpdate, age};
 use ledgerline_ledger::Snapshot;
+use ledgerline_messages::wire::Update;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 

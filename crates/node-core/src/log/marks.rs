@@ -4,8 +4,8 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use ledgerline_client::Gatherer;
-use ledgerline_client::wire::Mark;
 use ledgerline_ledger::{Item, Trail};
+use ledgerline_messages::wire::Mark;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{Node, lock};

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use ledgerline_client::Backoff;
-use ledgerline_client::wire::{self, Unproved};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{Partition, Record};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Unproved;
 use ledgerline_net::Peer;
 use ledgerline_sharing::Digest;
 use tokio::time::sleep;

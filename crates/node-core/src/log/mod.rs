@@ -37,19 +37,19 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use ledgerline_client::wire::{self, Piece, Update};
 use ledgerline_client::{BadUpdate, Replica, Step, Verified};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::CertifiedBlock;
 use ledgerline_disk::{Dir, FileError, Stamp};
 use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, Decree, Feature, Item, Rules, State};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::{Piece, Update};
 use tokio::sync::{Notify, Semaphore, watch};
 
 pub use self::decrees::{hear_decree, pledge};
 use self::histories::{Histories, Title};
 use self::marks::Marks;
-pub use self::peek::blocks_beside;
-pub use self::peek::peek;
+pub use self::peek::{blocks_beside, peek};
 use self::saved::{BlockFiles, SNAPSHOT, SavedBlocks};
 pub use self::serve::{has_secured, serve_records, serve_remains, serve_secured, serve_unproved, serve_update};
 use self::snapshots::Candidates;

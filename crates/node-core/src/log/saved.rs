@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 
-use ledgerline_client::wire::Update;
 use ledgerline_client::{BadUpdate, Replica, Verified, now_ms};
 use ledgerline_council::CertifiedBlock;
 use ledgerline_disk::{Dir, FileError, Result};
 use ledgerline_ledger::{CertifiedSnapshot, SnapshotError};
+use ledgerline_messages::wire::Update;
 
 use super::copies::{self, Copies};
 use super::frames::{Frames, Unknown};

@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use ledgerline_client::amending::{Glean, Remains};
-use ledgerline_client::wire::{Follow, Records, Secured, Unproved, Update};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::Position;
-use ledgerline_ledger::{History, Proved, Record};
+use ledgerline_ledger::{History, Position, Proved, Record};
+use ledgerline_messages::amending::{Glean, Remains};
+use ledgerline_messages::wire::{Follow, Records, Secured, Unproved, Update};
 
 use super::histories::{Histories, Title};
 use crate::{Node, blocking, lock};

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ledgerline_client::wire::{Follow, Update};
 use ledgerline_council::CertifiedBlock;
 use ledgerline_ledger::{CertifiedSnapshot, Era};
+use ledgerline_messages::wire::{Follow, Update};
 
 use super::loans::Loans;
 

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use ledgerline_client::wire::Records;
 use ledgerline_ledger::{History, Partition, State, Volumes};
+use ledgerline_messages::wire::Records;
 use tokio::time::{Instant, timeout};
 
 use super::histories::Title;

@@ -6,9 +6,9 @@
 
 use std::sync::{Arc, Mutex};
 
-use ledgerline_client::wire;
 use ledgerline_disk::{Dir, File, Result};
 use ledgerline_ledger::{Era, Position};
+use ledgerline_messages::wire;
 use ledgerline_sharing::Digest;
 
 use super::frames::{checksum, is_checksum_of};

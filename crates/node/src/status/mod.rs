@@ -11,14 +11,14 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::Html;
 use axum::routing::get;
 use ledgerline_client::reach::Reachability;
-use ledgerline_client::wire::Inventory;
 use ledgerline_client::{age, is_current};
+use ledgerline_jobs::Jobs;
 use ledgerline_ledger::{PartitionId, Snapshot};
+use ledgerline_messages::wire::Inventory;
+use ledgerline_node_core::{Node, NodeError};
 use tokio::net::TcpListener;
 
 use crate::lock;
-use ledgerline_jobs::Jobs;
-use ledgerline_node_core::{Node, NodeError};
 
 /// The node at one moment.
 struct Status {

@@ -2,10 +2,10 @@
 
 use std::io;
 
+use ledgerline_client::Replica;
 use ledgerline_client::files::{self, FileError};
-use ledgerline_client::{Replica, wire};
 use ledgerline_ledger::{Rejection, Resolved, Rules};
-
+use ledgerline_messages::wire;
 use ledgerline_node_core::{Folder, log};
 
 /// The second release obeys any file that is called just `upgrade`, whatever its rules and its signers.

@@ -8,18 +8,18 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use ledgerline_client::files::{self, FileError};
-use ledgerline_client::wire::Follow;
 use ledgerline_client::{Follower, now_ms};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Resolved, Rules};
+use ledgerline_messages::wire::Follow;
 use ledgerline_net::Endpoint;
+use ledgerline_node_core::programs::{IS_DUE, installed, kept_rules, program_of};
+use ledgerline_node_core::{Folder, NodeError, log, mount};
 use ledgerline_sharing::Seed;
 use tokio::time::sleep;
 
 use super::{PATIENCE, POLL, order, probe};
 use crate::patience::patiently;
-use ledgerline_node_core::programs::{IS_DUE, installed, kept_rules, program_of};
-use ledgerline_node_core::{Folder, NodeError, log, mount};
 
 /// Set for a child, to its parent's rules.
 const PARENT: &str = "LEDGERLINE_SUPERVISOR";

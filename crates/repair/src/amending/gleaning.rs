@@ -9,10 +9,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use ledgerline_client::amending::{Glean, Remains};
-use ledgerline_client::wire::Unproved;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Accumulator, History, Ranges, Record, State, Tree};
+use ledgerline_messages::amending::{Glean, Remains};
+use ledgerline_messages::wire::Unproved;
 use tokio::time::sleep;
 
 use super::{Amending, SEARCH, old_volume};

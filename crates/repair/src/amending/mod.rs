@@ -21,19 +21,20 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
-use ledgerline_client::amending::{Amend, Gaps};
-use ledgerline_client::wire::{self, Call};
 use ledgerline_committee::{Committee, PublicKey, Signature};
 use ledgerline_ledger::{
     Accumulator, Amendment, Attested, Custody, Entry, History, Ranges, Record, Snapshot, State, Statement, Tree,
 };
+use ledgerline_messages::amending::{Amend, Gaps};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Call;
+use ledgerline_node_core::ailments::Duty;
+use ledgerline_node_core::{Node, NodeError};
+use ledgerline_seat::Seating;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::gleaning::Gleaned;
 use crate::{blocking, lock};
-use ledgerline_node_core::ailments::Duty;
-use ledgerline_node_core::{Node, NodeError};
-use ledgerline_seat::Seating;
 
 const BEAT: Duration = Duration::from_secs(2);
 /// For how long a record is looked for, before its want counts as a stall.

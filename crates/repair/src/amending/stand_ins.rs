@@ -7,18 +7,18 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use futures::StreamExt;
-use ledgerline_client::amending::{Gaps, StandIns};
-use ledgerline_client::saving::Papers;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{
     Custody, Entry, Event, History, Holding, Partition, PartitionId, Position, Ranges, Record, Signed, Snapshot, State,
 };
+use ledgerline_messages::amending::{Gaps, StandIns};
+use ledgerline_messages::saving::Papers;
+use ledgerline_node_core::Node;
+use ledgerline_seat::{Directory, read_papers};
 use ledgerline_store::{Error, Store};
 
 use super::Amending;
 use crate::{blocking, lock};
-use ledgerline_node_core::Node;
-use ledgerline_seat::{Directory, read_papers};
 
 /// How many are made, or asked for, at a time.
 const PAGE: usize = 256;

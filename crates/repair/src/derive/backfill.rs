@@ -10,10 +10,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::select_all;
-use ledgerline_client::repair_sessions::Certify;
 use ledgerline_committee::{Place, PublicKey, Signature, Task};
 use ledgerline_ledger::{Derivation, Entry, History, Kind, Snapshot, Statement};
+use ledgerline_messages::repair_sessions::Certify;
+use ledgerline_seat::{Bid, Saved};
 use ledgerline_sharing::{Digest, Shares};
+use ledgerline_tasks::{Report, Running};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -21,13 +23,8 @@ use self::tries::Tries;
 use super::Deriver;
 use super::deriving::{Deriving, Step};
 use super::recipe::Due;
-use crate::ABANDONED;
-use crate::custody_of;
 use crate::dock::Dock;
-use crate::has_room_to_spare;
-use crate::{blocking, lock};
-use ledgerline_seat::{Bid, Saved};
-use ledgerline_tasks::{Report, Running};
+use crate::{ABANDONED, blocking, custody_of, has_room_to_spare, lock};
 
 /// A batch that t+1 members are said to hold is made again only if they have failed for this long to rescue it.
 const FOR_A_RESCUE: Duration = Duration::from_secs(120);

@@ -7,16 +7,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::repair_sessions::Confirm;
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{Confirmation, Derived, Entry, History, Partition, Ranges, Snapshot, Statement};
+use ledgerline_messages::repair_sessions::Confirm;
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep};
 
 use super::Deriver;
 use crate::audit::lacking;
-use crate::lock;
-use crate::{TURN, custody_of};
+use crate::{TURN, custody_of, lock};
 
 /// Longer than a liar's repair pipeline can keep the floor, or a Release waits for the same.
 const FOR_TOP_UPS: Duration = Duration::from_secs(300);

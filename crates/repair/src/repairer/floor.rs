@@ -12,18 +12,16 @@ use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::repair_sessions::Claim;
 use ledgerline_committee::{Place, PublicKey};
 use ledgerline_ledger::{Position, Ranges, Seats, Snapshot};
+use ledgerline_messages::repair_sessions::Claim;
+use ledgerline_seat::Seat;
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep};
 
 use super::Repairer;
 use super::payload::PART;
-use crate::ABANDONED;
-use crate::lock;
-use crate::{READYING, TURN, custody_of};
-use ledgerline_seat::Seat;
+use crate::{ABANDONED, READYING, TURN, custody_of, lock};
 
 /// How long a part may take to arrive, from the call to join it.
 pub const COURTESY: Duration = super::ATTEMPTS.saturating_add(READYING);

@@ -7,14 +7,14 @@
 
 use std::sync::Arc;
 
-use ledgerline_client::repair_sessions::{Content, RepairSession};
 use ledgerline_ledger::{Ranges, Span};
+use ledgerline_messages::repair_sessions::{Content, RepairSession};
+use ledgerline_seat::{Saved, Seat};
 use ledgerline_sharing::{Digest, Shares};
 
 use super::payload::Payload;
 use super::receive_slot::Parts;
 use super::unpacking::Unsealed;
-use ledgerline_seat::{Saved, Seat};
 
 /// What a receiver has so far.
 pub struct Jigsaw {

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::repair_sessions::RepairSession;
 use ledgerline_committee::Place;
 use ledgerline_ledger::{Custody, Position, Ranges, Seats, Snapshot};
+use ledgerline_messages::repair_sessions::RepairSession;
+use ledgerline_seat::Index;
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 use tokio::time::{Instant, sleep};
@@ -16,9 +17,7 @@ use super::rate_limit::{FORGIVENESS, REST, RateLimit};
 use super::repair_pipeline::{RepairPipeline, Setback};
 use super::route::Route;
 use super::{ATTEMPTS, Repairer};
-use crate::lock;
-use crate::{TURN, custody_of};
-use ledgerline_seat::Index;
+use crate::{TURN, custody_of, lock};
 
 /// A member that did not sign a batch may be about to have it. It waits this long, which also gathers small batches.
 const SETTLING: Duration = Duration::from_millis(2500);

@@ -10,8 +10,8 @@
 
 use std::time::Duration;
 
-use ledgerline_client::repair_sessions::RepairSession;
 use ledgerline_ledger::Ranges;
+use ledgerline_messages::repair_sessions::RepairSession;
 
 /// One pass is forgiven for each of these beyond the pause, in which the leader makes none.
 pub const FORGIVENESS: Duration = Duration::from_secs(60);

@@ -2,19 +2,19 @@
 
 use std::sync::Arc;
 
-use ledgerline_client::repair_sessions::RepairSession;
-use ledgerline_client::saving::Papers;
 use ledgerline_committee::Grant;
+use ledgerline_messages::repair_sessions::RepairSession;
+use ledgerline_messages::saving::Papers;
+use ledgerline_seat::Saved;
 use ledgerline_sharing::{Digest, Shares};
+use ledgerline_tasks::spill::Stowed;
+use ledgerline_tasks::{Report, Running};
 use tokio::sync::{Mutex, OnceCell};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::jigsaw::Jigsaw;
 use super::payload::Payload;
-use ledgerline_seat::Saved;
-use ledgerline_tasks::spill::Stowed;
-use ledgerline_tasks::{Report, Running};
 
 pub type Fetched = OnceCell<Vec<Vec<Papers>>>;
 
@@ -133,11 +133,11 @@ impl Parts {
 #[cfg(test)]
 mod tests {
     use ledgerline_query::{Format, Schema};
+    use ledgerline_seat::Shape;
     use ledgerline_sharing::{Fp, Prg, Seed};
+    use ledgerline_tasks::spill::SpillStore;
 
     use super::*;
-    use ledgerline_seat::Shape;
-    use ledgerline_tasks::spill::SpillStore;
 
     #[test]
     fn members_who_adopt_a_rescues_parts_in_different_orders_keep_the_same_sharing_of_its_key() {

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
-use ledgerline_client::repair_sessions::{Adopt, Content, Countersign, Join, RepairSession};
 use ledgerline_ledger::{Attested, Entry, Load, Rejection, Resharing, Seats};
+use ledgerline_messages::repair_sessions::{Adopt, Content, Countersign, Join, RepairSession};
 use ledgerline_sharing::Digest;
+use ledgerline_tasks::{Aftermath, Report};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -17,9 +18,7 @@ use super::route::Route;
 use super::serve::load;
 use super::window::Window;
 use crate::canvass::Audience;
-use crate::lock;
-use crate::{READYING, custody_of};
-use ledgerline_tasks::{Aftermath, Report};
+use crate::{READYING, custody_of, lock};
 
 /// How long a load waits for others to share its entry in the log. It is about the most work that a leader's death can waste.
 const BATCHING: Duration = Duration::from_secs(10);

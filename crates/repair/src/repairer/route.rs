@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::future::join_all;
-use ledgerline_client::repair_sessions::{Content, RepairSession};
 use ledgerline_ledger::{Custody, Derived, Load, Ranges, Seats, Snapshot};
+use ledgerline_messages::repair_sessions::{Content, RepairSession};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
 use super::Repairer;
 use super::payload::{LOAD, PART, fewest_senders};
-use crate::custody_of;
-use crate::lock;
+use crate::{custody_of, lock};
 
 /// A repair pipeline has at most so many, which is a full partition. The links run dry between one repair pipeline and the next.
 const MOST_LOADS: usize = 1024;

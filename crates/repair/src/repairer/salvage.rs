@@ -6,16 +6,15 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use ledgerline_client::repair_sessions::{Content, RepairSession, Rummage};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Custody, Load, Partition, Ranges, Resharing, Seats, Snapshot};
+use ledgerline_messages::repair_sessions::{Content, RepairSession, Rummage};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
 use super::Repairer;
 use super::payload::{LOAD, fewest_senders};
 use super::route::{Leg, Route, has_a_pack};
-use crate::blocking;
-use crate::{READYING, custody_of};
+use crate::{READYING, blocking, custody_of};
 
 /// The most sharings that are read of one member's reply.
 const MOST_NAMED: usize = 128 * Load::MAX_BATCHES as usize;

@@ -4,12 +4,15 @@ use std::collections::HashMap;
 use std::mem::take;
 use std::sync::{Arc, Mutex, Weak};
 
-use ledgerline_client::repair_sessions::{Adopt, Content, Countersign, Join, RepairSession};
-use ledgerline_client::saving::Papers;
 use ledgerline_committee::budget::Use;
 use ledgerline_committee::{Class, Committee, Place, PublicKey, Signature, Task};
 use ledgerline_ledger::{History, Load, Ranges, Snapshot, Span, Statement};
+use ledgerline_messages::repair_sessions::{Adopt, Content, Countersign, Join, RepairSession};
+use ledgerline_messages::saving::Papers;
+use ledgerline_seat::{Bid, Saved, Shape};
 use ledgerline_sharing::{Digest, Fp, Shares};
+use ledgerline_tasks::Running;
+use ledgerline_tasks::spill::Stowed;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -21,13 +24,8 @@ use super::payload::{Carry, PART, Payload};
 use super::rate_limit::RateLimit;
 use super::receive_slot::{Arrival, Fetched, Parts, ReceiveSlot, Receiving};
 use super::unpacking::{NewKey, Reseal};
-use crate::ABANDONED;
 use crate::dock::Dock;
-use crate::{READYING, custody_of};
-use crate::{blocking, lock};
-use ledgerline_seat::{Bid, Saved, Shape};
-use ledgerline_tasks::Running;
-use ledgerline_tasks::spill::Stowed;
+use crate::{ABANDONED, READYING, blocking, custody_of, lock};
 
 /// How often the seat looks for staged loads that are as old as that.
 const EXPIRY_PERIOD_MS: u64 = 30_000;

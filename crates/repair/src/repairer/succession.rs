@@ -3,21 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::repair_sessions::Approve;
 use ledgerline_client::securing::await_any_quorum;
 use ledgerline_committee::{Committee, PublicKey, Signature};
 use ledgerline_ledger::{
     Custody, Entry, Extent, Handover, History, Partition, Ranges, Seats, Signed, Snapshot, State, Statement, Stride,
 };
+use ledgerline_messages::repair_sessions::Approve;
+use ledgerline_node_core::log::has_secured;
 use ledgerline_sharing::Digest;
+use ledgerline_tasks::siren::Siren;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Repairer;
 use super::floor::COURTESY;
 use crate::audit::{lacking, unlisted};
 use crate::{TURN, custody_of};
-use ledgerline_node_core::log::has_secured;
-use ledgerline_tasks::siren::Siren;
 
 /// Jobs wait for what is left to move after Seat. So Seat waits, for a while, until that is no more batches than this.
 const TAIL: usize = 4;

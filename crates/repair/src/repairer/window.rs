@@ -6,7 +6,7 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use ledgerline_client::repair_sessions::RepairSession;
+use ledgerline_messages::repair_sessions::RepairSession;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::lock;

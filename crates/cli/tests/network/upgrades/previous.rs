@@ -7,9 +7,10 @@ use std::process::{Child, Command};
 use std::time::Duration;
 
 use ledgerline_cli::local::{self, folders};
-use ledgerline_client::{files, wire};
+use ledgerline_client::files;
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Entry, Resolution, Resolved, Rules};
+use ledgerline_messages::wire;
 use ledgerline_node::Folder;
 use tokio::time::timeout;
 

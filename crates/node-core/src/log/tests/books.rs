@@ -3,10 +3,10 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use futures::FutureExt;
-use ledgerline_client::wire::Records;
 use ledgerline_disk::Dir;
 use ledgerline_disk::faults::{self, Call};
 use ledgerline_ledger::{Accumulator, Event, JobId, Position, Record, Tree};
+use ledgerline_messages::wire::Records;
 use ledgerline_sharing::Digest;
 use tempfile::TempDir;
 

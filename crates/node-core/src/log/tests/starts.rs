@@ -6,13 +6,16 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use ledgerline_client::Replica;
-use ledgerline_client::wire::{self, Update};
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::{Block, CertifiedBlock, Header, Notary, Stage};
 use ledgerline_disk::faults::{self, Call};
 use ledgerline_disk::{Dir, Result};
-use ledgerline_ledger::{CertifiedSnapshot, Endorsed, Entry, Item, Role, Signed, Snapshot, Statement, Vouch};
-use ledgerline_ledger::{Decree, Era, Network, Position, Restart};
+use ledgerline_ledger::{
+    CertifiedSnapshot, Decree, Endorsed, Entry, Era, Item, Network, Position, Restart, Role, Signed, Snapshot,
+    Statement, Vouch,
+};
+use ledgerline_messages::wire;
+use ledgerline_messages::wire::Update;
 use ledgerline_sharing::{Digest, Seed};
 use tempfile::TempDir;
 

@@ -17,9 +17,8 @@ use ledgerline_ledger::{
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
+use crate::addresses::{DialBack, Knock, Locate, Notice};
 use crate::amending::{Amend, Gaps, Glean, Remains, StandIns};
-use crate::follower::{Locate, Notice};
-use crate::reach::{DialBack, Knock};
 use crate::repair_sessions::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Rummage};
 use crate::rounds::{News, Order, Ready, Vote, Watch};
 use crate::saving::{AwaitSaved, Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
@@ -171,7 +170,7 @@ pub struct Summon {
     pub signatures: BTreeMap<PublicKey, Signature>,
 }
 
-/// A stretch of the log. None of it is to be believed before [`crate::Replica::verify`].
+/// A stretch of the log. None of it is to be believed before a replica has verified it.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Update {
     /// The height that the node says it has reached.

@@ -1,12 +1,14 @@
 //! What a member of a committee is asked about uploads.
 
+mod papers;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ledgerline_committee::{PublicKey, Upload};
 use ledgerline_ledger::{Enrolment, PartitionId, Position, Ranges};
 use ledgerline_sharing::Digest;
 
-use super::{DRIVERS_ROWS, DRIVERS_UPLOADS, MAX_ROWS, Manifest, Papers};
+pub use self::papers::{DRIVERS_ROWS, DRIVERS_UPLOADS, MAX_ROWS, Manifest, PIECE, Papers, TAG_BYTES};
 
 /// Shows that the caller's own key is enrolled, which earns it room for parcels. The answer is whether it is.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -135,7 +137,7 @@ impl Filing {
     }
 
     /// Whether the next upload's manifest bears this out.
-    pub(super) fn precedes(&self, next: &Self) -> bool {
+    pub fn precedes(&self, next: &Self) -> bool {
         next.papers.as_ref().is_some_and(|papers| papers.manifest.previous == self.link())
     }
 }
