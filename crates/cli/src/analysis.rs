@@ -11,7 +11,9 @@ use ledgerline_client::{
 };
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position, Rejection, Stage};
-use ledgerline_query::{Answer, Class, Fit, Plan, Question, Refusal, Rounded, Rows, StandardErrors};
+use ledgerline_query::{
+    Answer, Class, Fit, NamedAnswer, Plan, Question, Refusal, Rounded, Rows, StandardErrors, StudyAnswer,
+};
 use ledgerline_sharing::Digest;
 use serde_json::json;
 use tokio::sync::Notify;
@@ -21,7 +23,7 @@ use crate::explain::explain;
 use crate::home::anonymous;
 use crate::output::plain;
 use crate::progress::Waiting;
-use crate::{Failure, Home, Options, Output, study};
+use crate::{Failure, Home, Options, Output};
 
 const PATIENCE: Duration = Duration::from_secs(3600);
 /// Once the time is up, how long holders get to be found missing.
@@ -432,6 +434,24 @@ fn show_earlier(rows: &Rows, since: Option<u64>, earlier: &Earlier, output: Outp
     }
 }
 
+/// Prints each question's answer or refusal. As JSON, each is a line with the fields of `record` too.
+fn show_study(record: &serde_json::Value, study: &Question, answer: &StudyAnswer, caveats: &Caveats, output: Output) {
+    if answer.held_out.is_some() {
+        output
+            .say("\nA driver counts towards a figure only by a new upload that has such trips both held out and not.");
+    }
+    for (asked, NamedAnswer { name, answer: own }) in study.named_questions().iter().zip(&answer.questions) {
+        let mut record = record.clone();
+        (record["name"], record["held_out"]) = (json!(name), json!(answer.held_out));
+        record.get_mut("question").into_iter().for_each(|question| *question = json!(asked.question));
+        output.say(format!("\n== {}", plain(name)));
+        match own {
+            Ok(own) => show(record, &asked.question, own, caveats, output),
+            Err(reason) => show_refusal(record, reason, output),
+        }
+    }
+}
+
 /// Prints an answer, and its caveats. As JSON, their fields join those of `record`.
 pub(crate) fn show(
     mut record: serde_json::Value,
@@ -442,7 +462,7 @@ pub(crate) fn show(
 ) {
     join(&mut record, json!(caveats));
     match answer {
-        Answer::Study(answer) => return study::show(&record, question, answer, caveats, output),
+        Answer::Study(answer) => return show_study(&record, question, answer, caveats, output),
         Answer::Fit(fit) => show_fit(fit, question, output),
         Answer::Rows(rows) => {
             let (titles, rows) = printed_table(rows);

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use indicatif::{DecimalBytes, HumanCount};
-use ledgerline_client::{Client, Listed, Refused, Standing, UsesUp, explanation};
+use ledgerline_client::{Client, Listed, Outlook, Refused, Standing, UsesUp, explanation};
 use ledgerline_engine::{Estimate, Job, Link, Pool, Terms};
 use ledgerline_ledger::{Answer, Extent, Position, Rejection, State};
-use ledgerline_query::{Plan, Question, Refusal};
+use ledgerline_query::{Analysis, Plan, Question, Refusal};
 use ledgerline_sharing::Digest;
 use serde_json::json;
 
 use crate::output::plain;
-use crate::{Output, status, study};
+use crate::{Output, status};
 
 /// What a volunteer's machine is taken to have.
 const CORES_A_NODE: usize = 1;
@@ -43,7 +43,7 @@ pub(crate) async fn explain(
         estimate.seconds * pace.unwrap_or(1.0),
         [estimate.products, estimate.masks, estimate.bytes].map(|it| it as u64),
     );
-    let (outlook, uses_up) = (study::outlook(client, job.plan()), UsesUp::of(client.network(), state, job.plan()));
+    let (outlook, uses_up) = (outlook(client, job.plan()), UsesUp::of(client.network(), state, job.plan()));
     let unpacking = unpacking.seconds * pace.unwrap_or(1.0);
     output.record(&json!({
         "event": "explained",
@@ -91,7 +91,7 @@ pub(crate) async fn explain(
             None => "on home links of 50 Mbit/s",
         },
     ));
-    study::show_outlook(&outlook, output);
+    show_outlook(&outlook, output);
     Ok(())
 }
 
@@ -171,4 +171,28 @@ async fn pace(client: &Client, state: &State) -> Option<f64> {
     let precedents = client.jobs(PRECEDENTS, |_| true).await.into_iter().filter_map(took);
     let (real, estimated) = precedents.reduce(|a, b| (a.0 + b.0, a.1 + b.1))?;
     Some((real / estimated).clamp(CORRECTION[0], CORRECTION[1]))
+}
+
+/// The guess at what each question would show, if the plan is a study's.
+fn outlook(client: &Client, plan: &Plan) -> Vec<Outlook> {
+    let Analysis::Study(study) = plan.analysis() else { return Vec::new() };
+    Outlook::of(client.network(), &client.replica().current().state, study)
+}
+
+fn show_outlook(outlook: &[Outlook], output: Output) {
+    if outlook.is_empty() {
+        return;
+    }
+    let row = |Outlook { name, cells, likely_shown, likely_thin }: &Outlook| {
+        let shown = likely_shown.map(|it| it.to_string()).unwrap_or_default();
+        vec![name.clone(), cells.to_string(), shown, if *likely_thin { "likely to be thin" } else { "" }.into()]
+    };
+    output.say("\nA guess at what it would show. The log tells only how many uploads there are, and how long:\n");
+    output.table(&["question", "cells", "shown whole", ""], &Vec::from_iter(outlook.iter().map(row)));
+    if outlook.iter().any(|it| it.likely_thin) {
+        output.say(
+            "\nEach key and condition thins the questions after it. To show more, put first what matters most, use fewer \
+             keys, and give all the questions the same WHERE.",
+        );
+    }
 }

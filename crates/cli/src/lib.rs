@@ -20,6 +20,7 @@ pub mod local;
 mod node;
 mod output;
 mod plan;
+mod poster;
 mod progress;
 mod recheck;
 mod recover;

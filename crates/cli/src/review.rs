@@ -9,10 +9,10 @@ use ledgerline_ledger::{Approval, Entry, JobId, Signed, Stage};
 use serde_json::json;
 
 use crate::analysis::parse_job;
-use crate::group::Poster;
 use crate::home::anonymous;
 use crate::jobs::words;
 use crate::output::plain;
+use crate::poster::Poster;
 use crate::{Failure, Options, Output};
 
 const PATIENCE: Duration = Duration::from_secs(300);

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ledgerline_sharing::Digest;
 
-use crate::note::{Mailbox, Note, Protest, Signed, Waybill};
-pub use crate::pouch::{Pouch, SessionKey};
+use crate::handover::{Mailbox, Protest, Waybill};
+use crate::note::{Note, Signed};
 use crate::{Input, Place, Plan, Ticket, Verdict};
 
 /// A message and its address.

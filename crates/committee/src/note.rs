@@ -5,7 +5,6 @@ use bytes::Bytes;
 use ledgerline_sharing::dealing::Commitment;
 use ledgerline_sharing::{Digest, Fp};
 
-pub use crate::handover::{Mailbox, Protest, Rejection, Waybill};
 use crate::{Keys, Place, PublicKey, Signature, Task};
 
 /// What a step is for. It is signed, so that a stranger to the attempt can judge evidence from it.

@@ -10,7 +10,8 @@ use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::{Digest, Ext, Fp, Seed};
 
 use crate::fold::{MOST_WEIGHTS, Recipe};
-use crate::note::{Excerpt, Header, Note, Purpose, Rejection, Shape, Signed, Waybill};
+use crate::handover::{Rejection, Waybill};
+use crate::note::{Excerpt, Header, Note, Purpose, Shape, Signed};
 use crate::protocol::judge;
 use crate::{EpochSecret, Place, Plan, PublicKey, Task, Terms};
 

@@ -16,7 +16,7 @@ use commonware_consensus::{Epochable, Reporter, Viewable};
 use commonware_cryptography::blake3;
 use ledgerline_sharing::Digest;
 
-use crate::keys::Scheme;
+use crate::scheme::Scheme;
 use crate::{GroupKey, term};
 
 const KEPT_ROUNDS: usize = 4096;

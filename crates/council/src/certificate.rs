@@ -14,8 +14,8 @@ use commonware_utils::iter::NonEmpty;
 use commonware_utils::sys_rng;
 
 use crate::chain::Finalization;
-use crate::keys::{Scheme, VOTE_NAMESPACE};
-use crate::scheme::Bare;
+use crate::keys::VOTE_NAMESPACE;
+use crate::scheme::{Bare, Scheme};
 use crate::{Block, Header, Stage};
 
 /// A public key of the whole council, the lasting one or a term's: a BLS12-381 point of G2, compressed.

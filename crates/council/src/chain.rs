@@ -21,11 +21,11 @@ use tokio::time::{sleep, timeout};
 use crate::block::Room;
 use crate::clocks::{Clocks, own_ms};
 use crate::config::{Peer, key_of};
-use crate::keys::Scheme;
 use crate::outline::name;
 use crate::pool::{self, Pool};
 use crate::referee::{UNSIGNED, Work};
 use crate::runtime::Context;
+use crate::scheme::Scheme;
 use crate::{Block, Conduct, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Opening, Stage, term};
 
 /// How far ahead of a voter's clock a block's time may be when it votes, and how far behind.

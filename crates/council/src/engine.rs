@@ -25,14 +25,17 @@ use crate::endorse::Endorser;
 use crate::feed::{Feed, Settler};
 use crate::informant::Informant;
 use crate::inquiry::Inquirer;
-use crate::keys::{Keyring, Scheme};
+use crate::journals::{BUFFER, VOTES, page_cache};
+use crate::keys::Keyring;
 use crate::mesh::{Channel, MAILBOX, Mesh, Oracle, Receiver, Sender};
 use crate::pieces::Pieces;
 use crate::pool::Pool;
 use crate::pruning::{Footing, Pruner};
 use crate::rejoin::{Journal, Position, Rejoin, Stance};
+use crate::requests::FETCH_TIMEOUT;
 use crate::runtime::Context;
-use crate::storage::{self, BUFFER, FETCH_RETRY, FETCH_TIMEOUT, RETENTION, Storage};
+use crate::scheme::Scheme;
+use crate::storage::{FETCH_RETRY, RETENTION, Storage};
 use crate::term::Endless;
 use crate::timeouts::Timeouts;
 use crate::{CertifiedBlock, Config, Error, GroupKey, Opening, greeting, mending, repair, spread};
@@ -234,13 +237,13 @@ impl Engine {
             reporter: Reporters::from((watchers, automaton)),
             track_historical_votes: false,
             strategy: Sequential,
-            partition: storage::VOTES.into(),
+            partition: VOTES.into(),
             mailbox_size: MAILBOX,
             epoch: self.epoch().0,
             floor: floor.map_or_else(|| Floor::Genesis(Link::genesis(&means.opening).digest()), Floor::Finalized),
             replay_buffer: BUFFER,
             write_buffer: BUFFER,
-            page_cache: storage::page_cache(),
+            page_cache: page_cache(),
             leader_timeout: heartbeat + PROPOSAL_TIMEOUT,
             certification_timeout: heartbeat + VOTE_TIMEOUT,
             timeout_retry: Duration::from_millis(500),

@@ -17,8 +17,8 @@ use tokio::sync::{mpsc, watch};
 
 use crate::chain::{Finalization, Link, Marshal};
 use crate::inquiry::{Inquirer, Question};
-use crate::keys::Scheme;
 use crate::pool::Pool;
+use crate::scheme::Scheme;
 use crate::{Block, Certificate, CertifiedBlock, Header, Stage};
 
 /// Blocks that were fetched backwards, by their hashes, come without finalizations. Asking the others for one in this

@@ -16,8 +16,7 @@ use ledgerline_sharing::Digest;
 use zeroize::Zeroizing;
 
 use crate::config::{Peer, Seats};
-use crate::scheme::Bare;
-pub use crate::scheme::Scheme;
+use crate::scheme::{Bare, Scheme};
 use crate::{Error, GroupKey, copies};
 
 /// Each network has a group key of its own, so votes need no more than this to tell networks apart.
@@ -115,9 +114,11 @@ pub fn erase(terms: &Dir, term: &str) -> io::Result<()> {
 
 /// The keys of a whole council, from a trusted dealer.
 pub fn dealt(size: u64) -> Vec<Keys> {
-    use commonware_cryptography::bls12381::{dkg::feldman_desmedt::deal, primitives::sharing::Mode};
+    use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal;
+    use commonware_cryptography::bls12381::primitives::sharing::Mode;
     use commonware_cryptography::{Signer, ed25519};
-    use commonware_utils::{N3f1, ordered::Set, sys_rng};
+    use commonware_utils::ordered::Set;
+    use commonware_utils::{N3f1, sys_rng};
 
     let members = Set::from_iter_dedup((0..size).map(|seed| ed25519::PrivateKey::from_seed(seed).public_key()));
     let (outcome, shares) = deal::<_, _, N3f1>(sys_rng(), Mode::NonZeroCounter, members).unwrap();

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use ledgerline_disk::Dir;
 
+use crate::bar::Bar;
 use crate::door::FILES;
+use crate::journals::VOTES;
 use crate::keys::Keyring;
-use crate::past::Bar;
-use crate::storage::VOTES;
 
 const PAUSE: Duration = Duration::from_secs(10);
 

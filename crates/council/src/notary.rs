@@ -8,8 +8,9 @@ use commonware_cryptography::blake3;
 use ledgerline_sharing::Digest;
 
 use crate::chain::Finalization;
-use crate::keys::{self, Keys, Scheme};
-use crate::{Block, Certificate, CertifiedBlock, Endorsement, GroupKey, Header, endorse, term};
+use crate::keys::Keys;
+use crate::scheme::Scheme;
+use crate::{Block, Certificate, CertifiedBlock, Endorsement, GroupKey, Header, endorse, keys, term};
 
 /// Holds the whole secret of a group key. With one member, that member's part of a signature is the signature.
 pub struct Notary {

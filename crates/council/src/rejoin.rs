@@ -34,12 +34,12 @@ use ledgerline_sharing::Seed;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::bar::Bar;
 use crate::chain::{Finalization, Marshal};
 use crate::config::{Peer, Seats};
 use crate::inquiry::{Inquirer, Question};
-use crate::keys::Scheme;
-use crate::past::{Bar, Past, Vote};
-use crate::scheme::LastVote;
+use crate::past::{Past, Vote};
+use crate::scheme::{LastVote, Scheme};
 use crate::{Outside, term};
 
 const POLL: Duration = Duration::from_millis(200);

@@ -10,7 +10,8 @@ use bytes::Bytes;
 
 use crate::MAX_BLOCK_BYTES;
 use crate::config::Peer;
-use crate::storage::FETCH_TIMEOUT;
+
+pub const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Requests and replies begin with a number, and then a byte that is 0 in a request.
 const NUMBER_BYTES: usize = 8;

@@ -13,7 +13,8 @@ use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::blake3::Digest;
 use commonware_runtime::{ReadOptions, Supervisor};
 use commonware_storage::archive::{self, Archive as _, MultiArchive, prunable};
-use commonware_storage::journal::{self, segmented::variable};
+use commonware_storage::journal::segmented::variable;
+use commonware_storage::journal::{self};
 use commonware_storage::metadata::{self, Metadata};
 use commonware_storage::translator::EightCap;
 use commonware_utils::Span;
@@ -21,11 +22,12 @@ use commonware_utils::sequence::U64;
 use ledgerline_disk::Dir;
 use ledgerline_sharing::Seed;
 
+use crate::bar::Bar;
 use crate::door::FILES;
-use crate::keys::Scheme;
-use crate::past::{Bar, Past};
+use crate::journals::{BUFFER, VOTES, page_cache};
+use crate::past::Past;
 use crate::runtime::Context;
-use crate::storage::{BUFFER, VOTES, page_cache};
+use crate::scheme::Scheme;
 
 pub type Archive<T> = prunable::Archive<EightCap, Context, Digest, T>;
 pub type ArchiveConfig<C> = prunable::Config<EightCap, C>;

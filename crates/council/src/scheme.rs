@@ -16,8 +16,8 @@ use commonware_utils::iter::NonEmpty;
 use commonware_utils::ordered::Set;
 use engine_rand::CryptoRng;
 
+use crate::bar::Bar;
 use crate::config::Peer;
-use crate::past::Bar;
 
 pub type Bare = vrf::Scheme<Peer, MinSig>;
 

@@ -1,20 +1,21 @@
 //! The marshal: it spreads proposed blocks, fetches missing ones, and keeps the final ones on disk.
 
 use std::io;
-use std::num::{NonZeroU64, NonZeroUsize};
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_broadcast::buffered;
-use commonware_consensus::marshal::{self, Start, core::Actor, resolver};
+use commonware_consensus::marshal::core::Actor;
+use commonware_consensus::marshal::{self, Start, resolver};
 use commonware_consensus::simplex::types::Notarization;
 use commonware_consensus::types::{Epoch, ViewDelta};
 use commonware_cryptography::Digestible;
 use commonware_cryptography::blake3::Digest;
 use commonware_cryptography::certificate::ConstantProvider;
 use commonware_parallel::Sequential;
-use commonware_runtime::buffer::paged::{self, CacheRef};
+use commonware_runtime::buffer::paged::CacheRef;
 use commonware_runtime::{Handle, Supervisor};
 use commonware_storage::translator::EightCap;
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
@@ -22,28 +23,22 @@ use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 use crate::chain::{Finalization, Link, Marshal};
 use crate::config::Peer;
 use crate::feed::Settler;
-use crate::keys::Scheme;
+use crate::journals::{BUFFER, page_cache};
 use crate::mesh::{MAILBOX, Oracle, Receiver, Sender};
 use crate::past::Past;
 use crate::pieces::Pieces;
+use crate::requests::FETCH_TIMEOUT;
 use crate::runtime::Context;
 use crate::salvage::{Archive, ArchiveConfig, Salvage};
+use crate::scheme::Scheme;
 use crate::term::Endless;
 use crate::{Opening, abridged, cache};
 
-pub const BUFFER: NonZeroUsize = NZUsize!(64 << 10);
 /// How many views back votes and unfinalized blocks are kept, for members that lag.
 pub const RETENTION: ViewDelta = ViewDelta::new(16);
-pub const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 pub const FETCH_RETRY: Duration = Duration::from_millis(50);
 
-/// Where the voter keeps its journal.
-pub const VOTES: &str = "votes";
 const CACHE_SECTION: NonZeroU64 = NZU64!(256);
-
-pub fn page_cache() -> CacheRef {
-    CacheRef::new(paged::page_size(4096), NZUsize!(128))
-}
 
 pub struct Storage {
     pub folder: PathBuf,

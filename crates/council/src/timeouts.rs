@@ -12,8 +12,8 @@ use commonware_consensus::simplex::types::Activity;
 use commonware_consensus::{Reporter, Viewable};
 use commonware_cryptography::blake3;
 
-use crate::keys::Scheme;
 use crate::rest::Rest;
+use crate::scheme::Scheme;
 
 /// Timeouts are at most so many times their least.
 const MAX_STRETCH: u32 = 32;

@@ -5,19 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
 use ledgerline_committee::Input;
-use ledgerline_ledger::{Demand, Derived, Entry, Kind, Ranges, Seats, Signed};
+use ledgerline_ledger::{Derived, Ranges, Seats};
 use ledgerline_query::ColumnSet;
-use ledgerline_sharing::{Digest, Field, Fp, Shares};
-use ledgerline_store::{BatchId, Error};
-use tokio::time::sleep;
-
-use super::post::Post;
-use super::work::Leg;
 use ledgerline_seat::cuts::Scattered;
 use ledgerline_seat::{Seat, TRIPS};
+use ledgerline_sharing::{Digest, Field, Fp, Shares};
+use ledgerline_store::{BatchId, Error};
 
 /// After any that a chunk cannot do without, and before that of masks.
 const SLOT: usize = 1 << 20;
@@ -146,23 +141,4 @@ impl DerivedRows<'_> {
         }
         Ok(self.rows.pick(read))
     }
-}
-
-/// Tells the log of the sets that a round could read, and of the summary, unless it knows, or the partition is too small to store any.
-pub(super) async fn demand(post: Arc<Post>, leg: Arc<Leg>) {
-    let node = &post.work.node;
-    let rows = node.replica().current().state.partition(post.partition).map_or(0, |it| it.extent.rows);
-    if rows < node.network().parameters().row_group_rows() {
-        return;
-    }
-    sleep(post.turn(&post.work.id.0)).await;
-    let current = node.replica().current();
-    let wants_summary = node.network().summarises(rows) && leg.round.lookup().is_some_and(|it| it.is_worth_a_summary());
-    let summary = wants_summary.then_some(Kind::Summary);
-    let kinds = leg.round.derived_sets().iter().copied().map(Kind::Columns).chain(summary);
-    let demands = kinds.map(|kind| Demand { kind, made_ms: current.tip.moment.time_ms });
-    let news = demands.filter(|&demand| current.state.is_news(demand));
-    let submit =
-        async |demand| node.submit(&Entry::Demand(Signed::new(node.network(), &node.keys().signing, demand))).await;
-    futures::future::join_all(Vec::from_iter(news.map(submit))).await;
 }

@@ -12,11 +12,12 @@ use ledgerline_tasks::Pace;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
+use super::demand::demand;
+use super::partial_sum;
 use super::post::Post;
 use super::summing::Summing;
 use super::tree::Tree;
 use super::work::{Work, supervise};
-use super::{derived, partial_sum};
 use crate::blocking;
 
 impl Post {
@@ -73,7 +74,7 @@ impl Post {
                 if leg.fits.is_err() {
                     continue;
                 }
-                tasks.spawn(derived::demand(self.clone(), leg.clone()));
+                tasks.spawn(demand(self.clone(), leg.clone()));
                 let summing = Summing::new(self.clone(), &*self.rows(&leg, summary.clone()).await, leg, pace);
                 let again = rounds.entry(order.round).or_default().clone();
                 let (round, part) = (order.round, summing.run(tree.clone(), Order { again: false, ..order }, again));

@@ -8,7 +8,10 @@ use ledgerline_committee::{Committee, Place, PublicKey};
 use ledgerline_engine::{ChunkLimit, Lookup, Portion, Summed};
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, Summary};
 use ledgerline_query::Days;
+use ledgerline_seat::cuts::{Cut, cut_with_packs, name_of_cuts};
+use ledgerline_seat::{Seat, Seating};
 use ledgerline_sharing::Digest;
+use ledgerline_tasks::spill::Stowed;
 use tokio::sync::watch;
 
 use super::REPEAT;
@@ -20,10 +23,9 @@ use super::slot::Slot;
 use super::summary::cut_around;
 use super::work::{Leg, Work};
 use crate::{blocking, lock};
-use ledgerline_seat::cuts::cut_with_packs;
-use ledgerline_seat::cuts::{Cut, name_of_cuts};
-use ledgerline_seat::{Seat, Seating};
-use ledgerline_tasks::spill::Stowed;
+
+/// A job that has run for so long scans. Liars may be among a summary's holders, and a rescue of it may never come.
+const SUMMARY_PATIENCE_MS: u64 = 180_000;
 
 /// How long each member leaves it to the one before it to coordinate, where turns are not left to the workers.
 const TURN: Duration = Duration::from_millis(250);
@@ -61,6 +63,12 @@ pub(super) struct Rows {
 }
 
 impl Post {
+    /// The summary that the job's rounds read in some state, if they can.
+    pub(crate) fn summary(&self, current: &Snapshot) -> Option<Summary> {
+        (current.tip.moment.time_ms < self.work.began_ms.saturating_add(SUMMARY_PATIENCE_MS)).then_some(())?;
+        current.state.partition(self.partition).ok()?.summary(current.state.roster()).cloned()
+    }
+
     pub(crate) fn new(work: Arc<Work>, partition: &Partition, custody: &Custody) -> Arc<Self> {
         let (committee, tenure) = (custody.committee.clone(), custody.tenure);
         let place = committee.seat_of(&work.node.id()).expect("the log gave the node this seat");

@@ -8,24 +8,9 @@ use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
 use ledgerline_engine::{ChunkLimit, Lookup};
-use ledgerline_ledger::{Position, Ranges, Snapshot, Summary};
-
-use super::post::Post;
-use ledgerline_seat::cuts::Cut;
-use ledgerline_seat::cuts::Term;
-use ledgerline_seat::cuts::cut_with_packs;
+use ledgerline_ledger::{Position, Ranges, Summary};
+use ledgerline_seat::cuts::{Cut, Term, cut_with_packs};
 use ledgerline_seat::{Difference, Seat, Selection};
-
-/// A job that has run for so long scans. Liars may be among a summary's holders, and a rescue of it may never come.
-const PATIENCE_MS: u64 = 180_000;
-
-impl Post {
-    /// The summary that the job's rounds read in some state, if they can.
-    pub(crate) fn summary(&self, current: &Snapshot) -> Option<Summary> {
-        (current.tip.moment.time_ms < self.work.began_ms.saturating_add(PATIENCE_MS)).then_some(())?;
-        current.state.partition(self.partition).ok()?.summary(current.state.roster()).cloned()
-    }
-}
 
 /// Cuts a round around a summary, unless that would leave as many rows as the version has. The seat must have read its batches' records.
 pub(super) fn cut_around(

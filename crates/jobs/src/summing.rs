@@ -24,13 +24,14 @@ use super::chunks::SumChunk;
 use super::collector::Collector;
 use super::cover::{SendSums, Sums};
 use super::disk_mask_pool::Loan;
-use super::partial_sum;
 use super::pieces::Pieces;
 use super::post::{Post, Rows};
-use super::slices::{self, DeriveSlice, Slices, Slicing};
+use super::slicer::DeriveSlice;
+use super::slices::{Slices, Slicing};
 use super::slot::{Backoff, Slot};
 use super::tree::Tree;
 use super::work::{Duty, Leg, Work, supervise};
+use super::{partial_sum, slicer};
 use crate::blocking;
 
 /// More than a job has chunks. It is prime, so that jobs begin at every seat of any committee.
@@ -115,7 +116,7 @@ impl Summing {
             let (job, round, chunks) = (self.post.work.id.0, self.leg.number, self.chunks.len());
             tracing::info!(?job, round, chunks, carried = self.sums.carried(), waited_ms, "summing a round");
             let began = Instant::now();
-            let slices = slices::make(&self.chunks, || self.slices_at_once(), |index| self.sums.has(index));
+            let slices = slicer::make(&self.chunks, || self.slices_at_once(), |index| self.sums.has(index));
             tokio::select! {
                 biased;
                 () = slices.then(|()| std::future::pending()) => {}
@@ -220,7 +221,7 @@ impl Summing {
             if !self.has_rows(index).await {
                 self.chunks[index].handed_over().await;
             }
-            slices::made(&self.chunks[index]).await;
+            slicer::made(&self.chunks[index]).await;
             if self.is_ready(index).await {
                 tokio::join!(self.sums.chunks[index].refill(), self.hurry_if_alone(index));
             }

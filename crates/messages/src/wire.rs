@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use ledgerline_committee::message::{Envelope, Pouch};
+use ledgerline_committee::message::Envelope;
+use ledgerline_committee::pouch::Pouch;
 use ledgerline_committee::{Class, PublicKey, Signature, Verdict};
 use ledgerline_council::{CertifiedBlock, Letter};
 use ledgerline_ledger::{

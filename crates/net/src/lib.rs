@@ -19,6 +19,7 @@ mod inbound;
 mod lag;
 mod outbound;
 mod outbox;
+mod outlet;
 mod party;
 mod peer;
 mod quota;

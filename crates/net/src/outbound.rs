@@ -127,12 +127,16 @@ impl Link {
     }
 
     async fn take_replies(&self, stream: impl AsyncRead + Unpin, writer: &Writer, shared: &Shared) -> io::Result<()> {
-        let mut reader = Reader::new(stream, writer.peer, shared);
+        let mut reader = Reader::new(stream, writer.outlet.peer, shared);
         loop {
             let Some(frame) = reader.chunk(|| Standing::Node).await? else { continue };
             let outcome = match (frame.header.kind, frame.body) {
                 (Kind::Lag, _) => {
-                    shared.lags.note(writer.peer.key, frame.header.class, Duration::from_micros(frame.header.call));
+                    shared.lags.note(
+                        writer.outlet.peer.key,
+                        frame.header.class,
+                        Duration::from_micros(frame.header.call),
+                    );
                     continue;
                 }
                 (Kind::Ack, body) => {

@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::frame::{Ack, BANDS, LONGEST_CHUNK, Lane};
 use crate::lag::Lags;
+use crate::outlet::Outlet;
 use crate::rate::{Estimator, chunk_at};
-use crate::writer::Writer;
 use crate::{Config, lock};
 
 /// Of replies to nodes, clients and strangers.
@@ -37,7 +37,7 @@ struct Line {
     estimator: Option<Estimator>,
     /// When all that has had its turn will have left.
     free: Instant,
-    waiting: Turns<(Weak<Writer>, Lane)>,
+    waiting: Turns<(Weak<Outlet>, Lane)>,
 }
 
 impl Sender {
@@ -48,14 +48,14 @@ impl Sender {
     }
 
     /// Asks for one turn for each of some lanes. They get it before this returns, if the line is free.
-    pub fn ask(&self, writer: &Arc<Writer>, lanes: Vec<Lane>) {
-        if lanes.is_empty() || (writer.peer.is_local() && self.cap.is_none()) {
-            return lanes.into_iter().for_each(|lane| _ = writer.outbox.take_turn(lane, LONGEST_CHUNK));
+    pub fn ask(&self, outlet: &Arc<Outlet>, lanes: Vec<Lane>) {
+        if lanes.is_empty() || (outlet.peer.is_local() && self.cap.is_none()) {
+            return lanes.into_iter().for_each(|lane| _ = outlet.outbox.take_turn(lane, LONGEST_CHUNK));
         }
         let mut line = lock(&self.line);
         for lane in lanes {
-            let share = writer.caller.map_or(lane.class as usize, |standing| Class::ALL.len() + standing as usize);
-            line.waiting.queues[share][lane.band].push_back((Arc::downgrade(writer), lane));
+            let share = outlet.caller.map_or(lane.class as usize, |standing| Class::ALL.len() + standing as usize);
+            line.waiting.queues[share][lane.band].push_back((Arc::downgrade(outlet), lane));
         }
         if self.give_turns(&mut line).is_some() {
             self.held_back.notify_one();
@@ -101,14 +101,14 @@ impl Sender {
                 return Some(line.free);
             }
             let fraction = line.waiting.fraction_of_one(share);
-            let bytes = line.waiting.serve(share, band, |(writer, lane)| {
-                let Some(writer) = writer.upgrade() else { return 0 };
-                let enough = chunk_at(rate.unwrap_or(USUAL_RATE as f64)).min(writer.longest_turn(lane));
-                let (bytes, left) = writer.outbox.take_turn(lane, enough);
-                writer.outbox.wake();
-                if let (Some(rate), None) = (rate, writer.caller) {
+            let bytes = line.waiting.serve(share, band, |(outlet, lane)| {
+                let Some(outlet) = outlet.upgrade() else { return 0 };
+                let enough = chunk_at(rate.unwrap_or(USUAL_RATE as f64)).min(outlet.longest_turn(lane));
+                let (bytes, left) = outlet.outbox.take_turn(lane, enough);
+                outlet.outbox.wake();
+                if let (Some(rate), None) = (rate, outlet.caller) {
                     let wait = Duration::from_secs_f64(left as f64 / (rate * fraction));
-                    self.lags.foresee(writer.peer.key, lane.class, wait);
+                    self.lags.foresee(outlet.peer.key, lane.class, wait);
                 }
                 bytes
             });

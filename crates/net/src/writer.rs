@@ -1,7 +1,6 @@
 //! Writes one link's frames, a chunk of each lane at a time, as the [`Sender`](crate::sender::Sender) gives them turns.
 
 use std::io;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
@@ -9,60 +8,53 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
 use crate::flight::Flight;
-use crate::frame::{Ack, ChunkHeader, LONGEST_CHUNK, Lane, SHORTEST_CHUNK};
+use crate::frame::{Ack, ChunkHeader};
 use crate::outbox::Outbox;
+use crate::outlet::Outlet;
 use crate::party::Party;
 use crate::shared::Shared;
 use crate::{Standing, lock};
 
 /// One direction of one connection.
 pub(crate) struct Writer {
-    pub outbox: Arc<Outbox>,
-    pub peer: Party,
-    /// The peer's standing, if it opened the link, so that what is written is replies.
-    pub caller: Option<Standing>,
+    pub outlet: Arc<Outlet>,
     flight: Mutex<Flight>,
-    /// What that had room for when turns were last asked for.
-    room: AtomicUsize,
 }
 
 impl Writer {
     pub fn new(outbox: Arc<Outbox>, peer: Party, caller: Option<Standing>) -> Arc<Self> {
-        Arc::new(Self { outbox, peer, caller, flight: Mutex::default(), room: 0.into() })
-    }
-
-    /// The most bytes that a lane should send in one turn.
-    pub fn longest_turn(&self, lane: Lane) -> usize {
-        if lane.is_bulk() { self.room.load(Relaxed).max(SHORTEST_CHUNK) } else { LONGEST_CHUNK }
+        Arc::new(Self { outlet: Arc::new(Outlet { outbox, peer, caller, room: 0.into() }), flight: Mutex::default() })
     }
 
     /// Takes the peer's word that bytes have arrived, unless they were never written.
     pub fn acknowledge(&self, ack: Ack, shared: &Shared) -> io::Result<()> {
         lock(&self.flight).acknowledge(shared.stamps.now(), ack).ok_or(io::ErrorKind::InvalidData)?;
-        if self.room.load(Relaxed) == 0 {
-            self.outbox.wake();
+        if self.outlet.room.load(Relaxed) == 0 {
+            self.outlet.outbox.wake();
         }
-        if !self.peer.is_local() {
-            shared.sender.acknowledge(shared.stamps.now(), self.peer.key, ack);
+        if !self.outlet.peer.is_local() {
+            shared.sender.acknowledge(shared.stamps.now(), self.outlet.peer.key, ack);
         }
         Ok(())
     }
 
     /// Writes frames as they come. Returns once none has come for the idle time, if `may_close` agrees.
     pub async fn run(
-        self: &Arc<Self>,
+        &self,
         stream: &mut (impl AsyncWrite + Unpin),
         shared: &Shared,
         may_close: impl Fn() -> bool,
     ) -> io::Result<()> {
         loop {
             self.write_what_is_due(stream, shared).await?;
-            if self.room.load(Relaxed) == 0 && lock(&self.flight).silence(shared.stamps.now()) >= shared.config.stall {
+            if self.outlet.room.load(Relaxed) == 0
+                && lock(&self.flight).silence(shared.stamps.now()) >= shared.config.stall
+            {
                 return Err(io::ErrorKind::TimedOut.into());
             }
-            if timeout(shared.config.idle, self.outbox.changed()).await.is_err()
+            if timeout(shared.config.idle, self.outlet.outbox.changed()).await.is_err()
                 && may_close()
-                && self.outbox.is_empty()
+                && self.outlet.outbox.is_empty()
             {
                 return Ok(());
             }
@@ -70,19 +62,15 @@ impl Writer {
     }
 
     /// A lane asks for its next turn only once the socket has taken the last. So a peer that does not read holds up nobody else.
-    async fn write_what_is_due(
-        self: &Arc<Self>,
-        stream: &mut (impl AsyncWrite + Unpin),
-        shared: &Shared,
-    ) -> io::Result<()> {
+    async fn write_what_is_due(&self, stream: &mut (impl AsyncWrite + Unpin), shared: &Shared) -> io::Result<()> {
         // The buffer lives for one burst, so an idle link has none.
         let mut wire = Vec::new();
         loop {
             let stamp = shared.stamps.now();
-            let room = if self.peer.is_local() { usize::MAX } else { lock(&self.flight).room(stamp) };
-            self.room.store(room, Relaxed);
-            shared.sender.ask(self, self.outbox.wanting_turns(room > 0));
-            for chunk in self.outbox.take_due() {
+            let room = if self.outlet.peer.is_local() { usize::MAX } else { lock(&self.flight).room(stamp) };
+            self.outlet.room.store(room, Relaxed);
+            shared.sender.ask(&self.outlet, self.outlet.outbox.wanting_turns(room > 0));
+            for chunk in self.outlet.outbox.take_due() {
                 ChunkHeader { frame: chunk.header, length: chunk.bytes.len() as u16, stamp }.encode(&mut wire);
                 wire.extend_from_slice(&chunk.bytes);
                 let bytes = (ChunkHeader::SIZE + chunk.bytes.len()) as u64;

@@ -1,9 +1,6 @@
 //! A seat's derived batches: which rows each stands for, and whether there is room for more.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use ledgerline_ledger::{Derived, Kind, Load, Partition, Position, Ranges, Retired, Seats, Summary};
+use ledgerline_ledger::{Derived, Kind, Load, Partition, Position, Ranges, Seats, Summary};
 use ledgerline_query::{ColumnSet, PackFormat};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
@@ -13,22 +10,6 @@ use super::{Index, Saved, Seat};
 /// A derived batch is written only while the disk has so many times the room that the seat's saved batches take. Those need as
 /// much again in a handoff, and the node steps aside well before its limit.
 const HEADROOM: u64 = 3;
-
-/// The derived batches that a committee has had.
-#[derive(Debug, Default)]
-pub(super) struct DerivedIndex {
-    /// The log's row groups, as of the last record that was read or later.
-    pub(crate) groups: Vec<Ranges>,
-    /// Likewise.
-    pub(crate) retired: Arc<Retired>,
-    batches: BTreeMap<u64, Saved>,
-}
-
-impl DerivedIndex {
-    pub fn get(&self, number: u64) -> Option<&Saved> {
-        self.batches.get(&number)
-    }
-}
 
 /// A page of a summary without a sharing. It has no runs.
 fn page(batch: Derived) -> Saved {

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use ledgerline_disk::Dir;
 use ledgerline_ledger::{Snapshot, State};
+use ledgerline_node_core::Node;
 use ledgerline_store::{Error, Store};
 
+use super::seating::is_released;
 use super::{SEATS, SHARES, Seating, Tenure};
 use crate::blocking;
-use ledgerline_node_core::Node;
 
 const RETRY: Duration = Duration::from_secs(1);
 
@@ -63,10 +64,6 @@ impl Seating {
 
 fn releases(state: &State) -> u64 {
     state.partitions().map(|partition| partition.handoffs).sum()
-}
-
-pub(super) fn is_released(state: &State, tenure: Tenure) -> bool {
-    state.has_ended(tenure.partition, tenure.number)
 }
 
 /// The store of a partition that has split outlasts its tenure, for as long as it is among the `estates`.

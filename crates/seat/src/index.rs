@@ -1,34 +1,17 @@
 //! What a partition's history adds up to. All of it is public, and none of it is kept on disk.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Derived, Event, Extent, Kind, Load, Position, Ranges, Record, Resharing, Seats, Span};
+use ledgerline_ledger::{
+    Derived, Event, Extent, Kind, Load, Position, Ranges, Record, Resharing, Retired, Seats, Span,
+};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 
-use super::derived::DerivedIndex;
 use super::formers::{Former, Formers};
-
-/// The room that a batch takes besides its rows, in rows.
-const OVERHEAD: u64 = 4;
-
-/// A batch that the log has, whether or not this member holds it. A derived one has the runs of its row group,
-/// and a pack's are counted in its sealed rows.
-#[derive(Clone, Debug)]
-pub struct Saved {
-    /// Its number, which is its sequence in the store and its index in the partition's history.
-    pub number: u64,
-    /// The position that saved it.
-    pub position: Position,
-    /// The name of this committee's current sharing of it, or zeros if it has none yet.
-    pub sharing: Digest,
-    /// Who signed for that.
-    pub signers: Seats,
-    /// Each run's driver and padded length, in the order of the rows.
-    pub runs: Arc<[(PublicKey, usize)]>,
-}
+use super::saved::{Saved, Taken};
 
 /// A partition's part of a version.
 #[derive(Default)]
@@ -39,41 +22,6 @@ pub struct Selection {
     pub excluded: HashSet<(u64, PublicKey)>,
     /// The drivers of the batches that are missing, as far as their records are left. Any later trip of theirs may be one of those.
     pub bereft: HashSet<PublicKey>,
-}
-
-/// Sharings that the log has taken, and that are staged as one file.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Taken {
-    pub(crate) first: BatchId,
-    /// The position that saved the first.
-    pub(crate) saved_at: Position,
-}
-
-impl Saved {
-    /// Its current sharing, as the store knows it.
-    pub fn id(&self) -> BatchId {
-        BatchId { sequence: self.number, name: self.sharing }
-    }
-
-    /// What it has of the drivers in a range.
-    #[must_use]
-    pub fn within(&self, range: Span) -> Self {
-        Self { runs: self.runs.iter().copied().filter(|run| range.covers(&run.0)).collect(), ..*self }
-    }
-
-    /// Its rows, padding included.
-    pub fn rows(&self) -> usize {
-        self.runs.iter().map(|run| run.1).sum()
-    }
-
-    fn room(&self) -> u64 {
-        // A pack's sealed row is a tenth as wide, and the papers of a run take about as much as a whole one.
-        OVERHEAD + if Derived::is_pack(self.number) { self.rows() / 10 + self.runs.len() } else { self.rows() } as u64
-    }
-
-    fn leading(&self) -> Taken {
-        Taken { first: self.id(), saved_at: self.position }
-    }
 }
 
 /// The first records of a partition's batches, and of one committee's re-sharings, added up.
@@ -270,5 +218,21 @@ impl Index {
             };
             self.files.extend(resharing.sharings(load).next().and_then(file));
         }
+    }
+}
+
+/// The derived batches that a committee has had.
+#[derive(Debug, Default)]
+pub(super) struct DerivedIndex {
+    /// The log's row groups, as of the last record that was read or later.
+    pub(crate) groups: Vec<Ranges>,
+    /// Likewise.
+    pub(crate) retired: Arc<Retired>,
+    pub(crate) batches: BTreeMap<u64, Saved>,
+}
+
+impl DerivedIndex {
+    pub fn get(&self, number: u64) -> Option<&Saved> {
+        self.batches.get(&number)
     }
 }

@@ -8,15 +8,14 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, State};
+use ledgerline_node_core::{Node, NodeError};
 use ledgerline_query::Format;
 use ledgerline_store::{Error, Store};
 use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
-use super::erasure::is_released;
 use super::{Duty, Seat, Tenure, deeds, fitness};
 use crate::blocking;
-use ledgerline_node_core::{Node, NodeError};
 
 const RETRY: Duration = Duration::from_secs(1);
 const MENDING: Duration = Duration::from_secs(10);
@@ -192,4 +191,8 @@ impl Seating {
         let seats = state.custodies_of(self.node.id()).filter(|(partition, custody, _)| filter(partition, custody));
         seats.map(|(partition, custody, _)| Tenure::of(partition, custody)).collect()
     }
+}
+
+pub(super) fn is_released(state: &State, tenure: Tenure) -> bool {
+    state.has_ended(tenure.partition, tenure.number)
 }

@@ -18,6 +18,7 @@ mod error;
 mod file_name;
 mod key;
 mod layout;
+mod merges;
 mod segment;
 mod snapshot;
 mod store;

@@ -8,12 +8,13 @@
 
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, PoisonError, RwLock, TryLockError};
+use std::sync::{Arc, PoisonError, TryLockError};
 
 use crate::catalogue::Survey;
 use crate::error::Fault;
 use crate::file_name::{Contents, FileName, SegmentName};
 use crate::layout::{self, Entry};
+use crate::merges::MERGES;
 use crate::segment::{Segment, Stored};
 use crate::writer::Writer;
 use crate::{Error, Store, lock, snapshot};
@@ -23,20 +24,6 @@ const TIERS: [u64; 3] = [512 << 10, 4 << 20, 32 << 20];
 const FAN_IN: usize = 8;
 const MOST_INPUTS: usize = 512;
 const MOST_BYTES: u64 = 256 << 20;
-
-/// Shared by the merges under way. A process has all its stores on one disk, and a merge borrows room there for a second copy.
-static MERGES: RwLock<()> = RwLock::new(());
-
-/// Writes something, and if the disk is full writes it again once no merge has any of the room.
-pub(crate) fn ahead_of_merges(write: impl Fn() -> Result<(), Error>) -> Result<(), Error> {
-    match write() {
-        Err(Error::Full) => {
-            let _alone = MERGES.write().unwrap_or_else(PoisonError::into_inner);
-            write()
-        }
-        done => done,
-    }
-}
 
 impl Store {
     /// Merges until there is nothing worth merging, which may take seconds, and holds up no call that finds room.

@@ -17,10 +17,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_client::{age, blocking, lock};
-use ledgerline_committee::message::{self, Envelope, Pouch};
+use ledgerline_committee::message::Envelope;
+use ledgerline_committee::pouch::Pouch;
 use ledgerline_committee::{
     Class, Committee, Conduct, EpochSecret, Event, Host, Keys, Place, Program, PublicKey, Scheduler, SuspectList, Task,
-    WaitingRoom, Worker,
+    WaitingRoom, Worker, message,
 };
 use ledgerline_ledger::{Seats, Snapshot};
 use ledgerline_messages::wire::Message;

@@ -5,13 +5,13 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ledgerline_committee::EpochKey;
-use ledgerline_committee::message::SessionKey;
+use ledgerline_committee::pouch::SessionKey;
+use ledgerline_node_core::NodeError;
 use ledgerline_sharing::Seed;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::lock;
-use ledgerline_node_core::NodeError;
 
 /// Whoever takes this node can open what it has sent in so long, and nothing older.
 const LIFETIME: Duration = Duration::from_secs(30);

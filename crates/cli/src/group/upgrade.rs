@@ -9,7 +9,8 @@ use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Entry, Resolution, Resolved, Rules};
 use ledgerline_messages::wire;
 
-use super::{Poster, add_signature, carry_out};
+use super::{add_signature, carry_out};
+use crate::poster::Poster;
 use crate::status::runs_another_release;
 use crate::{Failure, Home, Output};
 

@@ -18,8 +18,8 @@ use tokio::task::JoinSet;
 use super::process::{self, POLL};
 use super::{Site, folder};
 use crate::charter::{Card, Draft};
-use crate::group::Poster;
 use crate::home::{charter_path, create_keys_folder, key_path};
+use crate::poster::Poster;
 use crate::{Blueprint, Failure, Home, Output};
 
 impl Blueprint {

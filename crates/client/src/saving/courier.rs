@@ -26,7 +26,6 @@ use super::receipts::{Receipts, Slot};
 use super::securing::Securing;
 use super::sifting::{Overlaps, Sent, Standing};
 use super::tag::Tag;
-use super::withdrawing::{WithdrawError, Withdrawing, Withdrawn};
 use crate::{Backoff, Client, lock};
 
 /// The trips that may be on their way to one committee: enough to fill its next batch while it works on the last.
@@ -144,26 +143,8 @@ impl Courier {
         }
     }
 
-    /// Withdraws all that the driver has sent, whether it is saved or still on its way. It may then send those trips again.
-    pub async fn withdraw(&self, driver: &mut Driver) -> Result<Withdrawn, WithdrawError> {
-        let mut withdrawing = Withdrawing { courier: self, had_any: false };
-        loop {
-            let (era, outdated) = self.enter(driver);
-            let attempt = async {
-                let refusal = withdrawing.run(driver).await?;
-                let secured = self.client.replica().current();
-                self.secure(driver, Secured { era, position: secured.state.position() }).await;
-                let withdrawn = Withdrawn { had_any: withdrawing.had_any, secured };
-                refusal.map_or(Ok(withdrawn), |refusal| Err(WithdrawError::Unfinished(refusal)))
-            };
-            if let Some(outcome) = unless(outdated, attempt).await {
-                return outcome;
-            }
-        }
-    }
-
     /// Gives the present era, and what ends once a decree or a total loss may have undone the driver's work from now on.
-    fn enter(&self, driver: &mut Driver) -> (Era, impl Future<Output = ()> + use<'_>) {
+    pub(super) fn enter(&self, driver: &mut Driver) -> (Era, impl Future<Output = ()> + use<'_>) {
         let (replica, pseudonym) = (self.client.replica(), driver.pseudonym());
         let footing = move |state: &State| (state.era(), state.numbered_since(&pseudonym));
         let current = replica.current();
@@ -172,7 +153,7 @@ impl Courier {
         (current.state.era(), replica.until(move |now| (footing(&now.state) != entered).then_some(())))
     }
 
-    async fn secure(&self, driver: &Driver, wanted: Secured) {
+    pub(super) async fn secure(&self, driver: &Driver, wanted: Secured) {
         self.securing.wait(self.client.replica(), &self.depot.links, &driver.pseudonym(), wanted).await;
     }
 
@@ -406,7 +387,7 @@ impl Courier {
     }
 }
 
-async fn unless<T>(outdated: impl Future<Output = ()>, work: impl Future<Output = T>) -> Option<T> {
+pub(super) async fn unless<T>(outdated: impl Future<Output = ()>, work: impl Future<Output = T>) -> Option<T> {
     tokio::select! {
         biased;
         () = outdated => None,

@@ -10,9 +10,10 @@ use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{Entry, Exclusion, History, Partition, Position, Rejection, Signed, Snapshot, Withdrawal};
 use ledgerline_messages::saving::{Recall, Refusal};
+use ledgerline_messages::wire::Secured;
 use tokio::time::sleep;
 
-use super::courier::{PATIENCE, PAUSE};
+use super::courier::{PATIENCE, PAUSE, unless};
 use super::{ContributeError, Courier, Driver};
 
 /// How a withdrawal has ended.
@@ -34,9 +35,29 @@ pub enum WithdrawError {
     Unfinished(Refusal),
 }
 
-pub(super) struct Withdrawing<'a> {
+struct Withdrawing<'a> {
     pub courier: &'a Courier,
     pub had_any: bool,
+}
+
+impl Courier {
+    /// Withdraws all that the driver has sent, whether it is saved or still on its way. It may then send those trips again.
+    pub async fn withdraw(&self, driver: &mut Driver) -> Result<Withdrawn, WithdrawError> {
+        let mut withdrawing = Withdrawing { courier: self, had_any: false };
+        loop {
+            let (era, outdated) = self.enter(driver);
+            let attempt = async {
+                let refusal = withdrawing.run(driver).await?;
+                let secured = self.client.replica().current();
+                self.secure(driver, Secured { era, position: secured.state.position() }).await;
+                let withdrawn = Withdrawn { had_any: withdrawing.had_any, secured };
+                refusal.map_or(Ok(withdrawn), |refusal| Err(WithdrawError::Unfinished(refusal)))
+            };
+            if let Some(outcome) = unless(outdated, attempt).await {
+                return outcome;
+            }
+        }
+    }
 }
 
 impl Withdrawing<'_> {

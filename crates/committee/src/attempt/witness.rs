@@ -11,10 +11,10 @@ use bytes::Bytes;
 use ledgerline_sharing::{Digest, Seed, dealing};
 
 use super::Attempt;
-use super::step::Step;
 use crate::exchange::Round;
+use crate::handover::{Mailbox, Protest, Waybill};
 use crate::message::Word;
-use crate::note::{Mailbox, Note, Protest, Waybill, dealing_context};
+use crate::note::{Note, dealing_context};
 use crate::{EpochKey, EpochSecret, Evidence, Place};
 
 /// The complaints about one step.
@@ -119,7 +119,8 @@ impl<O: Send> Attempt<O> {
         if !witnesses.contains(&setting.me) || !setting.plan.everybody().any(|place| place == member) {
             return;
         }
-        let Step { round, witnessed, .. } = &mut self.steps[index];
+        let step = &mut self.steps[index];
+        let (round, witnessed) = (&step.round, &mut step.witnessed);
         let (computes, lacked) =
             (setting.is_owed_parcels(member), |speaker| speakers.iter().position(|&it| it == speaker));
         let lacked = Vec::from_iter(round.speakers.iter().filter_map(|&speaker| Some((speaker, lacked(speaker)?))));

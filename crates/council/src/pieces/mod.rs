@@ -27,8 +27,8 @@ use crate::mesh::{Receiver, Sender};
 use crate::outline::{self, Outline, PIECE_BYTES, Piece};
 use crate::pool::Pool;
 
-/// A fetch is given up after so long. What it has got is on the shelf for the next.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+/// A fetch is given up before the pool forgets what was settled meanwhile. What it has got is on the shelf for the next.
+pub const PATIENCE: Duration = crate::pool::MEMORY;
 /// The pause after a request that could not be sent.
 const UNLINKED: Duration = Duration::from_millis(200);
 const SWEEP: Duration = Duration::from_secs(10);

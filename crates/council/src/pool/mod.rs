@@ -23,6 +23,7 @@ use self::holders::Holders;
 pub use self::news::News;
 use self::news::Told;
 use self::queue::{Entry, Queue};
+pub use self::settled::MEMORY;
 use self::settled::Settled;
 use crate::allowance::{Allowance, cost};
 use crate::block::Room;

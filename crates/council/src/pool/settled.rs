@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use ledgerline_sharing::Digest;
 
-/// No fetch lasts longer.
-const MEMORY: Duration = crate::pieces::PATIENCE;
+/// How long a name is remembered.
+pub const MEMORY: Duration = Duration::from_secs(60);
 const MAX_NAMES: usize = 1 << 16;
 
 #[derive(Default)]

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ledgerline_committee::handover::{Mailbox, Protest, Waybill};
 use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Header, Mailbox, Note, Protest, Waybill};
+use ledgerline_committee::note::{Header, Note};
 use ledgerline_committee::{Input, Keys, Moment, Place, Plan, Task, Ticket};
 use ledgerline_sharing::{Digest, Fp, Prg, dealing};
 

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use ledgerline_committee::note::{Header, Mailbox};
+use ledgerline_committee::handover::Mailbox;
+use ledgerline_committee::note::Header;
 use ledgerline_committee::{Committee, EpochSecret, Keys, Place, SigningKey, Task};
 use ledgerline_sharing::dealing::{self, Dealing};
 use ledgerline_sharing::polynomial::{Point, interpolate};

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use ledgerline_committee::handover::Waybill;
 use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Header, Purpose, Waybill};
+use ledgerline_committee::note::{Header, Purpose};
 use ledgerline_committee::{Conduct, Moment, Place, Plan, Program, Task};
 use ledgerline_sharing::{Digest, Fp, Shares};
 

@@ -14,7 +14,7 @@ use ledgerline_sharing::Seed;
 
 use super::links::{self, Line};
 use super::nodes::Nodes;
-use super::promises::Query;
+use super::query::Query;
 use super::system::now;
 use super::{failures, kernel};
 

@@ -2,19 +2,14 @@
 //!
 //! Some are real calls with a few fields changed. Others are read from noise, so no kind is left out for want of a model.
 
-use std::collections::BTreeMap;
-use std::io::{self, Read};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use borsh::BorshDeserialize;
-use bytes::Bytes;
 use ledgerline_client::lock;
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::Enrolment;
 use ledgerline_messages::saving::Introduce;
 use ledgerline_messages::wire;
-use ledgerline_messages::wire::Request;
 use ledgerline_net::{Endpoint, Peer};
 use ledgerline_sharing::{Prg, Seed};
 use tokio::task::JoinSet;
@@ -25,57 +20,6 @@ use super::tap::Sightings;
 /// Some calls wait for what never comes.
 const PATIENCE: Duration = Duration::from_millis(500);
 const AT_ONCE: usize = 8;
-/// The real calls that are kept of each kind.
-const MODELS: usize = 16;
-const EDGES: [u64; 8] = [0, 1, 255, 1 << 20, i32::MAX as u64, u32::MAX as u64, 1 << 63, u64::MAX];
-
-/// The latest calls that nodes have answered, by kind.
-#[derive(Default)]
-pub struct Models(BTreeMap<u8, Vec<Bytes>>);
-
-impl Models {
-    pub fn note(&mut self, call: &[u8]) {
-        let Some(&kind) = call.first().filter(|_| call.len() < 1 << 20) else { return };
-        let known = self.0.entry(kind).or_default();
-        known.truncate(MODELS - 1);
-        known.insert(0, Bytes::copy_from_slice(call));
-    }
-
-    /// A call of some kind, unless there is no such kind, or it has been spoilt.
-    fn forge(&self, kind: u8, coins: &mut Prg) -> Option<Bytes> {
-        let models = self.0.get(&kind).filter(|_| coins.below(4) > 0);
-        let model = models.map_or(&[][..], |models| &models[coins.below(models.len() as u64) as usize][1..]);
-        let one_in = [8, 24][coins.below(2) as usize];
-        let kind = [kind];
-        let mut bytes = kind.as_slice().chain(Fields { model, one_in, coins }.take(1 << 20));
-        Request::deserialize_reader(&mut bytes).ok().map(|call| wire::encode(&call))
-    }
-}
-
-fn number(coins: &mut Prg) -> u64 {
-    if coins.below(2) == 0 { coins.below(6) } else { EDGES[coins.below(EDGES.len() as u64) as usize] }
-}
-
-/// The decoder reads one field at a time. Each is the model's, but now and then a small number or one at the edge of its range.
-struct Fields<'a> {
-    model: &'a [u8],
-    one_in: u64,
-    coins: &'a mut Prg,
-}
-
-impl Read for Fields<'_> {
-    fn read(&mut self, field: &mut [u8]) -> io::Result<usize> {
-        let is_modelled = self.model.read_exact(field).is_ok();
-        if !is_modelled || self.coins.below(self.one_in) == 0 {
-            // A tag or a length that is not small spoils the whole call.
-            let is_small = !is_modelled && field.len() < 8 && self.coins.below(8) > 0;
-            let number = if is_small { self.coins.below(2) } else { number(self.coins) };
-            field.fill(0);
-            field.iter_mut().zip(number.to_le_bytes()).for_each(|(byte, it)| *byte = it);
-        }
-        Ok(field.len())
-    }
-}
 
 /// Makes so many calls of each kind, each to any of the nodes.
 pub async fn heckle(

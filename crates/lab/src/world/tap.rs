@@ -17,8 +17,8 @@ use ledgerline_node::{Engine, Node, Tap};
 use ledgerline_sharing::Digest;
 
 use super::council::Council;
-use super::heckler::Models;
 use super::kernel;
+use super::models::Models;
 
 /// What the nodes have done.
 #[derive(Default)]

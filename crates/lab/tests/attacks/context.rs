@@ -1,8 +1,9 @@
 //! Rule 1. A parcel that fails its check is published as evidence, so nobody must be able to make another's fail.
 
 use bytes::Bytes;
+use ledgerline_committee::handover::Waybill;
 use ledgerline_committee::message::Word;
-use ledgerline_committee::note::{Header, Note, Waybill};
+use ledgerline_committee::note::{Header, Note};
 use ledgerline_committee::{EpochSecret, Evidence, SigningKey, Upload, UploadError};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::dealing::{self, Commitment, Dealing, ParcelError};

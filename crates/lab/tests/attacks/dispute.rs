@@ -2,8 +2,9 @@
 //! can be spared.
 
 use bytes::Bytes;
+use ledgerline_committee::handover::Waybill;
 use ledgerline_committee::message::Word;
-use ledgerline_committee::note::{Header, Note, Waybill};
+use ledgerline_committee::note::{Header, Note};
 use ledgerline_committee::{Evidence, Place, Plan, Verdict};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::Digest;

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ledgerline_committee::message::{Message, Pouch, SessionKey, Word};
-use ledgerline_committee::note::{Mailbox, Note, Protest, Purpose, Waybill};
+use ledgerline_committee::handover::{Mailbox, Protest, Waybill};
+use ledgerline_committee::message::{Message, Word};
+use ledgerline_committee::note::{Note, Purpose};
+use ledgerline_committee::pouch::{Pouch, SessionKey};
 use ledgerline_committee::{EpochSecret, Keys, SigningKey, Upload, transfer, transfer_through_kings};
 use ledgerline_lab::sim::{Cast, Script, Step, TIMEOUT, calmly};
 use ledgerline_sharing::polynomial::{Point, interpolate};

@@ -1,7 +1,7 @@
 //! Rule 6. The liars have t shares already, so one slow member's would give them the secret.
 
+use ledgerline_committee::handover::Mailbox;
 use ledgerline_committee::message::Word;
-use ledgerline_committee::note::Mailbox;
 use ledgerline_committee::{EpochSecret, Place, Plan};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::dealing;

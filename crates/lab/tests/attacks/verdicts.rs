@@ -1,13 +1,13 @@
 //! Rule 9. Whatever the liar makes of its own key and of all that the honest ever signed, it names none of them.
 
 use bytes::Bytes;
+use ledgerline_committee::handover::{Mailbox, Waybill};
 use ledgerline_committee::message::Word;
-use ledgerline_committee::note::{Excerpt, Header, Mailbox, Note, Purpose, Shape, Signed, Waybill};
+use ledgerline_committee::note::{Excerpt, Header, Note, Purpose, Shape, Signed};
 use ledgerline_committee::{Evidence, Place, Plan, Task, Verdict, transfer};
 use ledgerline_lab::liar::redeal;
 use ledgerline_lab::sim::Cast;
-use ledgerline_sharing::dealing;
-use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, Seed};
+use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, Seed, dealing};
 
 use crate::stage::{SECRET, SEED, Stage, usual_roll};
 

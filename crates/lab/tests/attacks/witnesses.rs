@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ledgerline_committee::handover::{Protest, Waybill};
 use ledgerline_committee::message::{Message, Word};
-use ledgerline_committee::note::{Note, Protest, Waybill};
+use ledgerline_committee::note::Note;
 use ledgerline_committee::{EpochSecret, Keys, Offence, Place};
 use ledgerline_lab::sim::{Cast, TIMEOUT, Tap};
 use ledgerline_sharing::Seed;

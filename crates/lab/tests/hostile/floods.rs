@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_committee::handover::Waybill;
 use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Header, Note, Purpose, Waybill};
+use ledgerline_committee::note::{Header, Note, Purpose};
 use ledgerline_committee::{Event, Evidence, Honest, Input, Keys, Place, Plan, Task, Ticket, Verdict};
 use ledgerline_lab::fuzz::{Dice, Forger};
 use ledgerline_lab::liar::Attack;

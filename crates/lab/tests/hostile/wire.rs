@@ -2,8 +2,9 @@
 //! `UPDATE_SNAPSHOT=1 cargo test -p ledgerline-lab --test hostile wire`.
 
 use bytes::Bytes;
+use ledgerline_committee::handover::{Protest, Waybill};
 use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Header, Note, Protest, Purpose, Shape, Waybill};
+use ledgerline_committee::note::{Header, Note, Purpose, Shape};
 use ledgerline_committee::{Evidence, Input, Plan, Recipe, Task, Terms, Ticket, Upload, Verdict};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::dealing::Dealing;

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
+use ledgerline_committee::handover::Mailbox;
 use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Mailbox, Note, Purpose};
+use ledgerline_committee::note::{Note, Purpose};
 use ledgerline_committee::{EpochSecret, Evidence, Place, Plan, Task};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::dealing::{self, Commitment};

@@ -13,7 +13,9 @@ mod summarising;
 
 use std::sync::{Arc, Mutex};
 
+use ledgerline_committee::Halt;
 use ledgerline_seat::Seat;
+use ledgerline_store::Error;
 use ledgerline_tasks::Tasks;
 
 use self::backfill::Sealings;
@@ -40,4 +42,9 @@ impl Deriver {
             _ = tokio::join!(self.backfill(), self.confirm_packs());
         }
     }
+}
+
+/// A member that cannot read its store abstains, and has it scrubbed.
+fn read<T>(seat: &Seat, read: impl FnOnce() -> Result<T, Error>) -> Result<T, Halt> {
+    read().inspect_err(|_| seat.doubt()).map_err(|_| Halt::Abstained)
 }

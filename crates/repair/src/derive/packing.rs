@@ -6,12 +6,12 @@ use ledgerline_committee::{Context, Halt};
 use ledgerline_engine::{PackLimit, pack};
 use ledgerline_ledger::Ranges;
 use ledgerline_query::PackFormat;
+use ledgerline_seat::cuts::{Cut, Source, cut, name_of_cuts};
+use ledgerline_seat::{Seat, Selection};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::{BatchId, Error};
 
-use super::recipe::read;
-use ledgerline_seat::cuts::{Cut, Source, cut, name_of_cuts};
-use ledgerline_seat::{Seat, Selection};
+use super::read;
 
 pub(super) struct Packing {
     limit: PackLimit,

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use ledgerline_committee::{Context, Halt};
 use ledgerline_engine::DerivedCircuit;
 use ledgerline_ledger::{Derived, Kind, Ranges, Update};
+use ledgerline_seat::{NextPage, Seat, TRIPS};
 use ledgerline_sharing::{Digest, Shares};
-use ledgerline_store::{BatchId, Error};
+use ledgerline_store::BatchId;
 
 use super::packing::Packing;
+use super::read;
 use super::summarising::Summarising;
-use ledgerline_seat::{NextPage, Seat, TRIPS};
 
 /// A derived batch that is due.
 #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize)]
@@ -53,11 +54,6 @@ pub(super) struct Columns {
     sources: Ranges,
     circuit: DerivedCircuit,
     parts: Vec<Range<usize>>,
-}
-
-/// A member that cannot read its store abstains, and has it scrubbed.
-pub(super) fn read<T>(seat: &Seat, read: impl FnOnce() -> Result<T, Error>) -> Result<T, Halt> {
-    read().inspect_err(|_| seat.doubt()).map_err(|_| Halt::Abstained)
 }
 
 impl Columns {

@@ -4,12 +4,12 @@ use ledgerline_committee::{Context, Halt};
 use ledgerline_engine::SummaryCircuit;
 use ledgerline_ledger::{Position, Ranges};
 use ledgerline_query::SummaryPage;
+use ledgerline_seat::cuts::{Cut, Source, Term, cut_with_packs, name_of_cuts};
+use ledgerline_seat::{Difference, NextPage, Seat};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::BatchId;
 
-use super::recipe::read;
-use ledgerline_seat::cuts::{Cut, Source, Term, cut_with_packs, name_of_cuts};
-use ledgerline_seat::{Difference, NextPage, Seat};
+use super::read;
 
 pub(super) struct Summarising {
     pub(crate) page: SummaryPage,

@@ -12,8 +12,8 @@ use ledgerline_messages::repair_sessions::{Content, RepairSession};
 use ledgerline_seat::{Saved, Seat};
 use ledgerline_sharing::{Digest, Shares};
 
+use super::parts::Parts;
 use super::payload::Payload;
-use super::receive_slot::Parts;
 use super::unpacking::Unsealed;
 
 /// What a receiver has so far.

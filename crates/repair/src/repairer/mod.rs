@@ -10,6 +10,7 @@ mod derived;
 mod floor;
 mod jigsaw;
 mod lead;
+mod parts;
 mod payload;
 mod rate_limit;
 mod receive_slot;
@@ -24,6 +25,9 @@ mod window;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+use ledgerline_seat::Seat;
+use ledgerline_tasks::Tasks;
+use ledgerline_tasks::spill::SpillStore;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -32,9 +36,6 @@ use self::lead::Leading;
 use self::serve::Serving;
 use self::succession::ReadBack;
 use crate::canvass::Canvass;
-use ledgerline_seat::Seat;
-use ledgerline_tasks::Tasks;
-use ledgerline_tasks::spill::SpillStore;
 
 /// How long one part may take at first. Each failure adds as much again.
 const ATTEMPTS: Duration = Duration::from_secs(30);

@@ -4,11 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_committee::budget::SMALL;
-use ledgerline_committee::{Class, Committee, one_of_each, rescue, rescue_through_kings, transfer};
-use ledgerline_committee::{Context, Halt, Input, Place, Program, SealKey, SealedTable};
-use ledgerline_sharing::{Digest, Fp, Shares};
-
+use ledgerline_committee::{
+    Class, Committee, Context, Halt, Input, Place, Program, SealKey, SealedTable, one_of_each, rescue,
+    rescue_through_kings, transfer,
+};
+use ledgerline_ledger::Load;
+use ledgerline_messages::repair_sessions::RepairSession;
 use ledgerline_seat::{Shape, Stretch};
+use ledgerline_sharing::{Digest, Fp, Shares};
 use ledgerline_tasks::spill::{SpillStore, Stowed};
 
 /// About the most elements in one attempt. A dealer has 2t+1 times as many in memory.
@@ -266,14 +269,19 @@ pub fn fewest_senders(source: &Committee, rescue: bool) -> usize {
     if rescue { source.t() + 1 } else { source.quorum() }
 }
 
+/// What a repair session has brought from some committees, once its parts have these names.
+pub fn load(repair_session: &RepairSession, from: Vec<u64>, names: &[Digest]) -> Load {
+    Load { from, batches: repair_session.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
+}
+
 #[cfg(test)]
 mod tests {
     use ledgerline_query::{Format, Schema};
+    use ledgerline_seat::{Contents, Unsealed};
     use ledgerline_sharing::vector::dot;
     use ledgerline_sharing::{Field, Prg, Seed};
 
     use super::*;
-    use ledgerline_seat::{Contents, Unsealed};
 
     /// Batches of so many runs and rows, each sealed under its own key, with headers of three strips.
     fn sealed(sizes: &[(usize, usize)]) -> (Vec<Shape>, Vec<Fp>) {

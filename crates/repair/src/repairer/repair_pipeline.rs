@@ -13,9 +13,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use super::Repairer;
-use super::payload::fewest_senders;
+use super::payload::{fewest_senders, load};
 use super::route::Route;
-use super::serve::load;
 use super::window::Window;
 use crate::canvass::Audience;
 use crate::{READYING, custody_of, lock};

@@ -20,9 +20,10 @@ use tokio::time::{Instant, timeout};
 use super::Repairer;
 use super::jigsaw::Jigsaw;
 use super::lead::Plea;
-use super::payload::{Carry, PART, Payload};
+use super::parts::Parts;
+use super::payload::{Carry, PART, Payload, load};
 use super::rate_limit::RateLimit;
-use super::receive_slot::{Arrival, Fetched, Parts, ReceiveSlot, Receiving};
+use super::receive_slot::{Arrival, Fetched, ReceiveSlot, Receiving};
 use super::unpacking::{NewKey, Reseal};
 use crate::dock::Dock;
 use crate::{ABANDONED, READYING, blocking, custody_of, lock};
@@ -105,11 +106,6 @@ impl Desk {
         });
         outcome
     }
-}
-
-/// What a repair session has brought from some committees, once its parts have these names.
-pub fn load(repair_session: &RepairSession, from: Vec<u64>, names: &[Digest]) -> Load {
-    Load { from, batches: repair_session.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
 }
 
 /// A repair session's committees, receivers first, while the log can still take its result.

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use ledgerline_committee::{Class, Context, Halt, Input, Place, Program, SealKey, SealedTable, one_of_each};
 use ledgerline_engine::{ChunkLimit, PackLimit, unpack};
 use ledgerline_query::{Format, PackFormat};
-use ledgerline_sharing::{Digest, Field, Fp, Shares};
-
-use super::payload::{Payload, SealedRow};
-use super::receive_slot::Parts;
 use ledgerline_seat::{Saved, Shape};
+use ledgerline_sharing::{Digest, Field, Fp, Shares};
 use ledgerline_tasks::spill::{SpillStore, Stowed};
+
+use super::parts::Parts;
+use super::payload::{Payload, SealedRow};
 
 /// Rows that have come, and the key that they are to be sealed under.
 pub struct Unsealed {

@@ -1,6 +1,7 @@
 //! Forged verdicts.
 
-use ledgerline_committee::note::{Excerpt, Header, Mailbox, Note, Purpose, Shape, Signed};
+use ledgerline_committee::handover::Mailbox;
+use ledgerline_committee::note::{Excerpt, Header, Note, Purpose, Shape, Signed};
 use ledgerline_committee::{Evidence, Place, Recipe, Task, Terms, Verdict};
 use ledgerline_sharing::{Digest, Ext, Field, Outline, Seed};
 

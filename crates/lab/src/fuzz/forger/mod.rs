@@ -3,8 +3,9 @@
 mod evidence;
 
 use bytes::Bytes;
+use ledgerline_committee::handover::{Mailbox, Protest, Waybill};
 use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Header, Mailbox, Note, Protest, Purpose, Signed, Waybill};
+use ledgerline_committee::note::{Header, Note, Purpose, Signed};
 use ledgerline_committee::{Input, Keys, Place, Plan, Ticket, Verdict};
 use ledgerline_sharing::dealing::{self, Dealing};
 use ledgerline_sharing::{Digest, Prg, Seed};

@@ -6,7 +6,7 @@ use ledgerline_disk::faults::Call;
 
 use super::{Dice, HOME_LINE, SECOND, Scenario, Step};
 use crate::world::failures::Failure;
-use crate::world::promises::Query;
+use crate::world::query::Query;
 
 /// All are on the council, which so outlasts two members of the one committee.
 const NODES: usize = 7;

@@ -6,7 +6,7 @@ use ledgerline_query::ColumnSet;
 
 use super::{Dice, HOME_LINE, SECOND, Scenario, Step, WIDE_LINE};
 use crate::corrupt::Kind;
-use crate::world::promises::Query;
+use crate::world::query::Query;
 
 /// Makes a row group of 32 rows.
 pub(super) const PARTITION_ROWS: u64 = 2048;

@@ -6,7 +6,7 @@ use ledgerline_disk::faults::Call;
 
 use super::{Dice, HOME_LINE, SECOND, Scenario, Step, WIDE_LINE};
 use crate::world::failures::Failure;
-use crate::world::promises::Query;
+use crate::world::query::Query;
 
 /// What the paths of the failing calls have in them. The first is in all.
 const PARTS: [&str; 8] = ["", "/data", "/log", "history-", "/seats", "shares/", "key", ".staged"];

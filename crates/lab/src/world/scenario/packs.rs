@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::derived::PARTITION_ROWS;
 use super::{Dice, HOME_LINE, SECOND, Scenario, Stage, Step, WIDE_LINE};
 use crate::corrupt::Kind;
-use crate::world::promises::Query;
+use crate::world::query::Query;
 
 const INDEXED_ROWS: u64 = 16;
 const QUERIES: [Query; 6] =

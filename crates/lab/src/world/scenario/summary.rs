@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Dice, HOME_LINE, SECOND, Scenario, Stage, Step, WIDE_LINE};
 use crate::corrupt::Kind;
-use crate::world::promises::Query;
+use crate::world::query::Query;
 
 /// Makes a row group of 48 rows, and a summary from 768 on.
 const PARTITION_ROWS: u64 = 3072;
