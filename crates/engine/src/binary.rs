@@ -6,20 +6,8 @@ use ledgerline_query::Bounds;
 use ledgerline_sharing::Fp;
 
 use crate::circuit::Circuit;
+use crate::digits::Binary;
 use crate::wire::{Part, Source, Wire};
-
-/// A number that is opened under a mask when a digit is first asked for.
-#[derive(Clone)]
-pub(crate) struct Binary {
-    of: Wire,
-    /// Its binary digits, without the sign.
-    pub width: u32,
-    pub is_signed: bool,
-    /// How many digits it has in radix 4. They are those of its sum with `lift`, and the top one is 2 at most.
-    pub digits: u32,
-    /// One in the top digit if it is signed, so that the others are those of its two's complement. Otherwise zero.
-    pub lift: i128,
-}
 
 /// How many binary digits a number has.
 pub(crate) fn width(number: i128) -> u32 {
@@ -28,18 +16,6 @@ pub(crate) fn width(number: i128) -> u32 {
 
 pub(crate) fn two_to(exponent: u32) -> Fp {
     Fp::new(2).pow(exponent.into())
-}
-
-impl Binary {
-    pub fn lifted(&self) -> Wire {
-        Wire::constant(self.lift) + &self.of
-    }
-
-    /// A function of its lifted value, if that is a constant.
-    fn constant(&self, function: impl Fn(i128) -> i128) -> Option<Wire> {
-        self.of.as_constant()?;
-        Some(Wire::constant(function(self.lifted().as_constant()?.value().into())))
-    }
 }
 
 impl Circuit {

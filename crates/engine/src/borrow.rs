@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use crate::binary::Binary;
 use crate::circuit::Circuit;
+use crate::digits::Binary;
 use crate::wire::{Part, Wire};
 
 /// What is known of a place for nothing. It depends on the mask, so no output may depend on it. It is not zero on padding.

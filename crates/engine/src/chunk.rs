@@ -6,7 +6,6 @@ use std::sync::Arc;
 use ledgerline_sharing::{Digest, Shares};
 
 use crate::Portion;
-use crate::derived::Lacking;
 use crate::gather::are_short;
 
 /// Consecutive rows of one logbook. A logbook, and a driver, may have any number of runs.
@@ -115,4 +114,11 @@ impl Chunk {
     pub(crate) fn place(&self) -> std::ops::Range<usize> {
         self.first..self.first + self.rows()
     }
+}
+
+/// Those of a chunk's rows that lack the derived columns that are read.
+#[derive(Clone)]
+pub(crate) struct Lacking {
+    pub places: Vec<usize>,
+    pub rows: Chunk,
 }

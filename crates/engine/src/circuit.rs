@@ -10,8 +10,7 @@ use ledgerline_query::budget::{Memo, spend};
 use ledgerline_query::{Expr, Filter, Format, Grouping};
 use ledgerline_sharing::{Field, Fp};
 
-use crate::binary::Binary;
-use crate::clamp::Clamped;
+use crate::digits::{Binary, Clamped};
 use crate::wire::{Part, Source, Wire};
 
 /// The layers between two openings of packs. An opening takes a proof and many steps, so each waits for the last layer of its

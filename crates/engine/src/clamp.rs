@@ -9,8 +9,9 @@
 
 use ledgerline_query::{Bounds, DerivedColumn, Expr, Op, Ranges};
 
-use crate::binary::{Binary, two_to};
+use crate::binary::two_to;
 use crate::circuit::{Circuit, Number};
+use crate::digits::{Clamped, Distance};
 use crate::divide::Multiple;
 use crate::normal::{Normal, four_to, reciprocal};
 use crate::wire::Wire;
@@ -26,24 +27,6 @@ const PRECISION: f64 = TOLERANCE / (SPAN + 2) as f64;
 const SCALES: [f64; 2] = [(7 << 21) as f64, (1 << 28) as f64];
 /// How far below zero and above it an opened number may be.
 const ROOM: [f64; 2] = [0.99 * (1u64 << 62) as f64, 1.49 * (1u64 << 62) as f64];
-
-#[derive(Clone)]
-pub(crate) struct Clamped {
-    /// Where the span starts. An estimate rounds down, and SQL towards zero, so that is 1 if the dividend can be negative.
-    pub least: i128,
-    /// The distance from there.
-    pub number: Distance,
-    pub under: Wire,
-    pub inside: Wire,
-    known: Wire,
-}
-
-#[derive(Clone)]
-pub(crate) enum Distance {
-    Opened(Binary),
-    /// The one-hot of each digit, lowest first, from [derived columns](crate::derived).
-    Stored(Vec<Vec<Wire>>),
-}
 
 const _: () = assert!(DerivedColumn::OF_DIGITS == 3 + 3 * DIGITS as usize, "stored digits have this span");
 

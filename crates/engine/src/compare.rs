@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use ledgerline_query::{Bounds, Ranges};
 
-use crate::binary::Binary;
 use crate::circuit::Circuit;
+use crate::digits::Binary;
 use crate::wire::Wire;
 
 /// Up to this many lone values of a set are each tested by itself. More share the gates of every digit.

@@ -14,6 +14,7 @@ use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{ColumnSet, DerivedColumn, Format};
 use ledgerline_sharing::{Digest, Shares};
 
+use crate::chunk::Lacking;
 use crate::circuit::Subject;
 use crate::cost::{Load, Loads};
 use crate::pass::Pass;
@@ -89,13 +90,6 @@ impl DerivedCircuit {
     pub async fn run(&self, cx: &mut Context, chunk: &Chunk) -> Result<Vec<Arc<Shares>>, Halt> {
         Ok(self.preparation.run(cx, chunk.into()).await?.1)
     }
-}
-
-/// Those of a chunk's rows that lack the derived columns that are read.
-#[derive(Clone)]
-pub(crate) struct Lacking {
-    places: Vec<usize>,
-    rows: Chunk,
 }
 
 impl Chunk {

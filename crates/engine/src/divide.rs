@@ -8,8 +8,9 @@
 use ledgerline_query::{Bounds, Expr, Op};
 use ledgerline_sharing::{Field, Fp};
 
-use crate::binary::{Binary, two_to, width};
+use crate::binary::{two_to, width};
 use crate::circuit::{Circuit, Number};
+use crate::digits::Binary;
 use crate::gather::SHORT;
 use crate::normal::{Normal, four_to, reciprocal};
 use crate::wire::{Wire, element};

@@ -9,8 +9,9 @@ use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Measure, Table, Verdict};
 use ledgerline_sharing::{Field, Fp, Product, Runs, Shares};
 
-use crate::atoms::Atoms;
-use crate::groups::ByCell;
+use crate::groups::{ByCell, Groups};
+use crate::tally::Tallies;
+use crate::wire::Wire;
 
 /// How many products one step of the test may make.
 const TEST_STEP: usize = 1 << 18;
@@ -197,5 +198,38 @@ fn due_tests(table: &Table, cells: &mut [Option<Vec<i128>>], tests: impl Iterato
 fn record(cells: &mut [Option<Vec<i128>>], due: &[Due], passed: impl IntoIterator<Item = bool>) {
     for (&(_, cell, test), passed) in due.iter().zip(passed) {
         cells[cell].iter_mut().for_each(|measures| measures[test] = passed.into());
+    }
+}
+
+/// Which atoms of an audited question's grid are fat. Partitions take the power sums of each combination of its keys. Those add
+/// up, so the home can make any atom's from them.
+///
+/// This has, for each atom or union of them, where the power sums of its combinations lie.
+pub(crate) struct Atoms(Vec<ByCell>);
+
+impl Atoms {
+    /// `groups` are the second of the grid's [groupings](ledgerline_query::Grid::groupings), and `weights` has the rows of each
+    /// cell of the first.
+    pub fn new(tallies: &mut Tallies, atoms: &[impl AsRef<[usize]>], groups: &Groups, weights: &[Wire]) -> Self {
+        let sums = Vec::from_iter(weights.iter().flat_map(|weight| groups.drivers(tallies, weight)));
+        Self::of(atoms, &sums)
+    }
+
+    /// Given where each combination's power sums lie.
+    pub fn of(atoms: &[impl AsRef<[usize]>], sums: &ByCell) -> Self {
+        Self(
+            atoms
+                .iter()
+                .map(|own| own.as_ref().iter().map(|&combination| sums[combination].clone()).collect())
+                .collect(),
+        )
+    }
+
+    /// Opens whether each has enough drivers. An empty one looks like any other that has not.
+    pub async fn open(&self, cx: &mut Context, total: &[Fp]) -> Result<Vec<bool>, Halt> {
+        let powers = self.0.first().map_or(0, |own| own[0].len());
+        let added = |own: &ByCell| Shares::sum(&Vec::from_iter(own.iter().map(|sums| &total[sums.clone()])));
+        let places = Vec::from_iter((0..self.0.len()).map(|atom| atom * powers..(atom + 1) * powers));
+        have_enough(cx, &Shares::concat(self.0.iter().map(added)), &places).await
     }
 }

@@ -6,7 +6,7 @@ use ledgerline_query::{Attribute, HELD_OUT_BITS, Ranges};
 use ledgerline_sharing::{Factor, Fp, Product, Runs, Shares, vector};
 
 use crate::circuit::Circuit;
-use crate::select::index_of;
+use crate::indexes::index_of;
 use crate::values::Values;
 use crate::wire::Wire;
 

@@ -9,11 +9,12 @@ use ledgerline_query::{
     Analysis, Class, Expr, Filter, Format, Measure, Op, Outputs, Plan, Refusal, Regression, SecondPass, Table,
     cell_bytes,
 };
-use ledgerline_sharing::{Digest, Fp, Shares};
+use ledgerline_sharing::{Digest, Shares};
 
 use crate::circuit::Subject;
 use crate::cost::Loads;
 use crate::gain::GainRound;
+use crate::limits::{MAX_SUMS, ROOM_BYTES, check_kept, too_large};
 use crate::linking::Linking;
 use crate::probing::ALL_AT_ONCE;
 use crate::reading::Reading;
@@ -22,42 +23,13 @@ use crate::robust::RobustRound;
 use crate::round::{Home, Round};
 use crate::screening::Screening;
 use crate::study::{AuditRound, StudyJob, StudyProgress};
-use crate::table::{Cells, Leading, Query, TableRound};
+use crate::table::{Abandoned, Cells, Leading, Query, TableRound};
 use crate::{ChunkLimit, Cost};
 
 /// The most rows that a version may have. Any one column can be summed over so many without wrapping.
 pub const MAX_ROWS: u64 = 1 << 32;
-/// A round's sums are the outputs of one step, and one transfer.
-pub(crate) const MAX_SUMS: usize = 1 << 20;
-/// What one entry of the log has room for, less some for the refusals of a study's questions that do not fit.
-pub(crate) const ROOM_BYTES: usize = 960 << 10;
 /// How many times its limit of runs a chunk may have, where one driver's cannot be parted.
 const MOST_OVERFILL: usize = 4;
-/// What a job may leave with a member until it ends, if no chunk is summed twice. Most of so much goes to its disk, of which this is
-/// about half of what a node has free by default.
-const MAX_KEPT_MB: usize = 8 << 10;
-/// Each chunk's task and slot take about 8 kB in each round, and those stay in memory.
-const MAX_TASKS: usize = 1 << 16;
-/// A transfer names each chunk, among 16,384 inputs at most. Some room is left for those that were summed again.
-const MAX_CHUNKS: usize = 15_000;
-
-pub(crate) fn too_large(what: &'static str, found: usize, max: usize) -> Result<(), Refusal> {
-    if found > max { Err(Refusal::TooLarge { what, found, max }) } else { Ok(()) }
-}
-
-/// `limit` is the tightest of any round.
-pub(crate) fn check_kept(
-    elements: usize,
-    rounds: usize,
-    limit: ChunkLimit,
-    [rows, runs]: [usize; 2],
-) -> Result<(), Refusal> {
-    let megabytes = (elements * size_of::<Fp>()) >> 20;
-    too_large("megabytes for a node to keep, with this many cells and trips", megabytes, MAX_KEPT_MB)?;
-    let chunks = limit.most_chunks(rows, runs);
-    too_large("chunks to sum in one partition", chunks, MAX_CHUNKS)?;
-    too_large("chunks to sum in one partition, over all rounds", chunks * rounds, MAX_TASKS)
-}
 
 /// What the log fixes about a job, besides its question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,14 +55,6 @@ pub struct Progress {
     pub(crate) abandoned: Option<Abandoned>,
     /// Of a study, this and the number of the round are all that there is.
     pub(crate) study: Option<Box<StudyProgress>>,
-}
-
-/// What a clamped round has opened.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Abandoned {
-    #[borsh(serialize_with = "cell_bytes::write", deserialize_with = "cell_bytes::read")]
-    pub cells: Cells,
-    pub fat: Vec<bool>,
 }
 
 impl Progress {

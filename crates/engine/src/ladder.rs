@@ -6,8 +6,9 @@ use std::ops::Range;
 use ledgerline_query::{Expr, Tier};
 
 use crate::circuit::Circuit;
-use crate::clamp::{Clamped, Distance, SPAN};
-use crate::select::wires;
+use crate::clamp::SPAN;
+use crate::digits::{Clamped, Distance};
+use crate::indexes::wires;
 use crate::wire::Wire;
 
 /// Numbers from zero that have no more digits than this lead with the highest two, and those with one more with that.

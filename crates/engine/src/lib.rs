@@ -8,7 +8,6 @@
 //! A round is first written down in the clear, as a circuit that is the same for every row and a list of tallies over
 //! its wires. Only then are shares touched, so no secret can change what is sent.
 
-mod atoms;
 mod binary;
 mod borrow;
 mod calendar;
@@ -21,6 +20,7 @@ mod cost;
 mod crew_only;
 mod derived;
 mod descent;
+mod digits;
 mod divide;
 mod enough;
 mod estimate;
@@ -31,8 +31,10 @@ mod gain;
 mod gather;
 mod groups;
 mod holdout;
+mod indexes;
 mod job;
 mod ladder;
+mod limits;
 mod linking;
 mod logarithm;
 mod measures;
@@ -43,6 +45,7 @@ mod pairs;
 mod pass;
 mod prepare;
 mod probing;
+mod products;
 mod reader;
 mod reading;
 mod regression;

@@ -14,8 +14,9 @@ use ledgerline_query::Bounds;
 use ledgerline_query::budget::spend;
 use ledgerline_sharing::{Field, Fp};
 
-use crate::binary::{Binary, two_to};
+use crate::binary::two_to;
 use crate::circuit::Circuit;
+use crate::digits::Binary;
 use crate::wire::{Wire, element};
 
 /// An entry is for so many digits after the point.

@@ -14,7 +14,8 @@ use crate::cost::Loads;
 use crate::gain::GainRound;
 use crate::gather::are_short;
 use crate::holdout::STRETCH;
-use crate::job::{Conclusion, Job, MAX_SUMS, Progress, check_kept, too_large};
+use crate::job::{Conclusion, Job, Progress};
+use crate::limits::{MAX_GATES, MAX_SUMS, check_kept, too_large};
 use crate::linking::Linking;
 use crate::pass::Pass;
 use crate::regression::{RegressionRound, after};
@@ -26,8 +27,6 @@ use crate::tally::Tallies;
 use crate::values::Rows;
 use crate::{Chunk, ChunkLimit, DerivedCircuit, Lookup, Reader, Run, Summed};
 
-/// Beyond this, a chunk without masks would have only a few dozen rows.
-pub(crate) const MAX_GATES: usize = 4096;
 /// The products for one driver, and those of the home's arithmetic on all its cells, must each fit in one attempt.
 const MAX_IN_ONE_PIECE: usize = 1 << 22;
 /// A chunk's derived columns can be worked out in so many attempts. A handoff undoes those of a chunk that is not summed yet.

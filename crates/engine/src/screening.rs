@@ -7,9 +7,8 @@ use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Outputs, Regression, RegressionAudit};
 use ledgerline_sharing::{Fp, Shares};
 
-use crate::atoms::Atoms;
 use crate::circuit::{Circuit, Subject};
-use crate::enough::are_all_zero;
+use crate::enough::{Atoms, are_all_zero};
 use crate::groups::{ByCell, Groups};
 use crate::pass::Pass;
 use crate::prepare::Preparation;

@@ -1,23 +1,16 @@
 //! Filters and keys as wires.
 
 use ledgerline_query::budget::spend;
-use ledgerline_query::{Attribute, Bounds, Digit, Expr, Filter, Format, Index, Key, Ranges, Scale};
+use ledgerline_query::{Attribute, Bounds, Digit, Expr, Filter, Index, Key, Ranges, Scale};
 
 use crate::circuit::{Circuit, Number, Subject};
 use crate::divide::Multiple;
+use crate::indexes::{index_of, wires};
 use crate::window::Window;
 use crate::wire::Wire;
 
 /// A digit, and how many positions each of its values spans.
 type Place<'a> = (&'a Digit, u64);
-
-pub(crate) fn wires(digit: &Digit) -> Vec<Wire> {
-    digit.iter().map(Wire::from).collect()
-}
-
-pub(crate) fn index_of(format: &Format, attribute: Attribute) -> &Index {
-    format.column(attribute).index.as_ref().expect("categories and the calendar are always indexed")
-}
 
 /// Digits under a block of `width` positions.
 fn places(digits: &[Digit], width: u64) -> impl Iterator<Item = Place<'_>> {

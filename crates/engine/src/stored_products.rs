@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ledgerline_query::{Attribute, Expr};
 
 use crate::exact::CrossProducts;
-use crate::select::wires;
+use crate::indexes::wires;
 use crate::tally::{Block, Tallies, Tally};
 use crate::wire::Wire;
 

@@ -13,7 +13,7 @@ use ledgerline_query::{Analysis, Course, Format, Outputs, Plan, QuestionOutputs,
 use ledgerline_sharing::Shares;
 
 pub(crate) use self::audit::AuditRound;
-use crate::job::ROOM_BYTES;
+use crate::limits::ROOM_BYTES;
 use crate::{Conclusion, ForeignProgress, Job, Progress, Round, Terms};
 
 const NO_ROOM: &str = "the study's answers would be too long for the log with this one; ask for fewer cells or figures";

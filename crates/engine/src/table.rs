@@ -3,17 +3,16 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::gadget::{Layered, Masks, power_sums_needed};
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Expr, Measure, Outputs, Table};
+use ledgerline_query::{Expr, Measure, Outputs, Table, cell_bytes};
 use ledgerline_sharing::{Fp, Shares};
 
-use crate::atoms::Atoms;
 use crate::circuit::Circuit;
 use crate::descent::{Descent, fraction};
-use crate::enough::{Drivers, Tests};
+use crate::enough::{Atoms, Drivers, Tests};
 use crate::groups::{ByCell, Groups};
-use crate::job::Abandoned;
 use crate::measures::{Measures, Summand};
 use crate::pass::Pass;
 use crate::probing::{Begun, Counting, Search};
@@ -338,4 +337,12 @@ impl TableRound {
     fn is_due(&self, search: &Search, cell: &Option<Vec<i128>>) -> bool {
         cell.as_ref().is_some_and(|measures| self.query.table.passes(search.measure, measures))
     }
+}
+
+/// What a clamped round has opened.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Abandoned {
+    #[borsh(serialize_with = "cell_bytes::write", deserialize_with = "cell_bytes::read")]
+    pub cells: Cells,
+    pub fat: Vec<bool>,
 }

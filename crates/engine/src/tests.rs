@@ -456,7 +456,8 @@ fn waits_on_home_links_are_estimated_within_a_factor_of_two_and_fall_with_derive
 fn the_largest_tables_fit_in_the_log_at_every_round_and_at_their_end() {
     use ledgerline_query::Outputs;
 
-    use crate::job::{Abandoned, ROOM_BYTES};
+    use super::limits::ROOM_BYTES;
+    use super::table::Abandoned;
 
     let schema = Schema::new((0..512).map(|city| format!("c{city:03}")).collect(), vec!["uber".into()]).unwrap();
     let terms = Terms { min_drivers: 1, rows: 1 << 20, seed: Default::default() };

@@ -7,7 +7,7 @@ use ledgerline_query::{Attribute, Ranges, Scale};
 
 use crate::circuit::Circuit;
 use crate::conjunction::{Terms, linear};
-use crate::select::{index_of, wires};
+use crate::indexes::{index_of, wires};
 use crate::wire::Wire;
 
 /// The positions of the clock from one up to, but without, another. It has one end at least.

@@ -11,7 +11,7 @@ use ledgerline_sharing::{Digest, Field, Fp, Shares};
 use crate::circuit::{Circuit, Subject};
 use crate::evaluate::sum_rows;
 use crate::pass::Pass;
-use crate::regression::Products;
+use crate::products::Products;
 use crate::rollup::Rollup;
 use crate::tally::Tallies;
 use crate::{Chunk, Run};

@@ -5,7 +5,7 @@
 //!
 //! Nothing here outlives the process but [what a node has begun](wariness) or [been short of memory in](pressure), and nothing is agreed beyond what the log says. Every task of a job stays open until
 //! the job ends, and each member keeps at a task until it has a result of its own. What was opened goes in the log, and
-//! what was summed is passed to each new committee as a [partial sum](partial sum), and so are the home's [ranks](ranks). Where that is lost too, it is worked out again.
+//! what was summed is passed to each new committee as a [partial sum](partial_sum), and so are the home's [ranks](ranks). Where that is lost too, it is worked out again.
 
 mod ballot;
 mod chunks;

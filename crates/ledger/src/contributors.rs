@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
-use crate::job::Present;
+use crate::present::Present;
 use crate::{Feature, Parameters};
 
 /// So many times the gap of contributors are remembered by their pseudonyms.

@@ -8,6 +8,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_query::{Question, SmallCities};
 
 use crate::contributors::{Contributor, Contributors};
+use crate::present::Present;
 use crate::review::Reviewers;
 use crate::room::Tenant;
 use crate::small_cities::{SmallCityList, Weeks};
@@ -16,7 +17,7 @@ use crate::sums::{LONGEST_TEST_MS, SumsTests, Testing};
 use crate::version::{Issue, Queue, Versions};
 use crate::{
     Abort, Accounts, Approval, Declaration, Extent, Feature, Inability, JobId, JobRequest, Lane, Milestone, Moment,
-    Opening, Parameters, PartitionId, Position, Rejection, Rules, Seats, Signed, Version,
+    Opening, Parameters, PartitionId, Position, Rejection, Seats, Signed, Version,
 };
 
 /// How far a request's time may be from the log's. A job is remembered for as long, and so cannot be replayed.
@@ -280,24 +281,6 @@ pub(crate) struct JobsExtension {
     #[borsh(serialize_with = "crate::sparse::write", deserialize_with = "crate::sparse::read")]
     weeks: Weeks,
     pub intake: crate::DailyIntake,
-}
-
-/// What admission needs to know of the rest of the state.
-#[derive(Clone, Copy)]
-pub(crate) struct Present {
-    /// The version that would be made now.
-    pub version: Version,
-    /// The position at which the last exclusion took effect.
-    pub excluded: Position,
-    /// How many records the public history has.
-    pub records: u64,
-    pub partitions: usize,
-    /// The most that any of them holds.
-    pub widest: Extent,
-    pub parameters: Parameters,
-    pub rules: Rules,
-    pub time_ms: u64,
-    pub unix_ms: u64,
 }
 
 impl Jobs {

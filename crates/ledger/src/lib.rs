@@ -37,6 +37,7 @@ mod merkle;
 mod outset;
 mod pack;
 mod partition;
+mod present;
 mod proposal;
 mod ranges;
 mod reach;

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
-use crate::job::Present;
+use crate::present::Present;
 use crate::{Feature, Job, JobId, Moment, PartitionId, Stage};
 
 /// A job whose test takes longer is refused, and makes way.

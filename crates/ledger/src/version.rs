@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::contributors::{Contributor, Contributors};
-use crate::job::Present;
+use crate::present::Present;
 use crate::{Extent, Parameters, Position};
 
 /// How many approved jobs may have an edition each, in half the time between two common ones.

@@ -11,8 +11,6 @@ use sqlparser::ast::{self, GroupByExpr, OrderByKind, OrderBySort, Query};
 
 pub(crate) use self::call::Call;
 use self::clauses::{Clauses, MAX_COLUMNS};
-pub(crate) use self::constant::parse_moment;
-pub use self::saved_at::Days;
 pub(crate) use self::scalar::Scope;
 use crate::budget::spend;
 use crate::sql::check_name;

@@ -12,7 +12,7 @@ use std::fmt;
 
 pub(crate) use self::rates::is_standard_fraction;
 pub use self::sums::Sums;
-pub(crate) use self::topic::{LONGEST_TRIM_S, conjuncts};
+pub(crate) use self::topic::LONGEST_TRIM_S;
 use crate::{Analysis, Days, Measure, Schema};
 
 /// How a question may come to run.

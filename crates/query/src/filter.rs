@@ -262,3 +262,8 @@ impl Filter {
         }
     }
 }
+
+/// The conditions that a row must all meet.
+pub(crate) fn conjuncts(filter: &Filter) -> &[Filter] {
+    if let Filter::All(parts) = filter { parts } else { std::slice::from_ref(filter) }
+}

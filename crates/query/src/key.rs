@@ -110,7 +110,7 @@ impl Key {
         let is_period = |(set, from): (&&Ranges, u64)| {
             set.window(start, end) == Ranges::between(from, from + width).window(start, end)
         };
-        let allowed = crate::lower::allowed(filter);
+        let allowed = allowed(filter);
         let has_strays = [(0, start), (end, last)].into_iter().any(|(from, to)| from < to && allowed.meets(from, to));
         (!has_strays && sets.iter().zip((start..).step_by(width as usize)).all(is_period)).then_some(())?;
 
@@ -222,5 +222,24 @@ impl Grouping {
     pub(crate) fn name(&self, cell: usize) -> String {
         let names = self.0.iter().zip(self.labels(cell)).map(|(key, label)| format!("{}{label}", key.name));
         Vec::from_iter(names).join(":")
+    }
+}
+
+/// Positions on the clock that hold every trip which a filter may choose.
+pub(crate) fn allowed(filter: &Filter) -> Ranges {
+    let (always, years) = (Ranges::from(0), 0..Attribute::Year.range().count() as u64);
+    let months = |is_in: &dyn Fn(u64, u64) -> bool| {
+        let months = years.clone().flat_map(|year| (0..12).map(move |month| (year, month)));
+        Ranges::of_blocks(Scale::MONTH, months.map(|(year, month)| is_in(year, month)))
+    };
+    match filter {
+        Filter::All(parts) => parts.iter().fold(always, |set, part| set.combine(&allowed(part), |a, b| a && b)),
+        Filter::Any(parts) => {
+            parts.iter().fold(Ranges::default(), |set, part| set.combine(&allowed(part), |a, b| a || b))
+        }
+        Filter::Within(Scale::Clock, set) => set.clone(),
+        Filter::Within(Scale::Attribute(Attribute::Year), set) => months(&|year, _| set.contains(year)),
+        Filter::Within(Scale::Attribute(Attribute::Month), set) => months(&|_, month| set.contains(month)),
+        _ => always,
     }
 }

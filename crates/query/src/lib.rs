@@ -15,6 +15,7 @@ mod bounds;
 pub mod budget;
 pub mod cell_bytes;
 mod check;
+mod days;
 mod derived;
 mod disclosure;
 mod encoding;
@@ -49,8 +50,8 @@ mod unit;
 
 pub use answer::{Answer, Fit, Float, Fraction, Outputs, Rounded, Rows, Type, Value};
 pub use audit::{Auditor, Grid, Links, NewLogbooks, RegressionAudit, StudyAudit, TableAudit, Verdict};
-pub use bind::Days;
 pub use bounds::{Bounds, MAX_DRIVER_ROWS};
+pub use days::Days;
 pub use derived::{ColumnSet, DerivedColumn, DerivedColumns};
 pub use disclosure::{Class, Review, Sums};
 pub use encoding::{Encoding, Form, PRESENT, padded_rows};

@@ -3,9 +3,10 @@
 use std::fmt;
 use std::str::FromStr;
 
-use chrono::{DateTime, FixedOffset, NaiveDateTime, SecondsFormat};
+use chrono::{DateTime, Datelike, FixedOffset, NaiveDate, NaiveDateTime, NaiveTime, SecondsFormat, Timelike};
 use serde::{Deserialize, Serialize};
 
+use super::Refusal;
 use crate::TripError;
 
 /// A moment, with the offset that the driver's clock had. Queries see the wall clock, in whole seconds.
@@ -102,4 +103,18 @@ impl borsh::BorshDeserialize for Timestamp {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         String::deserialize_reader(reader)?.parse().map_err(std::io::Error::other)
     }
+}
+
+/// A wall-clock time. A date is its midnight.
+pub(crate) fn parse_moment(text: &str) -> Result<NaiveDateTime, Refusal> {
+    let parse = || {
+        let (date, time) = text.split_once([' ', 'T']).unwrap_or((text, "00:00"));
+        let date = NaiveDate::parse_from_str(date, "%Y-%m-%d").ok().filter(|date| (1..=9999).contains(&date.year()))?;
+        let time = ["%H:%M:%S%.f", "%H:%M"].iter().find_map(|format| NaiveTime::parse_from_str(time, format).ok())?;
+        // DuckDB knows neither leap seconds nor nanoseconds.
+        let time = time.with_nanosecond(time.nanosecond() / 1000 * 1000).filter(|t| t.nanosecond() < 1_000_000_000)?;
+        Some(date.and_time(time))
+    };
+    let expected = "a local time with no offset, such as '2024-03-01' or '2024-03-01 17:30:00'";
+    parse().ok_or_else(|| Refusal::Constant { found: format!("'{text}'"), expected })
 }

@@ -10,13 +10,12 @@ use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Attribute, Filter, Key, Outputs, Scale, Service, StudyAudit, StudyOutputs};
 use ledgerline_sharing::Shares;
 
-use crate::atoms::Atoms;
 use crate::circuit::{Circuit, Subject};
+use crate::enough::Atoms;
 use crate::holdout::BothSides;
-use crate::job::MAX_SUMS;
+use crate::limits::{MAX_GATES, MAX_SUMS};
 use crate::pass::Pass;
 use crate::prepare::Preparation;
-use crate::round::MAX_GATES;
 use crate::tally::{Tallies, Tally};
 use crate::wire::Wire;
 use crate::{Conclusion, Progress, Terms};

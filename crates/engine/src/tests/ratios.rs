@@ -3,7 +3,8 @@
 use ledgerline_query::MAX_DRIVER_ROWS;
 
 use super::*;
-use crate::clamp::{Clamped, Distance, SPAN};
+use crate::clamp::SPAN;
+use crate::digits::{Clamped, Distance};
 use crate::gather::SHORT;
 
 fn times(of: Expr, factor: i128) -> Expr {

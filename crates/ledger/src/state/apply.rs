@@ -7,7 +7,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 use super::State;
-use crate::job::Present;
+use crate::present::Present;
 use crate::{
     Abort, Accusation, Alarm, Answer, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry,
     Event, Feature, Filed, Handover, Headway, History, Holding, Inability, JobId, JobRequest, LastBlock, Milestone,

@@ -19,7 +19,7 @@ use super::keys::{Source, Subject, conditions, grouped};
 use super::span::Cell;
 use super::table::Kinds;
 use super::{Grid, forms};
-use crate::disclosure::conjuncts;
+use crate::filter::conjuncts;
 use crate::linear::Linear;
 use crate::{Analysis, Attribute, Expr, Filter, Refusal, Schema, Table};
 

@@ -1,10 +1,10 @@
 //! Literals, read exactly.
 
-use chrono::{Datelike, NaiveDate, NaiveDateTime, NaiveTime, Timelike};
 use sqlparser::ast::{DataType, Expr, TimezoneInfo, UnaryOperator, Value};
 
 use super::bare;
 use crate::Refusal;
+use crate::time::parse_moment;
 use crate::tree::Literal;
 
 pub(super) fn expected(found: &Expr, expected: &'static str) -> Refusal {
@@ -92,18 +92,4 @@ fn moment(text: &Value, data_type: &DataType, whole: &Expr) -> Result<Literal, R
         }
         _ => Err(expected(whole, "a DATE, a TIMESTAMP with no time zone, or a plain constant")),
     }
-}
-
-/// A wall-clock time. A date is its midnight.
-pub(crate) fn parse_moment(text: &str) -> Result<NaiveDateTime, Refusal> {
-    let parse = || {
-        let (date, time) = text.split_once([' ', 'T']).unwrap_or((text, "00:00"));
-        let date = NaiveDate::parse_from_str(date, "%Y-%m-%d").ok().filter(|date| (1..=9999).contains(&date.year()))?;
-        let time = ["%H:%M:%S%.f", "%H:%M"].iter().find_map(|format| NaiveTime::parse_from_str(time, format).ok())?;
-        // DuckDB knows neither leap seconds nor nanoseconds.
-        let time = time.with_nanosecond(time.nanosecond() / 1000 * 1000).filter(|t| t.nanosecond() < 1_000_000_000)?;
-        Some(date.and_time(time))
-    };
-    let expected = "a local time with no offset, such as '2024-03-01' or '2024-03-01 17:30:00'";
-    parse().ok_or_else(|| Refusal::Constant { found: format!("'{text}'"), expected })
 }

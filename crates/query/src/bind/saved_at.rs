@@ -1,40 +1,16 @@
 //! Bounds on `saved_at`. The day on which a trip was saved is public, so they choose batches, and no circuit reads it.
 
-use std::fmt;
-
-use chrono::{DateTime, NaiveTime};
+use chrono::NaiveTime;
 use sqlparser::ast::{BinaryOperator, Expr};
 
-use super::constant::{expected, literal, parse_moment};
+use super::constant::{expected, literal};
 use super::{Scope, bare, column_name};
 use crate::Refusal;
+use crate::days::{DAY_S, Days};
+use crate::time::parse_moment;
 use crate::tree::Literal;
 
 pub(super) const COLUMN: &str = "saved_at";
-const DAY_S: i64 = 86_400;
-
-/// The days on which a question's trips were saved, in UTC, counted from 1970.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Days {
-    /// The earliest.
-    pub first: u32,
-    /// The one after the latest.
-    pub end: u32,
-}
-
-impl Days {
-    /// Those of a question with no such bounds.
-    pub const ALL: Self = Self { first: 0, end: u32::MAX };
-}
-
-impl fmt::Display for Days {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let date = |day: u32| DateTime::from_timestamp(i64::from(day) * DAY_S, 0).unwrap_or_default().date_naive();
-        let since = (self.first > Self::ALL.first).then(|| format!("on or after {}", date(self.first)));
-        let before = (self.end < Self::ALL.end).then(|| format!("before {}", date(self.end)));
-        f.write_str(&Vec::from_iter(since.into_iter().chain(before)).join(" and "))
-    }
-}
 
 /// The days that a condition on trips allows, and its other parts. `None` if it has no such bound.
 pub(super) fn split<'a>(rows: Scope, condition: &'a Expr) -> Result<Option<(Days, Vec<&'a Expr>)>, Refusal> {

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::Review;
-use super::topic::{Topic, conjuncts, topics};
+use super::topic::{Topic, topics};
 use crate::budget::spend;
+use crate::filter::conjuncts;
 use crate::linear::Linear;
 use crate::{Attribute, Expr, Filter, Key, Measure, Op, Quantile, Scale, Schema, Table};
 

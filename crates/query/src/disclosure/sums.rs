@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use super::topic::{Topic, conjuncts, degree, topics};
+use super::topic::{Topic, degree, topics};
 use super::{Review, rates};
+use crate::filter::conjuncts;
 use crate::key::column;
 use crate::{Attribute, Expr, Filter, Grouping, Key, Measure, Refusal, Regression, Schema, StandardErrors, Table};
 

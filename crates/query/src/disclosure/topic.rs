@@ -44,11 +44,6 @@ impl Topic {
     }
 }
 
-/// The conditions that a row must all meet.
-pub(crate) fn conjuncts(filter: &Filter) -> &[Filter] {
-    if let Filter::All(parts) = filter { parts } else { std::slice::from_ref(filter) }
-}
-
 /// What each of some conditions, and each key, is about. A key is as safe as asking for each of its levels in turn.
 pub(super) fn topics<'a>(
     conditions: impl IntoIterator<Item = &'a Filter>,

@@ -7,7 +7,7 @@ use chrono::{Datelike, Days, Months, NaiveDate, NaiveDateTime, NaiveTime, TimeDe
 use super::{Column, Rows};
 use crate::budget::spend;
 use crate::expr::MAX_CHOICES;
-use crate::key::labelled;
+use crate::key::{allowed, labelled};
 use crate::tree::{Function, Part, Period, Scalar};
 use crate::{Attribute, Expr, Filter, Op, Ranges, Refusal, Scale, Value};
 
@@ -69,25 +69,6 @@ fn position(moment: impl Into<NaiveDateTime>) -> u64 {
     (year * 12 + u64::from(moment.month0())) * Scale::MONTH
         + u64::from(moment.day0()) * Scale::DAY
         + u64::from(moment.num_seconds_from_midnight())
-}
-
-/// Positions on the clock that hold every trip which a filter may choose.
-pub(crate) fn allowed(filter: &Filter) -> Ranges {
-    let (always, years) = (Ranges::from(0), 0..Attribute::Year.range().count() as u64);
-    let months = |is_in: &dyn Fn(u64, u64) -> bool| {
-        let months = years.clone().flat_map(|year| (0..12).map(move |month| (year, month)));
-        Ranges::of_blocks(Scale::MONTH, months.map(|(year, month)| is_in(year, month)))
-    };
-    match filter {
-        Filter::All(parts) => parts.iter().fold(always, |set, part| set.combine(&allowed(part), |a, b| a && b)),
-        Filter::Any(parts) => {
-            parts.iter().fold(Ranges::default(), |set, part| set.combine(&allowed(part), |a, b| a || b))
-        }
-        Filter::Within(Scale::Clock, set) => set.clone(),
-        Filter::Within(Scale::Attribute(Attribute::Year), set) => months(&|year, _| set.contains(year)),
-        Filter::Within(Scale::Attribute(Attribute::Month), set) => months(&|_, month| set.contains(month)),
-        _ => always,
-    }
 }
 
 /// Each day on which a filter may choose a trip, as all that is true of its trips' dates.

@@ -7,10 +7,10 @@ use std::cmp::Ordering;
 use chrono::NaiveDate;
 
 use super::{Rows, calendar};
-use crate::bind::parse_moment;
 use crate::budget::spend;
 use crate::expr::MAX_CHOICES;
 use crate::ratio::Ratio;
+use crate::time::parse_moment;
 use crate::tree::{Function, Literal, Period, Relation, Scalar};
 use crate::{Expr, Filter, Op, Ranges, Refusal, Value};
 

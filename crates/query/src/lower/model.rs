@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use dashu_ratio::RBig;
 
 use super::Rows;
-use crate::bind::parse_moment;
 use crate::formula::{self, Formula, Term};
 use crate::key::MAX_CELLS;
 use crate::ratio::Ratio;
 use crate::regression::{Block, MAX_SCORES, MAX_WITHIN, Part, Shifted, Wording, rest};
+use crate::time::parse_moment;
 use crate::tree::{Function, Operator, Scalar};
 use crate::{Expr, Filter, Fraction, Grouping, Key, Level, Refusal, Regression, Schema, StandardErrors, Value};
 

@@ -1,6 +1,6 @@
 //! Why a table's cells are withheld, as far as its question and its edition tell. The outputs say only that they are.
 
-use crate::disclosure::conjuncts;
+use crate::filter::conjuncts;
 use crate::{Attribute, Filter, Key, Ranges, Scale, Table, Value};
 
 pub(super) struct Reasons<'a> {

@@ -5,8 +5,8 @@ use chrono::{Datelike, NaiveTime};
 use super::{
     Aggregate, Function, Literal, Operator, Population, Relation, Scalar, Sign, Statistic, Tree, trip_columns,
 };
-use crate::bind::parse_moment;
 use crate::budget::spend;
+use crate::time::parse_moment;
 
 /// How to print.
 #[derive(Clone, Copy, PartialEq)]

@@ -1,7 +1,7 @@
 //! Keeping the data alive: getting every batch to every member that should hold it.
 //!
 //! Each member [audits](crate::audit) its own disk, and tells the log what it lacks. Then it [leads](lead) *repair sessions* until it
-//! lacks nothing, a [repair pipeline] of them at a time, with a [window] of parts under way, and its fellows [serve] them. So nothing is done
+//! lacks nothing, a [repair pipeline](repair_pipeline) of them at a time, with a [window] of parts under way, and its fellows [serve] them. So nothing is done
 //! for a member that is not there, and all that is done counts against the [rate limit](rate_limit) of the one who asked. A committee
 //! that has just been drawn lacks everything, so a handoff is the same repair sessions, and then the two steps of the
 //! [succession]. `docs/keeping.md` has the whole story.
