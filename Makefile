@@ -80,6 +80,7 @@ lint: lint-rust lint-python lint-web
 # Cargo locks its folder, so clippy has one of its own in which to work beside the build.
 lint-rust:
 	@.ci/stage rustfmt cargo fmt --all --check
+	@.ci/stage circles python3 checks/circles.py
 	@.ci/stage clippy nice -n 10 cargo clippy --quiet --workspace --all-targets --locked --target-dir $(TARGET)/clippy -- -D warnings
 
 lint-python: setup-checks
