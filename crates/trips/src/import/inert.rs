@@ -17,6 +17,8 @@ struct Kinds {
     /// The words that may come before or after any kind's own, as in "Pickup ZIP".
     qualifiers: String,
     kinds: Vec<Kind<String>>,
+    /// Headings under which any difference matters, as one between two drivers does.
+    must_not_vary: String,
     /// Cells that are no amount under any heading, such as long ids.
     anywhere: String,
 }
@@ -29,15 +31,20 @@ struct Kind<P> {
     /// A column with fewer different cells may be a status.
     #[serde(default)]
     fewest: usize,
+    /// Whether the heading may as well be that of a figure.
+    #[serde(default)]
+    may_be_other: bool,
 }
 
 static WRITTEN: LazyLock<Kinds> = LazyLock::new(|| embedded(include_str!("../../recipes/inert.json")));
 static ANYWHERE: LazyLock<Regex> = LazyLock::new(|| pattern(&WRITTEN.anywhere));
+static MUST_NOT_VARY: LazyLock<Regex> = LazyLock::new(|| pattern(&WRITTEN.must_not_vary));
 static KINDS: LazyLock<Vec<Kind<Regex>>> = LazyLock::new(|| {
     let compiled = |kind: &Kind<String>| Kind {
         heading: pattern(&format!("^(({0}) )*({1})( ({0}))*$", WRITTEN.qualifiers, kind.heading)),
         cells: kind.cells.as_deref().map(pattern),
         fewest: kind.fewest,
+        may_be_other: kind.may_be_other,
     };
     WRITTEN.kinds.iter().map(compiled).collect()
 });
@@ -49,7 +56,7 @@ fn kinds_of(heading: &str) -> impl Iterator<Item = &'static Kind<Regex>> {
 
 /// Whether a heading is that of such a column, whatever is under it.
 pub fn is_headed_so(heading: &str) -> bool {
-    kinds_of(heading).any(|kind| kind.fewest == 0)
+    kinds_of(heading).any(|kind| !kind.may_be_other)
 }
 
 /// Whether a column is one, by its filled cells in a table of so many rows. Words in only a few rows may set those apart.
@@ -61,8 +68,7 @@ pub fn is_inert(heading: &str, cells: &[&str], rows: usize) -> bool {
         None => 2 * cells.len() > rows && different.len() >= kind.fewest && different.iter().all(|it| is_name(it)),
     };
     let may_be_figure = || ["money", "total", "length", "harmless"].iter().any(|it| says(heading, it));
-    let has_others_trips = different.len() > 1 && words(heading).starts_with("driver");
-    if has_others_trips {
+    if different.len() > 1 && MUST_NOT_VARY.is_match(&words(heading)) {
         return false;
     }
     kinds_of(heading).any(is_of) || cells.len() >= rows && !may_be_figure() && all_fit(&ANYWHERE)

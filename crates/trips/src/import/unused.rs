@@ -110,8 +110,10 @@ impl<'a> Column<'a> {
             let said = self.recipe.said(field).and_then(|it| usual_name(field, &it));
             // One platform may have two apps.
             let is_same =
-                |cell: &&&str| usual_name(field, cell) == said && (field == "service" || !is_of("service", cell));
-            said.is_some() && self.is_full() && different.len() == 1 && different.iter().all(is_same)
+                |cell: &&&&str| usual_name(field, cell) == said && (field == "service" || !is_of("service", cell));
+            let is_suburb = |cell: &&&str| field == "city" && inert::is_headed_so(self.heading) && !is_of(field, cell);
+            let own = Vec::from_iter(different.iter().filter(|it| !is_suburb(it)));
+            said.is_some() && self.is_full() && own.len() == 1 && own.iter().all(is_same)
         };
         let is_open =
             |&field: &&'static str| self.recipe.column(field).is_none() && fits(field) && !repeats_answer(field);
@@ -249,7 +251,8 @@ impl<'a> Column<'a> {
     /// Whether it numbers the rows.
     fn counts_rows(&self) -> bool {
         let counts_from = |first: usize| (first..).zip(&self.cells).all(|(number, cell)| number.to_string() == *cell);
-        let may = self.heading == "column 1" || self.cells.len() > 2 && self.is_label() && !self.says("count");
+        let may = self.heading == "column 1"
+            || self.cells.len() > 2 && (self.is_label() || self.says("numbering")) && !self.says("count");
         may && self.is_full() && (counts_from(0) || counts_from(1))
     }
 
