@@ -36,7 +36,7 @@ const COMMANDS_OWN = [
 
 /** The importer's sentences, with their values numbered. */
 const messages = new Set(
-  [...filesIn("../crates/trips/src/import"), readFileSync("../crates/trips/src/quoting.rs", "utf8")]
+  [...filesIn("../crates/trips/src/import"), ...filesIn("../crates/trips/src/text")]
     .flatMap((source) => [...source.matchAll(RUST)].flatMap(([, text]) => text?.replace(/\\\n\s*|\\(")/g, "$1") ?? []))
     .map((text) => text.split(/\{[^}]*\}/).reduce((whole, part, at) => `${whole}{${at - 1}}${part}`))
     .filter((text) => /\b[a-z]+ [a-z]+\b/.test(text) && text.split(" ").length > 2)

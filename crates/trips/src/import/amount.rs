@@ -6,8 +6,9 @@ use foldhash::HashMap;
 use regex::Regex;
 use serde::Deserialize;
 
-use super::words::{is_plain_figure, looks, lower, says};
-use super::{Table, embedded, pattern};
+use super::Table;
+use crate::text::words::{is_plain_figure, looks, lower, says};
+use crate::text::{embedded, pattern};
 
 const MOST_PLACES: usize = 18;
 

@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, HashMap};
 
 use ledgerline_query::{Timestamp, Trip};
 
-use super::clock::wall_seconds;
 use super::doubts::earned;
 use super::left_out::REPEATED;
 use super::row::Fault;
 use super::stacks::span;
 use super::table::Row;
-use super::words::says;
 use super::{Recipe, Table};
+use crate::text::clock::wall_seconds;
+use crate::text::words::says;
 
 /// The same for one trip in any time zone.
 pub fn zoneless(trip: &Trip) -> Trip {

@@ -4,11 +4,12 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
-use super::clock::{date_in, is_dateless, respelt, time_of_day};
 use super::nights::DAWN_S;
 use super::table::Row;
-use super::words::{looks, says};
-use super::{Recipe, Table, pattern};
+use super::{Recipe, Table};
+use crate::text::clock::{date_in, is_dateless, respelt, time_of_day};
+use crate::text::pattern;
+use crate::text::words::{looks, says};
 
 static YEAR: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(20\d\d)(\.0)?$"));
 static DAY_AND_MONTH: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(.*\b\d\d?([/.-])\d\d?)\.?$"));

@@ -6,14 +6,14 @@ use ledgerline_query::{Schema, Service, Trip};
 use serde::Serialize;
 
 use super::amount::stand_in;
-use super::clock::time_of_day;
 use super::row::RowReader;
 use super::stacks::span;
 use super::sums::{Summand, sums_among};
 use super::table::Row;
 use super::totals::EARNED;
-use super::words::looks;
 use super::{Recipe, Table, copies};
+use crate::text::clock::time_of_day;
+use crate::text::words::looks;
 
 const TOTAL: &str = "it looks like a total of other rows";
 const SHIFT_S: u32 = 3 * 3600;

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::amount::{either_length, units_of};
 use super::guess::either_date;
-use super::uber::{self, Sums};
+use super::uber;
+use super::uber_payments::Sums;
 use super::unpacking::Unpacked;
-use super::words::is_completed;
 use super::{
     ImportError, Place, Question, Recipe, Skipped, Source, Table, dates, layout, marks, nights, ranges, remarks,
     services, swapped_dates, twelve_hours, unused, zones,
 };
+use crate::text::words::is_completed;
 
 /// A file's name, and what it holds.
 pub type File = (String, Vec<u8>);

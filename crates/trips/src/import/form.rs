@@ -6,16 +6,16 @@ use ledgerline_query::{Schema, Service, Traits, Trip};
 use serde::{Deserialize, Serialize};
 
 use super::amount::{either_length, units_of};
-use super::clock::Order;
 use super::guess::either_date;
 use super::left_out::BLANK;
 use super::reading::Reading;
 use super::row::RowReader;
-use super::words::{is_undone, looks, most};
 use super::{
     Ambiguity, Doubt, Export, ImportError, Imported, Payments, Question, Recipe, Skipped, Source, Table, inert, oddity,
     services, unsaid, zones,
 };
+use crate::text::clock::Order;
+use crate::text::words::{is_undone, looks, most};
 
 /// All that a driver has said of an export. It has no guesses in it.
 #[derive(Clone, Debug, Default, Deserialize)]

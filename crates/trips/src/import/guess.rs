@@ -8,13 +8,14 @@ use std::sync::LazyLock;
 use regex::Regex;
 
 use super::amount::{own_parts, unit_called, units_of};
-use super::clock::{Order, SHORT_NAMED, date_in, own_offset, respelt, time_of_day};
 use super::recipe::{Check, NOT_DOLLARS, Recipe};
-use super::words::{
+use super::{Source, Table, totals};
+use crate::own::columns::is_currency;
+use crate::text::clock::{Order, SHORT_NAMED, date_in, own_offset, respelt, time_of_day};
+use crate::text::pattern;
+use crate::text::words::{
     HEADINGS, is_a_currency, is_completed, is_rate, looks, most, names_other_money, says, usual_name, words,
 };
-use super::{Source, Table, pattern, totals};
-use crate::columns::is_currency;
 
 /// Those of the United States, in minutes. Any other is hardly that of the driver's clock.
 const LOCAL_OFFSETS: RangeInclusive<i64> = -600..=-240;

@@ -8,9 +8,9 @@ use regex::Regex;
 use serde::Deserialize;
 
 use super::amount::{own_parts, unit_called};
-use super::clock::time_of_day;
-use super::words::{looks, names_other_money, says, usual_name, words};
-use super::{embedded, pattern};
+use crate::text::clock::time_of_day;
+use crate::text::words::{looks, names_other_money, says, usual_name, words};
+use crate::text::{embedded, pattern};
 
 #[derive(Deserialize)]
 struct Kinds {

@@ -2,11 +2,11 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::clock::{respelt, time_of_day};
 use super::table::Row;
-use super::words::{is_amount, looks, says};
 use super::{Recipe, Table};
-use crate::header::FEWEST_COLUMNS;
+use crate::text::clock::{respelt, time_of_day};
+use crate::text::header::FEWEST_COLUMNS;
+use crate::text::words::{is_amount, looks, says};
 
 const MONEY: [&str; 4] = ["base_pay_cents", "tip_cents", "bonus_cents", "total_cents"];
 /// What a row of totals adds up, the pay first.

@@ -4,7 +4,6 @@
 //! The driver's page runs this too, as WebAssembly, through a [`Form`]. It translates each message by its template.
 
 mod amount;
-mod clock;
 mod copies;
 mod dates;
 mod doubts;
@@ -15,7 +14,6 @@ mod inert;
 mod layout;
 mod left_out;
 mod marks;
-mod memo;
 mod nights;
 mod plausible;
 mod ranges;
@@ -34,20 +32,19 @@ mod times;
 mod totals;
 mod twelve_hours;
 mod uber;
+mod uber_matching;
+mod uber_payments;
+mod uber_sheet;
 mod unpacking;
 mod unsaid;
 mod unused;
-mod words;
 mod workbook;
 mod workbook_xml;
 mod zones;
 
 use ledgerline_query::{Origin, Schema, Trip};
-use regex::Regex;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-pub(crate) use self::clock::time_of_day;
 pub use self::doubts::Doubt;
 pub use self::export::{Ambiguity, Export, File};
 pub use self::form::{Form, Said};
@@ -57,15 +54,11 @@ pub use self::recipe::Recipe;
 pub use self::source::Source;
 pub use self::table::{Place, Table};
 pub use self::totals::dollars;
-pub use self::uber::Sums;
+pub use self::uber_payments::Sums;
 pub use self::unused::Question;
-pub use self::words::slug;
-pub(crate) use self::words::{
-    answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, shows_statuses,
-    speaks_of_other_money, words,
-};
 pub use self::workbook::is_workbook;
-use crate::StrayQuote;
+use crate::text::quoting::StrayQuote;
+pub use crate::text::words::slug;
 
 /// Why nothing can be read from an export.
 #[derive(Debug, thiserror::Error)]
@@ -223,23 +216,4 @@ impl Skipped {
 pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError> {
     let mut reading = Reading::of(export, schema)?;
     reading.vet().map(|()| reading.imported)
-}
-
-fn embedded<T: DeserializeOwned>(json: &str) -> T {
-    serde_json::from_str(json).expect("the tests read each file of recipes/")
-}
-
-/// Digits, letters and spaces are ASCII's. The page's importer would be far larger with Unicode's tables.
-fn pattern(text: &str) -> Regex {
-    let classes = [
-        (r"\d", "[0-9]"),
-        (r"\D", "[^0-9]"),
-        (r"\w", "[[:word:]]"),
-        (r"\W", "[[:^word:]]"),
-        (r"\s", "[[:space:]]"),
-        (r"\S", "[[:^space:]]"),
-        (r"\b", r"(?-u:\b)"),
-    ];
-    let spelt = |part: &str| classes.iter().fold(part.to_owned(), |text, (class, ascii)| text.replace(class, ascii));
-    Regex::new(&Vec::from_iter(text.split(r"\\").map(spelt)).join(r"\\")).expect("the tests compile each")
 }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use super::clock::{Hint, own_offset, time_of_day, timestamp};
 use super::swapped_dates::as_meant;
 use super::table::Row;
 use super::twelve_hours::{NOON_S, first_hour, from_hour};
 use super::{Recipe, Table};
+use crate::text::clock::{Hint, own_offset, time_of_day, timestamp};
 
 /// Between an evening's last trip and the night's first. After dawn, half of that ends the night.
 const LONGEST_PAUSE_S: i64 = 8 * 3600;

@@ -6,8 +6,8 @@ use std::collections::HashSet;
 use ledgerline_query::Trip;
 
 use super::amount::amount;
-use super::words::{looks, most, says};
 use super::{ImportError, Recipe, Table};
+use crate::text::words::{looks, most, says};
 
 /// No more orders or riders than these are carried together.
 pub const MOST_AT_ONCE: u128 = 4;

@@ -4,10 +4,11 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
-use super::clock::{is_dateless, time_of_day};
+use super::Table;
 use super::twelve_hours::{from_hour, is_bare};
-use super::words::{looks, most};
-use super::{Table, pattern};
+use crate::text::clock::{is_dateless, time_of_day};
+use crate::text::pattern;
+use crate::text::words::{looks, most};
 
 /// A time is hardly followed by an offset that, as a time, would be so soon after it.
 const LONGEST_S: i64 = 3 * 3600;

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledgerline_query::Service;
 use serde::Deserialize;
 
-use super::clock::{Order, date_in, is_dateless};
 use super::guess::{currency_checks, date_order, guess};
 use super::table::Row;
-use super::words::{names_other_money, says};
-use super::{Source, Table, embedded, swapped_dates, zones};
+use super::{Source, Table, swapped_dates, zones};
+use crate::text::clock::{Order, date_in, is_dateless};
+use crate::text::embedded;
+use crate::text::words::{names_other_money, says};
 
 /// The first whose marks a table has is taken.
 const MARKED: [&str; 2] = [include_str!("../../recipes/canonical.json"), include_str!("../../recipes/argyle.json")];

@@ -1,7 +1,7 @@
 //! The lines of words above and below a table. They say nothing of any one row, but may of all.
 
-use super::words::{is_undone, looks, says, speaks_of_other_money};
 use super::{ImportError, Table};
+use crate::text::words::{is_undone, looks, says, speaks_of_other_money};
 
 /// Refuses a table that is said to be in another currency. If a line may change what its rows mean, they are all in doubt.
 pub fn heed(table: &mut Table) -> Result<(), ImportError> {

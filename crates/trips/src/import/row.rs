@@ -9,9 +9,9 @@ use super::recipe::NOT_DOLLARS;
 use super::source::is_no_extra;
 use super::table::Row;
 use super::times::Times;
-use super::words::{is_completed, is_plain_figure, names_other_money, slug, usual_name};
 use super::{Recipe, Source, Table, services, totals};
-use crate::columns::with_numbers;
+use crate::own::columns::with_numbers;
+use crate::text::words::{is_completed, is_plain_figure, names_other_money, slug, usual_name};
 
 /// Why a row makes no trip.
 #[derive(Debug, PartialEq)]

@@ -6,8 +6,9 @@ use std::sync::LazyLock;
 use ledgerline_query::Service;
 
 use super::table::Row;
-use super::words::{slug, usual_name};
-use super::{Recipe, Source, Table, embedded};
+use super::{Recipe, Source, Table};
+use crate::text::embedded;
+use crate::text::words::{slug, usual_name};
 
 /// What each of the usual apps is mostly for.
 static USUAL: LazyLock<HashMap<String, String>> =

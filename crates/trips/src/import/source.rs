@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Table;
 use super::amount::{either_length, signed_in};
-use super::clock::Order;
 use super::table::Row;
-use super::words::looks;
+use crate::text::clock::Order;
+use crate::text::words::looks;
 
 /// With neither a column nor a value, the driver has yet to say.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ledgerline_query::Trip;
 
-use super::clock::instant;
+use crate::text::clock::instant;
 
 /// A second has so many parts, which up to 16 trips share exactly.
 const PARTS: i128 = 720_720 << 16;

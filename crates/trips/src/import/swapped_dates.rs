@@ -5,9 +5,10 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
-use super::clock::{date_in, respelt};
 use super::guess::date_order;
-use super::{Recipe, Table, pattern};
+use super::{Recipe, Table};
+use crate::text::clock::{date_in, respelt};
+use crate::text::pattern;
 
 static STORED: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d{4})([/-])(\d\d?)[/-](\d\d?)"));
 static YEARLESS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d\d?[/.-]\d\d?\.?( |$)"));

@@ -9,13 +9,14 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::amount::unit_called;
-use super::clock::{Written, time_of_day};
 use super::left_out::{ABOVE, BLANK, TOTALS};
-use super::words::{is_amount, looks, lower, words};
-use super::{ImportError, Skipped, pattern};
-use crate::columns::{COLUMNS, is_currency};
-use crate::header::{self, Header};
-use crate::quoting::Quoting;
+use super::{ImportError, Skipped};
+use crate::own::columns::{COLUMNS, is_currency};
+use crate::text::clock::{Written, time_of_day};
+use crate::text::header::{self, Header};
+use crate::text::pattern;
+use crate::text::quoting::Quoting;
+use crate::text::words::{is_amount, looks, lower, words};
 
 pub const MOST_COLUMNS: usize = 1000;
 

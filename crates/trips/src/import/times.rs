@@ -6,15 +6,15 @@ use chrono::{Datelike, Days, TimeDelta, Timelike};
 use ledgerline_query::{Attribute, Timestamp, Trip};
 
 use super::Source;
-use super::clock::{
-    Hint, date_in, instant, is_dateless, nears_change_of_clocks, own_offset, respelt, time_of_day, timestamp,
-    timestamp_in,
-};
 use super::guess::date_order;
 use super::row::{Fault, RowReader, within};
 use super::swapped_dates::as_meant;
 use super::twelve_hours::{first_hour, from_hour};
-use super::words::{is_undone, looks, says};
+use crate::text::clock::{
+    Hint, date_in, instant, is_dateless, nears_change_of_clocks, own_offset, respelt, time_of_day, timestamp,
+    timestamp_in,
+};
+use crate::text::words::{is_undone, looks, says};
 
 /// A clock of twelve hours shows a time again after so long.
 const HALF_DAY_S: u128 = 12 * 3600;

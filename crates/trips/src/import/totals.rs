@@ -2,8 +2,8 @@
 
 use super::amount::signed_in;
 use super::table::Row;
-use super::words::says;
 use super::{ImportError, Recipe, Source, Table};
+use crate::text::words::says;
 
 pub const EARNED: [&str; 3] = ["base_pay_cents", "tip_cents", "bonus_cents"];
 /// Each field that the pay may include, with the question whether it does.

@@ -4,9 +4,10 @@ use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
 
-use super::clock::time_of_day;
-use super::words::looks;
-use super::{Recipe, Table, pattern};
+use super::{Recipe, Table};
+use crate::text::clock::time_of_day;
+use crate::text::pattern;
+use crate::text::words::looks;
 
 pub const NOON_S: i64 = 12 * 3600;
 

@@ -8,7 +8,7 @@ use zip::result::ZipResult;
 use super::marks::Marks;
 use super::workbook::{is_workbook, sheet_as_csv};
 use super::{File, ImportError, uber};
-use crate::GZIP;
+use crate::text::GZIP;
 
 pub const MOST_MEGABYTES: u64 = 100;
 

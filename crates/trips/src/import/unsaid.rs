@@ -1,10 +1,10 @@
 //! What a driver has yet to say before their rows can be read.
 
-use super::clock::is_dateless;
 use super::recipe::OPTIONAL;
-use super::words::{looks, most, says};
 use super::{ImportError, Recipe, Source, Table, nights, services, swapped_dates, totals, twelve_hours, zones};
-use crate::columns::{COLUMNS, STARTED_AT};
+use crate::own::columns::{COLUMNS, STARTED_AT};
+use crate::text::clock::is_dateless;
+use crate::text::words::{looks, most, says};
 
 /// What a driver may have to answer of the whole table.
 const ANSWERS: [&str; 8] = [

@@ -8,15 +8,16 @@ use std::collections::HashSet;
 use serde::Serialize;
 
 use super::amount::{amount_in, own_parts, unit_called};
-use super::clock::{respelt, time_of_day};
 use super::remarks::is_telling;
 use super::table::Row;
 use super::totals::EARNED;
-use super::words::{
+use super::{Recipe, Source, Table, dates, inert};
+use crate::text::clock::{respelt, time_of_day};
+use crate::text::pattern;
+use crate::text::words::{
     answers_heading, heads_undone, is_bare_rate, is_completed, is_rate, is_undone, looks, most, names_other_money,
     says, shows_statuses, speaks_of_other_money, usual_name, words,
 };
-use super::{Recipe, Source, Table, dates, inert, pattern};
 
 const DAY_S: i128 = 86_400;
 /// Times and lengths are often rounded to the minute.

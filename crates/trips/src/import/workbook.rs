@@ -14,11 +14,12 @@ use chrono::{Days, NaiveDate, NaiveDateTime};
 use regex::Regex;
 use zip::ZipArchive;
 
-use super::clock::respelt;
 use super::marks::{Mark, Marks};
-use super::words::{CELLS, looks};
-use super::{ImportError, pattern, workbook_xml};
-use crate::header::FEWEST_COLUMNS;
+use super::{ImportError, workbook_xml};
+use crate::text::clock::respelt;
+use crate::text::header::FEWEST_COLUMNS;
+use crate::text::pattern;
+use crate::text::words::{CELLS, looks};
 
 /// Of its sheets and their text, unpacked. A phone must be able to hold them.
 pub const MOST_MEGABYTES: u64 = 32;

@@ -6,10 +6,11 @@ use std::sync::LazyLock;
 use chrono_tz::{America, Pacific};
 use regex::Regex;
 
-use super::clock::{Hint, Order, Written, own_offset, timestamp};
 use super::table::Row;
-use super::words::{says, usual_name};
-use super::{Recipe, Table, embedded, pattern};
+use super::{Recipe, Table};
+use crate::text::clock::{Hint, Order, Written, own_offset, timestamp};
+use crate::text::words::{says, usual_name};
+use crate::text::{embedded, pattern};
 
 /// Some programs write one offset all the year round, beside the right time.
 const SEASONS: [&str; 2] = ["2024-01-01 12:00", "2024-07-01 12:00"];

@@ -13,9 +13,10 @@ use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescriptor;
 
-use crate::columns::{self, Positions, READ, Record, STARTED_AT, Source};
-use crate::extra::Extra;
-use crate::{Place, ReadError, parquet_footer};
+use super::columns::{self, Positions, READ, Record, STARTED_AT, Source};
+use super::error::{Place, ReadError};
+use super::extra::Extra;
+use super::parquet_footer;
 
 /// The rows decoded at a time.
 const BATCH: usize = 1024;

@@ -4,7 +4,7 @@ use std::{fmt, io};
 
 use ledgerline_query::TripError;
 
-use crate::columns::COLUMNS;
+use super::columns::COLUMNS;
 
 /// Where in a file, counting from 1 as people do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

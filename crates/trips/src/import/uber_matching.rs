@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use super::payments::Payment;
-use crate::import::Place;
+use super::Place;
+use super::uber_payments::Payment;
 
 /// An order may be dated this long after a courier accepted it.
 const SLACK_S: i64 = 5;

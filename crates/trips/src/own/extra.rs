@@ -2,10 +2,11 @@
 
 use std::collections::HashSet;
 
-use crate::columns::{Positions, Record};
-use crate::import::{
+use super::columns::{Positions, Record};
+use crate::text::clock::time_of_day;
+use crate::text::words::{
     answers_heading, heads_undone, is_a_currency, is_bare_rate, is_completed, is_undone, looks, says, shows_statuses,
-    speaks_of_other_money, time_of_day, words,
+    speaks_of_other_money, words,
 };
 
 /// So many harmless values of a column are remembered. Patterns are slow beside reading a row.

@@ -4,11 +4,12 @@ use std::io::{self, Cursor, Read};
 
 use csv::{ByteRecord, ReaderBuilder, Terminator};
 
-use crate::columns::{self, Positions, Record, Source};
-use crate::extra::Extra;
-use crate::import::speaks_of_other_money;
-use crate::quoting::{Checked, Quoting};
-use crate::{Place, ReadError, header};
+use super::columns::{self, Positions, Record, Source};
+use super::error::{Place, ReadError};
+use super::extra::Extra;
+use crate::text::header;
+use crate::text::quoting::{Checked, Quoting};
+use crate::text::words::speaks_of_other_money;
 
 /// The header is looked for in so many bytes.
 const OPENING: u64 = 1 << 16;

@@ -13,7 +13,7 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
-use crate::columns::{COLUMNS, FIRST_NUMBER, Row};
+use super::columns::{COLUMNS, FIRST_NUMBER, Row};
 
 /// The rows of a Parquet row group, which wait in memory.
 const GROUP: usize = 1 << 16;

@@ -5,10 +5,10 @@ use std::sync::LazyLock;
 use foldhash::{HashMap, HashMapExt};
 use serde::Deserialize;
 
-use crate::import::amount::amount;
-use crate::import::clock::{is_loose, wall_seconds};
-use crate::import::embedded;
-use crate::import::table::{Row, Table};
+use super::amount::amount;
+use super::table::{Row, Table};
+use crate::text::clock::{is_loose, wall_seconds};
+use crate::text::embedded;
 
 /// What is known of Uber's files. All but `columns` and `completed` are patterns.
 #[derive(Deserialize)]
@@ -25,10 +25,10 @@ pub struct Files {
     /// Fits a line of a delivery's payment: its category, a space and its classification.
     pub delivery: String,
     /// A line is of the first kind that fits it.
-    pub kinds: Vec<(super::payments::Kind, String)>,
+    pub kinds: Vec<(super::uber_payments::Kind, String)>,
 }
 
-pub static FILES: LazyLock<Files> = LazyLock::new(|| embedded(include_str!("../../../recipes/uber-files.json")));
+pub static FILES: LazyLock<Files> = LazyLock::new(|| embedded(include_str!("../../recipes/uber-files.json")));
 
 pub struct Sheet<'a> {
     pub table: &'a Table,

@@ -7,7 +7,7 @@ use parquet::file::metadata::FooterTail;
 use parquet::file::reader::{ChunkReader, FileReader, Length, SerializedFileReader};
 use parquet::schema::types::Type;
 
-use crate::ReadError;
+use super::error::ReadError;
 
 /// Columns and groups of them. No schema is deeper than it has those.
 const MOST_FIELDS: u64 = 10_000;

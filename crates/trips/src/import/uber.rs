@@ -3,23 +3,19 @@
 //! No amount in the list of trips is the driver's pay: even `driver_upfront_fare` is before the commission. Pay is what
 //! the payments file says, and a trip whose payment is in doubt is left out.
 
-mod matching;
-mod payments;
-mod sheet;
-
 use std::collections::HashSet;
 
-use self::matching::{Job, Leg};
-use self::payments::Payment;
-pub use self::payments::Sums;
-use self::sheet::{FILES, Sheet, signed_cents};
 use super::amount::amount;
-use super::clock::{nears_change_of_clocks, wall_seconds, wall_text};
 use super::export::{Original, Span};
 use super::left_out::{NOT_COMPLETED, OTHER_FILE, REPEATED};
 use super::table::Row;
-use super::words::is_undone;
-use super::{Export, ImportError, Place, Recipe, Skipped, Table, embedded, pattern, unused};
+use super::uber_matching::{self, Job, Leg};
+use super::uber_payments::{self, Payment, Sums};
+use super::uber_sheet::{FILES, Sheet, signed_cents};
+use super::{Export, ImportError, Place, Recipe, Skipped, Table, unused};
+use crate::text::clock::{nears_change_of_clocks, wall_seconds, wall_text};
+use crate::text::words::is_undone;
+use crate::text::{embedded, pattern};
 
 const HEADER: &str = "start start_utc city product currency seconds metres pay tips bonuses fare surge";
 
@@ -65,13 +61,13 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
         [] => return Err(ImportError::NoPayments),
         [_, _, ..] => return Err(ImportError::SeveralPayments),
         [_] if !trips.iter().any(|sheet| sheet.has(&["miles"])) => return Err(ImportError::NoTrips),
-        [sheet] => (&sheet.table.file, payments::read(sheet)?),
+        [sheet] => (&sheet.table.file, uber_payments::read(sheet)?),
     };
     let all = payments.values().filter(|it| it.currency.eq_ignore_ascii_case("usd")).map(|it| it.sums).sum();
     let other = |table: &Table| Skipped::new(Place { file: table.file.clone(), row: 1 }, OTHER_FILE);
     let mut skipped = Vec::from_iter(tables.iter().filter(|it| !is_ubers(it) && !it.rows.is_empty()).map(other));
     skipped.extend(trips.iter().flat_map(|sheet| sheet.table.skipped()));
-    let jobs = matching::jobs(read_legs(&trips, &mut skipped), payments.clone());
+    let jobs = uber_matching::jobs(read_legs(&trips, &mut skipped), payments.clone());
     let claimed = HashSet::<_>::from_iter(jobs.iter().flat_map(|job| &job.payments).map(|it| it.at));
     for tip in payments.values().filter(|it| it.sums.tips != 0 && it.sums.fares == 0 && !claimed.contains(&it.at)) {
         let place = Place { file: file.clone(), row: tip.row };
@@ -240,7 +236,7 @@ fn cells(job: &Job, work: &Work) -> Vec<String> {
 
 /// Some years' exports name no city, or have no time in UTC.
 fn recipe(table: &Table) -> Recipe {
-    let mut recipe: Recipe = embedded(include_str!("../../../recipes/uber.json"));
+    let mut recipe: Recipe = embedded(include_str!("../../recipes/uber.json"));
     if table.filled("start_utc").len() < table.rows.len() {
         recipe.fields.entry("started_at".into()).or_default().zone = Some(String::new());
     }

@@ -2,9 +2,9 @@
 
 use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip, TripError};
 
-use crate::extra::Extra;
-use crate::import::words;
-use crate::{Place, Problem, ReadError};
+use super::error::{Place, Problem, ReadError};
+use super::extra::Extra;
+use crate::text::words::words;
 
 /// In the order in which they are written. They are read in any order, and others are ignored, but for [`CURRENCIES`]
 /// and any [`Extra`].

@@ -6,10 +6,11 @@ use std::iter::Sum;
 use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
 
-use super::sheet::{FILES, Sheet, signed_cents};
-use crate::import::clock::wall_seconds;
-use crate::import::table::Row;
-use crate::import::{ImportError, pattern};
+use super::ImportError;
+use super::table::Row;
+use super::uber_sheet::{FILES, Sheet, signed_cents};
+use crate::text::clock::wall_seconds;
+use crate::text::pattern;
 
 #[derive(Clone, Copy, Deserialize, PartialEq)]
 #[serde(rename_all = "snake_case")]

@@ -6,11 +6,12 @@ use std::path::Path;
 
 use ledgerline_query::{Origin, Schema, Trip};
 
-use crate::columns::{DRIVER_ID, Source};
-use crate::csv_file::CsvSource;
-use crate::extra::Extra;
-use crate::parquet_file::ParquetSource;
-use crate::{GZIP, Problem, ReadError};
+use super::columns::{DRIVER_ID, Source};
+use super::csv_file::CsvSource;
+use super::error::{Problem, ReadError};
+use super::extra::Extra;
+use super::parquet_file::ParquetSource;
+use crate::text::GZIP;
 
 /// Consecutive rows with one `driver_id`: one contribution.
 #[derive(Debug)]
