@@ -39,3 +39,35 @@ The last was not tried: `rustup` cannot download on the machine that this was wr
 ## Tags
 
 Before the TypeScript was deleted, both read the 309 unzipped cases of `tests/exports`. All 260 trips had the same fields, traits and tags.
+
+## Weight
+
+| Gzipped | Before | After |
+| --- | --- | --- |
+| The driver's scripts, on opening the page | 153 kB | 116 kB |
+| On picking a file | 44 kB, for a workbook only | 1,205 kB |
+
+With `regex-lite` the importer took 928 kB. The page begins to fetch it as the file picker opens.
+
+## Speed
+
+The aim was 3 s for 20,000 trips in Chromium, slowed four times (`npm run bench-reading`). **That was not reached.** All figures are from a machine
+with other work on it, at loads of 20 to 250 on 32 cores, so only those that were taken together can be compared.
+
+| From picking the file to the pay | Uber's zip | A driver's table |
+| --- | --- | --- |
+| TypeScript, seconds of the main thread, not slowed | 2.68, 2.65, 2.66 | 4.58, 5.19, 5.05 |
+| WebAssembly, the same, in the same minute | 1.22, 1.26, 1.42 | 1.27, 1.13, 1.29 |
+| TypeScript, slowed four times, load 30 | 12.0, 14.0, 12.5 | not timed |
+| WebAssembly, slowed four times, load 150 | 5.6, 6.1, 5.5 | 6.5, 4.8, 6.0 |
+
+**A wrong guess:** that WebAssembly would be faster as it stood. It was about twice as slow. Each step below was timed once, in Node.js under its profiler:
+
+| Step | Uber's zip | A driver's table |
+| --- | --- | --- |
+| as it stood | 5.7 s | 4.7 s |
+| `regex` for `regex-lite`, which simulates an NFA and took 73% of the time | 2.1 s | 1.5 s |
+| no captures for plain figures and ISO times; what a heading or a name means is remembered; a faster hash | 1.5 s | 1.2 s |
+
+The page also formats its list of trips only when that is opened. What is left is flat: nine tenths is in the importer, where no function has over 8%.
+Each cell is a `String`, and each row looks its columns up by name. Resolving a recipe to positions once, and borrowing the cells, should be tried next.

@@ -7,7 +7,7 @@ import { type Export, type Picked, Unusable, openExport } from "../trips/importe
 import { reworded, t } from "../ui/language.ts";
 import { Choice } from "../ui/parts.tsx";
 import { Doing, useLoaded, useWork } from "../ui/work.tsx";
-import { newImporter } from "./importing.ts";
+import { fetchImporter, newImporter } from "./importing.ts";
 import { Opened } from "./opened.tsx";
 import { type Own, driverOf } from "./wallet.ts";
 
@@ -64,6 +64,7 @@ export function Add(own: Own) {
             type="file"
             multiple
             disabled={sending}
+            onClick={fetchImporter}
             onChange={(event) => pick(event.currentTarget)}
           />
         </label>

@@ -9,10 +9,12 @@ declare const IMPORTER: string;
 
 let compiled: Promise<WebAssembly.Module> | undefined;
 
-async function compile(): Promise<WebAssembly.Module> {
-  const reply = await fetch(IMPORTER);
+/** It may be begun while the driver is still looking for their file. */
+export function fetchImporter(): Promise<WebAssembly.Module> {
   // Not every host knows the type of the file, which compiling it as it comes would need.
-  return WebAssembly.compile(await reply.arrayBuffer());
+  compiled ??= fetch(IMPORTER).then(async (reply) => WebAssembly.compile(await reply.arrayBuffer()));
+  compiled.catch(() => (compiled = undefined));
+  return compiled;
 }
 
 /** Each file gets an instance of its own, whose memory goes with it. */
@@ -21,8 +23,7 @@ export async function newImporter(): Promise<WebAssembly.Instance> {
     throw new Refusal(
       t("This browser has WebAssembly turned off, which reading a file needs. Allow it for this site."),
     );
-  const module = await (compiled ??= compile()).catch(() => {
-    compiled = undefined;
+  const module = await fetchImporter().catch(() => {
     throw new Refusal(t("The reader of files did not load. Check your connection, and reload the page."));
   });
   return WebAssembly.instantiate(module, importsOf(module));
