@@ -96,29 +96,41 @@ pub fn logged(network: &Cooperative, nodes: impl IntoIterator<Item = usize>, mes
         .collect()
 }
 
-#[test]
-fn a_job_goes_on_through_handoff_after_handoff_from_where_it_was() {
-    let (network, rows, hold) = held(u32::MAX, "--nodes 6 --council 4 --epoch 2s --grace 10s", 2_500);
+const QUICK_EPOCHS: &str = "--nodes 6 --council 4 --epoch 2s --grace 10s";
+
+/// Asks, checks the answer, and says whether three committees have taken over meanwhile. With a hold, each round waits for one.
+fn outlasts_three_committees(network: &Cooperative, rows: &[Row], question: Quantiles, hold: Option<&Hold>) -> bool {
     let tenure = || network.status()["partitions"][0]["tenure"].as_u64().unwrap();
-    let outlasts_three = |question: Quantiles, is_held: bool| {
-        hold.move_to(if is_held { 0 } else { u32::MAX });
-        let (job, first) = (question.begin(&network), tenure());
-        for round in (0..3).filter(|_| is_held) {
+    hold.inspect(|hold| hold.move_to(0));
+    let (job, first) = (question.begin(network), tenure());
+    if let Some(hold) = hold {
+        for round in 0..3 {
             hold.move_to(round);
             eventually("another committee sits", || tenure() > first + u64::from(round));
+            assert_eq!(network.status()["open_jobs"], 1, "the job has not waited at round {round}");
         }
         hold.release();
-        question.check(&network, &job, &rows);
-        tenure() >= first + 3
-    };
-    // If none is long enough by itself, each round of the last waits for a handoff.
-    assert!(
-        [8, 16, 24].into_iter().any(|it| outlasts_three(Quantiles(it), false)) || outlasts_three(Quantiles(24), true)
-    );
+    }
+    question.check(network, &job, rows);
+    tenure() >= first + 3
+}
+
+#[test]
+fn a_job_goes_on_through_handoff_after_handoff_from_where_it_was() {
+    let (network, rows, hold) = held(u32::MAX, QUICK_EPOCHS, 2_500);
+    // Handoffs should cut into rounds, so it is held only if no length is enough.
+    let mut tries = [(8, None), (16, None), (24, None), (24, Some(&hold))].into_iter();
+    assert!(tries.any(|(length, hold)| outlasts_three_committees(&network, &rows, Quantiles(length), hold)));
     let resumed = logged(&network, 0..6, "summing a round");
     assert!(resumed.iter().any(|it| it["carried"].as_u64() > Some(0)), "no committee went on from a partial sum");
     assert!(!logged(&network, 0..6, "the home is handed its ranks").is_empty(), "no home went on from another's ranks");
     assert!(network.run(&["verdicts"]).ok().is_empty());
+}
+
+#[test]
+fn a_short_job_whose_rounds_each_wait_for_a_handoff_is_answered() {
+    let (network, rows, hold) = held(0, QUICK_EPOCHS, 50);
+    assert!(outlasts_three_committees(&network, &rows, Quantiles(1), Some(&hold)));
 }
 
 /// Two drivers with the same trips, and a question so costly that each is cut into several pieces.
