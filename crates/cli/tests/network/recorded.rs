@@ -9,7 +9,6 @@ use ledgerline_cli::local::folders;
 use ledgerline_client::{Replica, files};
 use ledgerline_ledger::{Rules, Snapshot};
 use ledgerline_messages::wire::Update;
-use ledgerline_node::Config;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -95,8 +94,9 @@ impl Recorded {
                 bound => break bound.unwrap(),
             }
         };
-        let is_free = |config: &Config| TcpListener::bind(config.address.resolve().unwrap()).is_ok();
-        eventually("the nodes of a test that was killed are gone", || configs.iter().all(is_free));
+        // A node has four ports, and those that a test adds have the ones that follow.
+        let is_free = |index| TcpListener::bind((below.ip(), below.port() + 1 + 4 * index as u16)).is_ok();
+        eventually("the last test's nodes are gone", || (0..2 * configs.len()).all(is_free));
         Self { _reservation: Some(reservation), ..self }
     }
 
