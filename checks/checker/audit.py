@@ -121,7 +121,9 @@ class Audit:
             elif not ended:
                 self.report.counts["commands that waited or were refused"] += 1
                 in_json = run["kind"] == "load" or any(line.get("reason") for line in lines)
-                wanted = {WAIT: CAUSE, EXPLAIN: r"\w"}.get(run["expected"])
+                # Once other committees sit, too many are no longer down, and a job may only be queued.
+                is_reseated = any(it["began"] <= run["began"] <= it["at"] for it in self.entries["reseated"])
+                wanted = {WAIT: r"\w" if is_reseated else CAUSE, EXPLAIN: r"\w"}.get(run["expected"])
                 if wanted and not (in_json and re.search(wanted, run["stderr"])):
                     self.violate("reasons", run["at"], story)
 

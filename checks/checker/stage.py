@@ -99,7 +99,7 @@ class Stage:
                 return
             if self.network.sitting() == sitting:
                 return self.record.add("standstill", began=began, at=ended)
-            self.record.add("reseated", began=began)
+            self.record.add("reseated", began=began, at=ended)
             self.demand_holders()
         self.record.add("stall", found=[f"none of {STRIKES} strikes held the committees still"])
         raise Stuck

@@ -165,6 +165,16 @@ def test_a_job_that_waits_without_saying_why(story, expected):
     assert story.broken() == {"reasons"}
 
 
+def test_a_job_that_is_only_said_to_be_queued_while_too_many_are_down(story):
+    reason, began = "it is queued behind other jobs", story.medians["began"]
+    lines = [story.medians["lines"][0], [story.medians["at"], {"event": "late", "reason": reason}]]
+    story.medians |= {"lines": lines, "exit": 4, "expected": "wait", "stderr": reason}
+    story.entries.append({"kind": "reseated", "began": began - 2, "at": began - 1})
+    assert story.broken() == {"reasons"}
+    story.entries.append({"kind": "reseated", "began": began, "at": story.medians["at"]})
+    assert story.broken() == set()
+
+
 def test_a_contribution_that_never_gets_a_receipt(story):
     for load in [story.last_load, story.repeat]:
         load |= {"lines": [], "exit": 4, "expected": "either"}
