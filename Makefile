@@ -27,7 +27,7 @@ test-programs:
 	@.ci/stage build cargo build --workspace --locked --lib --bins --tests --examples
 
 # Every Rust test is in just one of the next three suites. The simulated ones read no real clock, so they can take what
-# time the others leave, on one thread each.
+# time the others leave, most on one thread.
 NEXTEST := cargo nextest run --workspace --locked
 NETWORK := package(ledgerline-cli) & kind(test)
 SIMULATED := package(ledgerline-lab) & kind(test) | package(/^ledgerline-(sharing|committee|query|ledger|engine|forecast)$$/)
@@ -39,7 +39,7 @@ test-simulated: test-programs setup-nextest
 	@LEDGERLINE_LAB_THREADS=1 .ci/stage simulated .ci/idle $(NEXTEST) -j $$(.ci/slots 100 2000) -E '$(SIMULATED)'
 
 test-units: test-programs setup-nextest
-	@.ci/stage units $(NEXTEST) -j $$(.ci/slots 800 4000) -E 'not ($(NETWORK) | $(SIMULATED))'
+	@.ci/stage units $(NEXTEST) -j $$(.ci/slots 1000 4000) -E 'not ($(NETWORK) | $(SIMULATED))'
 
 test-doc: test-programs
 	@.ci/stage doc cargo test --workspace --locked --doc
@@ -50,10 +50,10 @@ test-python: test-programs
 PYTEST := checks/python -m pytest --verbose --binary=$(TARGET)/debug/ledgerline
 
 test-checks: test-programs setup-checks
-	@.ci/stage checks $(PYTEST) -n $$(.ci/slots 530 8000) --durations=20 checks
+	@.ci/stage checks $(PYTEST) -n $$(.ci/slots 800 8000) --durations=20 checks
 
 test-web: test-programs pages setup-browser
-	@LEDGERLINE=$(abspath $(TARGET))/debug/ledgerline FILES_AT_ONCE=$$(.ci/slots 800 8000) TMPDIR=$$(.ci/scratch) \
+	@LEDGERLINE=$(abspath $(TARGET))/debug/ledgerline FILES_AT_ONCE=$$(.ci/slots 640 8000) TMPDIR=$$(.ci/scratch) \
 		.ci/stage web npm --prefix web test --silent
 
 # The known issues alone, which the suites run too. Each test shows its bug by failing in just one way, and counts as

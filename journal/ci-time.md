@@ -42,3 +42,5 @@ on a disk either, but syncs are quicker there. So the soak, the council's crashe
 
 **Not taken:** 96 network tests at once. They were thought to be mostly asleep, but 20 of them kept ten cores busy, and two took over 600 s under load. Those two now start first, and count as four tests each.
 A cache of the dependencies would save a minute or two, but a clean clone is the point.
+
+How many tests run at once has changed since: see [chance-failures.md](chance-failures.md).
