@@ -86,3 +86,6 @@ class Node:
     def erase(self, *parts):
         for part in parts:
             shutil.rmtree(self.folder / part, ignore_errors=True)
+        if any(part.startswith("data/") for part in parts):
+            # Its volunteer says that no disk is coming with those.
+            subprocess.run([self.network.binary, "node", "accept-data", self.folder], check=True, capture_output=True)

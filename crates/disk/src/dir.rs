@@ -5,8 +5,9 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::fs::{AtFlags, Mode, mkdirat, renameat, unlinkat};
 
 use crate::faults::{Call, attempt};
@@ -41,6 +42,14 @@ pub struct Stamp {
     identity: (u64, u64),
     length: u64,
     changed: (i64, i64),
+}
+
+/// Tells a folder from another that is put at its path. Unlike a device's number, it outlasts a reboot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Birth {
+    inode: u64,
+    /// Zero where the file system keeps no such time, so the roots of two of those look alike.
+    nanoseconds: u128,
 }
 
 impl Dir {
@@ -97,6 +106,13 @@ impl Dir {
         self.identity.0 == other.identity.0 && self.mount() == other.mount()
     }
 
+    /// When and as what it was made.
+    pub fn birth(&self) -> Result<Birth> {
+        let found = self.handle.metadata().map_err(FileError::at(&self.path))?;
+        let since = found.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+        Ok(Birth { inode: found.ino(), nanoseconds: since.unwrap_or_default().as_nanos() })
+    }
+
     /// Only Linux tells, from 5.8 on.
     fn mount(&self) -> Option<u64> {
         #[cfg(target_os = "linux")]
@@ -148,6 +164,14 @@ impl Dir {
     /// Whether anything has this name.
     pub fn has(&self, name: impl AsRef<Path>) -> Result<bool> {
         self.call(Call::Open, name, |path| Ok(if_found(path.symlink_metadata())?.is_some()))
+    }
+
+    /// Whether a path in it leads to a folder, through any links.
+    pub fn has_folder(&self, name: impl AsRef<Path>) -> Result<bool> {
+        self.call(Call::Open, name, |path| match if_found(path.metadata()) {
+            Err(error) if error.kind() == io::ErrorKind::NotADirectory => Ok(false),
+            found => Ok(found?.is_some_and(|it| it.is_dir())),
+        })
     }
 
     /// That of the file which a name leads to, if any.
@@ -338,6 +362,14 @@ impl Entry {
     pub fn aside_from(&self) -> Option<&str> {
         self.name.rsplit_once(ASIDE).map(|(name, _)| name)
     }
+}
+
+/// The bytes of the files under `path`. Those that vanish meanwhile count for nothing.
+pub fn tree_bytes(path: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| {
+        entry.metadata().map_or(0, |it| if it.is_dir() { tree_bytes(&entry.path()) } else { it.len() })
+    };
+    fs::read_dir(path).into_iter().flatten().flatten().map(size).sum()
 }
 
 fn identity(metadata: &fs::Metadata) -> (u64, u64) {

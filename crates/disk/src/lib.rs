@@ -22,7 +22,7 @@ mod tests;
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use dir::{Dir, Entry, Stamp};
+pub use dir::{Birth, Dir, Entry, Stamp, tree_bytes};
 pub use file::File;
 pub use nameless::nameless_bytes;
 

@@ -34,7 +34,7 @@ pub enum NodeError {
     #[error("it has rested until the end of a month whose traffic was spent, and must be started again")]
     Spent,
     /// Likewise.
-    #[error("its data folder was moved, deleted, unmounted or mounted over, and the node must be started again")]
+    #[error("a part of its data was moved, deleted, unmounted or mounted over, and the node must be started again")]
     Moved,
     /// The network has switched, and the next program could not be started.
     #[error("the next release must run this node from now on")]

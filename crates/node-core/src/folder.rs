@@ -13,9 +13,9 @@
 //! pledge                                                   the decrees that it has promised to wait for
 //! upgrade                                                  the groups' signatures for a switch that the log could not be told of
 //! lock                                                     held, with its process id, by the node that runs
-//! data-is-mounted                                          there while `data` is on a disk of its own
-//! data-was-emptied                                         there if `data` was emptied under the running node, until it starts
+//! mounts                                                   the parts of `data` that are on disks of their own
 //! data/                                                    all that it learns; may be lost or rolled back
+//! data/manifest                                            the parts that it must have
 //! ```
 
 use std::fs::{self, File, TryLockError};
@@ -25,7 +25,7 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use ledgerline_client::files::{self, FileError};
 use ledgerline_committee::{PublicKey, SigningKey};
@@ -36,7 +36,11 @@ use ledgerline_net::Peer;
 use ledgerline_sharing::Seed;
 
 use crate::keyring::IDENTITY;
+use crate::storage::Inventory;
 use crate::{Config, Keyring, programs};
+
+/// The folder in `data` that has one for each of the council's terms.
+pub(crate) const TERMS: &str = "council";
 
 /// The version of a folder that has anything of some rules, which an older program would misread.
 fn format_of(rules: Rules) -> String {
@@ -74,12 +78,13 @@ pub struct Folder {
     path: PathBuf,
     dir: Arc<OnceLock<Dir>>,
     data: Arc<OnceLock<Dir>>,
+    inventory: Arc<Mutex<Inventory>>,
 }
 
 impl Folder {
     /// A folder that may or may not hold a node yet.
     pub fn new(path: PathBuf) -> Self {
-        Self { path, dir: Arc::default(), data: Arc::default() }
+        Self { path, dir: Arc::default(), data: Arc::default(), inventory: Arc::default() }
     }
 
     /// The folder of a node, if this program can read what it holds.
@@ -103,9 +108,13 @@ impl Folder {
         open_once(&self.dir, || Dir::open(&self.path))
     }
 
-    /// The same for [`Folder::data`], which is made if it is absent.
+    /// The same for [`Folder::data`].
     pub fn data_dir(&self) -> Result<&Dir, FileError> {
-        open_once(&self.data, || self.dir()?.make_folder("data"))
+        open_once(&self.data, || self.dir()?.in_place(|| Dir::open(&self.data())))
+    }
+
+    pub(crate) fn inventory(&self) -> &Mutex<Inventory> {
+        &self.inventory
     }
 
     /// `data`, or if that has been deleted, the folder in which a start makes it again.

@@ -14,11 +14,10 @@ mod keyring;
 pub mod limits;
 pub mod log;
 pub mod memory;
-pub mod mount;
 mod node;
-pub mod owner;
 pub mod programs;
 pub mod relay;
+pub mod storage;
 pub mod tap;
 pub mod tenure;
 

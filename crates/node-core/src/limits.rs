@@ -5,7 +5,6 @@
 //! until the month ends.
 
 use std::num::NonZero;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -126,7 +125,7 @@ pub async fn meter(node: Arc<Node>) -> Result<(), NodeError> {
         let month = before.month.plus(total - std::mem::replace(&mut counted, total), now_ms());
         let disk_bytes = blocking(move || {
             _ = folder.dir().and_then(|it| it.replace_unsynced(TRAFFIC, &wire::encode(&month)));
-            size_of_tree(&folder.data())
+            ledgerline_disk::tree_bytes(&folder.data())
         });
         let disk_bytes = disk_bytes.await;
         let outgrown = before.outgrown || is_near(limits.disk_gb, disk_bytes);
@@ -152,14 +151,6 @@ pub async fn rest(node: &Node) {
     while spent.plus(0, now_ms()) == spent {
         tokio::time::sleep(PAUSE).await;
     }
-}
-
-/// The bytes of the files under `path`. Those that vanish meanwhile count for nothing.
-fn size_of_tree(path: &Path) -> u64 {
-    let size = |entry: std::fs::DirEntry| {
-        entry.metadata().map_or(0, |it| if it.is_dir() { size_of_tree(&entry.path()) } else { it.len() })
-    };
-    std::fs::read_dir(path).into_iter().flatten().flatten().map(size).sum()
 }
 
 #[cfg(test)]

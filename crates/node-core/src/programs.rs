@@ -9,7 +9,7 @@ use std::process::Command;
 use ledgerline_client::files::{self, FileError};
 use ledgerline_ledger::Rules;
 
-use crate::{Folder, log, mount};
+use crate::{Folder, log, storage};
 
 /// Set for a program that the one before it has started, since the time has come.
 pub const IS_DUE: &str = "LEDGERLINE_SWITCH_IS_DUE";
@@ -35,7 +35,7 @@ pub fn kept_rules(earliest: Rules) -> impl Iterator<Item = Rules> {
 
 /// Gives a node that has never met its network the format of the kept program that can speak to that, if there is a choice.
 pub fn match_network(folder: &Folder) -> Result<(), FileError> {
-    if folder.rules()? == Rules::current() || mount::has_run(folder.dir()?)? {
+    if folder.rules()? == Rules::current() || storage::has_run(folder.dir()?)? {
         return Ok(());
     }
     let network = folder.network()?;

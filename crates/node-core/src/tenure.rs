@@ -4,9 +4,7 @@ use ledgerline_disk::{Dir, FileError};
 use ledgerline_ledger::{Custody, Forebear, Origin, Partition, PartitionId, State};
 
 use crate::Folder;
-
-/// The folder in `data` that has one for each seat.
-pub const SEATS: &str = "seats";
+use crate::storage::SEATS;
 
 /// One committee's time in charge of one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,7 +23,12 @@ impl Tenure {
 
     /// Its folder at a node, unless that is absent.
     pub fn folder(self, node: &Folder) -> Result<Option<Dir>, FileError> {
-        node.data_dir()?.folder(format!("{SEATS}/{}", self.folder_name()))
+        node.data_dir()?.folder(self.path())
+    }
+
+    /// Where that is in `data`.
+    pub fn path(self) -> String {
+        format!("{SEATS}/{}", self.folder_name())
     }
 
     /// Those that a node has a folder for.

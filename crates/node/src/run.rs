@@ -20,7 +20,7 @@ use ledgerline_node_core::council;
 use ledgerline_node_core::log;
 use ledgerline_node_core::relay::Relay;
 use ledgerline_node_core::tap::{Tap, Untapped};
-use ledgerline_node_core::{Folder, Lock, Node, NodeError, limits, mount, programs};
+use ledgerline_node_core::{Folder, Lock, Node, NodeError, limits, programs, storage};
 use ledgerline_repair::Amending;
 use ledgerline_repair::Keeping;
 use ledgerline_seat::Seating;
@@ -69,7 +69,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
         tracing::warn!(%error, "cannot turn crash dumps off");
     }
     let (vouch, dispatch) = (patiently(async || folder.checked_vouch()).await?, Arc::<Dispatch>::default());
-    patiently(async || folder.claim_data()).await?;
+    patiently(async || folder.claimant()).await?;
     let node = patiently(async || Node::open(folder.clone(), dispatch.clone(), tap.clone(), took_over_ms)).await?;
     node.tap.started(&node);
     let address = node.config.listens_on();
@@ -117,7 +117,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
     tasks.spawn(once_upgraded(node.clone(), switch::await_next(node.clone())));
     tasks.spawn(serve_browsers(node.clone()));
     tasks.spawn(status::serve(node.clone(), parts.jobs.clone()));
-    tasks.spawn(mount::watch(folder.clone(), move || seating.misses_a_store()));
+    tasks.spawn(storage::watch(folder.clone()));
     tasks.spawn(limits::meter(node.clone()));
     tasks.spawn(reach::watch(node.clone(), vouch.clone()));
     tasks.spawn(membership::attend(node.clone(), vouch));
@@ -163,7 +163,7 @@ async fn lock(folder: &Folder) -> Result<Lock, NodeError> {
     patiently(async || folder.check_format()).await?;
     for _ in 0..LOCK_TRIES {
         if let Some(lock) = patiently(async || folder.try_lock()).await? {
-            patiently(|| mount::await_data(folder)).await?;
+            patiently(|| storage::await_data(folder)).await?;
             return Ok(lock);
         }
         tokio::time::sleep(LOCK_PAUSE).await;

@@ -7,13 +7,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_disk::Dir;
+use ledgerline_disk::{Dir, FileError};
 use ledgerline_ledger::{Snapshot, State};
 use ledgerline_node_core::Node;
 use ledgerline_store::{Error, Store};
 
 use super::seating::is_released;
-use super::{SEATS, SHARES, Seating, Tenure};
+use super::{SEATS, SHARES, Seat, Seating, Tenure};
 use crate::blocking;
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -39,7 +39,7 @@ impl Seating {
             let (node, seen) = (self.node.clone(), current.clone());
             let erased = blocking(move || {
                 // Whoever still has a handle on one of these can read nothing more through it.
-                let closed = ended.iter().filter_map(|(_, seat)| seat.as_ref()).map(|seat| seat.store.erase());
+                let closed = ended.iter().filter_map(|(_, seat)| seat.as_ref()).map(|seat| erase_store(seat));
                 closed.fold(Ok(()), Result::and).and(erase(&node, &seen.state, &estates))
             });
             let erased = erased.await;
@@ -84,7 +84,16 @@ fn erase(node: &Node, state: &State, estates: &[Tenure]) -> Result<(), Error> {
     let keys = erase_keys(node, state);
     let Some(seats) = node.folder().data_dir()?.folder(SEATS)? else { return keys };
     let spent = Tenure::on_disk(node.folder())?.into_iter().filter(|&tenure| is_spent(state, estates, tenure));
-    spent.map(|tenure| erase_seat(&seats, tenure)).fold(keys, Result::and)
+    let erase = |tenure: Tenure| {
+        let _retiring = node.folder().retire(&tenure.path())?;
+        erase_seat(&seats, tenure)
+    };
+    spent.map(erase).fold(keys, Result::and)
+}
+
+fn erase_store(seat: &Seat) -> Result<(), Error> {
+    let _retiring = seat.node.folder().retire(&seat.origin.map_or(seat.tenure, Tenure::from).path())?;
+    seat.store.erase()
 }
 
 fn erase_seat(seats: &Dir, tenure: Tenure) -> Result<(), Error> {
@@ -98,13 +107,11 @@ fn erase_seat(seats: &Dir, tenure: Tenure) -> Result<(), Error> {
 }
 
 /// Opens the store in a seat's folder. One whose key is lost is set aside until Release, since the key may yet be found.
-pub(super) fn open_store(seat: &Dir) -> Result<(Store, Dir), Error> {
-    let open = || {
-        let shares = seat.make_folder(SHARES)?;
-        Ok((Store::open_in(shares.clone())?, shares))
-    };
+pub(super) fn open_store<T>(seat: &Dir, retire: impl FnOnce() -> Result<T, FileError>) -> Result<Store, Error> {
+    let open = || Store::open_in(seat.make_folder(SHARES)?);
     match open() {
         Err(Error::KeyLost) => {
+            let _retiring = retire()?;
             let aside = seat.path().join(seat.set_aside(SHARES)?);
             tracing::error!(aside = %aside.display(), "both copies of a store's key are lost; the seat starts empty");
             open()
@@ -126,16 +133,17 @@ mod tests {
         let (scratch, tenure) = (tempfile::tempdir().unwrap(), Tenure { partition: PartitionId(0), number: 0 });
         let seats = Dir::open(scratch.path()).unwrap();
         let seat = seats.make_folder(tenure.folder_name()).unwrap();
-        open_store(&seat).unwrap().0.stage(&Digest::default(), &[], &[]).unwrap();
+        let open = || open_store(&seat, || Ok(()));
+        open().unwrap().stage(&Digest::default(), &[], &[]).unwrap();
         let shares = seat.make_folder(SHARES).unwrap();
         let failing = ["key", "key2"].map(|name| faults::fail(&shares.path().join(name), Call::Read));
-        assert!(open_store(&seat).is_err());
+        assert!(open().is_err());
         drop(failing);
-        assert_eq!(open_store(&seat).unwrap().0.staged().unwrap().len(), 1);
+        assert_eq!(open().unwrap().staged().unwrap().len(), 1);
 
         let (files, keys) = (shares.list().unwrap(), ["key", "key2"].map(|name| shares.file_to_write(name).unwrap()));
         keys.iter().for_each(|key| key.write_at(40, b"some rot").unwrap());
-        assert_eq!(open_store(&seat).unwrap().0.staged().unwrap(), []);
+        assert_eq!(open().unwrap().staged().unwrap(), []);
         assert_eq!(seat.make_folder("shares.aside-0").unwrap().list().unwrap(), files);
         erase_seat(&seats, tenure).unwrap();
         assert!(seats.list().unwrap().is_empty() && keys.iter().all(|key| key.read().unwrap() == [0; 64]));

@@ -40,8 +40,7 @@ use ledgerline_messages::saving::Papers;
 use ledgerline_messages::wire;
 use ledgerline_node_core::Node;
 use ledgerline_node_core::ailments::Duty;
-use ledgerline_node_core::owner::Owner;
-use ledgerline_node_core::tenure::SEATS;
+use ledgerline_node_core::storage::{Owner, SEATS, SHARES};
 pub use ledgerline_node_core::tenure::Tenure;
 use ledgerline_query::Format;
 use ledgerline_sharing::{Digest, Fp, Shares};
@@ -63,8 +62,6 @@ pub use self::stretches::Stretch;
 use self::stretches::View;
 pub use self::summary::{Difference, NextPage};
 
-/// The folder in a seat's own that has its store.
-const SHARES: &str = "shares";
 /// How soon a commit that failed is tried again.
 const RETRY: Duration = Duration::from_secs(1);
 /// How many records are read before the store is brought up to date with them.
@@ -106,8 +103,6 @@ pub struct Seat {
     /// The shares. A batch's number is its sequence, and its metadata is the papers of its uploads.
     pub store: Store,
     folder: Dir,
-    /// The store's folder, in that one.
-    shares: Dir,
     bids: Bids,
     index: watch::Sender<Index>,
     /// How many of the index's records the store has been brought up to date with.
@@ -137,10 +132,14 @@ impl Seat {
     ) -> Result<Self, Error> {
         let place = committee.seat_of(&node.id()).expect("the log gave the node this seat");
         let keys = node.keys().behind(&committee.members[place].epoch_key);
-        let seats = node.folder().data_dir()?.make_folder(SEATS)?;
-        let folder = seats.make_folder(origin.map_or(tenure, Tenure::from).folder_name())?;
+        let home = origin.map_or(tenure, Tenure::from);
+        node.folder().check_storage()?;
+        let folder = node.folder().data_dir()?.make_folder(SEATS)?.make_folder(home.folder_name())?;
         Owner::new(node.id(), node.network()).claim(&folder)?;
-        let (bids, (store, shares)) = (Bids::open(folder.clone())?, erasure::open_store(&folder)?);
+        let bids = Bids::open(folder.clone())?;
+        let store = erasure::open_store(&folder, || node.folder().retire(&format!("{}/{SHARES}", home.path())))?;
+        // A full disk must still serve what it holds. This is tried again each second.
+        _ = node.folder().list_new_parts();
         let forgotten = node.replica().current().state.partition(tenure.partition).map_or(0, |it| it.forgotten.count());
         let index = watch::Sender::new(Index::after(forgotten));
         let settled = watch::Sender::new(Read { batches: forgotten, resharings: 0 });
@@ -158,7 +157,6 @@ impl Seat {
             format,
             store,
             folder,
-            shares,
             bids,
             index,
             settled,
@@ -292,6 +290,7 @@ impl Seat {
         stage: impl FnOnce() -> Result<(), Error>,
     ) -> Result<(), Error> {
         let staged = self.bids.add(bid, name).map_err(Error::from).and_then(|()| stage());
+        let staged = staged.and_then(|()| Ok(self.node.folder().check_storage()?));
         if is_a_duty {
             self.note(Duty::Stage, !matches!(staged, Err(Error::Full | Error::Io(_))));
         }

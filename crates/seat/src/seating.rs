@@ -65,13 +65,6 @@ impl Seating {
         Some(stores)
     }
 
-    /// Whether the folder of an open seat's store has left its place. This blocks.
-    pub fn misses_a_store(&self) -> bool {
-        let seats = Vec::from_iter(self.seats.borrow().values().flatten().cloned());
-        // The eraser takes a seat off the list before it deletes the folder.
-        seats.iter().any(|seat| seat.shares.is_displaced() && self.seats.borrow().contains_key(&seat.tenure))
-    }
-
     /// Runs `work` for each seat that has its key, while its committee sits. It ends only if some work panics.
     pub async fn each<F>(&self, work: impl Fn(Arc<Seat>) -> F) -> Result<(), NodeError>
     where

@@ -120,10 +120,7 @@ fn charter(folder: &Folder) -> anyhow::Result<(Network, String)> {
 }
 
 fn data(folder: &Folder) -> anyhow::Result<()> {
-    if let Some(awaited) = folder.awaited_disk()? {
-        bail!("the node waits for {awaited}");
-    }
-    Ok(folder.check_owner()?)
+    folder.awaited_disk()?.map_or(Ok(()), |awaited| bail!("the node waits for {awaited}"))
 }
 
 fn disk(folder: &Folder) -> anyhow::Result<String> {

@@ -76,6 +76,9 @@ pub enum Command {
     },
     /// Check a node's folder, ports, clock and place in the network, whether or not it runs
     Doctor { folder: PathBuf },
+    /// Give up the files that a node is waiting for, so that it starts without them and gets them again. Do not, if a disk
+    /// with them is still to be mounted: that would hide what the node saves meanwhile
+    AcceptData { folder: PathBuf },
     /// Have the node of a folder hand over its shares. Keep it running until its log says that it has
     Leave { folder: PathBuf },
     /// Have a node change to this program at the time in the member groups' file, if the log cannot be told of it
@@ -112,6 +115,13 @@ impl Command {
                 hand_to_previous(&Folder::new(folder.clone()), output).await?;
                 doctor::examine(&Folder::new(folder), options.timeout.unwrap_or(Duration::from_secs(15)), output)
                     .await?;
+            }
+            Self::AcceptData { folder } => {
+                let lacked = Folder::open(folder).and_then(|it| it.accept_data()).map_err(Failure::bad_input)?;
+                output.record(&json!({"lacked": lacked}));
+                output.say(lacked.map_or("Nothing is missing.".into(), |why| {
+                    format!("The node no longer waits, though {why}. It gets what it lacks from the others.")
+                }));
             }
             Self::Upgrade { folder, signed } => {
                 output.say(schedule(folder, &signed).map_err(Failure::bad_input)?);

@@ -44,6 +44,15 @@ fn seat_folder(network: &Cooperative, index: usize) -> PathBuf {
     seats.join(names_in(&seats).remove(0))
 }
 
+fn await_waiting(network: &Cooperative, index: usize) {
+    eventually("it waits", || fs::read_to_string(network.log(index)).unwrap().contains("waiting for a disk"));
+}
+
+fn accept_loss(network: &Cooperative, index: usize) {
+    let said = network.run(&["node", "accept-data", network.data(index).parent().unwrap().to_str().unwrap()]).ok();
+    assert!(said[0]["lacked"].as_str().unwrap().ends_with("is missing"), "{said:?}");
+}
+
 #[test]
 fn the_data_outlives_a_new_disk_at_each_member_in_turn_with_no_node_to_spare() {
     let (network, books) = apart_from_the_council(4..8, 300);
@@ -58,13 +67,13 @@ fn the_data_outlives_the_emptying_of_each_running_member_in_turn() {
     let (network, books) = apart_from_the_council(4..8, 30);
     for (index, lost) in [(4, ""), (5, "seats"), (6, "log")] {
         let data = network.data(index);
-        for name in names_in(&data).into_iter().filter(|name| name.starts_with(lost)) {
+        for name in names_in(&data).into_iter().filter(|name| name.starts_with(lost) && name != "node.log") {
             _ = fs::rename(data.join(&name), network.dir().join(format!("lost-{index}-{name}")));
         }
-        if lost.is_empty() {
-            let log = network.dir().join(format!("lost-{index}-node.log"));
-            eventually("it waits", || fs::read_to_string(&log).unwrap().contains("waiting for a disk to be mounted"));
-            fs::rename(&data, network.dir().join("emptied")).unwrap();
+        await_waiting(&network, index);
+        match lost {
+            "" => fs::rename(&data, network.dir().join("emptied")).unwrap(),
+            _ => accept_loss(&network, index),
         }
         let has_shares = |seat: &String| names_in(&data.join("seats").join(seat).join("shares")).len() > 2;
         eventually("it has the log", || data.join("log/blocks").exists());
@@ -81,6 +90,8 @@ fn running_members_get_their_shares_back_whichever_folder_of_a_seat_is_deleted()
         let mut lost = seat_folder(&network, index);
         lost.extend(inner);
         fs::rename(lost, network.dir().join(format!("lost-{index}"))).unwrap();
+        await_waiting(&network, index);
+        accept_loss(&network, index);
         let seats = network.data(index).join("seats");
         let has_shares = |seat: &String| names_in(&seats.join(seat).join("shares")).len() > 2;
         eventually("it has shares", || names_in(&seats).iter().any(has_shares));

@@ -44,9 +44,11 @@ fn another_nodes_disk_is_refused_by_the_doctor_and_leaves_no_mark() {
     fs::write(disk.path().join(&mark), "").unwrap();
     fs::remove_dir_all(&data).and_then(|()| std::os::unix::fs::symlink(disk.path(), &data)).unwrap();
 
-    let path = folder.path().to_str().unwrap();
+    let (path, mounts) = (folder.path().to_str().unwrap(), || fs::read(folder.path().join("mounts")).unwrap());
+    let before = mounts();
     assert_ne!(network.run(&["node", "run", path]).code, Some(0));
-    assert!(names_in(disk.path()) == [mark] && !folder.path().join("data-is-mounted").exists());
+    network.run(&["node", "accept-data", path]).fails(2, "another node's");
+    assert!(names_in(disk.path()) == [mark] && mounts() == before);
     let doctor = network.run(&["node", "doctor", path]);
     assert!(doctor.lines.iter().any(|line| line.to_string().contains("another node's")), "{doctor:?}");
 }
@@ -67,31 +69,11 @@ fn the_doctor_fails_just_the_data_at_which_a_node_would_wait() {
     fs::remove_dir_all(&data).unwrap();
     assert!(disk()["detail"].as_str().unwrap().ends_with("free") && !data.exists());
     fs::create_dir(&data).unwrap();
-    advises("delete that folder");
+    advises("node accept-data");
     fs::create_dir(data.join("log")).unwrap();
-    for note in ["data-was-emptied", "data-is-mounted"] {
-        fs::write(data.with_file_name(note), "").unwrap();
-        advises(note);
-    }
-}
-
-#[test]
-fn a_node_waits_at_a_disk_of_its_own_that_was_emptied_under_it_and_not_at_its_first_or_one_with_its_files() {
-    let network = Cooperative::up("--nodes 4 --committee 4");
-    network.kill(&[0]);
-    let data = network.data(0);
-    let waits = || {
-        let doctor = network.run(&["node", "doctor", data.parent().unwrap().to_str().unwrap()]);
-        doctor.lines.iter().any(|line| line["detail"].as_str().unwrap().contains("the node waits"))
-    };
-    let [moved, mounted, emptied] = ["moved", "data-is-mounted", "data-was-emptied"].map(|it| data.with_file_name(it));
-    let look_mounted = || fs::write(data.join("data-is-mounted"), "").unwrap();
-    fs::rename(&data, &moved).and_then(|()| fs::create_dir(&data)).and_then(|()| fs::write(emptied, "")).unwrap();
-    look_mounted();
-    assert!(!waits(), "its first disk");
-    fs::write(mounted, "").unwrap();
-    assert!(waits(), "the disk that was emptied");
-    fs::remove_dir_all(&data).and_then(|()| fs::rename(moved, &data)).unwrap();
-    look_mounted();
-    assert!(!waits(), "the disk with its files");
+    advises("manifest is missing");
+    network.run(&["node", "accept-data", data.parent().unwrap().to_str().unwrap()]).ok();
+    assert!(disk()["detail"].as_str().unwrap().ends_with("free"));
+    fs::remove_dir_all(data.join("log")).unwrap();
+    advises("log is missing");
 }

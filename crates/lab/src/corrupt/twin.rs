@@ -34,7 +34,7 @@ fn copy(from: &Path, to: &Path) -> std::io::Result<()> {
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         match entry.file_name().to_str() {
-            Some("data" | "data-is-mounted" | "lock") | None => {}
+            Some("data" | "mounts" | "lock") | None => {}
             Some(name) if entry.file_type()?.is_dir() => copy(&entry.path(), &to.join(name))?,
             Some(name) => _ = fs::copy(entry.path(), to.join(name))?,
         }

@@ -103,13 +103,12 @@ impl Nodes {
         _ = std::fs::remove_dir(node.path.join("data"));
         if self.network.is_founder(&node.id) {
             // A real engine leaves this, and by it the node knows that its snapshots must be durable.
-            // It does so only after its node has made `log`, and has marked a `data` that it made again.
-            let is_remade = !node.path.join("data").exists();
+            // It does so only after its node has made a deleted `data` again, and `log`.
+            if !node.path.join("data").exists() {
+                Folder::new(node.path.clone()).accept_data().expect("there is room in memory");
+            }
             for folder in ["data/log", "data/council/0"] {
                 std::fs::create_dir_all(node.path.join(folder)).expect("there is room in memory");
-            }
-            if is_remade {
-                std::fs::write(node.path.join("data/begun-afresh"), []).expect("there is room in memory");
             }
         }
         let disk = self.loses_power.then(|| Disk::new(node.path.clone()));

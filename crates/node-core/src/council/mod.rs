@@ -23,6 +23,7 @@ use tokio::sync::watch;
 pub use self::engine::Engine;
 pub use self::letters::{read_letter, serve_letter};
 pub use self::seats::run;
+use crate::folder::TERMS;
 use crate::{Folder, Node, NodeError, lock};
 
 /// See [`Config::backlog`]. A busy log makes so many blocks in a second or two.
@@ -55,9 +56,6 @@ impl Chamber {
         lock(&self.sitting).clone()
     }
 }
-
-/// Holds a folder for each term of which this node still has something.
-const TERMS: &str = "council";
 
 /// A decree gives the numbers of the terms that it drops out again, so after one a term's folder has its era too.
 fn term_name(era: Era, term: u32) -> String {

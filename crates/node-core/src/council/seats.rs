@@ -261,6 +261,7 @@ impl Usher {
 /// Makes a draft's folder its term's. Whatever is there already has no share of it.
 fn adopt(folder: &Folder, draft: &str, term: &str) -> io::Result<()> {
     let terms = folder.data_dir()?.make_folder(TERMS)?;
+    let _retiring = [folder.retire(&format!("{TERMS}/{draft}"))?, folder.retire(&format!("{TERMS}/{term}"))?];
     ledgerline_council::erase(&terms, term)?;
     terms.rename(draft, term)?;
     Ok(terms.sync()?)
@@ -302,7 +303,8 @@ fn erase(node: &Node, is_over: impl Fn(u32) -> bool) -> io::Result<()> {
     let Some(terms) = node.folder.data_dir()?.folder(TERMS)? else { return Ok(()) };
     for (term, name) in terms_on_disk(&node.folder)? {
         if is_due(term, era_of(&name).unwrap_or(now)) {
-            match ledgerline_council::erase(&terms, &name) {
+            let retiring = node.folder.retire(&format!("{TERMS}/{name}")).map_err(io::Error::from);
+            match retiring.and_then(|_retiring| ledgerline_council::erase(&terms, &name)) {
                 Ok(()) => tracing::info!(term, "erased a term's share and blocks"),
                 failed => outcome = failed,
             }

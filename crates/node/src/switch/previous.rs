@@ -14,7 +14,7 @@ use ledgerline_ledger::{Resolved, Rules};
 use ledgerline_messages::wire::Follow;
 use ledgerline_net::Endpoint;
 use ledgerline_node_core::programs::{IS_DUE, installed, kept_rules, program_of};
-use ledgerline_node_core::{Folder, NodeError, log, mount};
+use ledgerline_node_core::{Folder, NodeError, log, storage};
 use ledgerline_sharing::Seed;
 use tokio::time::sleep;
 
@@ -60,7 +60,7 @@ pub(crate) async fn run_previous(folder: &Folder, rules: Rules) -> Result<bool, 
     loop {
         // Each turn opens `data` afresh. The first release would run on a bare mount point, and this one adopt what it left there.
         let folder = &Folder::new(folder.path().into());
-        patiently(|| mount::await_data(folder)).await?;
+        patiently(|| storage::await_data(folder)).await?;
         patiently(async || match_log(folder)).await?;
         if folder.rules()? == Rules::current() || is_ordered(folder).unwrap_or(false) {
             return Ok(false);
@@ -71,13 +71,11 @@ pub(crate) async fn run_previous(folder: &Folder, rules: Rules) -> Result<bool, 
             );
             return Ok(false);
         };
-        // The mark shows when `data` is being emptied.
-        patiently(async || folder.checked_vouch().map_or(Ok(()), |_| folder.claim_data())).await?;
         let program = command.get_program().into();
         if supervise(folder, command.into()).await.map_err(|error| NodeError::Previous(program, error))? {
             return Ok(true);
         }
-        patiently(async || mount::accept_remade(folder)).await?;
+        patiently(async || storage::accept_remade(folder)).await?;
     }
 }
 
@@ -100,7 +98,7 @@ async fn supervise(folder: &Folder, mut command: tokio::process::Command) -> io:
         use rustix::process::{Signal, set_parent_process_death_signal};
         command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?));
     }
-    let moved = mount::watch(folder.clone(), || false);
+    let moved = storage::watch(folder.clone());
     let mut child = command.env(PARENT, Rules::current().to_string()).kill_on_drop(true).spawn()?;
     tracing::info!("the previous release runs this node until the switch");
     let is_due = tokio::select! {

@@ -1,8 +1,8 @@
 //! Telling a node's own data from another's.
 //!
 //! A sharing has the same name at every seat, and a store holds its own key. So a fellow's shares would pass every local check, and
-//! the node would compute with them as a liar does. `data` and each seat's folder therefore have an empty file whose name says whose
-//! they are. It has no bytes that could rot.
+//! the node would compute with them as a liar does. `data`, and the folders of the log, of each term and of each seat, therefore have
+//! an empty file whose name says whose they are. It has no bytes that could rot.
 
 use std::io;
 
@@ -10,13 +10,14 @@ use ledgerline_committee::PublicKey;
 use ledgerline_disk::{Dir, FileError};
 use ledgerline_ledger::Network;
 
+use super::DATA;
 use crate::Folder;
 
 const PREFIX: &str = "owner-";
 
-/// Whether a folder has anybody's mark.
-pub(crate) fn is_owned(folder: &Dir) -> Result<bool, FileError> {
-    Ok(folder.list()?.iter().any(|it| it.name.starts_with(PREFIX)))
+/// Whether a file is anybody's mark.
+pub(super) fn is_mark(name: &str) -> bool {
+    name.starts_with(PREFIX)
 }
 
 /// One node of one network.
@@ -32,7 +33,7 @@ impl Owner {
 
     /// Whether a folder has its mark. Fails if it has another's.
     fn check(&self, folder: &Dir) -> Result<bool, FileError> {
-        let marks = Vec::from_iter(folder.list()?.into_iter().filter(|it| it.name.starts_with(PREFIX)));
+        let marks = Vec::from_iter(folder.list()?.into_iter().filter(|it| is_mark(&it.name)));
         let Some(other) = marks.iter().find(|it| it.name != self.file) else { return Ok(!marks.is_empty()) };
         let advice = format!(
             "it is another node's, as its file {} says; put this node's own in its place, or move it away to start afresh",
@@ -55,19 +56,24 @@ impl Owner {
 
 impl Folder {
     /// Fails if `data` is that of another node or network. A node whose key or charter is missing or damaged fails later, for that reason.
-    pub fn check_owner(&self) -> Result<(), FileError> {
-        match (self.checked_vouch().and_then(|_| self.owner()), Dir::open(self.path())?.folder("data")?) {
-            (Ok(owner), Some(data)) => owner.check(&data).map(drop),
+    pub(super) fn check_owner(&self) -> Result<(), FileError> {
+        match self.checked_owner() {
+            Ok(Some(owner)) if self.dir()?.has_folder(DATA)? => owner.check(&Dir::open(&self.data())?).map(drop),
             _ => Ok(()),
         }
     }
 
-    /// The same, but it also marks `data` as this node's.
-    pub fn claim_data(&self) -> Result<(), FileError> {
-        self.owner()?.claim(self.data_dir()?)
+    /// Whose marks the open `data` gets. This fails for any of those reasons.
+    pub fn claimant(&self) -> Result<Option<Owner>, FileError> {
+        self.checked_owner()?.map(|owner| owner.check(self.data_dir()?).map(|_| owner)).transpose()
     }
 
-    fn owner(&self) -> Result<Owner, FileError> {
-        Ok(Owner::new(self.id()?, &self.network()?))
+    /// Whose the folder is, once it has joined a network.
+    fn checked_owner(&self) -> Result<Option<Owner>, FileError> {
+        if !self.dir()?.has("vouch")? {
+            return Ok(None);
+        }
+        self.checked_vouch()?;
+        Ok(Some(Owner::new(self.id()?, &self.network()?)))
     }
 }

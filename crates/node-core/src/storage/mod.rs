@@ -1,0 +1,208 @@
+//! A node signs only on storage that it can show to be its own and whole.
+//!
+//! Files that are gone may be on their way to a disk that has yet to be mounted, and that mount would hide whatever the node had
+//! signed for meanwhile. Nothing in the folder tells that from a loss, so a node never makes a missing part again. It waits,
+//! until the part is back or a person has said that it is lost: by deleting `data`, by mounting a new disk there, or by
+//! [`Folder::accept_data`].
+//!
+//! `data/manifest` lists the parts. It travels with them, so an old copy of `data` is whole, and half of one is not. `mounts`, beside
+//! the keys, lists those that are on disks of their own, since what lies under a mount point may be an old copy too.
+
+mod earlier;
+mod inventory;
+mod owner;
+mod parts;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_client::{blocking, lock};
+use ledgerline_disk::{Birth, Dir, FileError, Found, tree_bytes};
+use ledgerline_messages::wire;
+use ledgerline_sharing::Digest;
+use tokio::time::sleep;
+
+pub use self::earlier::accept_remade;
+pub(crate) use self::inventory::Inventory;
+pub use self::inventory::Retiring;
+pub use self::owner::Owner;
+use self::parts::{DATA, Part};
+pub use self::parts::{SEATS, SHARES};
+use crate::keyring::EPOCH_KEYS;
+use crate::{Folder, NodeError};
+
+const MANIFEST: &str = "manifest";
+const MOUNTS: &str = "mounts";
+const LOOK: Duration = Duration::from_secs(1);
+/// Files that come back one by one have all come when nothing has grown for this long.
+const STILLNESS: Duration = Duration::from_secs(3);
+
+/// The names of the parts.
+type Manifest = BTreeSet<String>;
+/// The parts that are on disks of their own, each with the folder that was mounted there.
+type Mounts = BTreeMap<String, Birth>;
+
+/// What a node finds at `data`.
+enum Storage {
+    /// Every part that its manifest lists.
+    Whole(Vec<Part>),
+    /// It has no manifest, and is to be taken as it is: it is deleted, new, or of an earlier release.
+    Unlisted,
+    /// Why the node must not run on it.
+    Lacking(String),
+}
+
+impl Folder {
+    /// Gives up whatever `data` lacks, so that the node starts on what is there. Says what that was. Another node's is refused.
+    pub fn accept_data(&self) -> Result<Option<String>, FileError> {
+        // The node that has this handle must not find `data` opened for it.
+        let folder = Self::new(self.path().into());
+        match examine(&folder)? {
+            Storage::Whole(_) => Ok(None),
+            Storage::Unlisted => begin(&folder).map(|()| None),
+            Storage::Lacking(why) => begin(&folder).and_then(|()| folder.take_stock()).map(|()| Some(why)),
+        }
+    }
+
+    /// What a node that starts now would wait for, and what to do if that is not coming. Fails if `data` is another node's.
+    pub fn awaited_disk(&self) -> Result<Option<String>, FileError> {
+        let Storage::Lacking(why) = examine(self)? else { return Ok(None) };
+        Ok(Some(self.advice(&why)))
+    }
+
+    fn advice(&self, why: &str) -> String {
+        let command = format!("ledgerline node accept-data {}", self.path().display());
+        format!("a disk to be mounted, or files to be put back, since {why}; if that is lost for good, run `{command}`")
+    }
+
+    /// Lists what is there, and puts that on record.
+    fn take_stock(&self) -> Result<(), FileError> {
+        self.list_new_parts()?;
+        earlier::forget_notes(self.dir()?)
+    }
+}
+
+fn examine(folder: &Folder) -> Result<Storage, FileError> {
+    folder.check_owner()?;
+    let node = folder.dir()?;
+    let (mut mounts, is_on_record) = match read::<Mounts>(node, MOUNTS)? {
+        Found::Sound(mounts) => (mounts, true),
+        unknown => (Mounts::new(), unknown == Found::Damaged),
+    };
+    let was_mounted = |name: &str| mounts.contains_key(name);
+    let data = Part::open(node, DATA)?;
+    let lacking = |name: &str, how: &str| Ok(Storage::Lacking(format!("{} {how}", node.path().join(name).display())));
+    let unmounted = "is not on the disk that it was on";
+    if (was_mounted(DATA) || earlier::was_mounted(node)?) && !data.as_ref().is_some_and(|it| it.is_mounted) {
+        return lacking(DATA, unmounted);
+    }
+    let Some(data) = data else {
+        return if node.has(DATA)? { lacking(DATA, "leads to no folder") } else { Ok(Storage::Unlisted) };
+    };
+    let manifest = match read::<Manifest>(&data.dir, MANIFEST)? {
+        Found::Sound(manifest) => manifest,
+        // Rot, or a crash while it was written. Neither is a sign that anything has moved.
+        Found::Damaged => Manifest::new(),
+        Found::Absent => {
+            let is_new_disk = is_blank_disk(&data.dir)?
+                && mounts.remove(DATA).map_or(!earlier::was_mounted(node)?, |known| known != data.birth);
+            return match is_new_disk || !has_run(node)? || earlier::left(folder, &data.dir, is_on_record)? {
+                true => Ok(Storage::Unlisted),
+                false => lacking(&format!("{DATA}/{MANIFEST}"), "is missing"),
+            };
+        }
+    };
+    let mut parts = Vec::new();
+    for name in &manifest {
+        match Part::open(node, name)? {
+            None => return lacking(name, "is missing"),
+            Some(part) if was_mounted(name) && !part.is_mounted => return lacking(name, unmounted),
+            Some(part) if !part.is_shown() => return lacking(name, "has been emptied"),
+            Some(part) => parts.push(part),
+        }
+    }
+    Ok(Storage::Whole(parts))
+}
+
+/// Whether a file system is mounted on this very folder, and has nothing in it.
+fn is_blank_disk(data: &Dir) -> Result<bool, FileError> {
+    // Behind a link, the folder above may be one that this user cannot open.
+    let is_mount_point = Dir::open(&data.path().join("..")).is_ok_and(|above| !data.shares_mount_with(&above));
+    Ok(is_mount_point && data.list()?.iter().all(|it| it.name == "lost+found"))
+}
+
+/// Whether the node has ever been able to take a seat.
+pub(crate) fn has_run(node: &Dir) -> Result<bool, FileError> {
+    node.folder(EPOCH_KEYS)?.map_or(Ok(false), |keys| Ok(!keys.list()?.is_empty()))
+}
+
+/// Gives `data` a manifest that asks for nothing. That comes first, so that no crash leaves a folder to wait at.
+fn begin(folder: &Folder) -> Result<(), FileError> {
+    let (node, empty) = (folder.dir()?, encode(&Manifest::new()));
+    if !node.has(DATA)? {
+        let draft = format!("{DATA}.draft");
+        node.make_folder(&draft)?.overwrite(MANIFEST, &empty)?;
+        node.rename(draft, DATA).and_then(|()| node.sync())?;
+    }
+    let data = folder.data_dir()?;
+    let begun = if data.has(MANIFEST)? { Ok(()) } else { data.overwrite(MANIFEST, &empty) };
+    // A full disk must still serve what it holds. The running node tries again.
+    _ = begun.and_then(|()| folder.take_stock()).inspect_err(|error| tracing::warn!(%error, "cannot list `data` yet"));
+    Ok(())
+}
+
+/// Waits until `data` is whole, and opens it.
+pub async fn await_data(folder: &Folder) -> Result<(), FileError> {
+    let (mut told, mut bytes) = (None, None);
+    loop {
+        match examine(folder)? {
+            Storage::Lacking(why) => {
+                if told.replace(why.clone()).as_ref() != Some(&why) {
+                    tracing::error!("waiting for {}", folder.advice(&why));
+                }
+                sleep(LOOK).await;
+            }
+            _ if told.is_some() && bytes.replace(tree_bytes(&folder.data())) != bytes => sleep(STILLNESS).await,
+            Storage::Unlisted => return begin(folder),
+            Storage::Whole(parts) => {
+                lock(folder.inventory()).hold(parts);
+                return begin(folder);
+            }
+        }
+    }
+}
+
+/// Ends when the storage that the node runs on is no longer whole. Until then it lists each new part.
+pub async fn watch(folder: Folder) -> Result<(), NodeError> {
+    loop {
+        let folder = folder.clone();
+        let look = move || match folder.missing_part() {
+            Ok(None) => folder.list_new_parts().map(|()| None),
+            missing => missing,
+        };
+        // A call that fails shows nothing.
+        if let Ok(Some(part)) = blocking(look).await {
+            tracing::warn!(part, "a part of `data` was emptied, moved, deleted, unmounted or mounted over");
+            return Err(NodeError::Moved);
+        }
+        sleep(LOOK).await;
+    }
+}
+
+fn checksum(value: &impl BorshSerialize) -> Digest {
+    Digest::of("storage", value)
+}
+
+fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    wire::encode(&(checksum(value), value)).into()
+}
+
+fn read<T: BorshDeserialize + BorshSerialize>(dir: &Dir, name: &str) -> Result<Found<T>, FileError> {
+    dir.parse(name, |bytes| {
+        let (sum, value): (Digest, T) = borsh::from_slice(bytes).ok()?;
+        (sum == checksum(&value)).then_some(value)
+    })
+}
