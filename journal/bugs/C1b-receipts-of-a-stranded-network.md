@@ -25,3 +25,15 @@ The log's rules are unchanged.
 It now has two partitions, with the same steps and assertions. The test before it has the old network and fault, and demands the receipt once one member is back.
 
 **Cost.** While 2t+1 members of every committee are away, uploads wait, as jobs did already.
+
+## Read once more
+
+No fix was found. These were thought through, and none was built.
+
+| Idea | Why it fails |
+| --- | --- |
+| A committee without witnesses sits only once a majority of the groups has signed for its draw, since they sign decrees too | It is sound. But the rescue from t+1 members would then wait for people, just when those are the last holders. That trades a loss which needs a decree for one which needs only one more crash. |
+| It sits, and rescues, but gives no receipt until witnesses or the groups have its draw | The same wait, for every upload after a storm. P17 promises progress there. |
+| Take such a committee back as an heir after any decree, and append its batches | The log would trust the old council's key for ever ([K46](K46-old-councils-forge.md)). Versions in between would still lack the trips, and drivers who had sent them again would count twice. |
+| A decree needs pledges from most of the roster too | All who saw the draw may be a minority, and P49 promises a decree with the committees alone. |
+| A driver's client sends again whatever a decree has dropped | It mends only for drivers who come back with their files, who can already do so. |

@@ -45,3 +45,13 @@ A petition with `--unrescued` is void for those batches if an heir has shown its
 Nor can the log take such an heir back afterwards. By then versions have been answered without those batches, and drivers have been told to send the trips again, which would count twice. The heir's members have also erased their shares once the search ended.
 
 **Tests.** `rules/heirs.rs` has `batches_that_heirs_may_bring_are_not_lost_while_later_ones_are`, which failed without each of the two rules, and an expected failure for what is left.
+
+## Read once more
+
+No fix was found. These were thought through, and none was built.
+
+| Idea | Why it fails |
+| --- | --- |
+| Take `--unrescued` only once all but t of the roster have registered since the decree, so that no heir can be away whole | An heir may be made of nodes that joined in the dropped blocks. And the decree usually follows the loss of many nodes, who never register, so the partition would be stuck for good. |
+| Count the silent nodes in the refusal | It is a warning, and groups that insist have had one. |
+| Heirs keep their shares after the batches are given up, and the log takes back the trips whose tags are new | Shares that nobody erases add up to a quorum over the years, withdrawn trips among them. And the answers in between would stay as they were. |

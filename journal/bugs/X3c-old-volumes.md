@@ -52,3 +52,15 @@ So that trades a wait for acknowledged trips, and was left out. The expected fai
 
 **A decree can cost public records that only damaged nodes had.** A build was tried in which a member does not go to the decree's start without them. The council was wiped, three members had old logs, one of those was down, and the fourth had lost its volume.
 As it is, the decree came into force, and the log no longer had the job. With the change, two tries got too few pledges, so there was no log at all. No disk had the record in either run, so waiting could not bring it back. That was left out too. The expected failure is in `network/bystanders.rs`.
+
+## Read once more
+
+No fix was found. These were thought through, and none was built.
+
+| Case | Idea | Why it fails |
+| --- | --- | --- |
+| a batch with neither record nor shares | Save new batches behind the hole, and leave only the jobs waiting | The record has its drivers' sequence numbers. Uploads that are sent again would be saved again, and count twice if the files came back. |
+| | Keep each record's hash in the state, so that its neighbours stay provable | The state would grow with every batch ([C6](C6-H5-state-without-bound.md)), and the numbers would still be unknown. |
+| an old volume that is gone | Clients pass over it, and say so | A job's later records may be in it, so a list could show an answered job as waiting, and "no such job" would be a guess. It could serve `result` for a job whose answer is found in an older volume. That loses nothing and gives no wrong answer today, so it was left. |
+| | The groups give the volume up, as they do a batch | It is sound, but takes a new resolution and a command, and ends a wait only by destroying what may come back. |
+| public records that only damaged nodes had | Carry them in the state until a committee confirms them | An answer may be a megabyte, and no disk has the record by the time that it matters. |
