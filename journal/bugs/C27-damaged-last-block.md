@@ -28,7 +28,16 @@ Writing the copy only after the first file's sync would make any trace in it a p
 
 **Third fix.** A folder of an earlier release has no mark, and nor has one that lost both copies. It stayed unguarded until its next vouch. Such a start now sets the mark to all that the node has.
 
-**What is left.** Both files and both [copies](N13-one-unreadable-copy.md) of the mark lose the block between two starts, or the files do before this program's first. Such a disk is the same as one that never had the block, so no fix is possible.
+**Fourth fix.** That left both files and both [copies](N13-one-unreadable-copy.md) of the mark losing the block between two starts. This entry said that such a disk is the same as one that never had the block. That was wrong:
+from rules 3 on, such a disk has a sound mark. So a node that has some log, no mark, and a file of blocks that is empty or ends in damage knows that it cannot tell. It pledges itself to no decree until it has a block that was made since
+(`log/doubt.rs`). If over t members of a committee are in that state, the groups need `--unpledged`, and the answers declare it.
+
+| Option | Why not |
+| --- | --- |
+| Doubt whenever the mark is lost | It would also cover a clean cut. But one slip that deletes `vouched*` everywhere would cost a decree all its pledges, though nothing was lost. |
+| A third copy of the mark, beside the keys | A third sync for each receipt. And members with old or empty disks would refuse to pledge for the sake of a block that nobody acknowledged, which a decree with t more silent cannot afford. |
+
+**What is left.** The mark is lost, and both files are cut exactly between two blocks, or are emptied before there is a snapshot. Or the files lose the block before the switch to rules 3. The disk then looks old or empty, and counts among the t.
 
 **Test.** `node/src/log/tests/starts.rs` has four harms to both files, with and without a vouch, and an expected failure for what is left. The earlier expected failure had empty blocks and no vouch. A decree may rightly drop those, so the blocks now have entries.
 

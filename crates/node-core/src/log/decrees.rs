@@ -61,6 +61,10 @@ pub(super) fn bind(log: &Log, replica: &Replica, decree: Decree) -> Option<()> {
         let keeps_saved = state.era() < decree.restart.ended
             || writer.saved.iter().all(|certified| certified.block.header.height <= decree.from.height);
         (is_latest && decree.keeps(state) && keeps_saved).then_some(())?;
+        if writer.doubt.is_some() {
+            tracing::error!("no pledge: this node has lost its last blocks, and cannot tell how far it had vouched");
+            return None;
+        }
         let (era, vouched) = log.vouched.inherited;
         if !decree.reaches(era, vouched) {
             tracing::error!(%vouched, "no pledge: the decree drops blocks that this node has vouched for, and since lost");

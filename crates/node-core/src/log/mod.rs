@@ -12,6 +12,7 @@ mod book;
 mod buffered;
 mod copies;
 mod decrees;
+mod doubt;
 mod follow;
 mod frames;
 mod histories;
@@ -47,6 +48,7 @@ use ledgerline_messages::wire::{Piece, Update};
 use tokio::sync::{Notify, Semaphore, watch};
 
 pub use self::decrees::{hear_decree, pledge};
+use self::doubt::Doubt;
 use self::histories::{Histories, Title};
 use self::marks::Marks;
 pub use self::peek::{blocks_beside, peek};
@@ -96,6 +98,7 @@ struct Writer {
     blocks: BlockFiles,
     saved: SavedBlocks,
     candidates: Candidates,
+    doubt: Option<Doubt>,
 }
 
 impl Log {
@@ -103,12 +106,17 @@ impl Log {
     pub fn open(node: &Folder, me: PublicKey, replica: &Replica) -> Result<Self, FileError> {
         let dir = node.data_dir()?.make_folder("log")?;
         let mut saved = SavedBlocks::read(&dir)?;
-        let unread = saved.failure.take();
+        let (unread, may_be_cut) = (saved.failure.take(), saved.may_be_cut);
         let log = Self {
             me,
             folder: node.clone(),
             dir: dir.clone(),
-            writer: Mutex::new(Writer { blocks: BlockFiles::default(), saved, candidates: Candidates::default() }),
+            writer: Mutex::new(Writer {
+                blocks: BlockFiles::default(),
+                saved,
+                candidates: Candidates::default(),
+                doubt: None,
+            }),
             saving: Mutex::default(),
             is_on_disk: true.into(),
             vouched: Watermark::open(&dir)?,
@@ -140,6 +148,9 @@ impl Log {
             }
             tracing::warn!(%error, "starting from the blocks' other copy");
         }
+        let has_lost_mark =
+            log.vouched.was_lost && replica.current().tip.height > 0 && node.rules()?.has(Feature::VouchedMark);
+        lock(&log.writer).doubt = Doubt::recall(&log.dir, has_lost_mark && may_be_cut)?;
         log.note(log.write_snapshot().and_then(|()| log.rewrite_blocks(&mut lock(&log.writer))));
         if log.vouched.was_lost {
             let state = &replica.current().state;
@@ -248,6 +259,7 @@ impl Log {
         if self.replay(writer, replica).is_ok() {
             writer.saved.expire(replica);
         }
+        writer.doubt.take_if(|it| self.is_on_disk() && it.ends_at(&replica.current(), &self.dir, &self.vouched));
     }
 
     fn advance(&self, writer: &mut Writer, replica: &Replica, Verified { snapshot, blocks }: Verified) {

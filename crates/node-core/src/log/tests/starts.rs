@@ -396,6 +396,34 @@ fn a_node_that_finds_no_word_of_what_it_has_vouched_for_takes_that_to_be_all_it_
 }
 
 #[tokio::test]
+async fn a_node_that_has_lost_its_last_block_and_its_mark_pledges_itself_to_nothing_until_it_has_a_new_block() {
+    for (number, harm) in HARMS_TO_THE_END.into_iter().enumerate() {
+        let node = Stopped::new();
+        let (log, replica) = node.start().unwrap();
+        assert!(log.can_vouch_for(&replica.current().state).await);
+        BLOCKS.into_iter().for_each(|name| edit(&node.file(name), harm));
+        VOUCHED.into_iter().for_each(|name| edit(&node.file(name), Vec::clear));
+        let mut dropping = node.decree();
+        (dropping.from, dropping.restart.position) = (node.snapshot(TIP - 1).checkpoint(), Position(TIP - 1));
+        for _ in 0..2 {
+            let (log, replica) = node.start().unwrap();
+            assert!(bind(&log, &replica, dropping.clone()).is_none(), "harm {number}");
+        }
+
+        let (log, replica) = node.start().unwrap();
+        log.take(&replica, node.update(replica.current().tip.height + 1..=TIP)).unwrap();
+        assert!(bind(&log, &replica, node.decree()).is_none(), "it may have had a later block");
+        let last = node.blocks.last().unwrap().block.header;
+        let (height, time_ms, entries) = (TIP + 1, ledgerline_client::now_ms() + 1, Header::commit(&[]));
+        let header = Header { height, round: height, parent: last.digest(), time_ms, entries, ..last };
+        let blocks = vec![node.notary.certify(Block { header, entries: Vec::new() })];
+        log.take(&replica, Update { blocks, ..Update::default() }).unwrap();
+        let (log, replica) = node.start().unwrap();
+        assert!(bind(&log, &replica, dropping).is_none() && bind(&log, &replica, node.decree()).is_some());
+    }
+}
+
+#[tokio::test]
 async fn a_node_vouches_for_nothing_that_it_cannot_write_down() {
     for call in [Call::Write, Call::Sync] {
         let node = Stopped::new();
@@ -470,11 +498,12 @@ fn a_node_helps_no_decree_to_drop_blocks_that_it_has_acted_on_though_its_full_di
 mod open_bugs {
     use super::*;
 
-    /// C27. Nothing is left to tell its disk from an old one.
+    /// C27. Its blocks look whole, so nothing tells its disk from one that has lost only the mark.
     #[tokio::test]
     #[should_panic(expected = "it helps to drop a block that it had")]
-    async fn a_node_pledges_itself_to_no_decree_that_drops_a_block_of_which_all_four_files_have_lost_every_trace() {
-        let drops = drops_its_last_block(true, &[BLOCKS, VOUCHED].concat(), Vec::clear).await;
+    async fn a_node_pledges_itself_to_no_decree_that_drops_a_block_that_was_cut_off_cleanly_if_its_mark_is_lost_too() {
+        let cut_the_last_of_four = |bytes: &mut Vec<u8>| bytes.truncate(bytes.len() / 4 * 3);
+        let drops = drops_its_last_block(true, &[BLOCKS, VOUCHED].concat(), cut_the_last_of_four).await;
         assert!(!drops, "it helps to drop a block that it had");
     }
 }
