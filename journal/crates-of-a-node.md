@@ -59,7 +59,7 @@ So `messages` has the drivers' calls too, and the papers of an upload.
 
 ## The circles that are left
 
-Most of the 28 were two files that each needed a constant or a small type of the other's. Those were moved.
+Most of the 28 were two files that each needed a constant or a small type of the other's. Those were moved, and the same count now gives 11, over half of them in `trips`, which was left alone.
 
 **The count was too kind.** It did not follow re-exports, and `ledger`, `query`, `engine`, `council` and `committee` import nearly everything through `lib.rs`.
 Followed to the file that defines each name, they have knots of 50, 37, 40, 20 and 13 modules. Rust lets a type's methods live in many files, and each rule of the ledger takes the whole `State`.
@@ -74,6 +74,7 @@ So the lint, `checks/circles.py`, follows re-exports but compares only folders. 
 
 It does not see a circle that passes through a single file. These remain, besides the knots:
 
-- `Node` holds the log and the council's chamber, whose tasks take a `Node`.
+- `Node` holds the log and the council's chamber, whose tasks take a `Node`. And `log` takes a `Folder`, whose `storage` looks at the log.
+  The way to cut these is to part the log's files from the tasks that follow it.
 - In `engine`, a job makes its rounds, and a round asks its job for the earlier ones.
 - The simulator's kernel, links and system calls are one machine.
