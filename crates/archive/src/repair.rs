@@ -1,16 +1,17 @@
 //! When to make an object's missing fragments again. A repair reads the whole object however few are missing, so it waits
 //! until many are. This is pure logic: see journal/archive-fragments.md for its numbers.
 
-use crate::{Census, NEEDED, Name, SLOTS, SlotSet};
+use crate::{Census, NEEDED, Name, SLOTS, SlotSet, Slots};
 
 /// Each further member waits until so many fewer are held. So t that shirk delay a repair, and two seldom make the same one.
 const LATER_BY: usize = 4;
 /// With so few left, a quarter of the slots' withholding and a storm would bring an object near to loss.
 const SCARCE: usize = 640;
 
-/// With how many fragments left an object is due. On a smaller roster each node that goes takes more with it.
-pub fn due_at(nodes: usize) -> usize {
-    let spread = (3600 * 3600 / nodes.max(1)).isqrt().div_ceil(2);
+/// With how many fragments left an object is due, among so many [owners](Slots::effective_owners). The fewer they are, the more each
+/// takes with it.
+pub fn due_at(owners: usize) -> usize {
+    let spread = (3600 * 3600 / owners.max(1)).isqrt().div_ceil(2);
     (SCARCE + spread).min(SLOTS)
 }
 
@@ -49,8 +50,8 @@ impl Repair {
 ///
 /// `turn` is how many members come before it for an object. That counts in the order too, or after a storm all would begin with
 /// the same. An object that is [out of reach](Census::out_of_reach) is left out, or it would go first for ever.
-pub fn due(census: &Census, nodes: usize, turn: impl Fn(&Name) -> usize) -> Vec<Repair> {
-    let (mut due, threshold) = (Vec::new(), due_at(nodes));
+pub fn due(census: &Census, slots: &Slots, turn: impl Fn(&Name) -> usize) -> Vec<Repair> {
+    let (mut due, threshold) = (Vec::new(), due_at(slots.effective_owners()));
     for (&name, held) in census.held.iter().filter(|(_, held)| held.count() >= NEEDED) {
         let (ease, missing) = (held.count() + LATER_BY * turn(&name), census.answered.without(held));
         if ease <= threshold && missing.count() > 0 {

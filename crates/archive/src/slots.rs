@@ -146,6 +146,13 @@ impl Slots {
         by_owner
     }
 
+    /// How many equal owners would lose slots in clumps as large as these do. Unlike the roster's size, a few groups cannot raise
+    /// it much by enrolling many nodes.
+    pub fn effective_owners(&self) -> usize {
+        let counts = Vec::from_iter(self.by_owner().values().map(Vec::len));
+        counts.iter().sum::<usize>().pow(2) / counts.iter().map(|count| count * count).sum::<usize>().max(1)
+    }
+
     /// Passes on the slots of all who are not candidates, each to a node with the fewest whose group is under its cap. Once
     /// an hour it also evens out 32 more. Committees have `t` liars, and the beacon's value breaks ties.
     pub fn deal(&mut self, candidates: &[Candidate], t: usize, beacon: &Digest, clock: Clock) {

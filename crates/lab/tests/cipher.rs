@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
+use ledgerline_archive::Listing;
 use ledgerline_archive::cipher::{self, Ciphertext, KEY, Keys, Nonce, Upload, WrongKeys, clear};
 use ledgerline_committee::note::Purpose;
-use ledgerline_committee::{Conduct, Fallback, Moment, Place};
+use ledgerline_committee::{Conduct, Fallback, Moment, Place, PublicKey};
 use ledgerline_lab::liar::{Attack, Liar, LyingTap};
 use ledgerline_lab::sim::{Cast, Script, Sim, Step, TIMEOUT, calmly};
+use ledgerline_ledger::Position;
+use ledgerline_messages::saving::{Filing, Manifest, Papers};
 use ledgerline_sharing::{Digest, Field, Fp, Prg, Seed, Shares};
 
 const SEED: Seed = Seed([7; 32]);
@@ -274,7 +277,8 @@ fn a_crew_can_add_the_keystream_alone_and_a_later_attempt_open_the_ciphertext() 
             if cx.is_idle() {
                 return cx.await_result(cipher::unopened_len(&it.uploads)).await;
             }
-            let unopened = cipher::add_keystream(cx, &it.keys, &it.uploads, &it.rows).await?;
+            let keyed = it.keys.absorb(cx).await?;
+            let unopened = cipher::add_keystream(cx, &keyed, &it.uploads, &it.rows).await?;
             cx.share_result(unopened).await
         })
     };
@@ -293,4 +297,40 @@ fn a_crew_can_add_the_keystream_alone_and_a_later_attempt_open_the_ciphertext() 
         let states = shares.map(|shares| (plain.uploads.clone(), shares)).collect();
         plain.assert_encrypted_as(&calmly(&cast, states, |it, cx| Box::pin(cipher::open(cx, &it.0, &it.1)))[0]);
     }
+}
+
+/// Else no driver could go on from an archived upload.
+#[test]
+fn an_archived_upload_has_the_link_that_its_driver_knows() {
+    let (driver, digest, position) = (PublicKey([1; 32]), Digest([2; 32]), Position(9));
+    let manifest = Manifest {
+        driver,
+        sequence: 3,
+        previous: digest,
+        nonce: [4; 16],
+        cities: 5,
+        names: digest,
+        runs: vec![6],
+        tags: digest,
+        has_short_pieces: false,
+    };
+    let papers = Papers { manifest, tags: Default::default(), dealings: Vec::new() };
+    let upload = papers.listing();
+    let listing = Listing { upload, batch: 7, record: 8, position, tags_nonce: [4; 16], tags: Vec::new(), rows: None };
+    assert_eq!(listing.link(), Filing { record: 8, position, papers: Some(papers) }.link());
+}
+
+/// Each checks every answer itself, and fails if one is wrong.
+#[test]
+fn the_archives_benchmarks_run() {
+    let bench = |options: &str| -> serde_json::Value {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_ledgerline-lab"));
+        let output = command.args(["bench", "--json"]).args(options.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{options}: {}", String::from_utf8_lossy(&output.stderr));
+        serde_json::from_slice(&output.stdout).unwrap()
+    };
+    for more in ["", " --restore", " --ordinary"] {
+        assert_eq!(bench(&format!("cipher --committee 4 --uploads 4 --in-flight 2 --rounds 2{more}"))["rows"], 216);
+    }
+    assert_eq!(bench("fragments --uploads 4 --runs 1")["object_bytes"], 4 * 177 + 54 * 48);
 }

@@ -44,7 +44,25 @@ impl Keys {
         self.0.push(Shares::concat([driver, object]));
         self.0.len() - 1
     }
+
+    /// The length of the states that they give.
+    pub fn keyed_len(&self) -> usize {
+        WIDTH * self.0.len()
+    }
+
+    /// Absorbs each pair. It opens nothing, so it suits a crew-only attempt. It takes as many steps as a batch's blocks do and
+    /// a seventh of the products, so one call should serve several batches.
+    pub async fn absorb(&self, cx: &mut Context) -> Result<Keyed, Halt> {
+        if self.0.is_empty() {
+            return Ok(Keyed(Shares::default()));
+        }
+        let lane = |lane| self.0.iter().map(move |pair| if lane < RATE { pair[lane] } else { TAG[lane - RATE] });
+        Ok(Keyed(Poseidon::new(cx).permute((0..WIDTH).flat_map(lane).collect()).await?))
+    }
 }
+
+/// Shares of the sponge's state after each of some pairs of [`Keys`]. They are as secret as the keys, and must not outlive them.
+pub struct Keyed(pub Shares);
 
 /// All that the cipher needs to know of an upload. It is public.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
@@ -94,15 +112,12 @@ pub struct WrongKeys(pub Vec<usize>);
 /// Shares of each upload's key check and then its keystream, end to end. It opens nothing, so it suits a crew-only attempt.
 ///
 /// This is for [decrypting](decrypt). Only [`add_keystream`] may encrypt, since it draws the nonces itself.
-pub async fn keystream(cx: &mut Context, keys: &Keys, uploads: &[Upload], nonces: &[Nonce]) -> Result<Shares, Halt> {
+pub async fn keystream(cx: &mut Context, keyed: &Keyed, uploads: &[Upload], nonces: &[Nonce]) -> Result<Shares, Halt> {
     assert_eq!(uploads.len(), nonces.len());
     if uploads.is_empty() {
         return Ok(Shares::default());
     }
-    let mut poseidon = Poseidon::new(cx);
-    let lane = |lane: usize| keys.0.iter().map(move |pair| if lane < RATE { pair[lane] } else { TAG[lane - RATE] });
-    let keyed = poseidon.permute((0..WIDTH).flat_map(lane).collect()).await?.pieces(WIDTH);
-
+    let keyed = Vec::from_iter(keyed.0.chunks(keyed.0.len() / WIDTH));
     let mut starts = Shares::zeros(WIDTH * uploads.len());
     for (index, (upload, nonce)) in uploads.iter().zip(nonces).enumerate() {
         for (lane, absorbed) in absorbed(*nonce, upload.sequence, 0).into_iter().enumerate() {
@@ -110,7 +125,7 @@ pub async fn keystream(cx: &mut Context, keys: &Keys, uploads: &[Upload], nonces
         }
     }
     let counts = Vec::from_iter(uploads.iter().map(Upload::blocks));
-    let ends = poseidon.permute_counting(starts, Counters { lane: COUNTER, counts: &counts }).await?;
+    let ends = Poseidon::new(cx).permute_counting(starts, Counters { lane: COUNTER, counts: &counts }).await?;
 
     let (blocks, mut first) = (ends.len() / WIDTH, 0);
     let mut stream = Vec::with_capacity(keystream_len(uploads));
@@ -138,20 +153,21 @@ fn absorbed(nonce: Nonce, sequence: u64, block: usize) -> [Fp; WIDTH] {
 
 /// Encrypts the uploads' rows, which lie end to end, and opens the ciphertext once every product is proved.
 pub async fn encrypt(cx: &mut Context, keys: &Keys, uploads: &[Upload], rows: &[Fp]) -> Result<Vec<Ciphertext>, Halt> {
-    let unopened = add_keystream(cx, keys, uploads, rows).await?;
+    let keyed = keys.absorb(cx).await?;
+    let unopened = add_keystream(cx, &keyed, uploads, rows).await?;
     open(cx, uploads, &unopened).await
 }
 
-/// The first half of [`encrypt`]: shares of each upload's nonce, key check and ciphertext. It opens nothing, so it suits a
+/// The second part of [`encrypt`], after the keys are absorbed: shares of each upload's nonce, key check and ciphertext. It opens nothing, so it suits a
 /// crew-only attempt, whose result any later attempt may [`open`], as often as it takes.
 ///
 /// The nonces are hashed from the attempt's transcript. That begins with the attempt's name, which has every member's fresh
 /// ticket, so no retry, old disk or decree repeats a keystream.
-pub async fn add_keystream(cx: &mut Context, keys: &Keys, uploads: &[Upload], rows: &[Fp]) -> Result<Shares, Halt> {
+pub async fn add_keystream(cx: &mut Context, keyed: &Keyed, uploads: &[Upload], rows: &[Fp]) -> Result<Shares, Halt> {
     assert_eq!(uploads.len() + rows.len(), keystream_len(uploads));
     let mut challenge = cx.challenge();
     let nonces = Vec::from_iter(uploads.iter().map(|_| Nonce::random(&mut challenge)));
-    let stream = keystream(cx, keys, uploads, &nonces).await?;
+    let stream = keystream(cx, keyed, uploads, &nonces).await?;
 
     let (mut stream, mut rows) = (stream.iter().copied(), rows.iter());
     let mut unopened = Vec::with_capacity(unopened_len(uploads));
@@ -167,7 +183,7 @@ pub fn unopened_len(uploads: &[Upload]) -> usize {
     KEY * uploads.len() + keystream_len(uploads)
 }
 
-/// The second half of [`encrypt`].
+/// The last part of [`encrypt`].
 pub async fn open(cx: &mut Context, uploads: &[Upload], unopened: &[Fp]) -> Result<Vec<Ciphertext>, Halt> {
     assert_eq!(unopened.len(), unopened_len(uploads));
     let mut opened = cx.open(unopened).await?.into_iter();
@@ -188,11 +204,12 @@ pub async fn restore(
     ciphertexts: &[Ciphertext],
 ) -> Result<Result<Shares, WrongKeys>, Halt> {
     let nonces = Vec::from_iter(ciphertexts.iter().map(|ciphertext| ciphertext.nonce));
-    let stream = keystream(cx, keys, uploads, &nonces).await?;
+    let keyed = keys.absorb(cx).await?;
+    let stream = keystream(cx, &keyed, uploads, &nonces).await?;
     decrypt(cx, &stream, ciphertexts).await
 }
 
-/// The second half of [`restore`], given the [`keystream`].
+/// The last part of [`restore`], given the [`keystream`].
 pub async fn decrypt(
     cx: &mut Context,
     keystream: &[Fp],

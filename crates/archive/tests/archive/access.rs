@@ -174,7 +174,7 @@ fn an_object_outlives_a_roster_that_grows_from_4_nodes_to_100_and_is_wholly_repl
         }
         deal(&mut slots, &roster, 1, hour as u64 * HOUR);
         let archive = archive(&owners, &slots);
-        for repair in repair::due(&block_on(archive.held(&[name])), roster.len(), |_| 0) {
+        for repair in repair::due(&block_on(archive.held(&[name])), &slots, |_| 0) {
             assert_eq!(block_on(archive.repair(&repair)), Ok(repair.missing));
             assert_eq!(block_on(archive.held(&[name])).held[&name].count(), SLOTS);
             repairs += 1;

@@ -113,7 +113,7 @@ impl World {
             let allowance = repair::allowance(50_000_000 / 8, HOUR / 2) as i64;
             // One object here costs more than an allowance, so a member runs into debt, and pays that off first.
             self.credit[seat] = self.credit[seat].min(0) + allowance;
-            for due in repair::due(&census, NODES, |name| (seat + SEATS - usize::from(name.0.0[0])) % SEATS) {
+            for due in repair::due(&census, &self.slots, |name| (seat + SEATS - usize::from(name.0.0[0])) % SEATS) {
                 if self.credit[seat] <= 0 {
                     break;
                 }

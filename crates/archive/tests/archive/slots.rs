@@ -64,6 +64,13 @@ fn a_group_with_most_of_the_nodes_gets_no_more_than_its_cap() {
 }
 
 #[test]
+fn t_groups_cannot_make_repair_much_lazier_by_enrolling_nodes() {
+    let swollen = [roster(40, 40), (40..800).map(|node| candidate(node, node % 7)).collect()].concat();
+    let owners = [roster(22, 22), roster(40, 40), swollen, roster(800, 40)].map(|it| dealt(&it, 7).effective_owners());
+    assert_eq!(owners, [21, 39, 57, 712]);
+}
+
+#[test]
 fn only_a_leavers_slots_move_at_once_and_the_rest_even_out_at_32_an_hour() {
     let (small, large) = (roster(4, 4), roster(100, 40));
     let mut slots = dealt(&small, 7);

@@ -2,12 +2,12 @@
 
 use std::fmt;
 use std::num::NonZero;
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use ledgerline_archive::cipher::{self, Ciphertext, KEY, Keys, Nonce, Upload, clear};
-use ledgerline_committee::{Context, Fallback, Halt, Input, Place, Program, one_of_each};
+use ledgerline_archive::cipher::{self, Ciphertext, KEY, Keyed, Keys, Nonce, Upload, clear};
+use ledgerline_committee::{Context, Fallback, Halt, Input, Program, one_of_each};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 use serde::Serialize;
 
@@ -35,12 +35,9 @@ pub struct Options {
     /// How many batches are worked on at once
     #[arg(long, default_value = "6")]
     in_flight: NonZero<usize>,
-    /// How many batches follow each other in each of those places
-    #[arg(long, default_value = "1")]
+    /// How many batches follow each other in each of those lanes. One attempt absorbs the keys of them all
+    #[arg(long, default_value = "3")]
     rounds: NonZero<usize>,
-    /// The wait between the first batches' starts, so that their narrow rounds do not fall together
-    #[arg(long, value_name = "MS", default_value_t = 2000)]
-    stagger: u32,
     /// Restore rows, in place of encrypting them
     #[arg(long)]
     restore: bool,
@@ -76,55 +73,50 @@ impl fmt::Display for Findings {
 impl Options {
     /// Measures. A process can do so once.
     pub fn measure(&self) -> anyhow::Result<Findings> {
-        let (seed, lanes) = (Seed::fresh(), self.in_flight.get());
+        let (seed, uploads) = (Seed::fresh(), self.uploads.get() * self.rounds.get());
         let (cast, mut coins) = (Cast::new(self.committee, &seed), Prg::new(&seed));
-        let batches = (0..lanes * self.rounds.get()).map(|_| Batch::random(&cast, self.uploads.get(), &mut coins));
-        let (batches, options) = (Arc::new(Vec::from_iter(batches)), self.clone());
-        let work = batches.clone();
-        let Outcome { results, time, bytes } = self.links.simulate(&cast, lanes, move |seat, lane| {
-            let (work, options) = (work.clone(), options.clone());
-            async move {
-                tokio::time::sleep(Duration::from_millis(options.stagger.into()) * lane as u32).await;
-                let mut results = Vec::new();
-                for number in (lane..work.len()).step_by(lanes) {
-                    results.push(options.take_part(&seat, number, work[number].clone()).await);
-                }
-                results
-            }
-        })?;
-        for (number, batch) in batches.iter().enumerate() {
-            let of_batch = |seat: &Vec<Vec<Made>>| seat[number % lanes][number / lanes].clone();
-            batch.check(&cast, results.iter().map(of_batch).collect())?;
+        let lanes = Vec::from_iter((0..self.in_flight.get()).map(|_| Lane::random(&cast, uploads, &mut coins)));
+        let (options, work) = (self.clone(), lanes.clone());
+        let take_part = move |seat, number: usize| options.clone().take_part(seat, number, work[number].clone());
+        let Outcome { results, time, bytes } = self.links.simulate(&cast, lanes.len(), take_part)?;
+        for (number, lane) in lanes.iter().enumerate() {
+            lane.check(&cast, results.iter().map(|seat| &seat[number]), self.restore)?;
         }
-        let rows = batches.iter().map(|batch| batch.rows.len() / ROW).sum();
-        let rows_a_second = rows as f64 / time.as_secs_f64();
+        let (rows, seconds) = (lanes.iter().map(|lane| lane.rows.len() / ROW).sum(), time.as_secs_f64());
+        let capacity = self.committee as f64 * self.links.bytes_a_second() * seconds;
         Ok(Findings {
             options: self.clone(),
             rows,
-            seconds: time.as_secs_f64(),
-            rows_a_second,
-            times_intake: rows_a_second / INTAKE,
+            seconds,
+            rows_a_second: rows as f64 / seconds,
+            times_intake: rows as f64 / seconds / INTAKE,
             bytes_a_row: bytes as f64 / rows as f64,
-            percent_of_link: 100.0 * bytes as f64 / self.capacity(time),
+            percent_of_link: 100.0 * bytes as f64 / capacity,
         })
     }
 
-    fn capacity(&self, time: Duration) -> f64 {
-        self.committee as f64 * self.links.bytes_a_second() * time.as_secs_f64()
-    }
-
-    /// One member's two tasks for a batch: the keystream, which opens nothing, and then the opening.
-    async fn take_part(&self, seat: &Arc<Seat>, number: usize, batch: Arc<Batch>) -> Made {
-        let half = |input, fallback| Half { batch: batch.clone(), number, restores: self.restore, input, fallback };
-        let fallback = (!self.ordinary).then(Fallback::default);
-        let (name, made) = seat.run(Digest::of("keystream", &number), half(None, fallback)).await;
-        let Made::Shares(shares) = made else { return made };
-        seat.run(Digest::of("opening", &number), half(Some((name, shares)), None)).await.1
+    /// One member's tasks in one lane: the keys, and then for each batch its keystream and its opening.
+    async fn take_part(self, seat: Arc<Seat>, number: usize, lane: Arc<Lane>) -> Made {
+        let run = async |stage: Stage, uploads: Range<usize>, (name, input): (Digest, Made)| {
+            let fallback = (!self.ordinary && !matches!(stage, Stage::Open | Stage::Decrypt)).then(Fallback::default);
+            let work = Digest::of("stage of the cipher", &(number, stage as u8, uploads.start));
+            seat.run(work, Task { lane: lane.clone(), number, stage, uploads, name, input, fallback }).await
+        };
+        let stages = if self.restore { [Stage::Keystream, Stage::Decrypt] } else { [Stage::AddKeystream, Stage::Open] };
+        let (keyed, mut all) = (run(Stage::Absorb, 0..0, Default::default()).await, Made::default());
+        for first in (0..lane.uploads.len()).step_by(self.uploads.get()) {
+            let uploads = first..first + self.uploads.get();
+            let unopened = run(stages[0], uploads.clone(), keyed.clone()).await;
+            let (_, made) = run(stages[1], uploads, unopened).await;
+            all.shares = Shares::concat([&all.shares, &made.shares]);
+            all.ciphertexts.extend(made.ciphertexts);
+        }
+        all
     }
 }
 
 /// Some uploads, in the clear and shared.
-struct Batch {
+struct Lane {
     uploads: Vec<Upload>,
     drivers: Vec<Fp>,
     object: [Fp; KEY],
@@ -134,13 +126,14 @@ struct Batch {
     shares: Vec<(Keys, Shares)>,
 }
 
-#[derive(Clone)]
-enum Made {
-    Shares(Shares),
-    Ciphertexts(Vec<Ciphertext>),
+/// What a task leaves a member: one or the other.
+#[derive(Clone, Default)]
+struct Made {
+    shares: Shares,
+    ciphertexts: Vec<Ciphertext>,
 }
 
-impl Batch {
+impl Lane {
     fn random(cast: &Cast, count: usize, coins: &mut Prg) -> Arc<Self> {
         let upload =
             |keys| Upload { keys, sequence: coins.below(999), len: ROW * UPLOAD_ROWS[keys % UPLOAD_ROWS.len()] };
@@ -154,9 +147,9 @@ impl Batch {
             (pairs, rows.into())
         };
         let shares = cast.share(&[&object[..], &drivers, &rows].concat(), coins).into_iter().map(split).collect();
-        let mut batch = Self { uploads, drivers, object, rows, ciphertexts: Vec::new(), shares };
-        batch.ciphertexts = batch.encrypted((0..count).map(|_| Nonce::random(coins)));
-        Arc::new(batch)
+        let mut lane = Self { uploads, drivers, object, rows, ciphertexts: Vec::new(), shares };
+        lane.ciphertexts = lane.encrypted((0..count).map(|_| Nonce::random(coins)));
+        Arc::new(lane)
     }
 
     fn encrypted(&self, nonces: impl Iterator<Item = Nonce>) -> Vec<Ciphertext> {
@@ -168,55 +161,51 @@ impl Batch {
         self.uploads.iter().zip(nonces).map(encrypt).collect()
     }
 
-    fn check(&self, cast: &Cast, results: Vec<Made>) -> anyhow::Result<()> {
-        let mut restored = Vec::new();
-        for (seat, made) in results.into_iter().enumerate() {
-            match made {
-                Made::Shares(shares) => restored.push((seat, shares)),
-                Made::Ciphertexts(made) => {
-                    let right = self.encrypted(made.iter().map(|it| it.nonce));
-                    ensure!(made.len() == self.uploads.len() && made == right, "the ciphertext is wrong");
-                }
-            }
+    fn check<'a>(&self, cast: &Cast, results: impl Iterator<Item = &'a Made>, restores: bool) -> anyhow::Result<()> {
+        if restores {
+            let rows = cast.reconstruct(&Vec::from_iter(results.map(|made| &made.shares).enumerate()));
+            ensure!(rows.context("the members disagree")? == self.rows, "the rows are wrong");
+            return Ok(());
         }
-        if !restored.is_empty() {
-            ensure!(cast.reconstruct(&restored).context("the members disagree")? == self.rows, "the rows are wrong");
-        }
+        let made = Vec::from_iter(results.map(|made| &made.ciphertexts));
+        let right = self.encrypted(made[0].iter().map(|it| it.nonce));
+        ensure!(right.len() == self.uploads.len() && made.iter().all(|it| **it == right), "the ciphertext is wrong");
         Ok(())
+    }
+
+    /// Where the rows of some uploads lie.
+    fn rows_of(&self, uploads: &Range<usize>) -> Range<usize> {
+        let before = |upload: usize| self.uploads[..upload].iter().map(|it| it.len).sum();
+        before(uploads.start)..before(uploads.end)
     }
 }
 
-/// One of a batch's two tasks.
-struct Half {
-    batch: Arc<Batch>,
+#[derive(Clone, Copy)]
+enum Stage {
+    Absorb,
+    AddKeystream,
+    Open,
+    Keystream,
+    Decrypt,
+}
+
+/// One stage for some of a lane's uploads.
+struct Task {
+    lane: Arc<Lane>,
     number: usize,
-    restores: bool,
-    /// The first's result, if this is the second.
-    input: Option<(Digest, Shares)>,
+    stage: Stage,
+    uploads: Range<usize>,
+    /// That of the last stage's result, which is the input.
+    name: Digest,
+    input: Made,
     fallback: Option<Fallback>,
 }
 
-impl Half {
-    async fn first(&self, cx: &mut Context, place: Place) -> Result<Shares, Halt> {
-        let Batch { uploads, ciphertexts, shares, .. } = &*self.batch;
-        let (keys, rows) = &shares[place];
-        let made = match (cx.is_idle(), self.restores) {
-            (true, true) => return cx.await_result(cipher::keystream_len(uploads)).await,
-            (true, false) => return cx.await_result(cipher::unopened_len(uploads)).await,
-            (false, true) => {
-                cipher::keystream(cx, keys, uploads, &Vec::from_iter(ciphertexts.iter().map(|it| it.nonce))).await?
-            }
-            (false, false) => cipher::add_keystream(cx, keys, uploads, rows).await?,
-        };
-        cx.share_result(made).await
-    }
-}
-
-impl Program for Half {
+impl Program for Task {
     type Output = Made;
 
     fn holdings(&self) -> Vec<Input> {
-        vec![Input { slot: 0, name: self.input.as_ref().map_or_else(Digest::default, |input| input.0) }]
+        vec![Input { slot: 0, name: self.name }]
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
@@ -239,13 +228,26 @@ impl Program for Half {
         if cx.inputs() != self.holdings() {
             return Err(Halt::Abstained);
         }
-        match &self.input {
-            None => self.first(cx, cx.place()).await.map(Made::Shares),
-            Some((_, stream)) if self.restores => {
-                let restored = cipher::decrypt(cx, stream, &self.batch.ciphertexts).await?;
-                Ok(Made::Shares(restored.expect("the keys are right")))
+        let (lane, input) = (&self.lane, &self.input.shares);
+        let (uploads, ciphertexts) = (&lane.uploads[self.uploads.clone()], &lane.ciphertexts[self.uploads.clone()]);
+        let ((keys, rows), keyed) = (&lane.shares[cx.place()], || Keyed(input.clone()));
+        let shares = match (self.stage, cx.is_idle()) {
+            (Stage::Absorb, true) => cx.await_result(keys.keyed_len()).await?,
+            (Stage::AddKeystream, true) => cx.await_result(cipher::unopened_len(uploads)).await?,
+            (Stage::Keystream, true) => cx.await_result(cipher::keystream_len(uploads)).await?,
+            (Stage::Absorb, false) => keys.absorb(cx).await?.0,
+            (Stage::AddKeystream, false) => {
+                cipher::add_keystream(cx, &keyed(), uploads, &rows[lane.rows_of(&self.uploads)]).await?
             }
-            Some((_, unopened)) => cipher::open(cx, &self.batch.uploads, unopened).await.map(Made::Ciphertexts),
-        }
+            (Stage::Keystream, false) => {
+                cipher::keystream(cx, &keyed(), uploads, &Vec::from_iter(ciphertexts.iter().map(|it| it.nonce))).await?
+            }
+            (Stage::Decrypt, _) => cipher::decrypt(cx, input, ciphertexts).await?.expect("the keys are right"),
+            (Stage::Open, _) => {
+                return Ok(Made { ciphertexts: cipher::open(cx, uploads, input).await?, ..Made::default() });
+            }
+        };
+        let shares = if cx.is_idle() { shares } else { cx.share_result(shares).await? };
+        Ok(Made { shares, ..Made::default() })
     }
 }

@@ -143,7 +143,7 @@ impl Seat {
         result.await.expect("a worker goes on until it has a result")
     }
 
-    /// Goes on after its result, for those who lag.
+    /// Goes on for a timeout after its result, for those who lag.
     async fn work<P: Program>(
         self: Arc<Self>,
         task: Arc<Task>,
@@ -153,8 +153,9 @@ impl Seat {
         let mut inbox = self.inboxes.with(task.id(), |inbox| inbox.1.take()).expect("a task is run once");
         let (class, mut done) = (program.class(), Some(done));
         let mut worker = Worker::new(task, self.place, program, self.host.clone(), &Seed::fresh());
-        loop {
-            let due = worker.tick(now());
+        let mut end = Duration::MAX;
+        while now() < end {
+            let due = worker.tick(now()).min(end);
             while let Some(event) = worker.next_event() {
                 match event {
                     Event::Send(key, envelope) => {
@@ -164,6 +165,7 @@ impl Seat {
                     Event::Done { name, output, .. } => {
                         done.take().into_iter().zip([output]).for_each(|(done, output)| _ = done.send((name, output)));
                         worker.rest();
+                        end = now() + TIMEOUT;
                     }
                     _ => {}
                 }
