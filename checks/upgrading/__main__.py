@@ -13,7 +13,6 @@ from checker.network import Network, Settings, eventually
 
 from .traffic import Traffic, demand
 
-GROUPS_OF_A_MAJORITY = 3
 # The seconds of traffic under each release, which hold a handoff.
 STAY = 25
 
@@ -44,8 +43,8 @@ class Cooperative:
 
     def sign(self, program: Path, *options: str) -> None:
         self.petition.unlink(missing_ok=True)
-        for group in range(GROUPS_OF_A_MAJORITY):
-            key = self.network.home / f"keys/group-{group}.key"
+        keys = sorted(self.network.home.glob("keys/group-*.key"))
+        for key in keys[: len(keys) // 2 + 1]:
             self.run(program, "group", "--key", key, "upgrade", self.petition, *options)
 
     def await_switch(self, indexes: Iterable[int], former: str) -> None:
