@@ -43,5 +43,19 @@ Each row is one run, on four cores of a busy machine, shared with other tests. C
 | 1 | live, at a time | 3,488 | 114,859 | 205 | 3 | 8 s |
 | 2 | live, at a time | 3,620 | 118,838 | 271 | 1 | 8 s |
 | 3 | live, when ready | 2,348 | 74,638 | 178 | 2 | 8 s |
+| 3 | live, when ready, committees of 7 | 1,340 | 41,476 | 88 | 3 | 12 s |
+| 3 | live, at a time | 3,476 | 110,827 | 242 | 3 | 8 s |
+
+The way a node judges its `data` was then rewritten, which bears on every old folder. So six were run again with that, up to three at once:
+
+| From rules | Way | Receipts | Trips | Answers | Of those, across a switch | Longest gap between receipts |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | `local upgrade` | 1,856 | 60,321 | 149 | 3 | 9 s |
+| 2 | `local upgrade` | 968 | 30,441 | 68 | 3 | 8 s |
+| 3 | `local upgrade` | 908 | 28,774 | 61 | 3 | 11 s |
+| 1 | live, at a time | 1,388 | 43,300 | 67 | 3 | 8 s |
+| 2 | live, at a time | 1,340 | 41,818 | 64 | 3 | 13 s |
+| 3 | live, when ready | 1,112 | 34,872 | 70 | 3 | 6 s |
 
 All were right, and found nothing to mend. The gap is not the switch's length: a client of the old release waits 8 s before it gives up and the new one is tried.
+The first try with committees of 7 stopped at a fault of the check, which had three groups sign where that network needs four.
