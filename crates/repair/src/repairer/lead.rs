@@ -91,12 +91,15 @@ impl Repairer {
             let current = self.seat.node.caught_up().await;
             let Some(wanted) = self.wants(&current, settled) else { continue };
             let route = self.route(&current, &wanted, &failed, Instant::now() < rescues_until).await;
+            let mut is_served = false;
             if let Some(route) = route {
                 let first = &route.repair_sessions[0];
                 if first.batches.meets(&failed) {
                     failed = Ranges::default();
                 }
-                match self.lead(&route, Seats::default().with(me), Some(me as u8), failures).await {
+                let outcome = self.lead(&route, Seats::default().with(me), Some(me as u8), failures).await;
+                is_served = outcome.is_ok();
+                match outcome {
                     Ok(()) if !first.rescue => (failures, failed_transfers) = (0, 0),
                     Ok(()) | Err(Setback::Overtaken) => failures = 0,
                     // Slowness is more often a crowd than liars, and a rescue would add to it. So it gets a second try.
@@ -120,9 +123,10 @@ impl Repairer {
                 failures += 1;
             }
             drop(floor);
-            if failures > 0 {
+            // A pass that ends as overtaken is charged too, as one does whose leader alone cannot write.
+            let needs_rest = !is_served && self.own_limit(RateLimit::needs_rest);
+            if failures > 0 || needs_rest {
                 settled = custody_of(&self.seat, &current).map_or(0, |(partition, _)| partition.extent.batches);
-                let needs_rest = self.own_limit(RateLimit::needs_rest);
                 sleep(if needs_rest { REST } else { LONGEST_PAUSE.min(TURN * failures) }).await;
             }
         }
