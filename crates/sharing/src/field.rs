@@ -83,7 +83,8 @@ impl Fp {
     #[inline(always)]
     pub(crate) fn reduce(low: u64, high: u64) -> Self {
         let middle = high & WRAP;
-        Self::new(low) - Self(high >> 32) + Self((middle << 32) - middle)
+        // This cannot wrap, but a check for that would be a branch. See `examples/kernels.rs`.
+        Self::new(low) - Self(high >> 32) + Self((middle << 32).wrapping_sub(middle))
     }
 
     /// This element to a public power.
