@@ -28,12 +28,14 @@ One file for each decision: the problem, the options that were tried, their numb
 - [An idle council](idle-council.md)
 - [Answers at once](answers-at-once.md)
 - [Answers in spreadsheets](answers-in-spreadsheets.md)
+- [Asking only what could change a figure](fewer-questions.md)
 - [Asking where a file speaks against its own reading](signs-of-a-misreading.md)
 - [Attacking crews that open masks alone](attacking-crews.md)
 - [Attacking studies and small cities](attacking-studies.md)
 - [Blocks that fit a home line](blocks-on-home-lines.md)
 - [Bugs that the checker found](bugs-found-by-faults.md)
 - [CI side by side](ci-time.md)
+- [CI that failed by chance](chance-failures.md)
 - [Carrying a job through handoffs](batons.md)
 - [Changes before the first release](changes-before-the-first-release.md)
 - [Changing programs with nobody at the keyboard](live-switch.md)
@@ -80,7 +82,9 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Moving less in a repair](moving-less.md)
 - [One checker, and disks whose calls fail](one-checker.md)
 - [One failure detector, and waits in true time](one-detector.md)
+- [One importer, as WebAssembly](one-importer.md)
 - [One number for the rules](upgrades.md)
+- [One overflow check took the kernels' vectors away](kernels-and-overflow-checks.md)
 - [One scheduler, and one budget for memory](scheduler.md)
 - [One sender for all links](one-sender.md)
 - [Overlapping cells, and the audit](overlapping-cells.md)
@@ -95,15 +99,20 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Redrawing a committee that has lost its quorum](lost-quorums.md)
 - [Robust standard errors](robust-errors.md)
 - [Rotating the council](council-rotation.md)
+- [Rules 4, and upgrades under load](rules-4.md)
 - [Running a job without agreeing on its progress](running-jobs.md)
 - [Saving: batches, and what goes in them](saving.md)
 - [Scheduling jobs, and the path of a round](scheduling.md)
+- [Seven crates for a node, and the circles that are left](crates-of-a-node.md)
 - [Splitting partitions](splitting.md)
 - [Stallers](stallers.md)
 - [Studies](studies.md)
 - [Summaries: a median that does not read old rows](summaries.md)
 - [Testing privacy](testing-privacy.md)
+- [The archive's cipher](archive-cipher.md)
+- [The archive's fragments](archive-fragments.md)
 - [The council](council.md)
+- [The field's words, in place of our own](words.md)
 - [The first runs on separate machines](separate-machines.md)
 - [The general path](general-path.md)
 - [The home's steps](the-homes-steps.md)

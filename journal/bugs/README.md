@@ -51,6 +51,9 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [FL41. The fixes of FL36, FL38 and FL40 refused, moved or doubted real trips](FL41-fixes-that-went-too-far.md)
 - [FL42. One service was saved for all the apps of a file](FL42-one-service-for-all-apps.md)
 - [FL43. The fixes of FL41 let misreadings through again, and real trips were left out as harmless](FL43-nights-headings-and-stacks.md)
+- [C38. Clocks that were wrong at the switch misdated trips for good](C38-wrong-clocks-at-the-switch.md)
+- [OP27. A node signed on what was left of `data`, and a late mount hid the trips](OP27-whole-storage.md)
+- [PG30. Stacked orders counted their minutes twice](PG30-stacked-orders.md)
 
 ## Fixed
 
@@ -363,3 +366,17 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [A node overwrote a live hint with dead addresses](hints-overwritten.md)
 - [Seventeen promises were weakened between bc11aa1 and 49f3c0c](promises-weakened-in-the-second-release.md)
 - [A handoff, and all newer jobs, stood still after two senders had restarted](restarted-senders-stall-a-handoff.md)
+- [EX1. Any command could die of SIGSEGV after its work](EX1-segfault-at-exit.md)
+- [FL44. An app's trips were saved under another service](FL44-wrong-service-for-an-app.md)
+- [FL45, FL46. Copies of a trip in one file, and words beside a figure](FL45-FL46-copies-and-words.md)
+- [KP14. A leader whose own disk was full earned the long pauses after all](KP14-a-leader-with-a-full-disk-never-rests.md)
+- [OC1 to OC9, PG36. Ordinary tables were misread or refused](OC1-OC9-times-and-ordinary-files.md)
+- [PG31. One odd cell dropped a trip](PG31-one-odd-cell.md)
+- [PG32. A corrected fare was "nothing new"](PG32-a-corrected-fare-was-not-new.md)
+- [PG33. Saved rows were asked about again, and then dropped from the pay](PG33-saved-rows-asked-again.md)
+- [PG34 and PG35. The page asked too much, and forgot the answers](PG34-PG35-questions-on-the-page.md)
+- [PG37 and PG38. Stale notices, receipts and samples](PG37-PG38-stale-notices-and-samples.md)
+- [TC1. Leaving out a thin cell changed what a coefficient means](TC1-thin-cell-changes-a-term.md)
+- [`verify` accepted some changed exhibits](changed-exhibits-verified.md)
+- [A very deep Parquet schema overflowed the stack of `load`](deep-parquet-schema.md)
+- [One file took two uploads, if another device withdrew meanwhile](one-file-in-two-uploads.md)
