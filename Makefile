@@ -17,7 +17,7 @@ importer:
 pages: setup-web importer
 	@.ci/stage pages npm --prefix web run --silent build
 
-# One build, and then the suites side by side, each with its share of the machine: see docs/testing.md. Each runs at least
+# One build, and then the suites side by side, each with its share of the machine: see docs/contributing/testing.md. Each runs at least
 # one test, so on a few cores they take turns, beside the simulated one.
 test:
 	@.ci/report $(MAKE) --jobs $$(($$(.ci/slots 100 2000) + 1)) --keep-going --no-print-directory $(SUITES) $(ALSO)
@@ -95,7 +95,7 @@ package: pages
 	packaging/build $(TARGET)/release/ledgerline web/dist $(TARGET)/package
 	python3 -m pip wheel --no-deps --wheel-dir $(TARGET)/package ./python
 
-# The long form of checks/: see docs/promises.md. `make -j4 check` runs its parts side by side.
+# The long form of checks/: see docs/reference/promises.md. `make -j4 check` runs its parts side by side.
 check:
 	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy slow prying cases exports)
 
@@ -185,7 +185,7 @@ check-slow:
 check-cases: release
 	checks/python -m checker cases --binary $(TARGET)/release/ledgerline
 
-# An analyst tries to read one trip: see docs/privacy.md.
+# An analyst tries to read one trip: see docs/design/privacy.md.
 check-prying: release
 	checks/python -m prying --seed $(SEED) --binary $(TARGET)/release/ledgerline
 

@@ -24,7 +24,7 @@ whichever city was added next. So the validity test has one more form that must 
 **The upload says how many are named.** Members see the resolution at different moments, and must run one test. Had each used its own
 list, a committee that was a block behind would have refused exactly the uploads from the new city, and so learnt who drives there.
 So the manifest has the count, a member waits until its log has as many, and clients always give the latest that they know, whatever
-their trips. What is left is timing, which [privacy.md](../docs/privacy.md) states.
+their trips. What is left is timing, which [privacy.md](../docs/design/privacy.md) states.
 
 **A page takes the list from the bulletin,** under the council's signature. From `charter.json` it would need the site to be
 published again. From a gateway's word, one city's trips could be steered into another's place.

@@ -27,7 +27,7 @@ second reader found that, and `seat/commit.rs` closes both.
 | --- | --- |
 | threads of low priority | TLS runs on shared threads, it does nothing for a link, and a starved member earns strikes that jobs then act on |
 | the log grants turns | one more thing that can stall a rescue |
-| **each leader reads the state, and times its own parts** | chosen: [the rules](../docs/keeping.md) |
+| **each leader reads the state, and times its own parts** | chosen: [the rules](../docs/design/repair.md) |
 
 Two corrections came from runs. On 800 nodes a bulk load collapsed, because slow top-ups turned into rescues, which cost twice as
 much. Slowness now gets a second try, and top-ups yield to their committee's intake; that load has not been repeated here.

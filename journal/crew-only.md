@@ -8,7 +8,7 @@ link, and chunks are over two thirds of a median's bytes.
 
 ## What was built
 
-A conductor's first attempt at a chunk is *crew-only*: [the protocol](../docs/protocol.md#crew-only-attempts) has the steps and the argument. In the simulator a product takes 217 bytes for 322, which a test pins, and a step
+A conductor's first attempt at a chunk is *crew-only*: [the protocol](../docs/design/protocol.md#crew-only-attempts) has the steps and the argument. In the simulator a product takes 217 bytes for 322, which a test pins, and a step
 210 messages for 315. Seven of 22 members read nothing and compute nothing.
 
 ## Why it was off at first

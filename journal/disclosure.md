@@ -8,7 +8,7 @@ The rules on branches, pairs, products and makeweights that this tells of have s
 | --- | --- |
 | refuse conditions inside aggregates | the share under a wage floor is one |
 | test every combination of the conditions | exponential, and it withholds an honest table whenever two rare things seldom coincide |
-| **test each set, each difference of two sets, and each term that is not linear** | chosen; it is a list of patterns, and [privacy.md](../docs/privacy.md) says what gets past it |
+| **test each set, each difference of two sets, and each term that is not linear** | chosen; it is a list of patterns, and [privacy.md](../docs/design/privacy.md) says what gets past it |
 
 The enough-drivers test counts drivers whose *weight* is not zero, and nothing says that a weight must be a count. With a product or a
 quotient for the weight, it tests that term with no comparison on any row. A subquery's guards are just more sums by driver.

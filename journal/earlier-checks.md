@@ -1,11 +1,11 @@
 # The long checks of the first release
 
-These are the long runs of the [checker](../docs/promises.md) on commits of the main branch, the failed ones too. All used real processes.
+These are the long runs of the [checker](../docs/reference/promises.md) on commits of the main branch, the failed ones too. All used real processes.
 But for those on separate machines, they shared 32 cores with other work, so they show nothing about speed.
 
 **Random faults find little.** No run lost an acknowledged contribution, gave a wrong answer or named an honest node, and one gave a version that was too early.
 Yet readers who looked for narrow orders of events found some ninety bugs in db05a7c, lost data and wrong answers among them. Each is in
-[journal/bugs](bugs), and those that are open are the [known issues](../docs/known-issues.md).
+[journal/bugs](bugs), and those that are open are the [known issues](../docs/reference/known-issues.md).
 
 ## Every part of `make check`
 
@@ -141,7 +141,7 @@ These had builds of the dev profile, on four shared cores. Whoever ran them wrot
 
 In the failed run a census took over 180 s. The log fell from four blocks a second to one in two, while receipts, answers and handoffs went on. P51 is a known issue.
 
-Five networks of 4 and 7 seats with `--partition-rows 8192` made all eight sets of [derived columns](../docs/derived.md). Their 260 answers equalled DuckDB's or least squares in fractions, to six digits with logarithms. They came before and after
+Five networks of 4 and 7 seats with `--partition-rows 8192` made all eight sets of [derived columns](../docs/design/derived.md). Their 260 answers equalled DuckDB's or least squares in fractions, to six digits with logarithms. They came before and after
 restarts, wiped and old disks, handoffs, a split, erasures, three decrees, two losses and four kinds of liar. No part of `make check` repeats that.
 
 ## Testers
@@ -164,7 +164,7 @@ People who had written none of the code were each given a part, and about an hou
 
 ## The ordeal
 
-`checker ordeal` strikes with overlapping faults under the default rules, and judges by the [numbered promises](../docs/promise-list.md). Unless the options say otherwise, it has 12 nodes,
+`checker ordeal` strikes with overlapping faults under the default rules, and judges by the [numbered promises](../docs/reference/promise-list.md). Unless the options say otherwise, it has 12 nodes,
 committees of 4 and epochs of 24 s. On db05a7c its 15 runs had 499 faults, 31,267 receipts and 3,088 answers. They broke P16 40 times (PB4) and P51 once (PB7).
 
 Its runs up to 8b04a45 are below, each on a build of the dev profile and, unless it says otherwise, three cores, by somebody who wrote none of the fixes to nodes or ledger. Before editions, the census was an approved template.
@@ -340,7 +340,7 @@ These were made by somebody who wrote none of this evidence but the last kind, w
 
 The checker demands a name for every liar of the lab that leaves evidence, but for the `equivocator`, whose two faces may never both propose. That one must be named once any node says that it has caught it.
 
-The [arguments that some lies cannot be named](../docs/protocol.md#lies-that-nobody-can-be-named-for) were read again, gateways' among them. They hold for liars who take care, and now say so. One has gone: a piece that
+The [arguments that some lies cannot be named](../docs/design/protocol.md#lies-that-nobody-can-be-named-for) were read again, gateways' among them. They hold for liars who take care, and now say so. One has gone: a piece that
 neither end shows is no longer needed.
 
 ## Trying again to stop the network
@@ -463,7 +463,7 @@ single vacancy may. Lines of the nodes' logs that were not synced were lost too,
 
 ## Planted bugs
 
-On de9c18f four of the [five](../docs/promises.md#the-checker-can-fail) were caught under the right name. The early receipt failed its run too, but
+On de9c18f four of the [five](../docs/reference/promises.md#the-checker-can-fail) were caught under the right name. The early receipt failed its run too, but
 under **holders**, before the plug was pulled. That strike now goes ahead regardless, and on 2246afc it was caught as **quorum**. The
 short version was caught again there, after its patch had moved. Every control was clean.
 

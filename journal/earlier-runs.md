@@ -1,6 +1,6 @@
 # Earlier runs
 
-These are from before products went through [kings who deal again](kings-who-deal.md). [Today's figures](../docs/performance.md) are elsewhere.
+These are from before products went through [kings who deal again](kings-who-deal.md). [Today's figures](../docs/reference/performance.md) are elsewhere.
 
 ## Whole jobs
 

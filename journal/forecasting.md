@@ -1,7 +1,7 @@
 # Forecasting risk
 
 A cooperative has to choose a committee size and an epoch before anything has gone wrong. The design had five figures, for a
-draw without a cap and handoffs that take no time. [docs/sizing.md](../docs/sizing.md) has the results; every figure here is
+draw without a cap and handoffs that take no time. [docs/sizing.md](../docs/reference/sizing.md) has the results; every figure here is
 the model's.
 
 ## Formulas, checked by simulation

@@ -1,7 +1,7 @@
 # Handoffs
 
 Volunteers leave, and an attacker has time. So partitions pass from committee to committee, and old shares are destroyed.
-[docs/keeping.md](../docs/keeping.md) says how. Figures are from a debug build at `opt-level = 2`, on a 32-core machine that
+[docs/keeping.md](../docs/design/repair.md) says how. Figures are from a debug build at `opt-level = 2`, on a 32-core machine that
 others kept at a load of 100 to 190.
 
 ## A handoff is topping up

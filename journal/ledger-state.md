@@ -43,4 +43,4 @@ blocks. An inclusion proof is therefore no receipt.
 involved: 2,005 batches, 50,000 drivers, a million padded rows. Afterwards the state was 48 kB. A node outside the council
 had gone from 13.3 to 15.8 MB of resident memory. One such node's data took 464 kB of disk, and a council member's 13 MB.
 
-What still grows is in [sizing.md](../docs/sizing.md#what-grows).
+What still grows is in [sizing.md](../docs/reference/sizing.md#what-grows).

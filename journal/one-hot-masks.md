@@ -17,7 +17,7 @@ These were counted on paper, in elements over a committee of 22. Only the first 
 | Short masks that hide statistically | a million rows want 60 spare bits, of 64 | no room |
 | A coarse test, and then only the close rows | | how many are close is secret |
 
-[The protocol](../docs/protocol.md#masks) has what was built. It departs from the first design in four ways.
+[The protocol](../docs/design/protocol.md#masks) has what was built. It departs from the first design in four ways.
 
 - **Numbers of all lengths are packed together,** longest first. Giving each column its own masks wastes 12 digits beside a number of 20.
 - **The products that undo a wrap are padded** to their mean and six deviations. Their count is public and harmless, but with padding the traffic does not vary from run to run.

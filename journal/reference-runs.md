@@ -69,7 +69,7 @@ and the run printed no closing report. A wrong answer would have ended it sooner
 
 ## What differs between the runs
 
-- **The backfill.** Run 1 of `880adcd0` is the only one with no [derived columns](../docs/derived.md) in demand. Run 2 began with products for 59 batches, and the backfill went on between its lines.
+- **The backfill.** Run 1 of `880adcd0` is the only one with no [derived columns](../docs/design/derived.md) in demand. Run 2 began with products for 59 batches, and the backfill went on between its lines.
   Run 3 began with 307. The number of all batches was not printed; the disk lost 11 GB from run 1 to the end, which is about what all the products take.
 - **The pause.** Five seconds between lines is too short for the masks that a median spent to be made again, so the regression after it ran beside that work, in both programs.
 - **The disk.** The two committees did not fit on it together. `bc11aa1`'s folders were in memory (tmpfs), and `880adcd0`'s on the disk, which if anything favours the older.

@@ -25,7 +25,7 @@ digits. An honest one that was left out used to cause that anyway, in an attempt
 
 ## What held
 
-- **A lot opens once.** The argument is in [the protocol](../docs/protocol.md#stock). It needs n = 3t+1, which every task checks.
+- **A lot opens once.** The argument is in [the protocol](../docs/design/protocol.md#stock). It needs n = 3t+1, which every task checks.
 - **The factor by run** keeps a challenge for each row, so its proof is the old one with the terms regrouped.
 - **Each chunk counts once.** A result is looked up by name in the slot of its own job, round and chunk, and a sender abstains
   unless there is exactly one for each chunk. A name is the hash of a transcript that starts from the task.
@@ -40,7 +40,7 @@ digits. An honest one that was left out used to cause that anyway, in an attempt
 
 ## Still open
 
-- A lying conductor may start attempts without end. Those that succeed are now [rationed](../docs/protocol.md), and push only
+- A lying conductor may start attempts without end. Those that succeed are now [rationed](../docs/design/protocol.md), and push only
   its own results out of a slot. Those that fail are not: each costs a member one step, and the liar a round trip.
 - A remake goes back one task at a time, behind pauses that double. From deep in a job it may take many minutes (an estimate).
 - A job starts afresh under a new home. One that needs longer than the home's tenure never ends. Since

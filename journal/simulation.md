@@ -27,7 +27,7 @@ counts both.
 A second reader, who wrote neither the audit nor the change, agrees, and finds the new rule as strict:
 
 - Replaying the seed shows six senders, a quorum of five, and both lies in the step that deals the shares. Section 6 of
-  [protocol.md](../docs/protocol.md) says that nobody is named then, so the old audit demanded what the protocol forbids.
+  [protocol.md](../docs/design/protocol.md) says that nobody is named then, so the old audit demanded what the protocol forbids.
 - Seeds 128,000 to 131,999 at n = 7 have 1,644 wrong transfers whose differences were opened. Both rules demand a name for 1,102 and
   excuse 541. They differ on one, which is this seed's.
 - The new rule excuses a bad parcel at *any* step of the attempt, where only one among the shares or fingerprints makes a sender

@@ -1,6 +1,6 @@
 # Splitting partitions
 
-Their number was fixed at founding, so a roster that doubled gained neither disk nor speed. [docs/keeping.md](../docs/keeping.md)
+Their number was fixed at founding, so a roster that doubled gained neither disk nor speed. [docs/keeping.md](../docs/design/repair.md)
 says how they split now. The difficulty is that a batch mixes drivers from all over a range, and that receipts, sequence numbers
 and versions all point into one partition's history.
 

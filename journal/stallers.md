@@ -8,7 +8,7 @@ when we stopped it. Every conductor had to lose an attempt to every staller, and
 that crews become honest rests on each member trusting only its own attempts.
 
 **Chosen:** a second, weaker opinion, formed in anybody's attempts, that breaks ties among equal strikes and decides who gets
-a turn ([protocol.md](../docs/protocol.md), "Laggards"). Liars can skew it, which costs time and leaves that argument whole.
+a turn ([protocol.md](../docs/design/protocol.md), "Laggards"). Liars can skew it, which costs time and leaves that argument whole.
 
 The first form dealt with plain stallers. Soaks at n = 13 then broke it, each time with a job that took over 180 s. The causes
 are our reading of the logs and the code; what was measured is that the same soak passed after the change.

@@ -10,7 +10,7 @@ A lone job keeps clear of them by counting only drivers who are new since the la
 
 ## Holding trips out
 
-So a study leaves out a sixteenth of the trips, by a rule that no standard question can state. [privacy.md](../docs/privacy.md#why-it-holds) has the argument. It was first tried in a model,
+So a study leaves out a sixteenth of the trips, by a rule that no standard question can state. [privacy.md](../docs/design/privacy.md#why-it-holds) has the argument. It was first tried in a model,
 on 31,000 small random histories with a threshold of three, and none leaked. Each part was then left out in turn. Those marked † are from an earlier draft.
 
 | Left out | Histories that leaked |

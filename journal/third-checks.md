@@ -1,7 +1,7 @@
 # The long checks of the third release
 
 The aim was one commit that passes all of `make check` ([K66](bugs/K66-unrun-checks.md)). **It was missed.** Five parts failed, and ten cores for 70 minutes were too few for the rest.
-[docs/reliability.md](../docs/reliability.md) lists those that were not run. The table that it had before is in [earlier-checks.md](earlier-checks.md#every-part-of-make-check).
+[docs/reliability.md](../docs/contributing/reliability.md) lists those that were not run. The table that it had before is in [earlier-checks.md](earlier-checks.md#every-part-of-make-check).
 
 Each ran once, on 3c62f0e6 with seed 1, and with the nodes' folders in memory. `planted` and `privacy` had the dev profile, and the rest a release build. The checker needed no change.
 Up to eight parts ran at once, beside builds, and the cores were saturated until the last few minutes. The load is the highest of the whole machine, which has 32 cores.

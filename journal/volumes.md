@@ -1,7 +1,7 @@
 # Who keeps old questions
 
 **The problem.** Every node kept every question and answer, and each newcomer fetched them all. That grows with time, whatever
-the data: at 300 medians by city a day it is a gigabyte a year, [as much as a seat's shares](../docs/sizing.md#what-grows). Yet
+the data: at 300 medians by city a day it is a gigabyte a year, [as much as a seat's shares](../docs/reference/sizing.md#what-grows). Yet
 no question may be dropped, since the public record is what holds a dishonest analyst to account. So somebody must keep it.
 
 | Keepers | Each keeps | Against |

@@ -1,4 +1,4 @@
-// How long a slow phone takes to read a long export: from picking the file until the pay is shown. See docs/web.md.
+// How long a slow phone takes to read a long export: from picking the file until the pay is shown. See docs/design/web.md.
 
 import { PHONE, device, join, launch, pick, see } from "./test/support/browser.ts";
 import { startNetwork } from "./test/support/network.ts";

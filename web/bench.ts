@@ -1,4 +1,4 @@
-// How long a week's trips take on a slow phone, and how many bytes. See docs/web.md.
+// How long a week's trips take on a slow phone, and how many bytes. See docs/design/web.md.
 
 import { DESKTOP, PHONE, device, join, launch, pick, press, see } from "./test/support/browser.ts";
 import { startNetwork } from "./test/support/network.ts";

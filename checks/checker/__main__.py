@@ -1,4 +1,4 @@
-"""Checks a real network against docs/promises.md."""
+"""Checks a real network against docs/reference/promises.md."""
 
 import argparse
 import shutil

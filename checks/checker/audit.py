@@ -1,4 +1,4 @@
-"""Checks a record against the promises. The names of violations are those of docs/promises.md."""
+"""Checks a record against the promises. The names of violations are those of docs/reference/promises.md."""
 
 import math
 import re

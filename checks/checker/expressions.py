@@ -1,4 +1,4 @@
-"""Random expressions of docs/queries.md, each written twice: for the network, and so that DuckDB means the same."""
+"""Random expressions of docs/reference/queries.md, each written twice: for the network, and so that DuckDB means the same."""
 
 from dataclasses import dataclass
 

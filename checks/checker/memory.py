@@ -7,7 +7,7 @@ import threading
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-# What docs/guides/volunteer.md gives a node.
+# What docs/how-to/volunteer.md gives a node.
 LIMIT_MB = 4096
 
 

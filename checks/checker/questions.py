@@ -1,4 +1,4 @@
-"""Random questions of every kind that docs/queries.md allows."""
+"""Random questions of every kind that docs/reference/queries.md allows."""
 
 from dataclasses import asdict, dataclass, field
 

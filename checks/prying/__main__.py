@@ -1,5 +1,5 @@
 """Attacks a network with no rules, where every attack must work, and one with the default rules, where none may.
-Then it measures what docs/privacy.md says remains."""
+Then it measures what docs/design/privacy.md says remains."""
 
 import argparse
 import sys

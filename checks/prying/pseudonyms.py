@@ -1,6 +1,6 @@
 """Attacks that tie a figure to a pseudonym, and still work under the default rules.
 
-The log shows who uploaded or withdrew when, and about how much. docs/privacy.md lists them under "What remains".
+The log shows who uploaded or withdrew when, and about how much. docs/design/privacy.md lists them under "What remains".
 Their trips are seeded. But for the first, one misses only if thirty drivers hash into too few buckets for the sums
 test, at odds of 3 in 10^11.
 """

@@ -1,4 +1,4 @@
-"""Attacks that still work under the default rules. docs/privacy.md says why, under "What remains".
+"""Attacks that still work under the default rules. docs/design/privacy.md says why, under "What remains".
 
 Their trips are seeded. One misses only if thirty drivers hash into too few buckets for the sums test, at odds of 3 in 10^11.
 """

@@ -1,7 +1,7 @@
 # D1. Answers could be subtracted down to one trip (with D2, D3, D5, D6, D7, D9, D10 and K41 to K45)
 
 **Status:** fixed, but D7 only partly: an odd amount can no longer be placed, and tips and bonuses need review, but an odd duration or surge among round ones can still be read
-(an expected failure, in `checks/tests/open_bugs/test_d11_d12.py`). What is left of K41, K43 and K45 needs nine accomplices in a cell, which [no exact system can stop](../../docs/privacy.md#what-no-exact-system-can-hide).
+(an expected failure, in `checks/tests/open_bugs/test_d11_d12.py`). What is left of K41, K43 and K45 needs nine accomplices in a cell, which [no exact system can stop](../../docs/design/privacy.md#what-no-exact-system-can-hide).
 
 **Found by.** The review of disclosure at db05a7c. The project had already admitted K41 to K45.
 
@@ -21,7 +21,7 @@
 
 **Cause.** The rule of ten counted the drivers in one answer. Nothing counted those by which two answers differ, and the analyst chose both sets. A rule for each attack had failed twice.
 
-**Fix.** Jobs run on editions, standard questions have fixed cells, and only new drivers count: [privacy.md](../../docs/privacy.md#researchers). The line of held sums, provisional versions, the
+**Fix.** Jobs run on editions, standard questions have fixed cells, and only new drivers count: [privacy.md](../../docs/design/privacy.md#researchers). The line of held sums, provisional versions, the
 baseline and templates are gone. Four things were easy to get wrong:
 
 - A regression took its counts from the first power sum, which now leaves old trips out. Counts have a tally of their own.

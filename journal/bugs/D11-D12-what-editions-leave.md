@@ -11,7 +11,7 @@
 
 **Cause.** Answers are exact and count every acknowledged trip, and the log shows who uploaded when, and about how much.
 
-**Why no fix is possible.** The proofs are items 3 to 5 of [what no exact system can hide](../../docs/privacy.md#what-no-exact-system-can-hide), and a second reader found them sound. In short:
+**Why no fix is possible.** The proofs are items 3 to 5 of [what no exact system can hide](../../docs/design/privacy.md#what-no-exact-system-can-hide), and a second reader found them sound. In short:
 - D7. Trips that keep a rule add nothing to the sums that give the odd one away, so no wait hides it. Only refusing for good does, and one driver's one trip could then end a platform's regressions (P48).
 - D11. Every later total holds the upload, and hiding n trips takes about n² others. Leaving some of them out breaks P3.
 - D12. Between nine drivers and enough, some one pseudonym makes the difference, whatever the rule. Only hiding who uploads would do.

@@ -18,7 +18,7 @@ so does one about rates, for up to an hour and a half (P37, P39). One about sums
   but that only saves its analyst from asking again, in words that need review.
 
 The first three were each done on a real network, as D2 and D3, and the last as D6. So the charter chooses: with `--version-gap 0` the four hold and P9 does not.
-[The list](../../docs/promise-list.md#what-fixes-have-cost) has the words, and what holds in their place.
+[The list](../../docs/reference/promise-list.md#what-fixes-have-cost) has the words, and what holds in their place.
 
 **Tests.** `open_bugs` in `rules/holds.rs` and in `lab/tests/jobs/editions.rs`, which are expected to fail.
 

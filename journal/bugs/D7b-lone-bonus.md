@@ -1,6 +1,6 @@
 # D7b. An approved sum gave away a lone bonus
 
-- **Status.** Fixed for an amount that is zero on nearly every trip. One that is merely round, or constant, is still [D7](../../docs/privacy.md#what-remains).
+- **Status.** Fixed for an amount that is zero on nearly every trip. One that is merely round, or constant, is still [D7](../../docs/design/privacy.md#what-remains).
 - **Found by.** Reasoning, when the audit was written. It had no test.
 - **How it showed.** Among twelve drivers with no bonus, an approved `sum(bonus_cents)` was the thirteenth's 737. So was pay with bonuses less pay without.
   `sum(pay // (1 + 200000 * pow(distance_m - 123457, 2)))` was one trip's pay, and so was a table's pay times the surge, less 150 times pay.

@@ -1,6 +1,6 @@
 # D7c. Rounding in an approved sum stood in for a condition
 
-- **Status.** Fixed. An odd amount among round or equal ones is still [D7](../../docs/privacy.md#what-remains), and by reasoning a `WHERE` can make the others equal. Quantiles are not covered.
+- **Status.** Fixed. An odd amount among round or equal ones is still [D7](../../docs/design/privacy.md#what-remains), and by reasoning a `WHERE` can make the others equal. Quantiles are not covered.
 - **Found by.** A test of [D7b](D7b-lone-bonus.md)'s fix.
 - **How it showed.** Over drivers' totals, `sum(pay // (1 + 20000 * pow(n - 4, 2)))` was one driver's pay exactly. `sum(x - x % 2100)` was 71400, of the one trip above 2100.
 - **Cause.** That fix listed what could be zero on nearly every trip, and missed quotients of totals and the quotient inside a remainder.

@@ -25,4 +25,4 @@ Argyle's recipe has since been read against a published sample of its activities
 names of zones such as `EST` are no longer taken.
 
 **Second reader.** They tried line ends, byte order marks, doubled quotes, notes of several lines and inch marks, and found no false refusal.
-Another read the proof about unmarked euros, and found it sound. A file in Ledgerline's own columns is in US cents [by definition](../../docs/data.md), so euros there are [invented trips](K17-invented-trips.md).
+Another read the proof about unmarked euros, and found it sound. A file in Ledgerline's own columns is in US cents [by definition](../../docs/reference/data.md), so euros there are [invented trips](K17-invented-trips.md).

@@ -10,6 +10,6 @@
 
 **Fix.** They are `make check-slow`, a part of `make check`. Their first run found [R2](R2-stuffed-blocks.md) again, and [Q3](Q3-mute-members-slow-a-handoff.md).
 
-**Test.** That part. [docs/reliability.md](../../docs/reliability.md#every-part-of-make-check) has its last run.
+**Test.** That part. [docs/reliability.md](../../docs/contributing/reliability.md#every-part-of-make-check) has its last run.
 
 **Cost.** None to the system.

@@ -1,6 +1,6 @@
 # K67, K68. No fault test had the default rules, and many faults were in none
 
-**Status:** fixed, but for what [the checks](../../docs/promises.md#what-no-check-holds) still leave out
+**Status:** fixed, but for what [the checks](../../docs/reference/promises.md#what-no-check-holds) still leave out
 
 **Found by.** A reading of the project's own documents, tests and history at db05a7c, which already admitted it.
 

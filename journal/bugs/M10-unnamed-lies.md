@@ -19,7 +19,7 @@ note counted as silence, and a member could not show what it had decrypted.
 - A step's purpose and length are hashed into the view that its notes are signed under. So a misshapen note convicts its signer, with no witnesses.
 - A handover is encrypted to a key for that parcel alone, whose secret the member publishes.
 
-The four arguments that some lies cannot be named were checked, and are in [the protocol](../../docs/protocol.md#lies-that-nobody-can-be-named-for), with two more: what
+The four arguments that some lies cannot be named were checked, and are in [the protocol](../../docs/design/protocol.md#lies-that-nobody-can-be-named-for), with two more: what
 is unsigned, which covers gateways, and a view that nobody shares. The argument about rescues holds only where no 2t+1 senders agree, which led to the comparison above.
 
 **Tests.** `attacks/unnamed.rs`, and the silent liars of `attacks/{kings,transfers,rescues}.rs`. Against framing, `a_bad_note_cannot_be_forged` and `a_bad_handover_cannot_be_forged`. Against leaks,

@@ -2,7 +2,7 @@
 
 **Status:** each is fixed, listed or chosen.
 
-**Found by** a comparison of the two releases' documents. Each was then traced to its commit, to tell a limit that hides a failure from a choice. [The list](../../docs/promise-list.md) keeps the stronger words of all.
+**Found by** a comparison of the two releases' documents. Each was then traced to its commit, to tell a limit that hides a failure from a choice. [The list](../../docs/reference/promise-list.md) keeps the stronger words of all.
 
 | Promise | The limit | Outcome |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 """The menu of faults. Each strikes, makes the demands that the promises allow, and puts the nodes back.
 
-To add one, write a function of a `Stage` and list it here. Stay within what docs/promises.md assumes.
+To add one, write a function of a `Stage` and list it here. Stay within what docs/reference/promises.md assumes.
 """
 
 from functools import partial

@@ -1,4 +1,4 @@
-"""D11, D12, and what is left of D7: see "What remains" in docs/privacy.md."""
+"""D11, D12, and what is left of D7: see "What remains" in docs/design/privacy.md."""
 
 import pytest
 from prying import campaign, remains

@@ -1,4 +1,4 @@
-"""K66: see "Every part of `make check`" in docs/reliability.md."""
+"""K66: see "Every part of `make check`" in docs/contributing/reliability.md."""
 
 import re
 from pathlib import Path
@@ -10,7 +10,7 @@ ROOT = Path(__file__).parents[3]
 
 def runs():
     """Each is some parts, their commit and their result."""
-    table = (ROOT / "docs/reliability.md").read_text().split("## Every part of `make check`")[1].split("\n## ")[0]
+    table = (ROOT / "docs/contributing/reliability.md").read_text().split("## Every part of `make check`")[1].split("\n## ")[0]
     return re.findall(r"^\| (`.*?) \| (.*?) \| (.*?) \|$", table, re.MULTILINE)
 
 

@@ -1,4 +1,4 @@
-"""N18: see "What remains" in docs/privacy.md."""
+"""N18: see "What remains" in docs/design/privacy.md."""
 
 from collections.abc import Callable
 from pathlib import Path

@@ -1,4 +1,4 @@
-//! What keeps old rows for ever, at a cost that hardly grows. `docs/archive.md` describes it.
+//! What keeps old rows for ever, at a cost that hardly grows. `docs/design/archive.md` describes it.
 //!
 //! A committee [encrypts](cipher) uploads under shared keys, and lists them in a public [`Object`]. That is coded into
 //! 1,024 [`Fragment`]s, of which any 256 suffice. [`Slots`] say which node [stores](Store) which fragment of every object. An

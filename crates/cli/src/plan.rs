@@ -103,7 +103,9 @@ impl Command {
         if forecast.cost.handoffs_a_day * forecast.cost.repair_seconds > 86_400.0 {
             output.say("\nHandoffs fall due faster than they can finish. This network cannot keep its data.");
         }
-        output.say("\nThese come from a model. docs/sizing.md says what it assumes, and which inputs were measured.");
+        output.say(
+            "\nThese come from a model. docs/reference/sizing.md says what it assumes, and which inputs were measured.",
+        );
         Ok(())
     }
 

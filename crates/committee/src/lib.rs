@@ -1,4 +1,4 @@
-//! What a committee does with its shares, with no sockets, disks or clocks. `docs/protocol.md` is the specification.
+//! What a committee does with its shares, with no sockets, disks or clocks. `docs/design/protocol.md` is the specification.
 //!
 //! A protocol is a plain async function over a [`Context`], which every member runs on its own shares:
 //!

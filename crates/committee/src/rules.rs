@@ -1,4 +1,4 @@
-//! The one number that says what the log accepts, and how committees compute. `docs/upgrades.md` says how to raise it.
+//! The one number that says what the log accepts, and how committees compute. `docs/contributing/upgrades.md` says how to raise it.
 
 use std::fmt;
 use std::sync::atomic::AtomicU16;

@@ -1,4 +1,4 @@
-//! The sums test: whether each platform and service that a question reads has gained enough in an edition. `docs/privacy.md` proves
+//! The sums test: whether each platform and service that a question reads has gained enough in an edition. `docs/design/privacy.md` proves
 //! what follows from it. With k drivers needed, a cell passes if it is empty, or if
 //!
 //! 1. every column that the question reads, and every product of two that it sums, is above its least value in new trips of k

@@ -1,4 +1,4 @@
-//! Disk and traffic. `docs/sizing.md` says where each constant comes from.
+//! Disk and traffic. `docs/reference/sizing.md` says where each constant comes from.
 
 use ledgerline_ledger::{Extent, Partition};
 use serde::Serialize;

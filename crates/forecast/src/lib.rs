@@ -1,7 +1,7 @@
 //! What a network of a given shape risks, and what it costs each node. Nothing here does I/O.
 //!
 //! A [`Scenario`] gives a [`Forecast`]. The rules that it models are those of the ledger's draw, repairs and council, and
-//! `docs/sizing.md` lists what it assumes. Every probability is a sum of products of positive terms, so a tiny one is as
+//! `docs/reference/sizing.md` lists what it assumes. Every probability is a sum of products of positive terms, so a tiny one is as
 //! accurate as a large one.
 
 mod capture;

@@ -1,4 +1,4 @@
-//! The HTTP API through which browsers reach a network. `openapi.json` describes it, and `docs/web.md` says why.
+//! The HTTP API through which browsers reach a network. `openapi.json` describes it, and `docs/design/web.md` says why.
 //!
 //! Nobody trusts a gateway. It carries parcels that it cannot read, and brings back what the council or t+1 members of
 //! a committee have signed. It speaks to members as its node, so it relays only the calls that anybody may make.

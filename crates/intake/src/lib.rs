@@ -1,4 +1,4 @@
-//! Saving, at a member: taking parcels from drivers, and turning them into batches. See `docs/saving.md`.
+//! Saving, at a member: taking parcels from drivers, and turning them into batches. See `docs/design/saving.md`.
 //!
 //! Nothing here is on disk before a batch is staged. A member that restarts has an empty pool, and drivers, who keep asking
 //! about their uploads until the log shows them, fill it again.

@@ -59,7 +59,7 @@ enum Command {
     },
     /// Simulate whole networks with their clients and faults, one for each seed, and check the promises
     World(world::Options),
-    /// Measure the figures of docs/performance.md: whole jobs on a real network, unless a part is named
+    /// Measure the figures of docs/reference/performance.md: whole jobs on a real network, unless a part is named
     Bench {
         #[command(subcommand)]
         part: Option<BenchPart>,

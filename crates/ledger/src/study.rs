@@ -1,7 +1,7 @@
 //! Where there are editions, a study is admitted at its last signature, on a version that is no edition and that nobody can name.
 //!
 //! It *uses up* the uploads before it, as the edition of a lone approved job does: no later job of either kind counts them towards a
-//! cell's drivers. `docs/privacy.md` says what that guarantees.
+//! cell's drivers. `docs/design/privacy.md` says what that guarantees.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -1,4 +1,4 @@
-//! When the sums test runs, and for which job. `engine/src/gain.rs` is the test, and `docs/privacy.md` says what it is for.
+//! When the sums test runs, and for which job. `engine/src/gain.rs` is the test, and `docs/design/privacy.md` says what it is for.
 //!
 //! A standard question about sums is admitted at its edition like any other, and stays queued until it has passed. The
 //! committees run one test at a time, as a job of its own, and analysts take turns.

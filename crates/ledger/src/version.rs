@@ -2,7 +2,7 @@
 //!
 //! Where the charter [has editions](Parameters::has_editions), every version is one, or a *reprint* of one: the same trips at a
 //! later position. An edition is *common*, and any standard question may run on it, or it is one approved job's alone.
-//! `docs/privacy.md` says what that guarantees.
+//! `docs/design/privacy.md` says what that guarantees.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,4 @@
-//! Changing from one release's program to the next. `docs/upgrades.md` has the whole switch.
+//! Changing from one release's program to the next. `docs/contributing/upgrades.md` has the whole switch.
 
 mod order;
 mod previous;

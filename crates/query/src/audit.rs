@@ -1,5 +1,5 @@
 //! The audit of a reviewed question, which keeps any combination of its figures from resting on a few drivers.
-//! `docs/privacy.md` has the guarantee, and `journal/overlapping-cells.md` the options.
+//! `docs/design/privacy.md` has the guarantee, and `journal/overlapping-cells.md` the options.
 //!
 //! It follows Chin and Özsoyoğlu, "Auditing and inference control in statistical databases" (1982), where each sum is a row of
 //! 0 and 1 over *atoms*, and none is given that would put one atom's sum in the span of those that were. It departs from that in

@@ -1,5 +1,5 @@
 //! Disclosure: whether a question is one of the standard ones, which run unattended, or needs review.
-//! `docs/queries.md` lists them, and `journal/planner-passes.md` says why each line is drawn where it is.
+//! `docs/reference/queries.md` lists them, and `journal/planner-passes.md` says why each line is drawn where it is.
 //!
 //! This pass reads the lowered plan, and not the tree. So it judges what will be computed and opened, however the
 //! question spelt that: `NOT duration_s < 60` is a least duration, and no disguise hides a date.

@@ -1,5 +1,5 @@
 //! The rule of ten drivers, and the rule on a quantile's tails. A cell is withheld if it has too few drivers. Inside a cell
-//! that has enough, an aggregate that too few of them feed is withheld alone. `docs/privacy.md` says what else protects a trip.
+//! that has enough, an aggregate that too few of them feed is withheld alone. `docs/design/privacy.md` says what else protects a trip.
 
 use std::collections::BTreeSet;
 

@@ -1,5 +1,5 @@
 //! The sixteenth of the trips that every reviewed study leaves out. No standard question can tell them from the rest, so no
-//! standard answer cancels a study's. `docs/privacy.md` has the argument.
+//! standard answer cancels a study's. `docs/design/privacy.md` has the argument.
 
 use crate::{Attribute, Filter, Ranges, Scale};
 

@@ -1,4 +1,4 @@
-// Contributing: leaving out what is already saved, and having the rest acknowledged. See docs/saving.md.
+// Contributing: leaving out what is already saved, and having the rest acknowledged. See docs/design/saving.md.
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type Member, type Partition, partitionOf } from "../pool/bulletin.ts";

@@ -1,4 +1,4 @@
-// Verifiable sharing of a vector, in the steps of docs/protocol.md, section 2.
+// Verifiable sharing of a vector, in the steps of docs/design/protocol.md, section 2.
 
 import { type Bytes, join, list, u8, u32, u64 } from "./borsh.ts";
 import { bulkDigest, digest } from "./digest.ts";

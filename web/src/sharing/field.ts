@@ -1,4 +1,4 @@
-// The field of shares, and its quadratic extension. See docs/protocol.md, section 1.
+// The field of shares, and its quadratic extension. See docs/design/protocol.md, section 1.
 
 import { invert, mod } from "@noble/curves/abstract/modular.js";
 

@@ -1,4 +1,4 @@
-//! `ledgerline web`: the cooperative's side of the web pages. See `docs/web.md`.
+//! `ledgerline web`: the cooperative's side of the web pages. See `docs/design/web.md`.
 
 mod cities;
 mod desk;

@@ -1,4 +1,4 @@
-//! Saving trips: a driver's side of it. See `docs/saving.md`.
+//! Saving trips: a driver's side of it. See `docs/design/saving.md`.
 
 mod courier;
 mod delivery;

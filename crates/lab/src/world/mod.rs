@@ -2,7 +2,7 @@
 //!
 //! A [`Scenario`] says what the network is, what its clients do and what goes wrong. Running it checks the promises against
 //! the clients' record, and gives a [`Report`]. A process can run only one, and must be `ledgerline-lab`, which puts
-//! [`system`] beneath the standard library. See `docs/simulator.md`.
+//! [`system`] beneath the standard library. See `docs/contributing/simulator.md`.
 
 mod clients;
 mod command;

@@ -1,4 +1,4 @@
-//! The promises of `docs/promises.md`, as far as the clients' record and the log can show them.
+//! The promises of `docs/reference/promises.md`, as far as the clients' record and the log can show them.
 
 use std::collections::HashSet;
 

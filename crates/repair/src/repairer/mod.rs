@@ -4,7 +4,7 @@
 //! lacks nothing, a [repair pipeline](repair_pipeline) of them at a time, with a [window] of parts under way, and its fellows [serve] them. So nothing is done
 //! for a member that is not there, and all that is done counts against the [rate limit](rate_limit) of the one who asked. A committee
 //! that has just been drawn lacks everything, so a handoff is the same repair sessions, and then the two steps of the
-//! [succession]. `docs/keeping.md` has the whole story.
+//! [succession]. `docs/design/repair.md` has the whole story.
 
 mod derived;
 mod floor;
