@@ -35,7 +35,7 @@ The table of days never ran backwards. It now keeps runs of positions, in any or
 - That a half of a split would stall on packs with few or none of its own rows. Both halves went on packing.
 - That a driver with trips both packed and indexed would be counted as two.
 - That a city which was added later would not fit the packed form.
-- That `exclude --lost` was wrong to refuse a pack which three of four members had lost. Records had been lost just before, and [then it takes `--unrescued`](../docs/design/records.md#limits).
+- That `exclude --lost` was wrong to refuse a pack which three of four members had lost. Records had been lost just before, and [then it takes `--unrescued`](../docs/design/log.md#limits).
 
 ## What was not tried
 

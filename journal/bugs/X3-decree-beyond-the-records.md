@@ -1,6 +1,6 @@
 # X3. A decree started beyond a record that nobody had
 
-**Status:** fixed but for [its limits](../../docs/design/records.md#limits). The fix below, and what it left open, have since [made way for another](../lost-records.md)
+**Status:** fixed but for [its limits](../../docs/design/log.md#limits). The fix below, and what it left open, have since [made way for another](../lost-records.md)
 
 **Found by.** A tester of the council and the committees.
 
