@@ -11,7 +11,7 @@ date in a driver's notes. And [reading files better](unused-columns.md) changes 
 | Keep the old importer, to work out the old tags too | Two importers in each of two languages, for ever. |
 | **Three outcomes: new, the same work, or ask** | Tags stay as they are. Only what they cannot tell goes to the driver. |
 
-I built only the last. The rules are in [saving.md](../docs/design/saving.md#the-driver).
+I built only the last. The rules are in [files.md](../docs/reference/files.md#trips-that-were-sent-before).
 
 - **A better reading keeps the start, or moves it to another column of the same row.** So a trip carries its row's other possible starts, which are
   not stored. Overlap alone is not enough: an Argyle ride saved from its pickup at 10:14 for 20 minutes shares only 6 with its true 10:00 to 10:20.

@@ -1,4 +1,4 @@
-// Taking back all that a driver has saved: crates/ledger/src/exclusion.rs, and docs/design/exclusions.md.
+// Taking back all that a driver has saved: crates/ledger/src/exclusion.rs, and docs/design/saving.md.
 
 import { partitionOf } from "../pool/bulletin.ts";
 import { json } from "../pool/gateways.ts";
