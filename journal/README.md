@@ -107,6 +107,8 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Splitting partitions](splitting.md)
 - [Stallers](stallers.md)
 - [Studies](studies.md)
+- [Spending a pool by mistake](spending-a-pool-by-mistake.md)
+- [What a referee asks for](what-a-referee-asks-for.md)
 - [Summaries: a median that does not read old rows](summaries.md)
 - [Testing privacy](testing-privacy.md)
 - [The archive's cipher](archive-cipher.md)

@@ -59,19 +59,22 @@ def test_it_uses_up_the_uploads_for_a_second_study_as_explain_says_and_not_for_s
     assert explained["uses_up"] == {"uploads": 0, "since": lines[0]["version"]}
     assert [it["likely_thin"] for it in explained["questions"]] == [True] * 5
 
-    *tables, regression = studies.run(network, studies.PAY_STUDY)
-    assert [table["rows"] for table in tables] == [[]] * 4 and "too few new drivers" in regression["reason"]
-    assert network.run("result", regression["job"]).returncode == 3
+    second = network.run("study", studies.PAY_STUDY)
+    reasons = [json.loads(line)["reason"] for line in second.stdout.splitlines()]
+    assert second.returncode == 3 and reasons == [explained["futile"]] * 5 and "could count no upload" in reasons[0]
+    assert network.lines("review") == []
     assert network.lines("query", MAIN_JOB)[-1]["rows"] == edition["rows"]
 
 
 def test_each_question_of_a_cancelled_study_is_refused(studied):
     network, _, _, lines = studied
+    network.lines("synth", "--rows=1", "--seed=2", "--out", network.folder / "one.csv")
+    network.lines("load", network.folder / "one.csv")
     command = network.command(["study", studies.PAY_STUDY], None, studies.PATIENCE)
     with subprocess.Popen(command, stdout=subprocess.PIPE) as client:
         job = json.loads(client.stdout.readline())["job"]
         (brief,) = network.lines("review", job)
         network.lines("cancel", job)
         ended = [json.loads(line) for line in client.stdout]
-    assert "uses up the 0 uploads" in brief["description"][-1] and client.returncode == 3
+    assert "uses up the 1 uploads" in brief["description"][-1] and client.returncode == 3
     assert [(it["event"], it["name"]) for it in ended] == [("refused", it["name"]) for it in lines]

@@ -82,7 +82,7 @@ class Connection:
         interim: Interim | None = None,
     ) -> Fit:
         """Fits a formula, written as in R, by least squares."""
-        job = self._ask({"regression": {"formula": formula, "filter": where, "errors": se}}, version, without_lost, timeout)
+        job = self._ask(_regression(formula, where, se), version, without_lost, timeout)
         return cast(Fit, job.result(timeout=timeout, progress=progress, interim=interim))
 
     def study(
@@ -95,17 +95,32 @@ class Connection:
         progress: Progress | None = None,
     ) -> Study:
         """Answers all the questions of a TOML file, with one review and on one version."""
-        job = self._ask(json.loads(read_study(Path(file).read_text(encoding="utf-8"))), version, without_lost, timeout)
+        job = self._ask(_study(file), version, without_lost, timeout)
         return cast(Study, job.result(timeout=timeout, progress=progress))
 
     def submit(self, sql: str, *, version: Version = None, without_lost: bool = False) -> Job:
-        """Starts a query, and waits only until no decree can drop it."""
-        job = self._ask({"sql": sql}, version, without_lost, PATIENCE)
-        try:
-            self._session.secure(job.id, PATIENCE)
-        except TimeoutError as late:
-            raise TimeoutError(f"{late}: job {job.id} is in the log, but a decree could still drop it") from None
-        return job
+        """Starts a query, and waits only until no decree can drop it. It waits for no review."""
+        return self._submit({"sql": sql}, version, without_lost)
+
+    def submit_regression(
+        self,
+        formula: str,
+        *,
+        where: str | None = None,
+        se: Literal["classical", "hc1", "cluster"] = "classical",
+        version: Version = None,
+        without_lost: bool = False,
+    ) -> Job:
+        """The same for a regression."""
+        return self._submit(_regression(formula, where, se), version, without_lost)
+
+    def submit_study(self, file: str | PathLike[str], *, version: Version = None, without_lost: bool = False) -> Job:
+        """The same for a study. Send the job's `id` to the reviewers, and come back for its `result`."""
+        return self._submit(_study(file), version, without_lost)
+
+    def job(self, name: str) -> Job:
+        """Anybody's job, by its `id`."""
+        return Job(**json.loads(self._session.job(name, PATIENCE)), _session=self._session)
 
     def cities(self, *, version: Version = None) -> list[str]:
         """The cooperative's cities: now, or as they were in the `version` of an earlier result."""
@@ -117,6 +132,14 @@ class Connection:
         Those that were asked only for another's interim answer are left out.
         """
         return [Job(**listed, _session=self._session) for listed in json.loads(self._session.jobs(limit, PATIENCE))]
+
+    def _submit(self, question: dict[str, Any], version: Version, without_lost: bool) -> Job:
+        job = self._ask(question, version, without_lost, PATIENCE)
+        try:
+            self._session.secure(job.id, PATIENCE)
+        except TimeoutError as late:
+            raise TimeoutError(f"{late}: job {job.id} is in the log, but a decree could still drop it") from None
+        return job
 
     def _ask(self, question: dict[str, Any], version: Version, without_lost: bool, timeout: float) -> Job:
         position = self._position(version)
@@ -171,13 +194,36 @@ class Job:
     def _read(self, text: str) -> Table | Fit | Study:
         found = json.loads(text)
         kind = Study if "study" in self.question else Table if "sql" in self.question else Fit
-        result = kind(found["job"], found["version"], self.question, json.loads(found["answer"]), lambda: self._session.exhibit(found["job"], PATIENCE))
+        result = kind(found["job"], found["version"], self.question, json.loads(found["answer"]), _Exhibit(found["job"], self._session.folder, self._session))
         result._note(found)
         return result
 
     def cancel(self) -> None:
         """Gives it up. Raises `Refused` if it has ended otherwise, and `TimeoutError` until no decree can undo that."""
         self._session.cancel(self.id, PATIENCE)
+
+
+@dataclass(frozen=True)
+class _Exhibit:
+    """Fetches an answer's exhibit. A pickle has the folder's path, and neither the connection nor any key."""
+
+    job: str
+    folder: Path
+    session: Session | None = None
+
+    def __call__(self) -> bytes:
+        return (self.session or Session(self.folder, PATIENCE)).exhibit(self.job, PATIENCE)
+
+    def __reduce__(self) -> tuple[type[_Exhibit], tuple[str, Path]]:
+        return _Exhibit, (self.job, self.folder)
+
+
+def _regression(formula: str, where: str | None, errors: str) -> dict[str, Any]:
+    return {"regression": {"formula": formula, "filter": where, "errors": errors}}
+
+
+def _study(file: str | PathLike[str]) -> dict[str, Any]:
+    return cast(dict[str, Any], json.loads(read_study(Path(file).read_text(encoding="utf-8"))))
 
 
 def _is_watched() -> bool:

@@ -80,11 +80,16 @@ class Table(Result):
         self.last_version_with_figures: int | None = None
         #: If a small city is withheld, the last version that could show it.
         self.weekly_version: int | None = None
+        #: For each column that is a list of quantiles, their fractions.
+        self.fractions: list[list[float] | None] = []
         self._printed: tuple[list[str], list[list[str]]] = [], []
+        self._withheld_rows: list[tuple[Value, ...]] = []
 
     def _note(self, found: dict[str, Any]) -> None:
         super()._note(found)
         self._printed, self.notes = found["printed"]["table"], found["printed"]["notes"]
+        self.fractions = found["printed"]["fractions"]
+        self._withheld_rows = [tuple(map(_exact, row, self.types)) for row in found["printed"]["withheld_rows"]]
         if earlier := found.get("earlier"):
             self.last_published = [(it["version"], tuple(map(_exact, it["row"], self.types))) for it in earlier["last_published"]]
             self.last_version_with_figures = earlier["last_version_with_figures"]
@@ -93,36 +98,79 @@ class Table(Result):
     # `exact` is off by default. It keeps every digit: beside a NULL, pandas makes 9007199254740993 a float that ends in
     # 2. It is off since every column then has the type `object`; that cost was not measured. Turn it on when figures
     # must be compared or published exactly. See journal/bugs/exact-frame-rounds.md.
-    def to_pandas(self, *, exact: bool = False) -> DataFrame:
-        """The rows, with averages as floats. With `exact`, every value is the Python object that `rows` has."""
+    # `withheld` is off by default. It keeps a withheld week from vanishing out of a series; that gain was not measured.
+    # It is off since an empty cell is withheld too, so most tables would be mostly blank. Turn it on for a table that
+    # will be printed or joined. See journal/what-a-referee-asks-for.md.
+    def to_pandas(self, *, exact: bool = False, withheld: bool = False) -> DataFrame:
+        """The rows, with averages as floats and dates as timestamps, and in a study each figure's N, as it is printed.
+
+        With `exact`, every value is the Python object that `rows` has. With `withheld`, a row follows for each withheld
+        cell, and a last column of that name says which rows lack a figure for too few drivers.
+        """
         import pandas
 
+        rows = self.rows + (self._withheld_rows if withheld else [])
         if exact:
             # Left to itself, pandas makes floats of whole numbers that share a column with a NULL.
-            return pandas.DataFrame(self.rows, columns=self.columns, dtype=object)
-        return pandas.DataFrame([[_rounded(value) for value in row] for row in self.rows], columns=self.columns)
+            frame = pandas.DataFrame(rows, columns=self.columns, dtype=object)
+        else:
+            frame = pandas.DataFrame([[_rounded(value) for value in row] for row in rows], columns=self.columns)
+            for at in (at for at, kind in enumerate(self.types) if kind == "date"):
+                frame.isetitem(at, pandas.to_datetime(frame.iloc[:, at]).array)
+        figures = [at for at in range(len(self.columns)) if at not in self.key_columns]
+        # The figures share one N if they can.
+        for title, at in zip(self._printed[0][len(self.columns) :], figures):
+            sizes = [row[at] for row in self.n] + [None] * (len(rows) - len(self.n))
+            frame.insert(len(frame.columns), title, pandas.array(sizes, dtype="Int64"), allow_duplicates=True)
+        if withheld:
+            lacking = {row for row, _ in self.withheld_values}
+            marks = [row in lacking or row >= len(self.rows) for row in range(len(rows))]
+            frame.insert(len(frame.columns), "withheld", marks, allow_duplicates=True)
+        return frame
 
     def plot(self, ax: Axes | None = None) -> Axes:
-        """Bars of the numeric figures, named by all their keys. One that is withheld or NULL has that word, and no bar."""
-        import pandas
+        """Bars of the numeric figures, named by all their keys. One that is withheld or NULL has that word, and no bar.
+
+        If there are lists of quantiles, it plots those instead, as dots on a line.
+        """
+        from matplotlib import pyplot
 
         figures = [at for at in range(len(self.columns)) if at not in self.key_columns and self._is_plain_number(at)]
-        if not self.rows or not figures:
+        if not self.rows or not (figures or any(self.fractions)):
             raise ValueError(f"there is no figure to plot:\n{self!r}")
-        printed = self._printed[1]
-        frame = pandas.DataFrame(
-            [[_rounded(row[at]) for at in figures] for row in self.rows],
-            index=[", ".join(row[at] for at in self.key_columns) for row in printed],
-            columns=[self.columns[at] for at in figures],
-            dtype=float,
-        ).rename_axis(", ".join(self.columns[at] for at in self.key_columns))
-        title = "\n".join(fill(line, 70) for line in self._caption())
-        axes: Axes = frame.plot.barh(ax=ax, title=title, figsize=(7, 1.5 + len(frame) / 4) if ax is None else None)
-        for at, bars in zip(figures, axes.containers[-len(figures) :], strict=True):
-            words = [text[at] if row[at] is None else "" for row, text in zip(self.rows, printed, strict=True)]
-            axes.bar_label(cast("BarContainer", bars), words)
+        axes = ax or pyplot.subplots(figsize=(7, 1.5 + len(self.rows) / 4))[1]
+        names = [", ".join(row[at] for at in self.key_columns) for row in self._printed[1]]
+        if any(self.fractions):
+            self._plot_quantiles(axes, names)
+        else:
+            self._plot_bars(axes, names, figures)
+        axes.set_title("\n".join(fill(line, 70) for line in self._caption()))
+        axes.set_ylabel(", ".join(self.columns[at] for at in self.key_columns))
         axes.invert_yaxis()
         return axes
+
+    def _plot_bars(self, axes: Axes, names: list[str], figures: list[int]) -> None:
+        import pandas
+
+        values = [[_rounded(row[at]) for at in figures] for row in self.rows]
+        pandas.DataFrame(values, index=names, columns=[self.columns[at] for at in figures], dtype=float).plot.barh(ax=axes)
+        for at, bars in zip(figures, axes.containers[-len(figures) :], strict=True):
+            words = [text[at] if row[at] is None else "" for row, text in zip(self.rows, self._printed[1], strict=True)]
+            axes.bar_label(cast("BarContainer", bars), words)
+
+    def _plot_quantiles(self, axes: Axes, names: list[str]) -> None:
+        import pandas
+
+        lists = {at: fractions for at, fractions in enumerate(self.fractions) if fractions}
+        for turn, (at, fractions) in enumerate(lists.items()):
+            heights = [row + 0.6 * ((turn + 0.5) / len(lists) - 0.5) for row in range(len(self.rows))]
+            values = pandas.DataFrame([_rounded(row[at]) for row in self.rows], dtype=float)
+            axes.hlines(heights, values.min(axis=1), values.max(axis=1), color="grey", linewidth=0.8)
+            for place, fraction in enumerate(fractions):
+                label = f"{100 * fraction:g}%" + (f" of {self.columns[at]}" if len(lists) > 1 else "")
+                axes.plot(values[place], heights, "o", label=label)
+        axes.set_yticks(range(len(names)), names)
+        axes.legend()
 
     def _is_plain_number(self, column: int) -> bool:
         return self.types[column] in ("integer", "fraction", "float") and not any(isinstance(row[column], list) for row in self.rows)
@@ -153,6 +201,7 @@ class Fit(Result):
         #: The same for standard errors. One that rounding leaves fewer than five digits is NaN, and this is the most that it can be.
         self.bse_bounds: dict[str, float] = answer["se_bound"]
         self.bse: dict[str, float] = {term: nan if error is None else error for term, error in answer["se"].items()}
+        self._covariance: dict[str, Any] | None = answer.get("cov")
         #: Terms that were dropped, as combinations of earlier ones.
         self.aliased: list[str] = answer["aliased"]
         #: If the formula ends with `, thin = drop`, the cells that it ran on, as conditions in SQL. It has no other trips.
@@ -170,6 +219,15 @@ class Fit(Result):
         import pandas
 
         return pandas.DataFrame.from_dict({term: self._line(term) for term in self.params}, orient="index")
+
+    def cov_params(self) -> DataFrame:
+        """The coefficients' covariance, of the kind that `se` asked for. A term that has no standard error has NaN."""
+        import pandas
+
+        if self._covariance is None:
+            raise ValueError("a covariance is given for at most 200 coefficients; absorb the largest factor, as in `| city`")
+        terms = self._covariance["terms"]
+        return pandas.DataFrame(self._covariance["rows"], index=terms, columns=terms, dtype=float)
 
     def summary(self) -> Summary:
         """The usual table."""

@@ -28,6 +28,9 @@ pyo3::create_exception!(ledgerline, Refused, PyException, "The question has no a
 /// An analyst's client. Each call gives up after so many `seconds`.
 #[pyclass(frozen)]
 struct Session {
+    /// Where its home is, from any working directory.
+    #[pyo3(get)]
+    folder: PathBuf,
     home: Home,
     key: SigningKey,
     client: Client,
@@ -66,7 +69,8 @@ impl Session {
         let (key, runtime) = (SigningKey::new(&home.secret("analyst").map_err(bad_file)?), Runtime::new()?);
         let client = runtime.block_on(async { home.client(&key) });
         let threads = Threads { runtime: Some(runtime), process: std::process::id() };
-        let session = Self { home, key, client, threads, asked: Mutex::default() };
+        let session =
+            Self { folder: std::path::absolute(folder)?, home, key, client, threads, asked: Mutex::default() };
         session.wait(py, seconds, session.client.ready(), || Ok(()))?;
         session.home.remember(&session.client);
         Ok(session)
@@ -181,11 +185,13 @@ impl Session {
     fn jobs(&self, py: Python<'_>, limit: usize, seconds: f64) -> PyResult<String> {
         let me = self.key.public();
         let listing = self.client.jobs(limit, |job| job.analyst == me && !job.is_interim);
-        let jobs = self.wait(py, seconds, listing, || Ok(()))?.into_iter().map(|it| {
-            let (is_open, version) = (matches!(it.standing, Standing::Open(_)), it.named.map(|it| it.0));
-            json!({"id": it.id.to_string(), "question": it.question, "is_open": is_open, "version": version})
-        });
-        Ok(serde_json::Value::from_iter(jobs).to_string())
+        Ok(serde_json::Value::from_iter(self.wait(py, seconds, listing, || Ok(()))?.into_iter().map(fields))
+            .to_string())
+    }
+
+    fn job(&self, py: Python<'_>, job: &str, seconds: f64) -> PyResult<String> {
+        let listed = self.wait(py, seconds, self.client.job(parse(job)?), || Ok(()))?;
+        Ok(fields(listed.ok_or_else(|| bad_input("no job has this name"))?).to_string())
     }
 
     /// The file that `ledgerline verify` checks.
@@ -225,6 +231,12 @@ impl Session {
     }
 }
 
+/// Those of a `Job`.
+fn fields(job: Listed) -> serde_json::Value {
+    let (is_open, version) = (matches!(job.standing, Standing::Open(_)), job.named.map(|it| it.0));
+    json!({"id": job.id.to_string(), "question": job.question, "is_open": is_open, "version": version})
+}
+
 /// An answer, its caveats, and how to print it. It stays text, in which its terms keep their order and its integers every digit.
 fn found(job: JobId, caveats: &Caveats, answer: &Answer) -> serde_json::Value {
     let mut found = json!(caveats);
@@ -237,7 +249,12 @@ fn found(job: JobId, caveats: &Caveats, answer: &Answer) -> serde_json::Value {
 /// For a study it is a list, with null for each question that was refused.
 fn printed(caveats: &Caveats, answer: &Answer, held_out: Option<&str>) -> serde_json::Value {
     match answer {
-        Answer::Rows(rows) => json!({"table": printed_table(rows), "notes": caveats.notes(answer, held_out)}),
+        Answer::Rows(rows) => json!({
+            "table": printed_table(rows),
+            "notes": caveats.notes(answer, held_out),
+            "withheld_rows": rows.withheld_rows,
+            "fractions": rows.fractions,
+        }),
         Answer::Fit(_) => json!({"notes": caveats.notes(answer, held_out)}),
         Answer::Study(study) => {
             let answers = study.questions.iter().map(|it| it.answer.as_ref().ok());

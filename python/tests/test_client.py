@@ -3,6 +3,7 @@
 import json
 import multiprocessing
 import os
+import pickle
 import signal
 import subprocess
 from fractions import Fraction
@@ -12,6 +13,7 @@ import ledgerline
 import numpy
 import pandas
 import pytest
+import statsmodels.formula.api as smf
 
 NOTEBOOK = Path(__file__).parents[2] / "examples" / "pay-study.ipynb"
 PATIENT = {"timeout": 180}
@@ -72,6 +74,49 @@ def test_a_regression_is_least_squares(pool, trips):
     assert list(table.index) == ["(Intercept)", "duration_s", "distance_m"] and fit.nobs == len(chosen)
     assert list(table["coef"]) == pytest.approx(coefficients) and list(table["std err"]) == pytest.approx(errors)
     assert f"No. Observations: {len(chosen)}" in fit.summary() and fit.plot().containers
+
+
+@pytest.mark.parametrize("se", ["classical", "hc1", "cluster"])
+@pytest.mark.parametrize("absorbed", ["", "platform"])
+def test_the_covariance_is_that_of_statsmodels(pool, folder, trips, se, absorbed):
+    model, chosen = "np.log(base_pay_cents) ~ I(distance_m/1000) + duration_s", trips[trips.platform.isin(["uber", "lyft"])]
+    fit = pool.regress(f"{model} {'|' if absorbed else '+'} platform", where="platform IN ('uber', 'lyft')", se=se, **PATIENT)
+    kind = {"classical": {}, "hc1": {"cov_type": "HC1"}, "cluster": {"cov_type": "cluster", "cov_kwds": {"groups": chosen.driver_id.factorize()[0]}}}
+    theirs = smf.ols(model.replace("np.", "numpy.") + " + platform", chosen).fit(**kind[se]).cov_params()
+    terms = ["I(distance_m / 1000)", "duration_s"]
+    terms = terms if absorbed else ["Intercept", *terms, "platform[T.uber]"]
+    assert list(fit.cov_params().index) == list(fit.cov_params().columns) == list(fit.params)
+    assert fit.cov_params().to_numpy() == pytest.approx(theirs.loc[terms, terms].to_numpy(), rel=1e-4, abs=0)
+    printed = run("--network", folder / "pool", "result", fit.job)[-1]["cov"]
+    assert printed == {"terms": list(fit.params), "rows": fit.cov_params().to_numpy().tolist()}
+
+
+def test_a_frame_has_real_dates_and_on_request_a_row_for_each_withheld_cell(pool, trips):
+    sql = """SELECT count(*) AS trips, date_trunc('month', started_at) AS month, service FROM trips
+        WHERE started_at >= '2020-01-01' AND started_at < '2028-01-01' AND service = 'ride' GROUP BY service, month"""
+    table = pool.query(sql, **PATIENT)
+    rides = trips[trips.service == "ride"]
+    months = rides.groupby(pandas.to_datetime(rides.started_at.str[:7]))
+    assert table.to_pandas().set_index("month").trips.to_dict() == {month: len(its) for month, its in months if its.driver_id.nunique() >= 10}
+    whole = table.to_pandas(withheld=True)
+    assert sorted(whole.month) == list(pandas.date_range("2020-01-01", "2027-12-01", freq="MS")) and set(whole.service) == {"ride"}
+    assert list(whole.withheld) == list(whole.trips.isna()) and (~whole.withheld).sum() == len(table.rows) > 0
+
+
+def test_a_list_of_quantiles_is_plotted_with_its_fractions(pool):
+    table = pool.query("SELECT platform, quantile_disc(hourly_pay, [0.75, 0.25, 0.5]) FROM trips GROUP BY platform", **PATIENT)
+    axes = table.plot()
+    dots = {line.get_label(): [None if numpy.isnan(it) else it for it in line.get_xdata()] for line in axes.lines}
+    assert dots == {label: [row[1][at] for row in table.rows] for at, label in enumerate(["75%", "25%", "50%"])}
+    assert [label.get_text() for label in axes.get_yticklabels()] == [row[0] for row in table.rows]
+
+
+def test_an_answer_that_was_pickled_is_the_same_and_can_still_be_exported(pool, folder):
+    for answer in pool.query("SELECT avg(tip_cents) FROM trips", **PATIENT), pool.submit_regression("tip_cents ~ distance_m").result(**PATIENT):
+        again = pickle.loads(pickle.dumps(answer))
+        assert repr(again) == repr(answer) and again.to_pandas().equals(answer.to_pandas())
+        again.export(folder / "unpickled")
+        assert run("verify", folder / "unpickled", "--charter", folder / "pool/charter")[0]["job"] == answer.job
 
 
 def test_what_would_single_out_a_driver_is_refused_with_the_reason(pool):

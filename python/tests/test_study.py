@@ -1,5 +1,6 @@
 """A study from Python, on a network with reviewers."""
 
+import pickle
 from fractions import Fraction
 
 import pandas
@@ -42,10 +43,11 @@ def test_one_review_gives_each_answer_by_name_and_one_exhibit(folder):
     (folder / "study.toml").write_text(STUDY)
     with pytest.raises(ledgerline.Held, match="it is a study"):
         pool.study(folder / "study.toml")
-    (job,) = pool.jobs()
+    pool.jobs()[0].cancel()
+    job = pool.submit_study(folder / "study.toml")
     for group in range(2):
         run("--network", folder / "pool", "group", "--key", folder / f"pool/keys/group-{group}.key", "approve", job.id)
-    study = job.result(**PATIENT)
+    study = pickle.loads(pickle.dumps(ledgerline.connect(folder / "pool", **PATIENT).job(job.id).result(**PATIENT)))
 
     trips = pandas.read_csv(folder / "trips.csv")
     start = pandas.to_datetime(trips.started_at.str[:19]).dt
@@ -53,6 +55,7 @@ def test_one_review_gives_each_answer_by_name_and_one_exhibit(folder):
     groups = taken.groupby(taken.service == "ride")
     assert study["tips"].rows == [(key, Fraction(int(its.tip_cents.sum()), len(its))) for key, its in groups]
     assert study["tips"].n == [(None, len(its)) for _, its in groups]
+    assert list(study["tips"].to_pandas().N) == [len(its) for _, its in groups]
     assert (study["pay"].nobs, study["pay"].version) == (len(taken), study.version)
     assert list(study) == ["tips", "pay"] and "too few new drivers" in study.refused["nobody"]
     assert "OLS" in repr(study) and "Refused" in repr(study)
@@ -60,6 +63,8 @@ def test_one_review_gives_each_answer_by_name_and_one_exhibit(folder):
     study.export(folder / "exhibit")
     lines = run("verify", folder / "exhibit", "--charter", folder / "pool/charter")
     assert [line["event"] for line in lines] == ["verified", "verified", "refused"]
+    with pytest.raises(ledgerline.Refused, match="could count no upload"):
+        pool.submit_study(folder / "study.toml")
 
 
 def test_a_mistake_in_the_file_is_named(folder):

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use indicatif::{DecimalBytes, HumanCount};
-use ledgerline_client::{Client, Listed, Outlook, Refused, Standing, UsesUp, explanation};
+use ledgerline_client::{Client, Futile, Listed, Outlook, Refused, Standing, UsesUp, explanation};
 use ledgerline_engine::{Estimate, Job, Link, Pool, Terms};
 use ledgerline_ledger::{Answer, Extent, Position, Rejection, State};
 use ledgerline_query::{Analysis, Plan, Question, Refusal};
@@ -44,6 +44,7 @@ pub(crate) async fn explain(
         [estimate.products, estimate.masks, estimate.bytes].map(|it| it as u64),
     );
     let (outlook, uses_up) = (outlook(client, job.plan()), UsesUp::of(client.network(), state, job.plan()));
+    let futile = Futile::check(client.network(), state, job.plan()).err().map(|why| why.to_string());
     let unpacking = unpacking.seconds * pace.unwrap_or(1.0);
     output.record(&json!({
         "event": "explained",
@@ -63,6 +64,7 @@ pub(crate) async fn explain(
         "wait_seconds": seconds,
         "uses_up": uses_up,
         "questions": outlook,
+        "futile": futile,
     }));
     lines.iter().for_each(|line| output.say(plain(line)));
     uses_up.iter().for_each(|it| output.say(it));
@@ -91,7 +93,10 @@ pub(crate) async fn explain(
             None => "on home links of 50 Mbit/s",
         },
     ));
-    show_outlook(&outlook, output);
+    match futile {
+        Some(why) => output.say(format!("\nIt would be refused now, since {why}.")),
+        None => show_outlook(&outlook, output),
+    }
     Ok(())
 }
 
@@ -183,13 +188,16 @@ fn show_outlook(outlook: &[Outlook], output: Output) {
     if outlook.is_empty() {
         return;
     }
-    let row = |Outlook { name, cells, likely_shown, likely_thin }: &Outlook| {
+    let row = |Outlook { name, cells, likely_shown, likely_thin, .. }: &Outlook| {
         let shown = likely_shown.map(|it| it.to_string()).unwrap_or_default();
         vec![name.clone(), cells.to_string(), shown, if *likely_thin { "likely to be thin" } else { "" }.into()]
     };
     output.say("\nA guess at what it would show. The log tells only how many uploads there are, and how long:\n");
     output.table(&["question", "cells", "shown whole", ""], &Vec::from_iter(outlook.iter().map(row)));
-    if outlook.iter().any(|it| it.likely_thin) {
+    for Outlook { name, advice, .. } in outlook {
+        advice.iter().for_each(|line| output.say(plain(&format!("For {name:?}: {line}"))));
+    }
+    if outlook.iter().any(|it| it.likely_thin && it.advice.is_empty()) {
         output.say(
             "\nEach key and condition thins the questions after it. To show more, put first what matters most, use fewer \
              keys, and give all the questions the same WHERE.",

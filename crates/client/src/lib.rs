@@ -20,8 +20,8 @@ mod upgrade;
 
 pub use alarms::{alarms, has_left};
 pub use analyst::{
-    Backlog, BadExhibit, Brief, Caveats, Earlier, Exhibit, Headway, Holdup, Interim, LastPublished, Listed, Listing,
-    Outlook, Precedents, Refused, Scope, Shown, Similar, Standing, UsesUp, Weighed, check_whole, explanation,
+    Backlog, BadExhibit, Brief, Caveats, Earlier, Exhibit, Futile, Headway, Holdup, Interim, LastPublished, Listed,
+    Listing, Outlook, Precedents, Refused, Scope, Shown, Similar, Standing, UsesUp, Weighed, check_whole, explanation,
     held_because, is_interim, offered_version, printed_row, printed_table, weigh,
 };
 pub use backoff::Backoff;

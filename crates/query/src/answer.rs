@@ -95,6 +95,13 @@ pub struct Rows {
     /// In a study, for each value, how many trips it rests on, or rows of the subquery. A key has none, and a count may be withheld.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub n: Option<Vec<Vec<Option<u64>>>>,
+    /// If they were [asked for](crate::Plan::in_full), the rows that withheld cells would have had, with NULL for each figure. Those
+    /// that WHERE rules out are not among them.
+    #[serde(skip)]
+    pub withheld_rows: Vec<Vec<Value>>,
+    /// For each column that is a list of quantiles, their fractions.
+    #[serde(skip)]
+    pub fractions: Vec<Option<Vec<Float>>>,
 }
 
 impl Rows {
@@ -118,6 +125,9 @@ pub struct Fit {
     /// Their standard errors. `None` if no degree of freedom is left, or if rounding leaves one fewer than five digits.
     #[serde(serialize_with = "as_map")]
     pub se: Vec<(String, Option<f64>)>,
+    /// Their covariance, if it was [asked for](crate::Plan::in_full) and they are not too many.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cov: Option<Covariance>,
     /// The terms that are combinations of earlier ones.
     pub aliased: Vec<String>,
     /// What was rounded on the way, if anything.
@@ -137,6 +147,31 @@ pub struct Fit {
     /// Likewise each factor's reference level, which is the first that has trips there.
     #[serde(serialize_with = "as_map", skip_serializing_if = "Vec::is_empty")]
     pub references: Vec<(String, Value)>,
+}
+
+/// The covariance of a fit's coefficients, of the same kind as their standard errors.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Covariance {
+    /// The order of its rows, and of its columns.
+    pub terms: Vec<String>,
+    /// An entry is `None` if either term has no standard error.
+    pub rows: Vec<Vec<Option<f64>>>,
+}
+
+impl Covariance {
+    /// More would take megabytes.
+    pub(crate) const MOST_TERMS: usize = 200;
+
+    /// Given the standard errors, and the lower triangle of the covariance in any units. Only the correlations are taken from that.
+    pub(crate) fn new(errors: &[(String, Option<f64>)], unscaled: &[Vec<f64>]) -> Self {
+        let entry = |a: usize, b: usize| {
+            let product = errors[a].1? * errors[b].1?;
+            let lengths = unscaled[a][a].sqrt() * unscaled[b][b].sqrt();
+            Some(if a == b || product == 0.0 { product } else { product * unscaled[a.max(b)][a.min(b)] / lengths })
+        };
+        let rows = (0..errors.len()).map(|a| (0..errors.len()).map(|b| entry(a, b)).collect()).collect();
+        Self { terms: errors.iter().map(|(term, _)| term.clone()).collect(), rows }
+    }
 }
 
 impl Fit {

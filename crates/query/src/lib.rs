@@ -48,7 +48,7 @@ mod tree;
 mod trip;
 mod unit;
 
-pub use answer::{Answer, Fit, Float, Fraction, Outputs, Rounded, Rows, Type, Value};
+pub use answer::{Answer, Covariance, Fit, Float, Fraction, Outputs, Rounded, Rows, Type, Value};
 pub use audit::{Auditor, Grid, Links, NewLogbooks, RegressionAudit, StudyAudit, TableAudit, Verdict};
 pub use bounds::{Bounds, MAX_DRIVER_ROWS};
 pub use days::Days;
@@ -62,7 +62,7 @@ pub use guard::SmallCities;
 pub use holdout::{HELD_OUT, HELD_OUT_BITS};
 pub use key::{Grouping, Key, Level};
 pub use layout::{Attribute, Layout, Storage, Tier};
-pub use plan::{Analysis, Course, Plan, Study};
+pub use plan::{Analysis, Course, Guess, Plan, Study};
 pub use question::{NamedQuestion, Question, StandardErrors};
 pub use refusal::{Refusal, Unsupported};
 pub use regression::{Between, Narrow, Regression, Scores, SecondPass, Squares, Thin, in_triangle};

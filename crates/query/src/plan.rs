@@ -1,9 +1,11 @@
 //! From a question to a plan, and from a plan's outputs to the answer.
 
+mod guess;
 mod study;
 
 use std::sync::Arc;
 
+pub use self::guess::Guess;
 pub use self::study::{Course, Study};
 use crate::audit::{Kept, Omission};
 use crate::budget::{FOR_A_GRID, FOR_A_PLAN, metered};
@@ -39,8 +41,14 @@ pub struct Plan {
     units: Vec<Option<Unit>>,
     /// What it was made for.
     schema: Schema,
-    /// Whether a fit that leaves out cells is [checked](Refusal::Confounded).
-    checks_meaning: bool,
+    finishing: Finishing,
+}
+
+/// How outputs are made an answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Finishing {
+    is_unchecked: bool,
+    is_full: bool,
 }
 
 /// The kinds of plan.
@@ -90,8 +98,17 @@ impl Plan {
     /// The same, but that it gives a [confounded](Refusal::Confounded) fit as releases before rules 4 did. That is only to show
     /// where a figure in an old exhibit came from.
     #[must_use]
-    pub fn unchecked(self) -> Self {
-        Self { checks_meaning: false, ..self }
+    pub fn unchecked(mut self) -> Self {
+        self.finishing.is_unchecked = true;
+        self
+    }
+
+    /// The same, but that a fit has its covariance, and a table the rows of its withheld cells. Those can cost as much again, which a
+    /// node that finishes answers for strangers cannot spare.
+    #[must_use]
+    pub fn in_full(mut self) -> Self {
+        self.finishing.is_full = true;
+        self
     }
 
     /// The analysis with its audit, unless it is a standard one. That has a budget of its own.
@@ -153,7 +170,17 @@ impl Plan {
             Question::Study(_) => unreachable!("a study has a plan of its own, and none within it"),
         };
         let class = disclosure::classify(schema, &analysis).on(days);
-        Ok(Self { analysis, days, class, template, asks, wording, units, schema: schema.clone(), checks_meaning: true })
+        Ok(Self {
+            analysis,
+            days,
+            class,
+            template,
+            asks,
+            wording,
+            units,
+            schema: schema.clone(),
+            finishing: Finishing::default(),
+        })
     }
 
     /// Whether the question is a standard one, or needs review.
@@ -219,7 +246,9 @@ impl Plan {
     /// The answer that some outputs amount to. A regression on too few drivers is refused here.
     pub fn finish(&self, outputs: &Outputs) -> Result<Answer, Refusal> {
         match (&self.analysis, outputs) {
-            (Analysis::Table(table), Outputs::Cells(cells)) => table.finish(cells, &self.units).map(Answer::Rows),
+            (Analysis::Table(table), Outputs::Cells(cells)) => {
+                table.finish(cells, &self.units, self.finishing.is_full).map(Answer::Rows)
+            }
             (Analysis::Regression(regression), Outputs::CrossProducts(sums)) => {
                 self.fit(regression, (sums, false), None).map(Answer::Fit)
             }
@@ -230,13 +259,13 @@ impl Plan {
                 Err(Refusal::TooFewDrivers(regression.thin(&self.wording, cells)))
             }
             (Analysis::Table(table), Outputs::AuditedCells { cells, .. }) => {
-                Ok(Answer::Rows(Rows { audited: true, ..table.rows(cells, &self.units)? }))
+                Ok(Answer::Rows(Rows { audited: true, ..table.rows(cells, &self.units, self.finishing.is_full)? }))
             }
             (Analysis::Regression(_), Outputs::AuditedSums { fat, sums }) => {
                 self.finish_audited(fat, sums.as_deref()).map(Answer::Fit)
             }
             (Analysis::Study(study), Outputs::Study(outputs)) => {
-                study.finish(outputs, self.checks_meaning).map(Answer::Study)
+                study.finish(outputs, self.finishing).map(Answer::Study)
             }
             _ => Err(Refusal::ForeignOutputs),
         }
@@ -262,19 +291,15 @@ impl Plan {
     }
 
     /// `kept` is there if an audit has left cells out. The question's own filter may have, too.
-    fn fit(
-        &self,
-        regression: &Regression,
-        (sums, is_secret): (&[u128], bool),
-        kept: Option<Kept>,
-    ) -> Result<Fit, Refusal> {
+    fn fit(&self, regression: &Regression, sums: (&[u128], bool), kept: Option<Kept>) -> Result<Fit, Refusal> {
         let first =
             self.wording.undropped().filter(|_| kept.is_none()).and_then(|it| Self::new(&self.schema, &it).ok());
         let (asked, kept) = first.as_ref().map_or((self, kept), |first| (first, Some(Kept::Filtered)));
-        let (Analysis::Regression(whole), Some(kept), true) = (&asked.analysis, kept, self.checks_meaning) else {
-            return regression.finish(sums, is_secret, None);
+        let (Analysis::Regression(whole), Some(kept), false) = (&asked.analysis, kept, self.finishing.is_unchecked)
+        else {
+            return regression.finish(sums, None, self.finishing.is_full);
         };
         let omission = Omission { schema: &self.schema, scope: &whole.filter, text: asked.wording.text(), kept };
-        stacker::grow(STACK, || regression.finish(sums, is_secret, Some(&omission)))
+        stacker::grow(STACK, || regression.finish(sums, Some(&omission), self.finishing.is_full))
     }
 }

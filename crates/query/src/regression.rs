@@ -33,8 +33,8 @@ use self::within::Within;
 use crate::audit::Omission;
 use crate::least_squares::{self, Estimate, Solution};
 use crate::{
-    Expr, Filter, Fit, Float, Fraction, Grouping, LOG_REST_BITS, Refusal, RegressionAudit, Rounded, SmallCities,
-    StandardErrors, Value,
+    Covariance, Expr, Filter, Fit, Float, Fraction, Grouping, LOG_REST_BITS, Refusal, RegressionAudit, Rounded,
+    SmallCities, StandardErrors, Value,
 };
 
 /// The plan of a regression.
@@ -162,7 +162,12 @@ impl Regression {
     }
 
     /// `is_secret` says whether the absorbed levels have stayed so. There is an `omission` if thin cells were left out.
-    pub(crate) fn finish(&self, sums: &[u128], is_secret: bool, omission: Option<&Omission>) -> Result<Fit, Refusal> {
+    pub(crate) fn finish(
+        &self,
+        (sums, is_secret): (&[u128], bool),
+        omission: Option<&Omission>,
+        gives_covariance: bool,
+    ) -> Result<Fit, Refusal> {
         let mut sums = sums.iter().copied();
         let is_possible = if is_secret { self.between().is_some() } else { !self.absorbs_drivers };
         is_possible.then_some(()).ok_or(Refusal::ForeignOutputs)?;
@@ -173,24 +178,26 @@ impl Regression {
 
         let reported = || solved.estimated().filter(|(column, _)| column.name.is_some());
         let sandwich = self.sandwich(&solved);
+        let scores = Vec::from_iter(sums);
         let errors: Vec<_> = if let Some(sandwich) = &sandwich {
-            sandwich.errors(&solved, &Vec::from_iter(sums.by_ref())).ok_or(Refusal::ForeignOutputs)?
+            sandwich.errors(&solved, &scores).ok_or(Refusal::ForeignOutputs)?
         } else {
             let length = Approximate { value: float(residual).sqrt(), bound: solved.drift };
             let freedom = Some(float(&solved.freedom())).filter(|&it| it > 0.0);
             reported().map(|(_, estimate)| Some(length.times((estimate.unit_variance / freedom?).sqrt()))).collect()
         };
-        let n = u64::try_from(moments.trips().trunc()).ok().filter(|_| sums.next().is_none());
+        let n = u64::try_from(moments.trips().trunc()).ok().filter(|_| sandwich.is_some() || scores.is_empty());
         let rounded = [
             (!self.rests.is_empty()).then_some(Rounded::Logarithms),
             is_secret.then_some(Rounded::Means),
-            sandwich.map(|_| Rounded::Residuals),
+            sandwich.as_ref().map(|_| Rounded::Residuals),
         ];
         let mut fit = Fit {
             n: n.ok_or(Refusal::ForeignOutputs)?,
             r2: (!total.is_zero()).then(|| float(&(RBig::ONE - residual / total))),
             coef: Vec::new(),
             se: Vec::new(),
+            cov: None,
             aliased: columns.iter().filter(|it| it.1.is_none()).flat_map(|it| it.0.name.clone()).collect(),
             rounded: rounded.into_iter().flatten().collect(),
             coef_bound: Vec::new(),
@@ -214,6 +221,15 @@ impl Regression {
             let (error, bound) = error.map(|it| it.times(float(&unit)).shown()).unzip();
             fit.se_bound.extend(bound.filter(|_| !fit.rounded.is_empty()).map(|it| (name.clone(), it)));
             fit.se.push((name, error.flatten()));
+        }
+        if gives_covariance && fit.se.len() <= Covariance::MOST_TERMS {
+            let estimates = Vec::from_iter(reported().map(|(_, estimate)| estimate));
+            let row = |at: usize| estimates[..=at].iter().map(|other| estimates[at].unit_covariance(other)).collect();
+            let unscaled = match &sandwich {
+                Some(sandwich) => sandwich.covariance(&scores).ok_or(Refusal::ForeignOutputs)?,
+                None => (0..estimates.len()).map(row).collect(),
+            };
+            fit.cov = Some(Covariance::new(&fit.se, &unscaled));
         }
         Ok(fit)
     }

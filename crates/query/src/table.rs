@@ -12,7 +12,9 @@ use crate::budget::spend;
 use crate::expr::is_too_large;
 use crate::ratio::Ratio;
 use crate::shown::Shown;
-use crate::{Expr, Filter, Fraction, Grouping, Ranges, Refusal, Rows, Scale, SmallCities, TableAudit, Unit, Value};
+use crate::{
+    Expr, Filter, Float, Fraction, Grouping, Ranges, Refusal, Rows, Scale, SmallCities, TableAudit, Unit, Value,
+};
 
 /// A number that each cell has.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -185,14 +187,33 @@ impl Table {
         cells.iter().map(|cell| cell.as_ref().map(shown)).collect()
     }
 
-    pub(crate) fn finish(&self, cells: &[Option<Vec<i128>>], units: &[Option<Unit>]) -> Result<Rows, Refusal> {
+    fn fractions(&self, column: &Shown) -> Option<Vec<Float>> {
+        let Shown::List(items) = column else { return None };
+        let fraction = |item: &Shown| match &self.measures[*item.leaves().first()?.above.totals().first()?] {
+            Measure::Quantile(it) => Some(Float(Fraction(RBig::from(it.numerator) / RBig::from(it.denominator)))),
+            _ => None,
+        };
+        items.iter().map(fraction).collect()
+    }
+
+    pub(crate) fn finish(
+        &self,
+        cells: &[Option<Vec<i128>>],
+        units: &[Option<Unit>],
+        is_full: bool,
+    ) -> Result<Rows, Refusal> {
         if cells.iter().flatten().any(|cell| cell.len() != self.measures.len()) {
             return Err(Refusal::ForeignOutputs);
         }
-        self.rows(&self.without_tests(cells), units)
+        self.rows(&self.without_tests(cells), units, is_full)
     }
 
-    pub(crate) fn rows(&self, cells: &[Option<Vec<Option<i128>>>], units: &[Option<Unit>]) -> Result<Rows, Refusal> {
+    pub(crate) fn rows(
+        &self,
+        cells: &[Option<Vec<Option<i128>>>],
+        units: &[Option<Unit>],
+        is_full: bool,
+    ) -> Result<Rows, Refusal> {
         let width = self.width();
         if cells.len() != self.grouping.cells() || cells.iter().flatten().any(|cell| cell.len() != width) {
             return Err(Refusal::ForeignOutputs);
@@ -243,7 +264,18 @@ impl Table {
             cells.into_iter().map(|keys| keys.into_iter().map(written).collect()).collect()
         };
         let is_small = |at| reasons.uncounted(at).into_iter().reduce(|a, b| a && b) == Some(true);
+        let nothing = vec![None; width];
+        let blank = |&at: &usize| {
+            Cell { table: self, levels: self.grouping.coordinates(at), measures: &nothing }.fields(columns())
+        };
+        let asked = withheld.iter().filter(|&&at| is_full && !reasons.is_unasked(at));
         Ok(Rows {
+            withheld_rows: asked
+                .map(blank)
+                .filter_map(Result::ok)
+                .map(|row| row.into_iter().map(written).collect())
+                .collect(),
+            fractions: columns().map(|column| self.fractions(&column.of)).collect(),
             columns: self.columns.iter().map(|(name, _)| name.clone()).collect(),
             types: columns().map(|column| column.of.kind()).collect(),
             units: units.to_vec(),

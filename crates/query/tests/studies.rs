@@ -1,6 +1,8 @@
 //! A study's file, what may be in one, and how it reads to a reviewer.
 
-use ledgerline_query::{Course, NamedQuestion, Plan, Question, Schema};
+use std::sync::Arc;
+
+use ledgerline_query::{Analysis, Course, NamedQuestion, NewLogbooks, Plan, Question, Schema, Study};
 
 const EXAMPLE: &str = include_str!("../../../examples/pay-study.toml");
 const DRIVERS: &str = "FROM (SELECT sum(base_pay_cents) AS pay FROM trips GROUP BY driver_id)";
@@ -78,13 +80,79 @@ fn a_study_within_a_study_is_neither_decoded_nor_planned() {
 }
 
 #[test]
-fn a_reviewer_reads_each_amount_once_with_no_alias_and_no_formula() {
+fn a_reviewer_reads_each_question_whole_with_no_alias_no_formula_and_no_letter() {
     let plan = Plan::to_run(&schema(32), &Question::study_from_toml(EXAMPLE).unwrap(), 2).unwrap();
-    let text = plan.description().join("\n");
-    let without_tips = "the pay for an hour on trips, in cents, counting the base pay and the bonus.";
-    assert_eq!(text.matches(without_tips).count(), 1, "{text}");
-    assert!(text.contains("less 42 cents a kilometre") && text.contains("amount A is under 2000"), "{text}");
-    assert!(!text.contains(['(', '*', '/', '_']), "{text}");
+    let (lines, text) = (plan.description(), plan.description().join("\n"));
+    let without_tips = "(the pay for an hour on trips, in cents, counting the base pay and the bonus)";
+    assert!(lines[0].contains(&format!("the median of {without_tips}")), "{text}");
+    assert!(lines[1].contains("less 42 cents a kilometre"), "{text}");
+    assert!(lines[2].contains(&format!("{without_tips} is under 2000")), "{text}");
+    assert!(!text.contains(['*', '/', '_']) && !text.contains("mount A"), "{text}");
+}
+
+fn planned(texts: &[&str]) -> Arc<Study> {
+    let plan = Plan::to_run(&schema(4), &Question::study_from_toml(&file(texts)).unwrap(), 2).unwrap();
+    if let Analysis::Study(study) = plan.analysis() { study.clone() } else { panic!("it is a study") }
+}
+
+/// What is said of each question, given so many logbooks of 200 trips.
+fn advice(texts: &[&str], count: u64) -> Vec<String> {
+    let guesses = planned(texts).guesses(NewLogbooks { count, rows: 200 * count }, 10);
+    guesses
+        .into_iter()
+        .map(|it| if it.is_thin { format!("thin: {}", it.advice.join(" ")) } else { String::new() })
+        .collect()
+}
+
+#[test]
+fn the_logarithm_or_the_condition_that_dooms_a_question_is_named_with_the_wording_that_works() {
+    let table = "SELECT avg(base_pay_cents) FROM trips";
+    for (second, cause, wording) in [
+        ("tip_cents ~ log(distance_m)", "log(distance_m)", "`distance_m >= 1`"),
+        ("log(hourly_pay) ~ log(distance_m)", "log(hourly_pay)", "`distance_m >= 1`"),
+        ("SELECT count(*) FROM trips WHERE duration_s >= 60", "a condition on duration_s", "`duration_s >= 60`"),
+    ] {
+        let said = advice(&[table, second], 1000);
+        assert!(said[0].is_empty() && said[1].contains(cause) && said[1].contains(wording), "{said:?}");
+
+        let filter = Vec::from_iter(said[1].split('`').skip(1).step_by(2)).join(" AND ");
+        assert_eq!(advice(&[&format!("{table} WHERE {filter}"), second], 1000), ["", ""], "{filter}");
+    }
+    assert_eq!(advice(&[table, "base_pay_cents ~ log(tip_cents)"], 1000), ["", ""]);
+}
+
+#[test]
+fn so_is_a_key_with_too_many_levels() {
+    let said = advice(&["tip_cents ~ service + factor(minute(started_at))"], 30);
+    assert!(said[0].contains("minute(started_at)") && said[0].contains("60 levels"), "{said:?}");
+    assert_eq!(advice(&["tip_cents ~ service"], 30), [""]);
+}
+
+#[test]
+fn only_a_question_that_earlier_ones_have_cost_its_cells_is_told_to_go_first() {
+    let study = planned(&["SELECT avg(base_pay_cents) FROM trips", "base_pay_cents ~ log(distance_m)"]);
+    let reason = |courses: Vec<Course>| {
+        if let Course::Refused(why) = &courses[1] { why.to_string() } else { panic!("{courses:?}") }
+    };
+    assert!(!reason(study.courses(|_| false)).contains("before them"));
+    // The first combination has the trips with no distance.
+    assert!(reason(study.courses(|combinations| combinations.iter().any(|at| at % 2 == 1))).contains("before them"));
+}
+
+#[test]
+fn the_month_beside_a_truncation_to_it_adds_nothing_to_the_grid_and_withholds_nothing() {
+    let by = |key| {
+        format!(
+            "SELECT {key}, count(*) FROM trips WHERE started_at >= '2024-01-01' AND started_at < '2025-01-01' GROUP BY 1"
+        )
+    };
+    let truncated = by("date_trunc('month', started_at)");
+    let combinations = |study: &Study| study.audit.as_ref().unwrap().grid.groupings()[1].cells();
+    for key in ["month(started_at)", "quarter(started_at)"] {
+        let study = planned(&[&truncated, &by(key)]);
+        assert_eq!(combinations(&study), 12);
+        assert!(study.courses(|_| true).iter().filter_map(Course::whole_cells).eq(study.cells()));
+    }
 }
 
 #[test]
@@ -93,7 +161,7 @@ fn margins_over_all_the_cities_that_there_may_be_are_audited_within_the_budget()
         .map(|keys| format!("SELECT {keys}, avg(tip_cents), median(hourly_pay) FROM trips GROUP BY ALL"));
     let study = Question::study_from_toml(&file(&tables.each_ref().map(String::as_str))).unwrap();
     let plan = Plan::to_run(&schema(512), &study, 2).unwrap();
-    let ledgerline_query::Analysis::Study(study) = plan.analysis() else { panic!("it is a study") };
+    let Analysis::Study(study) = plan.analysis() else { panic!("it is a study") };
     let shown = Vec::from_iter(study.courses(|_| true).iter().filter_map(Course::whole_cells));
     assert_eq!(shown, Vec::from_iter(study.cells()));
 }

@@ -35,7 +35,7 @@ function Briefing({ pool, job }: { pool: Pool; job: string }) {
   const [found, work] = usePolled(pool, REFRESH_MS, () => brief(pool, job));
   if (found === undefined) return <Doing work={work}>Comparing it with other questions…</Doing>;
   if (found === null) return <p>It is held no longer.</p>;
-  if (!found.is_truthful)
+  if (!found.is_truthful || found.refusal)
     return <p class="notice bad">Do not approve it. It would be refused: {found.refusal ?? "its request is false"}.</p>;
   return (
     <>

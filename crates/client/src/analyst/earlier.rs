@@ -198,7 +198,7 @@ async fn answer_of(
     let Event::Answered(outcome) = fetch(job.record).await?.event else { return None };
     let caveats = Caveats::of(replica.network(), &replica.current().state, job.id, version);
     let finishing = move || {
-        let answer = caveats.finish(ours, outcome.answer.clone()).ok()?;
+        let answer = caveats.finish(ours.in_full(), outcome.answer.clone()).ok()?;
         let is_in_exhibit = caveats.finish(theirs, outcome.answer).is_ok_and(|own| shows_all(&own, &answer));
         Some(Found { job: job.id, caveats, answer, is_in_exhibit })
     };

@@ -137,7 +137,7 @@ impl Exhibit {
         let schema = certified.state.cities().schema(network, outcome.version);
         let plan = Plan::new(&schema, &question).map_err(Refused::from)?;
         let caveats = caveats.answered(&certified.state, &plan, position);
-        let answer = caveats.finish(plan.clone(), outcome.answer.clone());
+        let answer = caveats.finish(plan.clone().in_full(), outcome.answer.clone());
         let superseded = superseded(&answer, || caveats.finish(plan.unchecked(), outcome.answer));
         let answer = match answer {
             answer if !superseded.is_empty() => answer,

@@ -34,7 +34,7 @@ pub use self::holdup::Holdup;
 pub use self::listing::{Listed, Listing, Standing};
 pub use self::printed::{printed_row, printed_table};
 pub use self::review::{Brief, Precedents, Similar, explanation};
-pub use self::study::{Outlook, UsesUp};
+pub use self::study::{Futile, Outlook, UsesUp};
 use crate::{Client, blocking, now_ms};
 
 /// What reading a row and tallying it weighs, in products.
@@ -51,6 +51,9 @@ pub enum Refused {
     /// Its plan, or what the plan opened, does not allow one.
     #[error(transparent)]
     Planned(#[from] Refusal),
+    /// It is a study that would show nothing.
+    #[error(transparent)]
+    Futile(#[from] Futile),
     /// Its home committee gave this reason.
     #[error("{0}")]
     AtHome(String),
@@ -135,6 +138,11 @@ impl Client {
         let weighing = move || Plan::proofread(latest.schema(), &asked).and_then(|()| weigh(&network, format, &asked));
         let Weighed { weight, declaration, .. } = blocking(weighing).await?;
         self.ready().await;
+        if let Question::Study(_) = question {
+            let (format, asked) = (self.replica().format(version), question.clone());
+            let plan = blocking(move || Plan::new(format.schema(), &asked)).await?;
+            Futile::check(self.network(), &self.catch_up().await.state, &plan)?;
+        }
         let mut nonce = Prg::new(&Seed::fresh()).bytes::<8>();
         nonce[8 - mark.len()..].copy_from_slice(mark);
         let nonce = u64::from_le_bytes(nonce);
@@ -328,7 +336,7 @@ impl Client {
         };
         let caveats = self.caveats(job, version).answered(&self.replica().current().state, &plan, position);
         // A large regression takes long to solve, and its caller may have a deadline.
-        blocking(move || Ok((caveats.finish(plan, answer)?, caveats))).await
+        blocking(move || Ok((caveats.finish(plan.in_full(), answer)?, caveats))).await
     }
 
     /// Those of a job that is admitted at a version.

@@ -7,7 +7,7 @@ use ledgerline_query::{Analysis, Class, Plan, Question, Schema};
 use serde::Serialize;
 
 use super::backwards::Backwards;
-use crate::{Client, Replica, UsesUp, blocking, held_because};
+use crate::{Client, Futile, Replica, UsesUp, blocking, held_because};
 
 /// How many similar questions a brief shows.
 const SHOWN: usize = 8;
@@ -47,7 +47,7 @@ pub struct Brief {
     /// Whether its request tells the truth about its class. If not, its home will refuse it.
     pub is_truthful: bool,
     /// Why it cannot run, as may befall a question that an earlier release took, or whose meaning an added city has changed.
-    /// It then has no class to tell the truth about.
+    /// It then has no class to tell the truth about. Or else why it is [futile](Futile).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub refusal: Option<String>,
     /// The member groups that have signed for it.
@@ -129,6 +129,8 @@ impl Brief {
         })
         .await;
         let (refusal, plan) = (plan.as_ref().err().map(ToString::to_string), plan.ok());
+        let futile = plan.as_ref().and_then(|plan| Futile::check(network, &current.state, plan).err());
+        let refusal = refusal.or(futile.map(|why| why.to_string()));
         let approvers = job.approvers(&current.state.roster().groups().members(network));
         let uses_up = plan.as_ref().and_then(|plan| UsesUp::of(network, &current.state, plan));
         let description = plan.iter().flat_map(Plan::description);
@@ -148,9 +150,9 @@ impl Brief {
         })
     }
 
-    /// Why its home would refuse it, once it had been approved.
+    /// Why it would have no answer, once it had been approved.
     pub fn objection(&self) -> Option<&str> {
-        (!self.is_truthful).then(|| self.refusal.as_deref().unwrap_or("its request is false"))
+        self.refusal.as_deref().or((!self.is_truthful).then_some("its request is false"))
     }
 }
 

@@ -226,3 +226,17 @@ fn no_count_of_drivers_differs_by_one_from_that_of_the_question_that_is_audited_
     assert_eq!(shown(&trips, &[drivers, &of("true")]), [1, 1]);
     assert_eq!(shown(&trips, &[drivers, &of("platform = 'uber'")]), [0, 1]);
 }
+
+#[test]
+fn the_month_and_a_truncation_to_it_show_the_same_months_and_withhold_the_same() {
+    let mut trips = paired(&[(8, AS_USUAL)]);
+    for (driver, trip) in &mut trips {
+        let month = ["01", "01", "01", "03", "03", "03", "12", "12"][*driver as usize];
+        trip.started_at = format!("2024-{month}-05T10:20:{:02}Z", trip.started_at.local().second()).parse().unwrap();
+    }
+    let by = |key| format!("SELECT count(*), {key} FROM trips WHERE year(started_at) = 2024 GROUP BY 2 ORDER BY 2");
+    let answer = answer(&reviewed(&trips), &[by("date_trunc('month', started_at)"), by("month(started_at)")]);
+    let [dates, months] =
+        [0, 1].map(|at| Vec::from_iter(table(&answer, at).rows.iter().flatten().map(Value::to_string)));
+    assert_eq!((dates.join(" "), months.join(" ")), ("3 2024-01-01 3 2024-03-01".into(), "3 1 3 3".into()));
+}

@@ -34,8 +34,23 @@ pub struct Grid {
 impl Grid {
     /// All the figures are of rows that meet `scope`.
     pub(super) fn new(source: Source, scope: &Filter, figures: &[Figure]) -> Result<Self, Refusal> {
+        Self::with(source, scope, figures, |_, _| {})
+    }
+
+    /// That of a study. A lone question's outputs are read by its grid, which so must stay as it was when they were published.
+    pub(super) fn of_study(source: Source, scope: &Filter, figures: &[Figure]) -> Result<Self, Refusal> {
+        Self::with(source, scope, figures, Keys::fold_months)
+    }
+
+    fn with(
+        source: Source,
+        scope: &Filter,
+        figures: &[Figure],
+        adjust: fn(&mut Keys, &Filter),
+    ) -> Result<Self, Refusal> {
         let scope = spelt_out(scope);
         let mut keys = Keys::new(source, &scope, figures.iter().flat_map(Figure::filters));
+        adjust(&mut keys, &scope);
         let is_under = |key: &GridKey| source.subquery.is_some_and(|subquery| key.subject.is_under(subquery));
         keys.0.sort_by_cached_key(|key| !is_under(key));
         let summary = source.summary(&keys);
@@ -64,7 +79,7 @@ impl Grid {
 
     /// The keys that lie under a subquery, and the others. A *combination* is a cell of each, the second changing fastest.
     pub fn groupings(&self) -> [Grouping; 2] {
-        let key = |GridKey { subject, levels }: &GridKey| Key {
+        let key = |GridKey { subject, levels, .. }: &GridKey| Key {
             name: String::new(),
             levels: levels.iter().map(|set| Level { label: Value::Null, rows: subject.among(set) }).collect(),
         };

@@ -130,6 +130,13 @@ pub(super) struct GridKey {
     pub subject: Subject,
     /// The positions of each level.
     pub levels: Vec<Ranges>,
+    /// Whether it is the clock, and [stands for the month too](Keys::fold_months).
+    pub has_months: bool,
+}
+
+/// Some months, in every year.
+fn on_the_clock(months: &Ranges) -> Ranges {
+    Ranges::of_blocks(Scale::MONTH, (0..12 * Attribute::Year.span(0)).map(|month| months.contains(month % 12)))
 }
 
 impl GridKey {
@@ -144,7 +151,8 @@ impl GridKey {
             let holders = Vec::from_iter((0..sets.len()).filter(|&set| sets[set].contains(start)));
             (holders, starts.get(at + 1).map_or(Ranges::from(start), |&end| Ranges::between(start, end)))
         });
-        let mut keys = Keys(vec![Self { subject, levels: grouped(stretches).iter().map(union).collect() }]);
+        let mut keys =
+            Keys(vec![Self { subject, levels: grouped(stretches).iter().map(union).collect(), has_months: false }]);
         let (allowed, mut key) = (keys.meeting(scope), keys.0.remove(0));
         // If it allows none, a key still needs a level.
         let allowed = allowed.ones().chain(allowed.is_clear().then_some(0));
@@ -175,6 +183,26 @@ impl Keys {
         Self(found.into_iter().map(key).collect())
     }
 
+    /// Makes one key of the month and the clock, if at most half of their combinations can have trips. That is so beside `date_trunc`.
+    pub fn fold_months(&mut self, scope: &Filter) {
+        let place = |scale| self.0.iter().position(|key| key.subject == Subject::Scale(scale));
+        let (Some(clock), Some(month)) = (place(Scale::Clock), place(Scale::Attribute(Attribute::Month))) else {
+            return;
+        };
+        let allowed = crate::key::allowed(scope);
+        let months = Vec::from_iter(
+            self.0[month].levels.iter().map(|level| on_the_clock(level).combine(&allowed, |a, b| a && b)),
+        );
+        let pairs = self.0[clock].levels.iter().flat_map(|own| months.iter().map(move |month| (own, month)));
+        let levels = Vec::from_iter(
+            pairs.filter(|(own, month)| overlap(own, month)).map(|(own, month)| own.combine(month, |a, b| a && b)),
+        );
+        if !levels.is_empty() && 2 * levels.len() <= self.0[clock].levels.len() * months.len() {
+            self.0[clock] = GridKey { subject: Subject::Scale(Scale::Clock), levels, has_months: true };
+            self.0.remove(month);
+        }
+    }
+
     pub fn combinations(&self) -> usize {
         self.stride(0)
     }
@@ -200,7 +228,14 @@ impl Keys {
                 parts.iter().for_each(|part| found.intersect_with(&self.meeting(part)));
             }
             condition => {
-                let (subject, set) = Subject::of(condition);
+                let (subject, set) = match Subject::of(condition) {
+                    (Subject::Scale(Scale::Attribute(Attribute::Month)), set)
+                        if self.0.iter().any(|key| key.has_months) =>
+                    {
+                        (Subject::Scale(Scale::Clock), on_the_clock(&set))
+                    }
+                    other => other,
+                };
                 let Some(key) = self.0.iter().position(|key| key.subject == subject) else {
                     found.insert_range(..);
                     return found;

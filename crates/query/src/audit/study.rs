@@ -111,7 +111,7 @@ impl StudyAudit {
             }
         }
         cut_by_compared_marks(&mut figures, &scope);
-        let grid = Grid::new(Source { schema, subquery: None }, &scope, &figures)?;
+        let grid = Grid::of_study(Source { schema, subquery: None }, &scope, &figures)?;
 
         let (mut shapes, mut turns) = (vec![Shape::Apart; asked.len()], Vec::new());
         for own in grouped(owners.iter().zip(&figures).map(|(owner, figure)| (owner.0, (owner, figure)))) {

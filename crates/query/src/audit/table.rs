@@ -193,7 +193,7 @@ impl Table {
     }
 
     /// All that it sums, or all that it ranks.
-    pub(super) fn values(&self, ranked: bool) -> Vec<&Expr> {
+    pub(crate) fn values(&self, ranked: bool) -> Vec<&Expr> {
         self.measures.iter().filter(|it| is_quantile(it) == ranked).flat_map(values).collect()
     }
 

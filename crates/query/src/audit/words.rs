@@ -7,7 +7,7 @@ use crate::{Attribute, Expr, Filter, Op, Ranges, Scale, Service, Value};
 impl Source<'_> {
     /// Each key that has several levels, with how many.
     pub fn summary(self, keys: &Keys) -> String {
-        let words = |GridKey { subject, levels }: &GridKey| match &levels[..] {
+        let words = |GridKey { subject, levels, .. }: &GridKey| match &levels[..] {
             [first, second] => {
                 let [first, second] = [first, second].map(|set| self.among(subject, set));
                 format!("whether {}", if first.len() < second.len() { first } else { second })

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use super::{Analysis, MAX_TEXT_BYTES, Plan, STACK};
+use super::{Analysis, Finishing, MAX_TEXT_BYTES, Plan, STACK};
 use crate::audit::{Decision, Glossary, Kept};
 use crate::budget::{FOR_A_STUDY, metered};
 use crate::disclosure::{classify, is_standard_fraction};
@@ -23,7 +23,7 @@ const MAX_NAME_CHARACTERS: usize = 120;
 pub struct Study {
     schema: Schema,
     names: Vec<String>,
-    plans: Vec<Plan>,
+    pub(super) plans: Vec<Plan>,
     /// Where there are reviewers, what decides which figures are shown. Some trips are then [held out](HELD_OUT).
     pub audit: Option<StudyAudit>,
 }
@@ -112,7 +112,7 @@ impl Plan {
             wording: Wording::default(),
             units: Vec::new(),
             schema: schema.clone(),
-            checks_meaning: true,
+            finishing: Finishing::default(),
         })
     }
 
@@ -242,13 +242,13 @@ impl Study {
         lines.into_iter().chain(glossary.definitions()).chain(audit.into_iter().flatten()).collect()
     }
 
-    pub(super) fn finish(&self, outputs: &StudyOutputs, checks_meaning: bool) -> Result<StudyAnswer, Refusal> {
+    pub(super) fn finish(&self, outputs: &StudyOutputs, finishing: Finishing) -> Result<StudyAnswer, Refusal> {
         (outputs.questions.len() == self.plans.len()).then_some(()).ok_or(Refusal::ForeignOutputs)?;
         let mut questions = Vec::new();
         for ((name, plan), own) in self.names.iter().zip(&self.plans).zip(&outputs.questions) {
             let answer = match own {
                 Err(reason) => Err(reason.clone()),
-                Ok(own) => match (Plan { checks_meaning, ..plan.clone() }).finish_in_study(own) {
+                Ok(own) => match (Plan { finishing, ..plan.clone() }).finish_in_study(own) {
                     // That is the caller's budget, and says nothing of the question.
                     Err(Refusal::TooIntricate) => return Err(Refusal::TooIntricate),
                     answer => answer.map_err(|why| why.to_string()),

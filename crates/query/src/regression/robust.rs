@@ -239,14 +239,30 @@ impl Solved {
 }
 
 impl Sandwich {
-    /// The standard error of each reported coefficient, with the usual corrections for a small sample. The sums are those of either
-    /// pass or of both, which their number tells. `None` if they are not.
-    pub fn errors(&self, solved: &Solved, sums: &[u128]) -> Option<Vec<Option<Approximate>>> {
-        let (summing, sums) = match &self.by_limbs {
+    /// The last pass, and its own sums. They are those of either pass or of both, which their number tells.
+    fn last<'a>(&self, sums: &'a [u128]) -> (&Summing, &'a [u128]) {
+        match &self.by_limbs {
             Some(first) if sums.len() == first.len() => (first, sums),
             Some(first) if sums.len() > self.by_words.len() => (&self.by_words, &sums[first.len()..]),
             _ => (&self.by_words, sums),
+        }
+    }
+
+    /// The lower triangle of the reported coefficients' covariance, before its correction.
+    pub fn covariance(&self, sums: &[u128]) -> Option<Vec<Vec<f64>>> {
+        let (summing, sums) = self.last(sums);
+        let meat = summing.meat(sums)?;
+        let weights = Vec::from_iter(least_squares::inverse(&self.gram).iter().map(|bread| summing.weights(bread)));
+        let row = |at: usize| {
+            let half = Vec::from_iter(meat.iter().map(|row| dot(row, &weights[at])));
+            weights[..=at].iter().map(|other| float(&dot(other, &half))).collect()
         };
+        Some((0..weights.len()).map(row).collect())
+    }
+
+    /// The standard error of each reported coefficient, with the usual corrections for a small sample. `None` if these are not its sums.
+    pub fn errors(&self, solved: &Solved, sums: &[u128]) -> Option<Vec<Option<Approximate>>> {
+        let (summing, sums) = self.last(sums);
         let (meat, trips) = (summing.meat(sums)?, solved.moments.trips());
         let correction = match &summing.pass {
             SecondPass::Scores(Scores { subquery: Some(_), .. }) => {

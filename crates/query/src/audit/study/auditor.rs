@@ -36,6 +36,8 @@ pub struct Auditor<'a> {
     passed: Vec<Claims>,
     /// The questions for which the budget did not last.
     unfinished: HashSet<usize>,
+    /// The questions that have a claim which could have been shown alone.
+    showable: HashSet<usize>,
     tests_left: usize,
     steps_left: u64,
 }
@@ -59,6 +61,7 @@ impl<'a> Auditor<'a> {
             tested: Vec::new(),
             passed: vec![Vec::new(); audit.shapes.len()],
             unfinished: HashSet::new(),
+            showable: HashSet::new(),
             tests_left: MOST_TESTS,
             steps_left: FOR_A_STUDY,
         };
@@ -81,6 +84,7 @@ impl<'a> Auditor<'a> {
         self.tests_left -= enough.len();
         let question = half.question;
         if half.is_second {
+            self.showable.extend((!half.claims.is_empty()).then_some(question));
             let passed = self.within_budget(question, |it| it.eliminate(&half));
             self.passed[question].extend(passed.into_iter().flatten());
         } else {
@@ -205,9 +209,12 @@ impl<'a> Auditor<'a> {
         let asked = turns.iter().filter(|turn| turn.question == question).flat_map(|turn| atoms(&turn.claims)).count();
         let mut chosen = vec![false; grid.atoms().len()];
         match atoms(&self.outcomes[0][question]).map(|atom| chosen[atom] = true).count() {
+            0 if self.showable.contains(&question) => Err(Refusal::Study(
+                "too few new drivers set it apart from the study's earlier questions; put it before them, or give all the \
+                 questions one WHERE, which also leaves out the zeros of each log()",
+            )),
             0 => Err(Refusal::Study(
-                "too few new drivers are in each of its cells, or set it apart from the study's earlier questions; put it \
-                 before them, or give all the questions one WHERE",
+                "too few new drivers are in each of its cells; leave a factor or a condition out, or widen its WHERE",
             )),
             count if count == asked => Ok(Decision::Trips(Filter::EVERYTHING, Vec::new())),
             _ => Ok(Decision::Trips(grid.trips(&chosen), grid.conditions(self.audit.source(), &chosen))),

@@ -1,7 +1,7 @@
 //! A study's questions in plain sentences, for its reviewers.
 //!
-//! They are written from the lowered plans, so no alias can mislead. Nothing is nested: what is worked out on a trip gets a letter,
-//! and a sentence of its own that is given once.
+//! They are written from the lowered plans, so no alias can mislead. What is worked out on a trip is said where it is used, in
+//! brackets. Only what is too long for that gets a letter, and a sentence of its own.
 
 use crate::audit::keys::{NULL, Source, Subject, conditions};
 use crate::budget::spend;
@@ -19,6 +19,9 @@ const LOG_SCALE: i128 = 1 << LOG_FRACTION_BITS;
 
 /// A key with more levels than this is described by what it reads.
 const LISTED_LEVELS: usize = 6;
+
+/// An amount whose meaning takes more characters than this gets a letter.
+const LONGEST_IN_PLACE: usize = 300;
 
 /// Puts things in words, and keeps the amounts that it has given letters.
 pub(crate) struct Glossary<'a> {
@@ -287,7 +290,7 @@ impl<'a> Glossary<'a> {
         }
     }
 
-    /// A few words for a value, with no arithmetic in them.
+    /// Words for a value that can stand in any sentence.
     fn amount(&mut self, of: &Expr) -> String {
         let meaning = match (of, self.source.subquery) {
             (Expr::Constant(Value::Null), _) => return "unknown".into(),
@@ -297,7 +300,7 @@ impl<'a> Glossary<'a> {
             (Expr::Bounded(inner, _), _) => return self.amount(inner),
             (Expr::Total(at, _), _) if let Some(table) = self.groups => match &table.measures[*at] {
                 Measure::Derived(of) => return self.amount(of),
-                measure => format!("for one group, {}", self.of_a_group(table, measure).unwrap_or_default()),
+                measure => self.of_a_group(table, measure).unwrap_or_default(),
             },
             (Expr::Total(sum, _), subquery) => {
                 let summed = subquery.and_then(|it| self.figure(&Measure::Sum(it.sums[*sum].clone()), "trips"));
@@ -325,9 +328,12 @@ impl<'a> Glossary<'a> {
         self.define(meaning)
     }
 
-    /// Gives an amount a letter, unless it has one.
+    /// What stands for an amount in a sentence: its meaning, or else a letter.
     fn define(&mut self, meaning: String) -> String {
         spend(self.amounts.len() + meaning.len());
+        if meaning.len() <= LONGEST_IN_PLACE {
+            return format!("({meaning})");
+        }
         let at = self.amounts.iter().position(|known| *known == meaning).unwrap_or(self.amounts.len());
         self.amounts.extend((at == self.amounts.len()).then_some(meaning));
         format!("amount {}", letter(at))
