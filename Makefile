@@ -95,7 +95,7 @@ package: pages
 	packaging/build $(TARGET)/release/ledgerline web/dist $(TARGET)/package
 	python3 -m pip wheel --no-deps --wheel-dir $(TARGET)/package ./python
 
-# The long form of checks/: see docs/reference/promises.md. `make -j4 check` runs its parts side by side.
+# The long form of checks/: see docs/contributing/checker.md. `make -j4 check` runs its parts side by side.
 check:
 	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy slow prying cases exports)
 

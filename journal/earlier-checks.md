@@ -1,6 +1,6 @@
 # The long checks of the first release
 
-These are the long runs of the [checker](../docs/reference/promises.md) on commits of the main branch, the failed ones too. All used real processes.
+These are the long runs of the [checker](../docs/contributing/checker.md) on commits of the main branch, the failed ones too. All used real processes.
 But for those on separate machines, they shared 32 cores with other work, so they show nothing about speed.
 
 **Random faults find little.** No run lost an acknowledged contribution, gave a wrong answer or named an honest node, and one gave a version that was too early.
@@ -164,7 +164,7 @@ People who had written none of the code were each given a part, and about an hou
 
 ## The ordeal
 
-`checker ordeal` strikes with overlapping faults under the default rules, and judges by the [numbered promises](../docs/reference/promise-list.md). Unless the options say otherwise, it has 12 nodes,
+`checker ordeal` strikes with overlapping faults under the default rules, and judges by the [numbered promises](../docs/reference/promises.md). Unless the options say otherwise, it has 12 nodes,
 committees of 4 and epochs of 24 s. On db05a7c its 15 runs had 499 faults, 31,267 receipts and 3,088 answers. They broke P16 40 times (PB4) and P51 once (PB7).
 
 Its runs up to 8b04a45 are below, each on a build of the dev profile and, unless it says otherwise, three cores, by somebody who wrote none of the fixes to nodes or ledger. Before editions, the census was an approved template.
@@ -463,7 +463,7 @@ single vacancy may. Lines of the nodes' logs that were not synced were lost too,
 
 ## Planted bugs
 
-On de9c18f four of the [five](../docs/reference/promises.md#the-checker-can-fail) were caught under the right name. The early receipt failed its run too, but
+On de9c18f four of the [five](../docs/contributing/checker.md#the-checker-can-fail) were caught under the right name. The early receipt failed its run too, but
 under **holders**, before the plug was pulled. That strike now goes ahead regardless, and on 2246afc it was caught as **quorum**. The
 short version was caught again there, after its patch had moved. Every control was clean.
 

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-# Each name of docs/reference/promises.md, with its numbers in docs/reference/promise-list.md.
+# Each name of docs/reference/promises.md, with its numbers there.
 PROMISES = {
     "quorum": ["P1"],
     "durability": ["P2"],

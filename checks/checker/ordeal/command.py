@@ -1,4 +1,4 @@
-"""Puts a real network through overlapping faults under its default rules, and judges the clients' record against docs/reference/promise-list.md.
+"""Puts a real network through overlapping faults under its default rules, and judges the clients' record against docs/reference/promises.md.
 
 With `cut` or --mbit the run has a network namespace to itself, and needs root, iproute2 and `nft`. Liars need `ledgerline-lab`
 beside the program.

@@ -1,4 +1,4 @@
-"""Judges a record against docs/reference/promise-list.md. It reads nothing else."""
+"""Judges a record against docs/reference/promises.md. It reads nothing else."""
 
 import bisect
 import json
