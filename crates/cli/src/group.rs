@@ -287,7 +287,7 @@ impl Uploads {
         let Some(id) = self.lost.map(PartitionId) else {
             return Ok(Target::Driver(self.driver.expect("one is required")));
         };
-        let current = client.ready().await;
+        let current = client.catch_up().await;
         let partition = current.state.partition(id).map_err(Failure::bad_input)?;
         let needed = if unrescued { partition.committee.quorum() } else { partition.committee.t() + 1 };
         let now = Outage::in_state(&current.state, needed);

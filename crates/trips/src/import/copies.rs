@@ -31,7 +31,9 @@ pub fn keep_latest(table: &Table, recipe: &Recipe, read: &mut [Result<Trip, Faul
     for copies in by_id.into_values().filter(|it| it.len() > 1) {
         let rank = |&index: &usize| {
             let updated = wall_seconds(table.cell(&table.rows[index], updates)).ok();
-            (updated, read[index].as_ref().ok().map(earned), Reverse(index))
+            // No driver's clock shows UTC.
+            let worth = |trip: &Trip| (earned(trip), trip.started_at.offset_minutes() != 0);
+            (updated, read[index].as_ref().ok().map(worth), Reverse(index))
         };
         let Some(kept) = copies.iter().copied().max_by_key(rank) else { continue };
         for index in copies.into_iter().filter(|&it| it != kept) {

@@ -12,7 +12,7 @@ use super::swapped_dates::as_meant;
 use super::twelve_hours::{first_hour, from_hour};
 use crate::text::clock::{
     Hint, date_in, instant, is_dateless, nears_change_of_clocks, own_offset, respelt, time_of_day, timestamp,
-    timestamp_in,
+    timestamp_in, wall_text,
 };
 use crate::text::words::{is_undone, looks, says};
 
@@ -40,8 +40,25 @@ impl Times<'_> {
         if recipe.timed() == "started_at" {
             return Ok(time);
         }
-        let start = instant(time) - i64::from(self.duration(time)?);
-        Ok(Timestamp::from_unix(start, 60 * i32::from(time.offset_minutes())).unwrap_or(time))
+        self.before(time, self.duration(time)?.into())
+    }
+
+    /// What the clock showed so many seconds before an end. It may have been changed in between.
+    fn before(&self, end: Timestamp, seconds: i64) -> Result<Timestamp, Fault> {
+        let (start, clock) = (instant(end) - seconds, end.local());
+        let ended = clock.and_utc().timestamp();
+        if !nears_change_of_clocks(ended - seconds, ended) {
+            return Ok(Timestamp::from_unix(start, 60 * i32::from(end.offset_minutes())).unwrap_or(end));
+        }
+        let is_shown_twice = clock.month() == 11 && clock.hour() == 1;
+        let zone = self.zone().filter(|it| !it.is_empty() && !is_shown_twice);
+        let zone = zone.ok_or("the clocks changed that night, so its start is not known")?;
+        Ok(timestamp(&format!("{}Z", wall_text(start)), self.0.recipe.date_order(), Hint::Zone(zone))?)
+    }
+
+    fn zone(&self) -> Option<&str> {
+        let start = &self.0.recipe.fields["started_at"];
+        self.0.filled(start.zone_column.as_ref()).or(start.zone.as_deref())
     }
 
     /// The seconds from a trip's start to the row's other times that could be taken for it.
@@ -138,9 +155,7 @@ impl Times<'_> {
 
     fn time(&self, text: &str, source: &Source, utc: Option<&str>) -> Result<Timestamp, Fault> {
         let RowReader { table, row, recipe } = self.0;
-        let start = &recipe.fields["started_at"];
-        let zone = self.0.filled(start.zone_column.as_ref()).or(start.zone.as_deref());
-        let hint = utc.map(Hint::Utc).or(zone.map(Hint::Zone)).unwrap_or(Hint::Nothing);
+        let hint = utc.map(Hint::Utc).or(self.zone().map(Hint::Zone)).unwrap_or(Hint::Nothing);
         let written_in = |it: &Source| table.zones.get(&(row.place.row, table.find(it.column.as_ref()?)?)).copied();
         // One zone in a row does for its start and its end.
         let ends = ["started_at", "ended_at"].into_iter().filter_map(|it| recipe.fields.get(it));

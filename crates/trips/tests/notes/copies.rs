@@ -78,3 +78,12 @@ fn two_of_ubers_exports_in_one_file_pay_once() {
     assert_eq!(paid(&[FARE, cut, adjustment, adjustment]), [(1100, 0)]);
     assert_eq!(paid(&[FARE, cut, tip, tip]), [(900, 400)]);
 }
+
+#[test]
+fn of_two_copies_the_one_that_is_not_in_utc_gives_the_time() {
+    let [utc, local] = [json!({"hour": 15, "timezone": "UTC"}), json!({"hour": 15})];
+    for copies in [json!([utc, local]), json!([local, utc])] {
+        let read = trips(&[&activities(copies)], json!({}));
+        assert_eq!(Vec::from_iter(read.iter().map(|it| it.started_at.local().format("%R").to_string())), ["10:00"]);
+    }
+}

@@ -140,3 +140,12 @@ fn a_city_gives_the_zone_and_the_currency_unless_they_could_change_a_figure() {
         "it does not give the time zone"
     );
 }
+
+#[test]
+fn a_start_that_is_worked_out_across_a_change_of_clocks_is_what_the_clock_showed() {
+    let start = |row| times("Date,Dropoff Time,Minutes", &[row], json!({}));
+    assert_eq!(start("2024-03-10,3:10 AM,25"), ["2024-03-10 01:45 25"]);
+    assert_eq!(start("2024-11-03,2:10 AM,40"), ["2024-11-03 01:30 40"]);
+    let twice = ["Date,Dropoff Time,Minutes,Miles,Pay", "2024-11-03,1:10 AM,25,4,8", "2024-11-04,1:10 AM,20,5,9"];
+    assert!(format!("{:?}", read(&twice, json!({})).unwrap_err()).contains("its start is not known"));
+}
