@@ -104,11 +104,10 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Saving: batches, and what goes in them](saving.md)
 - [Scheduling jobs, and the path of a round](scheduling.md)
 - [Seven crates for a node, and the circles that are left](crates-of-a-node.md)
+- [Spending a pool by mistake](spending-a-pool-by-mistake.md)
 - [Splitting partitions](splitting.md)
 - [Stallers](stallers.md)
 - [Studies](studies.md)
-- [Spending a pool by mistake](spending-a-pool-by-mistake.md)
-- [What a referee asks for](what-a-referee-asks-for.md)
 - [Summaries: a median that does not read old rows](summaries.md)
 - [Testing privacy](testing-privacy.md)
 - [The archive's cipher](archive-cipher.md)
@@ -142,6 +141,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Verdicts carry their own evidence](verdicts.md)
 - [What a browser believes](what-a-browser-believes.md)
 - [What a browser keeps for a driver](a-browsers-store.md)
+- [What a referee asks for](what-a-referee-asks-for.md)
 - [What a returning driver checks](returning-drivers.md)
 - [What a valid row is](valid-rows.md)
 - [What surviving bad disks cost](cost-of-surviving-bad-disks.md)

@@ -380,3 +380,4 @@ those that are open, and [docs/performance.md](../../docs/reference/performance.
 - [`verify` accepted some changed exhibits](changed-exhibits-verified.md)
 - [A very deep Parquet schema overflowed the stack of `load`](deep-parquet-schema.md)
 - [One file took two uploads, if another device withdrew meanwhile](one-file-in-two-uploads.md)
+- [JB8. A spent petition was called carried out during a later loss](JB8-a-spent-petition-by-an-old-state.md)
