@@ -502,6 +502,7 @@ fn a_top_up_that_a_fully_pledged_decree_drops_costs_no_holder() {
     network.load(&rows).ok();
     network.kill(&[emptied]);
     fs::remove_dir_all(network.data(emptied).join("seats")).unwrap();
+    network.run(&["node", "accept-data", network.data(emptied).parent().unwrap().to_str().unwrap()]).ok();
     let put_back = network.back_up(emptied);
 
     let mut held_back = Delayer::start(folders(network.dir()).unwrap().remove(emptied), &runtime);
