@@ -37,7 +37,7 @@ It tried 44 new files, and two gave a wrong time.
 
 - **A start that was worked out from an end kept the end's offset.** A drop-off at 3:10 on the night that the clocks go forward, after 25 minutes, began at 2:45, which no clock showed. The start now goes through the zone.
   The row is refused if that is not known, or if the end is in the hour that November shows twice.
-- **Of two copies of an Argyle activity, the first one's zone won,** even if it was UTC. Now UTC loses a tie. Between two other zones the first still wins, though the city could decide.
+- **Of two copies of an Argyle activity, the first one's zone won,** even if it was UTC. Now the city's zone wins a tie, and UTC loses one. Copies with no id still go by the first, and a lone activity by the zone that it names.
 
 Still refused, some with the wrong advice: `1:50 AM CDT` to `1:15 AM CST`, `7 to 7:25pm`, a heading `Time (ET)`, a column `Time zone`, and a year on the first row only.
 A date is carried down from a day's first row, and an app is not: its empty cells take the answer that was given for the file.

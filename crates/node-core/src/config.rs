@@ -18,7 +18,7 @@ pub struct Config {
     /// Two more ports, on which it takes part in consensus in turn. Without them it never stands for the council. They
     /// have the same numbers outside and inside a router.
     pub council_ports: Option<[u16; 2]>,
-    /// Where it serves browsers, if it does. See `docs/design/web.md`.
+    /// Where it serves browsers, if it does. See `docs/how-to/host-the-pages.md`.
     // Off by default. Drivers' pages need some gateways, a gain that was not measured. It is off since it opens a port
     // to any stranger, and needs HTTPS in front. Turn it on when the cooperative wants another. See
     // journal/what-a-browser-believes.md and journal/bugs/E3-E7-strangers-at-gateways.md.

@@ -1,4 +1,4 @@
-//! `ledgerline web`: the cooperative's side of the web pages. See `docs/design/web.md`.
+//! `ledgerline web`: the cooperative's side of the web pages. See `docs/how-to/host-the-pages.md`.
 
 mod cities;
 mod desk;

@@ -4,11 +4,12 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::LazyLock;
 
 use chrono_tz::{America, Pacific};
+use ledgerline_query::Trip;
 use regex::Regex;
 
 use super::table::Row;
 use super::{Recipe, Table};
-use crate::text::clock::{Hint, Order, Written, own_offset, timestamp};
+use crate::text::clock::{Hint, Order, Written, instant, own_offset, timestamp, wall_text};
 use crate::text::words::{says, usual_name};
 use crate::text::{embedded, pattern};
 
@@ -78,6 +79,12 @@ fn city_in<'a>(table: &Table, recipe: &'a Recipe, row: &'a Row) -> Option<&'a st
 fn zone_of(city: &str) -> Option<&'static str> {
     let city = usual_name("city", city)?;
     ZONES.iter().find(|(_, cities)| cities.iter().any(|it| it == city)).map(|(zone, _)| zone.as_str())
+}
+
+/// Whether a trip's start is known to be what its city's clocks showed.
+pub fn is_local(trip: &Trip) -> bool {
+    let in_utc = format!("{}Z", wall_text(instant(trip.started_at)));
+    zone_of(&trip.city).is_some_and(|zone| timestamp(&in_utc, Order::Month, Hint::Zone(zone)) == Ok(trip.started_at))
 }
 
 /// The zones of a table's cities, if it has some and all are known.

@@ -80,10 +80,13 @@ fn two_of_ubers_exports_in_one_file_pay_once() {
 }
 
 #[test]
-fn of_two_copies_the_one_that_is_not_in_utc_gives_the_time() {
-    let [utc, local] = [json!({"hour": 15, "timezone": "UTC"}), json!({"hour": 15})];
-    for copies in [json!([utc, local]), json!([local, utc])] {
-        let read = trips(&[&activities(copies)], json!({}));
-        assert_eq!(Vec::from_iter(read.iter().map(|it| it.started_at.local().format("%R").to_string())), ["10:00"]);
+fn of_two_copies_the_one_in_its_citys_zone_gives_the_time() {
+    for zone in ["UTC", "America/New_York"] {
+        let [other, local] = [json!({"hour": 15, "timezone": zone}), json!({"hour": 15})];
+        for copies in [json!([other, local]), json!([local, other])] {
+            let read = trips(&[&activities(copies)], json!({}));
+            let times = Vec::from_iter(read.iter().map(|it| it.started_at.local().format("%R").to_string()));
+            assert_eq!(times, ["10:00"]);
+        }
     }
 }
