@@ -184,7 +184,11 @@ impl Session {
     /// The analyst's latest jobs, but for those that were asked only for interim answers.
     fn jobs(&self, py: Python<'_>, limit: usize, seconds: f64) -> PyResult<String> {
         let me = self.key.public();
-        let listing = self.client.jobs(limit, |job| job.analyst == me && !job.is_interim);
+        let listing = async {
+            // A node that lags may lack the newest. A log that has stopped is listed as it stands.
+            _ = tokio::time::timeout(std::time::Duration::from_secs_f64(seconds / 2.0), self.client.catch_up()).await;
+            self.client.jobs(limit, |job| job.analyst == me && !job.is_interim).await
+        };
         Ok(serde_json::Value::from_iter(self.wait(py, seconds, listing, || Ok(()))?.into_iter().map(fields))
             .to_string())
     }
