@@ -93,7 +93,7 @@ enum BenchPart {
     Handoff(jobs::handoff::Options),
     /// A receipt, jobs, a repair and a handoff, with each member behind a home link of its own. It needs root
     #[cfg(target_os = "linux")]
-    Home(jobs::home::Options),
+    Home(Box<jobs::home::Options>),
     /// How full bare endpoints keep home links, and how long urgent messages then wait. It needs root
     #[cfg(target_os = "linux")]
     Links(jobs::home::endpoints::Options),

@@ -37,8 +37,8 @@ impl Crowd {
         let (crowd, mut due, mut coins) = (self.clone(), Instant::now(), Prg::new(&Seed::fresh()));
         let arrivals = (0..).zip(drivers).map_while(move |(number, Driver { id, trips })| {
             drop(crowd.served.wait_while(lock(&crowd.waiting), |waiting| waiting.len() >= at_once));
-            let uniform = (1 + coins.below(1 << 32)) as f64 / (1u64 << 32) as f64;
-            due = hourly.map_or_else(Instant::now, |rate| due + Duration::from_secs_f64(-uniform.ln() * 3600.0 / rate));
+            due =
+                hourly.map_or_else(Instant::now, |rate| due + gap(Duration::from_secs_f64(3600.0 / rate), &mut coins));
             std::thread::sleep(due.saturating_duration_since(Instant::now()));
             (!crowd.closed.load(Relaxed)).then(|| {
                 lock(&crowd.waiting).insert(number, due);
@@ -58,4 +58,9 @@ impl Crowd {
         };
         loader.load(arrivals, serve).await;
     }
+}
+
+/// The time until the next of some events that come at random.
+pub(super) fn gap(mean: Duration, coins: &mut Prg) -> Duration {
+    mean.mul_f64(-((1 + coins.below(1 << 32)) as f64 / (1u64 << 32) as f64).ln())
 }

@@ -98,7 +98,7 @@ impl Options {
         ensure!(!positions.is_empty(), "there are no trips");
         let mut pool = Pool::default();
         for ((_, position), driver) in positions.into_iter().zip(drivers()) {
-            pool.add(position?, driver.trips);
+            pool.add(position?, driver);
         }
         Ok(pool)
     }

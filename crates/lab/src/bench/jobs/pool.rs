@@ -6,6 +6,8 @@ use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_query::Trip;
 use ledgerline_trips::{Driver, Writer};
+use serde::Deserialize;
+use serde_json::Value;
 
 use super::network::{Network, Usage};
 
@@ -13,7 +15,26 @@ use super::network::{Network, Usage};
 pub(super) type Version<'a> = Vec<&'a [Trip]>;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Pool(Vec<(u64, Vec<Trip>)>);
+pub(super) struct Pool {
+    uploads: Vec<Upload>,
+    /// By the driver's id.
+    withdrawals: HashMap<String, Withdrawal>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Upload {
+    driver: String,
+    position: u64,
+    trips: Vec<Trip>,
+}
+
+/// What `withdraw` has printed.
+#[derive(BorshSerialize, BorshDeserialize, Deserialize)]
+pub(super) struct Withdrawal {
+    pseudonym: String,
+    /// It took effect there or earlier.
+    position: u64,
+}
 
 impl Pool {
     /// Loads new drivers into the network.
@@ -28,30 +49,54 @@ impl Pool {
         let receipts = receipts?;
         let positions: HashMap<_, _> =
             receipts.iter().map(|line| (line["driver_id"].as_str(), line["position"].as_u64())).collect();
-        for Driver { id, trips } in drivers {
-            let position =
-                positions.get(&Some(&id)).copied().flatten().with_context(|| format!("{id} got no receipt"))?;
-            self.add(position, trips);
+        for driver in drivers {
+            let position = positions.get(&Some(&driver.id)).copied().flatten();
+            self.add(position.with_context(|| format!("{} got no receipt", driver.id))?, driver);
         }
         Ok(usage)
     }
 
     /// Takes in one driver's trips.
-    pub fn add(&mut self, position: u64, trips: Vec<Trip>) {
-        self.0.push((position, HashSet::<Trip>::from_iter(trips).into_iter().collect()));
+    pub fn add(&mut self, position: u64, Driver { id, trips }: Driver) {
+        self.uploads.push(Upload {
+            driver: id,
+            position,
+            trips: HashSet::<Trip>::from_iter(trips).into_iter().collect(),
+        });
     }
 
     /// Takes in other drivers.
     pub fn absorb(&mut self, others: Self) {
-        self.0.extend(others.0);
+        self.uploads.extend(others.uploads);
+        self.withdrawals.extend(others.withdrawals);
     }
 
     pub fn drivers(&self) -> u64 {
-        self.0.len() as u64
+        self.uploads.len() as u64
     }
 
-    /// What a version must hold.
-    pub fn version(&self, version: u64) -> Version<'_> {
-        self.0.iter().filter(|(position, _)| *position <= version).map(|(_, trips)| &trips[..]).collect()
+    /// The ids of those who have not withdrawn.
+    pub fn remaining(&self) -> impl Iterator<Item = &str> {
+        self.uploads.iter().map(|upload| &upload.driver[..]).filter(|&id| !self.withdrawals.contains_key(id))
+    }
+
+    /// Has a driver withdraw from a network with no version gap. The result is for [absorbing](Self::absorb).
+    pub fn withdraw(network: &Network, driver: &str) -> anyhow::Result<Self> {
+        let printed = network.run(["withdraw", "--driver-id", driver])?.pop().unwrap_or_default();
+        let withdrawal = serde_json::from_value(printed).context("a withdrawal has no position")?;
+        Ok(Self { uploads: Vec::new(), withdrawals: [(driver.into(), withdrawal)].into() })
+    }
+
+    /// What the version of a `done` event must hold. A withdrawal that was under way then counts if the event says so.
+    pub fn version(&self, done: &Value) -> anyhow::Result<Version<'_>> {
+        let version = done["version"].as_u64().context("a job has no version")?;
+        let is_listed = |it: &Withdrawal| {
+            done["excluded"].as_array().into_iter().flatten().any(|listed| listed["pseudonym"] == it.pseudonym)
+        };
+        let counts = |upload: &&Upload| {
+            let withdrawal = self.withdrawals.get(&upload.driver);
+            upload.position <= version && !withdrawal.is_some_and(|it| it.position <= version || is_listed(it))
+        };
+        Ok(self.uploads.iter().filter(counts).map(|upload| &upload.trips[..]).collect())
     }
 }

@@ -22,7 +22,7 @@ const TAKE_RATE: &str = "1000 * (rider_fare_cents - base_pay_cents) // rider_far
 const NET_PAY: &str =
     "18 * sum(1000 * (base_pay_cents + tip_cents + bonus_cents) - 42 * distance_m) // (5 * sum(duration_s + wait_s))";
 
-type Filter = Box<dyn Fn(&Trip) -> bool + Send>;
+type Filter = Box<dyn Fn(&Trip) -> bool + Send + Sync>;
 
 /// A kind of job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
@@ -195,8 +195,7 @@ impl Kind {
 impl Asked {
     /// Checks the job's `done` event against the trips whose receipts are at or before its version.
     pub fn check_against(&self, pool: &Pool, done: &Value) -> anyhow::Result<()> {
-        let version = done["version"].as_u64().context("a job has no version")?;
-        self.check(done, &pool.version(version))
+        self.check(done, &pool.version(done)?)
             .with_context(|| format!("the answer to {:?} failed its check", self.arguments))
     }
 

@@ -109,7 +109,7 @@ impl Record {
                 let (position, wait_ms) = receipts.get(&number).context("a driver got no receipt")?;
                 made.trips += driver.trips.len();
                 made.waits.push(*wait_ms as f64 / 1000.0);
-                record.pool.add(*position, driver.trips);
+                record.pool.add(*position, driver);
             }
             record.contributions = Some((phase, made));
         }

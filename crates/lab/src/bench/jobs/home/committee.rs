@@ -1,9 +1,11 @@
 //! One committee with a host for each seat. It is driven only through commands, so the program may be of any release.
 
 use std::ffi::OsString;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use ledgerline_ledger::Partition;
 use ledgerline_query::Schema;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -30,18 +32,18 @@ pub struct Move {
 }
 
 impl<'a> Committee<'a> {
-    /// Founds a network with a node on each host, in committees of so many `seats`.
+    /// Founds a network with a node on each host, in committees of so many `seats`. `charter` has further options of `trial write`.
     pub fn up(
         hosts: &'a Hosts,
         seats: usize,
         network: Network,
         schema: &Schema,
-        epoch: Duration,
+        (epoch, charter): (Duration, &[String]),
     ) -> anyhow::Result<Self> {
         let members = hosts.members();
         let addresses = Vec::from_iter((0..members).map(|host| format!("{}:7400", address(host)))).join(",");
         let write = format!("trial write --hosts {addresses} --edition 1s --epoch {}s", epoch.as_secs());
-        network.found(&write, members, seats, schema)?;
+        network.found(&[&[write], charter].concat().join(" "), members, seats, schema)?;
         let committee = Self::start(hosts, network)?;
         committee.network.run([OsString::from("trial"), "open".into(), committee.network.file("network").into()])?;
         committee.until_whole()?;
@@ -64,20 +66,54 @@ impl<'a> Committee<'a> {
         Ok(Meter { links: &self.hosts.carrier.links, pids })
     }
 
-    /// Starts a new node on the last host, and waits for quiet. Returns that host's member.
-    pub fn add_spare(&self, pause: Duration) -> anyhow::Result<Value> {
-        let host = self.hosts.members() - 1;
-        let member = self.member(host)?;
-        self.local(host, "add", &["1"])?;
-        self.meter()?.until_quiet(pause);
-        Ok(member)
+    /// How many members must go for a repair. A large committee does without the first.
+    pub fn vacancies_for_a_repair(&self) -> usize {
+        1 + usize::from(self.hosts.members() >= Partition::LAZY_SEATS)
     }
 
-    /// Kills a member for good. The spare node takes its seat.
-    pub fn repair(&self, victim: Value) -> anyhow::Result<Move> {
-        let pid =
-            victim["pid"].as_i64().and_then(|pid| Pid::from_raw(pid as i32)).context("a member is not running")?;
-        self.watch_move(Duration::ZERO, &[victim], || Ok(kill_process(pid, Signal::KILL)?))
+    /// Starts a new node on each of so many last hosts, and waits for quiet. Returns those hosts' members.
+    pub fn add_spares(&self, count: usize, pause: Duration) -> anyhow::Result<Vec<Value>> {
+        let add = |host| self.member(host).and_then(|member| self.local(host, "add", &["1"]).map(|_| member));
+        let members = (0..self.hosts.members()).rev().take(count).map(add).collect();
+        self.meter()?.until_quiet(pause);
+        members
+    }
+
+    /// Kills members for good, with a `gap` between them. The spare nodes take their seats.
+    pub fn repair(&self, victims: &[Value], gap: Duration) -> anyhow::Result<Move> {
+        let in_turn = |(number, victim): (usize, _)| {
+            std::thread::sleep(if number == 0 { Duration::ZERO } else { gap });
+            kill(victim)
+        };
+        self.watch_move(Duration::ZERO, victims, || victims.iter().enumerate().try_for_each(in_turn))
+    }
+
+    /// Does something, kills a host's member `after` a while, and in the end brings that member back.
+    pub fn losing<T: Send>(
+        &self,
+        host: usize,
+        after: Duration,
+        work: impl FnOnce() -> anyhow::Result<T> + Send,
+    ) -> anyhow::Result<T> {
+        let victim = self.member(host)?;
+        let done = std::thread::scope(|scope| {
+            let working = scope.spawn(work);
+            std::thread::sleep(after);
+            kill(&victim).and(working.join().expect("a job's command does not panic"))
+        })?;
+        self.local(host, "start", &[&victim["index"].to_string()])?;
+        self.until_whole().and(Ok(done))
+    }
+
+    /// Has the members of the first t hosts stall. They are then nodes of this program's release.
+    pub fn stall(&self) -> anyhow::Result<()> {
+        for host in 0..self.hosts.members() / 3 {
+            let mut lab = self.hosts.command(host, &std::env::current_exe()?);
+            lab.arg("corrupt").arg(self.folder(host)).args([&self.member(host)?["index"].to_string(), "staller"]);
+            let output = lab.output()?;
+            ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        }
+        Ok(())
     }
 
     /// Waits until every seat holds everything, and returns the partition.
@@ -159,8 +195,12 @@ impl<'a> Committee<'a> {
     /// Runs `ledgerline local VERB DIR REST...` on a host.
     fn local(&self, host: usize, verb: &str, rest: &[&str]) -> anyhow::Result<Vec<Value>> {
         let mut command = self.hosts.command(host, self.network.program());
-        command.args(["--json", "local", verb]).arg(self.network.file(format!("network/hosts/{host}"))).args(rest);
+        command.args(["--json", "local", verb]).arg(self.folder(host)).args(rest);
         lines(&mut command).with_context(|| format!("`local {verb}` failed on host {host}"))
+    }
+
+    fn folder(&self, host: usize) -> PathBuf {
+        self.network.file(format!("network/hosts/{host}"))
     }
 
     fn on_each<T: Send>(&self, work: impl Fn(usize) -> anyhow::Result<T> + Sync) -> anyhow::Result<Vec<T>> {
@@ -170,6 +210,11 @@ impl<'a> Committee<'a> {
             threads.into_iter().map(|thread| thread.join().expect("running a command does not panic")).collect()
         })
     }
+}
+
+fn kill(node: &Value) -> anyhow::Result<()> {
+    let pid = node["pid"].as_i64().and_then(|pid| Pid::from_raw(pid as i32)).context("a member is not running")?;
+    Ok(kill_process(pid, Signal::KILL)?)
 }
 
 fn is_whole(partition: &Value) -> bool {

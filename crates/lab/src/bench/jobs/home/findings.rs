@@ -31,7 +31,7 @@ pub struct Findings {
     pub(super) loading: Option<Cost>,
     pub(super) lines: Vec<Line>,
     pub(super) samples: Vec<Sample>,
-    /// Of the clients in a burst or a busy repair.
+    /// Of the clients in a burst, a busy repair or a little day.
     pub(super) waits: BTreeMap<&'static str, Waits>,
 }
 
@@ -104,14 +104,13 @@ impl fmt::Display for Findings {
         writeln!(f, "Bytes and CPU are the mean member's in the median run. Memory is the most that any node held.\n")?;
         write!(f, "{:24}  runs   wait, s  round trips   MB sent  % of link    CPU, s  memory, MB  MB after", "")?;
         self.lines.iter().try_for_each(|line| write!(f, "\n{line}"))?;
-        for (name, Waits { receipts, jobs }) in &self.waits {
+        for (name, Waits { receipts, jobs, by_kind }) in &self.waits {
             writeln!(f)?;
-            for (what, spread) in [("receipts", receipts), ("jobs", jobs)] {
-                let Some(Spread { samples, median, p99, most, .. }) = spread else { continue };
-                write!(
-                    f,
-                    "\n{name}: {samples} {what} took {median:.2} s at the median, {p99:.2} at p99 and {most:.2} at most."
-                )?;
+            let all = [("receipts", receipts), ("jobs", jobs)].map(|(what, it)| Some((what.into(), it.as_ref()?)));
+            let kinds = by_kind.iter().filter(|_| by_kind.len() > 1).map(|(kind, it)| (format!("of {kind}"), it));
+            for (what, Spread { samples, median, p95, p99, most, .. }) in all.into_iter().flatten().chain(kinds) {
+                write!(f, "\n{name}: {samples} {what} took {median:.2} s at the median, {p95:.2} at p95, ")?;
+                write!(f, "{p99:.2} at p99 and {most:.2} at most.")?;
             }
         }
         Ok(())

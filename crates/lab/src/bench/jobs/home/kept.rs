@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, ensure};
 
@@ -11,21 +12,26 @@ use crate::bench::jobs::pool::Pool;
 const FILE: &str = "pool";
 
 pub struct Kept {
-    folder: PathBuf,
+    pub folder: PathBuf,
     options: String,
 }
 
 impl Kept {
     pub fn new(folder: &Path, options: &Options) -> anyhow::Result<Self> {
-        let Options { committee, rows, cities, seed, measure, .. } = options;
-        ensure!(
-            measure.iter().all(|part| matches!(part, Part::Status | Part::Receipt | Part::Jobs)),
-            "with --keep, --measure may name only status, receipt and jobs"
-        );
+        let Options { committee, rows, cities, seed, measure, charter, .. } = options;
         fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
         let seed = seed.context("--keep needs --seed")?;
-        let options = format!("--committee {committee} --rows {rows} --cities {cities} --seed {seed}");
-        Ok(Self { folder: folder.into(), options })
+        let options =
+            format!("--committee {committee} --rows {rows} --cities {cities} --seed {seed} {}", charter.join(" "));
+        let kept = Self { folder: folder.into(), options: options.trim().into() };
+        if measure.iter().all(|part| matches!(part, Part::Status | Part::Receipt | Part::Jobs)) {
+            return Ok(kept);
+        }
+        // The others lose members, so they get a copy.
+        ensure!(kept.read()?.is_some(), "load the folder first, with a --measure of status, receipt or jobs");
+        let copy = std::env::temp_dir().join("kept");
+        ensure!(Command::new("cp").arg("-a").args([folder, &copy]).status()?.success(), "cannot copy the folder");
+        Ok(Self { folder: copy, ..kept })
     }
 
     /// The trips that the committee holds, or none if the folder is empty.

@@ -7,6 +7,7 @@ mod carrier;
 pub(super) mod committee;
 mod drivers;
 pub mod endpoints;
+mod faults;
 mod findings;
 pub(super) mod hosts;
 mod kept;
@@ -38,7 +39,7 @@ use self::traffic::{Traffic, Waits};
 use super::answer;
 use super::network::Network;
 use super::pool::Pool;
-use super::questions::Kind;
+use super::questions::{Asked, Kind};
 
 /// The reference's table of medians and regressions.
 const MAIN_JOBS: &str = "median,trimmed-median,windowed-median,percentile99,totals,regression,dated-regression";
@@ -84,9 +85,15 @@ pub struct Options {
     /// What to measure
     #[arg(long, value_enum, value_delimiter = ',', default_value = "status,receipt,jobs,repair,handoff")]
     measure: Vec<Part>,
-    /// In a busy repair, the seconds from the start of one job to that of the next
+    /// In a busy repair, the seconds from the start of one job to that of the next. In a little day, their mean
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     job_every: u64,
+    /// How many seconds a little day has before each departure, before its epoch's end, and after that
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    lull: u64,
+    /// Further options of `trial write`, such as --charter=--partition-rows=500000
+    #[arg(long, value_name = "OPTION")]
+    charter: Vec<String>,
     /// How many jobs a burst has
     #[arg(long, default_value_t = 60)]
     burst: u64,
@@ -115,7 +122,7 @@ pub struct Options {
     /// The program to measure, of this release or another [default: ledgerline, beside this one]
     #[arg(long)]
     program: Option<PathBuf>,
-    /// Keep the loaded committee in this folder, or start from the one that is there. Only for status, receipt and jobs
+    /// Keep the loaded committee in this folder, or start from the one that is there
     // Off by default, since it leaves the members' folders on the disk, and a run inherits what the earlier ones derived.
     // Use it to run two programs by turns: it saves loading, which is minutes at the reference. See journal/home-links.md.
     #[arg(long, value_name = "DIR", requires_all = ["seed", "measure"], conflicts_with = "epoch")]
@@ -134,6 +141,12 @@ enum Part {
     /// A repair beside jobs and uploads
     BusyRepair,
     Handoff,
+    /// Jobs, uploads and withdrawals at random, through two departures and an epoch's handoff
+    Day,
+    /// Each job with a member killed halfway
+    Loss,
+    /// Each job with t members who stall
+    Stallers,
 }
 
 fn bytes_a_second(mbit: NonZero<u32>) -> f64 {
@@ -152,13 +165,13 @@ impl Options {
         eprintln!("Starting {} nodes, with seed {seed}...", self.committee);
         let hosts = Hosts::new(self.committee.into())?;
         let epoch = self.epoch.map_or(Duration::from_hours(7 * 24), Duration::from_secs);
-        let network = match &self.keep {
-            Some(folder) => Network::kept(self.program.clone(), folder)?,
+        let network = match &kept {
+            Some(kept) => Network::kept(self.program.clone(), &kept.folder)?,
             None => Network::empty(self.program.clone())?,
         };
         let is_new = loaded.is_none();
         let committee = if is_new {
-            Committee::up(&hosts, hosts.members(), network, &schema, epoch)?
+            Committee::up(&hosts, hosts.members(), network, &schema, (epoch, &self.charter))?
         } else {
             Committee::start(&hosts, network)?
         };
@@ -205,6 +218,15 @@ impl Options {
         ensure!(run.committee.status()?["epoch"] == first_epoch, "the epoch ended too soon; give a longer --epoch");
         if self.measure.contains(&Part::Handoff) {
             run.at_each_delay(Run::handoff)?;
+        }
+        if self.measure.contains(&Part::Day) {
+            run.day()?;
+        }
+        if self.measure.contains(&Part::Loss) {
+            run.losses()?;
+        }
+        if self.measure.contains(&Part::Stallers) {
+            run.stallers()?;
         }
         Ok(Findings {
             options: Self { seed: Some(seed), ..self.clone() },
@@ -300,7 +322,7 @@ impl Run<'_> {
             self.record("receipt", cost, Some(meter.until_quiet(self.pause)));
         }
         for kind in only.iter().filter(|_| measure.contains(&Part::Jobs)) {
-            let mut asked = kind.ask(&self.schema, &mut Prg::new(&Seed([0; 32]).derive(&(self.seed + turn))));
+            let mut asked = self.question(*kind, turn);
             let explained =
                 self.committee.network.run(asked.arguments.iter().map(|it| &it[..]).chain(["--explain"]))?;
             let estimate = explained.last().and_then(|line| line["wait_seconds"].as_f64());
@@ -313,20 +335,8 @@ impl Run<'_> {
         Ok(())
     }
 
-    fn repair(&mut self) -> anyhow::Result<()> {
-        let repair = self.committee.repair(self.committee.add_spare(self.pause)?)?;
-        self.record("repair-until-draw", repair.until_draw, None);
-        self.record_transfer("repair", repair.transfer)
-    }
-
-    fn busy_repair(&mut self) -> anyhow::Result<()> {
-        self.set_delay(0);
-        let (victim, mut pool) = (self.committee.add_spare(self.pause)?, take(&mut self.pool));
-        let period = Duration::from_secs(self.options.job_every);
-        let (repair, waits) = self.traffic().beside_jobs(&mut pool, period, || self.committee.repair(victim))?;
-        self.pool = pool;
-        self.record_waits("busy-repair", waits);
-        self.record_transfer("busy-repair", repair.transfer)
+    fn question(&self, kind: Kind, turn: u64) -> Asked {
+        kind.ask(&self.schema, &mut Prg::new(&Seed([0; 32]).derive(&(self.seed + turn))))
     }
 
     fn burst(&mut self) -> anyhow::Result<()> {
@@ -350,21 +360,6 @@ impl Run<'_> {
     fn record_waits(&mut self, name: &'static str, waits: Waits) {
         eprintln!("waits in the {name}: {}", serde_json::json!(waits));
         self.waits.insert(name, waits);
-    }
-
-    fn handoff(&mut self) -> anyhow::Result<()> {
-        let handoff = match self.options.epoch {
-            Some(_) => self.committee.next_epoch()?,
-            None => self.committee.replace_all(self.pause)?,
-        };
-        self.record_transfer("handoff", handoff.transfer)
-    }
-
-    /// Also checks an answer of the new committee.
-    fn record_transfer(&mut self, name: &str, cost: Cost) -> anyhow::Result<()> {
-        self.record(name, cost, Some(self.committee.meter()?.until_quiet(self.pause)));
-        let asked = Kind::Regression.ask(&self.schema, &mut Prg::new(&Seed::fresh()));
-        asked.check_against(&self.pool, &answer(&self.committee.network, &asked.arguments)?.0)
     }
 
     fn record(&mut self, name: &str, during: Cost, after: Option<Cost>) {

@@ -1,5 +1,6 @@
 //! Uploads and jobs that go on while something else is measured.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use serde_json::Value;
 
 use super::UPLOAD;
 use crate::bench::jobs::answer;
+use crate::bench::jobs::crowd::gap;
 use crate::bench::jobs::network::Network;
 use crate::bench::jobs::pool::Pool;
 use crate::bench::jobs::questions::{Asked, Kind};
@@ -19,6 +21,8 @@ use crate::bench::jobs::report::Spread;
 
 /// A little faster than one of 32 partitions gets them, at 50,000 an hour. None waits for the last one's receipt.
 const BETWEEN_UPLOADS: Duration = Duration::from_secs(2);
+/// In a little day. A few then fall before each handoff, which has them to erase.
+const BETWEEN_WITHDRAWALS: Duration = Duration::from_secs(60);
 
 /// The clients of one stretch of the benchmark.
 pub struct Traffic<'a> {
@@ -35,6 +39,7 @@ pub struct Traffic<'a> {
 pub struct Waits {
     pub receipts: Option<Spread>,
     pub jobs: Option<Spread>,
+    pub by_kind: BTreeMap<Kind, Spread>,
 }
 
 /// A job, its answer, and the seconds that it took.
@@ -51,12 +56,34 @@ impl Traffic<'_> {
         self.beside_uploads(pool, || {
             thread::scope(|scope| {
                 let (working, ended) = channel();
-                let analyst = scope.spawn(move || ticks(ended, period).map(|number| self.ask(number)).collect());
+                let analyst = scope.spawn(move || ticks(ended, || period).map(|number| self.ask(number)).collect());
                 let done = work();
                 drop(working);
                 Ok((done?, join(analyst)?))
             })
         })
+    }
+
+    /// Does something while jobs, uploads and withdrawals all come at random. None waits for another.
+    pub fn at_random(
+        &self,
+        pool: &mut Pool,
+        between_jobs: Duration,
+        work: impl FnOnce() -> anyhow::Result<()>,
+    ) -> anyhow::Result<Waits> {
+        let (leavers, drawn) =
+            (Vec::from_iter(pool.remaining().map(String::from)), self.coins("leavers").below(1 << 32));
+        let gaps = |of: &str, mean| {
+            let mut coins = self.coins(of);
+            move || gap(mean, &mut coins)
+        };
+        let withdraw = |number| Pool::withdraw(self.network, &leavers[(drawn + number) as usize % leavers.len()]);
+        let jobs = || beside(gaps("jobs", between_jobs), |number| self.ask(number), work);
+        let withdrawals = || beside(gaps("withdrawals", BETWEEN_WITHDRAWALS), withdraw, jobs);
+        let ((((), answers), withdrawn), uploads) =
+            beside(gaps("uploads", BETWEEN_UPLOADS), |number| self.upload(number), withdrawals)?;
+        withdrawn.into_iter().for_each(|withdrawal| pool.absorb(withdrawal));
+        checked(pool, uploads, &answers)
     }
 
     /// Asks so many jobs at once, beside uploads.
@@ -70,27 +97,17 @@ impl Traffic<'_> {
         Ok(self.beside_uploads(pool, ask_all)?.1)
     }
 
-    /// The answers are checked last, since a version may hold an upload whose receipt has yet to come.
     fn beside_uploads<T>(
         &self,
         pool: &mut Pool,
         work: impl FnOnce() -> anyhow::Result<(T, Vec<Answered>)>,
     ) -> anyhow::Result<(T, Waits)> {
-        let (done, uploads) = thread::scope(|scope| {
-            let (working, ended) = channel();
-            let drivers = scope.spawn(move || {
-                let drivers = ticks(ended, BETWEEN_UPLOADS).map(|number| scope.spawn(move || self.upload(number)));
-                Vec::from_iter(drivers).into_iter().map(join).collect::<anyhow::Result<Vec<_>>>()
-            });
-            let done = work();
-            drop(working);
-            (done, join(drivers))
-        });
-        let (done, answers) = done?;
-        let (drivers, receipts): (Vec<_>, Vec<_>) = uploads?.into_iter().unzip();
-        drivers.into_iter().for_each(|driver| pool.absorb(driver));
-        answers.iter().try_for_each(|(asked, answer, _)| asked.check_against(pool, answer))?;
-        Ok((done, Waits { receipts: Spread::of(receipts), jobs: Spread::of(answers.iter().map(|it| it.2)) }))
+        let ((done, answers), uploads) = beside(|| BETWEEN_UPLOADS, |number| self.upload(number), work)?;
+        Ok((done, checked(pool, uploads, &answers)?))
+    }
+
+    fn coins(&self, of: &str) -> Prg {
+        Prg::new(&Seed([0; 32]).derive(&(of, self.seed)))
     }
 
     fn upload(&self, number: u64) -> anyhow::Result<(Pool, f64)> {
@@ -109,12 +126,44 @@ impl Traffic<'_> {
     }
 }
 
-/// Counts from zero, at least a period apart, until the sender has been dropped.
-fn ticks(ended: Receiver<()>, period: Duration) -> impl Iterator<Item = u64> {
+/// The answers are checked last, since a version may hold an upload whose receipt has yet to come.
+fn checked(pool: &mut Pool, uploads: Vec<(Pool, f64)>, answers: &[Answered]) -> anyhow::Result<Waits> {
+    let (drivers, receipts): (Vec<_>, Vec<_>) = uploads.into_iter().unzip();
+    drivers.into_iter().for_each(|driver| pool.absorb(driver));
+    answers.iter().try_for_each(|(asked, answer, _)| asked.check_against(pool, answer))?;
+    let of_kind = |kind| Some((kind, Spread::of(answers.iter().filter(|it| it.0.kind == kind).map(|it| it.2))?));
+    Ok(Waits {
+        receipts: Spread::of(receipts),
+        jobs: Spread::of(answers.iter().map(|it| it.2)),
+        by_kind: answers.iter().filter_map(|it| of_kind(it.0.kind)).collect(),
+    })
+}
+
+/// Does some work while clients come with some gaps between them, each on a thread of its own.
+fn beside<T, U: Send>(
+    gaps: impl FnMut() -> Duration + Send,
+    client: impl Fn(u64) -> anyhow::Result<U> + Sync,
+    work: impl FnOnce() -> anyhow::Result<T>,
+) -> anyhow::Result<(T, Vec<U>)> {
+    let client = &client;
+    thread::scope(|scope| {
+        let (working, ended) = channel();
+        let clients = scope.spawn(move || {
+            let clients = ticks(ended, gaps).map(|number| scope.spawn(move || client(number)));
+            Vec::from_iter(clients).into_iter().map(join).collect()
+        });
+        let done = work();
+        drop(working);
+        Ok((done?, join(clients)?))
+    })
+}
+
+/// Counts from zero, at least some gaps apart, until the sender has been dropped.
+fn ticks(ended: Receiver<()>, mut gaps: impl FnMut() -> Duration) -> impl Iterator<Item = u64> {
     let mut due = Instant::now();
     (0..).take_while(move |_| {
         let outcome = ended.recv_timeout(due - Instant::now());
-        due = Instant::now() + period;
+        due = Instant::now() + gaps();
         outcome == Err(RecvTimeoutError::Timeout)
     })
 }

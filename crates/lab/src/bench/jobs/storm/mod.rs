@@ -153,7 +153,7 @@ impl Options {
         });
         let ((storm, used), mut receipts, jobs) = (weather?, receipts?, jobs?);
         receipts.sort_by_key(|receipt| receipt.number);
-        receipts.iter().zip(drivers()).for_each(|(receipt, driver)| pool.add(receipt.position, driver.trips));
+        receipts.iter().zip(drivers()).for_each(|(receipt, driver)| pool.add(receipt.position, driver));
         jobs.iter().try_for_each(|job| job.asked.check_against(&pool, &job.done))?;
         let (last, options) = (jobs.last().context("no job ran")?, Self { seed: Some(seed), ..self.clone() });
         ensure!(
@@ -173,7 +173,7 @@ impl Options {
         let Some(hosts) = hosts else { return Network::up(None, self.nodes, self.committee, schema) };
         // These nodes end with this process, and its temporary folder is deleted only then.
         let empty = Network::kept(None, &std::env::temp_dir())?;
-        let network = Committee::up(hosts, self.committee, empty, schema, Duration::from_hours(4))?.network;
+        let network = Committee::up(hosts, self.committee, empty, schema, (Duration::from_hours(4), &[]))?.network;
         network.find_hosted_nodes()?;
         Ok(network)
     }
