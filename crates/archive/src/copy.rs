@@ -3,6 +3,7 @@
 
 use ledgerline_disk::{Dir, Found, Result};
 
+use crate::store::unknown_format;
 use crate::{Header, Name, Object};
 
 /// A folder of objects. Every call blocks.
@@ -31,9 +32,11 @@ impl WholeCopy {
     /// Reads an object from the disk itself. It is sound only if it gives every fragment that its name commits to.
     pub fn read(&self, name: &Name) -> Result<Found<Object>> {
         let Some(file) = self.0.read_back(name.to_string())? else { return Ok(Found::Absent) };
-        let object = borsh::from_slice(&file).ok().and_then(|(header, bytes): (Vec<u8>, Vec<u8>)| {
-            Object::rebuild(&Header::decode(name, &header)?, &bytes).ok()
-        });
+        let Ok((header, bytes)) = borsh::from_slice::<(Vec<u8>, Vec<u8>)>(&file) else { return Ok(Found::Damaged) };
+        if Header::is_of_unknown_format(name, &header) {
+            return Err(unknown_format(&self.0, name));
+        }
+        let object = Header::decode(name, &header).and_then(|header| Object::rebuild(&header, &bytes).ok());
         Ok(object.map_or(Found::Damaged, Found::Sound))
     }
 

@@ -7,30 +7,31 @@ use std::sync::{Mutex, MutexGuard};
 use ledgerline_committee::PublicKey;
 use ledgerline_disk::Result;
 
+use crate::store::lock;
 use crate::wire::Request;
 use crate::{Fragment, Name, Slot, Store, Transport};
 
 /// One owner's fragments.
 #[derive(Default)]
-pub struct MemoryStore(BTreeMap<(Slot, Name), Vec<u8>>);
+pub struct MemoryStore(Mutex<BTreeMap<(Slot, Name), Vec<u8>>>);
 
 impl Store for MemoryStore {
-    fn put(&mut self, fragment: &Fragment) -> Result<()> {
-        self.0.insert((fragment.slot(), fragment.header().name()), fragment.encode());
+    fn put(&self, fragment: &Fragment) -> Result<()> {
+        lock(&self.0).insert((fragment.slot(), fragment.header().name()), fragment.encode());
         Ok(())
     }
 
-    fn get(&mut self, name: &Name, slot: Slot) -> Result<Option<Fragment>> {
-        Ok(self.0.get(&(slot, *name)).and_then(|bytes| Fragment::decode(name, slot, bytes)))
+    fn get(&self, name: &Name, slot: Slot) -> Result<Option<Fragment>> {
+        Ok(lock(&self.0).get(&(slot, *name)).and_then(|bytes| Fragment::decode(name, slot, bytes)))
     }
 
-    fn get_part(&mut self, name: &Name, slot: Slot, bytes: Range<usize>) -> Result<Option<Vec<u8>>> {
-        Ok(self.0.get(&(slot, *name)).and_then(|all| all.get(bytes)).map(<[u8]>::to_vec))
+    fn get_part(&self, name: &Name, slot: Slot, bytes: Range<usize>) -> Result<Option<Vec<u8>>> {
+        Ok(lock(&self.0).get(&(slot, *name)).and_then(|all| all.get(bytes)).map(<[u8]>::to_vec))
     }
 
     fn holds(&self, short_name: u64, slot: Slot) -> bool {
         let (first, last) = Name::shortened_to(short_name).into_inner();
-        self.0.range((slot, first)..=(slot, last)).next().is_some()
+        lock(&self.0).range((slot, first)..=(slot, last)).next().is_some()
     }
 }
 
@@ -54,19 +55,27 @@ pub struct Network {
 impl InMemory {
     /// To look at it, or change it.
     pub fn network(&self) -> MutexGuard<'_, Network> {
-        self.0.lock().expect("no owner panics")
+        lock(&self.0)
     }
 }
 
-impl Transport for InMemory {
+impl Transport for &InMemory {
     async fn call(&self, owner: PublicKey, request: Request) -> Option<Vec<u8>> {
         let (mut network, request) = (self.network(), request.encode());
         if network.absent.contains(&owner) {
             return None;
         }
-        let reply = Request::decode(&request)?.answer(network.stores.entry(owner).or_default(), |_, _| true).ok()?;
+        let reply = Request::decode(&request)?.answer(network.stores.entry(owner).or_default()).ok()?;
         network.bytes += request.len() + reply.len();
         Some(reply)
+    }
+
+    async fn pause(&self, _bytes: usize) {
+        std::future::pending().await
+    }
+
+    async fn compute<V>(&self, work: impl FnOnce() -> V) -> V {
+        work()
     }
 
     fn suspect(&self, owner: PublicKey) {

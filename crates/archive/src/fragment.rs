@@ -7,13 +7,17 @@ use ledgerline_sharing::Digest;
 
 use crate::code::SHARD;
 use crate::header::MOST_STRIPES;
+use crate::slice::Slicer;
 use crate::{Header, Name, SLOTS, Slot};
 
-/// The body comes first, so that a stripe's shard lies where a store can find it without reading the rest.
+type Path = [Digest; SLOTS.ilog2() as usize];
+
+/// The body comes first, so that a stripe's shard lies where a store can find it without reading the rest. Every later format
+/// must keep these three fields, by which an earlier release tells it from damage.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Encoding {
     body: Vec<u8>,
-    path: [Digest; SLOTS.ilog2() as usize],
+    path: Path,
     header: Vec<u8>,
 }
 
@@ -22,7 +26,7 @@ struct Encoding {
 pub struct Fragment {
     pub(crate) header: Header,
     pub(crate) slot: Slot,
-    pub(crate) path: [Digest; SLOTS.ilog2() as usize],
+    pub(crate) path: Path,
     /// A shard of each stripe.
     pub(crate) body: Vec<u8>,
 }
@@ -38,6 +42,24 @@ impl Fragment {
         let header = Header::decode(name, &header).filter(|header| header.fragment_len() == body.len())?;
         let is_proved = header.fragments().contains(slot.index() as u64, leaf(&body), &path);
         is_proved.then_some(Self { header, slot, path, body })
+    }
+
+    /// Whether some bytes carry an object's very header, in a format that this release does not know.
+    pub(crate) fn is_of_unknown_format(name: &Name, bytes: &[u8]) -> bool {
+        borsh::from_slice(bytes).is_ok_and(|it: Encoding| Header::is_of_unknown_format(name, &it.header))
+    }
+
+    /// Its shards of some stripes with their proof, if it has such stripes.
+    pub(crate) fn prove(&self, stripes: Range<usize>) -> Option<Vec<u8>> {
+        let slicer = slicer(&self.header, stripes)?;
+        borsh::to_vec(&(self.path, slicer.cut(&self.body))).ok()
+    }
+
+    /// The shards in such a proof, if it holds.
+    pub(crate) fn proved(header: &Header, slot: Slot, stripes: Range<usize>, proof: &[u8]) -> Option<Vec<u8>> {
+        let (path, slice): (Path, Vec<u8>) = borsh::from_slice(proof).ok()?;
+        let (leaf, shards) = slicer(header, stripes)?.open(header.fragment_len(), &slice)?;
+        header.fragments().contains(slot.index() as u64, leaf, &path).then_some(shards)
     }
 
     /// Its bytes, on the wire and on disk.
@@ -63,6 +85,15 @@ impl Fragment {
     }
 }
 
+fn slicer(header: &Header, stripes: Range<usize>) -> Option<Slicer> {
+    let exist = stripes.start < stripes.end && stripes.end <= header.stripes();
+    exist.then(|| Slicer { key: leaf_key(), wanted: stripes.start * SHARD..stripes.end * SHARD })
+}
+
+fn leaf_key() -> Digest {
+    Digest::of("fragment of an object", &())
+}
+
 pub(crate) fn leaf(body: &[u8]) -> Digest {
-    Digest::of("fragment of an object", &()).keyed(body)
+    leaf_key().keyed(body)
 }

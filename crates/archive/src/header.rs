@@ -13,7 +13,9 @@ use crate::{Listing, SLOTS, sample_hash};
 /// An object has 128 MiB at most. Eight row groups take an eighth of that, or half if every upload has one row.
 pub(crate) const MOST_STRIPES: usize = 1024;
 /// The numbers of the [cipher](crate::cipher), and of the code with its listings. Any change to either needs another.
-const FORMAT: Format = Format { cipher: 1, code: 1 };
+pub(crate) const FORMAT: Format = Format { cipher: 1, code: 1 };
+/// Those that can be read. None may ever be taken off this list.
+const KNOWN: [Format; 1] = [Format { cipher: 1, code: 1 }];
 
 /// The hash of an object's header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -53,7 +55,7 @@ pub struct Scope {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Format {
+pub(crate) struct Format {
     cipher: u8,
     code: u8,
 }
@@ -96,18 +98,29 @@ impl Header {
     pub const LONGEST: usize = 128 + MOST_STRIPES * size_of::<Stripe>();
 
     /// Describes some whole stripes, given each listing's sample hash and end.
-    pub(crate) fn new(scope: Scope, stripes: &[u8], ends: &[(u64, u32)], fragments: Accumulator) -> Self {
+    pub(crate) fn new(
+        format: Format,
+        scope: Scope,
+        stripes: &[u8],
+        ends: &[(u64, u32)],
+        fragments: Accumulator,
+    ) -> Self {
         let describe = |(number, stripe): (usize, &[u8])| {
             let listing = ends.partition_point(|&(_, end)| end as usize <= number * STRIPE);
             let (start, (first_driver, end)) = (ends[..listing].last().map_or(0, |it| it.1), ends[listing]);
             Stripe { hash: hash_stripe(stripe), first_driver, first_listing: start..end }
         };
         let stripes = stripes.chunks(STRIPE).enumerate().map(describe).collect();
-        Self::named(Fields { format: FORMAT, scope, len: ends[ends.len() - 1].1, stripes, fragments })
+        Self::named(Fields { format, scope, len: ends[ends.len() - 1].1, stripes, fragments })
     }
 
     fn named(fields: Fields) -> Self {
-        Self { name: Name(Digest::of("archived object", &fields)), fields }
+        Self { name: name_of(&fields), fields }
+    }
+
+    /// Whether these are the bytes that have this name, and begin with a format that this release does not know.
+    pub(crate) fn is_of_unknown_format(name: &Name, bytes: &[u8]) -> bool {
+        Format::deserialize(&mut &*bytes).is_ok_and(|format| !KNOWN.contains(&format)) && name_of(&Raw(bytes)) == *name
     }
 
     /// Reads the header that has this name.
@@ -116,7 +129,7 @@ impl Header {
         let has_first_byte = |(number, stripe): (usize, &Stripe)| {
             stripe.first_listing.contains(&((number * STRIPE) as u32)) && stripe.first_listing.end <= fields.len
         };
-        let is_sound = fields.format == FORMAT
+        let is_sound = KNOWN.contains(&fields.format)
             && fields.fragments.count() == SLOTS as u64
             && (1..=MOST_STRIPES).contains(&fields.stripes.len())
             && fields.stripes.len() == (fields.len as usize).div_ceil(STRIPE)
@@ -148,6 +161,10 @@ impl Header {
     /// The bytes of a fragment, without this header and its path.
     pub fn fragment_len(&self) -> usize {
         self.stripes() * SHARD
+    }
+
+    pub(crate) fn format(&self) -> Format {
+        self.fields.format
     }
 
     pub(crate) fn listings_len(&self) -> usize {
@@ -188,6 +205,19 @@ impl Extent {
         }
         Some(listings)
     }
+}
+
+/// Bytes that are already an encoding.
+struct Raw<'a>(&'a [u8]);
+
+impl BorshSerialize for Raw<'_> {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        writer.write_all(self.0)
+    }
+}
+
+fn name_of(header: &impl BorshSerialize) -> Name {
+    Name(Digest::of("archived object", header))
 }
 
 fn hash_stripe(stripe: &[u8]) -> Digest {

@@ -7,8 +7,8 @@ use ledgerline_ledger::Tree;
 
 use crate::code::{self, SHARD, STRIPE};
 use crate::fragment::leaf;
-use crate::header::MOST_STRIPES;
-use crate::{Fragment, Header, Listing, NEEDED, SLOTS, Scope, Slot};
+use crate::header::{FORMAT, Format, MOST_STRIPES};
+use crate::{Fragment, Header, Listing, NEEDED, SLOTS, Scope, Slot, SlotSet};
 
 /// Why there is no such object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,7 +36,11 @@ pub struct Object {
 
 impl Object {
     /// Builds the object of some listings, which may be in any order.
-    pub fn new(scope: Scope, mut listings: Vec<Listing>) -> Result<Self, ObjectError> {
+    pub fn new(scope: Scope, listings: Vec<Listing>) -> Result<Self, ObjectError> {
+        Self::in_format(FORMAT, scope, listings)
+    }
+
+    fn in_format(format: Format, scope: Scope, mut listings: Vec<Listing>) -> Result<Self, ObjectError> {
         listings.sort_by_cached_key(Listing::order);
         let (mut stripes, mut ends, mut last) = (Vec::new(), Vec::with_capacity(listings.len()), None);
         for listing in listings {
@@ -57,7 +61,7 @@ impl Object {
         let (bodies, mut tree) = (code::encode(&stripes), Tree::default());
         bodies.iter().for_each(|body| tree.push(leaf(body)));
         let fragments = tree.accumulator(SLOTS as u64).expect("every slot has a leaf");
-        Ok(Self { header: Header::new(scope, &stripes, &ends, fragments), bodies, tree })
+        Ok(Self { header: Header::new(format, scope, &stripes, &ends, fragments), bodies, tree })
     }
 
     /// Builds it again from its listings' [bytes](Self::bytes), which zeros may follow, and checks that it gets the same name.
@@ -65,7 +69,7 @@ impl Object {
         let everybody = 0..=u64::MAX;
         let bytes = bytes.get(..header.listings_len()).ok_or(ObjectError::Malformed)?;
         let listings = header.extent(&everybody).listings(bytes, &everybody).ok_or(ObjectError::Malformed)?;
-        let object = Self::new(header.scope().clone(), listings).ok();
+        let object = Self::in_format(header.format(), header.scope().clone(), listings).ok();
         object.filter(|object| object.header == *header).ok_or(ObjectError::Malformed)
     }
 
@@ -82,6 +86,11 @@ impl Object {
         }
         bytes.truncate(self.header.listings_len());
         bytes
+    }
+
+    /// Frees all other fragments. Only those of these slots may be asked for afterwards.
+    pub(crate) fn keep_only(&mut self, slots: &SlotSet) {
+        Slot::all().filter(|&slot| !slots.contains(slot)).for_each(|slot| self.bodies[slot.index()] = Vec::new());
     }
 
     /// One of its fragments.

@@ -1,18 +1,18 @@
 //! When to make an object's missing fragments again. A repair reads the whole object however few are missing, so it waits
 //! until many are. This is pure logic: see journal/archive-fragments.md for its numbers.
 
+use ledgerline_ledger::ENOUGH_SLOTS;
+
 use crate::{Census, NEEDED, Name, SLOTS, SlotSet, Slots};
 
 /// Each further member waits until so many fewer are held. So t that shirk delay a repair, and two seldom make the same one.
 const LATER_BY: usize = 4;
-/// With so few left, a quarter of the slots' withholding and a storm would bring an object near to loss.
-const SCARCE: usize = 640;
 
 /// With how many fragments left an object is due, among so many [owners](Slots::effective_owners). The fewer they are, the more each
 /// takes with it.
 pub fn due_at(owners: usize) -> usize {
     let spread = (3600 * 3600 / owners.max(1)).isqrt().div_ceil(2);
-    (SCARCE + spread).min(SLOTS)
+    (ENOUGH_SLOTS + spread).min(SLOTS)
 }
 
 /// The bytes that a member may spend on repair between one census and the next: a fifth of its link.
@@ -40,7 +40,7 @@ impl Repair {
     /// What it takes of an [`allowance`], if each fragment has so many bytes. A scarce object's counts for a third, so those may
     /// have three fifths of the link. Else liars who ask for every fragment keep the queue so long that one which they claim starves.
     pub fn cost(&self, fragment_bytes: usize) -> u64 {
-        let discount = if self.held <= SCARCE { 3 } else { 1 };
+        let discount = if self.held <= ENOUGH_SLOTS { 3 } else { 1 };
         self.traffic() as u64 * fragment_bytes as u64 / discount
     }
 }

@@ -1,36 +1,40 @@
 //! A node's fragments: a folder for each slot, with a file for each object.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::io;
 use std::ops::Range;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use ledgerline_disk::{Dir, Result};
+use ledgerline_disk::{Dir, FileError, Result};
 
 use crate::{Fragment, Name, Slot};
 
 /// Where an owner keeps fragments. An error says nothing about them: the disk did not answer.
 pub trait Store {
     /// Returns once the fragment would outlast a power cut.
-    fn put(&mut self, fragment: &Fragment) -> Result<()>;
+    fn put(&self, fragment: &Fragment) -> Result<()>;
 
     /// A fragment, if it is held and sound.
-    fn get(&mut self, name: &Name, slot: Slot) -> Result<Option<Fragment>>;
+    fn get(&self, name: &Name, slot: Slot) -> Result<Option<Fragment>>;
 
     /// Some of a fragment's [bytes](Fragment::encode), unchecked.
-    fn get_part(&mut self, name: &Name, slot: Slot, bytes: Range<usize>) -> Result<Option<Vec<u8>>>;
+    fn get_part(&self, name: &Name, slot: Slot, bytes: Range<usize>) -> Result<Option<Vec<u8>>>;
 
     /// Whether it has a slot's fragment of the object with this [short name](Name::short), as far as it knows without reading.
     fn holds(&self, short_name: u64, slot: Slot) -> bool;
 }
 
-/// Fragments on disk. Every call blocks.
+/// Fragments on disk. Every call blocks, but for [`Store::holds`] and [`DiskStore::slots`], and only calls about one slot wait for each other.
 pub struct DiskStore {
     root: Dir,
-    slots: BTreeMap<Slot, Folder>,
+    slots: Vec<Shelf>,
 }
 
-struct Folder {
-    dir: Dir,
-    held: BTreeSet<Name>,
+#[derive(Default)]
+struct Shelf {
+    /// It is locked while one of its files is checked or changed.
+    folder: Mutex<Option<Dir>>,
+    held: Mutex<BTreeSet<Name>>,
 }
 
 /// What came of scrubbing some fragments.
@@ -45,48 +49,52 @@ pub struct Scrubbed {
 }
 
 impl DiskStore {
-    /// Opens the store in a folder, and clears away any half-written fragments. Files that are not its own are left alone.
-    pub fn open(root: Dir) -> Result<Self> {
-        let mut store = Self { root, slots: BTreeMap::new() };
-        for entry in store.root.list()?.into_iter().filter(|entry| entry.is_folder) {
-            let Some(slot) = Slot::all().find(|&slot| folder_name(slot) == entry.name) else { continue };
-            let folder = store.make_folder(slot)?;
-            for file in folder.dir.list()? {
-                match file.name.strip_suffix(".draft").and_then(Name::parse) {
-                    Some(_) => folder.dir.remove(&file.name)?,
-                    None => folder.held.extend(Name::parse(&file.name)),
-                }
-            }
-            // The last process may have been killed between a fragment's renaming and its folder's sync.
-            folder.dir.sync()?;
-        }
-        Ok(store)
+    /// Opens the store in a folder. Files that are not its own are left alone. A slot whose folder gives an error has no
+    /// fragments until it is next used, and the errors are returned too.
+    pub fn open(root: Dir) -> Result<(Self, Vec<FileError>)> {
+        let store = Self { slots: Slot::all().map(|_| Shelf::default()).collect(), root };
+        let errors = store.folders()?.into_iter().filter_map(|slot| store.folder(slot).err()).collect();
+        Ok((store, errors))
     }
 
     /// The slots of which it has any fragment. Those that the node no longer owns are to be handed on.
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
-        self.slots.iter().filter(|(_, folder)| !folder.held.is_empty()).map(|(&slot, _)| slot)
+        Slot::all().filter(|&slot| !self.held(slot).is_empty())
+    }
+
+    /// How many fragments it has.
+    pub fn count(&self) -> usize {
+        Slot::all().map(|slot| self.held(slot).len()).sum()
+    }
+
+    /// The slots that have folders.
+    pub fn folders(&self) -> Result<Vec<Slot>> {
+        let slot = |name: &str| Slot::new(name.parse().ok()?).filter(|&slot| folder_name(slot) == name);
+        Ok(self.root.list()?.iter().filter(|entry| entry.is_folder).filter_map(|entry| slot(&entry.name)).collect())
     }
 
     /// The objects of which a slot has a fragment, or should have, in order.
     pub fn names(&self, slot: Slot) -> Result<Vec<Name>> {
-        let Some(Folder { dir, held }) = self.slots.get(&slot) else { return Ok(Vec::new()) };
-        let files = BTreeSet::from_iter(dir.list()?.iter().filter_map(|file| Name::parse(&file.name)));
-        Ok(files.union(held).copied().collect())
+        let files = self.folder(slot)?.as_ref().map(Dir::list).transpose()?.unwrap_or_default();
+        let files = BTreeSet::from_iter(files.iter().filter_map(|file| Name::parse(&file.name)));
+        Ok(files.union(&self.held(slot)).copied().collect())
     }
 
-    /// Deletes a fragment, once the slot's next owner has it or its object has been given up. A power cut may bring it back.
-    pub fn remove(&mut self, name: &Name, slot: Slot) -> Result<()> {
-        let Some(folder) = self.slots.get_mut(&slot) else { return Ok(()) };
-        folder.held.remove(name);
-        folder.dir.remove(name.to_string())
+    /// Deletes a fragment, once the slot's next owner has it or its object has been given up. It asks whether that is `still_so`
+    /// while nobody can be told that the fragment is stored. A power cut may bring it back.
+    pub fn remove(&self, name: &Name, slot: Slot, still_so: impl FnOnce() -> bool) -> Result<()> {
+        let folder = self.folder(slot)?;
+        let Some(dir) = folder.as_ref().filter(|_| still_so()) else { return Ok(()) };
+        self.held(slot).remove(name);
+        dir.remove(name.to_string())
     }
 
     /// Reads some of a slot's [fragments](Self::names) from the disk itself, and checks them. The caller sets the pace.
-    pub fn scrub(&mut self, slot: Slot, names: &[Name]) -> Scrubbed {
+    pub fn scrub(&self, slot: Slot, names: &[Name]) -> Scrubbed {
         let mut scrubbed = Scrubbed::default();
         for &name in names {
-            match self.check(&name, slot, |dir, file| dir.read_back(file)) {
+            match self.folder(slot).and_then(|folder| self.check(&folder, &name, slot, |dir, file| dir.read_back(file)))
+            {
                 Ok(Some(_)) => scrubbed.sound += 1,
                 Ok(None) => scrubbed.lost.push(name),
                 Err(_) => scrubbed.unavailable.push(name),
@@ -97,53 +105,97 @@ impl DiskStore {
 
     /// Reads a fragment, and from then on says that it is held only if it was sound. A damaged one is deleted: it is of no use.
     fn check(
-        &mut self,
+        &self,
+        folder: &Option<Dir>,
         name: &Name,
         slot: Slot,
         read: impl FnOnce(&Dir, String) -> Result<Option<Vec<u8>>>,
     ) -> Result<Option<Fragment>> {
-        let Some(folder) = self.slots.get_mut(&slot) else { return Ok(None) };
-        folder.held.remove(name);
-        let Some(bytes) = read(&folder.dir, name.to_string())? else { return Ok(None) };
-        let fragment = Fragment::decode(name, slot, &bytes);
-        match fragment {
-            Some(_) => _ = folder.held.insert(*name),
-            None => folder.dir.remove(name.to_string())?,
+        let Some(dir) = folder else { return Ok(None) };
+        let checked = read(dir, name.to_string()).and_then(|bytes| {
+            let Some(bytes) = bytes else { return Ok(None) };
+            match Fragment::decode(name, slot, &bytes) {
+                None if Fragment::is_of_unknown_format(name, &bytes) => Err(unknown_format(dir, name)),
+                None => dir.remove(name.to_string()).map(|()| None),
+                sound => Ok(sound),
+            }
+        });
+        match checked {
+            // A sync of its folder may have failed since it was written.
+            Ok(Some(_)) if !self.held(slot).contains(name) => _ = dir.sync().map(|()| self.held(slot).insert(*name))?,
+            Ok(Some(_)) => {}
+            Ok(None) | Err(_) => _ = self.held(slot).remove(name),
         }
-        Ok(fragment)
+        checked
     }
 
-    fn make_folder(&mut self, slot: Slot) -> Result<&mut Folder> {
-        if !self.slots.contains_key(&slot) {
-            let dir = self.root.make_folder(folder_name(slot))?;
-            self.slots.insert(slot, Folder { dir, held: BTreeSet::new() });
+    /// Locks a slot's folder, if it has one. The first time, it lists that, and clears away any half-written fragments.
+    fn folder(&self, slot: Slot) -> Result<MutexGuard<'_, Option<Dir>>> {
+        let mut folder = lock(&self.slots[slot.index()].folder);
+        if folder.as_ref().is_some_and(Dir::is_displaced) {
+            *folder = None;
+            self.held(slot).clear();
         }
-        Ok(self.slots.get_mut(&slot).expect("it has been made"))
+        if folder.is_none()
+            && let Some(dir) = self.root.folder(folder_name(slot))?
+        {
+            let mut held = BTreeSet::new();
+            for file in dir.list()? {
+                match file.name.strip_suffix(".draft").and_then(Name::parse) {
+                    Some(_) => dir.remove(&file.name)?,
+                    None => held.extend(Name::parse(&file.name)),
+                }
+            }
+            // The last process may have been killed between a fragment's renaming and its folder's sync, or before the root's.
+            dir.sync().and_then(|()| self.root.sync())?;
+            (*folder, *self.held(slot)) = (Some(dir), held);
+        }
+        Ok(folder)
+    }
+
+    fn held(&self, slot: Slot) -> MutexGuard<'_, BTreeSet<Name>> {
+        lock(&self.slots[slot.index()].held)
     }
 }
 
 impl Store for DiskStore {
-    fn put(&mut self, fragment: &Fragment) -> Result<()> {
-        let (name, folder) = (fragment.header().name(), self.make_folder(fragment.slot())?);
-        folder.dir.replace(name.to_string(), &fragment.encode())?;
-        folder.held.insert(name);
+    /// Fragments are public, so anybody can send one again. That costs a read, and no write.
+    fn put(&self, fragment: &Fragment) -> Result<()> {
+        let (name, slot) = (fragment.header().name(), fragment.slot());
+        let mut folder = self.folder(slot)?;
+        let is_listed = self.held(slot).contains(&name);
+        if is_listed && matches!(self.check(&folder, &name, slot, |dir, file| dir.read(file)), Ok(Some(_))) {
+            return Ok(());
+        }
+        let dir = folder.take().map_or_else(|| self.root.make_folder(folder_name(slot)), Ok)?;
+        folder.insert(dir).replace(name.to_string(), &fragment.encode())?;
+        self.held(slot).insert(name);
         Ok(())
     }
 
-    fn get(&mut self, name: &Name, slot: Slot) -> Result<Option<Fragment>> {
-        self.check(name, slot, |dir, file| dir.read(file))
+    fn get(&self, name: &Name, slot: Slot) -> Result<Option<Fragment>> {
+        self.check(&*self.folder(slot)?, name, slot, |dir, file| dir.read(file))
     }
 
-    fn get_part(&mut self, name: &Name, slot: Slot, bytes: Range<usize>) -> Result<Option<Vec<u8>>> {
-        let file = self.slots.get(&slot).map(|folder| folder.dir.file(name.to_string())).transpose()?;
+    fn get_part(&self, name: &Name, slot: Slot, bytes: Range<usize>) -> Result<Option<Vec<u8>>> {
+        let file = self.folder(slot)?.as_ref().map(|dir| dir.file(name.to_string())).transpose()?;
         let Some(file) = file.flatten() else { return Ok(None) };
         let mut part = vec![0; bytes.len()];
         Ok(file.read_at(bytes.start as u64, &mut part)?.then_some(part))
     }
 
     fn holds(&self, short_name: u64, slot: Slot) -> bool {
-        self.slots.get(&slot).is_some_and(|folder| folder.held.range(Name::shortened_to(short_name)).next().is_some())
+        self.held(slot).range(Name::shortened_to(short_name)).next().is_some()
     }
+}
+
+/// A file that a later release wrote is unavailable, and not damaged.
+pub(crate) fn unknown_format(dir: &Dir, name: &Name) -> FileError {
+    FileError::at(&dir.path().join(name.to_string()))(io::Error::other("it is in the format of a later release"))
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn folder_name(slot: Slot) -> String {

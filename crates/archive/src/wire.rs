@@ -9,8 +9,8 @@ use crate::{Fragment, Name, Slot, Store};
 
 /// The most bytes in a request or a reply.
 pub const LONGEST: usize = 1 << 20;
-/// The most objects that one request asks about. A partition makes so many in eleven years.
-pub(crate) const MOST_NAMES: usize = LONGEST * 8 / crate::SLOTS;
+/// The most pairs of a slot and an object that one request asks about.
+pub(crate) const MOST_PAIRS: usize = 1 << 16;
 /// The reply to a fragment that is on disk.
 pub(crate) const STORED: &[u8] = &[1];
 
@@ -21,12 +21,12 @@ const _: () = assert!(Fragment::LONGEST + 64 <= LONGEST);
 pub enum Request {
     /// To store a fragment's bytes.
     Put(Name, Slot, Vec<u8>),
-    /// For a fragment.
-    Fragment(Name, Slot),
-    /// For the header that it carries.
+    /// For the header that a fragment carries.
     Header(Name, Slot),
     /// For its shards of some stripes.
     Shards(Name, Slot, Range<u32>),
+    /// For the same with their proof, for which the owner must read the whole fragment.
+    Proved(Name, Slot, Range<u32>),
     /// For a bit for each of these slots and each of the objects with these [short names](Name::short): whether it is held.
     Held(BTreeSet<Slot>, Vec<u64>),
 }
@@ -35,7 +35,7 @@ impl Request {
     /// Reads one.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let request = borsh::from_slice(Some(bytes).filter(|it| it.len() <= LONGEST)?).ok();
-        request.filter(|it| !matches!(it, Self::Held(_, names) if names.len() > MOST_NAMES))
+        request.filter(|it| !matches!(it, Self::Held(slots, names) if slots.len() * names.len() > MOST_PAIRS))
     }
 
     /// Its bytes.
@@ -43,24 +43,21 @@ impl Request {
         borsh::to_vec(self).expect("a vector accepts every write")
     }
 
-    /// An owner's reply. It stores a sound fragment if it `wants` that: the slot is its own, and a committee has signed for the
-    /// object or a catalogue has it.
-    pub fn answer(
-        self,
-        store: &mut impl Store,
-        wants: impl FnOnce(&Name, Slot) -> bool,
-    ) -> ledgerline_disk::Result<Vec<u8>> {
+    /// An owner's reply. It stores any sound fragment, so its caller must have checked that the slot is its own, and that the log
+    /// vouches for the object.
+    pub fn answer(self, store: &impl Store) -> ledgerline_disk::Result<Vec<u8>> {
+        let numbers = |stripes: Range<u32>| stripes.start as usize..stripes.end as usize;
         let reply = match self {
             Self::Put(name, slot, bytes) => {
-                let fragment = wants(&name, slot).then(|| Fragment::decode(&name, slot, &bytes)).flatten();
+                let fragment = Fragment::decode(&name, slot, &bytes);
                 fragment.map(|fragment| store.put(&fragment).map(|()| STORED.to_vec())).transpose()?
             }
-            Self::Fragment(name, slot) => store.get(&name, slot)?.map(|fragment| fragment.encode()),
             Self::Header(name, slot) => store.get(&name, slot)?.map(|fragment| fragment.header().encode()),
             Self::Shards(name, slot, stripes) => {
-                let bytes = Fragment::locate(stripes.start as usize..stripes.end as usize);
+                let bytes = Fragment::locate(numbers(stripes));
                 bytes.map(|bytes| store.get_part(&name, slot, bytes)).transpose()?.flatten()
             }
+            Self::Proved(name, slot, stripes) => store.get(&name, slot)?.and_then(|it| it.prove(numbers(stripes))),
             Self::Held(slots, names) => {
                 let byte = |slot, names: &[u64]| {
                     names.iter().rfold(0, |byte, &name| byte << 1 | u8::from(store.holds(name, slot)))

@@ -1,23 +1,25 @@
 //! Sending, reading and counting fragments. Nothing that an owner says is believed but what it holds, which nobody could check:
 //! one that passed an audit could still withhold.
 
+mod flight;
 mod gather;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
-use futures::{StreamExt, stream};
 use ledgerline_committee::PublicKey;
-use ledgerline_sharing::Seed;
+use ledgerline_ledger::ENOUGH_SLOTS;
+use ledgerline_sharing::{Digest, Seed};
 
+use self::flight::{Event, Flight};
 use self::gather::Gathering;
 use crate::code::{self, SHARD};
 use crate::repair::Repair;
-use crate::wire::{MOST_NAMES, Request, STORED};
+use crate::wire::{MOST_PAIRS, Request, STORED};
 use crate::{Fragment, Header, Listing, NEEDED, Name, Object, Slot, SlotSet, Slots};
 
-/// How many owners are sent fragments, or asked what they hold, at once.
-const AT_ONCE: usize = 64;
+/// How many fragments are sent, or owners asked what they hold, at once. Each [tick](flight) allows as many more.
+pub const AT_ONCE: usize = 64;
 
 /// The way to the owners of slots.
 pub trait Transport: Sync {
@@ -25,7 +27,13 @@ pub trait Transport: Sync {
     /// [`LONGEST`](crate::wire::LONGEST). Calls may be dropped before they end.
     fn call(&self, owner: PublicKey, request: Request) -> impl Future<Output = Option<Vec<u8>>> + Send;
 
-    /// Learns that a node has sent what is not of the object. That is no evidence, and its disk may be to blame.
+    /// Waits until calls that move so many bytes in all should have ended.
+    fn pause(&self, bytes: usize) -> impl Future<Output = ()> + Send;
+
+    /// Does some long work where it keeps no link waiting.
+    fn compute<V: Send + 'static>(&self, work: impl FnOnce() -> V + Send + 'static) -> impl Future<Output = V> + Send;
+
+    /// Learns that a node is late, or has sent what is not of the object. That is no evidence, and its disk may be to blame.
     fn suspect(&self, owner: PublicKey);
 
     /// Whether a node has lately done that, or been silent. It is then asked last.
@@ -62,118 +70,184 @@ impl Census {
     }
 }
 
+/// The fragments that some slots lack.
+pub struct Remade {
+    object: Object,
+    slots: SlotSet,
+}
+
+impl Remade {
+    /// The bytes of each.
+    pub fn fragment_len(&self) -> usize {
+        self.object.header().fragment_len()
+    }
+}
+
 /// The archive, as one node reaches it under one dealing of the slots.
-pub struct Archive<'a, T> {
+pub struct Archive<T> {
     /// The way to the owners.
-    pub transport: &'a T,
+    pub transport: T,
     /// Who they are.
-    pub slots: &'a Slots,
+    pub slots: Slots,
     /// Decides whom this reader asks first, so that readers spread over the owners.
     pub seed: Seed,
 }
 
-impl<T: Transport> Archive<'_, T> {
+impl<T: Transport> Archive<T> {
     /// Sends the owners of some slots their fragments. Returns the slots whose owners say that they have stored them.
     pub async fn put(&self, object: &Object, slots: &SlotSet) -> SlotSet {
-        let to_owner = async |(owner, own): (PublicKey, Vec<Slot>)| {
-            let mut stored = Vec::new();
-            for slot in own.into_iter().filter(|&slot| slots.contains(slot)) {
-                if !self.send(owner, &object.fragment(slot)).await {
-                    break;
-                }
-                stored.push(slot);
+        let header = object.header();
+        let mut order = self.order(&header.name()).into_iter().filter(|&(slot, _)| slots.contains(slot));
+        let mut flight = Flight::new(&self.transport, AT_ONCE * header.fragment_len());
+        let (mut stored, mut given_up) = (SlotSet::default(), BTreeSet::new());
+        loop {
+            let room = AT_ONCE * (flight.ticks + 1) - flight.calls.len();
+            for (slot, owner) in order.by_ref().filter(|(_, owner)| !given_up.contains(owner)).take(room) {
+                let sending = self.send(owner, &object.fragment(slot));
+                flight.calls.push(async move { (slot, owner, sending.await) });
             }
-            stream::iter(stored)
-        };
-        let sends = Vec::from_iter(self.slots.by_owner().into_iter().map(&to_owner));
-        let stored: Vec<_> = stream::iter(sends).buffer_unordered(AT_ONCE).flatten().collect().await;
-        stored.into_iter().collect()
+            match flight.next().await {
+                None => return stored,
+                Some(Event::Ended((slot, _, true))) => stored.insert(slot),
+                Some(Event::Ended((_, owner, false))) => _ = given_up.insert(owner),
+                Some(Event::Tick) => {}
+            }
+        }
     }
 
-    /// Sends a fragment to its slot's owner. Once that has stored it, the slot's last owner may delete its own.
-    pub async fn hand_on(&self, fragment: &Fragment) -> bool {
-        let Some(owner) = self.slots.owner(fragment.slot()) else { return false };
+    /// Sends a fragment to its slot's owner, and says whether another node than the `sender` has stored it.
+    pub async fn hand_on(&self, fragment: &Fragment, sender: &PublicKey) -> bool {
+        let Some(owner) = self.slots.owner(fragment.slot()).filter(|owner| owner != sender) else { return false };
         self.send(owner, fragment).await
     }
 
-    async fn send(&self, owner: PublicKey, fragment: &Fragment) -> bool {
+    fn send<'a>(&'a self, owner: PublicKey, fragment: &Fragment) -> impl Future<Output = bool> + use<'a, T> {
         let request = Request::Put(fragment.header().name(), fragment.slot(), fragment.encode());
-        self.transport.call(owner, request).await.is_some_and(|reply| reply == STORED)
+        async move { self.transport.call(owner, request).await.is_some_and(|reply| reply == STORED) }
     }
 
-    /// Asks every owner which of some objects it holds.
+    /// Asks every owner which of some objects it holds. Once [enough](ENOUGH_SLOTS) have answered, the rest have about as long again.
     pub async fn held(&self, names: &[Name]) -> Census {
-        let ask = async |(owner, own): (PublicKey, Vec<Slot>)| {
-            let mut bitmaps = vec![Vec::new(); own.len()];
-            for names in names.chunks(MOST_NAMES) {
-                let request = Request::Held(own.iter().copied().collect(), names.iter().map(Name::short).collect());
-                let (reply, each) = (self.transport.call(owner, request).await?, names.len().div_ceil(8));
-                let reply = Some(reply).filter(|reply| reply.len() == own.len() * each)?;
-                bitmaps.iter_mut().zip(reply.chunks(each)).for_each(|(bitmap, more)| bitmap.extend_from_slice(more));
-            }
-            Some(own.into_iter().zip(bitmaps))
-        };
-        let calls = Vec::from_iter(self.slots.by_owner().into_iter().map(&ask));
-        let mut replies = stream::iter(calls).buffer_unordered(AT_ONCE);
+        let mut by_owner = self.slots.by_owner();
+        let order = self.order(names.first().unwrap_or(&Name(Digest::default()))).into_iter();
+        let mut owners = order.filter_map(|(_, owner)| by_owner.remove_entry(&owner)).collect::<Vec<_>>().into_iter();
+        let mut flight = Flight::new(&self.transport, AT_ONCE * names.len() * size_of::<u64>());
         let (mut answered, mut held) = (SlotSet::default(), vec![SlotSet::default(); names.len()]);
-        while let Some(reply) = replies.next().await {
-            for (slot, bitmap) in reply.into_iter().flatten() {
+        let mut last_tick = None;
+        while last_tick.is_none_or(|last| flight.ticks < last) {
+            let room = AT_ONCE * (flight.ticks + 1) - flight.calls.len();
+            flight.calls.extend(owners.by_ref().take(room).map(|(owner, own)| self.bitmaps(owner, own, names)));
+            let Some(event) = flight.next().await else { break };
+            let Event::Ended(Some(bitmaps)) = event else { continue };
+            for (slot, bitmap) in bitmaps {
                 answered.insert(slot);
                 let sets = held.iter_mut().enumerate().filter(|(at, _)| bitmap[at / 8] >> (at % 8) & 1 == 1);
                 sets.for_each(|(_, set)| set.insert(slot));
+            }
+            if answered.count() >= ENOUGH_SLOTS && owners.len() == 0 {
+                last_tick.get_or_insert(2 * flight.ticks + 2);
             }
         }
         Census { answered, held: names.iter().copied().zip(held).collect() }
     }
 
+    /// For each of one owner's slots, a bit for each name.
+    async fn bitmaps(&self, owner: PublicKey, own: Vec<Slot>, names: &[Name]) -> Option<Vec<(Slot, Vec<u8>)>> {
+        let mut bitmaps = vec![Vec::new(); own.len()];
+        for names in names.chunks(MOST_PAIRS / own.len() / 8 * 8) {
+            let request = Request::Held(own.iter().copied().collect(), names.iter().map(Name::short).collect());
+            let (reply, each) = (self.transport.call(owner, request).await?, names.len().div_ceil(8));
+            let reply = Some(reply).filter(|reply| reply.len() == own.len() * each)?;
+            bitmaps.iter_mut().zip(reply.chunks(each)).for_each(|(bitmap, more)| bitmap.extend_from_slice(more));
+        }
+        Some(own.into_iter().zip(bitmaps).collect())
+    }
+
     /// An object's header.
     pub async fn header(&self, name: &Name) -> Result<Header, ReadError> {
-        let gathering = Gathering { archive: self, name, needed: 1, spare: 1 };
+        let gathering = Gathering { archive: self, name, needed: 1, spare: 1, bytes: Header::LONGEST };
         let found = gathering.run(|slot| Request::Header(*name, slot), |_, it| Header::decode(name, &it)).await?;
         Ok(found.into_values().next().expect("one was needed"))
     }
 
-    /// An object's listings of the drivers in a range of [sample hashes](crate::sample_hash). Only their stripes are fetched,
-    /// unless an owner sends wrong ones.
+    /// An object's listings of the drivers in a range of [sample hashes](crate::sample_hash). Only their stripes are fetched.
     pub async fn read(&self, header: &Header, drivers: RangeInclusive<u64>) -> Result<Vec<Listing>, ReadError> {
         let extent = header.extent(&drivers);
         let stripes = self.stripes(header, extent.stripes.clone()).await?;
-        extent.listings(&stripes, &drivers).ok_or(ReadError::Malformed)
+        self.transport.compute(move || extent.listings(&stripes, &drivers)).await.ok_or(ReadError::Malformed)
     }
 
     /// A whole object, with all its fragments made again.
     pub async fn fetch(&self, header: &Header) -> Result<Object, ReadError> {
-        Object::rebuild(header, &self.stripes(header, 0..header.stripes()).await?).map_err(|_| ReadError::Malformed)
+        let (stripes, header) = (self.stripes(header, 0..header.stripes()).await?, header.clone());
+        self.transport.compute(move || Object::rebuild(&header, &stripes)).await.map_err(|_| ReadError::Malformed)
     }
 
     /// Makes a repair. Returns the slots that now have their fragments too.
     pub async fn repair(&self, repair: &Repair) -> Result<SlotSet, ReadError> {
-        let object = self.fetch(&self.header(&repair.name).await?).await?;
-        Ok(self.put(&object, &repair.missing).await)
+        Ok(self.deliver(self.remake(repair).await?).await)
     }
 
-    /// Shards carry no proof, so wrong ones show only in the stripes' hashes. Whole fragments then tell whose they were.
+    /// A repair's first half, which holds five times the object.
+    pub async fn remake(&self, repair: &Repair) -> Result<Remade, ReadError> {
+        let mut object = self.fetch(&self.header(&repair.name).await?).await?;
+        object.keep_only(&repair.missing);
+        Ok(Remade { object, slots: repair.missing })
+    }
+
+    /// Its second, which holds only the missing fragments. Slow owners can draw this out.
+    pub async fn deliver(&self, remade: Remade) -> SlotSet {
+        self.put(&remade.object, &remade.slots).await
+    }
+
+    /// Shards are first asked for without proofs, so wrong ones show only in the stripes' hashes. Proved ones then tell whose they were.
     async fn stripes(&self, header: &Header, numbers: Range<usize>) -> Result<Vec<u8>, ReadError> {
         if numbers.is_empty() {
             return Ok(Vec::new());
         }
-        let (name, part) = (&header.name(), numbers.start * SHARD..numbers.end * SHARD);
-        let gathering = Gathering { archive: self, name, needed: NEEDED, spare: NEEDED / 16 };
-        let ask = |slot| Request::Shards(*name, slot, numbers.start as u32..numbers.end as u32);
-        let shards = gathering.run(ask, |_, it| (it.len() == part.len()).then_some(it)).await?;
-        let stripes = code::decode(&shards);
-        if header.has_stripes(numbers.clone(), &stripes) {
-            return Ok(stripes);
-        }
+        let (name, bytes, asked) = (&header.name(), numbers.len() * SHARD, numbers.start as u32..numbers.end as u32);
+        let gathering = Gathering { archive: self, name, needed: NEEDED, spare: NEEDED / 16, bytes };
+        let ask = |slot| Request::Shards(*name, slot, asked.clone());
+        let shards = gathering.run(ask, |_, it| (it.len() == bytes).then_some(it)).await?;
+        let unproved = match self.decode(header, &numbers, shards).await {
+            Ok(stripes) => return Ok(stripes),
+            Err(shards) => shards,
+        };
 
-        let check = |slot, it: Vec<u8>| Some(Fragment::decode(name, slot, &it)?.body[part.clone()].to_vec());
-        let stripes = code::decode(&gathering.run(|slot| Request::Fragment(*name, slot), check).await?);
-        if !header.has_stripes(numbers, &stripes) {
-            return Err(ReadError::Malformed);
-        }
-        let right = code::encode(&stripes);
-        let wrong = shards.iter().filter(|(slot, sent)| **sent != right[slot.index()]);
-        wrong.filter_map(|(&slot, _)| self.slots.owner(slot)).for_each(|owner| self.transport.suspect(owner));
+        let ask = |slot| Request::Proved(*name, slot, asked.clone());
+        let shards = gathering.run(ask, |slot, it| Fragment::proved(header, slot, numbers.clone(), &it)).await?;
+        let stripes = self.decode(header, &numbers, shards).await.map_err(|_| ReadError::Malformed)?;
+        let blame = move || {
+            let right = code::encode(&stripes);
+            (
+                SlotSet::from_iter(unproved.iter().filter(|(slot, it)| **it != right[slot.index()]).map(|it| *it.0)),
+                stripes,
+            )
+        };
+        let (wrong, stripes) = self.transport.compute(blame).await;
+        wrong.iter().filter_map(|slot| self.slots.owner(slot)).for_each(|owner| self.transport.suspect(owner));
         Ok(stripes)
     }
+
+    /// The stripes of some shards. It gives the shards back if those are not the object's.
+    async fn decode(&self, header: &Header, numbers: &Range<usize>, shards: Shards) -> Result<Vec<u8>, Shards> {
+        let (header, numbers) = (header.clone(), numbers.clone());
+        let decode = move || Some(code::decode(&shards)).filter(|it| header.has_stripes(numbers, it)).ok_or(shards);
+        self.transport.compute(decode).await
+    }
+
+    /// The slots that have owners, in an order that those cannot choose. Suspects come last, and every owner's first slot comes
+    /// before any second.
+    fn order(&self, name: &Name) -> Vec<(Slot, PublicKey)> {
+        let mut order = Vec::new();
+        for (owner, own) in self.slots.by_owner() {
+            let lot = Digest::of("whom to ask", &(&self.seed, name, owner));
+            let is_suspect = self.transport.is_suspect(owner);
+            order.extend(own.into_iter().enumerate().map(|(nth, slot)| (is_suspect, nth, lot, slot, owner)));
+        }
+        order.sort();
+        order.into_iter().map(|(.., slot, owner)| (slot, owner)).collect()
+    }
 }
+
+type Shards = BTreeMap<Slot, Vec<u8>>;

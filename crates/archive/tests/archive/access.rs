@@ -13,11 +13,11 @@ use ledgerline_sharing::{Digest, Prg};
 
 use crate::*;
 
-fn archive<'a, T>(transport: &'a T, slots: &'a Slots) -> Archive<'a, T> {
-    Archive { transport, slots, seed: SEED }
+pub fn archive<T>(transport: T, slots: &Slots) -> Archive<T> {
+    Archive { transport, slots: slots.clone(), seed: SEED }
 }
 
-fn stored(object: &Object, slots: &Slots) -> InMemory {
+pub fn stored(object: &Object, slots: &Slots) -> InMemory {
     let owners = InMemory::default();
     assert_eq!(block_on(archive(&owners, slots).put(object, &Slot::all().collect())).count(), SLOTS);
     owners
@@ -75,7 +75,9 @@ fn any_256_fragments_give_the_object_and_255_do_not() {
         block_on(archive.put(&object, &kept[1..].iter().copied().map(slot).collect()));
         assert_eq!(block_on(archive.read(object.header(), EVERYBODY)), Err(ReadError::TooFew { found: 255 }));
         assert!(block_on(archive.held(&[object.header().name()])).out_of_reach().eq([object.header().name()]));
-        assert!(block_on(archive.hand_on(&object.fragment(slot(kept[0])))));
+        let (fragment, owner) = (object.fragment(slot(kept[0])), slots.owner(slot(kept[0])).unwrap());
+        assert!(!block_on(archive.hand_on(&fragment, &owner)), "its own word must not let it delete its copy");
+        assert!(block_on(archive.hand_on(&fragment, &key("leaver", 0))));
         assert!(block_on(archive.read(object.header(), EVERYBODY)).unwrap() == expected(&listings, &EVERYBODY));
     }
 }
@@ -87,9 +89,9 @@ struct Lying {
     lie: Option<fn(&Request, &mut Vec<u8>)>,
 }
 
-impl Transport for Lying {
+impl Transport for &Lying {
     async fn call(&self, owner: PublicKey, request: Request) -> Option<Vec<u8>> {
-        let mut reply = self.owners.call(owner, Request::decode(&request.encode())?).await?;
+        let mut reply = (&self.owners).call(owner, Request::decode(&request.encode())?).await?;
         match self.lie {
             _ if !self.liars.contains(&owner) => {}
             Some(lie) => lie(&request, &mut reply),
@@ -98,12 +100,20 @@ impl Transport for Lying {
         Some(reply)
     }
 
+    async fn pause(&self, _: usize) {
+        std::future::pending().await
+    }
+
+    async fn compute<V>(&self, work: impl FnOnce() -> V) -> V {
+        work()
+    }
+
     fn suspect(&self, owner: PublicKey) {
-        self.owners.suspect(owner);
+        (&self.owners).suspect(owner);
     }
 
     fn is_suspect(&self, owner: PublicKey) -> bool {
-        self.owners.is_suspect(owner)
+        (&self.owners).is_suspect(owner)
     }
 }
 
@@ -129,6 +139,20 @@ fn a_reader_gets_past_three_quarters_of_the_slots_lying_and_suspects_only_liars(
         assert_eq!(block_on(archive.read(&header, drivers.clone())).unwrap(), expected(&listings, &drivers));
         assert!(lying.owners.network().bytes < 3 * STRIPE, "those who lied are not asked again");
     }
+}
+
+#[test]
+fn a_wrong_shard_costs_a_reader_a_few_stripes_and_not_the_object() {
+    let (listings, roster) = (listings([14; 6000]), roster(256, 40));
+    let (object, slots) = (object(&listings), dealt(&roster, 7));
+    let lie = |request: &Request, reply: &mut Vec<u8>| reply[9] ^= u8::from(matches!(request, Request::Shards(..)));
+    let lying = Lying { owners: stored(&object, &slots), liars: [roster[0].id].into(), lie: Some(lie) };
+    lying.owners.network().bytes = 0;
+    let read = block_on(archive(&lying, &slots).read(object.header(), alone(&listings[0])));
+    assert_eq!(read.unwrap(), expected(&listings, &alone(&listings[0])));
+    let network = lying.owners.network();
+    assert_eq!((object.header().stripes(), &network.suspects), (36, &lying.liars));
+    assert!(network.bytes < 6 * STRIPE, "{}", network.bytes);
 }
 
 #[test]
@@ -172,7 +196,7 @@ fn an_object_outlives_a_roster_that_grows_from_4_nodes_to_100_and_is_wholly_repl
         for gone in roster.drain(..roster.len().saturating_sub(100)) {
             owners.network().stores.remove(&gone.id);
         }
-        deal(&mut slots, &roster, 1, hour as u64 * HOUR);
+        deal(&mut slots, &roster, (1, 40), hour as u64 * HOUR);
         let archive = archive(&owners, &slots);
         for repair in repair::due(&block_on(archive.held(&[name])), &slots, |_| 0) {
             assert_eq!(block_on(archive.repair(&repair)), Ok(repair.missing));

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_archive::repair::{self, Repair};
-use ledgerline_archive::{Candidate, Census, NEEDED, Name, SLOTS, Slot, SlotSet, Slots};
+use ledgerline_archive::{Census, NEEDED, Name, SLOTS, Slot, SlotSet, Slots};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::{Digest, Prg};
 
@@ -88,7 +88,7 @@ impl World {
         }
         let away = (self.flickers && step % STEPS_AN_HOUR == 5).then(|| key("group", 0));
         let roster = Vec::from_iter(self.nodes.iter().map(|node| node.candidate).filter(|it| Some(it.group) != away));
-        deal(&mut self.slots, &roster, LIARS, step * HOUR / STEPS_AN_HOUR);
+        deal(&mut self.slots, &roster, (LIARS, GROUPS), step * HOUR / STEPS_AN_HOUR);
 
         let nodes: BTreeMap<PublicKey, &Node> = self.nodes.iter().map(|node| (node.candidate.id, node)).collect();
         let owner = |slot| nodes[&self.slots.owner(slot).unwrap()];

@@ -14,7 +14,7 @@ use crate::*;
 fn a_copy_reseeds_a_network_that_has_lost_every_fragment() {
     let (listings, owners, slots) = (listings([900; 7]), InMemory::default(), dealt(&roster(7, 7), 2));
     let (object, folder) = (object(&listings), TempDir::new().unwrap());
-    let archive = Archive { transport: &owners, slots: &slots, seed: SEED };
+    let archive = Archive { transport: &owners, slots, seed: SEED };
     block_on(archive.put(&object, &Slot::all().collect()));
     let before = block_on(archive.read(object.header(), EVERYBODY)).unwrap();
     let fetched = block_on(archive.fetch(object.header())).unwrap();

@@ -118,7 +118,7 @@ fn no_changed_header_passes_for_an_object_under_its_own_name() {
     assert!(taken > 3 * 64, "changed hashes decode");
 }
 
-struct Raw<'a>(&'a [u8]);
+pub struct Raw<'a>(pub &'a [u8]);
 
 impl borsh::BorshSerialize for Raw<'_> {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {

@@ -6,12 +6,15 @@ mod copy;
 mod directory;
 mod format;
 mod slots;
+mod slow;
 mod store;
 
+use std::collections::BTreeSet;
+
 use ledgerline_archive::cipher::{Ciphertext, Nonce};
-use ledgerline_archive::{Candidate, Clock, Encrypted, Listing, Object, SLOTS, Scope, Slot, Slots};
+use ledgerline_archive::{Encrypted, Listing, Object, SLOTS, Scope, Slot, Slots};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{PartitionId, Position, Upload};
+use ledgerline_ledger::{Candidate, PartitionId, Position, Upload};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
 const SEED: Seed = Seed([3; 32]);
@@ -62,12 +65,13 @@ fn roster(nodes: usize, groups: usize) -> Vec<Candidate> {
     (0..nodes).map(|node| candidate(node, node % groups)).collect()
 }
 
-fn deal(slots: &mut Slots, roster: &[Candidate], t: usize, now_ms: u64) {
-    slots.deal(roster, t, &Digest::of("beacon", &now_ms), Clock { now_ms, epoch_ms: 4 * HOUR });
+/// The cap is for committees with `t` liars, and for so many member groups.
+fn deal(slots: &mut Slots, roster: &[Candidate], (t, groups): (usize, usize), now_ms: u64) {
+    slots.deal(roster, Slots::cap(3 * t + 1, groups), &Digest::of("beacon", &now_ms), now_ms.is_multiple_of(HOUR));
 }
 
 fn dealt(roster: &[Candidate], t: usize) -> Slots {
-    let mut slots = Slots::default();
-    deal(&mut slots, roster, t, 0);
+    let (mut slots, groups) = (Slots::default(), BTreeSet::from_iter(roster.iter().map(|it| it.group)));
+    deal(&mut slots, roster, (t, groups.len().max(1)), 0);
     slots
 }

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_archive::{Candidate, Clock, NEEDED, SLOTS, Slot, Slots};
-use ledgerline_sharing::Digest;
+use ledgerline_archive::{NEEDED, SLOTS, Slot, Slots};
 
 use crate::*;
 
@@ -58,7 +57,7 @@ fn where_the_roster_is_one_committee_any_t_and_one_members_have_enough() {
 
 #[test]
 fn a_group_with_most_of_the_nodes_gets_no_more_than_its_cap() {
-    let roster = [roster(120, 30), (120..800).map(|node| candidate(node, 0)).collect()].concat();
+    let roster = [roster(120, 40), (120..800).map(|node| candidate(node, 0)).collect()].concat();
     let slots = dealt(&roster, 7);
     assert_eq!((largest_group(&slots, &roster), counts(&slots, &roster).iter().sum()), (36, SLOTS));
 }
@@ -76,26 +75,25 @@ fn only_a_leavers_slots_move_at_once_and_the_rest_even_out_at_32_an_hour() {
     let mut slots = dealt(&small, 7);
     for minutes in (10..=31 * 60).step_by(10) {
         let before = slots.clone();
-        deal(&mut slots, &large, 7, minutes * HOUR / 60);
-        assert!(moved(&before, &slots) <= if minutes % 60 == 10 { 32 } else { 0 }, "at {minutes}");
+        deal(&mut slots, &large, (7, 40), minutes * HOUR / 60);
+        assert!(moved(&before, &slots) <= if minutes % 60 == 0 { 32 } else { 0 }, "at {minutes}");
     }
     assert!(is_even(&counts(&slots, &large)) && largest_group(&slots, &large) <= 36);
 
     let (before, leavers) = (slots.clone(), counts(&slots, &large)[..10].iter().sum());
-    deal(&mut slots, &large[10..], 7, 100 * HOUR);
+    deal(&mut slots, &large[10..], (7, 40), 100 * HOUR);
     assert_eq!(moved(&before, &slots), leavers);
     assert!(is_even(&counts(&slots, &large[10..])));
 }
 
 #[test]
-fn a_short_epoch_shortens_the_hour() {
-    let (mut slots, large) = (dealt(&roster(4, 4), 1), roster(100, 40));
-    let moves = [1000, 15_999, 16_000].map(|now_ms| {
-        let before = slots.clone();
-        slots.deal(&large, 1, &Digest::default(), Clock { now_ms, epoch_ms: 60_000 });
-        moved(&before, &slots)
-    });
-    assert_eq!(moves, [32, 0, 32]);
+fn liars_cannot_lift_their_cap_by_stating_no_room_or_by_leaving_while_honest_groups_stand_aside() {
+    let mut roster = roster(800, 40);
+    let mut slots = dealt(&roster, 7);
+    roster.iter_mut().enumerate().filter(|(node, _)| node % 40 >= 29).for_each(|(_, it)| it.room = 0);
+    roster.retain(|it| it.group != key("group", 0));
+    (1..=48).for_each(|hour| deal(&mut slots, &roster, (7, 40), hour * HOUR));
+    assert_eq!(largest_group(&slots, &roster), 36);
 }
 
 #[test]
@@ -103,7 +101,7 @@ fn a_node_that_is_short_of_disk_gets_no_more_and_sheds_what_it_has() {
     let mut roster = roster(22, 22);
     let mut slots = dealt(&roster, 7);
     (roster[0].room, roster[1].room) = (0, 40);
-    (1..=2).for_each(|hour| deal(&mut slots, &roster, 7, hour * HOUR));
+    (1..=2).for_each(|hour| deal(&mut slots, &roster, (7, 22), hour * HOUR));
     assert_eq!(counts(&slots, &roster)[..2], [0, 40]);
     assert_eq!(counts(&slots, &roster).iter().sum::<usize>(), SLOTS);
 

@@ -8,11 +8,9 @@ use futures::executor::block_on;
 use ledgerline_archive::cipher::{Ciphertext, Nonce};
 use ledgerline_archive::fake::InMemory;
 use ledgerline_archive::repair::{Repair, due_at};
-use ledgerline_archive::{
-    Archive, Candidate, Clock, Encrypted, Listing, Object, SLOTS, Scope, Slot, SlotSet, Slots, sample_hash,
-};
+use ledgerline_archive::{Archive, Encrypted, Listing, Object, SLOTS, Scope, Slot, SlotSet, Slots, sample_hash};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{PartitionId, Position, Upload};
+use ledgerline_ledger::{Candidate, PartitionId, Position, Upload};
 use ledgerline_sharing::{Digest, Prg, Seed};
 use serde::Serialize;
 
@@ -83,12 +81,12 @@ impl Options {
         let candidate =
             |node| Candidate { id: PublicKey(coins.bytes()), group: PublicKey([node as u8 % 40; 32]), room: SLOTS };
         let (roster, mut slots) = (Vec::from_iter((0..NODES).map(candidate)), Slots::default());
-        meter.time(|| slots.deal(&roster, 7, &Digest::default(), Clock { now_ms: 0, epoch_ms: 1 }));
+        meter.time(|| slots.deal(&roster, Slots::cap(22, 40), &Digest::default(), true));
 
         let mut listings = Vec::from_iter((0..self.uploads as usize).map(|number| listing(number, &mut coins)));
         let (scope, copy) = (Scope { partition: PartitionId(0), batches: 0..1 }, listings.clone());
         let object = meter.time(|| Object::new(scope, copy))?;
-        let (archive, header) = (Archive { transport: &owners, slots: &slots, seed: coins.seed() }, object.header());
+        let (archive, header) = (Archive { transport: &owners, slots, seed: coins.seed() }, object.header());
         let missing = SlotSet::from_iter(Slot::all().filter(|slot| slot.index() * 67 % SLOTS >= due_at(NODES)));
         block_on(archive.put(&object, &SlotSet::from_iter(Slot::all()).without(&missing)));
 

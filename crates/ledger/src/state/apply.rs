@@ -114,6 +114,7 @@ impl State {
         if self.has(Feature::CarriedRecords) {
             self.carry_records(entry, filed.as_ref(), now);
         }
+        self.hasten_slots(entry);
         Ok(Accepted { position, filed })
     }
 
@@ -138,6 +139,7 @@ impl State {
         }
         self.make_edition(network, now);
         self.arm(network, now);
+        self.deal_slots(network, now);
         let council = match last {
             Some(last) => self.council.succeeded(network, self, last, now.time_ms),
             None => self.council.advanced(network, self, now),

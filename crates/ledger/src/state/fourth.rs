@@ -9,6 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
+use super::slotting::Slotting;
 use crate::cover::Cover;
 
 /// Under earlier rules every field must keep its default.
@@ -17,6 +18,8 @@ pub(crate) struct Fourth {
     /// Only where exclusions wait for each other, and there are no editions.
     #[borsh(serialize_with = "crate::sparse::write", deserialize_with = "crate::sparse::read")]
     pub cover: Arc<Cover>,
+    #[borsh(serialize_with = "crate::sparse::write", deserialize_with = "crate::sparse::read")]
+    pub slotting: Arc<Slotting>,
 }
 
 impl State {

@@ -16,6 +16,7 @@ mod postponing;
 mod records;
 mod registering;
 mod salvaging;
+mod slotting;
 mod third;
 mod upgrade;
 

@@ -28,6 +28,7 @@ mod resolutions;
 mod retries;
 mod salvaging;
 mod schedule;
+mod slots;
 mod small_cities;
 mod snapshots;
 mod splits;

@@ -1,18 +1,21 @@
-//! Who stores which fragment of every object.
-//!
-//! This is a pure function of the roster, with no I/O and nothing else of this crate, so that the log's state can hold it.
+//! Who stores which fragment of every archived object. journal/archive-fragments.md has the reasons.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::group_cap;
 use ledgerline_sharing::Digest;
+
+use crate::{Parameters, group_cap};
 
 /// How many fragments an object has.
 pub const SLOTS: usize = 1024;
-/// What t groups may have together. Repair allows for their withholding that many.
+/// So many owners must say that they have an object before anything rests on it. With fewer, a quarter of the slots' withholding
+/// and a storm would bring it near to loss.
+pub const ENOUGH_SLOTS: usize = 640;
+/// What groups that could have t of a committee's seats may have together. Repair allows for their withholding that many.
 const WITHHELD: usize = SLOTS / 4;
 /// How many slots are taken in an hour from owners that could keep them. A liar loses each one that it is given.
 const MOVES: usize = 32;
@@ -84,29 +87,15 @@ impl FromIterator<Slot> for SlotSet {
     }
 }
 
-/// The time, and the archive's periods. Those shrink with the epoch, or a roster that is replaced within an hour would keep
-/// its committees and lose its objects.
-#[derive(Clone, Copy, Debug)]
-pub struct Clock {
-    /// The log's time.
-    pub now_ms: u64,
-    /// The length of an epoch.
-    pub epoch_ms: u64,
-}
-
-impl Clock {
-    /// An hour, or a quarter of a shorter epoch than four. A node that is absent for so long is no [`Candidate`].
-    pub fn hour_ms(self) -> u64 {
+impl Parameters {
+    /// The period by which slots move and fragments are repaired: an hour, or a quarter of a shorter epoch than four. Else a roster
+    /// that is replaced within an hour would keep its committees and lose its objects.
+    pub fn archive_hour_ms(&self) -> u64 {
         (self.epoch_ms / 4).min(3_600_000)
     }
-
-    /// How often each member takes a [census](crate::Census).
-    pub fn census_ms(self) -> u64 {
-        self.hour_ms() / 2
-    }
 }
 
-/// A node that may own slots: it is seatable, and not named, leaving or long absent.
+/// A node that may own slots: it is not named, leaving or long absent.
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate {
     /// The node.
@@ -117,24 +106,36 @@ pub struct Candidate {
     pub room: usize,
 }
 
-/// Each slot's owner.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Each slot's owner. A clone shares them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Slots {
-    owners: Box<[Option<PublicKey>; SLOTS]>,
-    /// When a slot was last taken from a candidate.
-    evened_ms: Option<u64>,
-}
-
-impl Default for Slots {
-    fn default() -> Self {
-        Self { owners: Box::new([None; SLOTS]), evened_ms: None }
-    }
+    /// The nodes that have any, in order.
+    owners: Arc<Vec<PublicKey>>,
+    /// For each slot, its owner's index. One past the end is nobody's.
+    indices: Arc<Vec<u16>>,
 }
 
 impl Slots {
+    /// How many slots one of so many member groups may have, beside committees of so many seats: 256/t for each seat that it may
+    /// have. Those who can fill a committee then have at least 768. No node can change it, and what nobody may take stays
+    /// empty, which is better than a liar's since it counts as missing.
+    pub fn cap(seats: usize, groups: usize) -> usize {
+        group_cap(seats, groups) * (WITHHELD / (seats / 3).max(1))
+    }
+
     /// A slot's owner, unless nobody has room for it.
     pub fn owner(&self, slot: Slot) -> Option<PublicKey> {
-        self.owners[slot.index()]
+        self.owners.get(usize::from(*self.indices.get(slot.index())?)).copied()
+    }
+
+    /// The nodes that have any slot.
+    pub fn owners(&self) -> &[PublicKey] {
+        &self.owners
+    }
+
+    /// One node's slots.
+    pub fn of(&self, node: &PublicKey) -> SlotSet {
+        Slot::all().filter(|&slot| self.owner(slot).as_ref() == Some(node)).collect()
     }
 
     /// The slots of each node that has any.
@@ -153,10 +154,10 @@ impl Slots {
         counts.iter().sum::<usize>().pow(2) / counts.iter().map(|count| count * count).sum::<usize>().max(1)
     }
 
-    /// Passes on the slots of all who are not candidates, each to a node with the fewest whose group is under its cap. Once
-    /// an hour it also evens out 32 more. Committees have `t` liars, and the beacon's value breaks ties.
-    pub fn deal(&mut self, candidates: &[Candidate], t: usize, beacon: &Digest, clock: Clock) {
-        let mut table = Table::new(candidates, t, beacon);
+    /// Passes on the slots of all who are not candidates, each to a node with the fewest whose group is under the [cap](Self::cap).
+    /// If it `evens`, it moves 32 more at most, and says whether it has moved any. The beacon's value breaks ties.
+    pub fn deal(&mut self, candidates: &[Candidate], cap: usize, beacon: &Digest, evens: bool) -> bool {
+        let mut table = Table::new(candidates, cap, beacon);
         let places = BTreeMap::from_iter(table.hands.iter().enumerate().map(|(place, hand)| (hand.id, place)));
         let mut vacant = Vec::new();
         for slot in Slot::all() {
@@ -168,14 +169,15 @@ impl Slots {
         for slot in vacant {
             table.taker(None).into_iter().for_each(|place| table.give(slot, place));
         }
-        if self.evened_ms.is_none_or(|evened| clock.now_ms.saturating_sub(evened) >= clock.hour_ms()) {
-            let moved = (0..MOVES).take_while(|_| table.even_one_out()).count();
-            self.evened_ms = if moved > 0 { Some(clock.now_ms) } else { self.evened_ms };
+        let moved = (0..MOVES).take_while(|_| evens && table.even_one_out()).count();
+        table.hands.retain(|hand| !hand.slots.is_empty());
+        table.hands.sort_by_key(|hand| hand.id);
+        let mut indices = vec![table.hands.len() as u16; SLOTS];
+        for (index, hand) in table.hands.iter().enumerate() {
+            hand.slots.iter().for_each(|slot| indices[slot.index()] = index as u16);
         }
-        self.owners.fill(None);
-        for hand in table.hands {
-            hand.slots.iter().for_each(|slot| self.owners[slot.index()] = Some(hand.id));
-        }
+        *self = Self { owners: Arc::new(table.hands.iter().map(|hand| hand.id).collect()), indices: Arc::new(indices) };
+        moved > 0
     }
 }
 
@@ -196,17 +198,15 @@ struct Hand {
 }
 
 impl Table {
-    fn new(candidates: &[Candidate], t: usize, beacon: &Digest) -> Self {
+    fn new(candidates: &[Candidate], cap: usize, beacon: &Digest) -> Self {
         let mut candidates = candidates.to_vec();
         candidates.sort_by_cached_key(|candidate| Digest::of("order for slots", &(beacon, candidate.id)));
-        let (mut numbers, mut rooms, mut hands) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let (mut numbers, mut hands) = (BTreeMap::new(), Vec::new());
         for Candidate { id, group, room } in candidates {
-            let (group, room) = (*numbers.entry(group).or_insert(rooms.len()), room.min(SLOTS));
-            rooms.resize(numbers.len(), 0);
-            rooms[group] += room;
-            hands.push(Hand { id, group, room, slots: Vec::new() });
+            let next = numbers.len();
+            hands.push(Hand { id, group: *numbers.entry(group).or_insert(next), room, slots: Vec::new() });
         }
-        Self { hands, groups: vec![0; rooms.len()], cap: cap(&rooms, t) }
+        Self { hands, groups: vec![0; numbers.len()], cap }
     }
 
     fn give(&mut self, slot: Slot, place: usize) {
@@ -236,15 +236,4 @@ impl Table {
         self.give(slot, taker);
         true
     }
-}
-
-/// The most slots for one group, given the room that each has. Where too few groups have room for t of them to be kept to a
-/// quarter, a group may have the part that it could of a committee's seats, or else what it takes to leave no slot empty.
-fn cap(rooms: &[usize], t: usize) -> usize {
-    let fills = |cap: &usize| rooms.iter().map(|room| room.min(cap)).sum::<usize>() >= SLOTS;
-    let groups = rooms.iter().filter(|&&room| room > 0).count().max(1);
-    // Where the roster is one committee, any t+1 members must have a quarter, which gives an object.
-    let fallback = group_cap(SLOTS, groups).max(group_cap(3 * t + 1, groups) * (SLOTS / 4).div_ceil(t + 1));
-    let safe = WITHHELD / t.max(1);
-    [safe].into_iter().chain(fallback.max(safe)..SLOTS).find(fills).unwrap_or(SLOTS)
 }

@@ -1,0 +1,92 @@
+//! When the archive's [`Slots`] are dealt. A network that has never drafted an object has none, and spends one byte on them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::PublicKey;
+use ledgerline_sharing::Digest;
+
+use super::State;
+use crate::{Candidate, Draw, Entry, Moment, Network, SLOTS, Slots};
+
+/// The slots, and what their next dealing depends on besides the roster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Slotting {
+    slots: Slots,
+    /// When they are next dealt, once there is an archive.
+    due_ms: Option<u64>,
+    /// When a slot may next be taken from an owner that could keep it.
+    evening_ms: u64,
+    /// The latest draw's.
+    beacon: Digest,
+    /// Since when each absent owner has been so.
+    absent_ms: BTreeMap<PublicKey, u64>,
+}
+
+impl State {
+    /// Who stores the archive's fragments.
+    pub fn slots(&self) -> &Slots {
+        &self.fourth.slotting.slots
+    }
+
+    /// Has the slots dealt at the end of this block, and from then on.
+    pub fn begin_slots(&mut self) {
+        if self.fourth.slotting.due_ms.is_none() {
+            Arc::make_mut(&mut self.fourth.slotting).due_ms = Some(0);
+        }
+    }
+
+    /// Brings their next dealing forward, after an entry by which an owner may have ceased to be a candidate.
+    pub(super) fn hasten_slots(&mut self, entry: &Entry) {
+        let is_due = match entry {
+            _ if self.fourth.slotting.due_ms.is_none() => false,
+            Entry::Node { contact, .. } => {
+                self.roster.is_leaving(&contact.signer) && self.slots().owners().contains(&contact.signer)
+            }
+            Entry::Draw(_) | Entry::Verdict(_) | Entry::Resolution(_) => true,
+            _ => false,
+        };
+        if is_due {
+            Arc::make_mut(&mut self.fourth.slotting).due_ms = Some(0);
+        }
+    }
+
+    /// Deals them if that is due, which it is four times an hour at least. Without a turnout they stay where they are, or whoever
+    /// could silence the honest would be given theirs.
+    pub(super) fn deal_slots(&mut self, network: &Network, now: Moment) {
+        if self.fourth.slotting.due_ms.is_none_or(|due_ms| now.time_ms < due_ms) {
+            return;
+        }
+        let hour_ms = network.parameters().archive_hour_ms();
+        let mut next = Slotting::clone(&self.fourth.slotting);
+        next.due_ms = Some(now.time_ms.saturating_add(hour_ms / 4));
+        if let Draw::Made { seed, .. } = self.draw() {
+            next.beacon = seed;
+        }
+        if self.turnout(network).is_met() || next.slots.owners().is_empty() {
+            let absent = next.slots.owners().iter().filter(|id| self.roster.is_merely_absent(id));
+            next.absent_ms = absent.map(|id| (*id, *next.absent_ms.get(id).unwrap_or(&now.time_ms))).collect();
+            let candidates = self.slot_candidates(&next, now.time_ms.saturating_sub(hour_ms));
+            let groups = self.roster.groups().members(network).len();
+            let cap = Slots::cap(network.parameters().committee_size as usize, groups);
+            if next.slots.deal(&candidates, cap, &next.beacon, now.time_ms >= next.evening_ms) {
+                next.evening_ms = now.time_ms.saturating_add(hour_ms);
+            }
+        }
+        if next.slots != *self.slots() {
+            self.changed_ms = now.time_ms;
+        }
+        self.fourth.slotting = Arc::new(next);
+    }
+
+    /// An owner that has been absent only since `lately_ms` keeps its slots, and gets no more.
+    fn slot_candidates(&self, slotting: &Slotting, lately_ms: u64) -> Vec<Candidate> {
+        let room = |id: &PublicKey| match slotting.absent_ms.get(id) {
+            Some(&since_ms) => (since_ms > lately_ms).then(|| slotting.slots.of(id).count()),
+            None => self.roster.is_candidate(id).then_some(SLOTS),
+        };
+        let nodes = self.roster.nodes();
+        nodes.filter_map(|node| Some(Candidate { id: node.id, group: node.group, room: room(&node.id)? })).collect()
+    }
+}
