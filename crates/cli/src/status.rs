@@ -207,6 +207,7 @@ fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocke
         "uploads": partition.extent.uploads,
         "padded_rows": partition.extent.rows,
         "packed_rows": partition.packed_rows(),
+        "archived_rows": partition.archived_rows(),
         "derived": derived_record(partition, roster),
         "summarised": partition.summary(roster).map_or(0, |summary| summary.batches.count()),
         "stock": stock.map(|stock| json!({"masks": stock.masks})),
@@ -220,7 +221,7 @@ pub(crate) fn derived_record(partition: &Partition, roster: &Roster) -> BTreeMap
         partition.derived_held(partition.committee.quorum(), roster).iter().filter_map(Derived::numbered)
     {
         if let Kind::Columns(set) = kind {
-            *batches.entry(set).or_default() += partition.row_groups()[index as usize].count();
+            *batches.entry(set).or_default() += partition.row_groups()[index].count();
         }
     }
     batches

@@ -73,7 +73,7 @@ impl Desk {
             let index = self.index.borrow();
             let numbers = index.uploads_of(&driver);
             let wanted = numbers.iter().skip(usize::try_from(from).unwrap_or(usize::MAX)).take(RECALL_UPLOADS);
-            (numbers.len() as u64, Vec::from_iter(wanted.map(|&number| index.batches[number as usize].clone())))
+            (numbers.len() as u64, Vec::from_iter(wanted.filter_map(|&number| index.get(number).cloned())))
         };
         let (mut filings, mut bytes) = (Vec::new(), 0);
         for saved in batches {
@@ -95,7 +95,7 @@ impl Desk {
 
     pub(crate) fn places_of(&self, driver: &PublicKey) -> Vec<(u64, Position)> {
         let index = self.index.borrow();
-        index.uploads_of(driver).iter().map(|&number| (number, index.batches[number as usize].position)).collect()
+        index.uploads_of(driver).iter().filter_map(|&number| Some((number, index.get(number)?.position))).collect()
     }
 
     /// Drops from the pool what no batch will take.

@@ -97,10 +97,10 @@ impl Intake {
 
     /// Waits a little for an upload to be saved, and for its block to be on this node's disk.
     pub async fn await_saved(&self, AwaitSaved { driver, sequence }: AwaitSaved) -> Option<Secured> {
-        let (mut index, sequence) = (self.desk_of(&driver).ok()?.seat.index(), usize::try_from(sequence).ok()?);
+        let mut index = self.desk_of(&driver).ok()?.seat.index();
         let saved = async {
-            let index = index.wait_for(|index| index.uploads_of(&driver).len() > sequence).await.ok()?;
-            Some(index.batches[index.uploads_of(&driver)[sequence] as usize].position)
+            let index = index.wait_for(|index| index.upload(&driver, sequence).is_some()).await.ok()?;
+            Some(index.upload(&driver, sequence)?.position)
         };
         let era = self.node.replica().current().state.era();
         let secured = Secured { era, position: timeout(Follow::WAIT, saved).await.ok()?? };
@@ -118,7 +118,7 @@ impl Intake {
         let reading = async {
             let current = self.node.replica().until(|now| (now.state.position() >= seen).then(|| now.clone())).await;
             let (desk, batches) = (self.desk_of(driver).ok()?, current.state.partition_of(driver).ok()?.extent.batches);
-            desk.seat.index().wait_for(|index| index.batches.len() as u64 >= batches).await.ok()?;
+            desk.seat.index().wait_for(|index| index.end() >= batches).await.ok()?;
             Some(desk)
         };
         timeout(desk::WAIT, reading).await.ok()?

@@ -102,7 +102,7 @@ impl Round {
     /// Returns the sharing that the log takes for this number. If all that this member meant to save is gone before that, it
     /// returns nothing, so that the next upload finds a worker that is idle and whose timeouts have not grown.
     async fn run(&mut self) -> Option<Digest> {
-        let (mut index, number) = (self.desk.seat.index(), self.number as usize);
+        let (mut index, number) = (self.desk.seat.index(), self.number);
         let (mut pool, mut signatures) = (self.desk.pool.subscribe(), self.desk.signatures.subscribe());
         let (mut news, mut beat) = (None, None);
         let mut silent_beats = 0;
@@ -111,11 +111,10 @@ impl Round {
             beat = beat.or_else(|| pool.borrow().is_busy(Instant::now()).then(|| Instant::now() + BEAT));
             let is_dozing = beat.is_none() && !pool.borrow().is_empty();
             let due = self.staged.iter().filter_map(|staged| staged.due(&self.desk.seat)).min();
-            let taken =
-                async { index.wait_for(|it| it.batches.len() > number).await.map(|it| it.batches[number].sharing) };
+            let taken = async { index.wait_for(|it| it.end() > number).await.map(|it| Some(it.get(number)?.sharing)) };
             tokio::select! {
                 biased;
-                Ok(winner) = taken => return Some(winner),
+                Ok(winner) = taken => return winner,
                 report = self.running.next() => self.hear(report).await,
                 () = until(due) => self.submit(),
                 () = until(news) => {

@@ -66,7 +66,7 @@ impl DerivedBatches {
             let id = index.borrow().get(batch.number())?.id();
             counts(holders, &id).then_some((set, id))
         };
-        let groups = (0..).zip(partition.map_or(&[][..], |it| it.row_groups())).filter(|it| it.1.meets(batches));
+        let groups = partition.into_iter().flat_map(|it| it.row_groups().iter()).filter(|it| it.1.meets(batches));
         let of_group = |(group, sources): (u32, &Ranges)| {
             Some((sources.clone(), sets.iter().map(|&set| sharing(set, group)).collect::<Option<_>>()?))
         };
@@ -91,7 +91,7 @@ impl DerivedBatches {
         let index = seat.index();
         let index = index.borrow();
         let laid_out = |batches: &Ranges| {
-            let lengths = batches.iter().map(|number| (number, index.batches[number as usize].rows()));
+            let lengths = batches.iter().map(|number| (number, index.get(number).map_or(0, |it| it.rows())));
             Vec::from_iter(
                 lengths.scan(0, |end, (number, len)| Some((number, std::mem::replace(end, *end + len)..*end))),
             )

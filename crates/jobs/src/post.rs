@@ -167,6 +167,10 @@ impl Post {
                 current.state.partition(self.partition).map(|it| it.packed_for(self.work.began_ms)).unwrap_or_default();
             let days = self.work.plan().await.map_or(Days::ALL, |job| job.plan().days());
             let is_read = current.state.saved_on(days, position);
+            if version.archived {
+                tracing::error!(job = %self.work.id, "the job's version has archived rows, and cannot be read");
+                return;
+            }
             version.batches.retain(move |batch| is_read(batch.position));
             self.uncut.send_replace(Some((
                 seat.clone(),

@@ -24,7 +24,7 @@ pub(super) fn cut_around(
     let (current, counted) =
         (seat.node.replica().current(), [(&summary.batches, summary.exclusions), (&batches, position)]);
     let is_tested = |saved, driver: &PublicKey| lookup.tests().is_some() && !is_old(saved, driver);
-    let Difference { added, subtracted, common } =
+    let Difference { added, subtracted, common, .. } =
         seat.index().borrow().difference(current.state.exclusions(), counted, is_tested);
     (added.rows() + subtracted.rows() < version.rows()).then_some(())?;
 

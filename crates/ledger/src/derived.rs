@@ -14,7 +14,7 @@ use ledgerline_sharing::Digest;
 
 use crate::{
     Attested, Custody, Load, Moment, Network, Parameters, Partition, PartitionId, Position, Ranges, Rejection,
-    Resharing, Roster, Seats, Statement, Stride, Update,
+    Resharing, Roster, RowGroups, Seats, Statement, Stride, Update,
 };
 
 /// How long a step of a handoff waits for the next derived batch to arrive.
@@ -251,15 +251,15 @@ impl Custody {
 }
 
 impl Partition {
-    /// The saved batches of each row group. One that has lost any is emptied, and the rest go into a new one.
-    pub fn row_groups(&self) -> &[Ranges] {
+    /// The saved batches of each row group.
+    pub fn row_groups(&self) -> &RowGroups {
         &self.row_groups
     }
 
-    /// The saved batches that are in none, and are not lost. The next row group has the first of these.
+    /// The saved batches that are in none, and are neither lost nor archived. The next row group has the first of these.
     pub fn ungrouped(&self) -> Ranges {
-        let all = Ranges::from(0..self.extent.batches);
-        self.row_groups.iter().chain([&self.lost]).fold(all, |rest, group| rest.without(group))
+        let all = Ranges::from(self.boundary().batches()..self.extent.batches);
+        self.row_groups.groups.iter().chain([&self.lost]).fold(all, |rest, group| rest.without(group))
     }
 
     /// The derived batches that some committee has enough holders of to rescue them.
@@ -300,7 +300,7 @@ impl Partition {
         let Derivation { tenure, batch, sources, .. } = &attested.statement;
         let committee = &self.custody(*tenure).ok_or(Rejection::Outdated)?.committee;
         let signers = attested.verify(network, committee, committee.quorum())?;
-        let known = self.row_groups.get(batch.index as usize);
+        let known = self.row_groups.get(batch.index);
         let next = || sources.as_slice().last().map(|last| self.ungrouped().below(last.end));
         if known.cloned().or_else(next).as_ref() != Some(sources) {
             return Err(Rejection::Outdated);
@@ -314,7 +314,7 @@ impl Partition {
         } else {
             self.sitting.hold_derived(at, now, &resharing, signers)?;
         }
-        self.row_groups.extend(is_new.then(|| sources.clone()));
+        self.row_groups.groups.extend(is_new.then(|| sources.clone()));
         Ok(signers)
     }
 
@@ -364,13 +364,13 @@ impl Partition {
         })
     }
 
-    /// Empties the row groups that have lost a batch. Their numbers are not used again, so none comes to mean other rows.
+    /// Empties the row groups that have lost a batch.
     pub(crate) fn dissolve_row_groups(&mut self) {
-        self.row_groups.iter_mut().filter(|group| group.meets(&self.lost)).for_each(|group| *group = Ranges::default());
+        self.row_groups.dissolve(&self.lost);
         let groups = self.row_groups.clone();
         let lost = self.lost.clone();
         self.drop_summaries(|summary| summary.batches.meets(&lost));
-        self.retain_derived(|batch| batch.row_group().is_none_or(|group| !groups[group as usize].is_empty()));
+        self.retain_derived(|batch| batch.row_group().is_none_or(|group| !groups[group].is_empty()));
         self.set_retired(&self.retired.packs());
     }
 

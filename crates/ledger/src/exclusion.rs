@@ -251,6 +251,16 @@ impl Exclusions {
         in_effect.filter(move |(driver, effective)| *effective > after && range.covers(driver))
     }
 
+    /// Whether versions at two positions may differ in which they leave out, of the uploads in a range that were saved until a third.
+    pub fn differ(&self, range: Span, until: Position, versions: [Position; 2]) -> bool {
+        let differs = |removal: &Removal| {
+            let left_out = |at| removal.leaves_out(at).map(|(saved, _)| *saved.start()..=until.min(*saved.end()));
+            let [one, other] = versions.map(|at| left_out(at).filter(|saved| !saved.is_empty()));
+            one != other
+        };
+        self.all().any(|(driver, removal)| differs(removal) && range.covers(&driver))
+    }
+
     /// A position as of which every erased upload of the drivers in a range is [left out](Self::excludes).
     pub(crate) fn last_erased(&self, range: Span) -> Position {
         let erased = self.all().filter(|(driver, removal)| removal.erased.is_some() && range.covers(driver));

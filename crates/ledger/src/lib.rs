@@ -10,6 +10,7 @@
 
 mod amendment;
 mod batch;
+mod boundary;
 mod bulletin;
 mod census;
 mod charter;
@@ -49,6 +50,7 @@ mod review;
 mod room;
 mod roster;
 mod routine;
+mod row_groups;
 mod schedule;
 mod signed;
 mod slots;
@@ -70,6 +72,7 @@ mod warrant;
 
 pub use amendment::Amendment;
 pub use batch::{Batch, Extent, Holding, Load, Resharing, Upload};
+pub use boundary::Boundary;
 pub use bulletin::{Bulletin, CertifiedBulletin, Sitting};
 pub use census::group_cap;
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
@@ -106,6 +109,7 @@ pub use resolution::{Groups, Resolution, Resolved};
 pub use review::{Approval, Declaration};
 pub use roster::{Contact, Enrolment, Node, Role, Roster, Vouch};
 pub use routine::Routine;
+pub use row_groups::RowGroups;
 pub use schedule::{Accounts, Lane};
 pub use signed::{Attested, Dated, DatedSignature, Signed, Statement};
 pub use slots::{Candidate, ENOUGH_SLOTS, SLOTS, Slot, SlotSet, Slots};

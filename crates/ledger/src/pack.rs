@@ -43,7 +43,8 @@ impl Statement for Confirmation {
     const IS_OF_AN_ERA: bool = true;
 }
 
-/// A partition's retired batches, and the packs that stand for them.
+/// A partition's retired batches, and what stands for them: the key table for those before the [boundary](crate::Boundary), and
+/// packs for any later ones. Here the table is just one more pack.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Retired {
     batches: Ranges,
@@ -51,6 +52,8 @@ pub struct Retired {
     sources: BTreeMap<u64, Ranges>,
     /// By the end of each range of sources: its start, and the pack's number.
     packs: BTreeMap<u64, (u64, u64)>,
+    /// The number of the first batch that is not in the archive.
+    boundary: u64,
 }
 
 impl Retired {
@@ -98,7 +101,14 @@ impl Retired {
 
     /// How much some saved batches are to hand over, if all have as many rows.
     pub(crate) fn weigh(&self, batches: &Ranges) -> u64 {
+        let batches = batches.without(&(0..self.boundary).into());
         batches.count() + (SHRINKAGE - 1) * batches.without(&self.batches).count()
+    }
+
+    fn add(&mut self, pack: u64, sources: &Ranges) {
+        self.batches.add(sources);
+        self.packs.extend(sources.as_slice().iter().map(|range| (range.end, (range.start, pack))));
+        self.sources.insert(pack, sources.clone());
     }
 }
 
@@ -115,25 +125,26 @@ pub(crate) struct Packing {
 impl Partition {
     /// How many of its rows are only in packs. From a split or a loss until the next retirement, this is an estimate.
     pub fn packed_rows(&self) -> u64 {
-        self.packing.rows.min(self.extent.rows)
+        self.packing.rows.min(self.indexed().rows)
     }
 
     /// How much there is to hand over, in rows that are not packed.
     pub fn size(&self) -> u64 {
-        self.extent.rows - self.packed_rows() + self.packed_rows() / SHRINKAGE
+        self.indexed().rows - self.packed_rows() + self.packed_rows() / SHRINKAGE
     }
 
     /// The number of the pack that has a saved batch, or would have it, if that is in a row group.
     pub fn pack_of(&self, batch: u64) -> Option<u64> {
-        let group = || self.row_groups.iter().position(|group| group.contains(batch));
-        self.retired.pack_of(batch).or_else(|| Some(Derived::pack(group()? as u32).number()))
+        let group = || self.row_groups.iter().find(|(_, sources)| sources.contains(batch));
+        let retired = self.retired.pack_of(batch).filter(|&number| Derived::is_pack(number));
+        retired.or_else(|| Some(Derived::pack(group()?.0).number()))
     }
 
     /// The saved batches that a job which began at some time may have to read from packs. It is the same for as long as that runs.
     pub fn packed_for(&self, began_ms: u64) -> Ranges {
-        let mut batches = self.retired.batches.clone();
+        let mut batches = self.retired.batches.without(&self.archived_batches());
         let confirmed = self.packing.confirmed_ms.iter().filter(|it| *it.1 < began_ms);
-        confirmed.for_each(|(&group, _)| batches.add(&self.row_groups[group as usize]));
+        confirmed.for_each(|(&group, _)| batches.add(&self.row_groups[group]));
         batches
     }
 
@@ -172,7 +183,7 @@ impl Partition {
 
     /// In every committee, the pack's holders become those of its sources. That is a re-sharing to whoever has just said what it holds.
     fn retire(&mut self, at: Position, pack: Derived) {
-        let sources = self.row_groups[pack.index as usize].clone();
+        let sources = self.row_groups[pack.index].clone();
         for custody in self.custodies_mut() {
             custody.set_holders(&sources, custody.derived.holders_of(pack.number()));
             (custody.reshared, custody.derived.reshared) = (at, at);
@@ -183,14 +194,16 @@ impl Partition {
         self.set_retired(&packs);
     }
 
-    /// Has these packs stand for their row groups, but for those that have been dissolved.
+    /// Has these packs stand for their row groups, but for those that have been dissolved, and the key table for the archive.
     pub(crate) fn set_retired(&mut self, packs: &Ranges) {
-        let mut retired = Retired::default();
-        let all = (0..).map(|group| Derived::pack(group).number()).zip(self.row_groups.iter());
-        for (pack, sources) in all.filter(|(pack, sources)| packs.contains(*pack) && !sources.is_empty()) {
-            retired.batches.add(sources);
-            retired.packs.extend(sources.as_slice().iter().map(|range| (range.end, (range.start, pack))));
-            retired.sources.insert(pack, sources.clone());
+        let mut retired = Retired { boundary: self.boundary().batches(), ..Retired::default() };
+        let archived = self.archived_batches();
+        let table = self.retiring.table.map(|table| (table.number(), &archived));
+        let all = self.row_groups.iter().map(|(group, sources)| (Derived::pack(group).number(), sources));
+        for (pack, sources) in all.filter(|(pack, _)| packs.contains(*pack)).chain(table) {
+            if !sources.is_empty() {
+                retired.add(pack, sources);
+            }
         }
         let retired = Arc::new(retired);
         self.custodies_mut().for_each(|custody| custody.retired = retired.clone());
@@ -201,7 +214,7 @@ impl Partition {
     pub(crate) fn lost_with(&self, scarce: &Ranges, needed: usize, roster: &Roster) -> Ranges {
         let held = self.custodies().flat_map(|custody| Vec::from_iter(custody.derived_held(needed, roster).iter()));
         let packs = held.filter_map(Derived::numbered).filter(|batch| batch.kind == Kind::Pack);
-        packs.fold(self.whole_packs(scarce), |lost, pack| lost.without(&self.row_groups[pack.index as usize]))
+        packs.fold(self.whole_packs(scarce), |lost, pack| lost.without(&self.row_groups[pack.index]))
     }
 
     /// Some saved batches, and all that are retired into the same packs.

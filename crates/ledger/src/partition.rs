@@ -7,11 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::Digest;
 
+use crate::boundary::Retiring;
 use crate::handoff::Succession;
 use crate::pack::Packing;
 use crate::{
     Accumulator, Attested, Batch, Custody, Derived, Extent, Holding, Moment, Network, Position, Ranges, Rejection,
-    Resharing, Span,
+    Resharing, RowGroups, Span,
 };
 
 /// Names a partition.
@@ -102,7 +103,9 @@ pub struct Partition {
     pub(crate) sitting: Custody,
     pub(crate) succession: Succession,
     #[borsh(skip)]
-    pub(crate) row_groups: Vec<Ranges>,
+    pub(crate) row_groups: RowGroups,
+    #[borsh(skip)]
+    pub(crate) retiring: Retiring,
     #[borsh(skip)]
     pub(crate) packing: Packing,
     #[borsh(skip)]
@@ -135,7 +138,8 @@ impl Partition {
             history: Accumulator::default(),
             lost: Ranges::default(),
             forgotten: Accumulator::default(),
-            row_groups: Vec::new(),
+            row_groups: RowGroups::default(),
+            retiring: Retiring::default(),
             packing: Packing::default(),
             summaries: Default::default(),
         }

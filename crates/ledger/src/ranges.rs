@@ -10,6 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub struct Ranges(Vec<Range<u64>>);
 
 impl Ranges {
+    pub(crate) const EMPTY: Self = Self(Vec::new());
+
     /// The ranges, in order.
     pub fn as_slice(&self) -> &[Range<u64>] {
         &self.0

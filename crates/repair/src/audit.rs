@@ -39,7 +39,7 @@ pub async fn run(seat: &Arc<Seat>) {
         let mut doubts = Ranges::default();
         if scrubbing {
             seat.reach(&*seat.node.caught_up().await).await;
-            let (began, all) = (Instant::now(), Ranges::from(0..seat.index().borrow().batches.len() as u64));
+            let (began, all) = (Instant::now(), Ranges::from(0..seat.index().borrow().end()));
             let scrubbed = lacking(seat, all).await;
             seat.note(Duty::Scrub, scrubbed.is_some());
             let Some(lacked) = scrubbed else {

@@ -28,7 +28,7 @@ impl Bid {
     /// Whether the log has taken the sharing of this name, or never will on this member's word.
     pub(super) fn is_closed(self, name: &Digest, index: &Index) -> bool {
         match self {
-            Self::Batch(number) => number < index.batches.len() as u64,
+            Self::Batch(number) => number < index.end(),
             Self::Load { until_ms } => index.has_load(name) || until_ms < index.complete_ms,
         }
     }

@@ -84,7 +84,8 @@ mod tests {
     impl Member {
         /// It knows of three batches, and holds none.
         fn new() -> Self {
-            let (folder, index) = (tempfile::tempdir().unwrap(), Index::after(3));
+            let (folder, mut index) = (tempfile::tempdir().unwrap(), Index::default());
+            (0..3).for_each(|number| index.apply(|_| false, &crate::index::tests::saved(number, &[])));
             Self { index: watch::Sender::new(index), store: Store::open(folder.path()).unwrap(), folder }
         }
 

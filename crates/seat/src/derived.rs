@@ -30,7 +30,7 @@ impl Index {
             return page(batch);
         }
         let sibling = ColumnSet::ALL.into_iter().find_map(|set| self.get(Derived::columns(set, batch.index).number()));
-        let runs = || sources.iter().flat_map(|number| &*self.batches[number as usize].runs).copied().collect();
+        let runs = || sources.iter().filter_map(|number| self.get(number)).flat_map(|it| &*it.runs).copied().collect();
         let (runs, (sharing, signers)) = (sibling.map_or_else(runs, |it| it.runs.clone()), Default::default());
         in_rows_of(batch, Saved { number: batch.number(), position: Position(0), sharing, signers, runs })
     }
@@ -38,13 +38,13 @@ impl Index {
     /// A pack, without a sharing if the committee has had none.
     pub(super) fn pack_mut(&mut self, pack: Derived) -> &mut Saved {
         let known = self.derived.batches.remove(&pack.number());
-        let saved = known.unwrap_or_else(|| self.derived_from(pack, &self.derived.groups[pack.index as usize]));
+        let saved = known.unwrap_or_else(|| self.derived_from(pack, &self.derived.groups[pack.index]));
         self.derived.batches.entry(pack.number()).or_insert(saved)
     }
 
     /// What a member stores for all the saved batches, as far as the committee has had that.
     pub(super) fn stored(&self) -> impl Iterator<Item = &Saved> {
-        let numbers = self.derived.retired.stored_for(&(0..self.batches.len() as u64).into());
+        let numbers = self.derived.retired.stored_for(&(0..self.end()).into());
         numbers.as_slice().to_owned().into_iter().flatten().filter_map(|number| self.get(number))
     }
 
@@ -52,7 +52,7 @@ impl Index {
     pub(super) fn reshare_derived(&mut self, batch: Derived, sharing: Digest, signers: Seats) -> Option<BatchId> {
         let unshared = match batch.kind {
             Kind::Summary => page(batch),
-            _ => self.derived_from(batch, &self.derived.groups[batch.index as usize]),
+            _ => self.derived_from(batch, &self.derived.groups[batch.index]),
         };
         let new = Saved { sharing, signers, ..unshared };
         self.derived.batches.insert(new.number, new).map(|old| old.id())
@@ -70,7 +70,7 @@ impl Index {
         let of = |batch: &Saved| match Derived::numbered(batch.number) {
             Some(Derived { kind: Kind::Summary, .. }) => Vec::new(),
             Some(derived) => {
-                let sources = self.derived.groups[derived.index as usize].iter().filter_map(|it| self.get(it));
+                let sources = self.derived.groups[derived.index].iter().filter_map(|it| self.get(it));
                 sources.map(|source| in_rows_of(derived, source.clone())).collect()
             }
             None => vec![batch.clone()],
@@ -88,9 +88,8 @@ impl Seat {
             if batch.kind == Kind::Summary {
                 return Some(page(batch));
             }
-            let sources =
-                current.state.partition(self.tenure.partition).ok()?.row_groups().get(batch.index as usize)?;
-            sources.is_tidy_below(index.batches.len() as u64).then(|| index.derived_from(batch, sources))
+            let sources = current.state.partition(self.tenure.partition).ok()?.row_groups().get(batch.index)?;
+            sources.is_tidy_below(index.end()).then(|| index.derived_from(batch, sources))
         })
     }
 
@@ -106,7 +105,7 @@ impl Seat {
 
     /// The saved batches of a row group. Those of the next are the first that are in none, if they have the rows to fill it.
     pub fn row_group(&self, partition: &Partition, group: u32) -> Option<Ranges> {
-        if let Some(known) = partition.row_groups().get(group as usize) {
+        if let Some(known) = partition.row_groups().get(group) {
             return Some(known.clone());
         }
         let (index, ungrouped, mut rows) = (self.index.borrow(), partition.ungrouped(), 0);

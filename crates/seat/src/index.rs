@@ -1,15 +1,17 @@
-//! What a partition's history adds up to. All of it is public, and none of it is kept on disk.
+//! What a partition's history adds up to, from its boundary on. All of it is public, and none of it is kept on disk.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{
-    Derived, Event, Extent, Kind, Load, Position, Ranges, Record, Resharing, Retired, Seats, Span,
+    Derived, Event, Extent, Kind, Load, Partition, Position, Ranges, Record, Resharing, Retired, RowGroups, Seats, Span,
 };
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 
+use super::drivers::Drivers;
 use super::formers::{Former, Formers};
 use super::saved::{Saved, Taken};
 
@@ -22,13 +24,21 @@ pub struct Selection {
     pub excluded: HashSet<(u64, PublicKey)>,
     /// The drivers of the batches that are missing, as far as their records are left. Any later trip of theirs may be one of those.
     pub bereft: HashSet<PublicKey>,
+    /// Whether the partition has batches in the archive too. None of those is listed here.
+    pub archived: bool,
 }
 
-/// The first records of a partition's batches, and of one committee's re-sharings, added up.
+/// The records of a partition's window, and of one committee's re-sharings, added up as far as they have been read.
 #[derive(Debug, Default)]
 pub struct Index {
-    /// The saved batches, by number.
-    pub batches: Vec<Saved>,
+    /// The seat's drivers, or all. Records from before a split list the other half's too.
+    range: Option<Span>,
+    /// The number of the first batch whose record is kept.
+    start: u64,
+    /// The position of the last that is retired.
+    retired_until: Position,
+    /// The saved batches from there on.
+    batches: VecDeque<Saved>,
     pub(super) derived: DerivedIndex,
     /// How many rows they have in this partition's range.
     pub rows: u64,
@@ -36,15 +46,11 @@ pub struct Index {
     pub runs: u64,
     /// Whether it has read a stand-in for some record, and so may not know every sharing that the log has named.
     pub(super) is_amended: bool,
-    /// The last batch whose record is a blank.
-    last_blank: Option<u64>,
     /// It has every record from before this time.
     pub(super) complete_ms: u64,
-    drivers: HashMap<PublicKey, Vec<u64>>,
-    /// How many uploads each batch has in this partition's range. Its runs do not tell, since an upload may have none.
-    uploads: Vec<u32>,
-    /// The uploads that have no runs, by their drivers and batches.
-    empty: HashSet<(PublicKey, u64)>,
+    drivers: Drivers,
+    /// How many uploads without runs a batch has, if any.
+    empty: BTreeMap<u64, usize>,
     /// Each of this committee's batches and loads, by the name that it is staged under.
     files: HashMap<Digest, Taken>,
     /// The names of this committee's former sharings.
@@ -55,27 +61,65 @@ pub struct Index {
 }
 
 impl Index {
-    /// One that begins after so many batches whose records are forgotten.
-    pub(super) fn after(forgotten: u64) -> Self {
-        let (sharing, signers) = Default::default();
-        let blank = |number| Saved { number, position: Position(0), sharing, signers, runs: [].into() };
-        Self { batches: (0..forgotten).map(blank).collect(), uploads: vec![0; forgotten as usize], ..Self::default() }
+    pub(super) fn new(range: Span) -> Self {
+        Self { range: Some(range), ..Self::default() }
     }
 
-    /// The number of the batch that has each of a driver's uploads. Its length is the driver's next sequence number.
+    pub(super) fn range(&self) -> Span {
+        self.range.unwrap_or(Span { first: 0, last: u64::MAX })
+    }
+
+    /// The number of its first batch. Earlier ones are retired, or went with a total loss.
+    pub fn start(&self) -> u64 {
+        self.start
+    }
+
+    /// The number of the first batch that it has yet to read of.
+    pub fn end(&self) -> u64 {
+        self.start + self.batches.len() as u64
+    }
+
+    /// The [position](ledgerline_ledger::Boundary::position) of the boundary.
+    pub fn retired_until(&self) -> Position {
+        self.retired_until
+    }
+
+    /// The saved batches, in order.
+    pub fn saved(&self) -> impl DoubleEndedIterator<Item = &Saved> + Clone {
+        self.batches.iter()
+    }
+
+    /// The number of the batch that has each of a driver's uploads in the window.
     pub fn uploads_of(&self, driver: &PublicKey) -> &[u64] {
-        self.drivers.get(driver).map_or(&[], Vec::as_slice)
+        self.drivers.get(driver).map_or(&[], |(_, batches)| batches)
     }
 
-    /// How many uploads a saved batch has.
+    /// Their sequence numbers, unless it has none.
+    pub fn sequences_of(&self, driver: &PublicKey) -> Option<Range<u64>> {
+        self.drivers.get(driver).map(|(first, batches)| first..first + batches.len() as u64)
+    }
+
+    /// The batch that has one of them.
+    pub fn upload(&self, driver: &PublicKey, sequence: u64) -> Option<&Saved> {
+        let (first, batches) = self.drivers.get(driver)?;
+        self.get(*batches.get(usize::try_from(sequence.checked_sub(first)?).ok()?)?)
+    }
+
+    /// How many uploads a saved batch has. Each driver's runs lie together, and no batch has two of its uploads.
     pub(super) fn uploads_in(&self, batch: u64) -> usize {
-        self.uploads[batch as usize] as usize
+        self.get(batch).map_or(0, |saved| saved.drivers().count()) + self.empty.get(&batch).unwrap_or(&0)
     }
 
-    /// How many rows a driver has saved, padding included.
+    /// How many rows a driver has in the window, padding included.
     pub fn rows_of(&self, driver: &PublicKey) -> usize {
-        let runs = self.uploads_of(driver).iter().flat_map(|&number| self.batches[number as usize].runs.iter());
-        runs.filter(|run| run.0 == *driver).map(|run| run.1).sum()
+        self.rows_from(driver, 0)
+    }
+
+    /// The same for its uploads from some sequence number on.
+    pub fn rows_from(&self, driver: &PublicKey, sequence: u64) -> usize {
+        let sequences = self.sequences_of(driver).unwrap_or_default();
+        let batches = (sequence.max(sequences.start)..sequences.end).filter_map(|it| self.upload(driver, it));
+        batches.flat_map(|saved| saved.runs.iter()).filter(|run| run.0 == *driver).map(|run| run.1).sum()
     }
 
     /// How many batches come before the last ones that have so many rows between them.
@@ -86,25 +130,27 @@ impl Index {
             later += saved.rows() as u64;
             is_needed
         });
-        (self.batches.len() - last.count()) as u64
+        self.end() - last.count() as u64
     }
 
-    /// How much of the first so many batches is of the drivers in a range.
-    pub fn extent_in(&self, range: Span, batches: u64) -> Extent {
-        if batches == 0 {
-            return Extent::default();
+    /// How much some batches of the window have of the drivers in a range.
+    pub fn extent_in(&self, range: Span, batches: Range<u64>) -> Extent {
+        let mut extent = Extent { batches: batches.end.saturating_sub(batches.start), ..Extent::default() };
+        for saved in batches.filter_map(|number| self.get(number)).map(|saved| saved.within(range)) {
+            extent.uploads += saved.drivers().count() as u64;
+            extent.logbooks += saved.runs.len() as u64;
+            extent.rows += saved.rows() as u64;
         }
-        let runs = self.batches.iter().take(batches as usize).flat_map(|saved| saved.runs.iter());
-        let rows = Vec::from_iter(runs.filter(|run| range.covers(&run.0)).map(|run| run.1 as u64));
-        let uploads = self.drivers.iter().flat_map(|(driver, numbers)| numbers.iter().map(move |it| (driver, *it)));
-        let uploads = uploads.filter(|&(driver, number)| !self.empty.contains(&(*driver, number)));
-        let uploads = uploads.filter(|(driver, number)| *number < batches && range.covers(driver)).count() as u64;
-        Extent { batches, uploads, logbooks: rows.len() as u64, rows: rows.iter().sum() }
+        extent
     }
 
-    /// A batch, saved or derived.
+    /// A batch, saved or derived. It has none that is retired into the archive.
     pub fn get(&self, number: u64) -> Option<&Saved> {
-        self.batches.get(usize::try_from(number).unwrap_or(usize::MAX)).or_else(|| self.derived.get(number))
+        self.get_saved(number).or_else(|| self.derived.get(number))
+    }
+
+    fn get_saved(&self, number: u64) -> Option<&Saved> {
+        self.batches.get(usize::try_from(number.checked_sub(self.start)?).ok()?)
     }
 
     /// Whether a sharing is its batch's current one.
@@ -130,7 +176,7 @@ impl Index {
 
     /// Some saved batches that a peer has named, if they are known and one repair session may carry that many.
     pub fn load(&self, batches: &Ranges) -> Option<Vec<Saved>> {
-        let saved = |number| self.batches.get(usize::try_from(number).ok()?).cloned();
+        let saved = |number| self.get_saved(number).cloned();
         Load::may_cover(batches).then(|| batches.iter().map(saved).collect())?
     }
 
@@ -149,26 +195,44 @@ impl Index {
         staged.iter().filter_map(|name| self.files.get(name).copied()).collect()
     }
 
-    /// Records from before a split list the other half's drivers too, who are outside `range`. `is_own` knows the tenures
-    /// under which this committee has held the batches.
-    pub(super) fn apply(&mut self, range: Span, is_own: impl Fn(u64) -> bool, record: &Record) {
+    /// Catches up with a partition's boundary and row groups, which may be ahead of the records that it has read.
+    pub(super) fn begin_with(&mut self, partition: &Partition) {
+        self.derived.groups.clone_from(partition.row_groups());
+        self.derived.retired = partition.retired.clone();
+        self.retired_until = partition.boundary().position;
+        self.begin_at(partition.unkept().count());
+    }
+
+    /// Lets go of all that it knows of the batches before one. Their shares stay in the store until Release.
+    fn begin_at(&mut self, start: u64) {
+        if start <= self.start {
+            return;
+        }
+        for saved in self.batches.drain(..self.batches.len().min((start - self.start) as usize)) {
+            self.rows -= saved.rows() as u64;
+            self.runs -= saved.runs.len() as u64;
+        }
+        self.start = start;
+        self.drivers.begin_at(start);
+        self.empty = self.empty.split_off(&start);
+        let is_kept = |group: u32| self.derived.groups.get(group).is_none_or(|sources| !sources.is_empty());
+        self.derived.batches.retain(|&it, _| Derived::numbered(it).and_then(Derived::row_group).is_none_or(is_kept));
+    }
+
+    /// `is_own` knows the tenures under which this committee has held the batches.
+    pub(super) fn apply(&mut self, is_own: impl Fn(u64) -> bool, record: &Record) {
         self.is_amended |= record.is_stand_in();
         match &record.event {
-            Event::Saved { batch, signers } => {
+            Event::Saved { batch, signers } if batch.number >= self.start => {
                 if record.position == Position(0) {
-                    self.last_blank = Some(batch.number);
+                    self.drivers.note_blank(batch.number);
                 }
-                let mut runs = Vec::new();
-                let uploads = batch.uploads.iter().filter(|upload| range.covers(&upload.driver));
-                self.uploads.push(uploads.clone().count() as u32);
-                for upload in uploads {
-                    let numbers = self.drivers.entry(upload.driver).or_default();
-                    // Any uploads that its sequence number skips were in batches that are blank now.
-                    if let Some(blank) = self.last_blank {
-                        numbers.resize(numbers.len().max(upload.sequence as usize), blank);
+                let (range, mut runs) = (self.range(), Vec::new());
+                for upload in batch.uploads.iter().filter(|upload| range.covers(&upload.driver)) {
+                    self.drivers.note(upload, batch.number, self.retired_until > Position(0));
+                    if upload.runs.is_empty() {
+                        *self.empty.entry(batch.number).or_default() += 1;
                     }
-                    numbers.push(batch.number);
-                    self.empty.extend(upload.runs.is_empty().then_some((upload.driver, batch.number)));
                     runs.extend(upload.runs.iter().map(|&rows| (upload.driver, rows as usize)));
                 }
                 self.runs += runs.len() as u64;
@@ -177,7 +241,7 @@ impl Index {
                 let (number, position) = (batch.number, record.position);
                 let saved = Saved { number, position, sharing, signers: *signers, runs: runs.into() };
                 self.files.extend(is_own(batch.tenure).then(|| (sharing, saved.leading())));
-                self.batches.push(saved);
+                self.batches.push_back(saved);
             }
             Event::Reshared { resharing, signers, taken } => self.reshare(record.position, resharing, *signers, taken),
             _ => {}
@@ -201,7 +265,8 @@ impl Index {
                 }
                 let saved = match derived {
                     Some(pack) => self.pack_mut(pack),
-                    None => &mut self.batches[batch as usize],
+                    None if batch < self.start => continue,
+                    None => &mut self.batches[(batch - self.start) as usize],
                 };
                 // A member may hold what it was too late to sign for. If so it signs now, or is passed over.
                 let holders = saved.signers.iter().chain(resharing.passed_over.iter()).chain(signers.iter()).collect();
@@ -214,7 +279,10 @@ impl Index {
                 self.replaced.insert(former.id.name);
             }
             let file = |(sequence, name)| {
-                Some((name, Taken { first: BatchId { sequence, name }, saved_at: self.get(sequence)?.position }))
+                // A load may begin with batches that have since been retired.
+                let saved_at = self.get(sequence).map(|it| it.position);
+                let saved_at = saved_at.or((sequence < self.start).then_some(Position(0)))?;
+                Some((name, Taken { first: BatchId { sequence, name }, saved_at }))
             };
             self.files.extend(resharing.sharings(load).next().and_then(file));
         }
@@ -225,7 +293,7 @@ impl Index {
 #[derive(Debug, Default)]
 pub(super) struct DerivedIndex {
     /// The log's row groups, as of the last record that was read or later.
-    pub(crate) groups: Vec<Ranges>,
+    pub(crate) groups: RowGroups,
     /// Likewise.
     pub(crate) retired: Arc<Retired>,
     pub(crate) batches: BTreeMap<u64, Saved>,
@@ -236,3 +304,6 @@ impl DerivedIndex {
         self.batches.get(&number)
     }
 }
+
+#[cfg(test)]
+pub(crate) mod tests;

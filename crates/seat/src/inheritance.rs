@@ -95,7 +95,7 @@ impl Seating {
             };
             lock(&half.inheritance.wholes).push(whole.store.clone());
             half.reach(&self.node.replica().current()).await;
-            let all = Ranges::from(0..half.index.borrow().batches.len() as u64);
+            let all = Ranges::from(0..half.index.borrow().end());
             half.inherit_in_the_end(whole.store.clone(), half.retired().stored_for(&all)).await;
             done.push(whole.tenure);
         }
@@ -116,12 +116,14 @@ impl Seating {
 
     async fn divide(&self, heir: &Arc<Seat>, forebear: Forebear, unread: &mut Ranges) -> Result<(), Error> {
         let Some(estate) = self.estate(heir, forebear.into()).await? else { return Ok(()) };
-        heir.reach_records(Read { batches: forebear.batches, resharings: forebear.resharings }).await;
+        heir.reach_records(Read { start: 0, batches: forebear.batches, resharings: forebear.resharings }).await;
         let (seat, store) = (heir.clone(), estate.clone());
         blocking(move || seat.wind_up(&store)).await?;
         heir.inheritance.estate.send_replace(Some(estate.clone()));
         let (seat, store) = (heir.clone(), estate.clone());
         unread.add(&blocking(move || seat.inherit_all(&store, &seat.retired().packs())).await?);
+        let first = heir.index.borrow().start();
+        heir.inheritance.inherited.send_modify(|inherited| *inherited = first.max(*inherited));
         while *heir.inheritance.inherited.borrow() < forebear.batches {
             let (seat, estate, first) = (heir.clone(), estate.clone(), *heir.inheritance.inherited.borrow());
             let (next, is_whole) =

@@ -11,6 +11,7 @@ pub mod cuts;
 mod deeds;
 mod derived;
 mod directory;
+mod drivers;
 mod dropped_packs;
 mod erasure;
 mod fitness;
@@ -70,13 +71,15 @@ const STRIDE: u64 = 2048;
 /// How many records a seat has read, or has to read.
 #[derive(Clone, Copy, Default)]
 struct Read {
+    /// The first batch in its index.
+    start: u64,
     batches: u64,
     resharings: u64,
 }
 
 impl Read {
     fn covers(self, other: Self) -> bool {
-        self.batches >= other.batches && self.resharings >= other.resharings
+        self.start >= other.start && self.batches >= other.batches && self.resharings >= other.resharings
     }
 }
 
@@ -140,9 +143,10 @@ impl Seat {
         let store = erasure::open_store(&folder, || node.folder().retire(&format!("{}/{SHARES}", home.path())))?;
         // A full disk must still serve what it holds. This is tried again each second.
         _ = node.folder().list_new_parts();
-        let forgotten = node.replica().current().state.partition(tenure.partition).map_or(0, |it| it.forgotten.count());
-        let index = watch::Sender::new(Index::after(forgotten));
-        let settled = watch::Sender::new(Read { batches: forgotten, resharings: 0 });
+        let mut index = Index::new(range);
+        node.replica().current().state.partition(tenure.partition).into_iter().for_each(|it| index.begin_with(it));
+        let settled = watch::Sender::new(Read { start: index.start(), batches: index.end(), resharings: 0 });
+        let index = watch::Sender::new(index);
         let (settling, inheritance, secured, has_deed, recent, doubts) = Default::default();
         let opened_at = node.replica().current().state.position();
         Ok(Self {
@@ -184,19 +188,21 @@ impl Seat {
         _ = self.settled.subscribe().wait_for(|settled| settled.covers(records)).await;
     }
 
-    /// What the version at a position has, held or not, once the batches that this member staged are in the store.
+    /// What the version at a position has, held or not, from the boundary on, once the batches that this member staged are in the store.
     pub async fn version(&self, position: Position) -> Selection {
         let reached = |current: &Arc<Snapshot>| (current.state.position() >= position).then(|| current.clone());
         let current = self.node.replica().until(reached).await;
         self.reach(&current).await;
         self.inherited(u64::MAX).await;
         let (index, lost, exclusions) = (self.index.borrow(), self.lost(), current.state.exclusions());
-        let batches = index.batches.iter().take_while(|saved| saved.position <= position);
+        let batches = index.saved().take_while(|saved| saved.position <= position);
         let (missing, batches): (Vec<_>, Vec<_>) = batches.cloned().partition(|saved| lost.contains(saved.number));
         let bereft = missing.iter().flat_map(|saved| saved.runs.iter().map(|run| run.0)).collect();
         let runs = batches.iter().flat_map(|saved| saved.runs.iter().map(move |run| (saved, run.0)));
         let excluded = runs.filter(|(saved, driver)| exclusions.excludes(position, driver, saved.position));
-        Selection { excluded: excluded.map(|(saved, driver)| (saved.number, driver)).collect(), bereft, batches }
+        let excluded = excluded.map(|(saved, driver)| (saved.number, driver)).collect();
+        let archived = !Ranges::from(0..index.start()).without(&lost).is_empty();
+        Selection { excluded, bereft, batches, archived }
     }
 
     /// The batches that the member groups have given up as lost.
@@ -395,7 +401,12 @@ impl Seat {
                 () = sleep(RETRY), if !is_settled => read,
             };
             // A re-sharing speaks of batches, so it waits until all those of the same state have been read.
-            let records = self.read(History::Partition(partition), read.batches..due.batches).await;
+            let is_overtaken = |current: &Arc<Snapshot>| (self.unkept_in(current) > read.batches).then_some(());
+            let records = tokio::select! {
+                biased;
+                () = self.node.replica().until(is_overtaken) => Vec::new(),
+                records = self.read(History::Partition(partition), read.batches..due.batches) => records,
+            };
             let resharings = match read.batches + records.len() as u64 >= due.batches {
                 true => self.read(History::Custody(partition, number), read.resharings..due.resharings).await,
                 false => Vec::new(),
@@ -422,21 +433,18 @@ impl Seat {
 
     /// Returns whether the store is up to date with them.
     fn take(&self, mut records: Vec<Record>, resharings: Vec<Record>) -> bool {
-        let (batches, more) = (records.len() as u64, resharings.len() as u64);
+        let more = resharings.len() as u64;
         records.extend(resharings);
         let is_own = |tenure| tenure == self.tenure.number || self.forebear.is_some_and(|it| it.tenure == tenure);
-        let before = *self.settled.borrow();
-        let read = Read { batches: before.batches + batches, resharings: before.resharings + more };
         let current = self.node.replica().current();
+        let partition = current.state.partition(self.tenure.partition).ok();
         self.index.send_modify(|index| {
-            index.derived.groups =
-                current.state.partition(self.tenure.partition).map_or(Vec::new(), |it| it.row_groups().into());
-            index.derived.retired = self.retired();
-            records.iter().for_each(|record| index.apply(self.range, is_own, record));
-            if let Ok(partition) = current.state.partition(self.tenure.partition) {
-                index.spend_pages(current.state.position(), partition);
-            }
+            partition.into_iter().for_each(|partition| index.begin_with(partition));
+            records.iter().for_each(|record| index.apply(is_own, record));
+            partition.into_iter().for_each(|partition| index.spend_pages(current.state.position(), partition));
         });
+        let resharings = self.settled.borrow().resharings + more;
+        let read = Read { start: self.index.borrow().start(), batches: self.index.borrow().end(), resharings };
         let settled = self.settle(lock(&self.settling));
         self.note(Duty::Commit, !matches!(settled, Err(Error::Full | Error::Io(_) | Error::Unavailable(_))));
         let failure = settled.err().filter(|error| !matches!(error, Error::Erased));
@@ -459,6 +467,7 @@ impl Seat {
             Event::Reshared { resharing, signers, taken } if signed(resharing.tenure, signers) => taken.clone(),
             _ => Ranges::default(),
         };
+        let batches = batches.without(&(0..self.index.borrow().start()).into());
         let is_held = |range: &Range<u64>| {
             let held = self.store.batches(range.clone()).unwrap_or_default();
             held.iter().filter(|it| self.index.borrow().has(&it.id)).map(|it| it.id.sequence).eq(range.clone())
@@ -485,6 +494,11 @@ impl Seat {
     fn records_in(&self, current: &Snapshot) -> Read {
         let Tenure { partition, number } = self.tenure;
         let count = |history| current.state.history(history).map_or(0, |history| history.count());
-        Read { batches: count(History::Partition(partition)), resharings: count(History::Custody(partition, number)) }
+        let [batches, resharings] = [History::Partition(partition), History::Custody(partition, number)].map(count);
+        Read { start: self.unkept_in(current), batches, resharings }
+    }
+
+    fn unkept_in(&self, current: &Snapshot) -> u64 {
+        current.state.partition(self.tenure.partition).map_or(0, |partition| partition.unkept().count())
     }
 }

@@ -43,6 +43,11 @@ impl Saved {
         self.runs.iter().map(|run| run.1).sum()
     }
 
+    /// The driver of each of its uploads that has runs.
+    pub(super) fn drivers(&self) -> impl Iterator<Item = PublicKey> {
+        self.runs.chunk_by(|a, b| a.0 == b.0).map(|runs| runs[0].0)
+    }
+
     pub(super) fn room(&self) -> u64 {
         // A pack's sealed row is a tenth as wide, and the papers of a run take about as much as a whole one.
         OVERHEAD + if Derived::is_pack(self.number) { self.rows() / 10 + self.runs.len() } else { self.rows() } as u64

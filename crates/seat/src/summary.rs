@@ -30,6 +30,8 @@ pub struct Difference {
     pub subtracted: Selection,
     /// Both, as far as they were asked for.
     pub common: Selection,
+    /// Whether the two may differ in retired uploads too, of which the index knows nothing.
+    pub archived: bool,
 }
 
 /// The page of a summary that is to be made next.
@@ -70,7 +72,8 @@ impl Index {
     ) -> Difference {
         let (mut difference, mut either) = (Difference::default(), summary.0.clone());
         either.add(target.0);
-        for saved in either.iter().map(|number| &self.batches[number as usize]) {
+        difference.archived = self.differ_in_archive(exclusions, [summary, target]);
+        for saved in either.without(&(0..self.start()).into()).iter().filter_map(|number| self.get(number)) {
             let counts = |(batches, at): Counted, driver: &PublicKey| {
                 batches.contains(saved.number) && !exclusions.excludes(at, driver, saved.position)
             };
@@ -82,6 +85,13 @@ impl Index {
                 .push(saved, runs.iter().map(|run| run.1 == [true; 2] && is_wanted(saved.position, run.0)));
         }
         difference
+    }
+
+    /// Whether two counts may differ in retired uploads.
+    pub fn differ_in_archive(&self, exclusions: &Exclusions, counts: [Counted; 2]) -> bool {
+        let [summary, target] = counts.map(|(batches, _)| batches.below(self.start()));
+        summary != target
+            || !target.is_empty() && exclusions.differ(self.range(), self.retired_until(), counts.map(|it| it.1))
     }
 
     /// Some batches and the whole row groups that follow them, as many as one update takes. So more uploads seldom change that.
@@ -120,7 +130,7 @@ impl Seat {
     /// An update begins for a new row group, for as many rows that have been excluded, or for an erasure.
     pub fn next_page(&self, state: &State, partition: &Partition) -> Option<NextPage> {
         let SummaryDue { from, draft, next } = state.summary_due(self.node.network(), partition)?;
-        let packed = partition.retired.batches().clone();
+        let packed = partition.packed_for(0);
         if let Some(draft) = draft {
             return Some(NextPage { from: from.cloned(), to: draft.clone(), packed });
         }
@@ -142,6 +152,8 @@ impl Seat {
         };
         let must_subtract = from.is_some() && (subtracted >= group_rows || partition.has_confined_summary());
         let to = Summary { generation: next, batches, exclusions, pages: 0 };
-        (to.batches != before || must_subtract).then(|| NextPage { from: from.cloned(), to, packed })
+        let counted = [(&before, from.map_or(Position(0), |it| it.exclusions)), (&to.batches, to.exclusions)];
+        let is_due = (to.batches != before || must_subtract) && !index.differ_in_archive(state.exclusions(), counted);
+        is_due.then(|| NextPage { from: from.cloned(), to, packed })
     }
 }

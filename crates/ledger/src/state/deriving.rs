@@ -24,9 +24,10 @@ impl State {
         let sets = self.extension.demands.keys().copied().filter(|kind| matches!(kind, Kind::Columns(_)));
         let kinds = self.wants_packs(partition).then_some(Kind::Pack).into_iter().chain(sets);
         let kinds = kinds.filter(|_| partition.custodies().count() == 1);
-        let is_dissolved = |group: u32| partition.row_groups().get(group as usize).is_some_and(Ranges::is_empty);
+        let is_dissolved = |group: u32| partition.row_groups().get(group).is_some_and(Ranges::is_empty);
         let is_retired = |group| partition.retired.sources(Derived::pack(group).number()).is_some();
-        let groups = (0..=partition.row_groups().len() as u32).filter(|&it| !is_dissolved(it) && !is_retired(it));
+        let groups = partition.row_groups().first()..=partition.row_groups().end();
+        let groups = groups.filter(|&it| !is_dissolved(it) && !is_retired(it));
         let mut due = Vec::from_iter(kinds.flat_map(|kind| groups.clone().map(move |index| Derived { kind, index })));
         if !due.is_empty() {
             let held = partition.derived_held(partition.committee.quorum(), &self.roster);

@@ -37,7 +37,7 @@ impl BorshSerialize for State {
             self.jobs.extension.serialize(writer)?;
         }
         let mut extended = self.partitions.iter().filter(|_| self.has(Feature::Extension));
-        extended.try_for_each(|partition| partition.write_extension(writer))?;
+        extended.try_for_each(|partition| partition.write_extension(self.rules(), writer))?;
         if self.has(Feature::ThirdSection) {
             self.extension.third.serialize(writer)?;
             self.jobs.contributors().try_for_each(|it| it.others.serialize(writer))?;
@@ -82,7 +82,8 @@ impl BorshDeserialize for State {
         };
         if state.has(Feature::Extension) {
             Arc::make_mut(&mut state.jobs).extension = read(reader)?;
-            state.partitions.iter_mut().try_for_each(|partition| Arc::make_mut(partition).read_extension(reader))?;
+            let rules = state.rules();
+            state.partitions.iter_mut().try_for_each(|it| Arc::make_mut(it).read_extension(rules, reader))?;
         }
         if state.has(Feature::ThirdSection) {
             state.extension.third = read(reader)?;

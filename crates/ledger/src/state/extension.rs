@@ -10,7 +10,7 @@ use ledgerline_committee::PublicKey;
 use super::records::Unconfirmed;
 use super::third::Third;
 use crate::registration::Opening;
-use crate::{JobId, Kind, Partition, PartitionId, Position, Proposal, Ranges, Routine, Rules};
+use crate::{Feature, JobId, Kind, Partition, PartitionId, Position, Proposal, Ranges, Routine, Rules, sparse};
 
 /// Under rules 1 every field but the first must keep its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,15 +58,22 @@ impl Extension {
 
 /// Fields that begin and end with a partition or a committee lie in those. Their bytes come last, and only under later rules.
 impl Partition {
-    pub(super) fn write_extension(&self, writer: &mut impl Write) -> io::Result<()> {
+    pub(super) fn write_extension(&self, rules: Rules, writer: &mut impl Write) -> io::Result<()> {
+        // It comes first, since it says which numbers the row groups have.
+        if rules.has(Feature::FourthSection) {
+            sparse::write(&(self.row_groups.first, self.retiring.clone()), writer)?;
+        }
         let packs = Some((self.packing.clone(), self.retired.packs())).filter(|packs| *packs != Default::default());
-        (&self.row_groups, packs).serialize(writer)?;
+        (&self.row_groups.groups, packs).serialize(writer)?;
         self.summaries.serialize(writer)?;
         self.custodies().try_for_each(|custody| custody.derived.serialize(writer))
     }
 
-    pub(super) fn read_extension(&mut self, reader: &mut impl Read) -> io::Result<()> {
-        self.row_groups = BorshDeserialize::deserialize_reader(reader)?;
+    pub(super) fn read_extension(&mut self, rules: Rules, reader: &mut impl Read) -> io::Result<()> {
+        if rules.has(Feature::FourthSection) {
+            (self.row_groups.first, self.retiring) = sparse::read(reader)?;
+        }
+        self.row_groups.groups = BorshDeserialize::deserialize_reader(reader)?;
         let (packing, retired): (_, Ranges) = Option::deserialize_reader(reader)?.unwrap_or_default();
         self.packing = packing;
         self.set_retired(&retired);

@@ -52,7 +52,7 @@ impl State {
 
     fn largest_size(&self) -> u64 {
         let size = |extent: crate::Extent| if self.has(Feature::BulkSizes) { extent.bulk() } else { extent.rows };
-        self.partitions().map(|it| size(it.extent)).max().unwrap_or(0)
+        self.partitions().map(|it| size(it.indexed())).max().unwrap_or(0)
     }
 }
 

@@ -22,7 +22,7 @@ impl State {
 
     /// Whether a partition has more indexed rows than it should. Only its members know which row groups those are in.
     pub(super) fn wants_packs(&self, partition: &Partition) -> bool {
-        self.indexed_rows_of(partition).is_some_and(|rows| partition.extent.rows > rows)
+        self.indexed_rows_of(partition).is_some_and(|rows| partition.indexed().rows > rows)
     }
 
     /// The packs that a quorum of the sitting committee holds, and whose confirmation would be the first, or would retire their sources.
@@ -43,7 +43,8 @@ impl State {
             return Vec::new();
         }
         let gone = partition.scarce(partition.committee.t() + 1, |committee| self.roster.serving(committee));
-        partition.retired.stored_for(&gone).without(&gone).iter().filter_map(Derived::numbered).collect()
+        let stored = partition.retired.stored_for(&gone).without(&gone);
+        stored.iter().filter_map(Derived::numbered).filter(|batch| batch.kind == Kind::Pack).collect()
     }
 
     /// What the committee of some tenure may make now. An outgoing one may be the last to have a lost pack's sources.

@@ -170,6 +170,11 @@ impl Book {
         Ok(gaps)
     }
 
+    /// Whether none of its records is missing before one.
+    pub fn has_all_before(&self, index: u64) -> bool {
+        self.end() >= index && self.rotten.range(..index).next().is_none()
+    }
+
     /// Whether the book once had a record that it lacks now.
     pub fn has_lost(&self, index: u64) -> bool {
         self.rotten.contains(&index) || (index == self.end() && self.pages.has_more())

@@ -1,6 +1,6 @@
 //! The histories that this node keeps, and for how long.
 //!
-//! Only a partition's own members keep all of its batches' records. Every node keeps those since its oldest committee was
+//! Only a partition's own members keep its batches' records, from the boundary on. Every node keeps those since its oldest committee was
 //! drawn, as spare copies. Re-sharings go with their committee at Release. Old volumes of the public history are left to
 //! [`super::volumes`].
 
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use ledgerline_committee::PublicKey;
 use ledgerline_disk::{Dir, FileError, Result};
-use ledgerline_ledger::{Accumulator, History, PartitionId, Proved, Ranges, Record, State, Volumes};
+use ledgerline_ledger::{Accumulator, History, Partition, PartitionId, Proved, Ranges, Record, State, Volumes};
 use ledgerline_messages::wire::Records;
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
@@ -73,7 +73,7 @@ impl Title {
     pub fn base(self, state: &State) -> Option<Accumulator> {
         match self {
             Self::Latest(id) => Some(state.partition(id).ok()?.archived().clone()),
-            Self::Whole(History::Partition(id)) => Some(state.partition(id).ok()?.forgotten.clone()),
+            Self::Whole(History::Partition(id)) => Some(state.partition(id).ok()?.unkept().clone()),
             Self::Whole(_) => Some(Accumulator::default()),
         }
     }
@@ -189,9 +189,15 @@ impl Histories {
         self.with_book(title, |book| Ok(book.read(index)))?.or_else(beyond_gap)
     }
 
-    /// Has a book begin where it should: after what is archived or forgotten, and with what this node has from before a split.
+    /// Has a book begin where it should: after what it need not keep, and with what this node has from before a split.
     pub fn prepare(&self, title: Title, state: &State) {
-        title.base(state).and_then(|base| self.with_book(title, |book| book.trim(&base)));
+        // Retired batches' records last as long as their shares, which a decree could put back in use. They are not worth a search.
+        let is_early = matches!(title, Title::Whole(History::Partition(id)) if state.partition(id).is_ok_and(Partition::has_retired_shares));
+        let trim = |book: &mut Book, base: Accumulator| match is_early && book.has_all_before(base.count()) {
+            true => Ok(()),
+            false => book.trim(&base),
+        };
+        title.base(state).and_then(|base| self.with_book(title, |book| trim(book, base)));
         if let Some((source, common)) = title.forebear(state)
             && let Some(half) = title.history().partition().and_then(|id| state.partition(id).ok())
             // Either history may have been amended since the split, and what has failed to fit once would do so again.

@@ -95,11 +95,11 @@ fn gaps(node: &Node) -> Vec<(Title, u64)> {
 }
 
 /// Fetches one page, and says whether the disk took it. Nobody has the records of a committee that has been released, nor
-/// those that are forgotten.
+/// those that are forgotten or retired.
 pub async fn fetch(node: Arc<Node>, title: Title, from: u64) -> bool {
     let history = title.history();
     let is_dropped = |current: &Arc<Snapshot>| match history {
-        History::Partition(id) => (from < current.state.partition(id).ok()?.forgotten.count()).then_some(()),
+        History::Partition(id) => (from < current.state.partition(id).ok()?.unkept().count()).then_some(()),
         _ => current.state.history(history).err().map(drop),
     };
     let records = tokio::select! {

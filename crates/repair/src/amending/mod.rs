@@ -65,7 +65,7 @@ struct Want {
 
 /// A whole history, with its stand-ins.
 struct Amended {
-    /// Stands for the records that are forgotten.
+    /// Stands for the records that are no longer kept.
     base: Accumulator,
     records: Vec<Record>,
     accumulator: Accumulator,
@@ -242,7 +242,7 @@ impl Amending {
         let base = if let History::Partition(id) = history {
             let partition = current.state.partition(id).ok()?;
             given.extend(self.stand_ins(current, partition, &replaced).await?);
-            partition.forgotten.clone()
+            partition.unkept().clone()
         } else {
             given.extend(self.gleaned(history, &current.state).into_iter().flat_map(|it| it.found.clone()));
             given.extend(replaced.iter().zip(repeat(Record::blank_in(history))));

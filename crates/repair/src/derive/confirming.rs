@@ -68,8 +68,8 @@ impl Deriver {
     /// The seat must have reached the state.
     fn confirmation(&self, current: &Snapshot, batch: Derived) -> Option<Confirmation> {
         let ((partition, own), index) = (custody_of(&self.seat, current)?, self.seat.index());
-        let (mut packed, index) = (partition.retired.batches().clone(), index.borrow());
-        packed.add(partition.row_groups().get(batch.index as usize)?);
+        let (mut packed, index) = (partition.packed_for(0), index.borrow());
+        packed.add(partition.row_groups().get(batch.index)?);
         Some(Confirmation {
             partition: partition.id,
             tenure: own.tenure,

@@ -24,7 +24,7 @@ pub(super) struct Packing {
 impl Packing {
     pub(crate) fn new(seat: &Seat, sources: &Ranges) -> Self {
         let (format, index) = (seat.format.pack(), seat.index());
-        let batches = sources.iter().map(|number| index.borrow().batches[number as usize].clone()).collect();
+        let batches = sources.iter().filter_map(|number| index.borrow().get(number).cloned()).collect();
         let limit = PackLimit::new(format);
         let cuts = cut(&Selection { batches, ..Selection::default() }, |_, _| true, limit.chunks());
         Self { limit, elements: format.bits.len(), cuts }

@@ -59,7 +59,7 @@ impl Repairer {
         let wanted = partition.derived_within_reach(roster).without(&own.derived.held_by(|it| it.contains(me)));
         // A pack may be all that is left of its sources.
         let is_last_copy = |&batch: &u64| {
-            let sources = Derived::numbered(batch).and_then(|it| partition.row_groups().get(it.index as usize));
+            let sources = Derived::numbered(batch).and_then(|it| partition.row_groups().get(it.index));
             Derived::is_pack(batch) && sources.is_some_and(|sources| sources.meets(&partition.in_doubt(roster)))
         };
         Some(if is_free { wanted } else { wanted.iter().filter(is_last_copy).collect() }).filter(|it| !it.is_empty())

@@ -228,7 +228,12 @@ impl Repairer {
 
     /// See [`Handover::lower`].
     fn lower(&self, partition: &Partition) -> Extent {
-        self.seat.index().borrow().extent_in(partition.range.halves().0, partition.uncounted())
+        if partition.uncounted() == 0 {
+            return Extent::default();
+        }
+        let batches = partition.boundary().batches()..partition.uncounted();
+        let indexed = self.seat.index().borrow().extent_in(partition.range.halves().0, batches);
+        partition.boundary().lower + indexed
     }
 
     /// Signs for a step if this member's disk, and not only the log, says that it has what the step calls for.
@@ -285,7 +290,7 @@ impl Repairer {
     pub(super) async fn read_back(&self) {
         loop {
             self.unread.notified().await;
-            let (began, all) = (Instant::now(), Ranges::from(0..self.seat.index().borrow().batches.len() as u64));
+            let (began, all) = (Instant::now(), Ranges::from(0..self.seat.index().borrow().end()));
             let (retired, lacked) = (self.seat.retired(), lacking(&self.seat, all.clone()).await);
             if lacked.as_ref().is_none_or(|lacked| !lacked.is_empty()) {
                 self.seat.doubt();

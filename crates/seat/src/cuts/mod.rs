@@ -90,6 +90,8 @@ impl Cut {
         };
         let (index, found) = (seat.index(), *lock(&self.found));
         let stored = seat.retired().stored_for(&self.batches);
+        // The key table stands for archived batches, and has none of their rows.
+        self.batches.below(index.borrow().start()).is_empty().then_some(())?;
         let current = {
             let index = index.borrow();
             stored.iter().map(|number| Some(index.get(number)?.id())).collect::<Option<_>>()
@@ -222,11 +224,7 @@ mod tests {
             signers: Default::default(),
             runs: runs.iter().map(|&rows| (PublicKey([0; 32]), rows)).collect(),
         };
-        let version = Selection {
-            batches: lengths.iter().enumerate().map(batch).collect(),
-            excluded: [].into(),
-            bereft: [].into(),
-        };
+        let version = Selection { batches: lengths.iter().enumerate().map(batch).collect(), ..Selection::default() };
         // Each row, as the number of its run in the whole version.
         let flat = lengths.concat();
         let owners: Vec<_> = flat.iter().enumerate().flat_map(|(run, &rows)| vec![run; rows]).collect();

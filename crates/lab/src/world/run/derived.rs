@@ -61,7 +61,7 @@ impl Run {
 
     fn check_disks(&self, partition: &Partition, sets: &[ColumnSet]) -> Result<(), Violation> {
         let stuck = |why: &str| Violation::Stuck(format!("partition {} {why}", partition.id));
-        let groups = (0..).zip(partition.row_groups());
+        let groups = partition.row_groups().iter();
         let all = Vec::from_iter(
             groups.flat_map(|(group, _)| sets.iter().map(move |&set| (set, Derived::columns(set, group)))),
         );
@@ -75,7 +75,7 @@ impl Run {
         }
         let format = Format::new(&self.nodes.network.charter().schema);
         all.into_iter().try_for_each(|(set, batch)| {
-            let trips = rows_of(&partition.row_groups()[batch.index as usize])?;
+            let trips = rows_of(&partition.row_groups()[batch.index])?;
             let derived = rows_of(&Ranges::from_iter([batch.number()]))?;
             let follows = |(trip, columns): (&Vec<Fp>, &Vec<Fp>)| follows(&format, set, trip, columns);
             let is_right = trips.len() == derived.len() && trips.iter().zip(&derived).all(follows);

@@ -40,10 +40,10 @@ impl Model {
             }
             12..15 => _ = self.log.demand(set),
             15..30 => {
-                let group = self.pick(0..=it.row_groups().len())?;
+                let group = self.pick(0..=it.row_groups().end())?;
                 let next = it.ungrouped().iter().take(1 + self.coins.below(3) as usize).collect();
                 let sources = it.row_groups().get(group).cloned().unwrap_or(next);
-                let entry = self.log.derivation(id, Derived::columns(set, group as u32), sources.clone(), seats);
+                let entry = self.log.derivation(id, Derived::columns(set, group), sources.clone(), seats);
                 self.signed.push((entry, Some((it.range, sources))));
             }
             30..42 => {
@@ -110,14 +110,15 @@ impl Model {
         let Log { state, now, .. } = &self.log;
         assert!(borsh::from_slice::<State>(&borsh::to_vec(state).unwrap()).unwrap() == *state);
         for it in state.partitions() {
-            let parts = Vec::from_iter(it.row_groups().iter().cloned().chain([it.ungrouped(), it.lost.clone()]));
+            let parts =
+                Vec::from_iter(it.row_groups().iter().map(|it| it.1.clone()).chain([it.ungrouped(), it.lost.clone()]));
             let mut covered = Vec::from_iter(parts.iter().flat_map(Ranges::iter));
             covered.sort_unstable();
             assert!(covered.into_iter().eq(0..it.extent.batches), "a batch is in two places, or in none");
 
             for custody in it.custodies() {
                 for number in custody.derived.held_by(|_| true).iter() {
-                    let group = it.row_groups()[Derived::numbered(number).unwrap().index as usize].clone();
+                    let group = it.row_groups()[Derived::numbered(number).unwrap().index].clone();
                     assert_eq!(self.sharings.get(&(it.id, custody.tenure, number)), Some(&(it.range, group)));
                 }
                 let later = Moment { time_ms: now.time_ms + PATIENCE_MS, ..*now };

@@ -96,7 +96,7 @@ impl Model {
     fn packing(&self, it: &Partition, seats: &[u8]) -> Option<Entry> {
         self.log.state.derived_due(it).into_iter().find_map(|pack| {
             let next = || Some(it.ungrouped().iter().take(2).collect()).filter(|it: &Ranges| it.count() == 2);
-            let sources = it.row_groups().get(pack.index as usize).cloned().or_else(next)?;
+            let sources = it.row_groups().get(pack.index).cloned().or_else(next)?;
             let has_them = sources.iter().all(|batch| self.held(it, it.tenure, batch).is_some());
             has_them.then(|| self.log.derivation(it.id, pack, sources, seats))
         })
