@@ -59,23 +59,23 @@ impl Extension {
 /// Fields that begin and end with a partition or a committee lie in those. Their bytes come last, and only under later rules.
 impl Partition {
     pub(super) fn write_extension(&self, rules: Rules, writer: &mut impl Write) -> io::Result<()> {
-        // It comes first, since it says which numbers the row groups have.
-        if rules.has(Feature::FourthSection) {
-            sparse::write(&(self.row_groups.first, self.retiring.clone()), writer)?;
+        self.row_groups.groups.serialize(writer)?;
+        let packs = (self.packing.clone(), self.retired.packs());
+        match rules.has(Feature::FourthSection) {
+            true => sparse::write(&(packs, self.row_groups.first, self.retiring.clone()), writer)?,
+            false => sparse::write(&packs, writer)?,
         }
-        let packs = Some((self.packing.clone(), self.retired.packs())).filter(|packs| *packs != Default::default());
-        (&self.row_groups.groups, packs).serialize(writer)?;
         self.summaries.serialize(writer)?;
         self.custodies().try_for_each(|custody| custody.derived.serialize(writer))
     }
 
     pub(super) fn read_extension(&mut self, rules: Rules, reader: &mut impl Read) -> io::Result<()> {
-        if rules.has(Feature::FourthSection) {
-            (self.row_groups.first, self.retiring) = sparse::read(reader)?;
-        }
         self.row_groups.groups = BorshDeserialize::deserialize_reader(reader)?;
-        let (packing, retired): (_, Ranges) = Option::deserialize_reader(reader)?.unwrap_or_default();
-        self.packing = packing;
+        let retired: Ranges;
+        match rules.has(Feature::FourthSection) {
+            true => ((self.packing, retired), self.row_groups.first, self.retiring) = sparse::read(reader)?,
+            false => (self.packing, retired) = sparse::read(reader)?,
+        }
         self.set_retired(&retired);
         self.summaries = BorshDeserialize::deserialize_reader(reader)?;
         for custody in self.custodies_mut() {
