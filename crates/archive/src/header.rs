@@ -1,14 +1,13 @@
 //! What names an object, and lets any part of it be found and checked without the rest.
 
-use std::fmt;
 use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_ledger::{Accumulator, PartitionId};
+use ledgerline_ledger::Accumulator;
 use ledgerline_sharing::Digest;
 
 use crate::code::{SHARD, STRIPE};
-use crate::{Listing, SLOTS, sample_hash};
+use crate::{Listing, Name, SLOTS, Scope, sample_hash};
 
 /// An object has 128 MiB at most. Eight row groups take an eighth of that, or half if every upload has one row.
 pub(crate) const MOST_STRIPES: usize = 1024;
@@ -16,43 +15,6 @@ pub(crate) const MOST_STRIPES: usize = 1024;
 pub(crate) const FORMAT: Format = Format { cipher: 1, code: 1 };
 /// Those that can be read. None may ever be taken off this list.
 const KNOWN: [Format; 1] = [Format { cipher: 1, code: 1 }];
-
-/// The hash of an object's header.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Name(pub Digest);
-
-impl Name {
-    /// Enough of it to ask whether an object is held. Only committees name objects, so nobody can search for a collision.
-    pub fn short(&self) -> u64 {
-        u64::from_be_bytes(*self.0.0.first_chunk().expect("a digest is longer"))
-    }
-
-    /// All the names that have one short name.
-    pub(crate) fn shortened_to(short: u64) -> RangeInclusive<Self> {
-        let ending_in = |byte| Self(Digest(std::array::from_fn(|at| *short.to_be_bytes().get(at).unwrap_or(&byte))));
-        ending_in(0)..=ending_in(u8::MAX)
-    }
-
-    /// Reads one as it is displayed, and in no other spelling.
-    pub fn parse(text: &str) -> Option<Self> {
-        hex::FromHex::from_hex(text).ok().map(|bytes| Self(Digest(bytes))).filter(|name| name.to_string() == text)
-    }
-}
-
-impl fmt::Display for Name {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
-/// Which uploads an object has.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Scope {
-    /// The partition that archived them.
-    pub partition: PartitionId,
-    /// The numbers of their batches.
-    pub batches: Range<u64>,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Format {

@@ -2,16 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
+use ledgerline_ledger::archive::Tagged;
 use ledgerline_ledger::{Position, Upload};
 use ledgerline_sharing::Digest;
 
 use crate::cipher::Ciphertext;
-
-/// Orders the drivers in an object. A sample of drivers is a range of it, and so one run of each object. It is independent
-/// of the hash that gives a driver its partition, so a sample is spread over all committees.
-pub fn sample_hash(driver: &PublicKey) -> u64 {
-    u64::from_be_bytes(*Digest::of("sample of a driver", driver).0.first_chunk().expect("a digest is longer"))
-}
+use crate::sample_hash;
 
 /// One archived upload. All of it is public.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,7 +24,7 @@ pub struct Listing {
     pub tags_nonce: [u8; 16],
     /// A tag for each row, which only the driver can read.
     pub tags: Vec<u8>,
-    /// Its packed rows, unless it was withdrawn before it was archived.
+    /// Its packed rows, unless it has none, or was erased or lost before it was archived.
     pub rows: Option<Encrypted>,
 }
 
@@ -44,7 +40,13 @@ pub struct Encrypted {
 impl Listing {
     /// What the driver's next manifest says of it.
     pub fn link(&self) -> Digest {
-        Digest::of("saved upload", &(self.record, self.position, Some(self.upload.digest)))
+        self.tagged().link()
+    }
+
+    /// All of it that its driver's account counts.
+    pub fn tagged(&self) -> Tagged {
+        let Self { ref upload, record, position, tags_nonce, ref tags, .. } = *self;
+        Tagged { upload: upload.clone(), record, position, tags_nonce, tags: tags.clone() }
     }
 
     /// What an object is sorted by.

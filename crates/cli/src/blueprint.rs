@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use clap::Parser;
-use ledgerline_ledger::Parameters;
+use ledgerline_ledger::archive::Archiving;
+use ledgerline_ledger::{Options, Parameters};
 
 use crate::Lists;
 
@@ -11,6 +12,11 @@ const USUAL_EDITION: Duration = Duration::from_secs(3600);
 /// What committees of the default size can repair soon enough to be safe, by the forecast.
 pub(crate) const PARTITION_ROWS: u64 = 2_800_000;
 const TRIAL_COMMITTEE: u32 = 13;
+/// Whether a new network archives though no option asks for that, if its layout can.
+// Off. An archive lets a network take uploads for ever, with handoffs that do not grow. It is off since it destroys the original
+// shares, and nobody outside has reviewed its cipher. Turn it on once somebody who wrote none of it has failed to lose a trip.
+// See journal/key-table.md.
+const ARCHIVES_BY_DEFAULT: bool = false;
 
 /// What a network is to be.
 #[derive(Parser, Clone, Debug)]
@@ -25,6 +31,13 @@ pub struct Blueprint {
     /// The rows beyond which a partition takes no uploads, until the groups raise this. A trip is a row, and so is padding
     #[arg(long, default_value_t = PARTITION_ROWS)]
     pub partition_rows: u64,
+    /// Archive old rows, and keep only so many of the latest indexed over all partitions. Their privacy then rests on a cipher that
+    /// nobody outside has reviewed [default, where rows are archived: two thirds of each partition's bound]
+    #[arg(long, value_name = "ROWS")]
+    pub indexed_rows: Option<u64>,
+    /// Archive old rows, once they are so old. With less, a withdrawal that is slow to arrive may erase no key [default: 2h]
+    #[arg(long, value_parser = crate::parse_duration)]
+    pub archive_after: Option<Duration>,
     /// How many of the nodes order the log [default: a sixth, from 13 to 31, and at least a committee]
     #[arg(long)]
     pub council: Option<u32>,
@@ -78,6 +91,13 @@ impl Blueprint {
         self.council.unwrap_or(wanted - (wanted - 1) % 3)
     }
 
+    fn archiving(&self) -> Option<Archiving> {
+        let can_archive = || self.lists.schema().is_ok_and(|schema| Archiving::suits(&schema));
+        let is_wanted = self.indexed_rows.is_some() || self.archive_after.is_some();
+        (is_wanted || ARCHIVES_BY_DEFAULT && can_archive())
+            .then(|| Archiving::new(self.indexed_rows, self.archive_after))
+    }
+
     pub(crate) fn parameters(&self) -> Parameters {
         let usual_grace = (self.epoch / 3).clamp(Duration::from_secs(2), Duration::from_secs(20));
         Parameters {
@@ -90,6 +110,7 @@ impl Blueprint {
             reviewers: self.reviewers,
             founding_nodes: self.nodes,
             partition_rows: self.partition_rows,
+            options: Options { archiving: self.archiving() },
         }
     }
 }

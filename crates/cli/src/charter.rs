@@ -15,6 +15,7 @@ use clap::Subcommand;
 use ledgerline_client::files;
 use ledgerline_committee::PublicKey;
 use ledgerline_council::GroupKey;
+use ledgerline_ledger::archive::Archiving;
 use ledgerline_ledger::{Charter, CouncilSeat, Councillor, Network, Parameters, group_cap};
 use ledgerline_messages::wire;
 use ledgerline_node::Folder;
@@ -95,6 +96,7 @@ fn show(charter: &Charter, network: Option<String>, output: Output) {
     output.record(&json!({
         "network": network, "groups": groups, "enrolment": charter.enrolment.to_string(), "founders": founders,
         "cities": cities, "spare_cities": charter.schema.spare(), "platforms": platforms, "committee": parameters.committee_size,
+        "archives": parameters.options.archiving.is_some(),
     }));
     output.say(format!("Network: {}", network.as_deref().unwrap_or("(a draft has no name yet)")));
     output.say(rules(parameters));
@@ -125,6 +127,7 @@ fn rules(parameters: Parameters) -> String {
         reviewers,
         founding_nodes,
         partition_rows,
+        options,
     } = parameters;
     let [epoch, grace, edition] =
         [epoch_ms, grace_ms, edition_ms].map(|ms| humantime::format_duration(Duration::from_millis(ms)));
@@ -135,12 +138,23 @@ fn rules(parameters: Parameters) -> String {
         ),
         false => "There are no editions, so answers can be subtracted from one another down to single trips.".into(),
     };
+    let archive = options.archiving.map_or_else(|| "Old rows are not archived.".into(), describe_archiving);
     format!(
         "Committees have {committee_size} seats, of which {t} may lie. The first are drawn when {founding_nodes} nodes have joined.\n\
          They are drawn again every {epoch}. A node may be away for {grace} before it counts as absent.\n\
-         A partition takes uploads until it has {partition_rows} rows.\n\
+         A partition takes uploads until it has {partition_rows} rows. {archive}\n\
          A published figure needs {min_drivers} drivers, and {version_gap} must contribute between two versions.\n\
          Member groups that must approve a question that is not standard: {reviewers}.\n{editions}"
+    )
+}
+
+/// What founders or member groups agree to with some terms.
+pub(crate) fn describe_archiving(Archiving { indexed_rows, after_ms }: Archiving) -> String {
+    let after = humantime::format_duration(Duration::from_millis(after_ms));
+    let in_all = indexed_rows.map(|rows| format!("{rows} in all, or beyond ")).unwrap_or_default();
+    format!(
+        "Rows beyond {in_all}two thirds of a partition's bound are archived once they are {after} old, for good. They are then \
+         published as ciphertext, so their privacy rests on a cipher that nobody outside has reviewed."
     )
 }
 

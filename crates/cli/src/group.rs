@@ -13,6 +13,7 @@ use clap::{Args, Subcommand};
 use ledgerline_client::{Client, files};
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::GroupKey;
+use ledgerline_ledger::archive::Archiving;
 use ledgerline_ledger::{
     Entry, JobId, Network, Outage, PartitionId, Rejection, Resolution, Resolved, Role, Signed, Snapshot, State,
     Statement, Target, Vouch,
@@ -85,6 +86,17 @@ enum Act {
         /// A number, or `all` to pack no more
         #[arg(value_parser = rows_or_all)]
         rows: std::option::Option<u64>,
+        petition: PathBuf,
+    },
+    /// Sign for archiving old rows from now on, or for other terms, likewise. It cannot be undone, and their privacy then rests on a
+    /// cipher that nobody outside has reviewed: read docs/design/archive.md first
+    Archive {
+        /// Keep only so many of the latest rows indexed, over all partitions [default: two thirds of each partition's bound]
+        #[arg(long, value_name = "ROWS")]
+        indexed_rows: Option<u64>,
+        /// How old rows must be. With less, a withdrawal that is slow to arrive may erase no key [default: 2h]
+        #[arg(long, value_parser = crate::parse_duration)]
+        archive_after: Option<std::time::Duration>,
         petition: PathBuf,
     },
     /// Sign for switching the network to the next rules, likewise. It switches once enough nodes have their program
@@ -173,7 +185,17 @@ impl Command {
                     sign(&poster, &own, Resolution::RaiseBound(rows), &petition, output).await
                 }
                 Act::IndexedRows { rows, petition } => {
-                    sign(&poster, &own, indexing(&client, rows, &petition).await?, &petition, output).await
+                    let after = changes_before(&client, &petition).await?;
+                    sign(&poster, &own, Resolution::IndexRows { after, rows }, &petition, output).await
+                }
+                Act::Archive { indexed_rows, archive_after, petition } => {
+                    if !Archiving::suits(&home.network().charter().schema) {
+                        return Err(Failure::Refused(Rejection::CannotArchive.to_string()));
+                    }
+                    let terms = Archiving::new(indexed_rows, archive_after);
+                    let after = changes_before(&client, &petition).await?;
+                    output.say(crate::charter::describe_archiving(terms));
+                    sign(&poster, &own, Resolution::Archive { after, terms }, &petition, output).await
                 }
                 Act::Upgrade { at, snapshot, petition } => {
                     upgrade::sign(&home, &poster, &own, at, snapshot.as_deref(), &petition, output).await
@@ -257,19 +279,17 @@ fn rows_or_all(text: &str) -> Result<Option<u64>, std::num::ParseIntError> {
     (text != "all").then(|| text.parse()).transpose()
 }
 
-/// The resolution that sets the indexed rows. A petition is for one change, so that it cannot undo a later one.
-async fn indexing(client: &Client, rows: Option<u64>, petition: &Path) -> Result<Resolution, Failure> {
+/// What a resolution that sets the indexed rows comes after. A petition is for one change, so that it cannot undo a later one.
+async fn changes_before(client: &Client, petition: &Path) -> Result<u64, Failure> {
     let changes = client.ready().await.state.indexed_rows_changes();
-    let after = match files::read::<Resolved>(petition).map(|begun| begun.resolution) {
-        Ok(begun @ Resolution::IndexRows { after, .. }) if is_carried(client, &begun, petition) => after,
-        Ok(Resolution::IndexRows { after, .. }) if after != changes => {
-            return Err(Failure::Refused(
-                "the indexed rows have been set since this petition was begun; begin another".into(),
-            ));
-        }
-        _ => changes,
+    let Ok(begun @ (Resolution::IndexRows { after, .. } | Resolution::Archive { after, .. })) =
+        files::read::<Resolved>(petition).map(|begun| begun.resolution)
+    else {
+        return Ok(changes);
     };
-    Ok(Resolution::IndexRows { after, rows })
+    let is_outdated = after != changes && !is_carried(client, &begun, petition);
+    let outdated = "the indexed rows have been set since this petition was begun; begin another";
+    if is_outdated { Err(Failure::Refused(outdated.into())) } else { Ok(after) }
 }
 
 /// Whether a petition has been carried out. Its signers may come again, to hear that no decree can undo it.

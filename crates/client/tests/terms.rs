@@ -36,6 +36,7 @@ fn network(founders: &Notary) -> Arc<Network> {
         reviewers: 0,
         founding_nodes: 4,
         partition_rows: 1 << 22,
+        options: Default::default(),
     };
     let charter = Charter {
         schema: Schema::new(vec!["oakland".into()], vec!["lyft".into()]).unwrap(),

@@ -171,5 +171,7 @@ features! {
         WrongOutset,
         /// Without editions, only an exclusion that leaves out some trip hides others.
         Cover,
+        /// Old rows can be encrypted, and kept in objects.
+        Archive,
     }
 }

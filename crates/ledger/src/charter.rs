@@ -9,10 +9,11 @@ use ledgerline_committee::PublicKey;
 use ledgerline_query::Schema;
 use ledgerline_sharing::Digest;
 
-use crate::{Era, Feature, Rules, Seats};
+use crate::archive::Archiving;
+use crate::{Era, Feature, Options, Rules, Seats};
 
 /// The numbers that a cooperative chooses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Parameters {
     /// n = 3t+1, the seats of a committee.
     pub committee_size: u32,
@@ -33,6 +34,8 @@ pub struct Parameters {
     /// The rows beyond which a partition takes no uploads, until the member groups raise this. A larger one takes longer to
     /// repair, and so is likelier to be lost.
     pub partition_rows: u64,
+    /// What earlier rules could not ask for.
+    pub options: Options,
 }
 
 /// A member of the council, which orders the log.
@@ -81,6 +84,10 @@ pub enum CharterError {
     GraceTooShort,
     #[error("a published cell needs at least one driver")]
     NoMinimum,
+    #[error("a network of rules {0} has no such options")]
+    TooEarly(Rules),
+    #[error("the compact layout keeps no summary, and so cannot archive")]
+    CannotArchive,
 }
 
 const _: () = assert!(Parameters::LARGEST_COMMITTEE as usize <= Seats::MAX);
@@ -147,6 +154,11 @@ impl Network {
             return Err(CharterError::NoGroups);
         }
         charter.parameters.check_reviewers(BTreeSet::from_iter(&charter.groups).len())?;
+        if charter.parameters.options != Options::default() && !founding_rules.has(Feature::FourthSection) {
+            return Err(CharterError::TooEarly(founding_rules));
+        } else if charter.parameters.options.archiving.is_some() && !Archiving::suits(&charter.schema) {
+            return Err(CharterError::CannotArchive);
+        }
         let id = bind(Digest::of("charter", &charter), founding_rules);
         Ok(Self { id, charter: charter.into(), founding_rules, era: Era::default(), rules: Rules::current() })
     }

@@ -31,6 +31,8 @@ pub enum Kind {
     Pack,
     /// One page of a [`Summary`](crate::Summary).
     Summary,
+    /// One generation of the [key table](crate::archive::Table).
+    Table,
 }
 
 impl Kind {
@@ -40,6 +42,7 @@ impl Kind {
             Self::Columns(set) => 1 + set as u64,
             Self::Pack => 32,
             Self::Summary => 31,
+            Self::Table => 33,
         }
     }
 
@@ -47,7 +50,7 @@ impl Kind {
         ColumnSet::ALL
             .map(Self::Columns)
             .into_iter()
-            .chain([Self::Pack, Self::Summary])
+            .chain([Self::Pack, Self::Summary, Self::Table])
             .find(|kind| kind.series() == series)
     }
 }
@@ -80,9 +83,19 @@ impl Derived {
         number / Self::SERIES == Kind::Pack.series()
     }
 
+    /// Whether it is a key table.
+    pub fn is_table(number: u64) -> bool {
+        number / Self::SERIES == Kind::Table.series()
+    }
+
+    /// Whether it goes in a repair session of its own, since it has a directory that may be megabytes.
+    pub fn travels_alone(number: u64) -> bool {
+        Self::is_pack(number) || Self::is_table(number)
+    }
+
     /// The row group whose rows it has, if any.
     pub fn row_group(self) -> Option<u32> {
-        (self.kind != Kind::Summary).then_some(self.index)
+        matches!(self.kind, Kind::Columns(_) | Kind::Pack).then_some(self.index)
     }
 
     /// Its number among the partition's batches.

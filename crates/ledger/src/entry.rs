@@ -8,11 +8,12 @@ use ledgerline_committee::TwoBallots;
 use ledgerline_query::Question;
 use ledgerline_sharing::Digest;
 
+use crate::archive::Draft;
 use crate::{
     Abort, Accusation, Alarm, Amendment, Approval, Attested, Batch, Bequest, Cancellation, Chime, Confirmation,
-    Contact, Dated, Demand, Derivation, Descent, Disclaimer, Endorsed, Exclusion, Feature, Handover, Headway, Holding,
-    Inability, Installation, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached, Resharing,
-    Resignation, Resolution, Resolved, Reveal, Rules, Signed, Speech, Target, Vouch,
+    Contact, Dated, Demand, Derivation, Derived, Descent, Disclaimer, Endorsed, Exclusion, Feature, Handover, Headway,
+    Holding, Inability, Installation, JobId, JobRequest, Kind, Milestone, Motion, Opening, Outcome, PartitionId,
+    Reached, Resharing, Resignation, Resolution, Resolved, Reveal, Rules, Signed, Speech, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -90,6 +91,7 @@ impl Item {
             | Entry::Outcome(Attested { signatures, .. })
             | Entry::Amendment(Attested { signatures, .. })
             | Entry::Derivation(Attested { signatures, .. })
+            | Entry::Draft(Attested { signatures, .. })
             | Entry::Confirmation(Attested { signatures, .. })
             | Entry::Handover(Attested { signatures, .. })
             | Entry::Opening(Attested { signatures, .. })
@@ -179,10 +181,12 @@ pub enum Entry {
     Derivation(Attested<Derivation>),
     /// A member has lost some derived batches.
     Disclaimer(Signed<Disclaimer>),
-    /// 2t+1 members or more have read a pack back, so that its sources can be retired.
+    /// 2t+1 members or more have read a pack back, so that its sources can be retired, or a draft of a key table.
     Confirmation(Attested<Confirmation>),
     /// An alarm beyond a node's ration. It takes t+1 of a committee, or f+1 of the council, to open the registration.
     JointAlarm(Signed<Alarm>),
+    /// 2t+1 members or more have encrypted an object, and hold the key table that goes with it.
+    Draft(Attested<Draft>),
 }
 
 impl Entry {
@@ -193,6 +197,7 @@ impl Entry {
                 Resolution::Upgrade { rules, .. } => return Feature::Switches.since().max(*rules),
                 Resolution::SmallCities(_) => Feature::SmallCities,
                 Resolution::IndexRows { .. } => Feature::Packs,
+                Resolution::Archive { .. } => Feature::Archive,
                 _ => return Rules::FIRST,
             },
             Self::Amendment(_) => Feature::CarriedRecords,
@@ -201,6 +206,16 @@ impl Entry {
             Self::Job(request) if matches!(request.statement.declaration, crate::Declaration::ReviewSince(_)) => {
                 Feature::DatedReviews
             }
+            Self::Draft(_) => Feature::Archive,
+            Self::Demand(Signed { statement: Demand { kind: Kind::Table, .. }, .. })
+            | Self::Derivation(Attested {
+                statement: Derivation { batch: Derived { kind: Kind::Table, .. }, .. },
+                ..
+            })
+            | Self::Confirmation(Attested {
+                statement: Confirmation { batch: Derived { kind: Kind::Table, .. }, .. },
+                ..
+            }) => Feature::Archive,
             Self::Demand(_) | Self::Derivation(_) | Self::Disclaimer(_) => Feature::Derivations,
             Self::Confirmation(_) => Feature::Packs,
             Self::Verdict(Accusation::Oaths { .. }) => Feature::Oaths,
@@ -330,6 +345,8 @@ pub enum Rejection {
     Expelled,
     #[error("the network has not yet switched to the rules that this needs")]
     NeedsUpgrade,
+    #[error("this network has the compact layout, which keeps no summary and so cannot archive")]
+    CannotArchive,
 }
 
 impl Rejection {

@@ -240,6 +240,23 @@ impl Exclusions {
         self.removals(driver).filter_map(Removal::erasure).any(|(all, first)| first <= tenure && all.contains(&saved))
     }
 
+    /// Whether it is given zeros for all of a driver's uploads at some positions, and so for a key that covers just those.
+    pub fn are_erased(&self, tenure: u64, driver: &PublicKey, saved: &RangeInclusive<Position>) -> bool {
+        let mut left = Ranges::from(saved.start().0..saved.end().0.saturating_add(1));
+        for (all, _) in self.removals(driver).filter_map(Removal::erasure).filter(|it| it.1 <= tenure) {
+            left.remove(all.start().0..all.end().0.saturating_add(1));
+        }
+        left.is_empty()
+    }
+
+    /// Whether any withdrawal, in effect or not, takes back one of two uploads of a driver's and not the other, or ends between them.
+    pub fn separates(&self, driver: &PublicKey, earlier: Position, later: Position) -> bool {
+        let lies_between = |saved: &RangeInclusive<Position>| {
+            (earlier..later).contains(saved.end()) || (earlier < *saved.start() && *saved.start() <= later)
+        };
+        self.withdrawals(driver).any(|removal| lies_between(&removal.saved))
+    }
+
     /// The uploads that are erased, by their drivers and positions, each with the first tenure that is given zeros.
     pub(crate) fn erasures(&self) -> impl Iterator<Item = (PublicKey, RangeInclusive<Position>, u64)> {
         self.all().filter_map(|(driver, removal)| removal.erasure().map(|(saved, first)| (driver, saved, first)))

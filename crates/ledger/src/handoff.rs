@@ -209,6 +209,7 @@ impl Partition {
 
     /// Draw.
     pub(crate) fn appoint(&mut self, committee: Committee, now: Moment) {
+        self.drop_draft();
         let drawn = self.next_custody(committee);
         let succession = &mut self.succession;
         succession.drawn_ms = now.time_ms;
@@ -241,6 +242,7 @@ impl Partition {
         if let Stride::Release(tenure) = stride {
             let released = succession.outgoing.extract_if(.., |(custody, _)| custody.tenure == tenure);
             self.handoffs += released.filter(|&(_, sat)| sat).count() as u64;
+            self.settle_table(signers);
         } else if let Some(incoming) = succession.incoming.take() {
             succession.outgoing.push((std::mem::replace(&mut self.sitting, incoming), true));
             (succession.seated_ms, succession.stocked_ms) = (now.time_ms, now.time_ms);

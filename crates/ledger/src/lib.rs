@@ -9,6 +9,7 @@
 //! can prove any [`Record`] of it to anybody who has the state.
 
 mod amendment;
+pub mod archive;
 mod batch;
 mod boundary;
 mod bulletin;
@@ -35,6 +36,7 @@ mod landmarks;
 mod loss;
 mod mark;
 mod merkle;
+mod options;
 mod outset;
 mod pack;
 mod partition;
@@ -96,6 +98,7 @@ pub use ledgerline_committee::{Feature, Rules};
 pub use loss::Outage;
 pub use mark::Trail;
 pub use merkle::{Accumulator, Tree};
+pub use options::Options;
 pub use pack::{Confirmation, Retired};
 pub use partition::{Partition, PartitionId, Seats};
 pub use proposal::{Installation, Proposal};

@@ -153,15 +153,14 @@ impl Partition {
         oldest_job_ms.is_none_or(|began_ms| self.packing.confirmed_ms.get(&group).is_some_and(|&ms| ms < began_ms))
     }
 
-    /// Takes a confirmation that is due.
-    pub(crate) fn confirm(
-        &mut self,
+    /// Checks that a confirmation is fresh, and that a quorum of its signers hold the batch.
+    pub(crate) fn check_confirmation(
+        &self,
         (network, roster): (&Network, &Roster),
-        (at, now): (Position, Moment),
-        oldest_job_ms: Option<u64>,
+        now: Moment,
         attested: &Attested<Confirmation>,
     ) -> Result<(), Rejection> {
-        let Confirmation { tenure, made_ms, batch, reshared, packed_rows, .. } = attested.statement;
+        let Confirmation { tenure, made_ms, batch, reshared, .. } = attested.statement;
         if (tenure, reshared) != (self.tenure, self.derived.reshared) {
             return Err(Rejection::Outdated);
         }
@@ -172,6 +171,19 @@ impl Partition {
         } else if holders.among(signers).count() < self.committee.quorum() {
             return Err(Rejection::NotReady);
         }
+        Ok(())
+    }
+
+    /// Takes a confirmation that is due.
+    pub(crate) fn confirm(
+        &mut self,
+        (network, roster): (&Network, &Roster),
+        (at, now): (Position, Moment),
+        oldest_job_ms: Option<u64>,
+        attested: &Attested<Confirmation>,
+    ) -> Result<(), Rejection> {
+        self.check_confirmation((network, roster), now, attested)?;
+        let Confirmation { batch, packed_rows, .. } = attested.statement;
         if self.may_retire(batch.index, oldest_job_ms) {
             self.retire(at, batch);
             (self.packing.retired_ms, self.packing.rows) = (now.time_ms, packed_rows);

@@ -110,6 +110,8 @@ pub struct Partition {
     pub(crate) packing: Packing,
     #[borsh(skip)]
     pub(crate) summaries: crate::summary::Summaries,
+    #[borsh(skip)]
+    pub(crate) archive: crate::archive::Archive,
 }
 
 impl Deref for Partition {
@@ -142,6 +144,7 @@ impl Partition {
             retiring: Retiring::default(),
             packing: Packing::default(),
             summaries: Default::default(),
+            archive: Default::default(),
         }
     }
 

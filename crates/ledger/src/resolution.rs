@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
 
+use crate::archive::Archiving;
 use crate::{Era, Network, Rejection, Rules, SmallCityList, Statement};
 
 /// A decision of member groups.
@@ -50,6 +51,13 @@ pub enum Resolution {
         after: u64,
         /// Over all partitions. With `None`, no more are packed.
         rows: Option<u64>,
+    },
+    /// A majority has old rows archived from now on, or changes the terms.
+    Archive {
+        /// As for [`Self::IndexRows`].
+        after: u64,
+        /// The terms.
+        terms: Archiving,
     },
 }
 
@@ -173,6 +181,7 @@ impl Groups {
             | Resolution::AcceptTerm { .. }
             | Resolution::SmallCities(_)
             | Resolution::IndexRows { .. }
+            | Resolution::Archive { .. }
             | Resolution::Upgrade { .. } => (self.majority(network), true),
         };
         if is_new { self.check_signers(network, resolved, needed) } else { Err(Rejection::Repeated) }
@@ -213,6 +222,7 @@ impl Groups {
             | Resolution::AcceptTerm { .. }
             | Resolution::SmallCities(_)
             | Resolution::IndexRows { .. }
+            | Resolution::Archive { .. }
             | Resolution::Upgrade { .. } => {}
         }
     }

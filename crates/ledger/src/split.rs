@@ -3,14 +3,14 @@
 //! A split forks a partition at an epoch's draw. Both halves begin as copies of it, with its history, its batch numbers and
 //! its committee, whose members each divide their own store. The same draw gives each half a committee of its own, and two
 //! ordinary handoffs do the rest. The lower half keeps the partition's name. Packs that stand for retired batches are divided like
-//! those, and each half makes its other derived batches again.
+//! those, and each half keeps the whole key table. It makes its other derived batches again.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Extent, Moment, Parameters, Partition, PartitionId, Roster};
+use crate::{Extent, Kind, Moment, Parameters, Partition, PartitionId, Roster};
 
 /// Partitions never merge. So growth must have lasted this many epochs, and this many grace periods, or nodes that only
 /// came to replace others would count beside them.
@@ -98,7 +98,7 @@ impl Partition {
         self.sitting.forebear = Some(Forebear { partition: self.id, tenure: self.tenure, batches, resharings });
         self.sitting.tenure = self.succession.next_tenure();
         self.drop_summaries(|_| true);
-        self.retain_derived(|_| false);
+        self.retain_derived(|batch| batch.kind == Kind::Table);
         let ((low, high), lower) = (self.range.halves(), Extent { batches, ..std::mem::take(&mut self.lower) });
         let upper = Extent { batches, ..self.extent.each(lower, u64::saturating_sub) };
         (self.range, self.extent) = (low, lower);

@@ -5,6 +5,7 @@
 
 pub mod addresses;
 pub mod amending;
+pub mod directory;
 pub mod repair_sessions;
 pub mod rounds;
 pub mod saving;

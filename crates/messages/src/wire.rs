@@ -20,6 +20,7 @@ use ledgerline_sharing::Digest;
 
 use crate::addresses::{DialBack, Knock, Locate, Notice};
 use crate::amending::{Amend, Gaps, Glean, Remains, StandIns};
+use crate::directory::FetchDirectory;
 use crate::repair_sessions::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Rummage};
 use crate::rounds::{News, Order, Ready, Vote, Watch};
 use crate::saving::{AwaitSaved, Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
@@ -128,6 +129,7 @@ calls! {
     Knock => Option<bool>,
     Glean => Option<Remains>,
     Collect => Option<Letter>,
+    FetchDirectory => Option<Vec<u8>>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.

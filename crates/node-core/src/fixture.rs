@@ -23,6 +23,7 @@ pub fn network(
         // More than any test has, so that nothing is drawn.
         founding_nodes: 9999,
         partition_rows: 1 << 22,
+        options: Default::default(),
     };
     let schema = Schema::new(vec!["oakland".into()], vec!["lyft".into()]).unwrap();
     let council = council.map(|id| CouncilSeat { id, address: ([127, 0, 0, 1], 1).into() }).into();

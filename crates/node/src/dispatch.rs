@@ -115,6 +115,7 @@ impl Parts {
                 answer(call, |call| witness::testify(&self.node, &self.intake, gateway, call)).await
             }
             Request::FetchPapers(call) => answer(call, |call| self.seating.serve_papers(from, call)).await,
+            Request::FetchDirectory(call) => answer(call, |call| self.seating.serve_directory(from, call)).await,
             Request::Join(call) => answer(call, |call| self.keeping.join(from, call)).await,
             Request::Rummage(call) => answer(call, |call| self.keeping.rummage(from, call)).await,
             Request::Claim(call) => answer(call, |call| async move { self.keeping.consents(&from, call) }).await,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::{Custody, Disclaimer, Entry, Holding, Ranges, Rejection, Signed, Snapshot};
+use ledgerline_ledger::{Custody, Disclaimer, Entry, Holding, Partition, Ranges, Rejection, Signed, Snapshot};
 use ledgerline_store::{BatchId, Error};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -119,6 +119,14 @@ async fn claim(seat: &Seat, current: &Snapshot, missing: Ranges, batches: u64) -
     let as_of = current.state.position();
     let claim = Holding { partition: partition.id, tenure: custody.tenure, as_of, batches, missing };
     node.submit(&Entry::Holding(Signed::new(node.network(), &node.keys().signing, claim))).await.err()
+}
+
+/// `None` unless this member has the key table that a Release would settle, if the log takes it to.
+pub async fn read_back_unsettled(seat: &Arc<Seat>, partition: &Partition) -> Option<()> {
+    let unsettled = partition.archive().table().filter(|&table| partition.archive().settled() != Some(table));
+    let held = unsettled.and_then(|table| seat.held_table(table)).map(|id| id.sequence);
+    let is_sound = lacking(seat, held.into_iter().collect()).await?.is_empty();
+    is_sound.then_some(()).ok_or_else(|| seat.doubt()).ok()
 }
 
 /// As [`lacking`], but by what the segments say that they hold.

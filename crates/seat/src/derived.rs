@@ -35,10 +35,13 @@ impl Index {
         in_rows_of(batch, Saved { number: batch.number(), position: Position(0), sharing, signers, runs })
     }
 
-    /// A pack, without a sharing if the committee has had none.
+    /// A pack or a key table, without a sharing if the committee has had none.
     pub(super) fn pack_mut(&mut self, pack: Derived) -> &mut Saved {
         let known = self.derived.batches.remove(&pack.number());
-        let saved = known.unwrap_or_else(|| self.derived_from(pack, &self.derived.groups[pack.index]));
+        let saved = known.unwrap_or_else(|| match pack.kind {
+            Kind::Table => Saved::table(pack.number(), self.derived.tables.get(&pack.number()).copied().unwrap_or(0)),
+            _ => self.derived_from(pack, &self.derived.groups[pack.index]),
+        });
         self.derived.batches.entry(pack.number()).or_insert(saved)
     }
 
@@ -58,17 +61,20 @@ impl Index {
         self.derived.batches.insert(new.number, new).map(|old| old.id())
     }
 
-    /// Lets go of the pages of the generations that a partition no longer had at some position.
+    /// Lets go of the key tables, and the pages of the summaries, that a partition no longer had at some position.
     pub(super) fn spend_pages(&mut self, at: Position, partition: &Partition) {
         let is_spent = |(generation, _)| partition.summary_generations().all(|kept| kept != generation);
-        let spent = self.derived.batches.extract_if(.., |&number, _| Summary::numbered(number).is_some_and(is_spent));
+        let is_former_table = |number| Derived::is_table(number) && partition.archive().numbered(number).is_none();
+        let goes =
+            |&number: &u64, _: &mut _| Summary::numbered(number).is_some_and(is_spent) || is_former_table(number);
+        let spent = self.derived.batches.extract_if(.., goes);
         self.spent.extend(spent.map(|(_, page)| (at, page.id())));
     }
 
     /// The saved batches that some batches have the rows of, counted in those rows.
     pub(super) fn sources(&self, batches: &[Saved]) -> Vec<Saved> {
         let of = |batch: &Saved| match Derived::numbered(batch.number) {
-            Some(Derived { kind: Kind::Summary, .. }) => Vec::new(),
+            Some(Derived { kind: Kind::Summary | Kind::Table, .. }) => Vec::new(),
             Some(derived) => {
                 let sources = self.derived.groups[derived.index].iter().filter_map(|it| self.get(it));
                 sources.map(|source| in_rows_of(derived, source.clone())).collect()
@@ -87,6 +93,8 @@ impl Seat {
             let batch = Derived::numbered(number)?;
             if batch.kind == Kind::Summary {
                 return Some(page(batch));
+            } else if batch.kind == Kind::Table {
+                return Some(Saved::table(number, self.table(number)?.keys));
             }
             let sources = current.state.partition(self.tenure.partition).ok()?.row_groups().get(batch.index)?;
             sources.is_tidy_below(index.end()).then(|| index.derived_from(batch, sources))
@@ -94,12 +102,12 @@ impl Seat {
     }
 
     /// Some batches that a peer has named, if one repair session may carry them: saved ones, or derived ones of one kind. A pack
-    /// goes alone, for its papers may be megabytes.
+    /// or a key table goes alone.
     pub fn load(&self, batches: &Ranges) -> Option<Vec<Saved>> {
         let series = batches.as_slice().first()?.start / Derived::SERIES;
         let batch = |number| self.batch(number).filter(|_| number / Derived::SERIES == series);
         let may_travel =
-            Load::may_cover(batches) && (batches.count() == 1 || !Derived::is_pack(series * Derived::SERIES));
+            Load::may_cover(batches) && (batches.count() == 1 || !Derived::travels_alone(series * Derived::SERIES));
         may_travel.then(|| batches.iter().map(batch).collect())?
     }
 
@@ -109,9 +117,16 @@ impl Seat {
             return Some(known.clone());
         }
         let (index, ungrouped, mut rows) = (self.index.borrow(), partition.ungrouped(), 0);
+        let state = &self.node.replica().current().state;
+        let enough = state.row_group_rows(self.node.network(), partition, group);
+        // What a loss has left of a row group stays by itself, so that none has batches of two objects.
+        let is_cut_off = |saved: &Saved| {
+            let next = (saved.number + 1..partition.extent.batches).find(|&number| !partition.lost.contains(number));
+            state.archiving().is_some() && next.is_some_and(|next| !ungrouped.contains(next))
+        };
         let last = ungrouped.iter().map_while(|number| index.get(number)).find(|saved| {
             rows += saved.rows() as u64;
-            rows >= self.node.network().parameters().row_group_rows()
+            rows >= enough || is_cut_off(saved)
         })?;
         Some(ungrouped.below(last.number + 1))
     }

@@ -183,7 +183,8 @@ impl Index {
     /// Whether a [sponsor](Resharing::sponsor) has room for the current sharings of some batches, should they have to be kept.
     pub fn has_room(&self, sponsor: Option<u8>, batches: &Ranges) -> bool {
         let batches = self.derived.retired.stored_for(batches);
-        let keeps_formers = |&number: &u64| number < Derived::SERIES || Derived::is_pack(number);
+        let keeps_formers =
+            |&number: &u64| number < Derived::SERIES || Derived::is_pack(number) || Derived::is_table(number);
         let known = batches.iter().filter(keeps_formers).filter_map(|number| self.get(number));
         let shared = Vec::from_iter(known.filter(|saved| saved.sharing != Digest::default()));
         let all = || self.stored().map(Saved::room).sum();
@@ -197,6 +198,7 @@ impl Index {
 
     /// Catches up with a partition's boundary and row groups, which may be ahead of the records that it has read.
     pub(super) fn begin_with(&mut self, partition: &Partition) {
+        self.derived.tables = partition.archive().tables().map(|table| (table.number(), table.keys)).collect();
         self.derived.groups.clone_from(partition.row_groups());
         self.derived.retired = partition.retired.clone();
         self.retired_until = partition.boundary().position;
@@ -255,9 +257,9 @@ impl Index {
                     self.spent.push_back((at, BatchId { sequence: batch, name }));
                     continue;
                 }
-                // All but a pack can always be made again, so no former sharing of them is kept.
+                // All but a pack or a key table can always be made again, so no former sharing of them is kept.
                 let derived = Derived::numbered(batch);
-                if let Some(derived) = derived.filter(|it| it.kind != Kind::Pack) {
+                if let Some(derived) = derived.filter(|it| !matches!(it.kind, Kind::Pack | Kind::Table)) {
                     let replaced = self.reshare_derived(derived, name, signers);
                     self.replaced.extend(replaced.map(|id| id.name));
                     self.spent.extend(replaced.map(|id| (at, id)));
@@ -296,6 +298,8 @@ pub(super) struct DerivedIndex {
     pub(crate) groups: RowGroups,
     /// Likewise.
     pub(crate) retired: Arc<Retired>,
+    /// Likewise, how many keys each key table has.
+    pub(crate) tables: BTreeMap<u64, u64>,
     pub(crate) batches: BTreeMap<u64, Saved>,
 }
 

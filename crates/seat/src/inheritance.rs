@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::stretches::{self, Stretch, View};
-use super::{Duty, LOGBOOKS, Read, Saved, Seat, Seating, TRIPS, Tenure, commit_taken, papers};
+use super::{Duty, LOGBOOKS, Metadata, Read, Saved, Seat, Seating, TRIPS, Tenure, commit_taken, papers};
 use crate::{blocking, lock};
 
 const RETRY: Backoff = Backoff::from_millis(1000, 16_000);
@@ -121,7 +121,9 @@ impl Seating {
         blocking(move || seat.wind_up(&store)).await?;
         heir.inheritance.estate.send_replace(Some(estate.clone()));
         let (seat, store) = (heir.clone(), estate.clone());
-        unread.add(&blocking(move || seat.inherit_all(&store, &seat.retired().packs())).await?);
+        let mut derived = heir.retired().packs();
+        derived.add(&heir.index.borrow().derived.tables.keys().copied().collect());
+        unread.add(&blocking(move || seat.inherit_all(&store, &derived)).await?);
         let first = heir.index.borrow().start();
         heir.inheritance.inherited.send_modify(|inherited| *inherited = first.max(*inherited));
         while *heir.inheritance.inherited.borrow() < forebear.batches {
@@ -218,6 +220,7 @@ impl Seat {
         let fitting = wholes.iter().take_while(|whole| {
             let before = elements;
             elements += whole.shapes.iter().map(|table| table.rows * table.columns).sum::<usize>();
+            elements += if Derived::is_table(whole.id.sequence) { ELEMENTS } else { 0 };
             before < ELEMENTS
         });
         // A batch's sharings go together.
@@ -265,7 +268,7 @@ impl Seat {
             placed.flatten().collect()
         };
         let mut views = View::all(&whole);
-        for view in &mut views {
+        for view in views.iter_mut().filter(|_| !Derived::is_table(ids[0].sequence)) {
             match view.table {
                 TRIPS => view.rows = ours(|rows| rows),
                 LOGBOOKS => view.rows = ours(|_| 1),
@@ -284,7 +287,11 @@ impl Seat {
         let saved =
             |&id: &BatchId| Ok(Saved { sharing: id.name, ..self.batch(id.sequence).ok_or(Error::Missing(id))? });
         let batches = ids.iter().map(saved).collect::<Result<Vec<_>, Error>>()?;
-        self.store.stage_from(&self.listing(&batches, &papers)?, views.iter().map(View::elements).sum(), read)?;
+        let metadata = match Derived::is_table(ids[0].sequence) {
+            true => Metadata::Directory(whole.metadata(0)?.into()),
+            false => Metadata::Papers(papers),
+        };
+        self.store.stage_from(&self.listing(&batches, &metadata)?, views.iter().map(View::elements).sum(), read)?;
         self.store.commit(ids[0], batches[0].position.0)
     }
 }

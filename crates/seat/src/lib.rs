@@ -25,6 +25,7 @@ mod seating;
 mod securing;
 pub mod stretches;
 mod summary;
+mod table;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -56,12 +57,13 @@ pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS, Unsealed};
 pub use self::directory::Directory;
 pub use self::index::{Index, Selection};
 use self::inheritance::Inheritance;
-pub use self::papers::read as read_papers;
+pub use self::papers::{Metadata, read as read_papers};
 pub use self::saved::Saved;
 pub use self::seating::Seating;
 pub use self::stretches::Stretch;
 use self::stretches::View;
 pub use self::summary::{Difference, NextPage};
+pub use self::table::{Decryption, KeyShares, staying_keys};
 
 /// How soon a commit that failed is tried again.
 const RETRY: Duration = Duration::from_secs(1);
@@ -120,6 +122,7 @@ pub struct Seat {
     /// Whether its folder has its committee's [deed](deeds).
     has_deed: watch::Sender<bool>,
     recent: papers::Recent,
+    directories: table::Indexes,
     doubts: Notify,
 }
 
@@ -170,6 +173,7 @@ impl Seat {
             secured,
             has_deed,
             recent,
+            directories: Default::default(),
             doubts,
         })
     }
@@ -235,6 +239,7 @@ impl Seat {
                 Shape { width: self.format.derived().of_set(set).len(), cities: 0, rows: saved.rows(), logbooks: 0 }
             }
             Some(Kind::Summary) => self.shape_of_page(saved.number),
+            Some(Kind::Table) => Shape::of_table(saved),
             Some(Kind::Pack) => {
                 Shape { width: self.format.pack().sealed_width(), cities: 0, rows: saved.rows(), logbooks: 0 }
             }
@@ -254,27 +259,33 @@ impl Seat {
         self.bid(bid, name, true, || self.store.stage(&name, &wire::encode(&papers), &contents.tables()))
     }
 
-    /// The same for new sharings of saved or derived batches, with their papers and all their [elements](Stretch::Stored).
+    /// The same for new sharings of saved or derived batches, with their metadata and all their [elements](Stretch::Stored).
     pub fn stage_together(
         &self,
         bid: Bid,
         batches: &[Saved],
-        papers: &[Vec<Papers>],
+        metadata: &Metadata,
         elements: &[Fp],
     ) -> Result<(), Error> {
         let is_saved = !self.can_remake(&Ranges::from_iter([batches[0].number]));
         if !is_saved && !self.has_room_to_spare() {
             return Err(Error::Full);
         }
-        let listing = self.listing(batches, papers)?;
+        let listing = self.listing(batches, metadata)?;
         self.bid(bid, batches[0].sharing, is_saved, || self.store.stage_together(&listing, elements))
     }
 
     /// What the store is told of some batches, besides their elements.
-    fn listing(&self, batches: &[Saved], papers: &[Vec<Papers>]) -> Result<Vec<(Held, Bytes)>, Error> {
+    fn listing(&self, batches: &[Saved], metadata: &Metadata) -> Result<Vec<(Held, Bytes)>, Error> {
         let held = |saved: &Saved| {
             let shapes = self.shape(saved).tables().into();
             Held { id: saved.id(), position: saved.position.0, shapes }
+        };
+        let papers = match metadata {
+            Metadata::Papers(papers) => papers,
+            Metadata::Directory(bytes) => {
+                return Ok(batches.iter().map(|table| (held(table), bytes.clone())).collect());
+            }
         };
         let metadata = |saved: &Saved, papers: &Vec<Papers>| match Derived::is_pack(saved.number) {
             true => {
@@ -354,6 +365,9 @@ impl Seat {
 
     /// The length of each run of some batches, and whether the committee of some tenure is to get more than zeros for it.
     fn staying(&self, tenure: u64, batches: &[Saved]) -> Result<Vec<(usize, bool)>, Error> {
+        if Derived::is_table(batches[0].number) {
+            return self.staying_in_table(tenure, &batches[0]);
+        }
         let current = self.node.replica().current();
         let stays = |saved: &Saved, driver| !current.state.exclusions().is_erased(tenure, &driver, saved.position);
         let sources = self.index.borrow().sources(batches);

@@ -4,6 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bytes::Bytes;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Derived, Event, History, Ranges, Record};
 use ledgerline_messages::saving::{FetchPapers, MAX_ROWS, Papers};
@@ -15,10 +16,10 @@ use super::{Directory, Saved, Seat, Seating};
 use crate::{blocking, lock};
 
 /// How long a fellow may be silent. A large batch has megabytes of papers.
-const PATIENCE: Duration = Duration::from_secs(20);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
 /// How long one fellow has before the next is asked too, and how much longer for each row. On links that a handoff fills, a
 /// load's papers take seconds, and every fellow that is asked meanwhile sends them all.
-const STAGGER: Duration = Duration::from_millis(150);
+pub(crate) const STAGGER: Duration = Duration::from_millis(150);
 const STAGGER_A_ROW: Duration = Duration::from_micros(400);
 const LONGEST_STAGGER: Duration = Duration::from_secs(2);
 /// Drivers who were saved together tend to come back together.
@@ -27,10 +28,20 @@ const RECENT: usize = 8;
 /// The papers of the batches that were last asked about, by number.
 pub(super) type Recent = Mutex<VecDeque<(u64, Arc<[Papers]>)>>;
 
+/// The public part of the batches of one repair session.
+pub enum Metadata {
+    /// Those of each batch.
+    Papers(Vec<Vec<Papers>>),
+    /// A key table's.
+    Directory(Bytes),
+}
+
 /// The papers of the batch at some index in a snapshot. A pack has those of all its sources.
 pub fn read(snapshot: &Snapshot, at: usize, id: BatchId) -> Result<Vec<Papers>, Error> {
     if Derived::is_pack(id.sequence) {
         return Directory::open(snapshot, at, id)?.papers();
+    } else if Derived::is_table(id.sequence) {
+        return Ok(Vec::new());
     }
     borsh::from_slice(&snapshot.metadata(at)?).map_err(|_| Error::Damaged(id))
 }
@@ -75,6 +86,14 @@ impl Seat {
             [pack] if Derived::is_pack(pack.number) => Some(vec![self.fetch_directory(pack.number).await?]),
             _ if Derived::are(&numbers(batches)) => Some(vec![Vec::new(); batches.len()]),
             _ => self.fetch_saved_papers(batches).await,
+        }
+    }
+
+    /// All that is stored with the shares of those.
+    pub async fn fetch_metadata(self: &Arc<Self>, batches: &[Saved]) -> Option<Metadata> {
+        match Some(batches.first()?.number).filter(|&number| Derived::is_table(number)) {
+            Some(table) => self.directory_bytes(&self.table(table)?).await.map(Metadata::Directory),
+            None => self.fetch_all_papers(batches).await.map(Metadata::Papers),
         }
     }
 
@@ -125,7 +144,21 @@ impl Seat {
         Some(listed.concat() == digests)
     }
 
-    /// Asks the members of all the partition's committees, likely holders first.
+    /// The members of all the partition's committees, likely holders of some batches first.
+    pub(super) fn likely_holders(&self, batches: &Ranges) -> Option<Vec<PublicKey>> {
+        let (partition, node) = (self.tenure.partition, &self.node);
+        let state = &node.replica().current().state;
+        let mut fellows = Vec::new();
+        for custody in state.partition(partition).ok()?.custodies() {
+            let (holders, n) = (custody.holders_of_all(batches), custody.committee.n());
+            let likely = holders.among(state.roster().serving(&custody.committee));
+            let seats = (0..n).map(|step| (self.place + step) % n);
+            fellows.extend(seats.map(|seat| (!likely.contains(seat), custody.committee.members[seat].id)));
+        }
+        fellows.sort_by_key(|&(unlikely, member)| (unlikely, member != node.id()));
+        Some(fellows.into_iter().map(|(_, member)| member).collect())
+    }
+
     async fn ask_fellows(self: &Arc<Self>, batches: &[Saved]) -> Option<Vec<Vec<Papers>>> {
         let (partition, node) = (self.tenure.partition, &self.node);
         let (seat, wanted) = (self.clone(), numbers(batches));
@@ -134,15 +167,7 @@ impl Seat {
         let rows: usize = batches.iter().map(|saved| self.shape(saved).rows).sum();
         let mut stagger = LONGEST_STAGGER.min(STAGGER + STAGGER_A_ROW * rows as u32);
         let batches = numbers(batches);
-        let state = &node.replica().current().state;
-        let mut fellows = Vec::new();
-        for custody in state.partition(partition).ok()?.custodies() {
-            let (holders, n) = (custody.holders_of_all(&batches), custody.committee.n());
-            let likely = holders.among(state.roster().serving(&custody.committee));
-            let seats = (0..n).map(|step| (self.place + step) % n);
-            fellows.extend(seats.map(|seat| (!likely.contains(seat), custody.committee.members[seat].id)));
-        }
-        fellows.sort_by_key(|&(unlikely, member)| (unlikely, member != node.id()));
+        let fellows = self.likely_holders(&batches)?;
         let ask = |member: PublicKey| {
             let (node, call) = (node.clone(), FetchPapers { partition, batches: batches.clone() });
             async move {
@@ -153,7 +178,7 @@ impl Seat {
         let (mut unasked, mut calls) = (fellows.into_iter(), tokio::task::JoinSet::new());
         // Heirs may each have only some.
         let mut found = HashMap::<_, _>::from_iter(listed.iter().flatten().map(|&digest| (digest, None)));
-        while unasked.next().map(|(_, member)| calls.spawn(ask(member))).is_some() || !calls.is_empty() {
+        while unasked.next().map(|member| calls.spawn(ask(member))).is_some() || !calls.is_empty() {
             let Ok(reply) = tokio::time::timeout(stagger, calls.join_next()).await else {
                 // Or t silent fellows in a row would keep this member from its loads.
                 stagger = STAGGER.max(stagger / 2);

@@ -32,10 +32,11 @@ impl Saved {
         BatchId { sequence: self.number, name: self.sharing }
     }
 
-    /// What it has of the drivers in a range.
+    /// What it has of the drivers in a range. Every half has all of a key table.
     #[must_use]
     pub fn within(&self, range: Span) -> Self {
-        Self { runs: self.runs.iter().copied().filter(|run| range.covers(&run.0)).collect(), ..*self }
+        let stays = |run: &(PublicKey, usize)| Derived::is_table(self.number) || range.covers(&run.0);
+        Self { runs: self.runs.iter().copied().filter(stays).collect(), ..*self }
     }
 
     /// Its rows, padding included.
@@ -49,8 +50,9 @@ impl Saved {
     }
 
     pub(super) fn room(&self) -> u64 {
-        // A pack's sealed row is a tenth as wide, and the papers of a run take about as much as a whole one.
-        OVERHEAD + if Derived::is_pack(self.number) { self.rows() / 10 + self.runs.len() } else { self.rows() } as u64
+        // A pack's sealed row is a tenth as wide, and the papers of a run take about as much as a whole one. A key and its account are as small.
+        OVERHEAD
+            + if Derived::travels_alone(self.number) { self.rows() / 10 + self.runs.len() } else { self.rows() } as u64
     }
 
     pub(super) fn leading(&self) -> Taken {

@@ -1,85 +1,116 @@
-//! A directory on disk: an index, which has each page's hash and length, and then the pages.
+//! A directory's bytes: an index, which has each page's hash, first pseudonym and length; the pages; and the catalogue.
 
 use std::ops::Range;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
-use ledgerline_disk::{File, Result};
 use ledgerline_ledger::Tree;
+use ledgerline_ledger::archive::Page;
 use ledgerline_sharing::Digest;
 
-use super::{Catalogued, Directory, DirectoryRoot, Page, Proof, leaf};
+use super::{Catalogued, Directory, DirectoryRoot, Proof};
 
-type Index = Vec<(Digest, u32)>;
+/// How many drivers a page has, at most.
+const PAGE: usize = 16;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Line {
+    leaf: Digest,
+    from: PublicKey,
+    len: u32,
+}
+
+fn plant(lines: &[Line]) -> Tree {
+    let mut tree = Tree::default();
+    lines.iter().for_each(|line| tree.push(line.leaf));
+    tree
+}
 
 impl Directory {
-    /// Its root, and the bytes of its [file](DirectoryFile).
+    /// Its root and its bytes.
     pub fn encode(&self) -> (DirectoryRoot, Vec<u8>) {
-        let pages = self.pages();
-        let index = Index::from_iter(pages.iter().map(|page| (leaf(page), page.len() as u32)));
-        let mut bytes = borsh::to_vec(&index).expect("a vector accepts every write");
-        pages.into_iter().for_each(|page| bytes.extend(page));
-        (plant(&index).1, bytes)
+        let mut bounds = Vec::from_iter(self.drivers.keys().copied().step_by(PAGE).skip(1));
+        bounds.insert(0, PublicKey([0; 32]));
+        let (mut lines, mut body, mut accounts) = (Vec::new(), Vec::new(), self.drivers.iter());
+        for (index, &from) in bounds.iter().enumerate() {
+            let accounts = accounts.by_ref().take(PAGE).map(|(driver, account)| (*driver, account.clone())).collect();
+            let page = encode(&Page { from, until: bounds.get(index + 1).copied(), accounts });
+            lines.push(Line { leaf: Page::leaf(&page), from, len: page.len() as u32 });
+            body.extend(page);
+        }
+        let pages = plant(&lines).accumulator(lines.len() as u64).expect("it has that size");
+        (DirectoryRoot::new(pages, &self.catalogue), [encode(&lines), body, encode(&self.catalogue)].concat())
+    }
+
+    /// Reads one, if these are the very bytes of the directory with this root.
+    pub fn decode(root: &DirectoryRoot, bytes: &[u8]) -> Option<Self> {
+        let index = DirectoryIndex::decode(root, bytes.get(..DirectoryIndex::len(root))?)?;
+        let mut directory = Self { catalogue: index.catalogue(bytes.get(index.catalogue_at()..)?)?, ..Self::default() };
+        for (number, from) in index.froms.iter().enumerate() {
+            let proof = index.proof(number, bytes.get(index.place(number))?.into())?;
+            let page = borsh::from_slice::<Page>(&proof.page).ok().filter(|page| page.from == *from)?;
+            directory.drivers.extend(page.accounts);
+        }
+        Some(directory)
     }
 }
 
-fn plant(index: &Index) -> (Tree, DirectoryRoot) {
-    let mut tree = Tree::default();
-    index.iter().for_each(|&(leaf, _)| tree.push(leaf));
-    let root = DirectoryRoot(tree.accumulator(tree.count()).expect("it has that size"));
-    (tree, root)
+fn encode(part: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(part).expect("a vector accepts every write")
 }
 
-/// An open directory. It holds five bytes of memory for each driver, and checks each page as it reads it. Every call blocks.
-pub struct DirectoryFile {
-    file: File,
+/// Says where the parts of a directory lie in its bytes, and checks them. It takes seven bytes of memory for each driver.
+pub struct DirectoryIndex {
     root: DirectoryRoot,
     tree: Tree,
-    pages: Vec<Range<u64>>,
+    froms: Vec<PublicKey>,
+    /// Where each page begins, and then the catalogue.
+    starts: Vec<usize>,
 }
 
-impl DirectoryFile {
-    /// Reads a file's index. Returns `None` if the file is damaged, or is not of the directory with this root.
-    pub fn open(file: File, root: &DirectoryRoot) -> Result<Option<Self>> {
-        let (length, prefix) = (file.length()?, size_of::<u32>() as u64);
-        let mut end = root.0.count().saturating_mul(size_of::<(Digest, u32)>() as u64).saturating_add(prefix);
-        let mut bytes = vec![0; end.min(length) as usize];
-        let index = file.read_at(0, &mut bytes)?.then(|| borsh::from_slice::<Index>(&bytes).ok()).flatten();
-        let Some(index) = index else { return Ok(None) };
-        let mut place = |len: u32| {
-            end += u64::from(len);
-            end - u64::from(len)..end
-        };
-        let (pages, (tree, found)) = (index.iter().map(|&(_, len)| place(len)).collect(), plant(&index));
-        Ok((found == *root && end == length).then_some(Self { file, root: found, tree, pages }))
+impl DirectoryIndex {
+    /// How many of a directory's first bytes it is.
+    pub fn len(root: &DirectoryRoot) -> usize {
+        (root.pages.count() as usize).saturating_mul(size_of::<Line>()).saturating_add(size_of::<u32>())
     }
 
-    /// What proves a driver's [account](Proof::account). Here and below, `None` means that the file is damaged.
-    pub fn proof(&self, driver: &PublicKey) -> Result<Option<Proof>> {
-        self.page(self.root.page_of(driver))
+    /// Reads those. Here and below, `None` means that the bytes are not of the directory with this root.
+    pub fn decode(root: &DirectoryRoot, bytes: &[u8]) -> Option<Self> {
+        let lines: Vec<Line> = borsh::from_slice(bytes).ok().filter(|_| root.format == DirectoryRoot::FORMAT)?;
+        let (tree, mut starts) = (plant(&lines), vec![bytes.len()]);
+        lines.iter().for_each(|line| starts.push(starts[starts.len() - 1] + line.len as usize));
+        let (froms, is_its) = (lines.iter().map(|it| it.from).collect(), tree.accumulator(tree.count())? == root.pages);
+        is_its.then(|| Self { root: root.clone(), tree, froms, starts })
     }
 
-    /// The catalogue.
-    pub fn catalogue(&self) -> Result<Option<Vec<Catalogued>>> {
-        self.decode(self.root.catalogue_page())
+    /// The directory's root.
+    pub fn root(&self) -> &DirectoryRoot {
+        &self.root
     }
 
-    /// All of it.
-    pub fn read(&self) -> Result<Option<Directory>> {
-        let pages = (0..self.root.catalogue_page()).map(|index| self.decode(index));
-        let (pages, catalogue) = (pages.collect::<Result<Option<Vec<Page>>>>()?, self.catalogue()?);
-        let drivers = pages.map(|pages| pages.into_iter().flatten().collect());
-        Ok(catalogue.zip(drivers).map(|(catalogue, drivers)| Directory { catalogue, drivers }))
+    /// The number of the page that has a driver, if any has.
+    pub fn page_of(&self, driver: &PublicKey) -> usize {
+        self.froms.partition_point(|from| from <= driver).saturating_sub(1)
     }
 
-    fn decode<T: BorshDeserialize>(&self, index: u64) -> Result<Option<T>> {
-        Ok(self.page(index)?.and_then(|proof| borsh::from_slice(&proof.page).ok()))
+    /// Where a page lies.
+    pub fn place(&self, page: usize) -> Range<usize> {
+        self.starts[page]..self.starts[page + 1]
     }
 
-    fn page(&self, index: u64) -> Result<Option<Proof>> {
-        let Some(place) = self.pages.get(index as usize) else { return Ok(None) };
-        let mut page = vec![0; (place.end - place.start) as usize];
-        let is_sound = self.file.read_at(place.start, &mut page)? && self.tree.leaf(index) == Some(leaf(&page));
-        Ok(self.tree.path(index, self.tree.count()).filter(|_| is_sound).map(|path| Proof { page, path }))
+    /// The proof of a page, given its bytes.
+    pub fn proof(&self, number: usize, page: Vec<u8>) -> Option<Proof> {
+        let index = Some(number as u64).filter(|&index| self.tree.leaf(index) == Some(Page::leaf(&page)))?;
+        Some(Proof { index, page, path: self.tree.path(index, self.tree.count())? })
+    }
+
+    /// Where the catalogue begins. It ends with the directory.
+    pub fn catalogue_at(&self) -> usize {
+        self.starts[self.froms.len()]
+    }
+
+    /// Reads that.
+    pub fn catalogue(&self, bytes: &[u8]) -> Option<Vec<Catalogued>> {
+        borsh::from_slice::<Vec<_>>(bytes).ok().filter(|objects| self.root.has_catalogue(objects))
     }
 }

@@ -1,46 +1,50 @@
 //! A directory says what has been archived of each driver, and proves it.
 
-use std::fs;
-
 use ledgerline_archive::Name;
-use ledgerline_archive::directory::{Account, Catalogued, Directory, DirectoryFile, DirectoryRoot, KeyRange};
-use ledgerline_disk::Dir;
-use tempfile::TempDir;
+use ledgerline_archive::directory::{Account, Catalogued, Directory, DirectoryIndex, KeyRange, OutOfOrder, Proof};
 
 use crate::*;
 
-fn catalogued(number: u64) -> Catalogued {
-    let scope = Scope { partition: PartitionId(2), batches: number..number + 1 };
-    Catalogued { name: Name(Digest::of("object", &number)), scope, key: 1000 + number }
+fn catalogued(batches: std::ops::Range<u64>) -> Catalogued {
+    let (name, key) = (Name(Digest::of("object", &batches)), 1000 + batches.start);
+    let positions = Position(batches.start)..=Position(batches.end);
+    Catalogued { name, scope: Scope { partition: PartitionId(2), batches }, positions, rows: 3, key }
 }
 
-/// Each driver has one upload in each of two objects.
-fn directory(drivers: usize) -> Directory {
-    let (listings, mut directory) = (listings(vec![3; 2 * drivers]), Directory::default());
-    for number in 0..2 {
-        directory.add(catalogued(number as u64), &Vec::from_iter(listings.iter().skip(number).step_by(2).cloned()));
-    }
+/// Two objects, between which some driver's uploads may be divided.
+fn directory_of(listings: &[Listing]) -> Directory {
+    let (mut directory, (first, second)) = (Directory::default(), listings.split_at(listings.len() / 2));
+    directory.add(catalogued(0..10 + first.len() as u64), first).unwrap();
+    directory.add(catalogued(10 + first.len() as u64..10_000), second).unwrap();
     directory
 }
 
-fn open(bytes: &[u8], root: &DirectoryRoot) -> Option<DirectoryFile> {
-    let folder = TempDir::new().unwrap();
-    fs::write(folder.path().join("directory"), bytes).unwrap();
-    DirectoryFile::open(Dir::open(folder.path()).unwrap().file("directory").unwrap().unwrap(), root).unwrap()
+fn directory(drivers: usize) -> Directory {
+    directory_of(&listings(vec![3; 2 * drivers]))
 }
 
-fn account<'a>(listings: impl IntoIterator<Item = &'a Listing>) -> Account {
+fn proof(directory: &Directory, driver: &PublicKey) -> Proof {
+    let (root, bytes) = directory.encode();
+    let index = DirectoryIndex::decode(&root, &bytes[..DirectoryIndex::len(&root)]).unwrap();
+    let page = index.page_of(driver);
+    index.proof(page, bytes[index.place(page)].into()).unwrap()
+}
+
+fn running_hash<'a>(listings: impl IntoIterator<Item = &'a Listing>) -> Digest {
     let mut account = Account::default();
-    listings.into_iter().for_each(|listing| account.add(listing));
-    account
+    listings.into_iter().for_each(|listing| account.add(&listing.tagged()));
+    account.running_hash
 }
 
 #[test]
 fn an_account_counts_every_upload_and_ranges_only_the_encrypted_ones_by_key() {
-    let mut listings = listings([1, 2, 3, 4, 5, 6, 7]);
-    listings.iter_mut().zip(40..).for_each(|(listing, sequence)| listing.upload.sequence = sequence);
+    let (mut listings, driver) = (listings([1, 2, 3, 4, 5, 6, 7]), key("driver", 0));
+    listings
+        .iter_mut()
+        .zip(40..)
+        .for_each(|(it, sequence)| (it.upload.driver, it.upload.sequence) = (driver, sequence));
     let range = |key, first, last| KeyRange { key, positions: Position(first)..=Position(last) };
-    let Account { next_sequence, rows, last_link, keys, .. } = account(&listings);
+    let Account { next_sequence, rows, last_link, keys, .. } = directory_of(&listings).drivers[&driver].clone();
     assert_eq!((next_sequence, rows, last_link), (47, 28, listings[6].link()));
     assert_eq!(keys, [range(0, 30, 31), range(1, 32, 33), range(2, 34, 35)]);
 }
@@ -53,45 +57,70 @@ fn a_recall_that_is_cut_short_reordered_or_changed_has_another_running_hash() {
     for recalled in
         [vec![first, second], vec![second, third], vec![second, first, third], vec![&changed, second, third]]
     {
-        assert_ne!(account(recalled).running_hash, account(&listings).running_hash);
+        assert_ne!(running_hash(recalled), running_hash(&listings));
     }
+}
+
+#[test]
+fn an_object_that_is_encrypted_again_leaves_every_account_as_it_was() {
+    let (first, mut again) = (listings([2; 6]), listings([2; 6]));
+    again.iter_mut().flat_map(|it| &mut it.rows).for_each(|rows| rows.ciphertext.elements.reverse());
+    assert_eq!(directory_of(&first).drivers, directory_of(&again).drivers);
+}
+
+#[test]
+fn an_object_is_refused_twice_after_a_gap_or_with_a_drivers_uploads_out_of_order() {
+    let (mut listings, mut directory) = (listings([2, 2]), Directory::default());
+    assert_eq!(directory.add(catalogued(1..20), &listings), Err(OutOfOrder));
+    assert_eq!(directory.add(catalogued(0..11), &listings), Err(OutOfOrder));
+    listings.reverse();
+    assert_eq!(directory.add(catalogued(0..20), &listings), Err(OutOfOrder));
+    assert_eq!(directory, Directory::default());
+    listings.reverse();
+    directory.add(catalogued(0..20), &listings).unwrap();
+    assert_eq!(directory.add(catalogued(0..20), &listings), Err(OutOfOrder));
 }
 
 #[test]
 fn a_page_proves_a_drivers_account_or_that_it_has_none() {
-    for drivers in [0, 1, 16, 17, 300] {
+    for drivers in [0, 1, 16, 17, 100] {
         let directory = directory(drivers);
         let (root, bytes) = directory.encode();
-        let (file, listings) = (open(&bytes, &root).unwrap(), listings(vec![3; 2 * drivers]));
-        assert_eq!(file.catalogue().unwrap().unwrap(), [catalogued(0), catalogued(1)]);
-        assert_eq!(file.read().unwrap().unwrap(), directory);
-        for driver in (0..drivers + 20).map(|number| key("driver", number)) {
-            let proved = file.proof(&driver).unwrap().unwrap().account(&root, &driver).unwrap();
-            assert_eq!(proved, account(listings.iter().filter(|it| it.upload.driver == driver)));
+        assert!(root.has_catalogue(&directory.catalogue) && !root.has_catalogue(&directory.catalogue[..1]));
+        assert_eq!(Directory::decode(&root, &bytes).unwrap(), directory);
+        let edges = [0, u8::MAX].map(|byte| PublicKey([byte; 32]));
+        for driver in (0..drivers + 20).map(|number| key("driver", number)).chain(edges) {
+            let account = directory.drivers.get(&driver).cloned().unwrap_or_default();
+            assert_eq!(proof(&directory, &driver).account(&root, &driver), Some(account));
         }
     }
 }
 
 #[test]
-fn neither_another_page_nor_another_directorys_can_deny_an_account() {
-    let ((root, bytes), (older_root, older)) = (directory(300).encode(), directory(299).encode());
-    let (file, driver) = (open(&bytes, &root).unwrap(), key("driver", 299));
-    let own = file.proof(&driver).unwrap().unwrap();
-    let others = (0..299).map(|number| file.proof(&key("driver", number)).unwrap().unwrap()).filter(|it| *it != own);
-    let stale = open(&older, &older_root).unwrap().proof(&driver).unwrap().unwrap();
-    let denials = Vec::from_iter(others.chain([stale]).map(|proof| proof.account(&root, &driver)));
-    assert!(denials.len() > 250 && denials.iter().all(Option::is_none));
-    assert!(open(&older, &root).is_none());
+fn drivers_who_choose_their_pseudonyms_cannot_lengthen_a_proof() {
+    let mut listings = listings(vec![3; 500]);
+    listings.iter_mut().for_each(|it| it.upload.driver.0[..24].fill(7));
+    let (directory, usual) = (directory_of(&listings), directory(16));
+    let longest = directory.drivers.keys().map(|driver| proof(&directory, driver).page.len()).max().unwrap();
+    assert!(directory.drivers.len() > 200 && longest < 2 * proof(&usual, &key("driver", 0)).page.len());
 }
 
 #[test]
-fn no_damaged_file_is_believed() {
+fn neither_another_page_nor_another_directorys_can_deny_an_account() {
+    let (directory, older, driver) = (directory(100), directory(99), key("driver", 99));
+    let (own, root) = (proof(&directory, &driver), directory.encode().0);
+    let others = directory.drivers.keys().map(|other| proof(&directory, other)).filter(|it| *it != own);
+    let denials = Vec::from_iter(others.chain([proof(&older, &driver)]).map(|proof| proof.account(&root, &driver)));
+    assert!(denials.len() > 80 && denials.iter().all(Option::is_none));
+    assert!(Directory::decode(&root, &older.encode().1).is_none());
+}
+
+#[test]
+fn no_damaged_directory_is_believed() {
     let (root, bytes) = directory(17).encode();
-    for at in (0..130).chain((130..bytes.len()).step_by(37)) {
+    for at in 0..bytes.len() {
         let mut changed = bytes.clone();
         changed[at] ^= 0x80;
-        for damaged in [&changed, &bytes[..at]] {
-            assert!(open(damaged, &root).is_none_or(|file| file.read().unwrap().is_none()), "{at}");
-        }
+        assert!([&changed, &bytes[..at]].iter().all(|damaged| Directory::decode(&root, damaged).is_none()), "{at}");
     }
 }

@@ -9,7 +9,8 @@ use anyhow::{Context, ensure};
 use ledgerline_client::{Client, files};
 use ledgerline_committee::SigningKey;
 use ledgerline_council::GroupKey;
-use ledgerline_ledger::{Position, Resolution, Resolved, Role, Signed, Snapshot, Vouch};
+use ledgerline_ledger::archive::Archiving;
+use ledgerline_ledger::{CharterError, Position, Role, Signed, Snapshot, Vouch};
 use ledgerline_net::Endpoint;
 use ledgerline_node::{Config, Folder};
 use serde_json::json;
@@ -28,7 +29,9 @@ impl Blueprint {
         self.parameters().check().map_err(Failure::bad_input)?;
         self.parameters().check_reviewers(self.committee_size() as usize).map_err(Failure::bad_input)?;
         Site::check(self.nodes as usize)?;
-        self.lists.schema()?;
+        if !Archiving::suits(&self.lists.schema()?) && self.parameters().options.archiving.is_some() {
+            return Err(Failure::bad_input(CharterError::CannotArchive));
+        }
         if !(self.committee_size()..=self.nodes).contains(&self.council_size()) {
             let (least, most) = (self.committee_size(), self.nodes);
             return Err(Failure::BadInput(format!("the council must have from {least} to {most} members")));
@@ -64,18 +67,6 @@ pub async fn up(program: &Path, dir: &Path, plan: &Blueprint, output: Output) ->
     all_reach(client.follower().endpoint(), &folders, drawn.state.position()).await?;
     report(&home, &drawn, output);
     Ok(home)
-}
-
-/// Has the groups of a new network resolve to pack all but so many rows, if any number is given.
-pub(super) async fn index_rows(home: &Home, rows: Option<u64>) -> anyhow::Result<()> {
-    if rows.is_some() {
-        let mut resolved = Resolved::new(Resolution::IndexRows { after: 0, rows });
-        for group in 0..home.network().charter().groups.len() {
-            resolved = resolved.signed_by(home.network(), &home.key(&format!("group-{group}"))?);
-        }
-        Poster::new(home.client(&home.key("group-0")?)).post(&resolved.into()).await?;
-    }
-    Ok(())
 }
 
 /// Writes the charter and the keys in `dir`, and each node's folder. The first nodes are the council.

@@ -38,12 +38,6 @@ pub(crate) enum Command {
         dir: PathBuf,
         #[command(flatten)]
         plan: Blueprint,
-        /// Keep only so many of the latest rows indexed, over all partitions, and pack the older ones [default: pack none]
-        // Off by default. A packed trip takes about a twentieth of the disk, and handoffs are shorter likewise. It is off since
-        // it destroys the original shares, and nobody but its author has yet tried to break that. Use it with made-up trips. See
-        // journal/packs.md.
-        #[arg(long, value_name = "ROWS")]
-        indexed_rows: Option<u64>,
     },
     /// List the nodes
     Nodes { dir: PathBuf },
@@ -93,9 +87,9 @@ impl Command {
         let (output, program) = (options.output(), std::env::current_exe()?);
         let awaited = "the nodes are not ready; each has a node.log in its data folder";
         match self {
-            Self::Up { dir, plan, indexed_rows } => {
+            Self::Up { dir, plan } => {
                 plan.check(&dir)?;
-                let up = async { found::index_rows(&up(&program, &dir, &plan, output).await?, indexed_rows).await };
+                let up = up(&program, &dir, &plan, output);
                 let founded = tokio::select! {
                     founded = options.within(PATIENCE, awaited, up) => founded,
                     _ = tokio::signal::ctrl_c() => Ok(Err(anyhow::anyhow!("interrupted"))),

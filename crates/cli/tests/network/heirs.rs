@@ -21,7 +21,7 @@ use crate::handoffs::{await_no_handoff, names_in};
 use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
 use crate::log::connect;
 use crate::lost_records::batches_for;
-use crate::packs::{PACKING, await_packs, pack_all, pack_all_but};
+use crate::packs::{PACKING, pack_all, pack_all_but};
 use crate::trips::{Row, UNGUARDED, totals};
 
 /// Saves some trips with the founders. Returns what puts their logs back to how they are then.
@@ -30,7 +30,7 @@ async fn found(options: &str) -> (Cooperative, Client, Vec<Row>, impl FnOnce() +
     let rows = network.synthesize(200, 1);
     network.load(&rows).ok();
     if options.contains(PACKING) {
-        await_packs(&network);
+        pack_all(&network);
     }
     let client = connect(&network).await;
     pass(&network, &client, &FOUNDERS, all_hold(&client, Position(0)).await).await;

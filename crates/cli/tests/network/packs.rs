@@ -8,10 +8,10 @@ use crate::harness::{Cooperative, Ran, eventually};
 use crate::lost_records::{batches_for, destroy_record};
 use crate::trips::{UNGUARDED, totals};
 
-/// Options for `local up` under which every batch is a row group, and is packed.
-pub const PACKING: &str = "--partition-rows 256 --indexed-rows 0";
+/// Options for `local up` under which every batch is a row group.
+pub const PACKING: &str = "--partition-rows 256";
 
-pub fn await_packs(network: &Cooperative) {
+fn await_packs(network: &Cooperative) {
     eventually("every row is packed", || {
         let partition = &network.status()["partitions"][0];
         partition["packed_rows"] == partition["padded_rows"]
@@ -43,7 +43,7 @@ fn packed_trips_outlast_their_record_and_are_known_when_sent_again_and_the_group
     let network = Cooperative::up(&format!("{UNGUARDED} {PACKING} --nodes 4 --committee 4 --grace 4s --epoch 20s"));
     let rows = network.synthesize(60, 1);
     rows.chunks(20).for_each(|rows| _ = network.load(rows).ok());
-    await_packs(&network);
+    pack_all(&network);
     let explained = network.run(&["query", "--explain", "SELECT sum(tip_cents) FROM trips"]).ok().remove(0);
     assert!(
         explained["packed_rows"] == explained["padded_rows"] && explained["unpacking_seconds"].as_f64() > Some(0.0)

@@ -220,6 +220,7 @@ fn charter(scenario: &Scenario, founders: &Founders, ids: &[PublicKey], notary: 
             reviewers: 0,
             founding_nodes: scenario.founding_nodes as u32,
             partition_rows: scenario.partition_rows,
+            options: Default::default(),
         },
         groups: founders.groups.iter().map(SigningKey::public).collect(),
         enrolment: founders.enrolment.public(),

@@ -7,13 +7,14 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 use super::State;
+use crate::archive::Archiving;
 use crate::present::Present;
 use crate::{
     Abort, Accusation, Alarm, Answer, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry,
-    Event, Feature, Filed, Handover, Headway, History, Holding, Inability, JobId, JobRequest, LastBlock, Milestone,
-    Moment, Motion, Named, Network, Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record,
-    Rejection, Resharing, Resignation, Resolution, Resolved, Reveal, Role, Routine, Rules, Signed, Trail, Version,
-    Volumes, Vouch,
+    Event, Feature, Filed, Handover, Headway, History, Holding, Inability, JobId, JobRequest, Kind, LastBlock,
+    Milestone, Moment, Motion, Named, Network, Node, Opening, Outcome, Partition, PartitionId, Position, Reached,
+    Record, Rejection, Resharing, Resignation, Resolution, Resolved, Reveal, Role, Routine, Rules, Signed, Trail,
+    Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -105,8 +106,15 @@ impl State {
             Entry::Demand(demand) => self.demand(network, now, demand).map(|()| None),
             Entry::Derivation(derivation) => self.derive(network, now, derivation),
             Entry::Disclaimer(disclaimer) => self.disclaim(network, now, disclaimer).map(|()| None),
+            Entry::Draft(draft) => self.draft(network, now, draft),
+            Entry::Confirmation(word) if word.statement.batch.kind == Kind::Table => {
+                self.confirm_draft(network, now, word).map(|()| None)
+            }
             Entry::Confirmation(word) => self.confirm_pack(network, now, word).map(|()| None),
         }?;
+        if self.archiving().is_some() {
+            self.tend_archives(network);
+        }
         let position = self.next();
         (self.position, self.changed_ms) = (position, now.time_ms);
         let filed =
@@ -183,6 +191,9 @@ impl State {
             &Resolution::IndexRows { after, rows } => {
                 (self.indexed_rows_changes().checked_sub(1), self.indexed_rows()) == (Some(after), rows)
             }
+            &Resolution::Archive { after, terms } => {
+                (self.indexed_rows_changes().checked_sub(1), self.archiving()) == (Some(after), Some(terms))
+            }
             _ => false,
         };
         if is_in_force {
@@ -204,6 +215,10 @@ impl State {
                 Arc::make_mut(&mut self.jobs).list_small_cities(list, self.cities.count(network, at))?
             }
             &Resolution::IndexRows { after, rows } => self.index_rows(after, rows)?,
+            Resolution::Archive { .. } if !Archiving::suits(&network.charter().schema) => {
+                return Err(Rejection::CannotArchive);
+            }
+            &Resolution::Archive { after, terms } => self.archive_on(after, terms)?,
             _ => Arc::make_mut(&mut self.roster).resolve(resolved),
         }
         let may_ask = |analyst| self.roster.is_analyst(&analyst) || analyst == Routine::analyst();

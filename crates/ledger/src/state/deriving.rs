@@ -18,7 +18,7 @@ impl State {
     }
 
     /// The derived batches that a partition's committee may make now, in order: the packs and the columns in demand that no
-    /// quorum holds. Members pack only row groups that are [old enough](Self::indexed_rows_of). The last
+    /// quorum holds. Unless they archive, members pack only row groups that are [old enough](Self::indexed_rows_of). The last
     /// of each kind would begin a row group, if there are the rows for one. None is due in a handoff, but for a lost pack.
     pub fn derived_due(&self, partition: &Partition) -> Vec<Derived> {
         let sets = self.extension.demands.keys().copied().filter(|kind| matches!(kind, Kind::Columns(_)));
@@ -41,7 +41,7 @@ impl State {
         let demand @ Demand { kind, made_ms } = signed.statement;
         self.seats_of(signed.signer).next().ok_or(Rejection::NotAMember)?;
         signed.verify(network)?;
-        if kind == Kind::Pack {
+        if matches!(kind, Kind::Pack | Kind::Table) {
             return Err(Rejection::Malformed);
         } else if made_ms > now.time_ms {
             return Err(Rejection::Premature);

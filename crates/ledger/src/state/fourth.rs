@@ -20,6 +20,8 @@ pub(crate) struct Fourth {
     pub cover: Arc<Cover>,
     #[borsh(serialize_with = "crate::sparse::write", deserialize_with = "crate::sparse::read")]
     pub slotting: Arc<Slotting>,
+    /// How old a batch must be before it is archived, if the network [archives](State::archiving).
+    pub archive_after_ms: Option<u64>,
 }
 
 impl State {
@@ -29,11 +31,16 @@ impl State {
     }
 
     pub(super) fn write_fourth(&self, writer: &mut impl Write) -> io::Result<()> {
-        self.fourth.serialize(writer)
+        crate::sparse::write(&self.fourth, writer)?;
+        let mut archiving = self.partitions().filter(|_| self.archiving().is_some());
+        archiving.try_for_each(|partition| partition.archive.serialize(writer))
     }
 
     pub(super) fn read_fourth(&mut self, reader: &mut impl Read) -> io::Result<()> {
-        self.fourth = Fourth::deserialize_reader(reader)?;
+        self.fourth = crate::sparse::read(reader)?;
+        for partition in self.partitions.iter_mut().filter(|_| self.fourth.archive_after_ms.is_some()) {
+            Arc::make_mut(partition).archive = BorshDeserialize::deserialize_reader(reader)?;
+        }
         Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 mod answered;
 mod apply;
+mod archiving;
 mod dates;
 mod deriving;
 mod encoding;

@@ -1,6 +1,7 @@
 //! How many rows the groups want indexed, and which packs are due for that.
 
 use super::State;
+use crate::archive::Table;
 use crate::{Attested, Confirmation, Derived, Feature, Kind, Moment, Network, Partition, Rejection};
 
 impl State {
@@ -22,12 +23,18 @@ impl State {
 
     /// Whether a partition has more indexed rows than it should. Only its members know which row groups those are in.
     pub(super) fn wants_packs(&self, partition: &Partition) -> bool {
-        self.indexed_rows_of(partition).is_some_and(|rows| partition.indexed().rows > rows)
+        match self.archiving() {
+            Some(_) => partition.archive.has_begun(),
+            None => self.indexed_rows_of(partition).is_some_and(|rows| partition.indexed().rows > rows),
+        }
     }
 
     /// The packs that a quorum of the sitting committee holds, and whose confirmation would be the first, or would retire their sources.
+    /// Where rows are archived, a pack takes the place of none, and only a draft of the key table is confirmed.
     pub fn confirmations_due(&self, partition: &Partition) -> Vec<Derived> {
-        if !self.wants_packs(partition) {
+        if self.archiving().is_some() {
+            return partition.archive.draft().map(Table::batch).into_iter().collect();
+        } else if !self.wants_packs(partition) {
             return Vec::new();
         }
         let (held, oldest_job_ms) =
@@ -80,8 +87,9 @@ impl State {
             return Err(Rejection::Outdated);
         }
         self.extension.indexed_rows = Some((rows, after + 1));
+        let keeps_packs = self.archiving().is_some();
         for partition in self.partitions.iter_mut().map(std::sync::Arc::make_mut) {
-            partition.retain_derived(|batch| batch.kind != Kind::Pack);
+            partition.retain_derived(|batch| keeps_packs || batch.kind != Kind::Pack);
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
+use crate::archive::Draft;
 use crate::{
     Accumulator, Amendment, Attested, Custody, Derivation, Entry, Event, Feature, Filed, Handover, History, Moment,
     Network, Partition, Record, Rejection, Resharing,
@@ -86,7 +87,11 @@ impl State {
         match entry {
             Entry::Batch(batch) => self.confirm(History::Partition(batch.statement.partition), u64::MAX),
             &Entry::Resharing(Attested { statement: Resharing { partition, tenure, made_ms, .. }, .. })
-            | &Entry::Derivation(Attested { statement: Derivation { partition, tenure, made_ms, .. }, .. }) => {
+            | &Entry::Derivation(Attested { statement: Derivation { partition, tenure, made_ms, .. }, .. })
+            | &Entry::Draft(Attested {
+                statement: Draft { derivation: Derivation { partition, tenure, made_ms, .. }, .. },
+                ..
+            }) => {
                 self.confirm(History::Custody(partition, tenure), made_ms);
             }
             &Entry::Handover(Attested { statement: Handover { partition, tenure, made_ms, .. }, .. }) => {

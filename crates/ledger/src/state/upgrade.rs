@@ -15,7 +15,11 @@ const FAILED_MS: u64 = 600_000;
 impl State {
     /// The state before a network's first block.
     pub fn founding(network: &Network) -> Self {
-        Self { extension: Extension::under(network.founding_rules()), ..Self::default() }
+        let mut state = Self { extension: Extension::under(network.founding_rules()), ..Self::default() };
+        if let Some(terms) = network.parameters().options.archiving {
+            state.archive_on(0, terms).expect("nobody has set the terms before");
+        }
+        state
     }
 
     /// The rules by which the next entry is judged.

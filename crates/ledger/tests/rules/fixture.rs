@@ -27,6 +27,7 @@ pub fn charter(nodes: u32, version_gap: u32) -> Charter {
         reviewers: 2,
         founding_nodes: nodes,
         partition_rows: 1 << 22,
+        options: Default::default(),
     };
     let seat = |index| CouncilSeat { id: key("node", index).public(), address: ([127, 0, 0, 1], 1).into() };
     Charter {

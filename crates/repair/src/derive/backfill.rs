@@ -71,8 +71,9 @@ impl Deriver {
             let mut due = Some(current.state.derived_due_from(partition, own.tenure)).filter(|due| !due.is_empty())?;
             let within_reach = partition.derived_within_reach(current.state.roster());
             due.sort_by_key(|batch| within_reach.contains(batch.number()));
-            let old =
-                current.state.indexed_rows_of(partition).map_or(0, |rows| self.seat.index().borrow().before_last(rows));
+            // An object is made long before it leaves the window.
+            let kept = current.state.indexed_rows_of(partition).filter(|_| current.state.archiving().is_none());
+            let old = kept.map_or(u64::MAX, |rows| self.seat.index().borrow().before_last(rows));
             due.into_iter().find_map(|batch| {
                 let sources = self.seat.row_group(partition, batch.index)?;
                 let can_make = match partition.retired.sources(batch.number()) {
@@ -105,7 +106,7 @@ impl Deriver {
         // Or else an analyst could keep a partition from ever getting smaller, or cost it its summary.
         let kind = due.batch().kind;
         let cannot_wait = |current: &Snapshot| match kind {
-            Kind::Pack => true,
+            Kind::Pack | Kind::Table => true,
             Kind::Summary => {
                 custody_of(&self.seat, current).is_some_and(|(partition, _)| partition.has_confined_summary())
             }
@@ -233,7 +234,7 @@ impl Deriver {
             let owner = seat.clone();
             _ = blocking(move || owner.discard_loads(&ousted)).await;
             let batches = [it.batch.clone()];
-            let papers = seat.fetch_all_papers(&batches).await.ok_or(())?;
+            let papers = seat.fetch_metadata(&batches).await.ok_or(())?;
             let stage = move || seat.stage_together(Bid::Load { until_ms }, &batches, &papers, &it.elements);
             blocking(stage).await.map_err(drop)
         };

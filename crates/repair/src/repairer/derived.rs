@@ -47,7 +47,8 @@ impl Repairer {
     fn wants_derived(&self, current: &Snapshot) -> Option<Ranges> {
         let (partition, own) = custody_of(&self.seat, current).filter(|(it, own)| it.receives(own.tenure))?;
         let (roster, me) = (current.state.roster(), self.seat.place);
-        (!partition.row_groups().is_empty() || partition.summary_generations().next().is_some()).then_some(())?;
+        let has_pages = partition.summary_generations().next().is_some();
+        (!partition.row_groups().is_empty() || has_pages || partition.archive().has_begun()).then_some(())?;
         let is_free = match partition.incoming() {
             Some(incoming) if incoming.tenure == own.tenure => {
                 let (_, bulk) = partition.demands(Stride::Seat, roster).filter(|it| !it.1.is_empty())?;

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_committee::Grant;
 use ledgerline_messages::repair_sessions::RepairSession;
-use ledgerline_messages::saving::Papers;
-use ledgerline_seat::Saved;
+use ledgerline_seat::{Metadata, Saved};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_tasks::spill::Stowed;
 use ledgerline_tasks::{Report, Running};
@@ -16,7 +15,7 @@ use tokio::time::Instant;
 use super::jigsaw::Jigsaw;
 use super::parts::Parts;
 
-pub type Fetched = OnceCell<Vec<Vec<Papers>>>;
+pub type Fetched = OnceCell<Metadata>;
 
 /// A request holds the lock of what it waits for, so however many a leader makes, it has no more kept than this.
 #[derive(Default)]

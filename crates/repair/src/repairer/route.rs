@@ -168,9 +168,9 @@ impl Repairer {
     }
 }
 
-/// Whether a load with one more batch would have a pack, which must go alone.
+/// Whether a load with one more batch would have a pack or a key table, which must go alone.
 pub(super) fn has_a_pack(load: &Ranges, batch: u64) -> bool {
-    load.iter().take(1).chain([batch]).any(Derived::is_pack)
+    load.iter().take(1).chain([batch]).any(Derived::travels_alone)
 }
 
 /// A committee, and its members who are present.

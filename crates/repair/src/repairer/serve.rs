@@ -8,8 +8,7 @@ use ledgerline_committee::budget::Use;
 use ledgerline_committee::{Class, Committee, Place, PublicKey, Signature, Task};
 use ledgerline_ledger::{History, Load, Ranges, Snapshot, Span, Statement};
 use ledgerline_messages::repair_sessions::{Adopt, Content, Countersign, Join, RepairSession};
-use ledgerline_messages::saving::Papers;
-use ledgerline_seat::{Bid, Saved, Shape};
+use ledgerline_seat::{Bid, Metadata, Saved, Shape};
 use ledgerline_sharing::{Digest, Fp, Shares};
 use ledgerline_tasks::Running;
 use ledgerline_tasks::spill::Stowed;
@@ -327,7 +326,7 @@ impl Repairer {
         let (seat, mut fetching) = (self.seat.clone(), JoinSet::new());
         let papers = self.serving.papers(&batches.iter().map(|saved| saved.number).collect());
         fetching.spawn(async move {
-            papers.get_or_try_init(async || seat.fetch_all_papers(&batches).await.ok_or(())).await.ok()?;
+            papers.get_or_try_init(async || seat.fetch_metadata(&batches).await.ok_or(())).await.ok()?;
             Some(papers)
         });
         if let Ok(fetched) = timeout(READYING / 2, fetching.join_next()).await {
@@ -391,7 +390,7 @@ impl Repairer {
         leader: Place,
         load: Load,
         batches: Vec<Saved>,
-        papers: &[Vec<Papers>],
+        papers: &Metadata,
         elements: &Shares,
     ) -> Option<()> {
         let (seat, desk) = (&self.seat, &self.serving.desks[leader]);

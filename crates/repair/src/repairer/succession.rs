@@ -252,6 +252,7 @@ impl Repairer {
             Stride::Release(_) if holds => {
                 self.seat.await_deed().await;
                 self.await_read_back(&batches).await?;
+                crate::audit::read_back_unsettled(&self.seat, partition).await?;
             }
             _ => {}
         }

@@ -1,0 +1,166 @@
+//! What the state has of a partition's archive. It does not grow with the objects: those are listed in a [directory](DirectoryRoot).
+//!
+//! Each object comes with a new *key table*, a derived batch that has all the keys of the last one and a few more. A table is first
+//! a *draft*, then *confirmed*, and *settled* once a Release has found it with the next committee. Until then all that it adds can be
+//! made again from the indexed rows, so the log simply forgets one that is lost.
+
+mod catalogue;
+mod directory;
+mod drafting;
+mod terms;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use self::catalogue::{Catalogued, Name, Scope, sample_hash};
+pub use self::directory::{Account, DirectoryRoot, KeyRange, Page, Proof, Tagged};
+pub use self::drafting::Draft;
+pub use self::terms::Archiving;
+use crate::{Derived, Kind, Partition, Roster, Seats};
+
+/// One generation of a partition's key table.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Table {
+    /// Its number among the partition's, which is never used again.
+    pub generation: u32,
+    /// How many keys it has, erased ones included. Each is a sealed row, and keeps its number for good.
+    pub keys: u64,
+    /// Its objects and drivers.
+    pub directory: DirectoryRoot,
+    /// The length of that, as members store it.
+    pub directory_bytes: u64,
+    /// The object that it came with.
+    pub last: Catalogued,
+}
+
+impl Table {
+    /// The derived batch that it is.
+    pub fn batch(&self) -> Derived {
+        Derived { kind: Kind::Table, index: self.generation }
+    }
+
+    /// Its number among the partition's batches.
+    pub fn number(&self) -> u64 {
+        self.batch().number()
+    }
+
+    /// Its objects have all the batches below this.
+    pub fn end(&self) -> u64 {
+        self.last.scope.batches.end
+    }
+}
+
+/// One partition's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Archive {
+    pub(crate) has_begun: bool,
+    generations: u32,
+    draft: Option<Arc<Table>>,
+    table: Option<Arc<Table>>,
+    settled: Option<Arc<Table>>,
+    /// The confirmed objects that are not retired, the oldest first.
+    pub(crate) unretired: Vec<Catalogued>,
+}
+
+impl Archive {
+    /// Whether the partition has ever outgrown its window. Until then it encrypts nothing.
+    pub fn has_begun(&self) -> bool {
+        self.has_begun
+    }
+
+    /// The table that awaits its confirmation.
+    pub fn draft(&self) -> Option<&Table> {
+        self.draft.as_deref()
+    }
+
+    /// The last that was confirmed.
+    pub fn table(&self) -> Option<&Table> {
+        self.table.as_deref()
+    }
+
+    /// The last that has been through a Release. It is kept, and handed on, until another has.
+    pub fn settled(&self) -> Option<&Table> {
+        self.settled.as_deref()
+    }
+
+    /// All of those, the newest first. One may come twice.
+    pub fn tables(&self) -> impl Iterator<Item = &Table> {
+        [self.draft(), self.table(), self.settled()].into_iter().flatten()
+    }
+
+    /// The one of them with some number among the partition's batches.
+    pub fn numbered(&self, number: u64) -> Option<&Table> {
+        self.tables().find(|table| table.number() == number)
+    }
+
+    /// The generation of the next draft.
+    pub fn next_generation(&self) -> u32 {
+        self.generations
+    }
+
+    /// The batches below this are in confirmed objects. It goes down if a table is lost before it is settled.
+    pub fn end(&self) -> u64 {
+        self.table().map_or(0, Table::end)
+    }
+
+    /// The confirmed objects whose batches are still indexed, the oldest first.
+    pub fn unretired(&self) -> &[Catalogued] {
+        &self.unretired
+    }
+}
+
+impl Partition {
+    /// Its archive.
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    /// Follows a Release. A member signs for one only if the table that the log takes it to hold has read back.
+    pub(crate) fn settle_table(&mut self, signers: Seats) {
+        let Some(table) = self.archive.table.clone().filter(|it| self.archive.settled() != Some(it)) else { return };
+        if self.incoming().is_none()
+            && self.holders_of(table.number()).among(signers).count() >= self.committee.quorum()
+        {
+            self.archive.settled = Some(table);
+            self.drop_spent_tables();
+        }
+    }
+
+    /// The keys that it added go when the stores that have them are erased, and its ciphertext is then of no use to anybody.
+    pub(crate) fn drop_draft(&mut self) {
+        self.archive.draft = None;
+        self.drop_spent_tables();
+    }
+
+    fn is_out_of_reach(&self, table: &Table, roster: &Roster) -> bool {
+        self.custodies().all(|custody| {
+            let holders = custody.holders_of(table.number()).among(roster.serving(&custody.committee));
+            holders.count() <= custody.committee.t()
+        })
+    }
+
+    /// Whether it has a table that no committee could rescue, and that it can do without.
+    pub(crate) fn must_fall_back(&self, roster: &Roster) -> bool {
+        let is_needed = |table: &Table| self.boundary().batches() > 0 && self.archive.settled() == Some(table);
+        let newest = [self.archive.draft(), self.archive.table()].into_iter().flatten().next();
+        newest.is_some_and(|table| !is_needed(table) && self.is_out_of_reach(table, roster))
+    }
+
+    /// Forgets the newest table. The objects that only it had are made again, under new keys.
+    pub(crate) fn fall_back(&mut self) {
+        let archive = &mut self.archive;
+        if archive.draft.take().is_none() {
+            archive.settled.take_if(|settled| archive.table.as_ref() == Some(settled));
+            archive.table = archive.settled.clone();
+            let end = archive.end();
+            archive.unretired.retain(|object| object.scope.batches.end <= end);
+        }
+        self.drop_spent_tables();
+    }
+
+    fn drop_spent_tables(&mut self) {
+        let kept = Vec::from_iter(self.archive.tables().map(Table::batch));
+        self.retain_derived(|batch| batch.kind != Kind::Table || kept.contains(&batch));
+    }
+}
