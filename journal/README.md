@@ -69,6 +69,7 @@ One file for each decision: the problem, the options that were tried, their numb
 - [Held jobs, and the sums test](held-jobs.md)
 - [How an attempt runs, and whom its conductor blames](attempts.md)
 - [How much a partition may hold](safe-size.md)
+- [Repairing at the second vacancy](lazy-repair.md)
 - [Ideas for what was said to have no fix](ideas-for-the-impossible.md)
 - [Invitations](invitations.md)
 - [Keeping the rows in play between rounds](keeping-rows-in-play.md)

@@ -40,6 +40,11 @@ class Settings:
     has_default_charter: bool = False  # leaves the rules, the cities and the platforms to `local up`
 
     @property
+    def spare_seats(self) -> int:
+        """How many members that have vanished a committee does without."""
+        return 1 if self.committee >= 22 else 0
+
+    @property
     def has_editions(self):
         return self.version_gap > 0 and self.reviewers > 0
 

@@ -112,12 +112,15 @@ class Stage:
         return done.stdout
 
     def demand_holders(self):
-        """Each partition must be seen with n holders. Under load that need not be at the same moment."""
+        """Each partition must be seen with n holders, less the vanished member that a large one may do without. Under load that need not be at the same moment."""
         short = {partition["id"]: None for partition in self.network.status()["partitions"]}
 
         def all_seen():
+            settings, nodes = self.network.settings, self.network.nodes() if self.network.down else {}
+            gone = {nodes[index]["id"] for index in self.network.down}
             for partition in self.network.status()["partitions"]:
-                if len(set(partition["holders"]) & set(partition["members"])) == self.network.settings.committee:
+                lacking = set(partition["members"]) - set(partition["holders"])
+                if lacking <= gone and len(lacking) <= settings.spare_seats:
                     short.pop(partition["id"], None)
                 elif partition["id"] in short:
                     short[partition["id"]] = len(partition["holders"])
@@ -130,7 +133,8 @@ class Stage:
 
     def demand_unseated(self, gone):
         def seated():
-            return sorted(gone & set.union(*self.network.seats()[0]))
+            each = [gone & members for members in self.network.seats()[0]]
+            return sorted(node for kept in each if len(kept) > self.network.settings.spare_seats for node in kept)
 
         if not eventually(lambda: not seated()):
             self.record.add("holders", found=[f"nodes {seated()} are gone, and keep their seats"])

@@ -173,5 +173,7 @@ features! {
         Cover,
         /// Old rows can be encrypted, and kept in objects.
         Archive,
+        /// A large committee bears a vacancy whatever its partition's size, and Seat waits for derived batches all the same.
+        SpareSeats,
     }
 }

@@ -84,11 +84,8 @@ impl Cost {
         let disk_bytes = contributions * elements * ELEMENT_BYTES + papers_bytes;
         let extent =
             Extent { rows: (contributions * rows) as u64, logbooks: contributions as u64, ..Extent::default() };
-        let [partition_rows, partition_size] =
-            [extent.rows, extent.bulk()].map(|it| it as f64 * mean(1.0, 1.0 / PACKED_FOR_ONE));
-        let is_lazy =
-            partition_rows > Partition::LAZY_SIZE as f64 && scenario.committee as usize >= Partition::LAZY_SEATS;
-        let vacancies_to_repair = 1 + u32::from(is_lazy);
+        let partition_size = extent.bulk() as f64 * mean(1.0, 1.0 / PACKED_FOR_ONE);
+        let vacancies_to_repair = 1 + Partition::spare_seats(scenario.committee as usize) as u32;
 
         let (parcels, parts) = (sent_for_each(scenario), contributions * elements / PART);
         let handoff_bytes = parts * PART * parcels * ELEMENT_BYTES * OVERHEAD;

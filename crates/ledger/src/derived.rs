@@ -13,8 +13,8 @@ use ledgerline_query::ColumnSet;
 use ledgerline_sharing::Digest;
 
 use crate::{
-    Attested, Custody, Load, Moment, Network, Parameters, Partition, PartitionId, Position, Ranges, Rejection,
-    Resharing, Roster, RowGroups, Seats, Statement, Stride, Update,
+    Attested, Custody, Feature, Load, Moment, Network, Parameters, Partition, PartitionId, Position, Ranges, Rejection,
+    Resharing, Roster, RowGroups, Rules, Seats, Statement, Stride, Update,
 };
 
 /// How long a step of a handoff waits for the next derived batch to arrive.
@@ -284,12 +284,14 @@ impl Partition {
 
     /// Whether a step waits for derived batches that are arriving. Jobs would be slow after a Seat without them, and a Release
     /// would have them made again. A Seat that makes the saved batches safer never waits.
-    pub fn awaits_derived(&self, stride: Stride, roster: &Roster, now: Moment) -> bool {
+    pub fn awaits_derived(&self, rules: Rules, stride: Stride, roster: &Roster, now: Moment) -> bool {
         let (receiver, sender) = match (stride, self.incoming()) {
             (Stride::Seat, Some(incoming)) => {
                 let holders = self.holders_of_all(&(0..self.succession.bulk).into());
                 let working = holders.among(roster.serving(&self.committee)).without(self.resigned);
-                let is_whole = incoming.vacancies(|member| roster.serves(member)) == 0;
+                let serves = |member: &PublicKey| roster.serves(member);
+                let is_whole = incoming.vacancies(serves) == 0
+                    || (rules.has(Feature::SpareSeats) && self.bears_vacancies(rules, roster, serves));
                 (incoming, (is_whole && working.count() > self.committee.quorum()).then_some(&self.sitting))
             }
             (Stride::Release(tenure), None) => (&self.sitting, self.custody(tenure)),

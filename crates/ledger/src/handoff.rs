@@ -204,7 +204,7 @@ impl Partition {
         let overdue = now.time_ms >= self.succession.stocked_ms.saturating_add(network.parameters().grace_ms);
         holders.among(roster.serving(committee)).count() >= committee.quorum()
             && (stride == Stride::Seat || overdue || holders.count() == committee.n())
-            && !self.awaits_derived(stride, roster, now)
+            && !self.awaits_derived(network.rules, stride, roster, now)
     }
 
     /// Draw.

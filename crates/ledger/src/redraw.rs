@@ -15,20 +15,30 @@ use crate::{Feature, Moment, Network, Node, Partition, Roster, Rules, Seats, dra
 /// Or else one with many nodes would win back each seat that it gave up, and call for one handoff after another.
 const SPARE_FORFEITS: usize = 2;
 
-impl Partition {
-    /// Beyond this size a partition is repaired lazily: at its second vacancy, which saves a third of all traffic.
-    pub const LAZY_SIZE: u64 = 1 << 21;
-    /// A committee with fewer seats cannot spare one.
-    pub const LAZY_SEATS: usize = 22;
+/// A committee with fewer seats cannot spare one.
+const LAZY_SEATS: usize = 22;
+/// How many absent members a larger one does without, which saves two fifths of its handoffs.
+// Two would save a quarter of the rest. That is off since it nearly triples the risk of loss, which at the default bound is then over
+// 0.1% a year. Turn it on, under new rules, if links are so fast that a repair takes a few minutes. See journal/lazy-repair.md.
+const SPARE_SEATS: usize = 1;
+/// Under rules 2 and 3, only a partition beyond this size did without any.
+const LAZY_SIZE: u64 = 1 << 21;
 
-    /// Whether it does without a member until another goes, or the epoch ends. That member must be merely absent: one that has been
+impl Partition {
+    /// How many members may be absent from a committee of so many seats, before it is repaired.
+    pub fn spare_seats(seats: usize) -> usize {
+        if seats >= LAZY_SEATS { SPARE_SEATS } else { 0 }
+    }
+
+    /// Whether it does without some members until another goes, or the epoch ends. They must be merely absent: one that has been
     /// named, or is leaving, still has its shares.
-    fn bears_vacancy(&self, roster: &Roster, stays: impl Fn(&PublicKey) -> bool) -> bool {
-        let (latest, is_large) =
-            (self.latest(), self.size() > Self::LAZY_SIZE && self.committee.n() >= Self::LAZY_SEATS);
-        is_large
+    pub(crate) fn bears_vacancies(&self, rules: Rules, roster: &Roster, stays: impl Fn(&PublicKey) -> bool) -> bool {
+        let is_lazy = rules.has(Feature::SpareSeats) || (rules.has(Feature::LazyRefills) && self.size() > LAZY_SIZE);
+        let (latest, vacant) = (self.latest(), Vec::from_iter(self.latest().vacant(stays)));
+        is_lazy
             && latest.resigned.is_empty()
-            && matches!(Vec::from_iter(latest.vacant(stays))[..], [id] if roster.is_merely_absent(&id))
+            && vacant.len() <= Self::spare_seats(latest.committee.n())
+            && vacant.iter().all(|id| roster.is_merely_absent(id))
     }
 
     /// Whether an epoch's draw found it in a handoff that has since ended.
@@ -72,7 +82,7 @@ pub(crate) fn depleted(
 ) -> Vec<usize> {
     let gone: Vec<_> = partitions.iter().map(|partition| partition.latest().vacancies(&stays)).collect();
     let is_depleted = |&index: &usize| {
-        let is_lazy = rules.has(Feature::LazyRefills) && partitions[index].bears_vacancy(roster, &stays);
+        let is_lazy = partitions[index].bears_vacancies(rules, roster, &stays);
         gone[index] > 0 && !is_lazy && !partitions[index].carries_on(gone[index], renews)
     };
     let mut depleted: Vec<_> = (0..partitions.len()).filter(is_depleted).collect();

@@ -290,7 +290,9 @@ impl Courier {
         let (depot, securing, asked) = (self.depot.clone(), self.securing.clone(), committee.clone());
         let upload = AwaitSaved { driver: driver.pseudonym(), sequence: draft.manifest.sequence };
         self.do_ahead(async move { securing.ask_ahead(&depot.links, whose, &asked, upload).await });
-        let delivery = Delivery { depot: &self.depot, partition, draft: Arc::new(draft) };
+        let is_absent = |&seat: &usize| replica.current().state.roster().is_absent(&committee.members[seat].id);
+        let absent = (0..committee.n()).filter(is_absent).collect();
+        let delivery = Delivery { depot: &self.depot, partition, draft: Arc::new(draft), absent };
         let taken = delivery.run().await.map_err(ContributeError::Refused)?;
         let Some(papers) = delivery.draft.papers().filter(|papers| papers.digest() == taken.digest) else {
             // Another device, or this one before a crash, got there first.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::{PartitionId, Position};
+use ledgerline_ledger::{PartitionId, Position, Seats};
 use ledgerline_messages::saving::{Fate, Inquire, Offer, PIECE, Refusal};
 use ledgerline_sharing::{Digest, Fp};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -52,6 +52,8 @@ pub(super) struct Delivery<'a> {
     pub depot: &'a Arc<Depot>,
     pub partition: PartitionId,
     pub draft: Arc<Draft>,
+    /// The members whom the log takes to be absent. They get the upload only if they answer an inquiry.
+    pub absent: Seats,
 }
 
 impl Delivery<'_> {
@@ -65,7 +67,8 @@ impl Delivery<'_> {
     }
 
     async fn press(&self) -> Result<Taken, Refusal> {
-        let (mut fates, mut pause) = (vec![Some(Fate::Unknown); self.draft.committee.n()], PAUSE);
+        let first_fate = |seat| (!self.absent.contains(seat)).then_some(Fate::Unknown);
+        let (mut fates, mut pause) = (Vec::from_iter((0..self.draft.committee.n()).map(first_fate)), PAUSE);
         let (mut grace, mut sending) = (GRACE, Some(self.depot.sending.clone()));
         loop {
             if !self.offer(&mut fates, grace).await {

@@ -15,12 +15,12 @@ const ALL: &[u8] = &[0, 1, 2, 3];
 const PATIENCE_MS: u64 = 60_000;
 
 impl Log {
-    fn demand(&mut self, set: ColumnSet) -> Result<Position, Rejection> {
+    pub fn demand(&mut self, set: ColumnSet) -> Result<Position, Rejection> {
         let demand = Demand { kind: Kind::Columns(set), made_ms: self.now.time_ms };
         self.apply(&Entry::Demand(Signed::new(&self.network, &self.member(FIRST, 0), demand)))
     }
 
-    fn derivation(&self, partition: PartitionId, batch: Derived, sources: Ranges, seats: &[u8]) -> Entry {
+    pub fn derivation(&self, partition: PartitionId, batch: Derived, sources: Ranges, seats: &[u8]) -> Entry {
         let (tenure, made_ms) = (self.state.partition(partition).unwrap().tenure, self.now.time_ms);
         let transcript = Digest::of("transcript", &self.state.position());
         let derivation = Derivation { partition, tenure, made_ms, batch, sources, update: None, transcript };

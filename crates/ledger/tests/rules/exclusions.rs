@@ -216,9 +216,13 @@ fn only_a_withdrawal_erases_and_only_the_versions_that_need_it_are_then_refused(
     [earlier, later].into_iter().for_each(|version| _ = ask(&mut log, Some(version), false).unwrap());
 }
 
-/// An empty log of rules 2, in which everybody signs as those did.
 pub fn under_rules_2(charter: Charter) -> Log {
-    let network = Network::founded_under(charter, Rules(2)).unwrap().under(Rules(2));
+    under(Rules(2), charter)
+}
+
+/// An empty log of some rules, in which everybody signs as those did.
+pub fn under(rules: Rules, charter: Charter) -> Log {
+    let network = Network::founded_under(charter, rules).unwrap().under(rules);
     Log { state: State::founding(&network), network, ..Log::empty(4, 0) }.filled()
 }
 

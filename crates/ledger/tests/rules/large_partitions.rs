@@ -2,6 +2,7 @@
 
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::*;
+use ledgerline_query::ColumnSet;
 
 use crate::fixture::*;
 
@@ -9,11 +10,15 @@ const DAY_MS: u64 = 86_400_000;
 
 impl Log {
     fn with_seats(seats: u32) -> Self {
+        Self::with_seats_under(Rules::current(), seats)
+    }
+
+    fn with_seats_under(rules: Rules, seats: u32) -> Self {
         let mut charter = charter(seats + 3, 0);
         charter.parameters.committee_size = seats;
         let seat = |index| CouncilSeat { id: key("node", index).public(), ..charter.council[0] };
         charter.council = (0..seats).map(seat).collect();
-        Self::founded_on(charter)
+        crate::exclusions::under(rules, charter)
     }
 
     fn grow_by(&mut self, mut rows: u64) {
@@ -42,9 +47,11 @@ impl Log {
 }
 
 #[test]
-fn only_a_large_partition_with_a_large_committee_waits_for_a_second_vacancy() {
-    for (seats, rows, waits) in [(22, (1 << 21) + 4, true), (22, 1 << 21, false), (19, (1 << 21) + 4, false)] {
-        let mut log = Log::with_seats(seats);
+fn a_large_committee_waits_for_a_second_vacancy_and_under_rules_3_only_with_a_large_partition() {
+    let large = (1 << 21) + 4;
+    let cases = [(4, 22, 4, true), (4, 19, large, false), (3, 22, large, true), (3, 22, 1 << 21, false)];
+    for (rules, seats, rows, waits) in cases {
+        let mut log = Log::with_seats_under(Rules(rules), seats);
         log.grow_by(rows);
         assert_eq!(log.is_repaired_without(1), !waits, "{seats} seats, {rows} rows");
         if waits {
@@ -52,6 +59,25 @@ fn only_a_large_partition_with_a_large_committee_waits_for_a_second_vacancy() {
             assert_eq!(log.chime(), None);
             assert!(log.is_repaired_without(2));
         }
+    }
+}
+
+#[test]
+fn seat_waits_for_derived_batches_though_the_incoming_committee_does_without_a_member() {
+    for (lost, waits) in [(1, true), (2, false)] {
+        let (mut log, all) = (Log::with_seats(22), Vec::from_iter(0..22));
+        log.grow_by(4);
+        log.demand(ColumnSet::Products).unwrap();
+        log.apply(&log.derivation(FIRST, Derived::columns(ColumnSet::Products, 0), (0..1).into(), &all)).unwrap();
+        log.epoch(log.all_nodes());
+        log.carry_in(FIRST, 1, 0, &all);
+        let incoming = &log.first().incoming().unwrap().committee;
+        let silent = Vec::from_iter(incoming.members[..lost].iter().map(|it| it.id));
+        log.wait(GRACE_MS);
+        log.apply(&log.alarm(10)).unwrap();
+        log.registration_of(log.all_nodes(), &silent);
+        let awaits = log.first().awaits_derived(log.state.rules(), Stride::Seat, log.state.roster(), log.now);
+        assert_eq!((log.first().incoming().unwrap().tenure, awaits), (1, waits));
     }
 }
 
@@ -80,18 +106,5 @@ fn the_groups_are_warned_six_weeks_before_a_partition_is_full() {
         log.registration_of(log.all_nodes(), &[]);
         let days_left = log.state.filling(&log.network, log.now).map(|it| it.days_left.unwrap());
         assert_eq!(days_left, Some(64 - day).filter(|&days| days < 42));
-    }
-}
-
-mod open_bugs {
-    use super::*;
-
-    /// P19.
-    #[test]
-    #[should_panic(expected = "one seat stays vacant")]
-    fn one_member_that_vanishes_from_a_large_partition_is_replaced() {
-        let mut log = Log::with_seats(22);
-        log.grow_by(1 << 22);
-        assert!(log.is_repaired_without(1), "one seat stays vacant");
     }
 }

@@ -61,7 +61,8 @@ impl Model {
             85..95 => {
                 let stride = self.pick([Stride::Seat, Stride::Release(from.tenure)])?;
                 let signers = it.demands(stride, state.roster())?.0.tenure;
-                self.seen.extend(it.awaits_derived(stride, state.roster(), self.log.now).then_some("a wait"));
+                self.seen
+                    .extend(it.awaits_derived(state.rules(), stride, state.roster(), self.log.now).then_some("a wait"));
                 _ = self.log.apply(&self.log.handover_in(id, signers, stride, ALL));
             }
             95..98 => self.log.wait(self.coins.below(PATIENCE_MS)),
@@ -124,7 +125,7 @@ impl Model {
                 let later = Moment { time_ms: now.time_ms + PATIENCE_MS, ..*now };
                 let soonest = if it.derived_within_reach(state.roster()).is_empty() { *now } else { later };
                 for stride in [Stride::Seat, Stride::Release(custody.tenure)] {
-                    assert!(!it.awaits_derived(stride, state.roster(), soonest));
+                    assert!(!it.awaits_derived(state.rules(), stride, state.roster(), soonest));
                 }
             }
         }

@@ -68,7 +68,7 @@ impl<'a> Committee<'a> {
 
     /// How many members must go for a repair. A large committee does without the first.
     pub fn vacancies_for_a_repair(&self) -> usize {
-        1 + usize::from(self.hosts.members() >= Partition::LAZY_SEATS)
+        1 + Partition::spare_seats(self.hosts.members())
     }
 
     /// Starts a new node on each of so many last hosts, and waits for quiet. Returns those hosts' members.

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use ledgerline_cli::{Loaded, Loader};
 use ledgerline_client::Client;
 use ledgerline_committee::{PublicKey, USUAL_RATE};
-use ledgerline_ledger::{Partition, PartitionId, Snapshot};
+use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot};
 use ledgerline_query::{Format, Schema};
 use ledgerline_sharing::{Prg, Seed};
 use ledgerline_trips::{cities, default_platforms, synthesize};
@@ -241,10 +241,11 @@ impl Options {
                 client.replica().until(reached).await;
                 struck.elapsed().as_secs_f64()
             };
-            let is_drawn =
-                |it: &Partition| it.custodies().any(|it| it.committee.members.iter().all(|it| !gone.contains(&it.id)));
+            let spare = Partition::spare_seats(then.committee.n());
+            let vacancies = |it: &Custody| it.committee.members.iter().filter(|it| gone.contains(&it.id)).count();
+            let is_drawn = |it: &Partition| it.custodies().any(|it| vacancies(it) <= spare);
             let is_quorate = |it: &Partition| live(it) >= it.committee.quorum();
-            let is_whole = |it: &Partition| live(it) == it.committee.n();
+            let is_whole = |it: &Partition| live(it) + spare.min(vacancies(it)) == it.committee.n();
             let (drawn, quorate, whole) = tokio::join!(until(&is_drawn), until(&is_quorate), until(&is_whole));
             Recovery { drawn, quorate, whole, link: seconds_on_the_link(then, &format) }
         };
