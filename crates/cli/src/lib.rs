@@ -1,6 +1,7 @@
 //! The `ledgerline` command: a module for each group of subcommands, and what they share.
 
 mod analysis;
+mod archive;
 mod blueprint;
 mod charter;
 mod contribute;
@@ -118,6 +119,9 @@ enum Command {
     Load(load::Load),
     /// Show the log's position, the committees, and who holds what
     Status,
+    /// Keep a whole copy of the archive, or reseed the network from one
+    #[command(subcommand)]
+    Archive(archive::Command),
     /// List the nodes that were caught lying
     Verdicts,
     /// Check the evidence behind a verdict for yourself
@@ -169,6 +173,7 @@ impl Command {
             Self::Withdraw(command) => command.run(options).await,
             Self::Load(command) => command.run(options).await,
             Self::Status => status::status(options).await,
+            Self::Archive(command) => command.run(options).await,
             Self::Verdicts => status::verdicts(options).await,
             Self::Recheck(command) => command.run(options).await,
             Self::Plan(command) => command.run(options.output()),

@@ -18,7 +18,7 @@ use ledgerline_query::ColumnSet;
 use serde_json::{Value, json};
 
 use crate::home::anonymous;
-use crate::{Failure, Home, Options};
+use crate::{Failure, Home, Options, archive};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 /// How long a member has to say what it has in stock.
@@ -36,6 +36,8 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     let absent = || state.roster().nodes().filter(|node| state.roster().is_absent(&node.id));
     let small = Vec::from_iter(state.jobs().small_cities().cities.iter().map(|&at| &*schema.cities()[at as usize]));
     let turnout = state.turnout(home.network());
+    let tallies = archive::tallies(&client, state).await;
+    let record = |((it, stock), &tally)| partition_record(it, state.roster(), stock, archive::record(it, tally));
     let filling = state.filling(home.network(), current.tip.moment);
     output.record(&json!({
         "network": home.network().id().to_string(),
@@ -58,7 +60,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "weekly_version": state.jobs().last_weekly().map(|it| it.0),
         "spare_cities": schema.spare(),
         "open_jobs": state.jobs().open().len(),
-        "partitions": stocked().map(|(it, stock)| partition_record(it, state.roster(), stock)).collect::<Vec<_>>(),
+        "partitions": stocked().zip(&tallies).map(record).collect::<Vec<_>>(),
     }));
 
     let (nodes, jobs) = (state.roster().nodes().len(), state.jobs().open().len());
@@ -78,6 +80,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     let down = if output.json { Vec::new() } else { stopped_councillors(&client, !is_current(&current)).await };
     let is_there = |id: &PublicKey| !state.roster().is_absent(id) && !down.contains(id);
     alarms(home.network(), &current, is_there).iter().for_each(|alarm| output.say(alarm));
+    archive::say(state, &tallies, output);
     let added = Vec::from_iter(state.cities().added(state.position()));
     let added = if added.is_empty() { String::new() } else { format!(" (added: {})", added.join(" ")) };
     if !small.is_empty() {
@@ -192,7 +195,7 @@ fn holders(partition: &Partition, roster: &Roster) -> Seats {
     partition.holders().iter().filter(|&seat| !roster.is_absent(&partition.committee.members[seat].id)).collect()
 }
 
-fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocked>) -> Value {
+fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocked>, archive: Value) -> Value {
     let members: Vec<_> = partition.committee.members.iter().map(|member| member.id.to_string()).collect();
     json!({
         "id": partition.id.0,
@@ -208,6 +211,7 @@ fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocke
         "padded_rows": partition.extent.rows,
         "packed_rows": partition.packed_rows(),
         "archived_rows": partition.archived_rows(),
+        "archive": archive,
         "derived": derived_record(partition, roster),
         "summarised": partition.summary(roster).map_or(0, |summary| summary.batches.count()),
         "stock": stock.map(|stock| json!({"masks": stock.masks})),

@@ -6,6 +6,7 @@
 mod alarms;
 mod analyst;
 mod backoff;
+mod catalogues;
 mod client;
 mod clock;
 pub mod files;
@@ -16,6 +17,7 @@ mod replica;
 pub mod saving;
 pub mod securing;
 mod survey;
+mod tallies;
 mod upgrade;
 
 pub use alarms::{alarms, has_left};
@@ -25,11 +27,13 @@ pub use analyst::{
     held_because, is_interim, offered_version, printed_row, printed_table, weigh,
 };
 pub use backoff::Backoff;
+pub use catalogues::Catalogues;
 pub use client::{Client, recall};
 pub use clock::{age, is_current, is_fresh, now_ms, was_fresh};
-pub use follower::{Follower, Gatherer};
+pub use follower::{Follower, Gatherer, Owners};
 pub use replica::{Applied, BadUpdate, Replica, Step, Verified};
 pub use survey::{Survey, gather_pledges, has_stopped, survey};
+pub use tallies::{archive_alarm, tally};
 pub use upgrade::{Upgrade, when_to_switch};
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.

@@ -9,7 +9,7 @@ use axum::body::Bytes;
 use axum::extract::State;
 use borsh::BorshDeserialize;
 use futures::future::join_all;
-use ledgerline_client::{Upgrade, age, alarms, has_left, lock};
+use ledgerline_client::{Upgrade, age, alarms, archive_alarm, has_left, lock, tally};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{CertifiedBulletin, Partition, Trail};
 use ledgerline_messages::wire;
@@ -100,11 +100,16 @@ pub async fn health(gateway: State<Arc<Gateway>>) -> Json<Value> {
     let stock = Value::from_iter(join_all(current.state.partitions().map(count)).await.into_iter().flatten());
     let partitions = |node| json!(BTreeSet::from_iter(state.custodies_of(node).map(|(partition, ..)| partition.id.0)));
     let silent = state.roster().nodes().filter(|node| !answers(&node.id));
+    let alarm = async |partition: &Partition| {
+        archive_alarm(partition.id, tally(gateway.host.follower(), partition, PATIENCE).await?)
+    };
+    let mut alarms = alarms(network, &current, answers);
+    alarms.extend(join_all(state.partitions().map(alarm)).await.into_iter().flatten());
     let health = json!({
         "nodes": nodes,
         "stock": stock,
         "upgrade": Upgrade::of(state),
-        "alarms": alarms(network, &current, answers),
+        "alarms": alarms,
         "shares": Value::from_iter(silent.map(|node| (node.id.to_string(), partitions(node.id)))),
     });
     Json(known.insert((Instant::now(), health)).1.clone())

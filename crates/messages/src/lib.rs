@@ -6,6 +6,7 @@
 pub mod addresses;
 pub mod amending;
 pub mod directory;
+pub mod fragments;
 pub mod repair_sessions;
 pub mod rounds;
 pub mod saving;

@@ -21,6 +21,7 @@ use ledgerline_sharing::Digest;
 use crate::addresses::{DialBack, Knock, Locate, Notice};
 use crate::amending::{Amend, Gaps, Glean, Remains, StandIns};
 use crate::directory::FetchDirectory;
+use crate::fragments::{AskOwner, AskTally, Tally};
 use crate::repair_sessions::{Adopt, Approve, Certify, Claim, Confirm, Countersign, Join, Rummage};
 use crate::rounds::{News, Order, Ready, Vote, Watch};
 use crate::saving::{AwaitSaved, Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
@@ -130,6 +131,8 @@ calls! {
     Glean => Option<Remains>,
     Collect => Option<Letter>,
     FetchDirectory => Option<Vec<u8>>,
+    AskOwner => Vec<u8>,
+    AskTally => Option<Tally>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.
@@ -278,6 +281,8 @@ pub struct Health {
     pub keeps_volumes: bool,
     /// Whether its disk has anything of a seat on a committee.
     pub keeps_shares: bool,
+    /// Whether it may have any of the archive's fragments.
+    pub keeps_fragments: bool,
     /// Whether its disk has anything of a term on the council.
     pub keeps_council_key: bool,
     /// Bytes that it has sent since it started, the council's own links aside.

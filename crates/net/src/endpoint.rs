@@ -201,11 +201,16 @@ impl Endpoint {
 
     /// Sends a request and waits for its reply, for as long as the link lives. Dropping the future cancels the call.
     pub async fn call(&self, peer: Peer, request: Bytes) -> Result<Bytes, CallError> {
+        self.call_as(peer, Class::Control, request).await
+    }
+
+    /// The same, for a request of any class.
+    pub async fn call_as(&self, peer: Peer, class: Class, request: Bytes) -> Result<Bytes, CallError> {
         let limit = self.shared.config.node.frame;
         if request.len() > limit {
             return Err(CallError::TooLarge { limit });
         }
-        let call = self.with_link(peer, |link| link.call(request));
+        let call = self.with_link(peer, |link| link.call(class, request));
         tokio::select! {
             reply = call.reply() => reply,
             () = self.shared.closed() => Err(CallError::Closed),

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_committee::Class;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -64,13 +65,13 @@ impl Drop for Call {
 
 impl Link {
     /// Requests are never dropped for want of room: each has a caller waiting, and leaves the queue with that caller.
-    pub fn call(self: &Arc<Self>, request: Bytes) -> Call {
+    pub fn call(self: &Arc<Self>, class: Class, request: Bytes) -> Call {
         let (sender, outcome) = oneshot::channel();
         let mut calls = lock(&self.calls);
         calls.last += 1;
         let id = calls.last;
         calls.waiting.insert(id, sender);
-        self.outbox.push(Outgoing::new(Kind::Request, id, request));
+        self.outbox.push(Outgoing::new(Kind::Request, id, request).of_class(class));
         Call { link: self.clone(), id, outcome }
     }
 

@@ -26,6 +26,8 @@ pub enum Duty {
     File,
     /// To have room for uploads.
     Room,
+    /// To store the archive's fragments.
+    Fragments,
     /// To copy one half of an estate.
     Inherit(Tenure),
     /// To read a seat's shares back.
@@ -41,7 +43,7 @@ impl Duty {
     pub fn shuts(self) -> Option<Tenure> {
         match self {
             Self::Open(tenure) | Self::Inherit(tenure) | Self::Scrub(tenure) => Some(tenure),
-            Self::Read(_) | Self::File | Self::Room | Self::Stage(_) | Self::Commit(_) => None,
+            Self::Read(_) | Self::File | Self::Room | Self::Fragments | Self::Stage(_) | Self::Commit(_) => None,
         }
     }
 }

@@ -1,12 +1,15 @@
 //! What all the parts of a node share.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use ledgerline_archive::Archive;
 use ledgerline_client::files::{self, FileError};
 use ledgerline_client::reach::Reachability;
-use ledgerline_client::{Follower, Replica, is_current, was_fresh};
+use ledgerline_client::{Follower, Owners, Replica, is_current, was_fresh};
 use ledgerline_committee::{Class, Committee, PublicKey};
 use ledgerline_ledger::{
     Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Rules, Snapshot, State,
@@ -20,6 +23,7 @@ use crate::ailments::Ailments;
 use crate::council::{self, Chamber};
 use crate::limits::Consumption;
 use crate::log::Log;
+use crate::storage::FRAGMENTS;
 use crate::tap::Tap;
 use crate::{Config, Folder, Keyring, tenure};
 
@@ -48,6 +52,8 @@ pub struct Node {
     pub(crate) took_over_ms: Option<u64>,
     /// What others last said when they were asked to dial this node.
     pub reachability: watch::Sender<Reachability>,
+    /// Whether it may have any of the archive's fragments.
+    pub keeps_fragments: AtomicBool,
 }
 
 impl Node {
@@ -74,6 +80,7 @@ impl Node {
         };
         let endpoint = Endpoint::new(key, links, dispatch);
         let follower = Follower::new(replica, endpoint, files::read_hints(&folder.hints()));
+        let keeps_fragments = folder.data_dir()?.has(FRAGMENTS)?.into();
         let ailments = Ailments::new(network.parameters());
         let (chamber, reachability) = (Chamber::default(), Default::default());
         Ok(Arc::new(Self {
@@ -88,6 +95,7 @@ impl Node {
             ailments,
             used,
             reachability,
+            keeps_fragments,
             started: std::time::Instant::now(),
             took_over_ms,
             scheduler,
@@ -122,6 +130,11 @@ impl Node {
     /// Its links, and other nodes' addresses.
     pub fn follower(&self) -> &Follower {
         &self.follower
+    }
+
+    /// The way to the archive's fragments. See [`Follower::archive`].
+    pub fn archive(&self, class: Class) -> Archive<Owners> {
+        self.follower.archive(class)
     }
 
     /// Its seat in the sitting term of the council.
@@ -245,6 +258,7 @@ impl Node {
         let is_needed = !ledgerline_client::has_left(self.network(), state, &self.id());
         !(is_needed
             || self.keeps_volumes(state)
+            || self.keeps_fragments.load(Relaxed)
             || tenure::is_on_disk(&self.folder)
             || council::is_on_disk(&self.folder))
     }
@@ -270,6 +284,7 @@ impl Node {
             rejoining,
             keeps_volumes: self.keeps_volumes(&current.state),
             keeps_shares: tenure::is_on_disk(&self.folder),
+            keeps_fragments: self.keeps_fragments.load(Relaxed),
             keeps_council_key: council::is_on_disk(&self.folder),
             sent: traffic.sent,
             received: traffic.received,

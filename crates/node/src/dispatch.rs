@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use ledgerline_committee::PublicKey;
+use ledgerline_fragments::Fragments;
 use ledgerline_intake::Intake;
 use ledgerline_jobs::Jobs;
 use ledgerline_messages::wire;
@@ -28,6 +29,7 @@ pub(crate) struct Parts {
     pub intake: Arc<Intake>,
     pub keeping: Arc<Keeping>,
     pub amending: Arc<Amending>,
+    pub fragments: Arc<Fragments>,
 }
 
 impl Parts {
@@ -35,7 +37,10 @@ impl Parts {
         let current = self.node.replica().current();
         if current.state.roster().node(peer).is_some() || self.node.network().is_founder(peer) {
             Standing::Node
-        } else if current.state.roster().is_analyst(peer) || self.intake.knows(peer) {
+        } else if current.state.roster().is_analyst(peer)
+            || self.intake.knows(peer)
+            || current.state.roster().groups().members(self.node.network()).contains(peer)
+        {
             Standing::Client
         } else {
             Standing::Stranger
@@ -115,7 +120,7 @@ impl Parts {
                 answer(call, |call| witness::testify(&self.node, &self.intake, gateway, call)).await
             }
             Request::FetchPapers(call) => answer(call, |call| self.seating.serve_papers(from, call)).await,
-            Request::FetchDirectory(call) => answer(call, |call| self.seating.serve_directory(from, call)).await,
+            Request::FetchDirectory(call) => answer(call, |call| self.fragments.directory(from, call)).await,
             Request::Join(call) => answer(call, |call| self.keeping.join(from, call)).await,
             Request::Rummage(call) => answer(call, |call| self.keeping.rummage(from, call)).await,
             Request::Claim(call) => answer(call, |call| async move { self.keeping.consents(&from, call) }).await,
@@ -124,6 +129,8 @@ impl Parts {
             Request::Confirm(call) => answer(call, |call| self.keeping.confirm(from, call)).await,
             Request::Certify(call) => answer(call, |call| self.keeping.certify(from, call)).await,
             Request::Countersign(call) => answer(call, |call| self.keeping.countersign(from, call)).await,
+            Request::AskOwner(call) => answer(call, |call| self.fragments.answer(from, call)).await,
+            Request::AskTally(call) => answer(call, |call| async move { self.fragments.tally(call) }).await,
             Request::Gaps(call) => answer(call, |call| async move { self.amending.gaps(call) }).await,
             Request::StandIns(call) => answer(call, |call| self.amending.serve(from, call)).await,
             Request::Amend(call) => answer(call, |call| self.amending.sign(from, call)).await,

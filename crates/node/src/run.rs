@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use crate::dispatch::{Dispatch, Parts};
 use crate::patience::patiently;
 use crate::{lookout, membership, reach, routine, status, switch};
+use ledgerline_fragments::Fragments;
 use ledgerline_intake::Intake;
 use ledgerline_jobs::{Jobs, neighbours};
 use ledgerline_node_core::council;
@@ -89,6 +90,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
         intake: intake.clone(),
         keeping,
         amending: Amending::new(node.clone(), seating.clone()),
+        fragments: Fragments::new(node.clone(), seating.clone()),
     };
     let parts = dispatch.0.get_or_init(|| parts);
     node.follower().endpoint().listen(listener);
@@ -109,6 +111,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
     tasks.spawn(once_upgraded(node.clone(), parts.intake.clone().run(parts.tasks.clone())));
     tasks.spawn(once_upgraded(node.clone(), parts.keeping.clone().run(seating.clone())));
     tasks.spawn(once_upgraded(node.clone(), parts.amending.clone().run()));
+    tasks.spawn(once_upgraded(node.clone(), parts.fragments.clone().run()));
     tasks.spawn(once_upgraded(node.clone(), lookout::run(node.clone(), parts.tasks.detector.clone())));
     tasks.spawn(once_upgraded(node.clone(), parts.tasks.detector.clone().run(neighbours)));
     tasks.spawn(parts.tasks.clone().heed_detector());
@@ -116,7 +119,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
     tasks.spawn(switch::complete(node.clone()));
     tasks.spawn(once_upgraded(node.clone(), switch::await_next(node.clone())));
     tasks.spawn(serve_browsers(node.clone()));
-    tasks.spawn(status::serve(node.clone(), parts.jobs.clone()));
+    tasks.spawn(status::serve(node.clone(), parts.jobs.clone(), parts.fragments.clone()));
     tasks.spawn(storage::watch(folder.clone()));
     tasks.spawn(limits::meter(node.clone()));
     tasks.spawn(reach::watch(node.clone(), vouch.clone()));
@@ -131,7 +134,7 @@ async fn serve(folder: Folder, tap: Arc<dyn Tap>, took_over_ms: Option<u64>) -> 
             tasks.shutdown().await;
             tokio::select! {
                 () = limits::rest(&node) => {}
-                Err(error) = status::serve(node.clone(), parts.jobs.clone()) => return Err(error),
+                Err(error) = status::serve(node.clone(), parts.jobs.clone(), parts.fragments.clone()) => return Err(error),
             }
         }
         if let Err(why @ (NodeError::Decreed | NodeError::Spent | NodeError::Moved | NodeError::Superseded)) = ended {

@@ -212,7 +212,9 @@ async fn leave(home: &Home, indices: &[usize], shares_only: bool) -> anyhow::Res
     let is_free =
         |state: &State, id| state.has_let_go(id) && (shares_only || !state.council().needs(home.network(), id));
     client.replica().until(|current| ids.iter().all(|id| is_free(&current.state, id)).then_some(())).await;
-    let is_busy = |it: Health| it.keeps_volumes || it.keeps_shares || (it.keeps_council_key && !shares_only);
+    let is_busy = |it: Health| {
+        it.keeps_volumes || it.keeps_shares || it.keeps_fragments || (it.keeps_council_key && !shares_only)
+    };
     for node in indices.iter().map(|index| &all[index]) {
         while is_running(node) && process::probe(client.follower().endpoint(), node).await?.map_or(true, is_busy) {
             tokio::time::sleep(process::POLL).await;

@@ -6,6 +6,7 @@
 
 mod marking;
 mod moves;
+mod owners;
 mod pieces;
 mod posting;
 mod records;
@@ -27,6 +28,7 @@ use tokio::time::Instant;
 
 pub use self::marking::Gatherer;
 use self::moves::Notices;
+pub use self::owners::Owners;
 use self::search::Search;
 pub(crate) use self::turns::Turns;
 use crate::{Backoff, BadUpdate, Replica, Step, is_current};
@@ -57,6 +59,7 @@ pub struct Follower {
     heard: watch::Sender<bool>,
     marks: Gatherer<(Trail, Arc<Step>)>,
     reposts: reposts::Budget,
+    suspects: owners::Suspects,
 }
 
 impl Follower {
@@ -71,6 +74,7 @@ impl Follower {
             heard: watch::Sender::default(),
             marks: Gatherer::default(),
             reposts: reposts::Budget::default(),
+            suspects: Arc::default(),
         }
     }
 

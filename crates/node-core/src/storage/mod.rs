@@ -30,7 +30,7 @@ pub(crate) use self::inventory::Inventory;
 pub use self::inventory::Retiring;
 pub use self::owner::Owner;
 use self::parts::{DATA, Part};
-pub use self::parts::{SEATS, SHARES};
+pub use self::parts::{FRAGMENTS, SEATS, SHARES};
 use crate::keyring::EPOCH_KEYS;
 use crate::{Folder, NodeError};
 

@@ -12,6 +12,8 @@ pub(super) const DATA: &str = "data";
 const LOG: &str = "log";
 /// The folder in `data` that has one for each seat.
 pub const SEATS: &str = "seats";
+/// The folder in `data` that has the archive's fragments.
+pub const FRAGMENTS: &str = "fragments";
 /// The folder in a seat's that has its store.
 pub const SHARES: &str = "shares";
 
@@ -32,7 +34,7 @@ impl Sign {
     /// That of the folder with this name, if it is a part.
     fn of(name: &str) -> Option<Self> {
         match Vec::from_iter(name.split('/'))[1..] {
-            [] | [SEATS | TERMS, _] => Some(Self::Mark),
+            [] | [FRAGMENTS] | [SEATS | TERMS, _] => Some(Self::Mark),
             [LOG] => Some(Self::MendedMark),
             [SEATS | TERMS] => Some(Self::None),
             [SEATS, _, SHARES] => Some(Self::Key),
@@ -87,7 +89,7 @@ impl Part {
 
 /// The names that may be parts, each after the one that it is in. Without `with_inner`, seats and terms are left out.
 pub(super) fn names(data: &Dir, with_inner: bool) -> Result<Vec<String>, FileError> {
-    let mut names = vec![DATA.to_owned()];
+    let mut names = vec![DATA.to_owned(), format!("{DATA}/{FRAGMENTS}")];
     for top in [LOG, TERMS, SEATS] {
         names.push(format!("{DATA}/{top}"));
         if top == LOG || !with_inner || !data.has_folder(top)? {

@@ -12,8 +12,10 @@ use axum::response::Html;
 use axum::routing::get;
 use ledgerline_client::reach::Reachability;
 use ledgerline_client::{age, is_current};
+use ledgerline_fragments::Fragments;
 use ledgerline_jobs::Jobs;
 use ledgerline_ledger::{PartitionId, Snapshot};
+use ledgerline_messages::fragments::Tally;
 use ledgerline_messages::wire::Inventory;
 use ledgerline_node_core::{Node, NodeError};
 use tokio::net::TcpListener;
@@ -47,27 +49,29 @@ struct Post {
 }
 
 /// Serves `/` and `/metrics`, if the settings say where.
-pub(crate) async fn serve(node: Arc<Node>, jobs: Arc<Jobs>) -> Result<(), NodeError> {
+pub(crate) async fn serve(node: Arc<Node>, jobs: Arc<Jobs>, fragments: Arc<Fragments>) -> Result<(), NodeError> {
     let Some(address) = node.config.status else { return Ok(()) };
     let listener = TcpListener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
-    let page = async |State((node, jobs)): Shared| Html(Status::of(&node, &jobs).await.page());
-    let metrics = async |State((node, jobs)): Shared| {
-        ([(CONTENT_TYPE, "text/plain; version=0.0.4")], Status::of(&node, &jobs).await.metrics())
+    let page = async |State((node, jobs, fragments)): Shared| Html(Status::of(&node, &jobs, &fragments).await.page());
+    let metrics = async |State((node, jobs, fragments)): Shared| {
+        ([(CONTENT_TYPE, "text/plain; version=0.0.4")], Status::of(&node, &jobs, &fragments).await.metrics())
     };
-    let routes = Router::new().route("/", get(page)).route("/metrics", get(metrics)).with_state((node, jobs));
+    let routes =
+        Router::new().route("/", get(page)).route("/metrics", get(metrics)).with_state((node, jobs, fragments));
     match ledgerline_gateway::http::serve(listener, routes).await {}
 }
 
-type Shared = State<(Arc<Node>, Arc<Jobs>)>;
+type Shared = State<(Arc<Node>, Arc<Jobs>, Arc<Fragments>)>;
 
 impl Status {
-    async fn of(node: &Node, jobs: &Jobs) -> Self {
+    async fn of(node: &Node, jobs: &Jobs, fragments: &Fragments) -> Self {
         let (current, mut stock) = (node.replica().current(), 0);
         let seats = posts(node, &current);
         for seat in seats.iter().filter(|seat| seat.stage == "sitting") {
             stock += jobs.inventory(Inventory(seat.partition)).await.masks;
         }
-        let (condition, figures) = (condition(node, &current), figures(node, &current, &seats, stock));
+        let (condition, mut figures) = (condition(node, &current), figures(node, &current, &seats, stock));
+        figures.extend(archive_figures(node, &current, fragments));
         Self { id: node.id().to_string(), network: node.network().id().to_string(), condition, figures, seats }
     }
 
@@ -118,6 +122,9 @@ fn condition(node: &Node, current @ Snapshot { state, .. }: &Snapshot) -> (&'sta
             true,
         ),
         () if roster.is_leaving(&id) => ("Handing over its shares. Keep it running.", true),
+        () if state.custodies_of(id).next().is_none() && state.slots().owners().contains(&id) => {
+            ("Storing the archive's fragments, and ready for a seat.", true)
+        }
         () if state.custodies_of(id).next().is_none() => ("In reserve, and ready for a seat.", true),
         () if !state.custodies_of(id).any(|(_, custody, seat)| custody.holders().contains(seat)) => {
             ("It has a seat, and is catching up on its shares.", true)
@@ -173,4 +180,34 @@ fn figures(node: &Node, Snapshot { tip, state }: &Snapshot, seats: &[Post], stoc
         ("network_verdicts", "Verdicts in the network", state.verdicts().len() as u64),
     ];
     counts.into_iter().map(|(name, meaning, value)| Figure { name, meaning, value: value as f64 }).collect()
+}
+
+/// A network without an archive has none, and only a member that has taken a census has those of its partitions.
+fn archive_figures(node: &Node, Snapshot { state, .. }: &Snapshot, fragments: &Fragments) -> Vec<Figure> {
+    if state.slots().owners().is_empty() {
+        return Vec::new();
+    }
+    let tallies = fragments.tallies();
+    let sum = |count: fn(&Tally) -> u64| tallies.values().map(count).reduce(|sum, more| sum + more);
+    let counts = [
+        (
+            "network_archived_rows",
+            "Rows archived in the network",
+            Some(state.partitions().map(|it| it.archived_rows()).sum()),
+        ),
+        ("slots", "Slots of the archive", Some(state.slots().of(&node.id()).count() as u64)),
+        ("fragments", "Fragments stored", Some(fragments.count() as u64)),
+        ("objects", "Objects that it counts", sum(|it| it.objects)),
+        (
+            "fewest_fragments",
+            "Fragments of the scarcest, which needs 256",
+            tallies.values().map(|it| it.fewest.into()).min(),
+        ),
+        ("scarce_objects", "Objects with under 640 fragments", sum(|it| it.scarce)),
+        ("unreadable_objects", "Objects that cannot be read", sum(|it| it.out_of_reach)),
+    ];
+    counts
+        .into_iter()
+        .filter_map(|(name, meaning, value)| Some(Figure { name, meaning, value: value? as f64 }))
+        .collect()
 }

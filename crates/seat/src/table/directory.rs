@@ -149,9 +149,8 @@ impl Seat {
 }
 
 impl Seating {
-    /// Answers another node from the disk alone.
-    pub async fn serve_directory(&self, caller: PublicKey, call: FetchDirectory) -> Option<Vec<u8>> {
-        self.node.follower().peer(&caller)?;
+    /// Answers from the disk alone.
+    pub async fn serve_directory(&self, call: FetchDirectory) -> Option<Vec<u8>> {
         let mut seats = Vec::from_iter(self.seats.borrow().values().flatten().cloned());
         seats.retain(|seat| seat.tenure.partition == call.partition);
         blocking(move || seats.iter().find_map(|seat| seat.read_part(&seat.table(call.table)?, call.part).ok())).await

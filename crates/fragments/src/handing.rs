@@ -1,0 +1,92 @@
+//! Sending the fragments of slots that have passed to other nodes to those, and deleting them here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::{StreamExt, stream};
+use ledgerline_archive::{DiskStore, Name, Slot, Store};
+use ledgerline_client::blocking;
+use ledgerline_committee::Class;
+use ledgerline_ledger::{ENOUGH_SLOTS, Snapshot};
+use tokio::time::{Instant, timeout};
+
+use crate::Fragments;
+
+const SLOTS_AT_ONCE: usize = 8;
+const FRAGMENTS_AT_ONCE: usize = 4;
+
+pub(crate) async fn run(fragments: &Fragments) {
+    // Since when each slot's next owner has refused.
+    let mut refused = BTreeMap::<Slot, Instant>::new();
+    loop {
+        let (node, hour) = (&fragments.node, fragments.hour());
+        let slots = node.caught_up().await.state.slots().clone();
+        let mut is_done = true;
+        if let Some(store) = fragments.shelves.open().await {
+            let passed = Vec::from_iter(store.slots().filter(|&slot| slots.owner(slot) != Some(node.id())));
+            let hand_on = |slot| {
+                let is_overdue = refused.get(&slot).is_some_and(|since| since.elapsed() >= hour);
+                Handing { fragments, store: &store, slot }.run(is_overdue)
+            };
+            let handings = Vec::from_iter(passed.into_iter().map(hand_on));
+            let left: Vec<_> = stream::iter(handings).buffer_unordered(SLOTS_AT_ONCE).collect().await;
+            let since = |slot| (slot, refused.get(&slot).copied().unwrap_or_else(Instant::now));
+            refused = left.into_iter().flatten().map(since).collect();
+            is_done = refused.is_empty();
+            node.keeps_fragments.store(store.count() > 0, Relaxed);
+        }
+        let have_moved = |current: &Arc<Snapshot>| (*current.state.slots() != slots).then_some(());
+        _ = timeout(if is_done { hour / 2 } else { hour / 16 }, node.replica().until(have_moved)).await;
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Handing<'a> {
+    fragments: &'a Fragments,
+    store: &'a Arc<DiskStore>,
+    slot: Slot,
+}
+
+impl Handing<'_> {
+    /// Returns the slot if some of its fragments are left. An owner that has long refused them must not keep this node from leaving,
+    /// so then those go of which others have enough.
+    async fn run(self, is_overdue: bool) -> Option<Slot> {
+        let (store, slot) = (self.store.clone(), self.slot);
+        let Ok(names) = blocking(move || store.names(slot)).await else { return Some(slot) };
+        let unlisted = self.fragments.unlisted(&names).await;
+        let (mut left, mut is_refused) = (Vec::new(), false);
+        for names in names.chunks(FRAGMENTS_AT_ONCE) {
+            let send = async |name: Name| {
+                let is_done = unlisted.contains(&name) || (!is_refused && self.send(name).await);
+                (!is_done || !self.delete(name).await).then_some(name)
+            };
+            left.extend(futures::future::join_all(names.iter().copied().map(send)).await.into_iter().flatten());
+            is_refused = left.len() >= FRAGMENTS_AT_ONCE;
+        }
+        if is_overdue && !left.is_empty() {
+            let census = self.fragments.node.archive(Class::Repair).held(&left).await;
+            for (name, _) in census.held.into_iter().filter(|(_, held)| held.count() >= ENOUGH_SLOTS) {
+                self.delete(name).await;
+            }
+        }
+        (!left.is_empty()).then_some(slot)
+    }
+
+    /// Whether the slot's owner now has all that this node has of an object.
+    async fn send(self, name: Name) -> bool {
+        let (store, slot, node) = (self.store.clone(), self.slot, &self.fragments.node);
+        match blocking(move || store.get(&name, slot)).await {
+            Ok(Some(fragment)) => node.archive(Class::Repair).hand_on(&fragment, &node.id()).await,
+            Ok(None) => true,
+            Err(_) => false,
+        }
+    }
+
+    /// The slot may have come back meanwhile, and its last owner be about to delete its own on this node's word.
+    async fn delete(self, name: Name) -> bool {
+        let (store, slot, node) = (self.store.clone(), self.slot, self.fragments.node.clone());
+        let is_anothers = move || node.replica().current().state.slots().owner(slot) != Some(node.id());
+        blocking(move || store.remove(&name, slot, is_anothers)).await.is_ok()
+    }
+}

@@ -1,0 +1,81 @@
+//! A node's part in keeping the archive's fragments. `docs/design/archive.md` describes it.
+//!
+//! As the owner of some slots it [serves](serving) their fragments, [scrubs](scrubbing) them, and [hands on](handing) those of slots
+//! that have passed to others. As a member of a committee it [repairs](repairing) that partition's objects. On a network without an
+//! archive all of this waits for the first dealing of the slots.
+
+mod callers;
+mod handing;
+mod repairing;
+mod scrubbing;
+mod serving;
+mod shelves;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use ledgerline_client::{Catalogues, lock};
+use ledgerline_ledger::PartitionId;
+use ledgerline_messages::fragments::Tally;
+use ledgerline_node_core::{Node, NodeError};
+use ledgerline_seat::Seating;
+
+use crate::callers::Callers;
+use crate::shelves::Shelves;
+
+/// However short the epoch, nothing here is done more often than a few times in this long.
+const SHORTEST_HOUR: Duration = Duration::from_secs(4);
+
+/// One node's.
+pub struct Fragments {
+    node: Arc<Node>,
+    seating: Arc<Seating>,
+    shelves: Arc<Shelves>,
+    callers: Callers,
+    catalogues: Catalogues,
+    /// This node's latest, of each partition on whose committee it sits.
+    tallies: Mutex<BTreeMap<PartitionId, Tally>>,
+}
+
+impl Fragments {
+    /// It touches no file until it is asked something, or [runs](Self::run).
+    pub fn new(node: Arc<Node>, seating: Arc<Seating>) -> Arc<Self> {
+        let (shelves, (callers, catalogues, tallies)) = (Shelves::new(node.clone()), Default::default());
+        Arc::new(Self { node, seating, shelves, callers, catalogues, tallies })
+    }
+
+    /// Does all that nobody asks for. It never ends.
+    pub async fn run(self: Arc<Self>) -> Result<(), NodeError> {
+        self.node.replica().until(|current| (!current.state.slots().owners().is_empty()).then_some(())).await;
+        tokio::join!(handing::run(&self), scrubbing::run(&self), repairing::run(&self), self.follow_catalogues());
+        Ok(())
+    }
+
+    /// Adds each new object to its catalogue as it comes, so that no fragment has to wait while one is fetched.
+    async fn follow_catalogues(&self) {
+        let mut states = self.node.replica().watch();
+        loop {
+            let current = states.borrow_and_update().clone();
+            for partition in current.state.partitions() {
+                let Some(table) = partition.archive().table() else { continue };
+                self.catalogues.of(self.node.follower(), partition, table).await;
+            }
+            _ = states.changed().await;
+        }
+    }
+
+    /// How many fragments it stores.
+    pub fn count(&self) -> usize {
+        self.shelves.opened().map_or(0, |store| store.count())
+    }
+
+    /// What its latest census of each of its partitions has found.
+    pub fn tallies(&self) -> BTreeMap<PartitionId, Tally> {
+        lock(&self.tallies).clone()
+    }
+
+    fn hour(&self) -> Duration {
+        Duration::from_millis(self.node.network().parameters().archive_hour_ms()).max(SHORTEST_HOUR)
+    }
+}

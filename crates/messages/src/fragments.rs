@@ -1,0 +1,25 @@
+//! What is asked about the archive's fragments. All of it is public, so anybody may ask.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_ledger::PartitionId;
+
+/// A request to the owner of some slots. It and its reply are in the encoding of `ledgerline_archive::wire`, which has their limits.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AskOwner(pub Vec<u8>);
+
+/// Asks a member what its latest census of a partition's objects has found.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AskTally(pub PartitionId);
+
+/// How near a partition's objects are to loss, by the owners' own word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tally {
+    /// How many were counted.
+    pub objects: u64,
+    /// The fewest fragments that any has.
+    pub fewest: u16,
+    /// How many have fewer than [enough](ledgerline_ledger::ENOUGH_SLOTS).
+    pub scarce: u64,
+    /// How many of those have too few to be read.
+    pub out_of_reach: u64,
+}
