@@ -175,5 +175,9 @@ features! {
         Archive,
         /// A large committee bears a vacancy whatever its partition's size, and Seat waits for derived batches all the same.
         SpareSeats,
+        /// The state keeps the last answers about rates, from which the same questions start.
+        Guesses,
+        /// A job's home is in no handoff, if there is such a partition.
+        SettledHomes,
     }
 }

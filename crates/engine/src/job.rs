@@ -53,6 +53,8 @@ pub struct Progress {
     pub(crate) fat: Vec<bool>,
     /// If the job has begun again, the same two from its [clamped](crate::clamp) round. That is not counted in `round`.
     pub(crate) abandoned: Option<Abandoned>,
+    /// If some quantile was outside its [window](crate::guess), which part each was in.
+    pub(crate) missed: Vec<u8>,
     /// Of a study, this and the number of the round are all that there is.
     pub(crate) study: Option<Box<StudyProgress>>,
 }
@@ -135,6 +137,23 @@ impl Job {
         metered(FOR_CIRCUITS, || Self::checked(format, plan.into(), terms, Some(drivers), false))
     }
 
+    /// The same job, which looks [near an earlier answer](crate::guess) to its question first. `None` unless a summary serves that,
+    /// since it would more than double a scan.
+    pub fn near(&self, earlier: Outputs) -> Option<Self> {
+        let (Outputs::Cells(cells), Query { table, terms, .. }) = (earlier, &**self.query.as_ref()?) else {
+            return None;
+        };
+        let fits =
+            cells.len() == table.grouping.cells() && cells.iter().flatten().all(|it| it.len() == table.measures.len());
+        (fits && table.audit.is_none() && self.whole.is_none()).then_some(())?;
+        let reading = Reading::new(self.trips(), table, terms.rows, false);
+        let query = Query { table: table.clone(), reading, terms: *terms, guess: Some(cells) };
+        let job = Self { query: Some(query.into()), ..self.clone() };
+        let first = job.round(&Progress::default()).ok()?;
+        let has_windows = matches!(&first.home, Home::Table(round) if !round.windows.is_empty());
+        (has_windows && first.check().is_ok() && first.lookup().is_some()).then_some(job)
+    }
+
     /// A study on the same terms.
     pub(crate) fn standing_for(self, plan: Plan, study: StudyJob) -> Self {
         Self { plan: plan.into(), query: None, whole: None, study: Some(study.into()), limit: Arc::default(), ..self }
@@ -154,7 +173,7 @@ impl Job {
                 |table| {
                     let reading =
                         Reading::new(Subject { format: format.clone(), cells: None }, &table, terms.rows, clamps);
-                    Arc::new(Query { table, reading, terms })
+                    Arc::new(Query { table, reading, terms, guess: None })
                 },
             );
         let job = Self { format, plan, query, gain, whole: None, study: None, limit: Arc::default(), terms };
@@ -373,8 +392,8 @@ fn screened<'a>(regression: &'a Regression, progress: &Progress) -> Result<Cow<'
 }
 
 /// How many masks are enough for the home in one round of a quantile by city: two goes of two masks find any usual digit.
-/// Where only a few cells are published, one go of twelve does.
-pub fn masks_a_round(format: &Format) -> usize {
+/// The first may have a third go, for its [windows](crate::guess). Where only a few cells are published, one go of twelve does.
+pub fn masks_a_round(format: &Format, round: usize) -> usize {
     let cities = format.schema().places();
-    (12 * cities).min(ALL_AT_ONCE).max(4 * cities)
+    (12 * cities).min(ALL_AT_ONCE).max(if round == 0 { 6 } else { 4 } * cities)
 }

@@ -30,6 +30,7 @@ mod floors;
 mod gain;
 mod gather;
 mod groups;
+mod guess;
 mod holdout;
 mod indexes;
 mod job;

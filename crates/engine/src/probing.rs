@@ -119,6 +119,11 @@ impl Counting {
         above.chunks(self.in_an_element()).map(element).collect()
     }
 
+    /// Which of them counts the rows above some part, and what each such row adds.
+    pub fn place(self, part: usize) -> (usize, Fp) {
+        (part / self.in_an_element(), Fp::new(1 << (HALF as usize * (part % self.in_an_element()))))
+    }
+
     /// All that is counted of a one-hot digit.
     pub fn of_digit(self, digit: &[Wire]) -> Vec<Wire> {
         let blocks = || digit.chunks(block_of(digit.len()));

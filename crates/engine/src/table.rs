@@ -13,6 +13,7 @@ use crate::circuit::Circuit;
 use crate::descent::{Descent, fraction};
 use crate::enough::{Atoms, Drivers, Tests};
 use crate::groups::{ByCell, Groups};
+use crate::guess::{Window, windows};
 use crate::measures::{Measures, Summand};
 use crate::pass::Pass;
 use crate::probing::{Begun, Counting, Search};
@@ -29,6 +30,8 @@ pub(crate) struct Query {
     pub table: Arc<Table>,
     pub reading: Reading,
     pub terms: Terms,
+    /// An earlier answer, [near which](crate::guess) its quantiles are sought first.
+    pub guess: Option<Cells>,
 }
 
 /// Where the home finds a query's sums in one round.
@@ -38,6 +41,8 @@ pub(crate) struct TableRound {
     /// Only the first round has these.
     pub first: Option<(Tests, Measures)>,
     pub searches: Vec<Search>,
+    /// One for each of those, in a first round that has a guess.
+    pub windows: Vec<Window>,
     /// The table's cells, and its measures.
     shape: (usize, usize),
 }
@@ -78,7 +83,7 @@ impl Query {
     /// Its first pass, for rows that all have their derived columns.
     pub fn with_derived(&self) -> Option<Pass> {
         let reading = self.reading.with_derived(&self.table, self.terms.rows)?;
-        let query = Arc::new(Self { table: self.table.clone(), reading, terms: self.terms });
+        let query = Arc::new(Self { table: self.table.clone(), reading, terms: self.terms, guess: self.guess.clone() });
         Some(TableRound::new(&query, &Progress::default()).ok()?.0)
     }
 
@@ -98,7 +103,7 @@ impl Query {
                 cells[cell].as_mut()?[measure] = descent.floor_after(floor, round)?;
             }
         }
-        Some(Progress { round, cells, fat: later.fat.clone(), ..Progress::default() })
+        Some(Progress { round, cells, fat: later.fat.clone(), missed: later.missed.clone(), ..Progress::default() })
     }
 
     /// Whether any quantile lies where its ladder does not tell values apart.
@@ -183,7 +188,7 @@ impl Query {
 
 impl TableRound {
     pub fn new(query: &Arc<Query>, progress: &Progress) -> Result<(Pass, Self), ForeignProgress> {
-        let (Query { table, reading, terms }, is_first) = (&**query, *progress == Progress::default());
+        let (Query { table, reading, terms, .. }, is_first) = (&**query, *progress == Progress::default());
         if !is_first && (progress.round == 0 || query.goes_on(progress) != Some(true)) {
             return Err(ForeignProgress);
         }
@@ -193,10 +198,11 @@ impl TableRound {
             Groups::among(&mut pass.tallies, &table.grouping, &table.filter),
             (table.grouping.cells(), table.measures.len()),
         );
-        let mut round =
-            Self { query: query.clone(), progress: progress.clone(), first: None, searches: Vec::new(), shape };
+        let (first, searches, windows) = Default::default();
+        let mut round = Self { query: query.clone(), progress: progress.clone(), first, searches, windows, shape };
         if is_first {
             round.begin(&mut pass, &groups);
+            round.windows = round.guess(&mut pass.tallies, &groups).unwrap_or_default();
         } else {
             round.resume(&mut pass.tallies, &groups);
         }
@@ -222,6 +228,19 @@ impl TableRound {
         self.first = Some((tests, Measures::new(&pass.tallies.circuit.subject.format, table, terms.rows, summands)));
     }
 
+    fn guess(&self, tallies: &mut Tallies, groups: &Groups) -> Option<Vec<Window>> {
+        let (Query { table, reading, guess, .. }, mut all) = (&*self.query, Vec::new());
+        let guess = guess.as_ref()?;
+        for leading in self.searches.chunk_by(|one, next| one.measure == next.measure) {
+            let measure = leading[0].measure;
+            let Read::Quantile(among, ladder) = &reading.measures[measure] else { return None };
+            let of_cell =
+                |cell: usize| guess[cell].as_ref().filter(|it| table.passes(measure, it)).map(|it| it[measure]);
+            all.extend(windows((tallies, groups), (among, ladder, self.query.counting()), leading, of_cell)?);
+        }
+        Some(all)
+    }
+
     fn resume(&mut self, tallies: &mut Tallies, groups: &Groups) {
         let (Progress { round, cells, .. }, mut kept) = (&self.progress, 0..);
         for (measure, among, descent) in self.query.descents() {
@@ -238,7 +257,10 @@ impl TableRound {
     /// About how many masks the home spends, if no cell is withheld.
     pub fn masks(&self) -> usize {
         let first = self.first.as_ref().map_or(0, |(tests, measures)| tests.masks() + measures.masks() * self.shape.0);
-        first + self.query.counting().masks(self.searches.iter())
+        let (counting, windows) = (self.query.counting(), self.windows.iter());
+        let [by_part, by_value] =
+            [counting.masks(windows.clone().map(|it| &it.parts)), counting.masks(windows.map(|it| &it.blocks[0]))];
+        first + by_part + by_value.max(counting.masks(self.searches.iter()))
     }
 
     /// Progress that this round could make: every cell published, and digits after the leading one of every value.
@@ -273,21 +295,32 @@ impl TableRound {
         let width = self.shape.1;
         let (counting, rows) = (self.query.counting(), self.query.terms.rows);
         let all = Vec::from_iter(self.searches.iter().map(|search| (search, self.spare(search, total, kept))));
+        let by_part = Vec::from_iter(self.windows.iter().zip(&all).map(|(window, &(_, spare))| (&window.parts, spare)));
+        let foremost = if by_part.is_empty() { &all } else { &by_part };
         let mut early = match &self.first {
             Some((Tests { drivers: Drivers::OfCells(..), .. }, _)) => {
-                counting.begin_early(cx, (total, rows), &all, masks).await?
+                counting.begin_early(cx, (total, rows), foremost, masks).await?
             }
             _ => None,
         };
         let (mut cells, fat) = self.open_cells(cx, total, masks, early.as_mut().and_then(Begun::circuit)).await?;
         let slot = |search: &Search| search.cell * width + search.measure;
         let due = Vec::from_iter((0..all.len()).filter(|&at| self.is_due(all[at].0, &cells[all[at].0.cell])));
-        let searches = Vec::from_iter(due.iter().map(|&at| all[at]));
+        let mut searches = Vec::from_iter(due.iter().map(|&at| foremost[at]));
 
-        let found = match early {
-            Some(begun) => counting.finish(cx, (total, &searches), begun.only(due), false, masks).await?,
+        let mut found = match early {
+            Some(begun) => counting.finish(cx, (total, &searches), begun.only(due.clone()), false, masks).await?,
             None => counting.open_digits(cx, total, &searches, masks).await?,
         };
+        let (mut missed, mut has_hit) = (self.progress.missed.clone(), false);
+        if !by_part.is_empty() {
+            let within =
+                due.iter().zip(&found).map(|(&at, &(part, spare))| Some((self.windows[at].within(part)?, spare)));
+            let within = within.collect::<Option<Vec<_>>>();
+            (missed, has_hit) = (found.iter().map(|&(part, _)| part as u8).collect(), within.is_some());
+            searches = within.unwrap_or_else(|| due.iter().map(|&at| all[at]).collect());
+            found = counting.open_digits(cx, total, &searches, masks).await?;
+        }
         let mut kept = Shares::zeros(cells.len() * width);
         for ((search, _), (digit, spare)) in searches.into_iter().zip(found) {
             kept[slot(search)] = spare;
@@ -297,9 +330,9 @@ impl TableRound {
             let progress = Progress { abandoned: Some(Abandoned { cells, fat }), ..Progress::default() };
             return Ok(Conclusion::Next { progress, kept: Shares::default() });
         }
-        let progress = Progress { round: self.progress.round + 1, cells, fat, ..Progress::default() };
+        let progress = Progress { round: self.progress.round + 1, cells, fat, missed, ..Progress::default() };
         Ok(match self.query.goes_on(&progress) {
-            Some(true) => Conclusion::Next { progress, kept },
+            Some(true) if !has_hit => Conclusion::Next { progress, kept },
             _ if self.query.table.audit.is_some() => {
                 let cells = self.query.table.without_tests(&progress.cells);
                 Conclusion::Done(Outputs::AuditedCells { fat: progress.fat, cells })

@@ -14,8 +14,6 @@ use super::stock::Stock;
 use super::work::{Duty, Leg, Work};
 use ledgerline_tasks::Report;
 
-/// Fewer masks than this do not use up a mask batch of the stock.
-const WORTH_A_MASK_BATCH: usize = 64;
 /// The most that are made ahead, for a mask batch stays in memory. The conclusion makes any others as it goes.
 const MOST: usize = 4096;
 /// How long a conclusion waits for a mask batch that is being made.
@@ -43,8 +41,7 @@ impl Supply {
         if count == 0 || work.last_logged() > leg.number {
             return Self::default();
         }
-        let may_take = count >= WORTH_A_MASK_BATCH && work.is_first_at_home();
-        let shelf = stock.shelf(leg.number).filter(|_| may_take).unwrap_or_default();
+        let shelf = stock.shelf(leg.number, count).filter(|_| work.is_first_at_home()).unwrap_or_default();
         // Even a member that has stock joins in, for a mask batch is of use only if all hold it.
         let (task, has_begun) = (work.task(leg, Duty::Masks, committee, None), Arc::<AtomicBool>::default());
         let mut running =

@@ -1,6 +1,6 @@
 //! Preprocessing: masks that are made ahead of time, so that a job need not make them while the researcher waits. Products need none.
 //!
-//! The [home's](super::shelf) are few, and are made whatever else is running. The [chunks'](super::disk mask pool) are made while no handoff
+//! The [home's](super::shelf) are few, and are made whatever else is running. The [chunks'](super::disk_mask_pool) are made while no handoff
 //! is, and no job that may soon end.
 //! All are lost at a restart or a handoff, so they can be neither replayed from an old disk nor found on one. Without them a job
 //! is slower, and no less exact.
@@ -25,8 +25,10 @@ use super::disk_mask_pool::{DiskMaskPool, MASKS_A_BAY};
 use super::shelf::{MakeMaskBatch, Shelf};
 use crate::{blocking, lock};
 
-/// One for each round of a usual median.
-const SHELVES: usize = 3;
+/// A shelf for each round of a usual median, and then one for a round that takes [`FEW`] masks at most, as a regression's does.
+const ROUNDS: usize = 3;
+const SHELVES: usize = ROUNDS + 1;
+const FEW: usize = 64;
 /// What the median driver takes. The disk mask pool holds that, and twice as much once a job has drawn on it.
 const MASKS_A_LOGBOOK: usize = 3;
 /// Twice this is 403 MB.
@@ -118,6 +120,10 @@ fn idle_spell(current: &Snapshot, seat: &Seat) -> Option<Spell> {
     (is_idle && bays > 0).then_some(Spell { name, bays })
 }
 
+fn masks_on(shelf: usize, seat: &Seat) -> usize {
+    if shelf < ROUNDS { masks_a_round(&seat.format, shelf) } else { FEW }
+}
+
 /// Joins in whenever a member wishes for so many masks.
 fn stand_by(tasks: &Arc<Tasks>, seat: &Seat, work: Digest, masks: usize) -> Running<gadget::Stock> {
     let (network, committee) = (seat.node.network().id_with_rules(), seat.committee.clone());
@@ -125,19 +131,20 @@ fn stand_by(tasks: &Arc<Tasks>, seat: &Seat, work: Digest, masks: usize) -> Runn
 }
 
 impl Stock {
-    pub(crate) fn shelf(&self, round: u32) -> Option<Arc<Shelf>> {
-        self.shelves.get(round as usize).cloned()
+    /// For a round that takes so many masks.
+    pub(crate) fn shelf(&self, round: u32, masks: usize) -> Option<Arc<Shelf>> {
+        if masks <= FEW { self.shelves.last() } else { self.shelves[..ROUNDS].get(round as usize) }.cloned()
     }
 
     pub(crate) fn level(&self, seat: &Seat) -> Stocked {
-        let mask_batches = self.shelves.iter().filter(|shelf| !shelf.is_empty()).count();
-        Stocked { masks: (mask_batches * masks_a_round(&seat.format) + self.disk_mask_pool.masks()) as u64 }
+        let shelved = (0..SHELVES).filter(|&shelf| !self.shelves[shelf].is_empty()).map(|shelf| masks_on(shelf, seat));
+        Stocked { masks: (shelved.sum::<usize>() + self.disk_mask_pool.masks()) as u64 }
     }
 
     /// Serves every member's wish for a mask batch, for ever, and wishes for one too if the shelves before it are full and it is not.
     async fn fill(&self, index: usize, tasks: &Arc<Tasks>, seat: &Seat, occasion: u64) {
         let work = Digest::of("lot of masks", &(occasion, index));
-        let mut running = stand_by(tasks, seat, work, masks_a_round(&seat.format));
+        let mut running = stand_by(tasks, seat, work, masks_on(index, seat));
         let mut its_turn = join_all(self.shelves[..index].iter().map(|earlier| earlier.stocked())).fuse();
         loop {
             tokio::select! {

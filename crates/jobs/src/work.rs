@@ -39,6 +39,8 @@ pub(super) struct Work {
     /// No driver counts towards a cell's ten by an upload up to this position.
     pub(crate) old_until: Option<Position>,
     small_cities: SmallCities,
+    /// The outputs of an earlier job with the same question.
+    guess: Option<Arc<Vec<u8>>>,
     /// The position of the request.
     pub(crate) asked: Position,
     pub(crate) home: PartitionId,
@@ -103,6 +105,7 @@ impl Work {
             version,
             old_until,
             small_cities,
+            guess: current.state.guess_for(job),
             asked: job.asked,
             home,
             is_test: job.is_test,
@@ -149,7 +152,9 @@ impl Work {
             } else {
                 Job::new(format, plan, terms)?
             };
-            job.fits(work.widest.rows, work.widest.logbooks).map(|()| job)
+            let fitting = |job: Job| job.fits(work.widest.rows, work.widest.logbooks).map(|()| job);
+            let near = |job: &Job| fitting(job.near(borsh::from_slice(work.guess.as_ref()?).ok()?)?).ok();
+            fitting(job).map(|job| near(&job).unwrap_or(job))
         };
         self.plan.get_or_init(|| blocking(plan)).await.as_ref()
     }

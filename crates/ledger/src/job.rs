@@ -604,7 +604,7 @@ impl Jobs {
         self.sums.begin(&mut self.open, present);
         while let Some(index) = self.accounts.next(&self.open, present.time_ms) {
             let turn = self.accounts.take_turn(&self.open[index]);
-            let (job, home) = (&mut self.open[index], PartitionId((turn % present.partitions as u64) as u32));
+            let (job, home) = (&mut self.open[index], present.home(turn));
             let version = job.stage.version().expect("a queued job is admitted");
             let widest = self.extension.intake.widest(job.request.declaration, present.widest, present.partitions);
             (job.stage, job.widest) = (Stage::Running { version, home }, widest.each(version.extent, u64::min));

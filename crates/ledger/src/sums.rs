@@ -10,7 +10,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 use crate::present::Present;
-use crate::{Feature, Job, JobId, Moment, PartitionId, Stage};
+use crate::{Feature, Job, JobId, Moment, Stage};
 
 /// A job whose test takes longer is refused, and makes way.
 pub(crate) const LONGEST_TEST_MS: u64 = 600_000;
@@ -55,8 +55,8 @@ impl SumsTests {
             .filter(|_| self.running.is_none());
         let Some((version, job)) = next.and_then(|job| Some((job.stage.version()?, job))) else { return };
         (job.testing, job.deadline_ms) = (Testing::Begun, Some(present.time_ms + LONGEST_TEST_MS));
-        let (id, home) = (JobId(Digest::of("sums test", &job.id)), self.begun % present.partitions as u64);
-        let stage = Stage::Running { version, home: PartitionId(home as u32) };
+        let (id, home) = (JobId(Digest::of("sums test", &job.id)), present.home(self.begun));
+        let stage = Stage::Running { version, home };
         let widest = present.widest.each(version.extent, u64::min);
         let began_ms = if present.rules.has(Feature::OwnTestClock) { present.time_ms } else { job.began_ms };
         self.running = Some((job.id, Job { id, stage, is_test: true, widest, began_ms, ..job.clone() }));

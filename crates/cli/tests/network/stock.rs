@@ -37,7 +37,6 @@ fn a_median_is_the_same_with_stock_after_a_restart_and_with_a_liar_who_is_named(
     // A busy machine may leave a member out of a mask batch, and the job then goes without.
     eventually("a job has drawn on the stock", || {
         eventually("there is stock", || stock() > 0);
-        // One median takes too few masks to be worth a mask batch.
         let by_city = rows("SELECT city, median(hourly_pay) FROM trips GROUP BY city");
         assert!(by_city.as_array().unwrap().iter().all(|row| row[1] == median(row[0].as_str())), "{by_city}");
         !mask_batches("masks are in stock").is_disjoint(&mask_batches("masks are spent"))

@@ -19,12 +19,14 @@ pub(super) fn reads(round: &TableRound, schema: &Schema, pages: &[SummaryPage]) 
     let (table, [leading, by_cent, ..]) = (&round.query.table, pages) else { return None };
     let cells = cities_of_cells(table, schema)?;
     let (mut reads, mut by_radix) = (Reads::new(), BTreeMap::new());
-    for Search { cell, measure, counts, floors, block, .. } in &round.searches {
+    let leading_digits = round.searches.iter().map(|search| (search, round.first.is_some()));
+    let in_windows = round.windows.iter().flat_map(|window| &window.blocks).map(|search| (search, false));
+    for (Search { cell, measure, counts, floors, block, .. }, is_leading) in leading_digits.chain(in_windows) {
         let Measure::Quantile(quantile) = &table.measures[*measure] else { return None };
         matches!(quantile.of, Expr::Column(Attribute::HourlyPay, _)).then_some(())?;
-        let (page, first, unit) = match round.first {
-            Some(_) => (0, 0, 1),
-            None => {
+        let (page, first, unit) = match is_leading {
+            true => (0, 0, 1),
+            false => {
                 let floor = usize::try_from(floors[0]).ok()?;
                 let page = pages.iter().position(|page| page.kind == PageKind::Cents(floor / by_cent.width))?;
                 (page, floor % by_cent.width, (floors[1] - floors[0]) as usize)
@@ -36,6 +38,26 @@ pub(super) fn reads(round: &TableRound, schema: &Schema, pages: &[SummaryPage]) 
         let (cities, columns) = (among(&cells[*cell], &quantile.among, schema)?, first..first + unit * floors.len());
         let read = Read { rows: cities, columns, unit, weights: weights.clone(), places: counts.clone() };
         reads.entry(page).or_default().push(read);
+    }
+
+    for Search { cell, measure, counts, floors, .. } in round.windows.iter().map(|window| &window.parts) {
+        let Measure::Quantile(quantile) = &table.measures[*measure] else { return None };
+        let cities = among(&cells[*cell], &quantile.among, schema)?;
+        for (above, &floor) in floors[1..].iter().enumerate() {
+            let (element, weight) = round.query.counting().place(above);
+            let (digit, cent) = (floor as usize / by_cent.width, floor as usize % by_cent.width);
+            let page = pages.iter().position(|page| page.kind == PageKind::Cents(digit))?;
+            for (page, columns) in [(0, digit + 1..leading.width), (page, cent..by_cent.width)] {
+                let (rows, unit, weights) = (cities.clone(), columns.len(), Arc::new(vec![vec![(0, weight)]]));
+                reads.entry(page).or_default().push(Read {
+                    rows,
+                    columns,
+                    unit,
+                    weights,
+                    places: vec![counts[element]],
+                });
+            }
+        }
     }
 
     let all = Arc::new(vec![vec![(0, Fp::ONE)]]);

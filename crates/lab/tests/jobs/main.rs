@@ -11,6 +11,7 @@ mod effects;
 mod estimates;
 mod gains;
 mod general;
+mod guesses;
 mod meaning;
 mod nulls;
 mod oracle;

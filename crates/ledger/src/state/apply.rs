@@ -393,7 +393,8 @@ impl State {
             return Err(Rejection::NotRunning);
         } else if let Some(job) = self.jobs.tested_by(&outcome.job) {
             return Ok(self.conclude_test(network, now, job, outcome));
-        } else if let Answer::Published(_) = outcome.answer {
+        } else if let Answer::Published(outputs) = &outcome.answer {
+            self.keep_guess(network, &outcome.job, outputs);
             Arc::make_mut(&mut self.jobs).keep(outcome.version);
             self.keep_since(outcome.version, self.jobs.since(&outcome.job));
         }
@@ -486,12 +487,18 @@ impl State {
             excluded: self.exclusions.changed(),
             records: self.public.count(),
             partitions: self.partitions.len(),
+            in_handoff: self.in_handoff(),
             widest: self.widest(),
             parameters: *network.parameters(),
             rules: self.rules(),
             time_ms: now.time_ms,
             unix_ms: now.unix_ms(),
         }
+    }
+
+    fn in_handoff(&self) -> u128 {
+        let first = self.partitions.iter().take(u128::BITS as usize).filter(|_| self.has(Feature::SettledHomes));
+        first.enumerate().map(|(at, partition)| u128::from(partition.custodies().count() > 1) << at).sum()
     }
 
     fn file(&mut self, history: History, record: Record) -> Filed {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
+use super::guessing::Guesses;
 use super::slotting::Slotting;
 use crate::cover::Cover;
 
@@ -22,6 +23,8 @@ pub(crate) struct Fourth {
     pub slotting: Arc<Slotting>,
     /// How old a batch must be before it is archived, if the network [archives](State::archiving).
     pub archive_after_ms: Option<u64>,
+    #[borsh(serialize_with = "crate::sparse::write", deserialize_with = "crate::sparse::read")]
+    pub guesses: Arc<Guesses>,
 }
 
 impl State {

@@ -10,6 +10,7 @@ mod exclude;
 mod extension;
 mod filling;
 mod fourth;
+mod guessing;
 mod heirs;
 mod holding;
 mod packing;

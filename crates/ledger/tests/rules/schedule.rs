@@ -362,3 +362,25 @@ mod open_bugs {
         assert!(!jobs.iter().any(waits), "it was admitted, and still waits for its turn");
     }
 }
+
+#[test]
+fn a_partition_that_is_being_handed_over_is_home_only_if_all_are() {
+    let homes = |log: &mut Log| {
+        std::collections::BTreeSet::from_iter((0..6).map(|_| {
+            let job = ask(log, 0, 1).unwrap();
+            let (.., home) = log.state.jobs().under_way().next().unwrap();
+            cancel(log, 0, job).unwrap();
+            home
+        }))
+    };
+    let mut log = Log::founded(14, 0);
+    let all = homes(&mut log);
+    assert!(all.len() > 1);
+    log.epoch(0..14);
+    assert_eq!(homes(&mut log), all);
+    for stride in [Stride::Seat, Stride::Release(0)] {
+        assert_eq!(homes(&mut log), all);
+        log.apply(&log.handover_in(FIRST, 1, stride, &[0, 1, 2, 3])).unwrap();
+    }
+    assert_eq!(homes(&mut log), [FIRST].into());
+}

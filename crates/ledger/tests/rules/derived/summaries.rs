@@ -1,5 +1,7 @@
 //! The log's rules for summaries.
 
+mod guesses;
+
 use super::*;
 use crate::exclusions::{driver, switch_to_rules_3, under_rules_2, withdraw};
 
