@@ -41,7 +41,8 @@ impl Plain {
 
     fn of(uploads: &[(usize, u64, usize)]) -> Self {
         let mut coins = Prg::new(&SEED);
-        let uploads = Vec::from_iter(uploads.iter().map(|&(keys, sequence, len)| Upload { keys, sequence, len }));
+        let uploads =
+            Vec::from_iter(uploads.iter().map(|&(keys, sequence, len)| Upload { keys, sequence, skip: 0, len }));
         let rows = coins.elements(uploads.iter().map(|it| it.len).sum());
         let mut key = || std::array::from_fn(|_| coins.element());
         Self { drivers: [key(), key(), key()], object: key(), uploads, rows }
@@ -333,4 +334,18 @@ fn the_archives_benchmarks_run() {
         assert_eq!(bench(&format!("cipher --committee 4 --uploads 4 --in-flight 2 --rounds 2{more}"))["rows"], 216);
     }
     assert_eq!(bench("fragments --uploads 4 --runs 1")["object_bytes"], 4 * 177 + 54 * 48);
+}
+
+#[test]
+fn any_blocks_of_an_upload_are_restored_without_the_others() {
+    let (cast, plain) = (Cast::new(4, &SEED), Plain::of(&[(0, 3, 40), (1, 0, 20)]));
+    let (mut held, parts) = (plain.share(&cast, &plain.archived()), [16..28, 8..20]);
+    for Held { uploads, ciphertexts, .. } in &mut held {
+        for ((upload, ciphertext), part) in uploads.iter_mut().zip(ciphertexts).zip(parts.clone()) {
+            (upload.skip, upload.len) = (part.start, part.len());
+            ciphertext.elements = ciphertext.elements[part].into();
+        }
+    }
+    let restored = rows(&cast, calmly(&cast, held, RESTORE).into_iter().enumerate());
+    assert_eq!(restored, [&plain.rows[16..28], &plain.rows[48..]].concat());
 }

@@ -87,11 +87,11 @@ impl Item {
             Entry::Verdict(Accusation::Sworn { jurors, .. }) => jurors.len(),
             Entry::Verdict(Accusation::Oaths { jurors, .. }) => 2 * jurors.len(),
             Entry::Batch(batch) => batch.signatures.len(),
+            Entry::Draft(draft) => draft.derivation.signatures.len(),
             Entry::Resharing(Attested { signatures, .. })
             | Entry::Outcome(Attested { signatures, .. })
             | Entry::Amendment(Attested { signatures, .. })
             | Entry::Derivation(Attested { signatures, .. })
-            | Entry::Draft(Attested { signatures, .. })
             | Entry::Confirmation(Attested { signatures, .. })
             | Entry::Handover(Attested { signatures, .. })
             | Entry::Opening(Attested { signatures, .. })
@@ -185,8 +185,8 @@ pub enum Entry {
     Confirmation(Attested<Confirmation>),
     /// An alarm beyond a node's ration. It takes t+1 of a committee, or f+1 of the council, to open the registration.
     JointAlarm(Signed<Alarm>),
-    /// 2t+1 members or more have encrypted an object, and hold the key table that goes with it.
-    Draft(Attested<Draft>),
+    /// 2t+1 members or more hold the next key table.
+    Draft(Box<Draft>),
 }
 
 impl Entry {

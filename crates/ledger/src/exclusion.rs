@@ -257,6 +257,12 @@ impl Exclusions {
         self.withdrawals(driver).any(|removal| lies_between(&removal.saved))
     }
 
+    /// How many withdrawals of the drivers in a range begin at or before a position.
+    pub fn withdrawals_from(&self, range: Span, last: Position) -> usize {
+        let reaching = self.all().filter(|(_, it)| it.ground == Ground::Withdrawn && *it.saved.start() <= last);
+        reaching.filter(|(driver, _)| range.covers(driver)).count()
+    }
+
     /// The uploads that are erased, by their drivers and positions, each with the first tenure that is given zeros.
     pub(crate) fn erasures(&self) -> impl Iterator<Item = (PublicKey, RangeInclusive<Position>, u64)> {
         self.all().filter_map(|(driver, removal)| removal.erasure().map(|(saved, first)| (driver, saved, first)))

@@ -68,6 +68,7 @@ impl Partition {
         }
         self.lost.add(batches);
         self.dissolve_row_groups();
+        self.drop_draft();
         if self.lost.count() == self.extent.batches {
             self.begin_again();
         }

@@ -4,6 +4,7 @@
 //! out of the saved ones. Neither uses the other.
 
 mod amending;
+mod archiving;
 mod audit;
 mod canvass;
 mod derive;
@@ -15,8 +16,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::{blocking, lock};
+use ledgerline_committee::Halt;
 use ledgerline_ledger::{Custody, Partition, Snapshot};
 use ledgerline_seat::Seat;
+use ledgerline_store::Error;
 
 pub use amending::Amending;
 pub use keeping::Keeping;
@@ -37,4 +40,9 @@ fn custody_of<'a>(seat: &Seat, current: &'a Snapshot) -> Option<(&'a Partition, 
 async fn has_room_to_spare(seat: &Arc<Seat>) -> bool {
     let seat = seat.clone();
     blocking(move || seat.has_room_to_spare()).await
+}
+
+/// A member that cannot read its store abstains, and has it scrubbed.
+fn read<T>(seat: &Seat, read: impl FnOnce() -> Result<T, Error>) -> Result<T, Halt> {
+    read().inspect_err(|_| seat.doubt()).map_err(|_| Halt::Abstained)
 }

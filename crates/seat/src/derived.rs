@@ -122,7 +122,9 @@ impl Seat {
         // What a loss has left of a row group stays by itself, so that none has batches of two objects.
         let is_cut_off = |saved: &Saved| {
             let next = (saved.number + 1..partition.extent.batches).find(|&number| !partition.lost.contains(number));
-            state.archiving().is_some() && next.is_some_and(|next| !ungrouped.contains(next))
+            let mut ends = partition.archive().unretired().iter().map(|object| object.scope.batches.end);
+            let is_apart = |next| !ungrouped.contains(next) || ends.any(|end| (saved.number + 1..=next).contains(&end));
+            state.archiving().is_some() && next.is_some_and(is_apart)
         };
         let last = ungrouped.iter().map_while(|number| index.get(number)).find(|saved| {
             rows += saved.rows() as u64;

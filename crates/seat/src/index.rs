@@ -39,6 +39,8 @@ pub struct Index {
     retired_until: Position,
     /// The saved batches from there on.
     batches: VecDeque<Saved>,
+    /// When each of them was saved, in Unix time.
+    saved_ms: VecDeque<u64>,
     pub(super) derived: DerivedIndex,
     /// How many rows they have in this partition's range.
     pub rows: u64,
@@ -153,6 +155,11 @@ impl Index {
         self.batches.get(usize::try_from(number.checked_sub(self.start)?).ok()?)
     }
 
+    /// Whether a batch was saved by some Unix time. A later batch's date says so too, in case the clocks were ahead for this one's.
+    pub fn was_saved_by(&self, batch: u64, unix_ms: u64) -> bool {
+        self.saved_ms.iter().skip(batch.saturating_sub(self.start) as usize).any(|&saved_ms| saved_ms <= unix_ms)
+    }
+
     /// Whether a sharing is its batch's current one.
     pub fn has(&self, id: &BatchId) -> bool {
         self.get(id.sequence).is_some_and(|saved| saved.sharing == id.name)
@@ -198,7 +205,7 @@ impl Index {
 
     /// Catches up with a partition's boundary and row groups, which may be ahead of the records that it has read.
     pub(super) fn begin_with(&mut self, partition: &Partition) {
-        self.derived.tables = partition.archive().tables().map(|table| (table.number(), table.keys)).collect();
+        self.derived.tables = partition.archive().kept().map(|table| (table.number(), table.keys)).collect();
         self.derived.groups.clone_from(partition.row_groups());
         self.derived.retired = partition.retired.clone();
         self.retired_until = partition.boundary().position;
@@ -214,6 +221,7 @@ impl Index {
             self.rows -= saved.rows() as u64;
             self.runs -= saved.runs.len() as u64;
         }
+        self.saved_ms.drain(..self.saved_ms.len() - self.batches.len());
         self.start = start;
         self.drivers.begin_at(start);
         self.empty = self.empty.split_off(&start);
@@ -244,6 +252,7 @@ impl Index {
                 let saved = Saved { number, position, sharing, signers: *signers, runs: runs.into() };
                 self.files.extend(is_own(batch.tenure).then(|| (sharing, saved.leading())));
                 self.batches.push_back(saved);
+                self.saved_ms.push_back(record.time_ms);
             }
             Event::Reshared { resharing, signers, taken } => self.reshare(record.position, resharing, *signers, taken),
             _ => {}

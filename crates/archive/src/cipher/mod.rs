@@ -15,7 +15,7 @@ mod poseidon;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::gadget::open_is_zero;
 use ledgerline_committee::{Context, Halt};
-use ledgerline_sharing::{Field, Fp, Prg, Shares};
+use ledgerline_sharing::{Digest, Field, Fp, Prg, Shares};
 
 use self::poseidon::{Counters, Poseidon, WIDTH};
 
@@ -71,7 +71,9 @@ pub struct Upload {
     pub keys: usize,
     /// Its sequence number.
     pub sequence: u64,
-    /// The elements of its packed rows.
+    /// How many elements of its packed rows come before those that are meant, where it is too long for one attempt. It is a multiple of [`RATE`].
+    pub skip: usize,
+    /// How many are meant.
     pub len: usize,
 }
 
@@ -87,6 +89,11 @@ impl Upload {
 pub struct Nonce(pub [Fp; KEY]);
 
 impl Nonce {
+    /// The hash of something.
+    pub fn of(subject: &impl BorshSerialize) -> Self {
+        Self::random(&mut Prg::new(&Digest::of("nonce of an archived upload", subject).into()))
+    }
+
     /// The next of a stream.
     pub fn random(coins: &mut Prg) -> Self {
         Self(std::array::from_fn(|_| coins.element()))
@@ -109,6 +116,41 @@ pub struct Ciphertext {
 #[error("the keys of {} archived uploads are wrong", .0.len())]
 pub struct WrongKeys(pub Vec<usize>);
 
+/// A key is zero, as one that has been erased is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a key under which rows were to be encrypted has been erased")]
+pub struct ErasedKey;
+
+/// Encrypts the uploads' rows, which lie end to end, and opens the ciphertext once every product is proved.
+///
+/// A nonce may serve again, and so may blocks of one upload in several calls, but **never for other rows**.
+pub async fn encrypt_under(
+    cx: &mut Context,
+    keys: &Keys,
+    (uploads, nonces): (&[Upload], &[Nonce]),
+    rows: &[Fp],
+) -> Result<Result<Vec<Ciphertext>, ErasedKey>, Halt> {
+    assert_eq!(uploads.len() + rows.len(), keystream_len(uploads));
+    // A fresh key fails this once in 2^64.
+    let firsts = Shares::from_iter(keys.0.iter().flat_map(|pair| [pair[0], pair[KEY]]));
+    if open_is_zero(cx, &firsts).await?.contains(&true) {
+        return Ok(Err(ErasedKey));
+    }
+    let keyed = keys.absorb(cx).await?;
+    let mut stream = keystream(cx, &keyed, uploads, nonces).await?;
+    let (mut pads, mut rows) = (stream.iter_mut(), rows.iter());
+    for upload in uploads {
+        pads.next();
+        rows.by_ref().take(upload.len).zip(&mut pads).for_each(|(&row, pad)| *pad += row);
+    }
+    let mut opened = cx.open(&stream).await?.into_iter();
+    let ciphertext = |(upload, &nonce): (&Upload, &Nonce)| {
+        let key_check = opened.next().expect("the lengths agree");
+        Ciphertext { nonce, key_check, elements: opened.by_ref().take(upload.len).collect() }
+    };
+    Ok(Ok(uploads.iter().zip(nonces).map(ciphertext).collect()))
+}
+
 /// Shares of each upload's key check and then its keystream, end to end. It opens nothing, so it suits a crew-only attempt.
 ///
 /// This is for [decrypting](decrypt). Only [`add_keystream`] may encrypt, since it draws the nonces itself.
@@ -125,7 +167,10 @@ pub async fn keystream(cx: &mut Context, keyed: &Keyed, uploads: &[Upload], nonc
         }
     }
     let counts = Vec::from_iter(uploads.iter().map(Upload::blocks));
-    let ends = Poseidon::new(cx).permute_counting(starts, Counters { lane: COUNTER, counts: &counts }).await?;
+    assert!(uploads.iter().all(|upload| upload.skip.is_multiple_of(RATE)));
+    let skips = Vec::from_iter(uploads.iter().map(|upload| upload.skip / RATE));
+    let counters = Counters { lane: COUNTER, counts: &counts, skips: &skips };
+    let ends = Poseidon::new(cx).permute_counting(starts, counters).await?;
 
     let (blocks, mut first) = (ends.len() / WIDTH, 0);
     let mut stream = Vec::with_capacity(keystream_len(uploads));
@@ -165,6 +210,7 @@ pub async fn encrypt(cx: &mut Context, keys: &Keys, uploads: &[Upload], rows: &[
 /// ticket, so no retry, old disk or decree repeats a keystream.
 pub async fn add_keystream(cx: &mut Context, keyed: &Keyed, uploads: &[Upload], rows: &[Fp]) -> Result<Shares, Halt> {
     assert_eq!(uploads.len() + rows.len(), keystream_len(uploads));
+    assert!(uploads.iter().all(|upload| upload.skip == 0), "all of an upload has one nonce");
     let mut challenge = cx.challenge();
     let nonces = Vec::from_iter(uploads.iter().map(|_| Nonce::random(&mut challenge)));
     let stream = keystream(cx, keyed, uploads, &nonces).await?;

@@ -19,10 +19,11 @@ const WORTH_PROVING: usize = 1 << 17;
 /// The coefficients of x, x², ... in (1 + x)^7.
 const BINOMIALS: [u64; 7] = [7, 21, 35, 35, 21, 7, 1];
 
-/// Makes `counts[i]` states of the i-th, by adding 0, 1, 2, ... to one lane.
+/// Makes `counts[i]` states of the i-th, by adding 0, and then `skips[i]` + 1, + 2, ... to one lane.
 pub(super) struct Counters<'a> {
     pub lane: usize,
     pub counts: &'a [usize],
+    pub skips: &'a [usize],
 }
 
 pub(super) struct Poseidon<'a> {
@@ -42,7 +43,7 @@ impl<'a> Poseidon<'a> {
     /// Permutes the states that the counters make of some. Their first round is paid for once for each of those: the other
     /// lanes are alike, and the seventh power of x plus a public number is linear in the powers of x.
     pub async fn permute_counting(&mut self, mut starts: Shares, counters: Counters<'_>) -> Result<Shares, Halt> {
-        let Counters { lane, counts } = counters;
+        let Counters { lane, counts, skips } = counters;
         add_constants(0, &mut starts);
         let counted = lane * counts.len()..(lane + 1) * counts.len();
         let [squares, cubes, fourths] = self.low_powers(&starts).await?;
@@ -58,7 +59,8 @@ impl<'a> Poseidon<'a> {
             terms.fold(Fp::ONE, |sum, term| sum * number + term)
         };
         let mut lanes = Vec::from_iter(made[0].chunks(counts.len()).map(|it| Shares::from(spread(it, counts))));
-        let numbers = counts.iter().enumerate().flat_map(|(start, &count)| (0..count).map(move |it| (start, it)));
+        let numbers = |start: usize| [0].into_iter().chain(skips[start] + 1..).take(counts[start]);
+        let numbers = (0..counts.len()).flat_map(|start| numbers(start).map(move |it| (start, it)));
         lanes[lane] = numbers.map(|(start, number)| seventh(start, number)).collect();
         self.rounds_from(1, mix(&lanes)).await
     }

@@ -28,12 +28,17 @@ pub struct OutOfOrder;
 
 impl Directory {
     /// Adds the next object, given its listings. After an error it is as it was.
-    pub fn add(&mut self, object: Catalogued, listings: &[Listing]) -> Result<(), OutOfOrder> {
+    pub fn add<'a>(
+        &mut self,
+        object: Catalogued,
+        listings: impl IntoIterator<Item = &'a Listing, IntoIter: Clone>,
+    ) -> Result<(), OutOfOrder> {
+        let listings = listings.into_iter();
         let (batches, mut last) = (&object.scope.batches, BTreeMap::new());
         let follows = |it: &Listing| {
             batches.contains(&it.batch) && last.insert(it.upload.driver, it.batch).is_none_or(|last| last < it.batch)
         };
-        if batches.start != self.catalogue.last().map_or(0, |it| it.scope.batches.end) || !listings.iter().all(follows)
+        if batches.start != self.catalogue.last().map_or(0, |it| it.scope.batches.end) || !listings.clone().all(follows)
         {
             return Err(OutOfOrder);
         }

@@ -135,8 +135,12 @@ struct Made {
 
 impl Lane {
     fn random(cast: &Cast, count: usize, coins: &mut Prg) -> Arc<Self> {
-        let upload =
-            |keys| Upload { keys, sequence: coins.below(999), len: ROW * UPLOAD_ROWS[keys % UPLOAD_ROWS.len()] };
+        let upload = |keys| Upload {
+            keys,
+            sequence: coins.below(999),
+            skip: 0,
+            len: ROW * UPLOAD_ROWS[keys % UPLOAD_ROWS.len()],
+        };
         let uploads = Vec::from_iter((0..count).map(upload));
         let (drivers, object) = (coins.elements(KEY * count), std::array::from_fn(|_| coins.element()));
         let rows = coins.elements(uploads.iter().map(|upload| upload.len).sum());

@@ -20,6 +20,9 @@ pub fn sample_hash(driver: &PublicKey) -> u64 {
 pub struct Name(pub Digest);
 
 impl Name {
+    /// Stands for that of an object which has yet to be encrypted.
+    pub const NONE: Self = Self(Digest([0; 32]));
+
     /// Enough of it to ask whether an object is held. Only committees name objects, so nobody can search for a collision.
     pub fn short(&self) -> u64 {
         u64::from_be_bytes(*self.0.0.first_chunk().expect("a digest is longer"))

@@ -1,65 +1,74 @@
 //! The entries that draft a key table and confirm it. Neither counts during a handoff, so all of a table's new keys are one committee's.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_sharing::Digest;
 
-use super::{DirectoryRoot, Scope, Table};
+use super::{Catalogued, DirectoryRoot, Name, Table};
 use crate::{
     Attested, Confirmation, Derivation, Moment, Network, Partition, Position, Ranges, Rejection, Roster, Seats,
-    Statement,
 };
 
-/// The signers' word that they hold the next table, and have each built its object from ciphertext that they opened together.
+/// The next table. It adds the keys for an object or, if the last one did, the object's name. Each signer has then built that object.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Draft {
-    /// The table as a derived batch. Its sources are the object's batches.
-    pub derivation: Derivation,
+    /// The table as a derived batch. Its sources are the object's batches, and its transcript [commits](Self::transcript) to the rest.
+    pub derivation: Attested<Derivation>,
+    /// The name of the attempt's result that sealed it.
+    pub sealing: Digest,
     /// The generation that it goes on from, if any.
     pub from: Option<u32>,
     /// What the state is to have of it.
     pub table: Table,
 }
 
-impl Statement for Draft {
-    const DOMAIN: &'static str = "draft of a key table";
-    const IS_OF_AN_ERA: bool = true;
+impl Draft {
+    /// What the derivation of one with these fields has as its transcript.
+    pub fn transcript(sealing: Digest, from: Option<u32>, table: &Table) -> Digest {
+        Digest::of("draft of a key table", &(sealing, from, table))
+    }
 }
 
 impl Partition {
-    /// Whether its committee may draft a table now. Only the members know whether there are the rows for an object.
-    pub fn may_draft(&self) -> bool {
-        self.archive.has_begun && self.archive.draft.is_none() && self.custodies().count() == 1
-    }
-
-    fn check_draft(&self, Draft { derivation, from, table }: &Draft) -> Result<(), Rejection> {
-        let (before, Scope { partition, batches }) = (self.archive.table(), &table.last.scope);
-        let is_next = self.may_draft()
-            && (derivation.tenure, table.generation) == (self.tenure, self.archive.generations)
-            && (*from, batches.start) == (before.map(|it| it.generation), self.archive.end());
-        let mut catalogue = before.map(|it| it.directory.catalogue.clone()).unwrap_or_default();
+    fn check_draft(&self, Draft { derivation, sealing, from, table }: &Draft) -> Result<(), Rejection> {
+        let (archive, derivation, batches) = (&self.archive, &derivation.statement, &table.last.scope.batches);
+        let next = (self.tenure, archive.generations, archive.keyed().or(archive.table()).map(|it| it.generation));
+        if (derivation.tenure, table.generation, *from) != next || batches.start != archive.end() {
+            return Err(Rejection::Outdated);
+        }
+        let follows = match archive.keyed() {
+            Some(keyed) => {
+                (table.keys, &table.directory.pages) == (keyed.keys, &keyed.directory.pages)
+                    && Catalogued { name: Name::NONE, ..table.last.clone() } == keyed.last
+                    && table.last.name != Name::NONE
+            }
+            None => {
+                (table.last.name, table.last.scope.partition) == (Name::NONE, self.id)
+                    && (batches.start + 1..=self.extent.batches).contains(&batches.end)
+                    && (archive.table().map_or(0, |it| it.keys)..table.keys).contains(&table.last.key)
+            }
+        };
+        let mut catalogue = archive.table().map(|it| it.directory.catalogue.clone()).unwrap_or_default();
         catalogue.push(table.last.leaf());
         let is_sound = (derivation.batch, derivation.update) == (table.batch(), None)
             && derivation.sources == Ranges::from(batches.clone())
-            && *partition == self.id
-            && (batches.start + 1..=self.extent.batches).contains(&batches.end)
-            && (before.map_or(0, |it| it.keys)..table.keys).contains(&table.last.key)
-            && table.directory.format == DirectoryRoot::FORMAT
-            && table.directory.catalogue == catalogue;
-        is_next.then_some(()).ok_or(Rejection::Outdated)?;
-        is_sound.then_some(()).ok_or(Rejection::Malformed)
+            && derivation.transcript == Draft::transcript(*sealing, *from, table)
+            && (table.directory.format, &table.directory.catalogue) == (DirectoryRoot::FORMAT, &catalogue);
+        (follows && is_sound).then_some(()).ok_or(Rejection::Malformed)
     }
 
-    /// Returns the signers.
+    /// Takes a table at a time when one [may be drafted](crate::State::may_draft). Returns the signers.
     pub(crate) fn take_draft(
         &mut self,
         network: &Network,
         (at, now): (Position, Moment),
-        attested: &Attested<Draft>,
+        draft: &Draft,
     ) -> Result<Seats, Rejection> {
-        self.check_draft(&attested.statement)?;
-        let signers = attested.verify(network, &self.committee, self.committee.quorum())?;
-        self.sitting.hold_derived(at, now, &attested.statement.derivation.resharing(), signers)?;
+        self.check_draft(draft)?;
+        let signers = draft.derivation.verify(network, &self.committee, self.committee.quorum())?;
+        self.sitting.hold_derived(at, now, &draft.derivation.statement.resharing(), signers)?;
         self.archive.generations += 1;
-        self.archive.draft = Some(attested.statement.table.clone().into());
+        self.archive.draft = Some(draft.table.clone().into());
+        self.drop_spent_tables();
         Ok(signers)
     }
 
@@ -69,11 +78,11 @@ impl Partition {
         now: Moment,
         attested: &Attested<Confirmation>,
     ) -> Result<(), Rejection> {
-        let draft = self.archive.draft.clone().filter(|it| it.batch() == attested.statement.batch);
-        let draft = draft.ok_or(Rejection::Outdated)?;
+        let draft = self.archive.draft().filter(|it| it.batch() == attested.statement.batch);
+        let draft = draft.cloned().ok_or(Rejection::Outdated)?;
         self.check_confirmation((network, roster), now, attested)?;
         self.archive.unretired.push(draft.last.clone());
-        self.archive.table = Some(draft);
+        self.archive.table = Some(draft.into());
         self.drop_draft();
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! What the state has of a partition's archive. It does not grow with the objects: those are listed in a [directory](DirectoryRoot).
 //!
 //! Each object comes with a new *key table*, a derived batch that has all the keys of the last one and a few more. A table is first
-//! a *draft*, then *confirmed*, and *settled* once a Release has found it with the next committee. Until then all that it adds can be
+//! *keyed*, then a *draft* that names the object, then *confirmed*, and *settled* once a Release has found it with the next committee. Until then all that it adds can be
 //! made again from the indexed rows, so the log simply forgets one that is lost.
 
 mod catalogue;
@@ -69,9 +69,14 @@ impl Archive {
         self.has_begun
     }
 
+    /// The table with the keys under which an object is being encrypted. Its catalogue has no name for that yet.
+    pub fn keyed(&self) -> Option<&Table> {
+        self.draft.as_deref().filter(|draft| draft.last.name == Name::NONE)
+    }
+
     /// The table that awaits its confirmation.
     pub fn draft(&self) -> Option<&Table> {
-        self.draft.as_deref()
+        self.draft.as_deref().filter(|draft| draft.last.name != Name::NONE)
     }
 
     /// The last that was confirmed.
@@ -84,14 +89,19 @@ impl Archive {
         self.settled.as_deref()
     }
 
-    /// All of those, the newest first. One may come twice.
+    /// Those three, the newest first. One may come twice.
     pub fn tables(&self) -> impl Iterator<Item = &Table> {
         [self.draft(), self.table(), self.settled()].into_iter().flatten()
     }
 
+    /// All that members keep, which the keyed one is among.
+    pub fn kept(&self) -> impl Iterator<Item = &Table> {
+        self.keyed().into_iter().chain(self.tables())
+    }
+
     /// The one of them with some number among the partition's batches.
     pub fn numbered(&self, number: u64) -> Option<&Table> {
-        self.tables().find(|table| table.number() == number)
+        self.kept().find(|table| table.number() == number)
     }
 
     /// The generation of the next draft.
@@ -143,8 +153,7 @@ impl Partition {
     /// Whether it has a table that no committee could rescue, and that it can do without.
     pub(crate) fn must_fall_back(&self, roster: &Roster) -> bool {
         let is_needed = |table: &Table| self.boundary().batches() > 0 && self.archive.settled() == Some(table);
-        let newest = [self.archive.draft(), self.archive.table()].into_iter().flatten().next();
-        newest.is_some_and(|table| !is_needed(table) && self.is_out_of_reach(table, roster))
+        self.archive.kept().next().is_some_and(|table| !is_needed(table) && self.is_out_of_reach(table, roster))
     }
 
     /// Forgets the newest table. The objects that only it had are made again, under new keys.
@@ -160,7 +169,7 @@ impl Partition {
     }
 
     fn drop_spent_tables(&mut self) {
-        let kept = Vec::from_iter(self.archive.tables().map(Table::batch));
+        let kept = Vec::from_iter(self.archive.kept().map(Table::batch));
         self.retain_derived(|batch| batch.kind != Kind::Table || kept.contains(&batch));
     }
 }

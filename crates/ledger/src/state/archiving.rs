@@ -62,8 +62,16 @@ impl State {
         }
     }
 
-    pub(super) fn draft(&mut self, network: &Network, now: Moment, it: &Attested<Draft>) -> Result<Filing, Rejection> {
-        let (derivation, at) = (&it.statement.derivation, self.next());
+    /// Whether a partition's committee may make the next table. Only its members know whether there are the rows for an object.
+    /// An heir may have a later table than the log's.
+    pub fn may_draft(&self, partition: &Partition) -> bool {
+        let archive = partition.archive();
+        archive.has_begun() && archive.draft().is_none() && partition.custodies().count() == 1 && !self.seeks_heirs()
+    }
+
+    pub(super) fn draft(&mut self, network: &Network, now: Moment, it: &Draft) -> Result<Filing, Rejection> {
+        let (derivation, at) = (&it.derivation.statement, self.next());
+        self.may_draft(self.partition(derivation.partition)?).then_some(()).ok_or(Rejection::Outdated)?;
         let signers = self.partition_mut(derivation.partition)?.take_draft(network, (at, now), it)?;
         self.begin_slots();
         let (resharing, taken) = (derivation.resharing(), Ranges::from_iter([derivation.batch.number()]));

@@ -86,6 +86,7 @@ impl State {
                 .filter(|it| it.origin.is_none())
                 .for_each(|custody| custody.decreed_after = batches);
             partition.succession.drawn = restart.resumed().0;
+            partition.drop_draft();
         }
     }
 

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
-use crate::archive::Draft;
 use crate::{
     Accumulator, Amendment, Attested, Custody, Derivation, Entry, Event, Feature, Filed, Handover, History, Moment,
     Network, Partition, Record, Rejection, Resharing,
@@ -87,11 +86,11 @@ impl State {
         match entry {
             Entry::Batch(batch) => self.confirm(History::Partition(batch.statement.partition), u64::MAX),
             &Entry::Resharing(Attested { statement: Resharing { partition, tenure, made_ms, .. }, .. })
-            | &Entry::Derivation(Attested { statement: Derivation { partition, tenure, made_ms, .. }, .. })
-            | &Entry::Draft(Attested {
-                statement: Draft { derivation: Derivation { partition, tenure, made_ms, .. }, .. },
-                ..
-            }) => {
+            | &Entry::Derivation(Attested { statement: Derivation { partition, tenure, made_ms, .. }, .. }) => {
+                self.confirm(History::Custody(partition, tenure), made_ms);
+            }
+            Entry::Draft(draft) => {
+                let Derivation { partition, tenure, made_ms, .. } = draft.derivation.statement;
                 self.confirm(History::Custody(partition, tenure), made_ms);
             }
             &Entry::Handover(Attested { statement: Handover { partition, tenure, made_ms, .. }, .. }) => {

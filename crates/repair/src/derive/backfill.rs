@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use futures::future::select_all;
 use ledgerline_committee::{Place, PublicKey, Signature, Task};
+use ledgerline_ledger::archive::Draft;
 use ledgerline_ledger::{Derivation, Entry, History, Kind, Snapshot, Statement};
 use ledgerline_messages::repair_sessions::Certify;
-use ledgerline_seat::{Bid, Saved};
+use ledgerline_seat::{Bid, Metadata, Saved};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_tasks::{Report, Running};
 use tokio::sync::{OnceCell, watch};
@@ -23,6 +24,7 @@ use self::tries::Tries;
 use super::Deriver;
 use super::deriving::{Deriving, Step};
 use super::recipe::Due;
+use crate::archiving::{Outline, TableDue};
 use crate::dock::Dock;
 use crate::{ABANDONED, blocking, custody_of, has_room_to_spare, lock};
 
@@ -45,6 +47,8 @@ struct Sealed {
     derivation: Derivation,
     batch: Saved,
     elements: Shares,
+    /// If it is a key table.
+    outline: Option<Arc<Outline>>,
     /// Set once it is on disk.
     staged: OnceCell<()>,
 }
@@ -63,7 +67,7 @@ impl Deriver {
         }
     }
 
-    /// The first batch that is due and has a whole row group. Those that may yet be rescued come last. A summary takes far longer
+    /// A key table, since it takes long and an interruption would lose its parts. Or else the first batch that is due and has a whole row group. Those that may yet be rescued come last. A summary takes far longer
     /// than any of them, so it comes after those.
     fn next_due(&self, current: &Snapshot) -> Option<Due> {
         let (partition, own) = custody_of(&self.seat, current)?;
@@ -84,7 +88,8 @@ impl Deriver {
             })
         };
         let page = || (own.tenure == partition.tenure).then(|| self.seat.next_page(&current.state, partition))?;
-        of_a_row_group().or_else(|| page().map(Due::Page))
+        let table = TableDue::next(&self.seat, current, partition).map(|it| Due::Table(it.into()));
+        table.or_else(of_a_row_group).or_else(|| page().map(Due::Page))
     }
 
     /// It never ends. A job ends the attempts that are under way, and the parts that are done wait in memory.
@@ -96,6 +101,7 @@ impl Deriver {
         let may_be_rescued = custody_of(&seat, &current).is_some_and(|(partition, _)| match &due {
             Due::OfRowGroup(batch, _) => partition.derived_within_reach(roster).contains(batch.number()),
             Due::Page(page) => page.to.pages == 0 && partition.may_rescue_summary(roster),
+            Due::Table(_) => false,
         });
         if may_be_rescued {
             sleep(FOR_A_RESCUE).await;
@@ -112,7 +118,7 @@ impl Deriver {
             }
             Kind::Columns(_) => false,
         };
-        let deriving = Arc::new(blocking(move || Deriving::new(seat, due)).await);
+        let deriving = Arc::new(Deriving::new(seat, due).await);
         let is_idle = |current: &Snapshot| cannot_wait(current) || current.state.jobs().under_way().next().is_none();
         loop {
             replica.until(|current| is_idle(current).then_some(())).await;
@@ -138,6 +144,9 @@ impl Deriver {
         let (mut wanted, mut begun) = (Vec::from_iter((0..=sealing).map(|step| !deriving.has(step))), None);
         let mut deadline = None;
         loop {
+            if !wanted[..sealing].contains(&true) {
+                deriving.conclude(&self.tasks.scheduler).await;
+            }
             // A roll call waits for a member that is silent, and leaves out one that answers a moment before it has the last part.
             if workers.len() == sealing && !wanted[..sealing].contains(&true) {
                 workers.push(self.stand_by(deriving.sealing()));
@@ -170,7 +179,7 @@ impl Deriver {
             }
             let derivation = self.keep_sealed(deriving, coordinator, name, output);
             if coordinator == self.seat.place {
-                self.submit(derivation).await;
+                self.submit(derivation, name, deriving.outline()).await;
             }
         }
     }
@@ -178,7 +187,13 @@ impl Deriver {
     /// A coordinator has room for one in memory.
     fn keep_sealed(&self, deriving: &Deriving, coordinator: Place, name: Digest, elements: Shares) -> Derivation {
         let (derivation, batch) = deriving.result(name);
-        let sealed = Sealed { derivation: derivation.clone(), batch, elements, staged: OnceCell::new() };
+        let sealed = Sealed {
+            derivation: derivation.clone(),
+            batch,
+            elements,
+            outline: deriving.outline(),
+            staged: OnceCell::new(),
+        };
         self.sealings.last.send_modify(|all| _ = all.insert(coordinator, sealed.into()));
         derivation
     }
@@ -202,7 +217,7 @@ impl Deriver {
         Some(ousted)
     }
 
-    async fn submit(&self, derivation: Derivation) {
+    async fn submit(&self, derivation: Derivation, sealing: Digest, outline: Option<Arc<Outline>>) {
         let (node, present) = (&self.seat.node, self.tasks.detector.of(&self.seat.committee).await);
         // The statement's short life begins at the last block's date.
         node.follower().wake().await;
@@ -211,7 +226,13 @@ impl Deriver {
         let (batch, holders) = (attested.statement.batch, attested.signatures.len());
         tracing::info!(tenure = ?self.seat.tenure, ?batch, holders, "made a derived batch");
         if holders >= self.seat.committee.quorum() {
-            _ = node.submit(&Entry::Derivation(attested)).await;
+            let entry = match outline {
+                Some(it) => {
+                    Entry::Draft(Draft { derivation: attested, sealing, from: it.from, table: it.table.clone() }.into())
+                }
+                None => Entry::Derivation(attested),
+            };
+            _ = node.submit(&entry).await;
         }
     }
 
@@ -234,7 +255,10 @@ impl Deriver {
             let owner = seat.clone();
             _ = blocking(move || owner.discard_loads(&ousted)).await;
             let batches = [it.batch.clone()];
-            let papers = seat.fetch_metadata(&batches).await.ok_or(())?;
+            let papers = match &it.outline {
+                Some(outline) => Metadata::Directory(outline.directory.clone()),
+                None => seat.fetch_metadata(&batches).await.ok_or(())?,
+            };
             let stage = move || seat.stage_together(Bid::Load { until_ms }, &batches, &papers, &it.elements);
             blocking(stage).await.map_err(drop)
         };

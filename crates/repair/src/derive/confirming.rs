@@ -1,4 +1,4 @@
-//! Confirming packs, so that their sources can be retired.
+//! Confirming packs and drafts of the key table, so that their sources can be retired.
 //!
 //! 2t+1 signatures made a pack, and t of those may be liars'. So a member confirms one only when the log takes every fellow who serves to
 //! hold it, or when those who do not have long had the chance to be topped up.
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_committee::{PublicKey, Signature};
-use ledgerline_ledger::{Confirmation, Derived, Entry, History, Partition, Ranges, Snapshot, Statement};
+use ledgerline_ledger::{Confirmation, Derived, Entry, History, Kind, Partition, Ranges, Snapshot, Statement};
 use ledgerline_messages::repair_sessions::Confirm;
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep};
@@ -39,7 +39,7 @@ impl Deriver {
                 continue;
             };
             let attested = self.canvass.attest(present, word, Confirm).await;
-            tracing::info!(tenure = ?self.seat.tenure, ?word.batch, signers = attested.signatures.len(), "confirming a pack");
+            tracing::info!(tenure = ?self.seat.tenure, ?word.batch, signers = attested.signatures.len(), "confirming a derived batch");
             if attested.signatures.len() >= committee.quorum() {
                 _ = node.submit(&Entry::Confirmation(attested)).await;
             }
@@ -52,7 +52,7 @@ impl Deriver {
         Some((partition, current.state.confirmations_due(partition))).filter(|(_, due)| !due.is_empty())
     }
 
-    /// The packs that are due, and that no fellow is waited for.
+    /// The packs that are due, and that no fellow is waited for. A draft also waits for the owners of the slots.
     fn ready(&self, current: &Snapshot) -> Vec<Derived> {
         let Some((partition, mut due)) = self.confirmations_due(current) else { return Vec::new() };
         let (fellows, mut waits) = (current.state.roster().serving(&partition.committee), lock(&self.waits));
@@ -62,6 +62,7 @@ impl Deriver {
             fellows.without(partition.holders_of(pack.number())).is_empty()
                 || !self.canvass.timing.is_running(since, FOR_TOP_UPS)
         });
+        due.retain(|batch| batch.kind != Kind::Table || self.spreader.has_counted(current));
         due
     }
 
@@ -69,7 +70,10 @@ impl Deriver {
     fn confirmation(&self, current: &Snapshot, batch: Derived) -> Option<Confirmation> {
         let ((partition, own), index) = (custody_of(&self.seat, current)?, self.seat.index());
         let (mut packed, index) = (partition.packed_for(0), index.borrow());
-        packed.add(partition.row_groups().get(batch.index)?);
+        match batch.row_group() {
+            Some(group) => packed.add(partition.row_groups().get(group)?),
+            None => packed = Ranges::default(),
+        }
         Some(Confirmation {
             partition: partition.id,
             tenure: own.tenure,

@@ -1,17 +1,22 @@
 //! The attempts that make one derived batch. Each works out one part of its [`Recipe`], and a last one puts those together and seals them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use ledgerline_committee::{Class, Context, Halt, Input, Place, Program, SealKey, one_of_each};
-use ledgerline_ledger::Derivation;
+use ledgerline_committee::{Class, Context, Halt, Input, Place, Program, Scheduler, SealKey, one_of_each};
+use ledgerline_ledger::archive::Draft;
+use ledgerline_ledger::{Derivation, Derived};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::BatchId;
 
 use super::recipe::{Due, Recipe};
-use crate::custody_of;
-use crate::lock;
+use crate::archiving::Outline;
+use crate::{blocking, custody_of, lock};
 use ledgerline_seat::{Saved, Seat, Shape, Tenure};
+
+/// The numbers of saved batches.
+const SAVED: Range<u64> = 0..Derived::SERIES;
 
 /// A derived batch in the making.
 pub(super) struct Deriving {
@@ -33,9 +38,12 @@ struct Part {
 
 impl Deriving {
     /// The seat must have read the records of the sources.
-    pub(crate) fn new(seat: Arc<Seat>, due: Due) -> Self {
-        let recipe = Recipe::new(&seat, &due);
-        let unshared = seat.index().borrow().derived_from(due.batch(), due.sources());
+    pub(crate) async fn new(seat: Arc<Seat>, due: Due) -> Self {
+        let recipe = Recipe::prepare(seat.clone(), due.clone()).await;
+        let unshared = match recipe.table() {
+            Some(table) => Saved::table(due.batch().number(), table.keys()),
+            None => seat.index().borrow().derived_from(due.batch(), due.sources()),
+        };
         let name = Digest::of("derived batch", &(seat.tenure.partition, seat.tenure.number, &due, recipe.name()));
         Self { parts: (0..recipe.parts()).map(|_| Part::default()).collect(), seat, due, recipe, name, unshared }
     }
@@ -54,11 +62,28 @@ impl Deriving {
     }
 
     pub(crate) fn keep(&self, part: usize, coordinator: Place, name: Digest, columns: Shares) {
+        // Every attempt opens the same ciphertext, so any result will do.
+        let is_public = self.recipe.table().is_some() && part > 0;
+        let (coordinator, name) = if is_public { Default::default() } else { (coordinator, name) };
         lock(&self.parts[part].results).insert(coordinator, (name, columns.into()));
     }
 
+    /// Builds a key table's object, once this member has every part. That takes too long for an attempt.
+    pub(crate) async fn conclude(self: &Arc<Self>, scheduler: &Scheduler) -> Option<()> {
+        let _memory = scheduler.admit(Class::Background, self.recipe.table()?.memory_to_conclude()?).await;
+        let any = |part: &Part| Some(lock(&part.results).values().next()?.1.clone());
+        let (parts, own) = (self.parts.iter().map(any).collect::<Option<Vec<_>>>()?, self.clone());
+        blocking(move || own.recipe.table().map(|table| table.conclude(&own.seat, &parts))).await
+    }
+
+    /// If it is a key table, what the log and the store are told of it besides.
+    pub(crate) fn outline(&self) -> Option<Arc<Outline>> {
+        self.recipe.table()?.outline()
+    }
+
     /// What the log and the store are told of the sealing that has some name. It is not yet dated.
-    pub(crate) fn result(&self, transcript: Digest) -> (Derivation, Saved) {
+    pub(crate) fn result(&self, name: Digest) -> (Derivation, Saved) {
+        let transcript = self.outline().map_or(name, |it| Draft::transcript(name, it.from, &it.table));
         let Tenure { partition, number: tenure } = self.seat.tenure;
         let (batch, sources, update) = (self.due.batch(), self.due.sources().clone(), self.due.update());
         let derivation = Derivation { partition, tenure, made_ms: 0, batch, sources, update, transcript };
@@ -74,10 +99,11 @@ impl Deriving {
         let batches = &if is_lost_pack { reads.clone() } else { retired.stored_for(reads) };
         let ids: Vec<_> = batches.iter().map(|it| index.borrow().get(it).map(Saved::id)).collect::<Option<_>>()?;
         // The log lists no holders of a summary that may not be handed on, nor of retired batches themselves.
-        let is_held = match is_lost_pack || seat.can_remake(batches) {
-            true => seat.sharings(batches).is_ok_and(|held| held == ids),
-            false => custody_of(seat, &current)?.1.holders_of_all(batches).contains(seat.place),
-        };
+        let unlisted = if is_lost_pack { batches.clone() } else { retired.stood_for(batches).without(&SAVED.into()) };
+        let is_held = seat
+            .sharings(&unlisted)
+            .is_ok_and(|held| held.iter().eq(ids.iter().filter(|id| unlisted.contains(id.sequence))))
+            && custody_of(seat, &current)?.1.holders_of_all(&batches.without(&unlisted)).contains(seat.place);
         is_held.then(|| (Input { slot: 0, name: Digest::of("sharings of a row group", &ids) }, ids))
     }
 
@@ -88,6 +114,7 @@ impl Deriving {
 
     /// Gives the elements as the store has them: the columns, the seals and the key.
     async fn seal(&self, cx: &mut Context) -> Result<Shares, Halt> {
+        self.recipe.table().map(|table| table.outline().ok_or(Halt::Abstained)).transpose()?;
         let chosen = |(slot, part): (usize, &Part)| {
             let input = cx.inputs().get(slot).filter(|input| input.slot == slot)?;
             lock(&part.results).values().find(|result| result.0 == input.name).map(|result| result.1.clone())
@@ -129,6 +156,8 @@ impl Program for Step {
     fn holdings(&self) -> Vec<Input> {
         if self.part().is_some() {
             return self.of.held(self.index).into_iter().map(|held| held.0).collect();
+        } else if self.of.recipe.table().is_some_and(|table| table.outline().is_none()) {
+            return Vec::new();
         }
         let offers = |(slot, part): (usize, &Part)| {
             Vec::from_iter(lock(&part.results).values().map(|&(name, _)| Input { slot, name }))

@@ -13,14 +13,14 @@ mod summarising;
 
 use std::sync::{Arc, Mutex};
 
-use ledgerline_committee::Halt;
 use ledgerline_seat::Seat;
-use ledgerline_store::Error;
 use ledgerline_tasks::Tasks;
 
 use self::backfill::Sealings;
 use self::confirming::Waits;
+use crate::archiving::Spreader;
 use crate::canvass::Canvass;
+use crate::read;
 
 /// Makes and confirms one seat's derived batches.
 pub(crate) struct Deriver {
@@ -29,22 +29,19 @@ pub(crate) struct Deriver {
     canvass: Arc<Canvass>,
     sealings: Sealings,
     waits: Mutex<Waits>,
+    spreader: Spreader,
 }
 
 impl Deriver {
     pub fn new(seat: Arc<Seat>, tasks: Arc<Tasks>, canvass: Arc<Canvass>) -> Arc<Self> {
-        Arc::new(Self { seat, tasks, canvass, sealings: Sealings::default(), waits: Mutex::default() })
+        let spreader = Spreader::new(seat.clone(), tasks.scheduler.clone());
+        Arc::new(Self { seat, tasks, canvass, spreader, sealings: Sealings::default(), waits: Mutex::default() })
     }
 
     /// A member without its keys can take no part in an attempt.
     pub async fn run(&self) {
         if self.seat.keys.is_some() {
-            _ = tokio::join!(self.backfill(), self.confirm_packs());
+            _ = tokio::join!(self.backfill(), self.confirm_packs(), self.spreader.run());
         }
     }
-}
-
-/// A member that cannot read its store abstains, and has it scrubbed.
-fn read<T>(seat: &Seat, read: impl FnOnce() -> Result<T, Error>) -> Result<T, Halt> {
-    read().inspect_err(|_| seat.doubt()).map_err(|_| Halt::Abstained)
 }

@@ -13,6 +13,8 @@ use ledgerline_store::BatchId;
 use super::packing::Packing;
 use super::read;
 use super::summarising::Summarising;
+use crate::archiving::{TableDue, Tabling};
+use crate::blocking;
 
 /// A derived batch that is due.
 #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize)]
@@ -20,6 +22,7 @@ pub(super) enum Due {
     /// With the saved batches of its row group.
     OfRowGroup(Derived, Ranges),
     Page(NextPage),
+    Table(Box<TableDue>),
 }
 
 impl Due {
@@ -27,6 +30,7 @@ impl Due {
         match self {
             Self::OfRowGroup(batch, _) => *batch,
             Self::Page(NextPage { to, .. }) => to.page(to.pages),
+            Self::Table(table) => table.batch(),
         }
     }
 
@@ -34,6 +38,7 @@ impl Due {
         match self {
             Self::OfRowGroup(_, sources) => sources,
             Self::Page(NextPage { to, .. }) => &to.batches,
+            Self::Table(table) => &table.sources,
         }
     }
 
@@ -47,6 +52,7 @@ pub(super) enum Recipe {
     Columns(Box<Columns>),
     Page(Summarising),
     Pack(Packing),
+    Table(Tabling),
 }
 
 /// Each part works the columns out for some rows.
@@ -77,8 +83,16 @@ impl Columns {
 
 impl Recipe {
     /// The seat must have read the records of the sources.
-    pub(crate) fn new(seat: &Seat, due: &Due) -> Self {
+    pub(crate) async fn prepare(seat: Arc<Seat>, due: Due) -> Self {
         match due {
+            Due::Table(table) => Self::Table(Tabling::prepare(&seat, &table).await),
+            due => blocking(move || Self::new(&seat, &due)).await,
+        }
+    }
+
+    fn new(seat: &Seat, due: &Due) -> Self {
+        match due {
+            Due::Table(_) => unreachable!("a table's recipe may have to wait for fellows"),
             Due::OfRowGroup(Derived { kind: Kind::Pack, .. }, sources) => Self::Pack(Packing::new(seat, sources)),
             Due::OfRowGroup(batch, sources) => Self::Columns(Columns::new(seat, *batch, sources.clone()).into()),
             Due::Page(page) => Self::Page(Summarising::new(seat, page)),
@@ -91,6 +105,7 @@ impl Recipe {
             Self::Columns(it) => Digest::of("circuit of derived columns", &it.circuit),
             Self::Page(it) => it.name(),
             Self::Pack(it) => it.name(),
+            Self::Table(it) => it.name(),
         }
     }
 
@@ -99,6 +114,7 @@ impl Recipe {
             Self::Columns(it) => it.parts.len(),
             Self::Page(it) => it.cuts.len(),
             Self::Pack(it) => it.cuts.len(),
+            Self::Table(it) => it.parts(),
         }
     }
 
@@ -108,6 +124,7 @@ impl Recipe {
             Self::Columns(it) => &it.sources,
             Self::Page(it) => &it.cuts[part].batches,
             Self::Pack(it) => &it.cuts[part].batches,
+            Self::Table(it) => it.reads(part),
         }
     }
 
@@ -117,6 +134,7 @@ impl Recipe {
             Self::Columns(it) => it.circuit.memory(it.parts[part].len()),
             Self::Page(it) => it.memory(part),
             Self::Pack(it) => it.memory(part),
+            Self::Table(it) => it.memory(part),
         }
     }
 
@@ -132,7 +150,13 @@ impl Recipe {
             Self::Columns(it) => it.compute(cx, seat, part, ids).await,
             Self::Page(it) => it.compute(cx, seat, part, ids).await,
             Self::Pack(it) => it.compute(cx, seat, part, ids).await,
+            Self::Table(it) => it.compute(cx, seat, part, ids).await,
         }
+    }
+
+    /// If it is a key table's.
+    pub(crate) fn table(&self) -> Option<&Tabling> {
+        if let Self::Table(it) = self { Some(it) } else { None }
     }
 
     /// The batch's columns, one after another, from a result of each part.
@@ -145,6 +169,7 @@ impl Recipe {
             }
             Self::Page(it) => parts.iter().fold(Shares::zeros(it.page.elements()), |page, part| page + &**part),
             Self::Pack(it) => it.assemble(parts),
+            Self::Table(_) => Tabling::assemble(parts),
         }
     }
 }

@@ -10,6 +10,7 @@ use ledgerline_archive::Listing;
 use ledgerline_archive::cipher::{Ciphertext, KEY, Keys, Upload};
 use ledgerline_archive::directory::Directory;
 use ledgerline_committee::PublicKey;
+use ledgerline_disk::FileError;
 use ledgerline_ledger::archive::{Catalogued, Table};
 use ledgerline_ledger::{Exclusions, Position, Span};
 use ledgerline_sharing::Shares;
@@ -17,6 +18,9 @@ use ledgerline_store::{BatchId, Error};
 
 pub(crate) use self::directory::Indexes;
 use super::{Saved, Seat, Shape, TRIPS};
+
+/// A file in the seat's folder.
+const OBJECT: &str = "object";
 
 /// This member's shares of all of a table's keys.
 #[derive(Default)]
@@ -47,7 +51,7 @@ impl KeyShares {
         for (upload, rows) in listings.iter().filter_map(|it| Some((&it.upload, it.rows.as_ref()?))) {
             let drivers_key = self.get(rows.key)?;
             let keys = *pairs.entry(rows.key).or_insert_with(|| all.keys.push(drivers_key, object_key));
-            all.uploads.push(Upload { keys, sequence: upload.sequence, len: rows.ciphertext.elements.len() });
+            all.uploads.push(Upload { keys, sequence: upload.sequence, skip: 0, len: rows.ciphertext.elements.len() });
             all.ciphertexts.push(rows.ciphertext.clone());
         }
         Some(all)
@@ -120,6 +124,16 @@ impl Seat {
             keys.iter_mut().skip(lane).step_by(KEY).zip(column.iter()).for_each(|(place, &share)| *place = share);
         }
         Ok(KeyShares(keys))
+    }
+
+    /// Writes the object of the next draft to disk, in place of the last. It is public. This blocks.
+    pub fn keep_object(&self, bytes: &[u8]) -> Result<(), FileError> {
+        self.folder.replace(OBJECT, bytes)
+    }
+
+    /// Reads that. This blocks.
+    pub fn kept_object(&self) -> Result<Option<Vec<u8>>, FileError> {
+        self.folder.read(OBJECT)
     }
 
     /// After a split it may still be in the store of the whole.
