@@ -75,7 +75,7 @@ fn describe(fate: Fate) -> Json<Value> {
     Json(match fate {
         Fate::Held => json!({"fate": "held"}),
         Fate::Unknown => json!({"fate": "unknown"}),
-        Fate::Spent { .. } => json!({"fate": "spent"}),
+        Fate::Spent { .. } | Fate::Archived => json!({"fate": "spent"}),
         // To a member that kept its seat through a handoff, an upload for the other committee looks forged.
         Fate::Refused(Refusal::WrongCommittee | Refusal::Forged) => json!({"fate": "moved"}),
         Fate::Refused(refusal) => json!({"fate": "refused", "reason": refusal.to_string()}),

@@ -1,5 +1,6 @@
 //! What drivers ask of one seat.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use ledgerline_tasks::spill::SpillStore;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
+use super::accounts::Accounts;
 use super::pool::{Admission, LARGE_ROOM, Piece, Pool};
 use super::staged::Signatures;
 use crate::blocking;
@@ -38,6 +40,7 @@ pub(super) struct Desk {
     /// Its receivers wake when an upload or a piece comes.
     pub(crate) pool: watch::Sender<Pool>,
     pub(crate) signatures: watch::Sender<Signatures>,
+    pub(crate) accounts: Accounts,
     index: watch::Receiver<Index>,
     openers: Arc<Semaphore>,
     readers: Semaphore,
@@ -49,6 +52,7 @@ impl Desk {
         Self {
             pool: watch::Sender::default(),
             signatures: watch::Sender::default(),
+            accounts: Accounts::new(seat.clone()),
             index: seat.index(),
             openers: Arc::new(Semaphore::new(OPENERS)),
             readers: Semaphore::new(READERS),
@@ -68,13 +72,11 @@ impl Desk {
         self.spent(manifest).unwrap_or(fate)
     }
 
-    pub(crate) async fn recall(&self, Recall { driver, from, .. }: Recall) -> Recalled {
-        let (uploads, batches) = {
-            let index = self.index.borrow();
-            let numbers = index.uploads_of(&driver);
-            let wanted = numbers.iter().skip(usize::try_from(from).unwrap_or(usize::MAX)).take(RECALL_UPLOADS);
-            (numbers.len() as u64, Vec::from_iter(wanted.filter_map(|&number| index.get(number).cloned())))
-        };
+    /// `None` if the driver has no upload in the window, and nobody has the directory to say how many are retired.
+    pub(crate) async fn recall(&self, Recall { driver, from, .. }: Recall) -> Option<Recalled> {
+        let Range { start: first, end: uploads } = self.accounts.look_up_sequences(&driver).await?;
+        let wanted = (from.max(first)..uploads).take(RECALL_UPLOADS);
+        let batches = Vec::from_iter(wanted.map_while(|it| self.index.borrow().upload(&driver, it).cloned()));
         let (mut filings, mut bytes) = (Vec::new(), 0);
         for saved in batches {
             if self.seat.lost().contains(saved.number) {
@@ -90,7 +92,7 @@ impl Desk {
                 break;
             }
         }
-        Recalled { uploads, filings }
+        Some(Recalled { uploads, first, filings })
     }
 
     pub(crate) fn places_of(&self, driver: &PublicKey) -> Vec<(u64, Position)> {
@@ -100,7 +102,10 @@ impl Desk {
 
     /// Drops from the pool what no batch will take.
     pub(crate) fn prune(&self) {
-        let is_spent = |driver: &PublicKey, sequence| self.index.borrow().uploads_of(driver).len() as u64 > sequence;
+        self.accounts.prune();
+        // If the boundary has moved since its account was read, the driver offers it again.
+        let is_spent =
+            |driver: &PublicKey, sequence| self.accounts.sequences(driver).is_none_or(|it| it.end > sequence);
         self.pool.send_if_modified(|pool| pool.prune(Instant::now(), is_spent));
     }
 
@@ -128,8 +133,8 @@ impl Desk {
 
     /// Waits until a piece can be taken.
     async fn get_ready_for(&self, Offer { manifest, piece, seen, .. }: &Offer) -> Result<(), Fate> {
-        timeout(WAIT, self.catch_up_with(manifest)).await.map_err(|_| Fate::Unknown)?;
-        if let fate @ (Fate::Spent { .. } | Fate::Refused(_)) = self.inquire(manifest) {
+        let rows = timeout(WAIT, self.catch_up_with(manifest)).await.ok().flatten().ok_or(Fate::Unknown)?;
+        if let fate @ (Fate::Spent { .. } | Fate::Archived | Fate::Refused(_)) = self.inquire(manifest) {
             return Err(fate);
         } else if self.is_outdated(&manifest.driver, *seen)
             || !manifest.has_cities_of(&self.seat.node.replica().format(None))
@@ -138,7 +143,7 @@ impl Desk {
             return Err(Fate::Unknown);
         }
         let is_new = *piece == 0 && self.pool.borrow().pieces(manifest) == 0;
-        if is_new && is_over_quota(&self.index.borrow(), manifest) {
+        if is_new && is_over_quota(rows, manifest) {
             return Err(Fate::Refused(Refusal::OverQuota));
         } else if is_new && !manifest.is_empty() && self.is_full(manifest) {
             return Err(Fate::Refused(Refusal::PartitionFull));
@@ -151,13 +156,14 @@ impl Desk {
         seen < self.seat.node.replica().current().state.numbered_since(driver)
     }
 
-    /// Waits until the log has all that an upload takes it to have: the driver's earlier uploads, and so many cities.
-    async fn catch_up_with(&self, manifest: &Manifest) {
-        let (node, mut index) = (&self.seat.node, self.index.clone());
+    /// Waits until the log has all that an upload takes it to have: the driver's earlier uploads, and so many cities. Returns the
+    /// driver's rows.
+    async fn catch_up_with(&self, manifest: &Manifest) -> Option<u64> {
+        let node = &self.seat.node;
         let cities = |state: &State| state.cities().count(node.network(), state.position());
         node.replica().until(|current| (cities(&current.state) >= manifest.cities as usize).then_some(())).await;
-        let in_turn = index.wait_for(|index| index.uploads_of(&manifest.driver).len() as u64 >= manifest.sequence);
-        in_turn.await.map(drop).expect("the seat keeps its index");
+        self.accounts.await_sequence(&manifest.driver, manifest.sequence).await?;
+        self.accounts.look_up_rows(&manifest.driver).await
     }
 
     /// Makes every check that needs only the offer, and opens its parcel.
@@ -220,16 +226,15 @@ impl Desk {
         has_room.then_some(()).ok_or_else(|| self.spent(manifest).unwrap_or(Fate::Unknown))
     }
 
-    fn spent(&self, manifest: &Manifest) -> Option<Fate> {
-        let index = self.index.borrow();
-        let number = *index.uploads_of(&manifest.driver).get(usize::try_from(manifest.sequence).ok()?)?;
-        Some(Fate::Spent { record: number })
+    fn spent(&self, Manifest { driver, sequence, .. }: &Manifest) -> Option<Fate> {
+        let saved = self.index.borrow().upload(driver, *sequence).map(|saved| Fate::Spent { record: saved.number });
+        saved.or_else(|| (*sequence < self.accounts.sequences(driver)?.start).then_some(Fate::Archived))
     }
 }
 
-/// All members agree on this, since they ask it only once they have seen the driver's earlier uploads.
-fn is_over_quota(index: &Index, manifest: &Manifest) -> bool {
-    manifest.sequence >= DRIVERS_UPLOADS as u64 || index.rows_of(&manifest.driver) + manifest.rows() > DRIVERS_ROWS
+/// All members agree on this, since they ask it only once they have seen the driver's earlier uploads, which have so many rows.
+fn is_over_quota(rows: u64, manifest: &Manifest) -> bool {
+    manifest.sequence >= DRIVERS_UPLOADS as u64 || rows + manifest.rows() as u64 > DRIVERS_ROWS as u64
 }
 
 #[cfg(test)]
@@ -243,7 +248,7 @@ mod tests {
         let over = |sequence: usize, rows: usize| {
             let (driver, tags, runs) = (PublicKey([1; 32]), Digest::default(), vec![rows as u32]);
             is_over_quota(
-                &Index::default(),
+                0,
                 &Manifest {
                     driver,
                     sequence: sequence as u64,

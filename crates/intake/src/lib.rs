@@ -3,6 +3,7 @@
 //! Nothing here is on disk before a batch is staged. A member that restarts has an empty pool, and drivers, who keep asking
 //! about their uploads until the log shows them, fill it again.
 
+mod accounts;
 mod choice;
 mod desk;
 mod guests;
@@ -92,15 +93,17 @@ impl Intake {
 
     /// The papers of a driver's saved uploads, unless the node has no desk for that driver.
     pub async fn recall(&self, recall: Recall) -> Option<Recalled> {
-        Some(self.desk_after(&recall.driver, recall.seen).await?.recall(recall).await)
+        self.desk_after(&recall.driver, recall.seen).await?.recall(recall).await
     }
 
     /// Waits a little for an upload to be saved, and for its block to be on this node's disk.
     pub async fn await_saved(&self, AwaitSaved { driver, sequence }: AwaitSaved) -> Option<Secured> {
-        let mut index = self.desk_of(&driver).ok()?.seat.index();
+        let desk = self.desk_of(&driver).ok()?;
         let saved = async {
-            let index = index.wait_for(|index| index.upload(&driver, sequence).is_some()).await.ok()?;
-            Some(index.upload(&driver, sequence)?.position)
+            desk.accounts.await_sequence(&driver, sequence.checked_add(1)?).await?;
+            let index = desk.seat.index();
+            let index = index.borrow();
+            Some(index.upload(&driver, sequence).map_or(index.retired_until(), |saved| saved.position))
         };
         let era = self.node.replica().current().state.era();
         let secured = Secured { era, position: timeout(Follow::WAIT, saved).await.ok()?? };

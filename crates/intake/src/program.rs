@@ -111,8 +111,7 @@ impl Saving {
 
     /// Whether an upload's sequence number counts its driver's uploads in the batches before this one.
     fn is_next(&self, pooled: &Pooled) -> bool {
-        let (manifest, index) = (&pooled.papers.manifest, self.desk.seat.index());
-        let earlier = index.borrow().uploads_of(&manifest.driver).partition_point(|&number| number < self.number);
-        earlier as u64 == manifest.sequence
+        let manifest = &pooled.papers.manifest;
+        self.desk.accounts.sequence_at(&manifest.driver, self.number) == Some(manifest.sequence)
     }
 }

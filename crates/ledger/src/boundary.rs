@@ -37,6 +37,8 @@ pub(crate) struct Retiring {
     pub announced: Option<(u64, Boundary)>,
     /// The key table that stands for the retired batches.
     pub table: Option<Derived>,
+    /// When a table was last given up, and with it the sequence numbers of the drivers who had no later upload.
+    pub renumbered: Position,
 }
 
 impl Retiring {

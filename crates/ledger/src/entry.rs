@@ -8,7 +8,7 @@ use ledgerline_committee::TwoBallots;
 use ledgerline_query::Question;
 use ledgerline_sharing::Digest;
 
-use crate::archive::Draft;
+use crate::archive::{Draft, Retirement};
 use crate::{
     Abort, Accusation, Alarm, Amendment, Approval, Attested, Batch, Bequest, Cancellation, Chime, Confirmation,
     Contact, Dated, Demand, Derivation, Derived, Descent, Disclaimer, Endorsed, Exclusion, Feature, Handover, Headway,
@@ -92,15 +92,16 @@ impl Item {
             | Entry::Outcome(Attested { signatures, .. })
             | Entry::Amendment(Attested { signatures, .. })
             | Entry::Derivation(Attested { signatures, .. })
+            | Entry::Retirement(Attested { signatures, .. })
             | Entry::Confirmation(Attested { signatures, .. })
             | Entry::Handover(Attested { signatures, .. })
             | Entry::Opening(Attested { signatures, .. })
             | Entry::Milestone(Attested { signatures, .. }) => signatures.len(),
             Entry::Resolution(resolved) | Entry::Proposal(resolved) => resolved.signatures.len(),
             Entry::Exclusion(Exclusion::ByGroups(resolved)) => resolved.signatures.len(),
-            Entry::Exclusion(Exclusion::ByDriver(_)) | Entry::Verdict(Accusation::TwoBallots(_)) | Entry::Unseat(_) => {
-                2
-            }
+            Entry::Exclusion(Exclusion::ByDriver(_) | Exclusion::OfArchived(_))
+            | Entry::Verdict(Accusation::TwoBallots(_))
+            | Entry::Unseat(_) => 2,
             _ => 1,
         };
         signatures.clamp(1, HEAVY)
@@ -187,6 +188,8 @@ pub enum Entry {
     JointAlarm(Signed<Alarm>),
     /// 2t+1 members or more hold the next key table.
     Draft(Box<Draft>),
+    /// 2t+1 members or more have restored some objects, so that their batches can be retired.
+    Retirement(Attested<Retirement>),
 }
 
 impl Entry {
@@ -206,7 +209,11 @@ impl Entry {
             Self::Job(request) if matches!(request.statement.declaration, crate::Declaration::ReviewSince(_)) => {
                 Feature::DatedReviews
             }
-            Self::Draft(_) => Feature::Archive,
+            Self::Draft(_)
+            | Self::Retirement(_)
+            | Self::Exclusion(
+                Exclusion::OfArchived(_) | Exclusion::ByGroups(Resolved { resolution: Target::Unreadable { .. }, .. }),
+            ) => Feature::Archive,
             Self::Demand(Signed { statement: Demand { kind: Kind::Table, .. }, .. })
             | Self::Derivation(Attested {
                 statement: Derivation { batch: Derived { kind: Kind::Table, .. }, .. },

@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
+use crate::archive::ArchivedWithdrawal;
 use crate::{
     Abort, Batch, Enrolment, Event, Feature, Job, Moment, Network, Outage, PartitionId, Position, Proved, Ranges,
     Rejection, Resolved, Rules, Signed, Span, State, Statement, Upload,
@@ -27,6 +28,8 @@ pub enum Exclusion {
     ByDriver(Signed<Withdrawal>),
     /// A majority of the member groups excludes some.
     ByGroups(Resolved<Target>),
+    /// A driver withdraws its own, of which the first is in the archive.
+    OfArchived(Signed<ArchivedWithdrawal>),
 }
 
 /// A driver's word that it takes back all that it has saved so far.
@@ -69,22 +72,44 @@ impl Signed<Withdrawal> {
     pub(crate) fn check(&self, network: &Network, state: &State, now: Moment) -> Result<(), Rejection> {
         let (driver, Withdrawal { enrolment, batch, receipt, through, made_ms }) = (self.signer, &self.statement);
         let is_its = |it: &Batch| it.uploads.iter().any(|upload| upload.driver == driver);
-        if enrolment.driver != driver {
-            return Err(Rejection::NotEnrolled);
-        } else if made_ms.abs_diff(now.unix_ms()) > WITHDRAWAL_LIFE_MS {
-            return Err(Rejection::Expired);
-        } else if !state.exclusions().may_withdraw(state.rules(), &driver, receipt.record.position) {
-            return Err(Rejection::Repeated);
-        } else if *through > state.position() {
-            return Err(Rejection::Premature);
-        } else if *through < receipt.record.position
-            || !matches!(&receipt.record.event, Event::Saved { batch, .. } if is_its(batch))
-        {
+        check_withdrawal(state, now, (driver, enrolment), (receipt.record.position..=*through, *made_ms))?;
+        if !matches!(&receipt.record.event, Event::Saved { batch, .. } if is_its(batch)) {
             return Err(Rejection::Malformed);
         } else if !receipt.holds(&state.partition_of(&driver)?.history, *batch) {
             return Err(Rejection::Outdated);
         }
         enrolment.verify(network).and_then(|()| self.verify(network))
+    }
+}
+
+impl Signed<ArchivedWithdrawal> {
+    pub(crate) fn check(&self, network: &Network, state: &State, now: Moment) -> Result<(), Rejection> {
+        let (driver, ArchivedWithdrawal { enrolment, first, through, made_ms, .. }) = (self.signer, &self.statement);
+        check_withdrawal(state, now, (driver, enrolment), (*first..=*through, *made_ms))?;
+        self.statement.check_account(state.partition_of(&driver)?.archive())?;
+        enrolment.verify(network).and_then(|()| self.verify(network))
+    }
+}
+
+/// Checks all of a withdrawal but its signatures, and the proof of its first upload.
+fn check_withdrawal(
+    state: &State,
+    now: Moment,
+    (driver, enrolment): (PublicKey, &Enrolment),
+    (saved, made_ms): (RangeInclusive<Position>, u64),
+) -> Result<(), Rejection> {
+    if enrolment.driver != driver {
+        Err(Rejection::NotEnrolled)
+    } else if made_ms.abs_diff(now.unix_ms()) > WITHDRAWAL_LIFE_MS {
+        Err(Rejection::Expired)
+    } else if !state.exclusions().may_withdraw(state.rules(), &driver, *saved.start()) {
+        Err(Rejection::Repeated)
+    } else if *saved.end() > state.position() {
+        Err(Rejection::Premature)
+    } else if saved.is_empty() {
+        Err(Rejection::Malformed)
+    } else {
+        Ok(())
     }
 }
 
@@ -99,6 +124,13 @@ pub enum Target {
         partition: PartitionId,
         /// When, and by what measure.
         outage: Outage,
+        /// Their numbers.
+        batches: Ranges,
+    },
+    /// Retired batches whose object has too few fragments left. The log knows nothing of those, so it takes the groups' word.
+    Unreadable {
+        /// Whose.
+        partition: PartitionId,
         /// Their numbers.
         batches: Ranges,
     },
@@ -365,9 +397,9 @@ impl Exclusions {
         !self.is_withdrawn(driver, first) && self.withdrawals(driver).count() <= Withdrawal::LAST
     }
 
-    pub(crate) fn withdraw(&mut self, now: Moment, driver: PublicKey, withdrawal: &Withdrawal) {
-        let through = if self.is_at_last_withdrawal(&driver) { FOR_GOOD } else { withdrawal.through };
-        self.add(now, driver, Ground::Withdrawn, withdrawal.first_saved()..=through);
+    pub(crate) fn withdraw(&mut self, now: Moment, driver: PublicKey, saved: RangeInclusive<Position>) {
+        let through = if self.is_at_last_withdrawal(&driver) { FOR_GOOD } else { *saved.end() };
+        self.add(now, driver, Ground::Withdrawn, *saved.start()..=through);
     }
 
     pub(crate) fn is_revoked_by_groups(&self, driver: &PublicKey) -> bool {

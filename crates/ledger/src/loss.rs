@@ -60,10 +60,10 @@ impl Partition {
     /// Gives up some of the batches that are `lost`, so that nobody lacks them any more. Returns a position that none of them was saved before.
     ///
     /// With t liars among them, 2t holders may be unable to rescue a batch. So it is the groups who judge, below a quorum.
-    pub(crate) fn give_up(&mut self, lost: &Ranges, batches: &Ranges) -> Result<Position, Rejection> {
+    pub(crate) fn give_up(&mut self, at: Position, lost: &Ranges, batches: &Ranges) -> Result<Position, Rejection> {
         let is_tidy = batches.is_tidy_below(self.extent.batches) && !batches.is_empty();
         let first_saved = self.first_saved.filter(|_| is_tidy).ok_or(Rejection::Malformed)?;
-        if !batches.without(lost).is_empty() || self.whole_packs(batches) != *batches {
+        if !batches.without(lost).is_empty() {
             return Err(Rejection::NotLost);
         }
         self.lost.add(batches);
@@ -71,6 +71,9 @@ impl Partition {
         self.drop_draft();
         if self.lost.count() == self.extent.batches {
             self.begin_again();
+        }
+        if self.give_up_tables() {
+            self.retiring.renumbered = at;
         }
         self.custodies_mut().for_each(|custody| custody.give_up(batches));
         Ok(first_saved)

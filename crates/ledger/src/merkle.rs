@@ -25,6 +25,11 @@ impl Accumulator {
         (self.count, self.roots.len()) == (other.count, other.roots.len())
     }
 
+    /// Whether it has a root for each of its trees.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.roots.len() == self.count.count_ones() as usize
+    }
+
     pub(crate) fn push(&mut self, leaf: Digest) {
         let merged = self.roots.len() - self.count.trailing_ones() as usize;
         let root = self.roots.drain(merged..).rev().fold(leaf, |right, left| parent(&left, &right));

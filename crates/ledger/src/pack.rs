@@ -153,6 +153,11 @@ impl Partition {
         oldest_job_ms.is_none_or(|began_ms| self.packing.confirmed_ms.get(&group).is_some_and(|&ms| ms < began_ms))
     }
 
+    /// Whether a confirmation of that pack would be the first, or would retire its sources.
+    pub(crate) fn would_confirm(&self, group: u32, oldest_job_ms: Option<u64>) -> bool {
+        !self.packing.confirmed_ms.contains_key(&group) || self.may_retire(group, oldest_job_ms)
+    }
+
     /// Checks that a confirmation is fresh, and that a quorum of its signers hold the batch.
     pub(crate) fn check_confirmation(
         &self,

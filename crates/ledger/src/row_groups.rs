@@ -42,6 +42,13 @@ impl RowGroups {
         (self.first..).zip(&self.groups)
     }
 
+    /// Lets go of those that have a batch below some number. No row group has batches of two objects.
+    pub(crate) fn begin_at(&mut self, batch: u64) {
+        self.dissolve(&(0..batch).into());
+        let empty = self.groups.iter().take_while(|group| group.is_empty()).count();
+        self.first += self.groups.drain(..empty).len() as u32;
+    }
+
     /// Empties those that meet some batches.
     pub(crate) fn dissolve(&mut self, batches: &Ranges) {
         self.groups.iter_mut().filter(|group| group.meets(batches)).for_each(|group| *group = Ranges::default());

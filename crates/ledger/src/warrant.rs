@@ -143,6 +143,7 @@ fn is_forged(network: &Network, entry: &Entry) -> bool {
         Entry::Inability(signed) => signed.verify(network).is_err(),
         Entry::Installation(signed) => signed.verify(network).is_err(),
         Entry::Exclusion(Exclusion::ByDriver(signed)) => signed.verify(network).is_err(),
+        Entry::Exclusion(Exclusion::OfArchived(signed)) => signed.verify(network).is_err(),
         Entry::Verdict(Accusation::Sworn { finding, jurors }) => jurors
             .first_key_value()
             .is_some_and(|(juror, signature)| !juror.signed(&finding.digest(network), signature)),

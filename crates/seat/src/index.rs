@@ -86,6 +86,11 @@ impl Index {
         self.retired_until
     }
 
+    /// Whether any batch has ever been retired into the archive.
+    pub fn has_retired(&self) -> bool {
+        self.retired_until > Position(0)
+    }
+
     /// The saved batches, in order.
     pub fn saved(&self) -> impl DoubleEndedIterator<Item = &Saved> + Clone {
         self.batches.iter()
@@ -138,7 +143,9 @@ impl Index {
     /// How much some batches of the window have of the drivers in a range.
     pub fn extent_in(&self, range: Span, batches: Range<u64>) -> Extent {
         let mut extent = Extent { batches: batches.end.saturating_sub(batches.start), ..Extent::default() };
-        for saved in batches.filter_map(|number| self.get(number)).map(|saved| saved.within(range)) {
+        for saved in (batches.start.max(self.start)..batches.end).map_while(|number| self.get_saved(number)) {
+            let part = (range != self.range()).then(|| saved.within(range));
+            let saved = part.as_ref().unwrap_or(saved);
             extent.uploads += saved.drivers().count() as u64;
             extent.logbooks += saved.runs.len() as u64;
             extent.rows += saved.rows() as u64;
@@ -239,7 +246,7 @@ impl Index {
                 }
                 let (range, mut runs) = (self.range(), Vec::new());
                 for upload in batch.uploads.iter().filter(|upload| range.covers(&upload.driver)) {
-                    self.drivers.note(upload, batch.number, self.retired_until > Position(0));
+                    self.drivers.note(upload, batch.number, self.has_retired());
                     if upload.runs.is_empty() {
                         *self.empty.entry(batch.number).or_default() += 1;
                     }

@@ -135,6 +135,9 @@ impl Seat {
         if !is_amended && custody.is_none_or(|custody| !batches.is_tidy_below(custody.decreed_after)) {
             return Some(false);
         }
+        if Derived::is_table(id.sequence) {
+            return self.has_directory_of(store, id, &self.table(id.sequence)?);
+        }
         let papers = match store.snapshot(&[id]).and_then(|snapshot| read(&snapshot, 0, id)) {
             Err(Error::Missing(_) | Error::Damaged(_)) => return Some(false),
             read => read.ok()?,

@@ -29,7 +29,9 @@ impl Gateway {
                 1 => Fate::Spent { record: 0 },
                 _ => Fate::Spent { record: u64::MAX },
             }),
-            Request::Recall(_) => wire::encode(&Some(Recalled { uploads: turn % 2 * 1000, filings: Vec::new() })),
+            Request::Recall(_) => {
+                wire::encode(&Some(Recalled { uploads: turn % 2 * 1000, first: 0, filings: Vec::new() }))
+            }
             _ => reply,
         }
     }

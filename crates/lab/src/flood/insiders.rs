@@ -67,7 +67,7 @@ impl Flood {
             _ = wire::call(&endpoint, target, Introduce(enrolment), PATIENCE).await;
             outcome = match wire::call(&endpoint, target, offer, PATIENCE).await {
                 Ok(Fate::Held) if cheat == Cheat::Forged => return BREACH.into(),
-                Ok(Fate::Spent { .. }) => return BREACH.into(),
+                Ok(Fate::Spent { .. } | Fate::Archived) => return BREACH.into(),
                 Ok(Fate::Held) => "held for the test".into(),
                 Ok(Fate::Unknown) => "no room for this driver".into(),
                 Ok(Fate::Refused(refusal)) => refusal.to_string(),

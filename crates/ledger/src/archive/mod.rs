@@ -7,7 +7,9 @@
 mod catalogue;
 mod directory;
 mod drafting;
+mod retiring;
 mod terms;
+mod withdrawing;
 
 use std::sync::Arc;
 
@@ -16,7 +18,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use self::catalogue::{Catalogued, Name, Scope, sample_hash};
 pub use self::directory::{Account, DirectoryRoot, KeyRange, Page, Proof, Tagged};
 pub use self::drafting::Draft;
+pub use self::retiring::{Retirable, Retirement};
 pub use self::terms::Archiving;
+pub use self::withdrawing::ArchivedWithdrawal;
 use crate::{Derived, Kind, Partition, Roster, Seats};
 
 /// One generation of a partition's key table.
@@ -56,6 +60,8 @@ impl Table {
 pub struct Archive {
     pub(crate) has_begun: bool,
     generations: u32,
+    /// The first batch of its first object. Any earlier ones went with a table that was given up.
+    start: u64,
     draft: Option<Arc<Table>>,
     table: Option<Arc<Table>>,
     settled: Option<Arc<Table>>,
@@ -111,7 +117,7 @@ impl Archive {
 
     /// The batches below this are in confirmed objects. It goes down if a table is lost before it is settled.
     pub fn end(&self) -> u64 {
-        self.table().map_or(0, Table::end)
+        self.table().map_or(self.start, Table::end)
     }
 
     /// The confirmed objects whose batches are still indexed, the oldest first.
@@ -152,7 +158,7 @@ impl Partition {
 
     /// Whether it has a table that no committee could rescue, and that it can do without.
     pub(crate) fn must_fall_back(&self, roster: &Roster) -> bool {
-        let is_needed = |table: &Table| self.boundary().batches() > 0 && self.archive.settled() == Some(table);
+        let is_needed = |table: &Table| self.retiring.table == Some(table.batch());
         self.archive.kept().next().is_some_and(|table| !is_needed(table) && self.is_out_of_reach(table, roster))
     }
 

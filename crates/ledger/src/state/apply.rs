@@ -106,6 +106,7 @@ impl State {
             Entry::Demand(demand) => self.demand(network, now, demand).map(|()| None),
             Entry::Derivation(derivation) => self.derive(network, now, derivation),
             Entry::Disclaimer(disclaimer) => self.disclaim(network, now, disclaimer).map(|()| None),
+            Entry::Retirement(word) => self.retire(network, now, word).map(|()| None),
             Entry::Draft(draft) => self.draft(network, now, draft),
             Entry::Confirmation(word) if word.statement.batch.kind == Kind::Table => {
                 self.confirm_draft(network, now, word).map(|()| None)
@@ -113,6 +114,7 @@ impl State {
             Entry::Confirmation(word) => self.confirm_pack(network, now, word).map(|()| None),
         }?;
         if self.archiving().is_some() {
+            self.tend_boundaries(now);
             self.tend_archives(network);
         }
         let position = self.next();

@@ -6,7 +6,10 @@ use ledgerline_committee::PublicKey;
 
 use super::State;
 use crate::contributors::{Contributor, Contributors};
-use crate::{Batch, Exclusion, Feature, Ground, Moment, Network, Partition, Position, Rejection, Span, Target};
+use crate::{
+    Batch, Exclusion, Feature, Ground, Moment, Network, Partition, PartitionId, Position, Ranges, Rejection, Span,
+    Target,
+};
 
 impl State {
     /// Whether a driver's later trips may be ones that an earlier version had, since it has withdrawn some, or its partition has lost
@@ -22,10 +25,12 @@ impl State {
     }
 
     /// Since when a driver's sequence numbers have meant what they do. A decree may have dropped its last uploads, and a partition that
-    /// has lost everything numbers them afresh. An upload that was chosen before then may have trips that another has saved since.
+    /// has lost everything, or its key table, numbers them afresh. An upload that was chosen before then may have trips that another has saved since.
     pub fn numbered_since(&self, driver: &PublicKey) -> Position {
         let decree = self.council.restarts().last().map(|it| it.resumed());
-        let loss = |it: &Partition| self.exclusions.last_loss_among(it.id, it.forgotten.count());
+        let loss = |it: &Partition| {
+            self.exclusions.last_loss_among(it.id, it.forgotten.count()).max(Some(it.retiring.renumbered))
+        };
         decree.max(self.partition_of(driver).ok().and_then(loss)).unwrap_or_default()
     }
 
@@ -57,22 +62,30 @@ impl State {
     }
 
     pub(super) fn exclude(&mut self, network: &Network, now: Moment, exclusion: &Exclusion) -> Result<(), Rejection> {
-        let at = self.next();
         match exclusion {
             Exclusion::ByDriver(signed) => {
                 signed.check(network, self, now)?;
-                Arc::make_mut(&mut self.exclusions).withdraw(now, signed.signer, &signed.statement);
+                let saved = signed.statement.first_saved()..=signed.statement.through;
+                Arc::make_mut(&mut self.exclusions).withdraw(now, signed.signer, saved);
                 if self.needs_cover(network) {
                     let (withdrawal, cover) = (&signed.statement, Arc::make_mut(&mut self.fourth.cover));
                     let batch = withdrawal.begins_with_trips().then_some(withdrawal.batch);
                     cover.note_withdrawal(signed.signer, withdrawal.first_saved(), batch);
                 }
             }
+            // It names no batch, so it is cover only in a partition that has lost none.
+            Exclusion::OfArchived(signed) => {
+                signed.check(network, self, now)?;
+                let saved = signed.statement.first..=signed.statement.through;
+                Arc::make_mut(&mut self.exclusions).withdraw(now, signed.signer, saved);
+            }
             Exclusion::ByGroups(resolved) => {
                 // That comes before the signatures, which may have been a majority then and be none now.
                 let is_in_force = match &resolved.resolution {
                     Target::Driver(driver) => self.exclusions.is_revoked_by_groups(driver),
-                    Target::Lost { partition, batches, .. } => self.partition(*partition)?.has_given_up(batches),
+                    Target::Lost { partition, batches, .. } | Target::Unreadable { partition, batches } => {
+                        self.partition(*partition)?.has_given_up(batches)
+                    }
                 };
                 if is_in_force {
                     return Err(Rejection::Repeated);
@@ -83,15 +96,13 @@ impl State {
                     Target::Driver(driver) => Arc::make_mut(&mut self.exclusions).revoke(now, *driver),
                     Target::Lost { partition, outage, batches } => {
                         let lost = self.lost_throughout(self.partition(*partition)?, *outage);
-                        let first_saved = self.partition_mut(*partition)?.give_up(&lost, batches)?;
-                        self.end_salvage(*partition, batches);
-                        let Partition { range, first_saved: first_kept, .. } = *self.partition(*partition)?;
-                        if first_kept.is_none() && self.has(Feature::Uploaders) {
-                            Arc::make_mut(&mut self.extension.third.uploaders).forget(at, range);
-                            Arc::make_mut(&mut self.jobs).contributors_mut().for_each(Contributors::forget_others);
-                        }
-                        Arc::make_mut(&mut self.exclusions).lose(at, *partition, batches.clone(), first_saved);
-                        Arc::make_mut(&mut self.jobs).forgo_openings(first_saved);
+                        let whole =
+                            |it: &Partition| batches.is_tidy_below(u64::MAX) && it.whole_packs(batches) == *batches;
+                        let is_whole = whole(self.partition(*partition)?);
+                        self.lose(*partition, &if is_whole { lost } else { Ranges::default() }, batches)?;
+                    }
+                    Target::Unreadable { partition, batches } => {
+                        self.lose(*partition, &self.partition(*partition)?.archived_batches(), batches)?;
                     }
                 }
             }
@@ -99,6 +110,23 @@ impl State {
         self.settle(network, now);
         self.recount_contributors(network);
         self.stop_barred_jobs();
+        Ok(())
+    }
+
+    /// Gives up some of the batches that are `lost`.
+    fn lose(&mut self, id: PartitionId, lost: &Ranges, batches: &Ranges) -> Result<(), Rejection> {
+        let (at, partition) = (self.next(), self.partition_mut(id)?);
+        let were_archived = batches.meets(&partition.archived_batches());
+        let first_saved = partition.give_up(at, lost, batches)?;
+        let Partition { range, first_saved: first_kept, .. } = *partition;
+        self.end_salvage(id, batches);
+        // No record is left to tell whose they were.
+        if (first_kept.is_none() || were_archived) && self.has(Feature::Uploaders) {
+            Arc::make_mut(&mut self.extension.third.uploaders).forget(at, range);
+            Arc::make_mut(&mut self.jobs).contributors_mut().for_each(Contributors::forget_others);
+        }
+        Arc::make_mut(&mut self.exclusions).lose(at, id, batches.clone(), first_saved);
+        Arc::make_mut(&mut self.jobs).forgo_openings(first_saved);
         Ok(())
     }
 

@@ -17,6 +17,7 @@ mod packing;
 mod postponing;
 mod records;
 mod registering;
+mod retiring;
 mod salvaging;
 mod slotting;
 mod third;

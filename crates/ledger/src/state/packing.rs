@@ -30,18 +30,36 @@ impl State {
     }
 
     /// The packs that a quorum of the sitting committee holds, and whose confirmation would be the first, or would retire their sources.
-    /// Where rows are archived, a pack takes the place of none, and only a draft of the key table is confirmed.
+    /// Where rows are archived, a draft of the key table is confirmed, and a pack only if it is all that is left of some batch.
     pub fn confirmations_due(&self, partition: &Partition) -> Vec<Derived> {
         if self.archiving().is_some() {
-            return partition.archive.draft().map(Table::batch).into_iter().collect();
+            return partition
+                .archive
+                .draft()
+                .map(Table::batch)
+                .into_iter()
+                .chain(self.last_copies(partition))
+                .collect();
         } else if !self.wants_packs(partition) {
             return Vec::new();
         }
         let (held, oldest_job_ms) =
             (partition.derived_held(partition.committee.quorum(), &self.roster), self.oldest_job_ms());
-        let is_news =
-            |group| !partition.packing.confirmed_ms.contains_key(&group) || partition.may_retire(group, oldest_job_ms);
+        let is_news = |group| partition.would_confirm(group, oldest_job_ms);
         held.iter().filter_map(Derived::numbered).filter(|it| it.kind == Kind::Pack && is_news(it.index)).collect()
+    }
+
+    /// The packs that a quorum holds, of row groups with a batch that none does.
+    fn last_copies(&self, partition: &Partition) -> Vec<Derived> {
+        let scarce = partition.in_doubt(&self.roster);
+        if scarce.is_empty() {
+            return Vec::new();
+        }
+        let (held, oldest_job_ms) =
+            (partition.derived_held(partition.committee.quorum(), &self.roster), self.oldest_job_ms());
+        let groups = partition.row_groups().iter().filter(|(_, sources)| sources.meets(&scarce));
+        let groups = groups.filter(|&(group, _)| partition.would_confirm(group, oldest_job_ms));
+        groups.map(|(group, _)| Derived::pack(group)).filter(|pack| held.contains(pack.number())).collect()
     }
 
     /// The packs of retired batches that no committee can rescue. The one that retired those still has them, and can pack them again.
@@ -63,7 +81,7 @@ impl State {
         }
     }
 
-    fn oldest_job_ms(&self) -> Option<u64> {
+    pub(super) fn oldest_job_ms(&self) -> Option<u64> {
         self.jobs.under_way().map(|(job, ..)| job.began_ms).min()
     }
 

@@ -13,11 +13,13 @@ impl State {
         self.extension.salvaging.get(&id).cloned().unwrap_or_default()
     }
 
-    /// The batches that the groups may give up for an outage. For those that await a salvage or an heir, they must say that rescues keep failing.
+    /// The batches that the groups may give up for an outage. For those that await a salvage or an heir, or that the
+    /// archive can stand for, they must say that rescues keep failing.
     pub fn lost_throughout(&self, partition: &Partition, outage: Outage) -> Ranges {
         let scarce = partition.scarce_throughout(outage, &self.roster);
         if (outage.needed as usize) < partition.committee.quorum() {
-            scarce.without(&self.salvaging(partition.id)).without(&self.awaiting_heirs(partition))
+            let unsalvaged = scarce.without(&self.salvaging(partition.id)).without(&self.awaiting_heirs(partition));
+            unsalvaged.without(&partition.restorable(&self.roster))
         } else if outage.position < self.extension.third.last_bequest {
             // Its signers did not know of that heir.
             scarce.without(&self.awaiting_heirs(partition))

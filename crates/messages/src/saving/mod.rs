@@ -62,6 +62,8 @@ pub enum Fate {
     },
     /// The member will not save it.
     Refused(Refusal),
+    /// The driver's upload of that sequence number is saved and retired. The key table's directory shows that.
+    Archived,
 }
 
 /// Why a member will not save an upload.
@@ -114,7 +116,9 @@ pub struct Recall {
 pub struct Recalled {
     /// How many uploads the driver has, as far as the member knows.
     pub uploads: u64,
-    /// As many as it likes of those that were asked for, in order.
+    /// The sequence number of the first that is not retired. Earlier ones are in the archive.
+    pub first: u64,
+    /// As many as it likes of those that were asked for, in order. They begin no earlier than `first`.
     pub filings: Vec<Filing>,
 }
 

@@ -170,6 +170,11 @@ impl Book {
         Ok(gaps)
     }
 
+    /// What commits to its first so many records, if it has all that `whole` does.
+    pub fn accumulator(&self, whole: &Accumulator, count: u64) -> Option<Accumulator> {
+        (self.tree.accumulator(whole.count())? == *whole).then(|| self.tree.accumulator(count))?
+    }
+
     /// Whether none of its records is missing before one.
     pub fn has_all_before(&self, index: u64) -> bool {
         self.end() >= index && self.rotten.range(..index).next().is_none()

@@ -263,6 +263,12 @@ impl Histories {
         self.with_book(title, |book| book.next_missing(wanted))?
     }
 
+    /// What commits to the first so many records of a history as a state has it.
+    pub fn accumulator(&self, history: History, state: &State, count: u64) -> Option<Accumulator> {
+        let whole = state.history(history).ok()?;
+        self.with_book(Title::Whole(history), |book| Ok(book.accumulator(whole, count)))?
+    }
+
     /// As many of some consecutive records as this node has.
     pub fn read(&self, history: History, indices: Range<u64>) -> Vec<Record> {
         indices.map_while(|index| self.record(Title::Whole(history), index)).collect()

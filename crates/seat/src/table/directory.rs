@@ -13,7 +13,7 @@ use ledgerline_ledger::Ranges;
 use ledgerline_ledger::archive::{Account, Catalogued, Proof, Table};
 use ledgerline_messages::directory::{DirectoryPart, FetchDirectory};
 use ledgerline_messages::wire;
-use ledgerline_store::{BatchId, Error, Snapshot};
+use ledgerline_store::{BatchId, Error, Snapshot, Store};
 use tokio::time::timeout;
 
 use crate::papers::{PATIENCE, STAGGER};
@@ -47,6 +47,16 @@ impl Seat {
         all.retain(|&number, _| self.table(number).is_some());
         all.insert(id.sequence, index.clone());
         Ok((id, snapshot, index))
+    }
+
+    /// Whether a sharing in some store has a table's directory. That names the ciphertext of its last object, so the keys are the same too.
+    /// It is `None` if that cannot be read now.
+    pub(crate) fn has_directory_of(&self, store: &Store, id: BatchId, table: &Table) -> Option<bool> {
+        match store.snapshot(&[id]).and_then(|it| it.some_metadata(0, 0..DirectoryIndex::len(&table.directory))) {
+            Ok(bytes) => Some(DirectoryIndex::decode(&table.directory, &bytes).is_some()),
+            Err(Error::Missing(_) | Error::Damaged(_)) => Some(false),
+            Err(_) => None,
+        }
     }
 
     /// Reads the page that proves a driver's account.

@@ -1,0 +1,186 @@
+//! Moving the [boundary](Boundary) past objects, whose batches then stand on the settled key table alone.
+//!
+//! A retirement destroys nothing. The retired shares are handed on no more, and go at a Release, which demands the table in their place.
+//! Jobs that are running have cut those rows already. So while any run, the first word only *announces* the boundary to later
+//! jobs, and a second moves it once the earlier ones have ended.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_sharing::Digest;
+
+use super::{Archive, Catalogued, Table};
+use crate::{
+    Attested, Boundary, Handover, Moment, Network, Partition, PartitionId, Position, Ranges, Rejection, Roster,
+    Statement,
+};
+
+/// The signers' word on the objects up to a boundary. Each has fetched them from the slots and restored them, and found them equal
+/// to the packs. It has just heard from the owners of enough slots, and read the key table back.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Retirement {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The signers' committee, which sits.
+    pub tenure: u64,
+    /// When they said so, by the council's clock. It counts for as long as a [`Handover`] does.
+    pub made_ms: u64,
+    /// See [`Partition::basis`].
+    pub basis: Digest,
+    /// Where the window is to begin. The state has no batch's size, and no earlier hash of the history.
+    pub boundary: Boundary,
+}
+
+impl Statement for Retirement {
+    const DOMAIN: &'static str = "retirement";
+    const IS_OF_AN_ERA: bool = true;
+}
+
+/// What a partition may retire, as far as its own part of the state tells.
+#[derive(Clone, Copy, Debug)]
+pub struct Retirable<'a> {
+    /// The table that they would stand on.
+    pub table: &'a Table,
+    /// The first few of its objects that are not retired.
+    pub objects: &'a [Catalogued],
+    /// Whether some of their shares are beyond rescue. The archive is then all that is left of those, so nothing else is waited for.
+    pub is_forced: bool,
+}
+
+impl Retirable<'_> {
+    /// Leaves out the objects that have any batch from some number on.
+    #[must_use]
+    pub fn below(self, end: u64) -> Self {
+        Self { objects: &self.objects[..self.objects.partition_point(|it| it.scope.batches.end <= end)], ..self }
+    }
+}
+
+impl Archive {
+    /// Forgets every table. The next object begins at some batch, and its table has no earlier key or account.
+    fn begin_again(&mut self, start: u64) {
+        *self = Self { has_begun: self.has_begun, generations: self.generations, start, ..Self::default() };
+    }
+}
+
+impl Partition {
+    /// Whether the summary counts every batch below some number.
+    fn is_summarised(&self, roster: &Roster, end: u64) -> bool {
+        self.summary(roster).is_some_and(|it| Ranges::from(0..end).without(&self.lost).without(&it.batches).is_empty())
+    }
+
+    /// The key table that stands for its retired batches, if it has any.
+    pub fn standing_table(&self) -> Option<&Table> {
+        self.archive.numbered(self.retiring.table?.number())
+    }
+
+    /// The batches in confirmed objects that are not retired, for as long as their table can be had.
+    pub(crate) fn restorable(&self, roster: &Roster) -> Ranges {
+        let table = self.archive.table().filter(|table| !self.is_out_of_reach(table, roster));
+        (self.boundary().batches()..table.map_or(0, Table::end)).into()
+    }
+
+    /// `None` unless a quorum of the sitting committee holds the table.
+    pub fn retirable(&self, roster: &Roster) -> Option<Retirable<'_>> {
+        let objects = Some(self.archive.unretired()).filter(|it| !it.is_empty())?;
+        let lost = self.scarce(self.committee.t() + 1, |committee| roster.serving(committee));
+        let due = match objects.iter().rposition(|it| lost.meets(&it.scope.batches.clone().into())) {
+            Some(last) => Retirable { table: self.archive.table()?, objects: &objects[..=last], is_forced: true },
+            None => {
+                (self.custodies().count() == 1 && self.decreed_after().is_none()).then_some(())?;
+                let table = self.archive.settled()?;
+                let is_ready = |it: &Catalogued| {
+                    it.scope.batches.end <= table.end() && self.is_summarised(roster, it.scope.batches.end)
+                };
+                Retirable { table, objects: &objects[..objects.partition_point(is_ready)], is_forced: false }
+            }
+        };
+        let holders = self.holders_of(due.table.number()).among(roster.serving(&self.committee));
+        (holders.count() >= self.committee.quorum() && !due.objects.is_empty()).then_some(due)
+    }
+
+    /// Commits to a table, to its holders and to the history's last amendment. Any change of those voids a retirement's signatures.
+    pub fn basis(&self, table: &Table) -> Digest {
+        let reshared = self.reshared_like(&Ranges::from_iter([table.number()]));
+        Digest::of("basis of a retirement", &(table.generation, reshared, &self.drawn_after))
+    }
+
+    /// Checks all of a retirement that the partition alone can tell.
+    pub(crate) fn check_retirement(
+        &self,
+        (network, roster): (&Network, &Roster),
+        now: Moment,
+        due: Retirable,
+        attested: &Attested<Retirement>,
+    ) -> Result<(), Rejection> {
+        let Retirement { tenure, made_ms, basis, ref boundary, .. } = attested.statement;
+        let last = due.objects.iter().find(|it| it.scope.batches.end == boundary.batches());
+        let is_fresh = now.time_ms <= made_ms.saturating_add(Handover::LIFE_MS);
+        let last = last.filter(|_| is_fresh && (tenure, basis) == (self.tenure, self.basis(due.table)));
+        let position = self.position_after(last.ok_or(Rejection::Outdated)?);
+        let signers = attested.verify(network, &self.committee, self.committee.quorum())?;
+        let holders = self.holders_of(due.table.number()).among(roster.serving(&self.committee));
+        let is_within = boundary.extent.each(self.extent, u64::min) == boundary.extent;
+        if !boundary.records.is_well_formed() || !is_within || boundary.position != position {
+            Err(Rejection::Malformed)
+        } else if holders.among(signers).count() < self.committee.quorum() {
+            Err(Rejection::NotReady)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The [position](Boundary::position) of the boundary that follows an object.
+    pub fn position_after(&self, object: &Catalogued) -> Position {
+        self.boundary().position.max(*object.positions.end())
+    }
+
+    /// Moves the boundary. The table is the settled one from here on, if it was not.
+    pub(crate) fn retire_until(&mut self, (at, now): (Position, Moment), boundary: Boundary, table: &Table) {
+        let end = boundary.batches();
+        self.archive.unretired.retain(|object| object.scope.batches.end > end);
+        self.archive.settled = Some(table.clone().into());
+        self.retiring.announced.take_if(|(_, announced)| announced.batches() <= end);
+        let retired_packs = self.retired.batches().without(&self.archived_batches());
+        let kept_packs = retired_packs.without(&(0..end).into());
+        self.packing.rows = self.packing.rows.saturating_mul(kept_packs.count()) / retired_packs.count().max(1);
+        (self.retiring.boundary, self.retiring.tenure) = (boundary, self.tenure);
+        self.row_groups.begin_at(end);
+        let groups = self.row_groups.clone();
+        self.retain_derived(|batch| batch.row_group().is_none_or(|group| !groups[group].is_empty()));
+        self.stand_on(at, now, table);
+    }
+
+    /// The table that the retired batches should stand on, if they do not. That is the settled one, or else a later one that has
+    /// outlived it, since that has all its keys.
+    pub(crate) fn next_to_stand_on(&self, roster: &Roster) -> Option<&Table> {
+        let (standing, settled) = (self.retiring.table?, self.archive.settled()?);
+        let has_outlived = |it: &&Table| self.is_out_of_reach(settled, roster) && !self.is_out_of_reach(it, roster);
+        let later = self.archive.table().filter(|&it| it != settled && settled.batch() == standing);
+        later.filter(has_outlived).or(Some(settled).filter(|it| it.batch() != standing))
+    }
+
+    /// In every committee, a table's holders become those of the retired batches. That is a re-sharing to whoever has just said what it holds.
+    pub(crate) fn stand_on(&mut self, at: Position, now: Moment, table: &Table) {
+        let archived = self.archived_batches();
+        for custody in self.custodies_mut() {
+            custody.set_holders(&archived, custody.holders_of(table.number()));
+            (custody.reshared, custody.derived.reshared) = (at, at);
+        }
+        self.archive.settled = Some(table.clone().into());
+        self.retiring.table = Some(table.batch()).filter(|_| !archived.is_empty());
+        self.packing.retired_ms = now.time_ms;
+        let standing = self.retiring.table;
+        self.retain_derived(|batch| Some(batch) != standing);
+        self.drop_spent_tables();
+        self.set_retired(&self.retired.packs());
+    }
+
+    /// Follows a loss. If that took every retired batch, or every batch, the tables go too. Says whether any retired batch stood on one.
+    pub(crate) fn give_up_tables(&mut self) -> bool {
+        let stood = self.retiring.table.is_some() && self.archived_batches().is_empty();
+        if self.archive.has_begun && (stood || self.lost.count() == self.extent.batches) {
+            self.archive.begin_again(self.unkept().count());
+            (self.retiring.table, self.retiring.announced) = (None, None);
+            self.drop_spent_tables();
+        }
+        stood
+    }
+}
