@@ -65,6 +65,7 @@ mod table;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod unpack;
 mod values;
 mod window;
 mod wire;
@@ -76,8 +77,9 @@ pub use derived::DerivedCircuit;
 pub use estimate::{Estimate, Link, Pool};
 pub use gather::{CHUNKS_OF_A_JOB, ChunkLimit, Gathered, Portion};
 pub use job::{Conclusion, ForeignProgress, Job, MAX_ROWS, Progress, Terms, masks_a_round};
-pub use pack::{PackLimit, Unpacked, pack, unpack};
+pub use pack::{PackLimit, memory_to_decrypt, pack};
 pub use probing::ROWS_A_MASK;
 pub use reader::{Fetched, Reader, Wanted};
 pub use round::Round;
 pub use summary::{Lookup, SummaryCircuit, SummaryRows};
+pub use unpack::{Unpacked, elements_of, memory_to_split, spell, split, unpack};

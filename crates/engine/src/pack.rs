@@ -1,135 +1,21 @@
-//! Packing rows and unpacking them, on shares. The circuits are the [`PackFormat`]'s.
-//!
-//! To unpack, each element is opened under a mask, and the subtraction that undoes the mask gives its bits. Only the elements, bits and
-//! gates that the wanted columns depend on are worked out.
+//! Packing rows on shares, and how many may be packed or [unpacked](crate::unpack) at once. The circuits are the [`PackFormat`]'s.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::iter::repeat_n;
 
-use ledgerline_committee::gadget::{DIGITS, Masks, Place, open_is_zero};
+use ledgerline_committee::gadget::open_is_zero;
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Form, Gates, PackFormat};
-use ledgerline_sharing::{Fp, Product, Shares, vector};
+use ledgerline_query::PackFormat;
+use ledgerline_sharing::{Shares, vector};
 
-use crate::cost::{Load, Loads, MASK, PRODUCT};
-use crate::{ChunkLimit, Run};
+use crate::cost::{Load, Loads};
+use crate::unpack::{Pruned, apply};
+use crate::{ChunkLimit, Job, Round, Run, Unpacked};
 
 /// A wrong pack passes each random sum of differences with chance 1/p.
 const COMPARISONS: usize = 3;
-/// About how many it takes to make masks, and to open something under them.
-const STEPS_TO_OPEN: usize = 30;
-
-/// Some stored columns, or other wires, by number.
-pub type Unpacked = BTreeMap<usize, Shares>;
-
-/// The part of a circuit that some of its outputs depend on.
-struct Pruned<'a> {
-    circuit: &'a Gates,
-    outputs: Vec<usize>,
-    inputs: BTreeSet<usize>,
-    /// The gates' wires. Each layer reads only earlier ones.
-    layers: Vec<Vec<usize>>,
-}
-
-impl<'a> Pruned<'a> {
-    fn new(circuit: &'a Gates, outputs: impl IntoIterator<Item = usize>) -> Self {
-        let read = |forms: &[Form]| Vec::from_iter(forms.iter().flat_map(Form::terms).map(|term| term.0));
-        let outputs = Vec::from_iter(outputs);
-        let mut inputs = BTreeSet::from_iter(outputs.iter().flat_map(|&at| read(&circuit.outputs[at..=at])));
-        for (gate, sides) in circuit.gates.iter().enumerate().rev() {
-            if inputs.contains(&(circuit.inputs + gate)) {
-                inputs.extend(read(sides));
-            }
-        }
-        let (mut layers, mut depths) = (Vec::new(), BTreeMap::new());
-        for wire in inputs.split_off(&circuit.inputs) {
-            let sides = read(&circuit.gates[wire - circuit.inputs]);
-            let layer = sides.iter().filter_map(|it| depths.get(it)).copied().max().unwrap_or(0);
-            depths.insert(wire, layer + 1);
-            layers.resize(layers.len().max(layer + 1), Vec::new());
-            layers[layer].push(wire);
-        }
-        Self { circuit, outputs, inputs, layers }
-    }
-
-    fn whole(circuit: &'a Gates) -> Self {
-        Self::new(circuit, 0..circuit.outputs.len())
-    }
-
-    async fn run(&self, cx: &mut Context, rows: usize, mut wires: Unpacked) -> Result<Unpacked, Halt> {
-        for layer in &self.layers {
-            let gates = layer.iter().map(|wire| &self.circuit.gates[wire - self.circuit.inputs]);
-            let [left, right] =
-                [0, 1].map(|side| Shares::concat(gates.clone().map(|it| apply(&it[side], rows, &wires))));
-            wires.extend(layer.iter().copied().zip(cx.times(&left, &right).await?.pieces(layer.len())));
-        }
-        Ok(self.outputs.iter().map(|&at| (at, apply(&self.circuit.outputs[at], rows, &wires))).collect())
-    }
-
-    /// For each element that it reads bits of, how many places of two bits reach the highest.
-    fn places(&self) -> BTreeMap<usize, usize> {
-        self.inputs.iter().map(|bit| (bit / PackFormat::STRIDE, bit % PackFormat::STRIDE / 2 + 1)).collect()
-    }
-
-    /// Runs it on the bits of packed rows.
-    async fn unpack(&self, cx: &mut Context, elements: &[Shares]) -> Result<Unpacked, Halt> {
-        let (rows, places) = (elements[0].len(), self.places());
-        if rows == 0 || places.is_empty() {
-            return Ok(self.outputs.iter().map(|&at| (at, Shares::zeros(rows))).collect());
-        }
-        let hidden = Vec::from_iter(places.keys().map(|&element| (&elements[element][..], DIGITS)));
-        let mut subtractions = Masks::from_stock(cx, None).decompose(cx, &hidden).await?;
-        let mut bits = Unpacked::new();
-        for at in 0..places.values().copied().max().unwrap_or(0) {
-            let reaching = Vec::from_iter(places.iter().zip(&mut subtractions).filter(|((_, count), _)| at < **count));
-            let products = Vec::from_iter(reaching.iter().flat_map(|(_, it)| {
-                [0, 2].map(|difference| Product::each(&it.borrow, &it.places[at].differences[difference]))
-            }));
-            let borrowed = cx.multiply(&products).await?;
-            for (((element, _), subtraction), borrowed) in reaching.into_iter().zip(borrowed.as_chunks().0) {
-                let [low, high, borrow] = settle(&subtraction.places[at], &subtraction.borrow, borrowed);
-                bits.extend((element * PackFormat::STRIDE + 2 * at..).zip([low, high]));
-                subtraction.borrow = borrow;
-            }
-        }
-        drop(subtractions);
-        self.run(cx, rows, bits).await
-    }
-
-    fn steps(&self) -> usize {
-        self.places().into_values().max().map_or(0, |places| STEPS_TO_OPEN + 2 * (places + self.layers.len()))
-    }
-
-    /// What [`Self::unpack`] takes for each row.
-    fn load(&self) -> Load {
-        let (places, gates) = (self.places(), self.layers.iter().map(Vec::len).sum::<usize>());
-        MASK * places.len() + PRODUCT * (2 * places.values().sum::<usize>() + gates)
-    }
-}
-
-fn apply(form: &Form, rows: usize, wires: &Unpacked) -> Shares {
-    let (wires, weights): (Vec<_>, Vec<_>) = form.terms().map(|(wire, weight)| (&wires[&wire], weight)).unzip();
-    if wires.is_empty() { Shares::zeros(rows) } else { Shares::combine(&weights, &wires) }
-}
-
-/// A place's two bits and the borrow out of it, given the borrow into it, and that times whether the difference is 0 and 2.
-fn settle(place: &Place, borrow: &Shares, [from_zero, from_two]: &[Shares; 2]) -> [Shares; 3] {
-    let [zero, one, two] = &place.differences;
-    let is_even = Shares::combine(&[1, 1, 1, -2, -2].map(Fp::signed), &[zero, two, borrow, from_zero, from_two]);
-    let is_small = Shares::combine(&[1, 1, -1, 1].map(Fp::signed), &[zero, one, from_zero, from_two]);
-    [is_even.complement(), is_small.complement(), place.generates.clone() + from_zero]
-}
-
-/// Some stored columns of packed rows, or of their headers, as the `circuit` is [`PackFormat::trips`] or [`PackFormat::headers`].
-/// `elements` has a column for each element of a packed row.
-pub async fn unpack(
-    cx: &mut Context,
-    circuit: &Gates,
-    wanted: BTreeSet<usize>,
-    elements: &[Shares],
-) -> Result<Unpacked, Halt> {
-    Pruned::new(circuit, wanted).unpack(cx, elements).await
-}
+/// The elements that the archive's cipher holds for a row, and for an upload's keys and key check.
+const DECRYPTING: [usize; 2] = [500, 2000];
 
 /// Packs runs of some lengths, given all their stored columns and all their headers'. Returns a column for each element.
 ///
@@ -167,19 +53,68 @@ pub(crate) fn unpacking(
     (Loads { row: trips.load(), run: headers.load(), ..Loads::default() }, trips.steps() + headers.steps())
 }
 
-/// How much one attempt may pack or unpack, whichever columns it wants.
+/// The same from the rows' fields.
+pub(crate) fn spelling(format: &PackFormat, reads: [BTreeSet<usize>; 2]) -> (Loads, usize) {
+    let [columns, cities] = reads;
+    let [trips, headers] = [(0, columns), (1, cities)].map(|(at, it)| Pruned::new(&format.staged[at].rest, it));
+    let loads = Loads { row: trips.load_of_gates(), run: headers.load_of_gates(), ..Loads::default() };
+    (loads, trips.steps_of_gates() + headers.steps_of_gates())
+}
+
+/// Roughly how many bytes it takes to decrypt so many archived rows, in so many runs.
+pub fn memory_to_decrypt(rows: usize, runs: usize) -> usize {
+    (rows * DECRYPTING[0] + runs * DECRYPTING[1]) * size_of::<u64>()
+}
+
+impl Round {
+    /// How large its chunks may be if they spell their columns from fields. It goes by all that its question's rounds are likely to
+    /// read, so that each can use what the last kept. A chunk works its derived columns out by itself.
+    pub fn limit_for_restored(&self) -> ChunkLimit {
+        let limit = PackLimit::of_fields(self.job.format.pack(), self.job.reads()).narrow(self.limit());
+        let most_rows = self.job.plausible_rounds().map(|round| round.pass.derived().most_rows());
+        ChunkLimit { rows: most_rows.chain([self.pass.derived().most_rows()]).fold(limit.rows, usize::min), ..limit }
+    }
+}
+
+impl Job {
+    /// The columns and the cities that each round is likely to read, if it has what the one before it kept.
+    pub fn reads_of_rounds(&self) -> Vec<[BTreeSet<usize>; 2]> {
+        self.plausible_rounds().map(|round| round.reads(true)).collect()
+    }
+
+    pub(crate) fn reads(&self) -> [BTreeSet<usize>; 2] {
+        let all = self.reads_of_rounds();
+        [0, 1].map(|table| all.iter().flat_map(|reads| &reads[table]).copied().collect())
+    }
+}
+
+/// How much one attempt may pack or unpack.
 #[derive(Clone, Copy)]
 pub struct PackLimit(Loads);
 
 impl PackLimit {
-    /// That of a format.
+    /// That of a format, whichever columns are wanted.
     pub fn new(format: &PackFormat) -> Self {
         Self(unpacking(format, 0..format.trips.outputs.len(), 0..format.headers.outputs.len()).0)
     }
 
+    /// That for some columns and cities alone, where the rows have been [split](crate::split) already.
+    pub fn of_fields(format: &PackFormat, reads: [BTreeSet<usize>; 2]) -> Self {
+        Self(spelling(format, reads).0)
+    }
+
+    /// The same, where the attempt first decrypts the rows. What that holds is free before they are unpacked.
+    #[must_use]
+    pub fn after_decrypting(self) -> Self {
+        let after = |load: Load, held: usize| Load { held: load.held.max(held), ..load };
+        Self(Loads { row: after(self.0.row, DECRYPTING[0]), run: after(self.0.run, DECRYPTING[1]), ..self.0 })
+    }
+
     /// The limit for chunks that are only packed. The runs get a quarter of the memory.
     pub fn chunks(self) -> ChunkLimit {
-        let either = self.0.limit(false, 1);
+        // Gates take as many steps as masks do, and so get as much memory.
+        let masked = |load| Load { masks: 1.0, ..load };
+        let either = Loads { row: masked(self.0.row), run: masked(self.0.run), ..self.0 }.limit(false, 1);
         let (rows, runs) = (either.rows - either.rows / 4, either.runs.div_ceil(4));
         ChunkLimit { rows, runs, short_runs: runs, ..either }
     }

@@ -13,6 +13,7 @@ use super::derived::DerivedBatches;
 use super::disk_mask_pool::Allotment;
 use super::excuses::Excuses;
 use super::pieces::Pieces;
+use super::restoring::Restored;
 use super::slices::Slices;
 use super::slot::Slot;
 use ledgerline_seat::cuts::Term;
@@ -40,6 +41,8 @@ pub(super) struct SumChunk {
     pub(crate) cut: Arc<Cut>,
     pub(crate) pieces: Pieces,
     pub(crate) slices: Slices,
+    /// If it has retired rows.
+    pub(crate) restored: Option<Restored>,
     pub(crate) before: Arc<Slot<Stowed<Summed>>>,
     /// Whether attempts have failed on inputs that some lacked. Liars may be claiming what the round before left with too few honest members.
     pub(crate) is_doubted: Arc<AtomicBool>,
@@ -77,9 +80,14 @@ impl SumChunk {
     /// What an attempt is expected to hold, but for unpacking. One member that lacks the round before has all the others begin afresh
     /// too, and they go no faster than it admits their attempts.
     pub(crate) fn memory_to_sum(&self) -> usize {
+        let resumes = self.expects_to_resume();
+        let spelling = self.restored.as_ref().map_or(0, |restored| restored.memory(&self.cut, resumes));
+        spelling + if resumes { self.memory } else { self.memory_afresh }
+    }
+
+    pub(crate) fn expects_to_resume(&self) -> bool {
         let has_before = if self.is_crew_only() { !self.before.is_empty() } else { self.kept().next().is_some() };
-        let resumes = (has_before || self.before.is_excused()) && !self.is_doubted.load(Relaxed);
-        if resumes { self.memory } else { self.memory_afresh }
+        (has_before || self.before.is_excused()) && !self.is_doubted.load(Relaxed)
     }
 
     /// How many inputs it cannot do without.
@@ -100,7 +108,9 @@ impl SumChunk {
         let mut inputs = one_of_each(self.needed() + 1, offers, enough).or_else(without_before)?;
         inputs.retain(|input| input.slot <= self.needed());
         let resumes = inputs.len() > self.needed();
-        if resumes && self.round.derived_circuit(true).is_none() {
+        if let Some(restored) = &self.restored {
+            return restored.choose(inputs, resumes, offers, quorum);
+        } else if resumes && self.round.derived_circuit(true).is_none() {
             return Some(inputs);
         }
         [self.derived(), DerivedBatches::default()].iter().find_map(|derived| {
@@ -128,7 +138,8 @@ impl SumChunk {
     }
 
     fn derived(&self) -> DerivedBatches {
-        DerivedBatches::held(&self.seat, &self.cut.batches, self.round.derived_sets())
+        let sets = if self.restored.is_none() { self.round.derived_sets() } else { &Default::default() };
+        DerivedBatches::held(&self.seat, &self.cut.batches, sets)
     }
 
     async fn sum(
@@ -140,7 +151,7 @@ impl SumChunk {
     ) -> Result<Summed, Halt> {
         let Cut { batches, rows, runs, first, .. } = &*self.cut;
         let located = self.cut.locate(&self.seat, source).map_err(|error| self.abstain(&error))?;
-        let derived = derived.locate(&self.seat, batches, rows);
+        let derived = derived.locate(&self.seat, batches, self.cut.archived.as_ref().map_or(rows, |it| &it.all));
         let trip = |stored: Reader, at| derived.read(at).unwrap_or_else(|| stored(at));
         let chunk = located.read(|stored, city| {
             self.round.chunk((*first, runs.clone()), before.as_deref(), derived.lacking(), |at| trip(stored, at), city)
@@ -173,6 +184,7 @@ impl Program for SumChunk {
             .into_iter()
             .chain(pieces)
             .chain(self.slices.offers())
+            .chain(self.restored.iter().flat_map(Restored::offers))
             .chain(self.kept())
             .collect()
     }
@@ -188,7 +200,7 @@ impl Program for SumChunk {
     /// A piece's subtotals are for everybody. A lookup has no product to spare.
     fn fallback(&self) -> Option<&Fallback> {
         let is_plain = self.cut.portion == Portion::Whole && matches!(self.cut.term, Term::Added | Term::Tested(_));
-        Some(&self.crews.fallback).filter(|_| is_plain && self.cut.unpacking.is_none() && self.round.suits_crew_only())
+        Some(&self.crews.fallback).filter(|_| is_plain && self.round.suits_crew_only())
     }
 
     /// The crew of the round before goes on from what it has kept, if the coordinator was one of it.
@@ -231,6 +243,9 @@ impl Program for SumChunk {
         let derived = self.derived().chosen(&mut inputs).ok_or(Halt::Abstained)?;
         let resumes = inputs.iter().any(|input| input.slot == self.needed());
         let slices = self.slices.chosen(&mut inputs, &self.lacking(&derived, resumes)).ok_or(Halt::Abstained)?;
+        let fields =
+            self.restored.as_ref().map(|it| it.chosen(&self.seat, &mut inputs, resumes).ok_or(Halt::Abstained));
+        let fields = fields.transpose()?;
         if inputs.first() != Some(&batches) {
             return Err(Halt::Abstained);
         }
@@ -249,7 +264,10 @@ impl Program for SumChunk {
         };
         let members = cx.members().len();
         tracing::debug!(batches = ?self.cut.batches, members, resumes, "summing a chunk");
-        let source = Source::open(cx, (&self.seat, &self.cut), &ids, || self.round.reads(resumes)).await?;
+        let source = match self.restored.as_ref().zip(fields) {
+            Some((restored, fields)) => restored.source(cx, (&self.seat, &self.cut), &ids, (fields, resumes)).await?,
+            None => Source::open(cx, (&self.seat, &self.cut), &ids, || self.round.reads(resumes)).await?,
+        };
         let completed = |chunk: Chunk| chunk.being(self.cut.portion, subtotals).given(&self.round, slices);
         let mut summed = self.sum(cx, (&source, &derived), before, completed).await?;
         if let Term::Subtracted = self.cut.term {

@@ -27,6 +27,7 @@ mod pressure;
 mod ranks;
 mod readiness;
 mod replay;
+mod restoring;
 mod shelf;
 mod slicer;
 mod slices;
@@ -80,6 +81,7 @@ pub struct Jobs {
     /// How many bytes the node may have.
     memory: u64,
     spill_store: Arc<SpillStore>,
+    restored: Arc<restoring::Shelf>,
     /// Told when the node has a part in some job, and when it gives one up.
     begun: Notify,
     given_up: Arc<Notify>,
@@ -115,7 +117,8 @@ impl Jobs {
         let (stocks, begun, given_up, works, roles) = Default::default();
         let memory = node.config.limits.memory_bytes().min(memory::allowed().unwrap_or(u64::MAX));
         let spill_store = SpillStore::at(&node, Use::Results);
-        Arc::new(Self { node, tasks, seating, stocks, memory, spill_store, begun, given_up, works, roles })
+        let restored = restoring::Shelf::new(&node);
+        Arc::new(Self { node, tasks, seating, stocks, memory, spill_store, restored, begun, given_up, works, roles })
     }
 
     /// Takes up and lays down roles as the log begins and finishes jobs. `pooled_bytes` is the memory that uploads take.
@@ -132,6 +135,7 @@ impl Jobs {
             // A job that was postponed gets another chance.
             fatal.retain(|id| current.state.jobs().under_way().any(|(job, ..)| job.id == *id));
             self.cast(&current, (pace, &wariness), &fatal, &mut playing);
+            self.restored.tidy(&current.state);
             let has_seat = current.state.custodies_of(self.node.id()).next().is_some();
             let under_way = current.state.jobs().under_way().filter(|_| has_seat);
             wariness.note(under_way.map(|(job, ..)| (job.id, job.milestones as usize)).collect()).await;
@@ -198,7 +202,8 @@ impl Jobs {
         let mut roles = lock(&self.roles);
         let (mut old, mut works) = (std::mem::take(&mut *roles), BTreeMap::new());
         for (job, version, home) in current.state.jobs().under_way() {
-            let known = lock(&self.works).get(&job.id).filter(|work| work.began_ms == job.began_ms).cloned();
+            let known =
+                lock(&self.works).get(&job.id).filter(|it| (it.began_ms, it.home) == (job.began_ms, home)).cloned();
             if known.is_none() {
                 // A node that jumps in the log may go straight from one try of a postponed job to the next.
                 old.extract_if(.., |key, _| key.0 == job.id).for_each(|(_, role)| role.playing.abort());

@@ -76,7 +76,9 @@ async fn each_round(post: Arc<Post>, tenure: u64, committee: Committee) {
                 return inherit(&post, &*post.partial_sums(round), receive(&post, &leg, tenure, &other)).await;
             }
             // A round that reads a summary is soon summed again, so only a scan is passed on.
-            let _giving = give(&post, &leg, post.sums(&*post.rows(&leg, None).await, &leg), tenure, &other);
+            let has_archive = post.boundary(&post.work.node.replica().current()) > 0;
+            let rows = if has_archive { post.scanned(round).await } else { post.rows(&leg, None).await };
+            let _giving = give(&post, &leg, post.sums(&rows, &leg), tenure, &other);
             std::future::pending().await
         }));
     }

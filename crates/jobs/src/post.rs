@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_committee::{Committee, Place, PublicKey};
 use ledgerline_engine::{ChunkLimit, Lookup, Portion, Summed};
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, Summary};
-use ledgerline_query::Days;
+use ledgerline_seat::archived::Sought;
 use ledgerline_seat::cuts::{Cut, cut_with_packs, name_of_cuts};
 use ledgerline_seat::{Seat, Seating};
 use ledgerline_sharing::Digest;
@@ -19,6 +19,7 @@ use super::chunks::{self};
 use super::cover::{PartialSum, Sums};
 use super::crews::Crews;
 use super::excuses::Excuses;
+use super::restoring::{Restoration, Retired};
 use super::slot::Slot;
 use super::summary::cut_around;
 use super::work::{Leg, Work};
@@ -43,22 +44,30 @@ pub(super) struct Post {
     pub(crate) is_heir: bool,
     uncut: watch::Sender<Option<(Arc<Seat>, Arc<Uncut>)>>,
     /// Each cut of the whole version that a round has needed.
-    rows: tokio::sync::Mutex<Vec<(ChunkLimit, Arc<Rows>)>>,
+    rows: tokio::sync::Mutex<Vec<(Limits, Arc<Rows>)>>,
+    /// The retired uploads that its rounds have needed.
+    pub(crate) restorations: tokio::sync::Mutex<Vec<(Sought, Arc<Restoration>)>>,
+    /// The rounds that have been cut without a summary.
+    scanned: watch::Sender<BTreeMap<u32, Arc<Rows>>>,
     /// By round.
     partial_sums: Mutex<BTreeMap<u32, Arc<Slot<PartialSum>>>>,
     /// By the round that follows, which takes what they kept, and by cut.
     results: Mutex<BTreeMap<(u32, Digest), Results>>,
 }
 
+/// That of a round's chunks, and that of any with retired rows.
+type Limits = (ChunkLimit, Option<ChunkLimit>);
+
 type Results = Arc<[Arc<Slot<Stowed<Summed>>>]>;
 
 /// The partition's rows in the job's version, once the committee sits.
-type Uncut = dyn Fn(ChunkLimit, Option<(Summary, Arc<Lookup>)>) -> Rows + Send + Sync;
+type Uncut = dyn Fn(ChunkLimit, Option<(Summary, Arc<Lookup>)>, Option<Retired>) -> Rows + Send + Sync;
 
 /// Those rows, cut into chunks.
 pub(super) struct Rows {
     pub(crate) seat: Arc<Seat>,
     pub(crate) cuts: Vec<Arc<Cut>>,
+    pub(crate) restoration: Option<Arc<Restoration>>,
     name: Digest,
 }
 
@@ -84,6 +93,8 @@ impl Post {
             is_heir,
             uncut,
             rows,
+            restorations: Default::default(),
+            scanned: Default::default(),
             partial_sums,
             results,
         })
@@ -108,19 +119,30 @@ impl Post {
     pub(crate) async fn rows(&self, leg: &Leg, summary: Option<Summary>) -> Arc<Rows> {
         let uncut = self.uncut.subscribe().wait_for(Option::is_some).await.ok().and_then(|uncut| uncut.clone());
         let ((seat, uncut), round) = (uncut.expect("the post holds the sender"), leg.round.clone());
-        let (limit, around) =
-            blocking(move || (round.limit(), summary.and_then(|it| Some((it, round.lookup()?.clone()))))).await;
-        if around.is_some() {
+        let (limit, lookup) = blocking(move || (round.limit(), round.lookup().cloned())).await;
+        let mut summary = summary.filter(|_| lookup.is_some() && self.work.reads_all());
+        let retired = self.retired(&seat, &leg.round, &mut summary).await;
+        if let around @ Some(_) = summary.zip(lookup) {
             seat.reach(&self.work.node.replica().current()).await;
-            return Arc::new(blocking(move || uncut(limit, around)).await);
+            return Arc::new(blocking(move || uncut(limit, around, retired)).await);
         }
-        let mut known = self.rows.lock().await;
-        if let Some((_, rows)) = known.iter().find(|known| known.0 == limit) {
-            return rows.clone();
-        }
-        let rows = Arc::new(blocking(move || uncut(limit, None)).await);
-        known.push((limit, rows.clone()));
+        let (mut known, limits) = (self.rows.lock().await, (limit, retired.as_ref().map(|it| it.narrow)));
+        let rows = match known.iter().find(|known| known.0 == limits) {
+            Some((_, rows)) => rows.clone(),
+            None => {
+                let rows = Arc::new(blocking(move || uncut(limit, None, retired)).await);
+                known.push((limits, rows.clone()));
+                rows
+            }
+        };
+        self.scanned.send_modify(|scanned| _ = scanned.insert(leg.number, rows.clone()));
         rows
+    }
+
+    /// Waits until a round has been cut for a scan. Cutting one only to pass it on could restore the whole archive.
+    pub(crate) async fn scanned(&self, round: u32) -> Arc<Rows> {
+        let mut scanned = self.scanned.subscribe();
+        scanned.wait_for(|all| all.contains_key(&round)).await.expect("the post holds the sender")[&round].clone()
     }
 
     pub(crate) fn partial_sums(&self, round: u32) -> Arc<Slot<PartialSum>> {
@@ -165,27 +187,34 @@ impl Post {
             let current = self.work.node.replica().current();
             let packed =
                 current.state.partition(self.partition).map(|it| it.packed_for(self.work.began_ms)).unwrap_or_default();
-            let days = self.work.plan().await.map_or(Days::ALL, |job| job.plan().days());
+            let (days, below) = (self.work.bounds().0, self.boundary(&current));
             let is_read = current.state.saved_on(days, position);
-            if version.archived {
-                tracing::error!(job = %self.work.id, "the job's version has archived rows, and cannot be read");
-                return;
-            }
-            version.batches.retain(move |batch| is_read(batch.position));
+            version.batches.retain(move |batch| batch.number >= below && is_read(batch.position));
             self.uncut.send_replace(Some((
                 seat.clone(),
-                Arc::new(move |limit, around| {
+                Arc::new(move |limit, around, retired| {
                     let may_repeat =
                         |it: &PublicKey| version.bereft.contains(it) || current.state.may_repeat(position, it);
                     let is_old =
                         |saved, driver: &PublicKey| since.is_some_and(|since| saved <= since || may_repeat(driver));
-                    // A summary counts every day's trips.
-                    let around = around.filter(|_| days == Days::ALL);
-                    let around =
-                        around.and_then(|it| cut_around((&seat, &packed), &it, (&version, position), is_old, limit));
-                    let cuts = around.unwrap_or_else(|| cut_with_packs((&seat, &packed), &version, is_old, limit));
+                    let (packs, latest) = ((&*seat, &packed), seat.node.replica().current());
+                    let exclusions = latest.state.exclusions();
+                    let counts =
+                        |saved, driver: &PublicKey| saved <= position && !exclusions.excludes(position, driver, saved);
+                    let around = around.and_then(|around| {
+                        let mut cuts = cut_around(packs, &around, (&version, position, below), is_old, limit)?;
+                        let beside =
+                            |it: &Retired| it.cut_beside((packs, &mut cuts), (&around.0, exclusions), counts, is_old);
+                        retired.iter().for_each(beside);
+                        Some(cuts)
+                    });
+                    let cuts = around.unwrap_or_else(|| match &retired {
+                        Some(retired) => retired.cut_with((packs, &version), counts, is_old, limit),
+                        None => cut_with_packs(packs, &version, is_old, limit),
+                    });
                     Rows {
                         seat: seat.clone(),
+                        restoration: retired.map(|it| it.restoration),
                         name: name_of_cuts(&cuts),
                         cuts: cuts.into_iter().map(Arc::new).collect(),
                     }

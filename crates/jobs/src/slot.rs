@@ -32,6 +32,13 @@ impl<O> Slot<O> {
         Arc::new(Self { results, wanted, hurried, excused })
     }
 
+    /// One for another run of the same task, which begins with these results.
+    pub(crate) fn again(&self) -> Arc<Self> {
+        let slot = Self::new();
+        slot.results.send_replace(self.results.borrow().clone());
+        slot
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.results.borrow().is_empty()
     }

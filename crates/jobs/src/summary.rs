@@ -13,20 +13,22 @@ use ledgerline_seat::cuts::{Cut, Term, cut_with_packs};
 use ledgerline_seat::{Difference, Seat, Selection};
 
 /// Cuts a round around a summary, unless that would leave as many rows as the version has. The seat must have read its batches' records.
+///
+/// It takes only the batches from a boundary on. If there are any before that, the summary is always read.
 pub(super) fn cut_around(
     packs @ (seat, _): (&Seat, &Ranges),
     (summary, lookup): &(Summary, Arc<Lookup>),
-    (version, position): (&Selection, Position),
+    (version, position, boundary): (&Selection, Position, u64),
     is_old: impl Fn(Position, &PublicKey) -> bool,
     limit: ChunkLimit,
 ) -> Option<Vec<Cut>> {
     let batches = Ranges::from_iter(version.batches.iter().map(|saved| saved.number));
-    let (current, counted) =
-        (seat.node.replica().current(), [(&summary.batches, summary.exclusions), (&batches, position)]);
+    let in_window = summary.batches.without(&(0..boundary).into());
+    let (current, counted) = (seat.node.replica().current(), [(&in_window, summary.exclusions), (&batches, position)]);
     let is_tested = |saved, driver: &PublicKey| lookup.tests().is_some() && !is_old(saved, driver);
     let Difference { added, subtracted, common, .. } =
         seat.index().borrow().difference(current.state.exclusions(), counted, is_tested);
-    (added.rows() + subtracted.rows() < version.rows()).then_some(())?;
+    (boundary > 0 || added.rows() + subtracted.rows() < version.rows()).then_some(())?;
 
     let pages = lookup.pages().map(|page| summary.page(page).number()).collect();
     let mut cuts = vec![Cut::without_rows(pages).being(Term::LookedUp(lookup.clone()))];

@@ -26,6 +26,7 @@ use super::cover::{SendSums, Sums};
 use super::disk_mask_pool::Loan;
 use super::pieces::Pieces;
 use super::post::{Post, Rows};
+use super::restoring::{self, Needs, Restored};
 use super::slicer::DeriveSlice;
 use super::slices::{Slices, Slicing};
 use super::slot::{Backoff, Slot};
@@ -68,6 +69,7 @@ impl Summing {
         let mut masks = masks.into_iter();
         // A position's high bits are its era.
         let first_rank = u64::from(post.work.asked.0 as u32) * RANKS_OF_A_JOB;
+        let needs = Needs::new(&rows.seat, &leg.round);
         let chunk = |(index, (cut, before)): (usize, (Arc<Cut>, _))| {
             let pieces = Pieces { sums: sums.clone(), range: cut.portion.pieces(index) };
             let (seat, round, excuses) = (rows.seat.clone(), cut.term.round(&leg.round).clone(), post.excuses.clone());
@@ -76,6 +78,7 @@ impl Summing {
             // The round before may be an audit's or another question's. A chunk that took that for its own would make no slices.
             let before = if round.resumes() { before } else { Slot::new() };
             SumChunk {
+                restored: rows.restoration.as_ref().and_then(|it| Restored::new(it, &needs, &cut)),
                 seat,
                 round,
                 cut,
@@ -120,6 +123,7 @@ impl Summing {
             tokio::select! {
                 biased;
                 () = slices.then(|()| std::future::pending()) => {}
+                () = self.restore().then(|()| std::future::pending()) => {}
                 () = self.sum_all() => {}
             }
             drop(loan);
@@ -174,10 +178,16 @@ impl Summing {
 
     /// As many as fit in this job's part of the window.
     fn slices_at_once(&self) -> usize {
-        let Work { node, tasks, .. } = &*self.post.work;
-        let jobs = node.replica().current().state.jobs().under_way().count().max(1);
         let memory = self.leg.round.derived_circuit(false).map_or(1, |circuit| circuit.memory(circuit.most_rows()));
-        (tasks.scheduler.window() / jobs / memory).max(1)
+        (self.post.work.window() / memory).max(1)
+    }
+
+    /// Goes through the pieces of its archived rows. A member is in only so many of their crews.
+    async fn restore(&self) {
+        let Post { work, committee, crews, .. } = &*self.post;
+        let members = || if crews.fallback.is_taken() { committee.quorum() } else { committee.n() };
+        let is_summed = |index| self.sums.has(index) || self.sums.chunks[index].is_excused();
+        restoring::make(&self.chunks, || work.window() * members() / committee.quorum(), is_summed).await
     }
 
     /// Goes through the chunks in order, as many at once as fit in this job's part of the window.
@@ -185,14 +195,12 @@ impl Summing {
     /// Until it has summed a whole round, an heir works up to that from one. The next handoff undoes all that is under way, and may
     /// come before several are done.
     async fn sum_all(&self) {
-        let jobs = || self.post.work.node.replica().current().state.jobs().under_way().count().max(1);
         let is_new = self.post.is_heir && self.chunks.iter().any(|chunk| chunk.before.is_empty());
         let (mut under_way, mut most) = (FuturesUnordered::new(), if is_new { 1 } else { CHUNKS_OF_A_JOB });
         let mut wanted = BTreeSet::new();
         for index in 0..self.chunks.len() {
             wanted.insert(index);
-            while (under_way.len() >= most.min(CHUNKS_OF_A_JOB)
-                || self.memory(&wanted) > self.post.work.tasks.scheduler.window() / jobs())
+            while (under_way.len() >= most.min(CHUNKS_OF_A_JOB) || self.memory(&wanted) > self.post.work.window())
                 && let Some::<usize>(ended) = under_way.next().await
             {
                 wanted.remove(&ended);
@@ -222,6 +230,9 @@ impl Summing {
                 self.chunks[index].handed_over().await;
             }
             slicer::made(&self.chunks[index]).await;
+            if let Some(restored) = &self.chunks[index].restored {
+                restored.made(self.chunks[index].expects_to_resume()).await;
+            }
             if self.is_ready(index).await {
                 tokio::join!(self.sums.chunks[index].refill(), self.hurry_if_alone(index));
             }
@@ -326,14 +337,15 @@ impl Summing {
         }
     }
 
-    /// Sums a long driver's pieces again, if that is why the closing chunk cannot be. The same goes for a chunk's slices.
+    /// Sums a long driver's pieces again, if that is why the closing chunk cannot be. The same goes for a chunk's slices, and its restored rows.
     async fn renew_pieces(&self, mut lacking: mpsc::Receiver<usize>) {
         while let Some(index) = lacking.recv().await {
-            let SumChunk { cut, slices, .. } = &self.chunks[index];
+            let SumChunk { cut, slices, restored, .. } = &self.chunks[index];
+            let restored = join_all(restored.iter().map(Restored::renew));
             tokio::select! {
                 biased;
                 () = self.sums.covers(index) => {}
-                _ = async { tokio::join!(self.redo(cut.portion.pieces(index)), slices.renew(self.slices_at_once())) } => {}
+                _ = async { tokio::join!(self.redo(cut.portion.pieces(index)), slices.renew(self.slices_at_once()), restored) } => {}
             }
         }
     }

@@ -1,19 +1,20 @@
 //! A running job, as all of a node's roles in it see it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicUsize;
+use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use ledgerline_committee::{Committee, PublicKey, Task};
 use ledgerline_engine::{Job, Progress, Round, Terms};
 use ledgerline_ledger::{
-    self as ledger, Extent, Hindrance, JobId, JobRequest, PartitionId, Position, Snapshot, Version,
+    self as ledger, Extent, Hindrance, JobId, JobRequest, Lane, PartitionId, Position, Snapshot, Version,
 };
 use ledgerline_messages::rounds::Ready;
 use ledgerline_messages::wire::Message;
 use ledgerline_node_core::Node;
-use ledgerline_query::{Format, Plan, Question, Refusal, SmallCities};
+use ledgerline_query::{Days, Format, Plan, Question, Refusal, SmallCities};
 use ledgerline_sharing::Digest;
 use ledgerline_tasks::Tasks;
 use ledgerline_tasks::spill::SpillStore;
@@ -31,6 +32,7 @@ pub(super) struct Work {
     pub(crate) node: Arc<Node>,
     pub(crate) tasks: Arc<Tasks>,
     pub(crate) spill_store: Arc<SpillStore>,
+    pub(crate) shelf: Arc<crate::restoring::Shelf>,
     pub(crate) stocks: Arc<Stocks>,
     pub(crate) format: Arc<Format>,
     pub(crate) id: JobId,
@@ -98,6 +100,7 @@ impl Work {
             node,
             tasks,
             spill_store: jobs.spill_store.clone(),
+            shelf: jobs.restored.clone(),
             stocks: jobs.stocks.clone(),
             format,
             id,
@@ -157,6 +160,25 @@ impl Work {
             fitting(job).map(|job| near(&job).unwrap_or(job))
         };
         self.plan.get_or_init(|| blocking(plan)).await.as_ref()
+    }
+
+    /// The days on which its trips were saved, and the hashes of their drivers. It must have been planned.
+    pub(crate) fn bounds(&self) -> (Days, RangeInclusive<u64>) {
+        let plan = self.plan.get().and_then(|job| job.as_ref().ok()).map(Job::plan);
+        plan.map_or((Days::ALL, 0..=u64::MAX), |plan| (plan.days(), 0..=u64::MAX))
+    }
+
+    /// Whether it reads every day's trips and every driver's, as a summary counts them.
+    pub(crate) fn reads_all(&self) -> bool {
+        self.bounds() == (Days::ALL, 0..=u64::MAX)
+    }
+
+    /// Its part of the window. A job that reads the archive takes long anyway, and narrows no other's.
+    pub(crate) fn window(&self) -> usize {
+        let current = self.node.replica().current();
+        let sharing =
+            current.state.jobs().under_way().filter(|(job, ..)| job.lane() != Lane::Archive || job.id == self.id);
+        self.tasks.scheduler.window() / sharing.count().max(1)
     }
 
     /// Works out a round, given the progress that it follows. The home must have opened that, and the job must have a plan.
@@ -316,17 +338,26 @@ impl Work {
     }
 }
 
+/// Restoring rows takes about as long as so many rounds over them.
+const RESTORING: usize = 8;
+
 /// How far a job has come, judging by the node's own partition, since all are of about one size.
 #[derive(Default)]
 pub(super) struct Gauge {
     rounds: AtomicUsize,
     /// In thousandths of a round.
     done: AtomicUsize,
+    /// Whether its first round restores archived rows, and so takes most of the time.
+    restores: AtomicBool,
 }
 
 impl Gauge {
     pub(crate) fn expect(&self, rounds: usize) {
         self.rounds.store(rounds, Relaxed);
+    }
+
+    pub(crate) fn expect_restoring(&self) {
+        self.restores.store(true, Relaxed);
     }
 
     /// Notes that a round has summed so many of its chunks. Its conclusion counts as one more.
@@ -338,7 +369,8 @@ impl Gauge {
         let (done, expected) = (self.done.load(Relaxed), self.rounds.load(Relaxed));
         // A quantile outside the usual range takes more rounds than were expected, and as a rule several more.
         let rounds = if expected > 0 && done >= 1000 * expected { done / 1000 + 2 } else { expected };
-        done.checked_div(rounds).unwrap_or(0) as u16
+        let more = if self.restores.load(Relaxed) && rounds > 0 { RESTORING } else { 0 };
+        (done + more * done.min(1000)).checked_div(rounds + more).unwrap_or(0) as u16
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use clap::Parser;
 use ledgerline_cli::LINK_THREADS;
-use ledgerline_lab::bench::{cipher, core, fragments, jobs};
+use ledgerline_lab::bench::{cipher, core, fragments, jobs, reading};
 use ledgerline_lab::corrupt::Orders;
 use ledgerline_lab::holding::Holding;
 use ledgerline_lab::sweep::Sweep;
@@ -82,6 +82,8 @@ enum BenchPart {
     Core(core::Options),
     /// How fast one committee encrypts rows for the archive, or restores them, on simulated home links
     Cipher(cipher::Options),
+    /// Time the reading of archived rows by one committee, on simulated home links
+    Reading(reading::Options),
     /// The CPU and bytes of building, reading and repairing one object of the archive
     Fragments(fragments::Options),
     /// Whole jobs on a network that is spread over machines, in parts that each run by themselves
@@ -154,6 +156,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench { part: Some(BenchPart::Apart(part)), json, .. } => {
             part.run()?.map_or(Ok(()), |findings| print(&findings, json))?
         }
+        Command::Bench { part: Some(BenchPart::Reading(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: Some(BenchPart::Cipher(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: Some(BenchPart::Fragments(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: Some(BenchPart::Storm(options)), json, .. } => print(&options.measure()?, json)?,

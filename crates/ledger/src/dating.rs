@@ -137,6 +137,11 @@ impl Dating {
         self.quarters[..self.quarters.partition_point(|&(from, _)| from <= at)].last()?.1
     }
 
+    /// The positions at which a correction may begin, end or change.
+    pub fn changes(&self) -> impl Iterator<Item = Position> {
+        self.jumps.iter().map(|jump| jump.first).chain(self.quarters.iter().map(|&(first, _)| first))
+    }
+
     /// The true day of a position in a spell of wrong clocks, given the day by those.
     pub fn true_day(&self, spell: &Correction, at: Position, day: u32) -> u32 {
         let middle_ms = self.quarter(at).map_or(DAY_MS / 2, |it| u64::from(it) * QUARTER_MS + QUARTER_MS / 2);

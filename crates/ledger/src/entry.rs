@@ -190,6 +190,8 @@ pub enum Entry {
     Draft(Box<Draft>),
     /// 2t+1 members or more have restored some objects, so that their batches can be retired.
     Retirement(Attested<Retirement>),
+    /// A member says how many archived rows a job needs.
+    Reading(Signed<crate::archive::Reading>),
 }
 
 impl Entry {
@@ -227,6 +229,8 @@ impl Entry {
             Self::Confirmation(_) => Feature::Packs,
             Self::Verdict(Accusation::Oaths { .. }) => Feature::Oaths,
             Self::Council(motion) if matches!(motion.statement.speech, Speech::ShutIn(_)) => Feature::ShutInCouncillors,
+            Self::Reading(_) => Feature::Archive,
+            Self::Inability(word) if word.statement.hindrance >= crate::Hindrance::Archive => Feature::Archive,
             Self::JointAlarm(_) => Feature::JointAlarms,
             _ => return Rules::FIRST,
         };

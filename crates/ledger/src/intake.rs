@@ -58,6 +58,11 @@ impl DailyIntake {
         self.0.iter().take_while(|run| run.first <= version).map(|run| (run.first, run.day)).collect()
     }
 
+    /// The rows of the runs that begin before a position.
+    pub(crate) fn before(&self, position: Position) -> u64 {
+        self.0.iter().take_while(|run| run.first < position).map(|run| run.rows).sum()
+    }
+
     /// The day of the block that saved the batch at a position.
     pub(crate) fn day(&self, batch: Position) -> u32 {
         self.0[..self.0.partition_point(|run| run.first <= batch)].last().map_or(0, |run| run.day)

@@ -1,5 +1,7 @@
 //! Jobs: their admission, their versions and their outcomes.
 
+mod reading;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -7,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_query::{Question, SmallCities};
 
+use crate::archive::Restoring;
 use crate::contributors::{Contributor, Contributors};
 use crate::present::Present;
 use crate::review::Reviewers;
@@ -112,12 +115,15 @@ pub struct Job {
     pub began_ms: u64,
     pub(crate) charge_ms: u64,
     pub(crate) tenant: Tenant,
+    /// Its bytes are in the section of rules 4.
+    #[borsh(skip)]
+    pub(crate) restoring: Restoring,
 }
 
 impl Job {
     /// Where it queues.
     pub fn lane(&self) -> Lane {
-        Lane::of(self.request.weight)
+        if self.archived_rows() > 0 { Lane::Archive } else { Lane::of(self.request.weight) }
     }
 
     /// Whether it is admitted, and may not begin until it has passed the sums test.
@@ -449,7 +455,8 @@ impl Jobs {
             Tenant::seek(analyst, vouchers, OPEN_BYTES + question_bytes(request), self.tenants(present.unix_ms))?;
         let named = request.version.map(|named| self.version(named).ok_or(Rejection::UnknownVersion(named)));
         let rows = self.intake().read(request.declaration, named.transpose()?.unwrap_or(present.version).extent).rows;
-        let charge_ms = Accounts::charge_ms(request.weight, rows, present.partitions);
+        let charge_ms =
+            Accounts::charge_ms(request.weight, rows.min(present.indexed_rows.unwrap_or(rows)), present.partitions);
         if analyst != crate::Routine::analyst() {
             self.accounts.charge(analyst, charge_ms, present.time_ms)?;
         }
@@ -473,6 +480,7 @@ impl Jobs {
             began_ms: 0,
             charge_ms,
             tenant,
+            restoring: Restoring::default(),
         });
         self.release(self.open.len() - 1, reviewers, present);
         self.admit_waiting(present);
@@ -609,6 +617,7 @@ impl Jobs {
             let widest = self.extension.intake.widest(job.request.declaration, present.widest, present.partitions);
             (job.stage, job.widest) = (Stage::Running { version, home }, widest.each(version.extent, u64::min));
             job.begin(present.time_ms);
+            self.accounts.allowance.book(&mut job.restoring, present.time_ms);
         }
     }
 

@@ -120,7 +120,7 @@ pub use small_cities::SmallCityList;
 pub use snapshot::{CertifiedSnapshot, Checkpoint, Endorsed, Snapshot, SnapshotError, Tip};
 pub use span::Span;
 pub use split::Forebear;
-pub use state::{Accepted, Filling, State};
+pub use state::{Accepted, Filling, Scan, State};
 pub use summary::{Summary, SummaryDue, Update};
 pub use turnout::Turnout;
 pub use verdict::{Accusation, Finding, Named, Oath};

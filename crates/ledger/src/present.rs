@@ -14,7 +14,9 @@ pub(crate) struct Present {
     pub partitions: usize,
     /// A bit for each of the first of them.
     pub in_handoff: u128,
-    /// The most that any of them holds.
+    /// The rows that are not retired, if any are. A job is charged for those only when it reads them.
+    pub indexed_rows: Option<u64>,
+    /// The most that a job can read in any of them.
     pub widest: Extent,
     pub parameters: Parameters,
     pub rules: Rules,

@@ -121,6 +121,10 @@ pub enum Hindrance {
     Messages,
     #[error("it made them fail, which is a bug")]
     Bug,
+    #[error("it would read over 1.5 million archived rows of one partition; bound saved_at, or take a sample")]
+    Archive,
+    #[error("some of its archived trips cannot be read just now; `ledgerline status` says how the archive stands")]
+    Unreadable,
 }
 
 /// The reasons that members have given for one job.
@@ -140,8 +144,8 @@ impl Hindrances {
 
 impl std::fmt::Display for Hindrances {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let given =
-            [Hindrance::Memory, Hindrance::Messages, Hindrance::Bug].into_iter().filter(|&it| self.with(it) == *self);
+        use Hindrance::*;
+        let given = [Memory, Messages, Bug, Archive, Unreadable].into_iter().filter(|&it| self.with(it) == *self);
         f.write_str(&Vec::from_iter(given.map(|it| it.to_string())).join(". Or "))
     }
 }

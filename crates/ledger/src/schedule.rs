@@ -24,6 +24,8 @@ pub enum Lane {
     Middle,
     /// All else.
     Heavy,
+    /// Those that have been allowed to [read the archive](crate::archive::Reading), whatever their weight.
+    Archive,
 }
 
 impl Lane {
@@ -38,7 +40,7 @@ impl Lane {
 
     /// How many of its jobs run at once. With two, the partitions have work while one job's home concludes a round.
     pub fn places(self) -> usize {
-        if self == Self::Heavy { 1 } else { 2 }
+        if self >= Self::Heavy { 1 } else { 2 }
     }
 
     /// How many more may run, that have outlasted their charges. Quantiles of one weight can take four times the rounds, or far more
@@ -57,6 +59,9 @@ pub struct Accounts {
     turns: BTreeMap<(PublicKey, Lane), u64>,
     /// How many jobs have begun.
     begun: u64,
+    /// The network's, for reading the archive. Its bytes are in the section of rules 4.
+    #[borsh(skip)]
+    pub(crate) allowance: crate::archive::Allowance,
 }
 
 impl Accounts {
@@ -71,7 +76,7 @@ impl Accounts {
 
     /// How much of its budget an analyst has left, from 0 to 1.
     pub fn left(&self, analyst: &PublicKey, now_ms: u64) -> f64 {
-        1.0 - self.owed_ms(analyst, now_ms) as f64 / DAY_MS as f64
+        1.0 - self.owed_ms(analyst, now_ms).min(DAY_MS) as f64 / DAY_MS as f64
     }
 
     fn owed_ms(&self, analyst: &PublicKey, now_ms: u64) -> u64 {
@@ -87,6 +92,16 @@ impl Accounts {
         }
         self.booked_ms.insert(analyst, now_ms + owed_ms);
         Ok(())
+    }
+
+    /// Charges for what a job could not be refused for any more, since an approval holds only once. Its analyst may then be in debt.
+    pub(crate) fn overdraw(&mut self, analyst: PublicKey, charge_ms: u64, now_ms: u64) {
+        self.booked_ms.insert(analyst, now_ms + self.owed_ms(&analyst, now_ms) + charge_ms);
+    }
+
+    /// When the next job that reads the archive may begin.
+    pub fn archive_opens_ms(&self) -> u64 {
+        self.allowance.opens_ms()
     }
 
     /// Whether time alone has given back whatever was charged then.
@@ -105,7 +120,8 @@ impl Accounts {
         let has_room = |lane: Lane| {
             let own = || running.iter().filter(|job| job.lane() == lane);
             let late = own().filter(|job| now_ms >= job.began_ms + job.charge_ms.max(LEAST_TURN_MS)).count();
-            own().count() < lane.places() + late.min(lane.spare_places())
+            let is_open = lane != Lane::Archive || now_ms >= self.archive_opens_ms();
+            is_open && own().count() < lane.places() + late.min(lane.spare_places())
         };
         let ready = open.iter().enumerate().filter(|(_, job)| job.is_ready(now_ms) && has_room(job.lane()));
         let due_ms = |job: &Job| job.request.made_ms + GIVING_WAY * job.charge_ms;

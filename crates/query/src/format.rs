@@ -21,7 +21,7 @@ use serde::Serialize;
 
 use self::advice::Advice;
 use self::builder::Builder;
-pub use self::pack::{Gates, PackFormat};
+pub use self::pack::{Gates, PackFormat, Staged};
 use self::spelling::Spelling;
 use crate::{Attribute, DerivedColumns, Encoding, Form, PRESENT, Schema, Tier, Trip, TripError, padded_rows};
 

@@ -57,7 +57,7 @@ pub use disclosure::{Class, Review, Sums};
 pub use encoding::{Encoding, Form, PRESENT, padded_rows};
 pub use expr::{Expr, LOG_FRACTION_BITS, LOG_REST_BITS, Op};
 pub use filter::{Filter, Ranges, Scale};
-pub use format::{Column, Digit, Format, Gates, Index, LIMB_BITS, Limb, PackFormat};
+pub use format::{Column, Digit, Format, Gates, Index, LIMB_BITS, Limb, PackFormat, Staged};
 pub use guard::SmallCities;
 pub use holdout::{HELD_OUT, HELD_OUT_BITS};
 pub use key::{Grouping, Key, Level};

@@ -4,6 +4,7 @@
 //! commits each staged sharing that the log takes, and discards those that it no longer can. So a restart at any moment
 //! needs no repair: the seat reads the history again, and looks at what is staged.
 
+pub mod archived;
 mod bids;
 mod commit;
 mod contents;

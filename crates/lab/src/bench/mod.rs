@@ -5,5 +5,6 @@ pub mod core;
 pub mod fragments;
 pub mod jobs;
 mod mpyc;
+pub mod reading;
 mod table;
 mod work;

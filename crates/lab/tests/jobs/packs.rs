@@ -1,6 +1,6 @@
 //! Packing on shares gives what the format gives in the clear, and refuses rows that would not come back.
 
-use ledgerline_engine::{Unpacked, pack, unpack};
+use ledgerline_engine::{Unpacked, elements_of, pack, spell, split, unpack};
 use ledgerline_lab::sim::{Cast, Step, calmly};
 use ledgerline_query::{Attribute, Format, Schema};
 use ledgerline_sharing::{Field, Fp, Prg, Seed, Shares};
@@ -64,6 +64,29 @@ fn packed_rows_are_the_formats_and_any_columns_come_back_alone() {
         });
         assert_eq!(some, [0, 30, 150].map(|column| &stored[0][column][..]).concat());
     }
+}
+
+#[test]
+fn each_column_is_spelt_from_the_fields_of_its_own_elements() {
+    let stored = stored(&format());
+    let spelt = computed(4, &packed(4, &stored), |input, cx| {
+        Box::pin(async move {
+            let (format, mut fields, mut columns) = (format(), Vec::new(), Vec::new());
+            let staged = &format.pack().staged[0];
+            for (element, packed) in input.clone().pieces(4).into_iter().enumerate() {
+                let own = staged.elements[element].clone();
+                fields.push(Unpacked::from_iter(
+                    own.clone().zip(split(cx, staged, element, packed).await?.pieces(own.len())),
+                ));
+            }
+            for column in 0..format.trips().stored_width() {
+                let given = elements_of(staged, &[column].into()).into_iter().flat_map(|it| fields[it].clone());
+                columns.extend(spell(cx, staged, [column].into(), (ROWS, given.collect())).await?.into_values());
+            }
+            Ok(Shares::concat(columns))
+        })
+    });
+    assert_eq!(spelt, stored[0].concat());
 }
 
 #[test]

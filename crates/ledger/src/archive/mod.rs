@@ -7,6 +7,7 @@
 mod catalogue;
 mod directory;
 mod drafting;
+mod restoring;
 mod retiring;
 mod terms;
 mod withdrawing;
@@ -18,6 +19,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use self::catalogue::{Catalogued, Name, Scope, sample_hash};
 pub use self::directory::{Account, DirectoryRoot, KeyRange, Page, Proof, Tagged};
 pub use self::drafting::Draft;
+pub use self::restoring::Reading;
+pub(crate) use self::restoring::{Allowance, Restoring};
 pub use self::retiring::{Retirable, Retirement};
 pub use self::terms::Archiving;
 pub use self::withdrawing::ArchivedWithdrawal;

@@ -96,6 +96,7 @@ impl State {
             Entry::Milestone(milestone) => self.reach(network, milestone),
             Entry::Cancel(cancellation) => self.cancel(network, now, cancellation),
             Entry::Inability(inability) => self.give_up(network, now, inability),
+            Entry::Reading(word) => self.allow_reading(network, now, word).map(|()| None),
             Entry::Abort(job) => self.abort(network, now, *job),
             Entry::Resolution(resolved) => self.resolve(network, now, resolved),
             Entry::Exclusion(exclusion) => self.exclude(network, now, exclusion).map(|()| None),
@@ -490,7 +491,11 @@ impl State {
             records: self.public.count(),
             partitions: self.partitions.len(),
             in_handoff: self.in_handoff(),
-            widest: self.widest(),
+            indexed_rows: self
+                .partitions()
+                .any(|it| it.archived_rows() > 0)
+                .then(|| self.partitions().map(|it| it.indexed().rows).sum()),
+            widest: self.widest_read(),
             parameters: *network.parameters(),
             rules: self.rules(),
             time_ms: now.time_ms,

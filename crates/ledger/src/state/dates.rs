@@ -1,5 +1,6 @@
 //! What follows when the log's date jumps. The council's clocks may be wrong, so nothing that lasts may rest on the new date alone.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_query::Days;
@@ -27,6 +28,14 @@ impl State {
             let day = spell.as_ref().map_or(day, |spell| spell.true_day(batch.max(first_switch), day));
             (days.first..days.end).contains(&day)
         }
+    }
+
+    /// Every position of a version that may have another day than the one before it.
+    pub(super) fn changes_of_day(&self, version: Position) -> BTreeSet<Position> {
+        let noted = self.jobs.intake().runs(version).into_iter().map(|(first, _)| first);
+        let redated = self.extension.third.redated.iter().flat_map(|(positions, _)| [positions.start, positions.end]);
+        let switches = self.extension.ended.iter().map(|&(_, at)| at);
+        noted.chain(redated).chain(switches).chain(self.extension.third.dating.changes()).collect()
     }
 
     /// The position of the switch from rules 1.

@@ -35,12 +35,16 @@ impl State {
 
     pub(super) fn write_fourth(&self, writer: &mut impl Write) -> io::Result<()> {
         crate::sparse::write(&self.fourth, writer)?;
+        self.archiving().map_or(Ok(()), |_| self.jobs.write_readings(writer))?;
         let mut archiving = self.partitions().filter(|_| self.archiving().is_some());
         archiving.try_for_each(|partition| partition.archive.serialize(writer))
     }
 
     pub(super) fn read_fourth(&mut self, reader: &mut impl Read) -> io::Result<()> {
         self.fourth = crate::sparse::read(reader)?;
+        if self.fourth.archive_after_ms.is_some() {
+            Arc::make_mut(&mut self.jobs).read_readings(reader)?;
+        }
         for partition in self.partitions.iter_mut().filter(|_| self.fourth.archive_after_ms.is_some()) {
             Arc::make_mut(partition).archive = BorshDeserialize::deserialize_reader(reader)?;
         }

@@ -17,11 +17,14 @@ mod packing;
 mod postponing;
 mod records;
 mod registering;
+mod restoring;
 mod retiring;
 mod salvaging;
 mod slotting;
 mod third;
 mod upgrade;
+
+pub use self::restoring::Scan;
 
 use std::sync::Arc;
 

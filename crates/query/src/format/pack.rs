@@ -5,10 +5,13 @@
 //!
 //! Stored packs get their meaning from this, so it can never change.
 
+mod staged;
+
 use std::collections::BTreeMap;
 
 use ledgerline_sharing::Fp;
 
+pub use self::staged::Staged;
 use super::spelling::{Bits, Place, Spelling};
 use super::{Column, Format};
 use crate::{Attribute, Form, PRESENT, Tier};
@@ -69,6 +72,8 @@ pub struct PackFormat {
     pub trips: Gates,
     /// From the same to the stored header.
     pub headers: Gates,
+    /// Those two, each in stages.
+    pub staged: [Staged; 2],
 }
 
 impl PackFormat {
@@ -104,7 +109,8 @@ impl PackFormat {
 
         let Packer { bits, pack, unpack: mut trips, upload } = packer;
         trips.outputs = format.trips.stored.iter().map(|(_, form)| form.substitute(|at| &upload[&at])).collect();
-        Self { bits, city, pack, trips, headers }
+        let staged = [&trips, &headers].map(|circuit| Staged::new(circuit, bits.len()));
+        Self { bits, city, pack, trips, headers, staged }
     }
 
     /// The elements of a pack's sealed row: those of one trip after another.

@@ -1,5 +1,6 @@
 //! Cutting a seat's rows into chunks, and reading one. Jobs sum such chunks, and packs and summaries are made of them.
 
+mod archived;
 mod packs;
 mod scattered;
 mod term;
@@ -13,6 +14,8 @@ use ledgerline_ledger::{Position, Ranges};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::{BatchId, Error};
 
+pub use self::archived::{ArchivedRuns, cut_archived, cut_with_archive};
+use self::archived::{Retired, Spot};
 pub use self::packs::cut_with_packs;
 pub use self::scattered::Scattered;
 pub use self::term::Term;
@@ -31,7 +34,7 @@ pub enum Source {
 pub struct Cut {
     /// The batches that it spans.
     pub batches: Ranges,
-    /// Its rows, and its runs' headers, counted from the start of its first batch.
+    /// Its rows, and its runs' headers, counted from the start of its first batch. Retired ones are not among them.
     pub rows: Scattered,
     pub(crate) headers: Scattered,
     /// Its runs, or its parts of them.
@@ -44,6 +47,8 @@ pub struct Cut {
     pub first: usize,
     /// What unpacking takes besides, in bytes, if it may have to be unpacked.
     pub unpacking: Option<usize>,
+    /// Where its retired runs are, if it has any.
+    pub archived: Option<ArchivedRuns>,
     /// The name of the sharings that the store was last found to have of its batches.
     found: Mutex<Option<Digest>>,
 }
@@ -64,6 +69,7 @@ impl Cut {
             term,
             first,
             unpacking,
+            archived: None,
             found,
         }
     }
@@ -73,9 +79,14 @@ impl Cut {
         Self { term, ..self }
     }
 
+    /// The same, after so many more rows.
+    pub fn after(self, rows: usize) -> Self {
+        Self { first: self.first + rows, ..self }
+    }
+
     /// The same as one that may have to be unpacked, and comes after so many rows that do not.
     pub(crate) fn packed_after(self, rows: usize, limit: PackLimit) -> Self {
-        Self { first: self.first + rows, unpacking: Some(limit.memory(&self.runs)), ..self }
+        Self { unpacking: Some(limit.memory(&self.runs)), ..self.after(rows) }
     }
 
     /// The sharings that the store has of the chunk's batches, or of their packs, if it has one of each.
@@ -91,7 +102,8 @@ impl Cut {
         let (index, found) = (seat.index(), *lock(&self.found));
         let stored = seat.retired().stored_for(&self.batches);
         // The key table stands for archived batches, and has none of their rows.
-        self.batches.below(index.borrow().start()).is_empty().then_some(())?;
+        let decrypts = self.archived.as_ref().is_some_and(|it| it.decrypts);
+        (decrypts || self.batches.below(index.borrow().start()).is_empty()).then_some(())?;
         let current = {
             let index = index.borrow();
             stored.iter().map(|number| Some(index.get(number)?.id())).collect::<Option<_>>()
@@ -159,23 +171,31 @@ impl Located<'_> {
 }
 
 /// Cuts the runs that a version counts into chunks within `limit`.
-pub fn cut(
+pub fn cut(version: &Selection, is_old: impl Fn(Position, &PublicKey) -> bool, limit: ChunkLimit) -> Vec<Cut> {
+    cut_after(&[], version, is_old, limit).into_iter().map(|(cut, _)| cut).collect()
+}
+
+/// The same after some retired runs. Each chunk comes with where its runs are among those.
+fn cut_after(
+    retired: &[Retired],
     Selection { batches: version, excluded, .. }: &Selection,
     is_old: impl Fn(Position, &PublicKey) -> bool,
     limit: ChunkLimit,
-) -> Vec<Cut> {
-    // For each run its batch, its first row and its header, and for each batch its first row and its first header.
-    let (mut runs, mut places, mut starts, mut rows, mut headers) = (Vec::new(), Vec::new(), Vec::new(), 0, 0);
+) -> Vec<(Cut, Vec<Option<Spot>>)> {
+    let run = |rows, driver: &PublicKey, saved: Position| Run {
+        rows,
+        driver: Digest(driver.0),
+        is_old: is_old(saved, driver),
+        saved: saved.0,
+    };
+    let mut runs = Vec::from_iter(retired.iter().map(|it| run(it.spot.rows.len(), &it.driver, it.saved)));
+    // For each other run its batch, its first row and its header, and for each batch its first row and its first header.
+    let (mut places, mut starts, mut rows, mut headers) = (Vec::new(), Vec::new(), 0, 0);
     for (batch, saved) in version.iter().enumerate() {
         starts.push((rows, headers));
         for &(driver, length) in saved.runs.iter() {
             if !excluded.contains(&(saved.number, driver)) {
-                runs.push(Run {
-                    rows: length,
-                    driver: Digest(driver.0),
-                    is_old: is_old(saved.position, &driver),
-                    saved: saved.position.0,
-                });
+                runs.push(run(length, &driver, saved.position));
                 places.push((batch, rows, headers));
             }
             (rows, headers) = (rows + length, headers + 1);
@@ -185,20 +205,25 @@ pub fn cut(
     let cut = |(portion, own): Gathered| {
         let length: usize = own.iter().map(|(_, part)| part.len()).sum();
         earlier += length;
-        let (first, last) = (places[own[0].0].0, own.iter().map(|(run, _)| places[*run].0).max().unwrap_or(0));
-        let (row, header): (usize, usize) = starts[first];
         let stretch = |start: usize, length| -> Range<usize> { start..start + length };
-        Cut {
-            batches: version[first..=last].iter().map(|saved| saved.number).collect(),
-            rows: Scattered::new(own.iter().map(|(run, part)| stretch(places[*run].1 + part.start - row, part.len()))),
-            headers: Scattered::new(own.iter().map(|(run, _)| stretch(places[*run].2 - header, 1))),
+        let spot = |(run, part): &(usize, Range<usize>)| {
+            let spot = &retired.get(*run)?.spot;
+            Some(Spot { rows: stretch(spot.rows.start + part.start, part.len()), ..*spot })
+        };
+        let stored = own.iter().filter_map(|(run, part)| Some((places[run.checked_sub(retired.len())?], part)));
+        let batches = stored.clone().map(|(place, _)| place.0);
+        let batches = batches.clone().min().unwrap_or(0)..batches.max().map_or(0, |last| last + 1);
+        let (row, header): (usize, usize) = starts.get(batches.start).copied().unwrap_or_default();
+        let cut = Cut {
+            batches: version[batches].iter().map(|saved| saved.number).collect(),
+            rows: Scattered::new(stored.clone().map(|(place, part)| stretch(place.1 + part.start - row, part.len()))),
+            headers: Scattered::new(stored.map(|(place, _)| stretch(place.2 - header, 1))),
             runs: own.iter().map(|(run, part)| Run { rows: part.len(), ..runs[*run] }).collect(),
             portion,
-            term: Term::Added,
             first: earlier - length,
-            unpacking: None,
-            found: Mutex::default(),
-        }
+            ..Cut::without_rows(Ranges::default())
+        };
+        (cut, own.iter().map(spot).collect())
     };
     limit.cut(&runs).into_iter().map(cut).collect()
 }
@@ -206,7 +231,8 @@ pub fn cut(
 /// Commits to the batches, the runs and the term of each chunk.
 pub fn name_of_cuts(cuts: &[Cut]) -> Digest {
     let runs = |cut: &Cut| Vec::from_iter(cut.runs.iter().map(|run| (run.driver, run.rows)));
-    Digest::of("cut", &Vec::from_iter(cuts.iter().map(|cut| (&cut.batches, runs(cut), cut.term.name()))))
+    let retired = |cut: &Cut| cut.archived.as_ref().map(|_| Vec::from_iter(cut.runs.iter().map(|run| run.saved)));
+    Digest::of("cut", &Vec::from_iter(cuts.iter().map(|cut| (&cut.batches, runs(cut), retired(cut), cut.term.name()))))
 }
 
 #[cfg(test)]

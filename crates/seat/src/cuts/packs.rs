@@ -36,12 +36,16 @@ pub fn cut_with_packs(
 fn divide(selection: &Selection, packed: &Ranges, by_driver: bool) -> [Selection; 2] {
     let of_packs = selection.batches.iter().filter(|saved| by_driver && packed.contains(saved.number));
     let drivers = HashSet::<_>::from_iter(of_packs.flat_map(|saved| saved.runs.iter().map(|run| run.0)));
+    divide_by(selection, |batch, driver| packed.contains(batch) || drivers.contains(driver))
+}
+
+/// The runs that fail a test of their batches' numbers and their drivers, and those that pass.
+pub(super) fn divide_by(selection: &Selection, test: impl Fn(u64, &PublicKey) -> bool) -> [Selection; 2] {
     [false, true].map(|side| {
         let mut own = Selection::default();
         for saved in &selection.batches {
             let counts = |driver| !selection.excluded.contains(&(saved.number, driver));
-            let is_packed = |driver| packed.contains(saved.number) || drivers.contains(&driver);
-            own.push(saved, saved.runs.iter().map(|run| counts(run.0) && is_packed(run.0) == side));
+            own.push(saved, saved.runs.iter().map(|run| counts(run.0) && test(saved.number, &run.0) == side));
         }
         own
     })
@@ -65,16 +69,32 @@ struct Table {
 }
 
 impl Source {
-    /// Unpacks the `wanted` columns, if any of the sharings that are stored for a chunk is a pack's.
+    /// Unpacks the `wanted` columns, if any of the sharings that are stored for a chunk is a pack's, or it decrypts its rows.
     pub async fn open(
         cx: &mut Context,
         (seat, cut): (&Seat, &Cut),
         ids: &[BatchId],
         wanted: impl FnOnce() -> [BTreeSet<usize>; 2],
     ) -> Result<Self, Halt> {
+        match &cut.archived {
+            Some(archived) if archived.decrypts => Self::decrypt(cx, (seat, archived), ids, wanted()).await,
+            Some(_) => Err(Halt::Abstained),
+            None if ids.iter().any(|id| Derived::is_pack(id.sequence)) => {
+                Self::unpack(cx, (seat, cut), ids, wanted()).await.map(Self::Unpacked)
+            }
+            None => Ok(Self::Batches(ids.into())),
+        }
+    }
+
+    /// Some columns of all its rows that are not retired, and some cities of their headers.
+    pub(super) async fn unpack(
+        cx: &mut Context,
+        (seat, cut): (&Seat, &Cut),
+        ids: &[BatchId],
+        [columns, cities]: [BTreeSet<usize>; 2],
+    ) -> Result<[Unpacked; 2], Halt> {
         let (packs, saved): (Vec<_>, Vec<_>) = ids.iter().partition(|id| Derived::is_pack(id.sequence));
-        let Some(&first) = packs.first() else { return Ok(Self::Batches(saved)) };
-        let (format, [columns, cities]) = (seat.format.pack(), wanted());
+        let (format, first) = (seat.format.pack(), *ids.last().ok_or(Halt::Abstained)?);
         let read = || {
             let [trips, headers] = locate(seat, cut, &packs).ok_or(Error::Missing(first))?;
             let snapshots = [seat.store.snapshot(&saved)?, seat.store.snapshot(&packs)?];
@@ -82,7 +102,7 @@ impl Source {
             Ok((read(TRIPS, trips, columns)?, read(LOGBOOKS, headers, cities)?))
         };
         let (trips, headers) = read().map_err(|error| cut.abstain(seat, &error))?;
-        Ok(Self::Unpacked([trips.unpack(cx, &format.trips).await?, headers.unpack(cx, &format.headers).await?]))
+        Ok([trips.unpack(cx, &format.trips).await?, headers.unpack(cx, &format.headers).await?])
     }
 }
 

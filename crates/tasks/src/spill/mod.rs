@@ -85,8 +85,16 @@ struct Written {
 impl SpillStore {
     /// One that shares a node's memory for some use, and spills into its data folder.
     pub fn at(node: &Arc<Node>, purpose: Use) -> Arc<Self> {
-        let (owner, room) = (node.clone(), node.tap.room(purpose.share().room as u64));
-        let folder = node.folder().clone();
+        Self::with_room(node, purpose, node.tap.room(purpose.share().room as u64))
+    }
+
+    /// One that keeps in memory only what the disk does not take.
+    pub fn on_disk(node: &Arc<Node>, purpose: Use) -> Arc<Self> {
+        Self::with_room(node, purpose, 0)
+    }
+
+    fn with_room(node: &Arc<Node>, purpose: Use, room: u64) -> Arc<Self> {
+        let (owner, folder) = (node.clone(), node.folder().clone());
         let new_file = move || folder.data_dir()?.nameless_file();
         Self::new(node.scheduler.clone(), purpose, room, new_file, move || owner.free_bytes().unwrap_or(0))
     }
@@ -166,6 +174,11 @@ impl SpillStore {
 const BLOCK: u64 = 4096;
 
 impl<T: Stow> Stowed<T> {
+    /// Whether it takes no memory.
+    pub fn is_on_disk(&self) -> bool {
+        self.bytes == 0 || matches!(self.whereabouts, Whereabouts::Disk(_))
+    }
+
     /// It may block. `None` if the disk has lost it.
     pub fn fetch(&self) -> Option<Arc<T>> {
         let written = match &self.whereabouts {

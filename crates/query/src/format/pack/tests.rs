@@ -69,7 +69,10 @@ fn header(format: &Format, city: usize) -> Vec<Fp> {
 fn round_trip(packing: &PackFormat, trip: Vec<Fp>, header: Vec<Fp>) -> Vec<Fp> {
     let elements = packing.pack.apply(trip.iter().copied().chain([packing.city.apply(&header)]));
     assert!(elements.iter().zip(&packing.bits).all(|(element, &bits)| element.value() >> bits == 0 && bits <= BITS));
-    assert_eq!(packing.unpack(&elements), [trip, header]);
+    let bits = || elements.iter().flat_map(|it| (0..PackFormat::STRIDE).map(|at| Fp::new(it.value() >> at & 1)));
+    let in_stages = packing.staged.each_ref().map(|it| it.rest.apply(it.fields.apply(bits())));
+    assert_eq!(packing.unpack(&elements), in_stages);
+    assert_eq!(in_stages, [trip, header]);
     elements
 }
 

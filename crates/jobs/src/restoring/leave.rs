@@ -1,0 +1,187 @@
+//! Which retired uploads a round needs, and the log's leave to restore them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_committee::PublicKey;
+use ledgerline_engine::{ChunkLimit, Round};
+use ledgerline_ledger::archive::Reading;
+use ledgerline_ledger::{Entry, Exclusions, Hindrance, Position, Ranges, Signed, Snapshot, Summary};
+use ledgerline_seat::archived::{Sought, Unread};
+use ledgerline_seat::cuts::{Cut, Term, cut_with_archive};
+use ledgerline_seat::{Seat, Selection};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::parts::Restoration;
+use crate::post::Post;
+use crate::{REPEAT, blocking};
+
+/// How long an object may be out of reach before a member gives the job up. Its owners may only be restarting.
+const FOR_AN_OBJECT: Duration = Duration::from_secs(600);
+/// A round that could read a summary, and has none, waits so long for one before it reads more rows than this in its place.
+const FOR_A_SUMMARY: (Duration, u64) = (Duration::from_secs(180), 1 << 15);
+
+/// The retired uploads that one round is cut with.
+pub(crate) struct Retired {
+    pub restoration: Arc<Restoration>,
+    /// The limit of the chunks that have any.
+    pub narrow: ChunkLimit,
+}
+
+/// What is known of a round's archived rows before any is fetched.
+struct Expected {
+    sought: Sought,
+    rows: u64,
+}
+
+impl Post {
+    /// Gets the retired uploads that a round needs, if any. It takes its `summary` away, if fewer are needed without that.
+    ///
+    /// It never ends if the job is given up, or queues again.
+    pub(crate) async fn retired(
+        &self,
+        seat: &Arc<Seat>,
+        round: &Arc<Round>,
+        summary: &mut Option<Summary>,
+    ) -> Option<Retired> {
+        let (current, own) = (self.work.node.replica().current(), round.clone());
+        let scan = self.scan(&current)?;
+        let beside = summary.as_ref().and_then(|summary| self.beside(&current, summary));
+        if summary.is_none() && scan.rows > FOR_A_SUMMARY.1 && self.work.reads_all() && round.lookup().is_some() {
+            sleep(FOR_A_SUMMARY.0.saturating_sub(self.work.began.elapsed())).await;
+        }
+        let Expected { sought, rows } = beside.filter(|beside| beside.rows <= scan.rows).unwrap_or_else(|| {
+            *summary = None;
+            scan
+        });
+        if sought.is_empty() {
+            return None;
+        } else if rows > Reading::MOST_ROWS {
+            return self.end(Hindrance::Archive).await;
+        }
+        let mut known = self.restorations.lock().await;
+        let restoration = match known.iter().find(|known| known.0 == sought) {
+            Some((_, restoration)) => restoration.clone(),
+            None => {
+                self.have_leave(rows).await;
+                let restoration = self.fetch(seat, &sought).await;
+                self.have_leave(restoration.archived.rows() as u64).await;
+                known.push((sought, restoration.clone()));
+                restoration
+            }
+        };
+        drop(known);
+        if summary.is_none() && restoration.archived.rows() > 0 {
+            self.work.gauge.expect_restoring();
+        }
+        Some(Retired { restoration, narrow: blocking(move || own.limit_for_restored()).await })
+    }
+
+    /// The number of the first batch that the job reads from the window.
+    pub(crate) fn boundary(&self, current: &Snapshot) -> u64 {
+        current.state.partition(self.partition).map_or(0, |it| it.boundary_for(self.work.began_ms).batches())
+    }
+
+    /// What a scan needs, unless nothing is retired.
+    fn scan(&self, Snapshot { state, .. }: &Snapshot) -> Option<Expected> {
+        let (partition, (days, hashes)) = (state.partition(self.partition).ok()?, self.work.bounds());
+        let boundary = Some(partition.boundary_for(self.work.began_ms)).filter(|it| it.batches() > 0)?;
+        let scan = state.scan((partition, boundary), self.work.version, (days, &hashes));
+        Some(Expected { sought: Sought::saved_at(boundary.batches(), scan.positions, hashes), rows: scan.rows })
+    }
+
+    /// What a round needs beside a summary.
+    fn beside(&self, Snapshot { state, .. }: &Snapshot, summary: &Summary) -> Option<Expected> {
+        let (partition, version) = (state.partition(self.partition).ok()?, self.work.version);
+        let boundary = partition.boundary_for(self.work.began_ms);
+        let retired = Ranges::from(0..boundary.batches()).without(&partition.lost);
+        let counts = [(&summary.batches, summary.exclusions), (&retired, version.position)];
+        let mut sought = Sought::differing(state.exclusions(), partition.range, counts, boundary.batches());
+        sought.positions = Ranges::from(0..boundary.position.0 + 1).without(&(0..version.position.0 + 1).into());
+        Some(Expected { sought, rows: partition.archived_beside(boundary, version, summary) })
+    }
+
+    /// Waits until the log allows so many rows. Less than a row group needs no leave.
+    async fn have_leave(&self, rows: u64) {
+        let (work, node) = (&self.work, &self.work.node);
+        let allowed = |current: &Snapshot| {
+            let mut jobs = current.state.jobs().under_way();
+            jobs.find(|(job, ..)| (job.id, job.began_ms) == (work.id, work.began_ms)).map(|it| it.0.archived_rows())
+        };
+        let reading = Reading { job: work.id, partition: self.partition, tenure: self.tenure, rows };
+        let ask = async {
+            sleep(self.turn(&work.id.0)).await;
+            loop {
+                let known = allowed(&node.replica().current());
+                _ = node.submit(&Entry::Reading(Signed::new(node.network(), &node.keys().signing, reading))).await;
+                _ = timeout(5 * REPEAT, node.replica().until(|now| (allowed(now) != known).then_some(()))).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = async {}, if rows <= node.network().parameters().row_group_rows() => {}
+            () = node.replica().until(|current| (allowed(current) >= Some(rows)).then_some(())) => {}
+            () = ask => {}
+        }
+    }
+
+    async fn fetch(&self, seat: &Arc<Seat>, sought: &Sought) -> Arc<Restoration> {
+        let began = Instant::now();
+        loop {
+            match seat.archived(sought, Reading::CEILING as usize).await {
+                Ok(archived) => {
+                    let (rows, pieces, took) = (archived.rows(), archived.pieces().len(), began.elapsed());
+                    tracing::info!(job = ?self.work.id.0, rows, pieces, ?took, "fetched archived rows");
+                    return Arc::new(Restoration::open(self, seat, archived));
+                }
+                Err(Unread::TooMany) => return self.end(Hindrance::Archive).await,
+                Err(error) => tracing::warn!(job = %self.work.id, %error, "cannot fetch archived rows yet"),
+            }
+            if began.elapsed() > FOR_AN_OBJECT {
+                return self.end(Hindrance::Unreadable).await;
+            }
+            sleep(REPEAT.max(began.elapsed() / 4)).await;
+        }
+    }
+
+    async fn end<T>(&self, hindrance: Hindrance) -> T {
+        self.work.give_up(hindrance);
+        std::future::pending().await
+    }
+}
+
+impl Retired {
+    /// Cuts a scan of some runs of the window, and of the retired uploads that it `counts`.
+    pub fn cut_with(
+        &self,
+        window: ((&Seat, &Ranges), &Selection),
+        counts: impl Fn(Position, &PublicKey) -> bool,
+        is_old: impl Fn(Position, &PublicKey) -> bool,
+        limit: ChunkLimit,
+    ) -> Vec<Cut> {
+        let chosen = self.restoration.archived.choose(|_, saved, driver| counts(saved, driver));
+        cut_with_archive(window, &chosen, is_old, [limit, self.narrow])
+    }
+
+    /// Adds those in which a version and a summary differ to a cut around that.
+    pub fn cut_beside(
+        &self,
+        (packs, cuts): ((&Seat, &Ranges), &mut Vec<Cut>),
+        (summary, exclusions): (&Summary, &Exclusions),
+        counts: impl Fn(Position, &PublicKey) -> bool,
+        is_old: impl Fn(Position, &PublicKey) -> bool,
+    ) {
+        let added = cuts.iter().filter(|cut| matches!(cut.term, Term::Added));
+        let earlier = added.flat_map(|cut| &cut.runs).map(|run| run.rows).sum();
+        let only = |side: [bool; 2], is_old: &dyn Fn(Position, &PublicKey) -> bool| {
+            let chosen = self.restoration.archived.choose(|batch, saved, driver| {
+                let is_counted =
+                    summary.batches.contains(batch) && !exclusions.excludes(summary.exclusions, driver, saved);
+                [is_counted, counts(saved, driver)] == side
+            });
+            cut_with_archive((packs, &Selection::default()), &chosen, is_old, [self.narrow; 2]).into_iter()
+        };
+        cuts.extend(only([false, true], &is_old).map(|cut| cut.after(earlier)));
+        cuts.extend(only([true, false], &|_, _| true).map(|cut| cut.being(Term::Subtracted)));
+    }
+}
