@@ -14,7 +14,7 @@ use ledgerline_ledger::{Custody, Derived, Kind, Partition, Roster, Seats, Snapsh
 use ledgerline_messages::wire;
 use ledgerline_messages::wire::{Inventory, NoReply, Probe, Stocked};
 use ledgerline_net::{CallError, Peer};
-use ledgerline_query::ColumnSet;
+use ledgerline_query::{ColumnSet, Rate};
 use serde_json::{Value, json};
 
 use crate::home::anonymous;
@@ -213,6 +213,7 @@ fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocke
         "archived_rows": partition.archived_rows(),
         "archive": archive,
         "derived": derived_record(partition, roster),
+        "figures": figures_record(partition, roster),
         "summarised": partition.summary(roster).map_or(0, |summary| summary.batches.count()),
         "stock": stock.map(|stock| json!({"masks": stock.masks})),
     })
@@ -220,12 +221,21 @@ fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocke
 
 /// For each set of derived columns that a quorum holds any of, how many of the saved batches have it.
 pub(crate) fn derived_record(partition: &Partition, roster: &Roster) -> BTreeMap<ColumnSet, u64> {
+    batches_with(partition, roster, |kind| if let Kind::Columns(set) = kind { Some(set) } else { None })
+}
+
+/// The same for each rate's running figures.
+pub(crate) fn figures_record(partition: &Partition, roster: &Roster) -> BTreeMap<Rate, u64> {
+    batches_with(partition, roster, |kind| if let Kind::Figures(rate) = kind { Some(rate) } else { None })
+}
+
+fn batches_with<K: Ord>(partition: &Partition, roster: &Roster, key: fn(Kind) -> Option<K>) -> BTreeMap<K, u64> {
     let mut batches = BTreeMap::new();
     for Derived { kind, index } in
         partition.derived_held(partition.committee.quorum(), roster).iter().filter_map(Derived::numbered)
     {
-        if let Kind::Columns(set) = kind {
-            *batches.entry(set).or_default() += partition.row_groups()[index].count();
+        if let Some(key) = key(kind) {
+            *batches.entry(key).or_default() += partition.row_groups()[index].count();
         }
     }
     batches

@@ -179,5 +179,7 @@ features! {
         Guesses,
         /// A job's home is in no handoff, if there is such a partition.
         SettledHomes,
+        /// Drivers' running figures are stored.
+        Figures,
     }
 }

@@ -84,6 +84,9 @@ pub(crate) struct Circuit {
     pub clamped: Memo<Expr, Clamped>,
     /// Whether its rows are all cells of [short drivers](crate::gather::SHORT).
     pub is_short: bool,
+    /// Whether they are [figures](crate::figures), which have no sums. It is too wide if it reads any.
+    #[borsh(skip)]
+    pub is_on_figures: bool,
     #[borsh(skip)]
     packed: HashMap<(Wire, u32), usize>,
     #[borsh(skip)]
@@ -106,6 +109,7 @@ impl Circuit {
             has_rows: None,
             clamped: Memo::default(),
             is_short: false,
+            is_on_figures: false,
             comparisons: Memo::default(),
             filters,
             numbers,

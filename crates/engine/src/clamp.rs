@@ -55,14 +55,13 @@ impl Circuit {
         let number = self.binary(&(value - &Wire::constant(least)), Bounds::new(low - 5 * least, high.max(SPAN) + 3));
         self.ripple(&number, DIGITS);
         let (under, inside) = (self.negative(&number), self.spells(&number, DIGITS, number.lift / SPAN));
-        Clamped { least, number: Distance::Opened(number), under, inside, known }
+        Clamped { least, number: Distance::Opened(number), under, inside, known, buckets: Vec::new() }
     }
 
     pub fn stored_clamp(&self, of: &Expr) -> Option<Clamped> {
         let (columns, least) = self.reads_derived.then(|| self.subject.format.derived().digits(of))??;
         let [known, under, inside, digits @ ..] = columns.each_ref().map(Wire::from);
-        let one_hot = |others: &[Wire]| [&[others.iter().sum::<Wire>().not()], others].concat();
-        Some(Clamped { least, number: Distance::Stored(digits.chunks(3).map(one_hot).collect()), under, inside, known })
+        Some(Clamped { least, number: Distance::stored(&digits), under, inside, known, buckets: Vec::new() })
     }
 
     /// The columns that are stored of a clamped quotient.
@@ -98,7 +97,7 @@ impl Circuit {
     }
 
     pub fn among_digits(&mut self, clamped: Clamped, low: i128, set: &Ranges) -> Option<Wire> {
-        let Clamped { least, number, under, inside, known } = clamped;
+        let Clamped { least, number, under, inside, known, .. } = clamped;
         let edges = set.flips().iter().filter(|&&flip| flip > 0).map(|&flip| low + i128::from(flip) - least);
         edges.clone().all(|edge| (0..=SPAN).contains(&edge)).then_some(())?;
         // Going backwards, each edge turns over what the later ones left.

@@ -17,7 +17,7 @@ use crate::wire::{Source, Wire};
 const ROW_BUDGET: usize = 6 << 20;
 const RUN_BUDGET: usize = 3 << 20;
 /// With masks an attempt has many steps, each with its signatures. It may hold 88 MB, to spread them over more rows.
-const BUDGET_WITH_MASKS: usize = 11 << 20;
+pub(crate) const BUDGET_WITH_MASKS: usize = 11 << 20;
 /// Roughly what a king holds for an output while it is made: the pieces and the sums that it got, and the fold's weights.
 pub(crate) const HELD_FOR_AN_OUTPUT: usize = 9;
 /// Of that, what it holds until the proof: the result, and the pieces that it sent and got.
@@ -25,7 +25,7 @@ const UNPROVED_OF_AN_OUTPUT: usize = 4;
 /// And what it holds until the attempt ends, in case a latecomer asks for what it sent.
 const KEPT_OF_AN_OUTPUT: usize = 3;
 /// A term's two sides wait for the proof in the extension field.
-const HELD_FOR_A_TERM: usize = 4;
+pub(crate) const HELD_FOR_A_TERM: usize = 4;
 /// A mask has three products for each digit. Making a digit leaves six elements, and opening it takes nine. The
 /// rest is for the slice that is being made.
 pub(crate) const MASK: Load = Load { held: 20 * DIGITS, spared: 0, read: 0, products: 3 * DIGITS, masks: 1.0 };

@@ -36,6 +36,8 @@ pub(crate) struct Clamped {
     pub under: Wire,
     pub inside: Wire,
     pub known: Wire,
+    /// The buckets inside the span that its [ladder](crate::ladder) leads with, if those are stored too.
+    pub buckets: Vec<Wire>,
 }
 
 #[derive(Clone)]
@@ -43,4 +45,12 @@ pub(crate) enum Distance {
     Opened(Binary),
     /// The one-hot of each digit, lowest first, from [derived columns](crate::derived).
     Stored(Vec<Vec<Wire>>),
+}
+
+impl Distance {
+    /// Given whether each digit is 1, 2 and 3.
+    pub fn stored(columns: &[Wire]) -> Self {
+        let one_hot = |others: &[Wire]| [&[others.iter().sum::<Wire>().not()], others].concat();
+        Self::Stored(columns.chunks(3).map(one_hot).collect())
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_query::budget::{FOR_CIRCUITS, metered};
 use ledgerline_query::{
-    Analysis, Class, Expr, Filter, Format, Measure, Op, Outputs, Plan, Refusal, Regression, SecondPass, Table,
+    Analysis, Class, Expr, Filter, Format, Measure, Op, Outputs, Plan, Rate, Refusal, Regression, SecondPass, Table,
     cell_bytes,
 };
 use ledgerline_sharing::{Digest, Shares};
@@ -103,6 +103,7 @@ pub struct Job {
     /// If it is a study, the jobs that all its rounds are those of.
     pub(crate) study: Option<Arc<StudyJob>>,
     limit: Arc<OnceLock<ChunkLimit>>,
+    on_figures: Arc<OnceLock<Option<(Rate, Job)>>>,
     pub(crate) terms: Terms,
 }
 
@@ -159,6 +160,17 @@ impl Job {
         Self { plan: plan.into(), query: None, whole: None, study: Some(study.into()), limit: Arc::default(), ..self }
     }
 
+    /// The same job, whose rows are read in another way.
+    pub(crate) fn with_query(&self, query: Query) -> Self {
+        let (limit, on_figures) = (Arc::default(), Arc::new(None.into()));
+        Self { query: Some(query.into()), whole: None, limit, on_figures, ..self.clone() }
+    }
+
+    /// The same job on [figures](crate::figures), if there is one, with their rate.
+    pub(crate) fn on_figures(&self) -> Option<&(Rate, Self)> {
+        self.on_figures.get_or_init(|| self.find_figures()).as_ref()
+    }
+
     pub(crate) fn checked(
         format: Arc<Format>,
         plan: Arc<Plan>,
@@ -176,7 +188,8 @@ impl Job {
                     Arc::new(Query { table, reading, terms, guess: None })
                 },
             );
-        let job = Self { format, plan, query, gain, whole: None, study: None, limit: Arc::default(), terms };
+        let (limit, on_figures) = Default::default();
+        let job = Self { format, plan, query, gain, whole: None, study: None, limit, on_figures, terms };
         let first = job.round(&Progress::default()).expect("every job has a first round");
         first.check()?;
         if let Home::Screening(_) = &first.home {

@@ -13,6 +13,8 @@ use crate::wire::Wire;
 
 /// Numbers from zero that have no more digits than this lead with the highest two, and those with one more with that.
 const EVEN: usize = 6;
+/// How many buckets a clamped number leads with inside its span: those of two digits, and then the higher values of the last.
+pub(crate) const INSIDE: usize = 16 + 3;
 const ALL: Range<i128> = i128::MIN..i128::MAX;
 
 /// One-hot digits of a number's distance from `least`. It is laid out as an [`Index`](ledgerline_query::Index) is.
@@ -62,13 +64,18 @@ impl Circuit {
                 exact: ALL,
             };
         }
-        if let Some(Clamped { least, number, under, inside, .. }) = self.clamped.get(of).cloned() {
+        if let Some(Clamped { least, number, under, inside, buckets, .. }) = self.clamped.get(of).cloned() {
             let digits = self.one_hots(&number);
             let mut ladder = Ladder { least: 0, lead: Vec::new(), tiers: Vec::new(), exact: least..least + SPAN };
             ladder.push(vec![under.clone(); least as usize], &[]);
             // A second leading digit takes twelve gates. Beside stored digits that is more than a round does.
             let leading = if let Distance::Stored(_) = number { 1 } else { 2 };
-            self.climb(&mut ladder, &digits, leading, std::slice::from_ref(&inside));
+            if let Some((even, higher)) = buckets.split_at_checked(16) {
+                ladder.push(even.into(), &digits[..EVEN - 2]);
+                ladder.push(higher.into(), &digits[..EVEN]);
+            } else {
+                self.climb(&mut ladder, &digits, leading, std::slice::from_ref(&inside));
+            }
             ladder.push(vec![(under + &inside).not()], &[]);
             return ladder;
         }

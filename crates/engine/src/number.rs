@@ -34,7 +34,10 @@ impl Circuit {
                 let column = self.subject.format.column(*attribute);
                 Number { value: (&column.value).into(), known: (&column.known).into() }
             }
-            Expr::Total(measure, _) => never_null(Wire::of(Source::Stored(1 + measure))),
+            Expr::Total(measure, _) => {
+                self.is_too_wide |= self.is_on_figures;
+                never_null(Wire::of(Source::Stored(1 + measure)))
+            }
             Expr::Bounded(inner, _) => never_null(self.number(inner).value),
             Expr::Binary(op, sides) => self.arithmetic(*op, &sides[0], &sides[1]),
             Expr::Log(inner) | Expr::LogRest(inner) => {

@@ -90,6 +90,13 @@ impl Reading {
         Some(Self::by(preparation, table, rows, self.clamps)).filter(|other| other.preparation.is_like(own))
     }
 
+    /// The same reading by a circuit on [figures](crate::figures).
+    pub fn on_figures(&self, circuit: Circuit, table: &Table, rows: u64) -> Self {
+        let mut preparation = Preparation::new(circuit.subject.clone(), None);
+        preparation.circuit = circuit;
+        Self::by(preparation, table, rows, self.clamps)
+    }
+
     fn by(mut preparation: Preparation, table: &Table, rows: u64, clamps: bool) -> Self {
         let it = &mut preparation;
         // Conditions are cheaper on quotients that have been worked out anyway.
@@ -150,7 +157,7 @@ impl Preparation {
         let (amounts, totals) = table.audit.as_ref().map(|it| (&it.amounts[..], &it.totals[..])).unwrap_or_default();
         let circuit = &mut self.circuit;
         let Some(rollup) = &mut self.rollup else {
-            let mut weights = vec![Wire::present()];
+            let mut weights = vec![circuit.trips()];
             weights.extend(amounts.iter().map(|amount| circuit.number(amount).value));
             let totals = totals.iter().map(|total| circuit.number(total).value).collect();
             // Trips that are old are left out of the power sums by their runs.

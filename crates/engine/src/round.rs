@@ -25,7 +25,7 @@ use crate::study::{AuditRound, StudyJob};
 use crate::table::TableRound;
 use crate::tally::Tallies;
 use crate::values::Rows;
-use crate::{Chunk, ChunkLimit, DerivedCircuit, Lookup, Reader, Run, Summed};
+use crate::{Chunk, ChunkLimit, DerivedCircuit, Figures, Lookup, Reader, Run, Summed};
 
 /// The products for one driver, and those of the home's arithmetic on all its cells, must each fit in one attempt.
 const MAX_IN_ONE_PIECE: usize = 1 << 22;
@@ -49,6 +49,7 @@ pub struct Round {
     shortcut: LazyLock<Option<Pass>, Box<dyn FnOnce() -> Option<Pass> + Send>>,
     derived_sets: OnceLock<BTreeSet<ColumnSet>>,
     lookup: OnceLock<Option<Arc<Lookup>>>,
+    figures: OnceLock<Option<Arc<Figures>>>,
 }
 
 pub(crate) enum Home {
@@ -77,6 +78,7 @@ impl Round {
             shortcut: LazyLock::new(Box::new(|| None)),
             derived_sets,
             lookup,
+            figures: OnceLock::new(),
         }
     }
 
@@ -97,6 +99,11 @@ impl Round {
     /// How it reads a summary, if it can.
     pub fn lookup(&self) -> Option<&Arc<Lookup>> {
         self.lookup.get_or_init(|| Lookup::new(self).map(Arc::new)).as_ref()
+    }
+
+    /// How it reads drivers' running figures, if it can.
+    pub fn figures(&self) -> Option<&Arc<Figures>> {
+        self.figures.get_or_init(|| Figures::new(self).map(Arc::new)).as_ref()
     }
 
     /// The circuit for the rows that lack derived columns, if a chunk cannot do without those. One that `resumes` has

@@ -199,7 +199,8 @@ impl Program for SumChunk {
 
     /// A piece's subtotals are for everybody. A lookup has no product to spare.
     fn fallback(&self) -> Option<&Fallback> {
-        let is_plain = self.cut.portion == Portion::Whole && matches!(self.cut.term, Term::Added | Term::Tested(_));
+        let is_plain = self.cut.portion == Portion::Whole
+            && matches!(self.cut.term, Term::Added | Term::Tested(_) | Term::Figures { .. });
         Some(&self.crews.fallback).filter(|_| is_plain && self.round.suits_crew_only())
     }
 

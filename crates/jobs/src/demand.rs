@@ -19,7 +19,8 @@ pub(super) async fn demand(post: Arc<Post>, leg: Arc<Leg>) {
     let current = node.replica().current();
     let wants_summary = node.network().summarises(rows) && leg.round.lookup().is_some_and(|it| it.is_worth_a_summary());
     let summary = wants_summary.then_some(Kind::Summary);
-    let kinds = leg.round.derived_sets().iter().copied().map(Kind::Columns).chain(summary);
+    let figures = leg.round.figures().map(|figures| Kind::Figures(figures.rate));
+    let kinds = leg.round.derived_sets().iter().copied().map(Kind::Columns).chain(summary).chain(figures);
     let demands = kinds.map(|kind| Demand { kind, made_ms: current.tip.moment.time_ms });
     let news = demands.filter(|&demand| current.state.is_news(demand));
     let submit =

@@ -16,6 +16,7 @@ mod demand;
 mod derived;
 mod disk_mask_pool;
 mod excuses;
+mod figures;
 mod home;
 mod masks;
 mod memo;

@@ -77,7 +77,8 @@ async fn each_round(post: Arc<Post>, tenure: u64, committee: Committee) {
             }
             // A round that reads a summary is soon summed again, so only a scan is passed on.
             let has_archive = post.boundary(&post.work.node.replica().current()) > 0;
-            let rows = if has_archive { post.scanned(round).await } else { post.rows(&leg, None).await };
+            let rows =
+                if has_archive { post.scanned(round).await } else { post.rows(&leg, None, Default::default()).await };
             let _giving = give(&post, &leg, post.sums(&rows, &leg), tenure, &other);
             std::future::pending().await
         }));

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
 use super::demand::demand;
+use super::figures::HeldFigures;
 use super::partial_sum;
 use super::post::Post;
 use super::summing::Summing;
@@ -24,16 +25,17 @@ impl Post {
     pub(crate) async fn play(self: Arc<Self>, seating: Arc<Seating>, orders: mpsc::Receiver<Order>, pace: Pace) {
         let Ok(job) = self.work.plan().await.cloned() else { return };
         let (post, seating, orders) = (&self, &seating, &tokio::sync::Mutex::new(orders));
-        let sit = |view: Option<(Tree, Option<Summary>)>| async move {
+        let sit = |view: Option<(Tree, Option<Summary>, HeldFigures)>| async move {
             if let Some(view) = view {
                 post.find_rows(seating).await;
                 post.sit(view, &mut *orders.lock().await, pace).await;
             }
         };
         let is_large = self.work.node.network().summarises(self.work.version.extent.rows);
-        let looks_up = is_large && blocking(move || job.reads_summary()).await;
+        let (looks_up, rates) = blocking(move || (is_large && job.reads_summary(), job.reads_figures())).await;
         let view = |current: &Snapshot| {
-            self.sits(current).then(|| (self.work.tree(current), self.summary(current).filter(|_| looks_up)))
+            let summary = self.summary(current).filter(|_| looks_up);
+            self.sits(current).then(|| (self.work.tree(current), summary, self.figures(current, &rates)))
         };
         tokio::join!(self.work.whenever(view, sit), partial_sum::relay(&self));
     }
@@ -41,7 +43,7 @@ impl Post {
     /// Sums the log's last round, and any other that it is ordered to.
     async fn sit(
         self: &Arc<Self>,
-        (tree, summary): (Tree, Option<Summary>),
+        (tree, summary, figures): (Tree, Option<Summary>, HeldFigures),
         orders: &mut mpsc::Receiver<Order>,
         pace: Pace,
     ) {
@@ -75,7 +77,8 @@ impl Post {
                     continue;
                 }
                 tasks.spawn(demand(self.clone(), leg.clone()));
-                let summing = Summing::new(self.clone(), &*self.rows(&leg, summary.clone()).await, leg, pace);
+                let summing =
+                    Summing::new(self.clone(), &*self.rows(&leg, summary.clone(), figures.clone()).await, leg, pace);
                 let again = rounds.entry(order.round).or_default().clone();
                 let (round, part) = (order.round, summing.run(tree.clone(), Order { again: false, ..order }, again));
                 tasks.spawn(self.work.clone().while_needed(round, part));

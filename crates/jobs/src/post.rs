@@ -7,6 +7,7 @@ use std::time::Duration;
 use ledgerline_committee::{Committee, Place, PublicKey};
 use ledgerline_engine::{ChunkLimit, Lookup, Portion, Summed};
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, Summary};
+use ledgerline_query::Rate;
 use ledgerline_seat::archived::Sought;
 use ledgerline_seat::cuts::{Cut, cut_with_packs, name_of_cuts};
 use ledgerline_seat::{Seat, Seating};
@@ -19,6 +20,7 @@ use super::chunks::{self};
 use super::cover::{PartialSum, Sums};
 use super::crews::Crews;
 use super::excuses::Excuses;
+use super::figures::{self, HeldFigures, ReadFigures};
 use super::restoring::{Restoration, Retired};
 use super::slot::Slot;
 use super::summary::cut_around;
@@ -61,7 +63,8 @@ type Limits = (ChunkLimit, Option<ChunkLimit>);
 type Results = Arc<[Arc<Slot<Stowed<Summed>>>]>;
 
 /// The partition's rows in the job's version, once the committee sits.
-type Uncut = dyn Fn(ChunkLimit, Option<(Summary, Arc<Lookup>)>, Option<Retired>) -> Rows + Send + Sync;
+type Uncut =
+    dyn Fn(ChunkLimit, Option<(Summary, Arc<Lookup>)>, Option<ReadFigures>, Option<Retired>) -> Rows + Send + Sync;
 
 /// Those rows, cut into chunks.
 pub(super) struct Rows {
@@ -76,6 +79,14 @@ impl Post {
     pub(crate) fn summary(&self, current: &Snapshot) -> Option<Summary> {
         (current.tip.moment.time_ms < self.work.began_ms.saturating_add(SUMMARY_PATIENCE_MS)).then_some(())?;
         current.state.partition(self.partition).ok()?.summary(current.state.roster()).cloned()
+    }
+
+    /// The same for the running figures of some rates.
+    pub(crate) fn figures(&self, current: &Snapshot, rates: &[Rate]) -> HeldFigures {
+        let (state, began_ms) = (&current.state, self.work.began_ms);
+        let is_patient = current.tip.moment.time_ms < began_ms.saturating_add(SUMMARY_PATIENCE_MS);
+        let partition = state.partition(self.partition).ok().filter(|_| is_patient);
+        partition.map(|it| HeldFigures::new(it, state.roster(), rates, began_ms)).unwrap_or_default()
     }
 
     pub(crate) fn new(work: Arc<Work>, partition: &Partition, custody: &Custody) -> Arc<Self> {
@@ -115,22 +126,25 @@ impl Post {
         Work::committee(&current, self.work.tree(&current).parent(self.partition)).seat_of(node).is_some()
     }
 
-    /// Waits until the committee has sat, and cuts its rows for a round: around a summary, if the round can read one.
-    pub(crate) async fn rows(&self, leg: &Leg, summary: Option<Summary>) -> Arc<Rows> {
+    /// Waits until the committee has sat, and cuts its rows for a round: around a summary or figures, if the round can read those.
+    pub(crate) async fn rows(&self, leg: &Leg, summary: Option<Summary>, held: HeldFigures) -> Arc<Rows> {
         let uncut = self.uncut.subscribe().wait_for(Option::is_some).await.ok().and_then(|uncut| uncut.clone());
         let ((seat, uncut), round) = (uncut.expect("the post holds the sender"), leg.round.clone());
-        let (limit, lookup) = blocking(move || (round.limit(), round.lookup().cloned())).await;
+        let (limit, lookup, figures) =
+            blocking(move || (round.limit(), round.lookup().cloned(), held.read_by(&round))).await;
         let mut summary = summary.filter(|_| lookup.is_some() && self.work.reads_all());
         let retired = self.retired(&seat, &leg.round, &mut summary).await;
-        if let around @ Some(_) = summary.zip(lookup) {
+        // A driver's retired rows must be summed with the rest.
+        let (around, figures) = (summary.zip(lookup), figures.filter(|_| retired.is_none()));
+        if around.is_some() || figures.is_some() {
             seat.reach(&self.work.node.replica().current()).await;
-            return Arc::new(blocking(move || uncut(limit, around, retired)).await);
+            return Arc::new(blocking(move || uncut(limit, around, figures, retired)).await);
         }
         let (mut known, limits) = (self.rows.lock().await, (limit, retired.as_ref().map(|it| it.narrow)));
         let rows = match known.iter().find(|known| known.0 == limits) {
             Some((_, rows)) => rows.clone(),
             None => {
-                let rows = Arc::new(blocking(move || uncut(limit, None, retired)).await);
+                let rows = Arc::new(blocking(move || uncut(limit, None, None, retired)).await);
                 known.push((limits, rows.clone()));
                 rows
             }
@@ -192,7 +206,7 @@ impl Post {
             version.batches.retain(move |batch| batch.number >= below && is_read(batch.position));
             self.uncut.send_replace(Some((
                 seat.clone(),
-                Arc::new(move |limit, around, retired| {
+                Arc::new(move |limit, around, figures, retired| {
                     let may_repeat =
                         |it: &PublicKey| version.bereft.contains(it) || current.state.may_repeat(position, it);
                     let is_old =
@@ -210,6 +224,9 @@ impl Post {
                     });
                     let cuts = around.unwrap_or_else(|| match &retired {
                         Some(retired) => retired.cut_with((packs, &version), counts, is_old, limit),
+                        None if let Some(it) = &figures => {
+                            figures::cut_around(packs, it, (&version, position), is_old, limit)
+                        }
                         None => cut_with_packs(packs, &version, is_old, limit),
                     });
                     Rows {

@@ -1,6 +1,7 @@
 //! Whole jobs in the simulator: the real encoding, engine and protocol, with no log, disks or transfers. One committee
 //! plays every partition and the home.
 
+mod figures;
 mod source;
 mod summary;
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
-use ledgerline_query::ColumnSet;
+use ledgerline_query::{ColumnSet, Rate};
 use ledgerline_sharing::Digest;
 
 use crate::{
@@ -33,6 +33,8 @@ pub enum Kind {
     Summary,
     /// One generation of the [key table](crate::archive::Table).
     Table,
+    /// The running figures of a row group's logbooks.
+    Figures(Rate),
 }
 
 impl Kind {
@@ -43,6 +45,7 @@ impl Kind {
             Self::Pack => 32,
             Self::Summary => 31,
             Self::Table => 33,
+            Self::Figures(rate) => 20 + rate as u64,
         }
     }
 
@@ -51,6 +54,7 @@ impl Kind {
             .map(Self::Columns)
             .into_iter()
             .chain([Self::Pack, Self::Summary, Self::Table])
+            .chain(Rate::ALL.map(Self::Figures))
             .find(|kind| kind.series() == series)
     }
 }
@@ -71,6 +75,11 @@ impl Derived {
     /// One set of columns for one row group.
     pub fn columns(set: ColumnSet, group: u32) -> Self {
         Self { kind: Kind::Columns(set), index: group }
+    }
+
+    /// One rate's running figures for one row group.
+    pub fn figures(rate: Rate, group: u32) -> Self {
+        Self { kind: Kind::Figures(rate), index: group }
     }
 
     /// The pack of one row group.

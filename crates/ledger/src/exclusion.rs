@@ -170,10 +170,10 @@ pub enum Ground {
 
 /// One exclusion of a driver's uploads.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Removal {
+pub(crate) struct Removal {
     ground: Ground,
     /// The positions of the uploads. It ends at the last that was signed for, or at [`FOR_GOOD`].
-    saved: RangeInclusive<Position>,
+    pub saved: RangeInclusive<Position>,
     /// The first version that leaves them out.
     effective: Option<Position>,
     /// The position of the driver's first upload while it waited for that.
@@ -185,7 +185,12 @@ struct Removal {
 const FOR_GOOD: Position = Position(u64::MAX);
 
 impl Removal {
-    fn is_in_effect(&self, at: Position) -> bool {
+    /// Whether it had been logged when an upload of its driver's was saved.
+    pub fn precedes(&self, saved: Position) -> bool {
+        self.effective.into_iter().chain(self.replaced).any(|at| at <= saved)
+    }
+
+    pub fn is_in_effect(&self, at: Position) -> bool {
         self.effective.is_some_and(|effective| effective <= at)
     }
 
@@ -200,7 +205,7 @@ impl Removal {
     }
 
     /// What it has erased, which is just what it left out when it took effect, and the first tenure that is given zeros.
-    fn erasure(&self) -> Option<(RangeInclusive<Position>, u64)> {
+    pub fn erasure(&self) -> Option<(RangeInclusive<Position>, u64)> {
         Some((self.leaves_out(self.effective?)?.0, self.erased?))
     }
 
@@ -381,7 +386,7 @@ impl Exclusions {
         self.drivers.iter().flat_map(|(&driver, removals)| removals.iter().map(move |it| (driver, it)))
     }
 
-    fn removals(&self, driver: &PublicKey) -> impl Iterator<Item = &Removal> {
+    pub(crate) fn removals(&self, driver: &PublicKey) -> impl Iterator<Item = &Removal> {
         self.drivers.get(driver).into_iter().flatten()
     }
 
@@ -410,7 +415,7 @@ impl Exclusions {
         self.add(now, driver, Ground::Revoked, Position(0)..=FOR_GOOD);
     }
 
-    fn add(&mut self, now: Moment, driver: PublicKey, ground: Ground, saved: RangeInclusive<Position>) {
+    pub(crate) fn add(&mut self, now: Moment, driver: PublicKey, ground: Ground, saved: RangeInclusive<Position>) {
         if self.pending.is_empty() {
             self.pending_since_ms = now.time_ms;
         }

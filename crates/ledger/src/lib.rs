@@ -27,6 +27,7 @@ mod derived;
 mod draw;
 mod entry;
 mod exclusion;
+mod figures;
 mod handoff;
 mod history;
 mod idle;

@@ -8,7 +8,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::linear::Linear;
-use crate::{Attribute, Expr, Filter, Form, Format, Op, PRESENT, Ranges, Scale, Schema, Service};
+use crate::{Attribute, Expr, Filter, Form, Format, Op, PRESENT, Ranges, Rate, Scale, Schema, Service};
 
 /// The numbers whose products are stored. Each is one limb, and never NULL.
 pub(crate) const FACTORS: [Attribute; 7] = {
@@ -75,7 +75,7 @@ impl ColumnSet {
     }
 
     fn expressions(self, schema: &Schema) -> Vec<Expr> {
-        use Attribute::{BasePay, Bonus, Distance, Duration, HourlyPay, RiderFare, Tip, Wait};
+        use Attribute::{BasePay, Bonus, Distance, Duration, HourlyPay, RiderFare, Tip};
         let times = |scale, of: Expr| Expr::integer(scale).with(Op::Multiply, of);
         let pay = BasePay.expr().with(Op::Add, Tip.expr()).with(Op::Add, Bonus.expr());
         let logarithm = |of: Expr| {
@@ -97,11 +97,7 @@ impl ColumnSet {
                 let kept = RiderFare.expr().with(Op::Subtract, BasePay.expr());
                 with_known(times(1000, kept).with(Op::Divide, RiderFare.expr()))
             }
-            Self::NetPay | Self::NetPayDigits => {
-                let cost = times(schema.costs().first().map_or(0, |&cents| cents.into()), Distance.expr());
-                let seconds = Duration.expr().with(Op::Add, Wait.expr());
-                vec![times(18, times(1000, pay).with(Op::Subtract, cost)).with(Op::Divide, times(5, seconds))]
-            }
+            Self::NetPay | Self::NetPayDigits => vec![Rate::Net.of(Rate::Net.sums(schema))],
             Self::Logarithms => [BasePay, Distance, Duration].into_iter().flat_map(|of| logarithm(of.expr())).collect(),
             Self::PayLogarithms => [pay, HourlyPay.expr()].into_iter().flat_map(logarithm).collect(),
         }
@@ -238,13 +234,13 @@ fn factors(of: &Expr) -> Option<Vec<(Option<Attribute>, i64)>> {
     terms.map(|(factor, weight)| Some((factor, i16::try_from(weight).ok()?.into()))).collect()
 }
 
-fn is_small(of: &Expr) -> bool {
+pub(crate) fn is_small(of: &Expr) -> bool {
     let mut parts = 0..MOST_PARTS;
     of.visit(&mut |_| parts.next().is_some())
 }
 
 /// Whether two quotients or logarithms have the same value on every trip. Scaling both sides of a division changes nothing.
-fn are_alike(stored: &Expr, asked: &Expr) -> Option<bool> {
+pub(crate) fn are_alike(stored: &Expr, asked: &Expr) -> Option<bool> {
     Some(match (stored, asked) {
         (Expr::Log(a), Expr::Log(b)) | (Expr::LogRest(a), Expr::LogRest(b)) => Linear::of(a)? == Linear::of(b)?,
         (Expr::Binary(Op::Divide, a), Expr::Binary(Op::Divide, b)) => {

@@ -19,8 +19,12 @@ fn page(batch: Derived) -> Saved {
 
 /// Some runs, with their lengths in the sealed rows of a derived batch.
 fn in_rows_of(batch: Derived, saved: Saved) -> Saved {
-    let sealed = |&(driver, rows): &(_, usize)| (driver, rows / PackFormat::TRIPS_A_SEAL);
-    if batch.kind == Kind::Pack { Saved { runs: saved.runs.iter().map(sealed).collect(), ..saved } } else { saved }
+    let sealed: fn(usize) -> usize = match batch.kind {
+        Kind::Pack => |rows| rows / PackFormat::TRIPS_A_SEAL,
+        Kind::Figures(_) => |_| 1,
+        _ => return saved,
+    };
+    Saved { runs: saved.runs.iter().map(|&(driver, rows)| (driver, sealed(rows))).collect(), ..saved }
 }
 
 impl Index {

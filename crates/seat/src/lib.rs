@@ -37,7 +37,7 @@ use ledgerline_client::{blocking, lock};
 use ledgerline_committee::{Committee, Keys, Place};
 use ledgerline_disk::Dir;
 use ledgerline_ledger::{
-    Derived, Event, Forebear, History, Kind, Origin, Position, Ranges, Record, Seats, Snapshot, Span,
+    Derived, Event, Exclusions, Forebear, History, Kind, Origin, Position, Ranges, Record, Seats, Snapshot, Span,
 };
 use ledgerline_messages::saving::Papers;
 use ledgerline_messages::wire;
@@ -45,7 +45,7 @@ use ledgerline_node_core::Node;
 use ledgerline_node_core::ailments::Duty;
 use ledgerline_node_core::storage::{Owner, SEATS, SHARES};
 pub use ledgerline_node_core::tenure::Tenure;
-use ledgerline_query::Format;
+use ledgerline_query::{Format, Rate};
 use ledgerline_sharing::{Digest, Fp, Shares};
 use ledgerline_store::{BatchId, Error, Held, Store};
 use tokio::sync::{Notify, watch};
@@ -239,6 +239,7 @@ impl Seat {
             Some(Kind::Columns(set)) => {
                 Shape { width: self.format.derived().of_set(set).len(), cities: 0, rows: saved.rows(), logbooks: 0 }
             }
+            Some(Kind::Figures(_)) => Shape { width: 2 * Rate::COLUMNS, cities: 0, rows: saved.rows(), logbooks: 0 },
             Some(Kind::Summary) => self.shape_of_page(saved.number),
             Some(Kind::Table) => Shape::of_table(saved),
             Some(Kind::Pack) => {
@@ -370,11 +371,15 @@ impl Seat {
             return self.staying_in_table(tenure, &batches[0]);
         }
         let current = self.node.replica().current();
-        let stays = |saved: &Saved, driver| !current.state.exclusions().is_erased(tenure, &driver, saved.position);
+        let is_erased = match batches.first().and_then(|first| Derived::numbered(first.number)) {
+            Some(Derived { kind: Kind::Figures(_), .. }) => Exclusions::are_figures_erased,
+            _ => Exclusions::is_erased,
+        };
+        let stays = |saved: &Saved, driver| !is_erased(current.state.exclusions(), tenure, &driver, saved.position);
         let sources = self.index.borrow().sources(batches);
         let runs = sources.iter().flat_map(|saved| saved.runs.iter().map(move |run| (run.1, stays(saved, run.0))));
         let is_zero =
-            |saved: &Saved, driver| current.state.exclusions().is_erased(self.tenure.number, &driver, saved.position);
+            |saved: &Saved, driver| is_erased(current.state.exclusions(), self.tenure.number, &driver, saved.position);
         // An earlier committee would take them for the trips, and a decree could drop the draw that says otherwise.
         if let Some(saved) = sources.iter().find(|it| it.runs.iter().any(|run| stays(it, run.0) && is_zero(it, run.0)))
         {

@@ -74,7 +74,7 @@ impl Rehearsal {
         if let Conclusion::Done(outputs) = conclusions.remove(0) { Some(outputs) } else { None }
     }
 
-    fn scan(&self, round: &Arc<Round>) -> Shares {
+    pub(super) fn scan(&self, round: &Arc<Round>) -> Shares {
         let mut stage = self.stage();
         self.cut(round.own_limit()).iter().fold(Shares::zeros(round.sums()), |total, cut| {
             let summed = self.sum_chunk(&mut stage, round, (0, cut), (None, &[]), &mut Traffic::default());

@@ -22,6 +22,8 @@ pub enum Query {
     Slope,
     TakeRate,
     TipsByDriver,
+    /// It reads running figures, and any driver who is missing or extra shows in it.
+    MedianDriver,
 }
 
 impl Query {
@@ -47,6 +49,10 @@ impl Query {
                 "SELECT sum(tipped * metres) FROM (SELECT driver_id, sum(distance_m) AS metres, \
                  count(*) FILTER (WHERE tip_cents > 0) AS tipped FROM trips GROUP BY driver_id)"
             }
+            Self::MedianDriver => {
+                "SELECT city, count(*), median(net) FROM (SELECT city, 18 * sum(1000 * (base_pay_cents + tip_cents + bonus_cents) \
+                 - 42 * distance_m) // (5 * sum(duration_s + wait_s)) AS net FROM trips GROUP BY driver_id, city) GROUP BY city"
+            }
             Self::Totals => "SELECT count(*), sum(distance_m), sum(base_pay_cents) FROM trips",
             Self::Medians => "SELECT city, median(hourly_pay) FROM trips GROUP BY city",
             Self::FilteredMedian => {
@@ -67,7 +73,7 @@ impl Query {
     fn key(self, trip: &Trip) -> Option<Value> {
         match self {
             Self::Totals | Self::FilteredMedian | Self::Slope | Self::TakeRate | Self::TipsByDriver => None,
-            Self::Medians | Self::CountedQuartiles => Some(Value::Text(trip.city.clone())),
+            Self::Medians | Self::CountedQuartiles | Self::MedianDriver => Some(Value::Text(trip.city.clone())),
             Self::Quartiles | Self::Sixteenths => {
                 trip.started_at.local().format("%H").to_string().parse().ok().map(Value::Integer)
             }
@@ -97,6 +103,7 @@ impl Query {
                 let metres = |driver| sum(&|other, trip| (other == driver).then_some(trip.distance_m.into()));
                 vec![Value::Integer(sum(&|driver, trip| (trip.tip_cents > 0).then(|| metres(driver))))]
             }
+            Self::MedianDriver => return median_drivers(trips),
             _ => return self.cells(&Vec::from_iter(trips.iter().map(|it| it.1))),
         };
         vec![row]
@@ -125,4 +132,21 @@ impl Query {
         };
         cells.into_iter().map(row).collect()
     }
+}
+
+fn median_drivers(trips: &[(usize, &Trip)]) -> Vec<Vec<Value>> {
+    let mut cities = BTreeMap::<_, BTreeMap<_, (i128, i128)>>::new();
+    for &(driver, trip) in trips {
+        let (net, seconds) = cities.entry(&trip.city).or_default().entry(driver).or_default();
+        let pay = i128::from(trip.base_pay_cents + trip.tip_cents + trip.bonus_cents);
+        *net += 1000 * pay - 42 * i128::from(trip.distance_m);
+        *seconds += i128::from(trip.duration_s + trip.wait_s);
+    }
+    let row = |(city, drivers): (&String, BTreeMap<_, _>)| {
+        let mut rates = Vec::from_iter(drivers.into_values().map(|(net, seconds)| 18 * net / (5 * seconds)));
+        rates.sort_unstable();
+        let [count, median] = [rates.len() as i128, rates[(rates.len() - 1) / 2]].map(Value::Integer);
+        vec![Value::Text(city.clone()), count, median]
+    };
+    cities.into_iter().map(row).collect()
 }

@@ -9,6 +9,7 @@ mod disclosure;
 mod editions;
 mod effects;
 mod estimates;
+mod figures;
 mod gains;
 mod general;
 mod guesses;

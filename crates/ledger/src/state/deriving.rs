@@ -3,8 +3,8 @@
 use super::State;
 use super::apply::Filing;
 use crate::{
-    Attested, Demand, Derivation, Derived, Disclaimer, Event, History, Kind, Moment, Network, Partition, Ranges,
-    Rejection, Signed,
+    Attested, Demand, Derivation, Derived, Disclaimer, Event, Feature, History, Kind, Moment, Network, Partition,
+    Ranges, Rejection, Signed,
 };
 
 impl State {
@@ -21,7 +21,8 @@ impl State {
     /// quorum holds. Unless they archive, members pack only row groups that are [old enough](Self::indexed_rows_of). The last
     /// of each kind would begin a row group, if there are the rows for one. None is due in a handoff, but for a lost pack.
     pub fn derived_due(&self, partition: &Partition) -> Vec<Derived> {
-        let sets = self.extension.demands.keys().copied().filter(|kind| matches!(kind, Kind::Columns(_)));
+        let sets =
+            self.extension.demands.keys().copied().filter(|kind| matches!(kind, Kind::Columns(_) | Kind::Figures(_)));
         let kinds = self.wants_packs(partition).then_some(Kind::Pack).into_iter().chain(sets);
         let kinds = kinds.filter(|_| partition.custodies().count() == 1);
         let is_dissolved = |group: u32| partition.row_groups().get(group).is_some_and(Ranges::is_empty);
@@ -41,7 +42,8 @@ impl State {
         let demand @ Demand { kind, made_ms } = signed.statement;
         self.seats_of(signed.signer).next().ok_or(Rejection::NotAMember)?;
         signed.verify(network)?;
-        if matches!(kind, Kind::Pack | Kind::Table) {
+        if matches!(kind, Kind::Pack | Kind::Table) || (matches!(kind, Kind::Figures(_)) && !self.has(Feature::Figures))
+        {
             return Err(Rejection::Malformed);
         } else if made_ms > now.time_ms {
             return Err(Rejection::Premature);

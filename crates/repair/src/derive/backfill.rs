@@ -84,7 +84,7 @@ impl Deriver {
                     Some(_) => self.seat.index().borrow().has_shared(&sources),
                     None => batch.kind != Kind::Pack || sources.is_tidy_below(old),
                 };
-                can_make.then_some(Due::OfRowGroup(batch, sources))
+                can_make.then(|| Due::of_row_group(partition, batch, sources))
             })
         };
         let page = || (own.tenure == partition.tenure).then(|| self.seat.next_page(&current.state, partition))?;
@@ -99,9 +99,9 @@ impl Deriver {
         seat.reach(&current).await;
         let roster = current.state.roster();
         let may_be_rescued = custody_of(&seat, &current).is_some_and(|(partition, _)| match &due {
-            Due::OfRowGroup(batch, _) => partition.derived_within_reach(roster).contains(batch.number()),
             Due::Page(page) => page.to.pages == 0 && partition.may_rescue_summary(roster),
             Due::Table(_) => false,
+            _ => partition.derived_within_reach(roster).contains(due.batch().number()),
         });
         if may_be_rescued {
             sleep(FOR_A_RESCUE).await;
@@ -116,7 +116,7 @@ impl Deriver {
             Kind::Summary => {
                 custody_of(&self.seat, current).is_some_and(|(partition, _)| partition.has_confined_summary())
             }
-            Kind::Columns(_) => false,
+            Kind::Columns(_) | Kind::Figures(_) => false,
         };
         let deriving = Arc::new(Deriving::new(seat, due).await);
         let is_idle = |current: &Snapshot| cannot_wait(current) || current.state.jobs().under_way().next().is_none();

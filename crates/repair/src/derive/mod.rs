@@ -7,6 +7,7 @@
 mod backfill;
 mod confirming;
 mod deriving;
+mod figuring;
 mod packing;
 mod recipe;
 mod summarising;

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use ledgerline_committee::{Context, Halt};
 use ledgerline_engine::DerivedCircuit;
-use ledgerline_ledger::{Derived, Kind, Ranges, Update};
+use ledgerline_ledger::{Derived, Kind, Partition, Ranges, Update};
+use ledgerline_query::Rate;
 use ledgerline_seat::{NextPage, Seat, TRIPS};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::BatchId;
 
+use super::figuring::Figuring;
 use super::packing::Packing;
 use super::read;
 use super::summarising::Summarising;
@@ -21,14 +23,27 @@ use crate::blocking;
 pub(super) enum Due {
     /// With the saved batches of its row group.
     OfRowGroup(Derived, Ranges),
+    /// Running figures, with the same, and with the batches that may have their drivers' earlier logbooks.
+    Figures(Rate, u32, [Ranges; 2]),
     Page(NextPage),
     Table(Box<TableDue>),
 }
 
 impl Due {
+    pub(crate) fn of_row_group(partition: &Partition, batch: Derived, sources: Ranges) -> Self {
+        let Kind::Figures(rate) = batch.kind else { return Self::OfRowGroup(batch, sources) };
+        let earlier = Ranges::from(partition.unkept().count()..sources.as_slice().last().map_or(0, |last| last.end));
+        Self::Figures(
+            rate,
+            batch.index,
+            [sources, earlier.without(&partition.lost).without(partition.retired.batches())],
+        )
+    }
+
     pub(crate) fn batch(&self) -> Derived {
         match self {
             Self::OfRowGroup(batch, _) => *batch,
+            Self::Figures(rate, group, _) => Derived::figures(*rate, *group),
             Self::Page(NextPage { to, .. }) => to.page(to.pages),
             Self::Table(table) => table.batch(),
         }
@@ -36,7 +51,7 @@ impl Due {
 
     pub(crate) fn sources(&self) -> &Ranges {
         match self {
-            Self::OfRowGroup(_, sources) => sources,
+            Self::OfRowGroup(_, sources) | Self::Figures(.., [sources, _]) => sources,
             Self::Page(NextPage { to, .. }) => &to.batches,
             Self::Table(table) => &table.sources,
         }
@@ -53,6 +68,7 @@ pub(super) enum Recipe {
     Page(Summarising),
     Pack(Packing),
     Table(Tabling),
+    Figures(Box<Figuring>),
 }
 
 /// Each part works the columns out for some rows.
@@ -94,6 +110,9 @@ impl Recipe {
         match due {
             Due::Table(_) => unreachable!("a table's recipe may have to wait for fellows"),
             Due::OfRowGroup(Derived { kind: Kind::Pack, .. }, sources) => Self::Pack(Packing::new(seat, sources)),
+            Due::Figures(rate, _, [sources, readable]) => {
+                Self::Figures(Figuring::new(seat, *rate, sources, readable).into())
+            }
             Due::OfRowGroup(batch, sources) => Self::Columns(Columns::new(seat, *batch, sources.clone()).into()),
             Due::Page(page) => Self::Page(Summarising::new(seat, page)),
         }
@@ -106,6 +125,7 @@ impl Recipe {
             Self::Page(it) => it.name(),
             Self::Pack(it) => it.name(),
             Self::Table(it) => it.name(),
+            Self::Figures(it) => it.name(),
         }
     }
 
@@ -115,6 +135,7 @@ impl Recipe {
             Self::Page(it) => it.cuts.len(),
             Self::Pack(it) => it.cuts.len(),
             Self::Table(it) => it.parts(),
+            Self::Figures(it) => it.parts.len(),
         }
     }
 
@@ -125,6 +146,7 @@ impl Recipe {
             Self::Page(it) => &it.cuts[part].batches,
             Self::Pack(it) => &it.cuts[part].batches,
             Self::Table(it) => it.reads(part),
+            Self::Figures(it) => &it.parts[part].cut.batches,
         }
     }
 
@@ -135,6 +157,7 @@ impl Recipe {
             Self::Page(it) => it.memory(part),
             Self::Pack(it) => it.memory(part),
             Self::Table(it) => it.memory(part),
+            Self::Figures(it) => it.memory(part),
         }
     }
 
@@ -151,6 +174,7 @@ impl Recipe {
             Self::Page(it) => it.compute(cx, seat, part, ids).await,
             Self::Pack(it) => it.compute(cx, seat, part, ids).await,
             Self::Table(it) => it.compute(cx, seat, part, ids).await,
+            Self::Figures(it) => it.compute(cx, seat, part, ids).await,
         }
     }
 
@@ -170,6 +194,7 @@ impl Recipe {
             Self::Page(it) => parts.iter().fold(Shares::zeros(it.page.elements()), |page, part| page + &**part),
             Self::Pack(it) => it.assemble(parts),
             Self::Table(_) => Tabling::assemble(parts),
+            Self::Figures(it) => it.assemble(parts),
         }
     }
 }

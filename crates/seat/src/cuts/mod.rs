@@ -1,6 +1,7 @@
 //! Cutting a seat's rows into chunks, and reading one. Jobs sum such chunks, and packs and summaries are made of them.
 
 mod archived;
+mod figures;
 mod packs;
 mod scattered;
 mod term;
@@ -10,12 +11,13 @@ use std::sync::Mutex;
 
 use ledgerline_committee::{Halt, Input, PublicKey};
 use ledgerline_engine::{ChunkLimit, Gathered, PackLimit, Portion, Run, Unpacked};
-use ledgerline_ledger::{Position, Ranges};
+use ledgerline_ledger::{Derived, Position, Ranges};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::{BatchId, Error};
 
 pub use self::archived::{ArchivedRuns, cut_archived, cut_with_archive};
 use self::archived::{Retired, Spot};
+pub use self::figures::{FigurePart, cut_to_figure};
 pub use self::packs::cut_with_packs;
 pub use self::scattered::Scattered;
 pub use self::term::Term;
@@ -140,6 +142,12 @@ impl Cut {
     /// Finds its trips and headers, to be read more than once.
     pub fn locate<'a>(&'a self, seat: &Seat, source: &'a Source) -> Result<Located<'a>, Error> {
         let snapshot = match source {
+            Source::Batches(ids) if let Term::Figures { .. } = self.term => {
+                let (saved, figures) = ids.split_at(ids.partition_point(|id| id.sequence < Derived::SERIES));
+                let figures = seat.store.snapshot(figures)?.select_all(TRIPS, &self.rows.windows)?;
+                let headers = seat.store.snapshot(saved)?.select_all(LOGBOOKS, &self.headers.windows)?;
+                return Ok(Located::Stored(self, [figures, headers]));
+            }
             Source::Batches(ids) => seat.store.snapshot(ids)?,
             Source::Unpacked(tables) => return Ok(Located::Unpacked(tables)),
         };
@@ -160,13 +168,15 @@ impl Located<'_> {
     /// Has `load` read them. This blocks.
     pub fn read<T>(&self, load: impl FnOnce(Reader, Reader) -> Result<T, Error>) -> Result<T, Error> {
         let get = |columns: &Unpacked, table, at| columns.get(&at).cloned().ok_or(Error::OutOfRange(table));
-        let (Cut { rows, headers, .. }, mut trips, mut logbooks) = match self {
+        let (Cut { rows, headers, term, .. }, mut trips, mut logbooks) = match self {
             Self::Stored(cut, [trips, logbooks]) => (cut, trips.columns(), logbooks.columns()),
             Self::Unpacked([trips, headers]) => {
                 return load(&mut |at| get(trips, TRIPS, at), &mut |at| get(headers, LOGBOOKS, at));
             }
         };
-        load(&mut |at| Ok(rows.pick(trips.read(at)?.into())), &mut |at| Ok(headers.pick(logbooks.read(at)?.into())))
+        load(&mut |at| Ok(rows.pick(trips.read(term.first_column() + at)?.into())), &mut |at| {
+            Ok(headers.pick(logbooks.read(at)?.into()))
+        })
     }
 }
 

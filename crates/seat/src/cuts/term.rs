@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use ledgerline_engine::{Lookup, Round};
+use ledgerline_engine::{Figures, Lookup, Round};
+use ledgerline_query::Rate;
 use ledgerline_sharing::{Field, Fp, Shares};
 
 /// How a chunk counts towards its round's total.
@@ -17,6 +18,13 @@ pub enum Term {
     Tested(Arc<Lookup>),
     /// It has no rows, and its batches are pages.
     LookedUp(Arc<Lookup>),
+    /// Its rows are running figures.
+    Figures {
+        /// How they are read.
+        of: Arc<Figures>,
+        /// Whether they are those before their logbooks, which are subtracted.
+        is_before: bool,
+    },
 }
 
 impl Term {
@@ -26,13 +34,21 @@ impl Term {
             Self::Subtracted => "subtracted",
             Self::Tested(_) => "tested",
             Self::LookedUp(_) => "looked up",
+            Self::Figures { is_before: false, .. } => "figures after",
+            Self::Figures { is_before: true, .. } => "figures before",
         }
+    }
+
+    /// Where its rows' columns begin among those that are stored.
+    pub(crate) fn first_column(&self) -> usize {
+        if let Self::Figures { is_before: true, .. } = self { Rate::COLUMNS } else { 0 }
     }
 
     /// The pass that such a chunk of a round takes.
     pub fn round<'a>(&'a self, whole: &'a Arc<Round>) -> &'a Arc<Round> {
         match self {
             Self::Tested(lookup) => lookup.tests().unwrap_or(whole),
+            Self::Figures { of, .. } => &of.round,
             _ => whole,
         }
     }
@@ -40,8 +56,8 @@ impl Term {
     /// Turns that pass's sums into a term of the total.
     pub fn of(&self, sums: Shares) -> Shares {
         match self {
-            Self::Added | Self::LookedUp(_) => sums,
-            Self::Subtracted => sums * -Fp::ONE,
+            Self::Added | Self::LookedUp(_) | Self::Figures { is_before: false, .. } => sums,
+            Self::Subtracted | Self::Figures { is_before: true, .. } => sums * -Fp::ONE,
             Self::Tested(lookup) => lookup.place_tests(&sums),
         }
     }

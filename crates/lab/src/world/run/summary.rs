@@ -60,7 +60,7 @@ impl Run {
     }
 
     /// For each of a partition's batches, each run's driver, position and length. Batches from before a split have the other half's too.
-    fn runs_of(&self, partition: &Partition) -> Vec<Vec<(PublicKey, Position, usize)>> {
+    pub(super) fn runs_of(&self, partition: &Partition) -> Vec<Vec<(PublicKey, Position, usize)>> {
         let mut runs = vec![Vec::new(); partition.extent.batches as usize];
         for Filed { record, .. } in self.nodes.council.filed() {
             let Event::Saved { batch, .. } = &record.event else { continue };
@@ -120,7 +120,7 @@ impl Run {
 }
 
 /// The city of each of a batch's runs. An erased one has none, and no trips either.
-fn cities(stores: &[(usize, Store)], number: u64) -> Option<Vec<usize>> {
+pub(super) fn cities(stores: &[(usize, Store)], number: u64) -> Option<Vec<usize>> {
     stores.first()?.1.batches(number..=number).ok()?.into_iter().find_map(|held| {
         let read = |(seat, store): &(usize, Store)| Some((*seat, store.snapshot(&[held.id]).ok()?.elements().ok()?));
         let elements = interpolate(&stores.iter().map(read).collect::<Option<Vec<_>>>()?, Point::SECRET);

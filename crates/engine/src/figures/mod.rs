@@ -1,0 +1,140 @@
+//! Drivers' running figures: [working them out](circuit), and a round's sums from them in place of the drivers' trips.
+//!
+//! A logbook has two *figures*: its driver's rate in its city *after* it, and *before* it. Each one before is some earlier logbook's
+//! one after, or is absent. So a sum over all the figures after, less the same over all those before, is the sum over each driver's last
+//! in each city. Nobody need find out which those are, and it holds for the logbooks of any version.
+//!
+//! A figure is read as a trip is: one row, under its logbook's header.
+
+mod circuit;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use ledgerline_query::{Expr, Filter, Grouping, MAX_DRIVER_ROWS, Measure, PRESENT, Rate, Scale, Table};
+
+pub use self::circuit::{FigureCircuit, FigureRows, Figured};
+use crate::circuit::{Circuit, Subject};
+use crate::clamp::DIGITS;
+use crate::digits::{Clamped, Distance};
+use crate::ladder::INSIDE;
+use crate::round::Home;
+use crate::table::Query;
+use crate::wire::{Source, Wire};
+use crate::{Job, Round};
+
+// A figure that is absent is zero in every column, as padding is. Any other is `PRESENT`, and has these.
+/// How many trips the logbook itself has, or zero in the figure before it.
+const TRIPS: usize = 1;
+/// Whether the rate lies under the [span](crate::clamp).
+const UNDER: usize = 2;
+/// Whether each of its digits there is 1, 2 and 3, lowest first.
+const ONE_HOTS: Range<usize> = 3..3 + 3 * DIGITS as usize;
+/// Whether it lies in each of the buckets that a search leads with there.
+const BUCKETS: Range<usize> = ONE_HOTS.end..ONE_HOTS.end + INSIDE;
+
+const _: () = assert!(PRESENT == 0 && BUCKETS.end == Rate::COLUMNS, "figures are stored so");
+
+/// How one round reads figures.
+pub struct Figures {
+    /// Whose.
+    pub rate: Rate,
+    /// It has the same sums as the round itself, and its rows are figures.
+    pub round: Arc<Round>,
+}
+
+impl Figures {
+    /// `None` unless figures give every one of the round's sums.
+    pub(crate) fn new(whole: &Round) -> Option<Self> {
+        let (rate, job) = whole.job.on_figures()?;
+        let round = job.round(&whole.progress).ok()?;
+        let (Home::Table(own), Home::Table(other)) = (&round.home, &whole.home) else { return None };
+        let mut searches = own.searches.iter().zip(&other.searches);
+        let is_alike = round.pass.tallies.places == whole.pass.tallies.places
+            && round.sums() == whole.sums()
+            && searches.all(|(own, other)| (&own.counts, &own.floors) == (&other.counts, &other.floors));
+        is_alike.then(|| Self { rate: *rate, round: round.into() })
+    }
+
+    /// How many of them one chunk may have.
+    pub fn most_rows(&self) -> usize {
+        let limit = self.round.limit();
+        limit.rows.min(limit.runs)
+    }
+}
+
+impl Job {
+    /// The rates whose figures it could read.
+    pub fn reads_figures(&self) -> Vec<Rate> {
+        self.parts().filter_map(|part| Some(part.on_figures()?.0)).collect()
+    }
+
+    /// The same job on the figures of some rate, if it ranks that and needs nothing else of the drivers' sums.
+    pub(crate) fn find_figures(&self) -> Option<(Rate, Self)> {
+        let Query { table, reading, terms, guess } = &**self.query.as_ref()?;
+        let ranked =
+            table.measures.iter().filter_map(|it| if let Measure::Quantile(it) = it { Some(&it.of) } else { None });
+        let (of, schema) = (ranked.clone().next()?, self.format.schema());
+        let rate = Rate::find(schema, table.subquery.as_ref()?, of)?;
+        let is_stored = |of: &&Expr| {
+            let clamped = reading.preparation.circuit.clamped.get(of);
+            clamped.is_some_and(|it| it.least == least(rate))
+                && table.subquery.as_ref().and_then(|it| Rate::find(schema, it, of)) == Some(rate)
+        };
+        let subject =
+            Subject { format: self.format.clone(), cells: Some((Grouping::default().into(), MAX_DRIVER_ROWS)) };
+        let circuit = || Circuit::on_figures(subject.clone(), rate, ranked.clone().filter(is_stored));
+        tests_read_no_rate(table, circuit()).then_some(())?;
+
+        let reading = reading.on_figures(circuit(), table, terms.rows);
+        let circuit = &reading.preparation.circuit;
+        (circuit.packs.is_empty() && !circuit.is_too_wide).then_some(())?;
+        Some((rate, self.with_query(Query { table: table.clone(), reading, terms: *terms, guess: guess.clone() })))
+    }
+}
+
+/// Where the span of a rate's digits starts.
+fn least(rate: Rate) -> i128 {
+    (rate == Rate::Net).into()
+}
+
+/// Whether a driver counts towards a cell's ten by any new trip there. A logbook's trips can then be tested by themselves, where
+/// else they would count only if the driver's last figure let them.
+fn tests_read_no_rate(table: &Table, mut circuit: Circuit) -> bool {
+    let [under, of_grid] = table.audit.as_ref().map(|audit| audit.grid.groupings()).unwrap_or_default();
+    let levels = [&table.grouping, &of_grid].into_iter().flat_map(Grouping::keys).flat_map(|key| &key.levels);
+    let tested = table.measures.iter().filter_map(|it| if let Measure::Enough(rows) = it { Some(rows) } else { None });
+    let filters = [&table.filter, &table.guard].into_iter().chain(tested).chain(levels.map(|level| &level.rows));
+    let is_a_city = |filter: &&Filter| matches!(filter, Filter::Within(Scale::City, _));
+    let wires = Vec::from_iter(filters.filter(|it| !is_a_city(it)).map(|filter| circuit.filter(filter)));
+    under.cells() == 1
+        && table.audit.iter().all(|audit| audit.amounts.is_empty() && audit.totals.is_empty())
+        && !table.measures.iter().any(|measure| matches!(measure, Measure::Drivers(_)))
+        && !circuit.is_too_wide
+        && circuit.columns(wires.iter()).into_iter().all(|column| column == PRESENT)
+}
+
+impl Circuit {
+    /// One whose rows are figures, and which knows some spellings of their rate.
+    fn on_figures<'a>(subject: Subject, rate: Rate, spellings: impl Iterator<Item = &'a Expr>) -> Self {
+        let stored = |columns: Range<usize>| Vec::from_iter(columns.map(|column| Wire::of(Source::Stored(column))));
+        let buckets = stored(BUCKETS);
+        let clamped = Clamped {
+            least: least(rate),
+            number: Distance::stored(&stored(ONE_HOTS)),
+            under: Wire::of(Source::Stored(UNDER)),
+            inside: buckets.iter().sum(),
+            known: Wire::present(),
+            buckets,
+        };
+        let mut circuit = Self::new(subject);
+        (circuit.is_on_figures, circuit.has_rows) = (true, Some(Wire::present()));
+        spellings.for_each(|of| circuit.clamped.insert(of.clone(), clamped.clone()));
+        circuit
+    }
+
+    /// How many trips each row adds to a test for enough drivers.
+    pub fn trips(&self) -> Wire {
+        Wire::of(Source::Stored(if self.is_on_figures { TRIPS } else { PRESENT }))
+    }
+}
