@@ -25,7 +25,7 @@ const BY_CITY: &str = "SELECT city, count(*), sum(distance_m) FROM trips GROUP B
 const BY_DRIVER: &str = "SELECT sum(total) FROM (SELECT sum(distance_m) AS total FROM trips GROUP BY driver_id)";
 
 /// One partition, held apart from the council.
-fn network(options: &str, volunteers: usize) -> Cooperative {
+pub fn network(options: &str, volunteers: usize) -> Cooperative {
     let network = Cooperative::up(&format!("--committee 4 --nodes 4 --council 4 --grace 4s {options}"));
     network.local("add", &format!("{volunteers} --no-council")).ok();
     network.local("leave", "0 1 2 3 --shares-only --timeout 180s").ok();
@@ -39,12 +39,12 @@ pub fn trips(network: &Cooperative, seed: u64, drivers: &str) -> Vec<Row> {
     trips.map(|(at, row)| (drivers[at / 6].to_owned(), row.1)).collect()
 }
 
-fn but(rows: &[Row], drivers: &str) -> Vec<Row> {
+pub fn but(rows: &[Row], drivers: &str) -> Vec<Row> {
     rows.iter().filter(|row| drivers.split(' ').all(|driver| driver != row.0)).cloned().collect()
 }
 
 /// The receipts, by driver.
-fn load(network: &Cooperative, rows: &[Row]) -> Value {
+pub fn load(network: &Cooperative, rows: &[Row]) -> Value {
     let lines = network.load(rows).ok().into_iter();
     Value::Object(lines.map(|line| (line["driver_id"].as_str().unwrap().into(), line)).collect())
 }
@@ -183,12 +183,16 @@ fn lose_disks(count: usize) -> (Cooperative, Vec<Row>) {
     let network = network(UNGUARDED, 6);
     let lost = trips(&network, 1, "a b c");
     load(&network, &lost);
-    leave(&network, [network.members(0)[0]]);
-    await_no_handoff(&network);
-    exclude(&network, ["--lost", "0"]).fails(3, "to be lost");
-    wipe(&network, count);
-    await_loss(&network, 4 - count);
+    lose_disks_of(&network, count);
     (network, lost)
+}
+
+pub fn lose_disks_of(network: &Cooperative, count: usize) {
+    leave(network, [network.members(0)[0]]);
+    await_no_handoff(network);
+    exclude(network, ["--lost", "0"]).fails(3, "to be lost");
+    wipe(network, count);
+    await_loss(network, 4 - count);
 }
 
 /// Waits until all but so many members have reported their loss. `status` also leaves out the absent, who count
