@@ -49,6 +49,8 @@ pub struct Counts {
     pub messages: u64,
     pub tasks: usize,
     pub attempts: usize,
+    /// For how long the first partition was seen without a summary.
+    pub unsummarised: Duration,
 }
 
 impl std::ops::Sub for Counts {
@@ -61,6 +63,7 @@ impl std::ops::Sub for Counts {
             messages: self.messages - earlier.messages,
             tasks: self.tasks - earlier.tasks,
             attempts: self.attempts - earlier.attempts,
+            unsummarised: self.unsummarised - earlier.unsummarised,
         }
     }
 }
@@ -76,12 +79,15 @@ impl fmt::Display for Report {
 
 impl fmt::Display for Phase {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (Counts { time, bytes, messages, tasks, attempts }, name) = (self.counts, &self.name);
+        let (Counts { time, bytes, messages, tasks, attempts, unsummarised }, name) = (self.counts, &self.name);
         write!(
             f,
             "{name}: {time:.1?}, {:.1} MB, {messages} messages, {attempts} attempts at {tasks} tasks",
             bytes as f64 / 1e6
         )?;
+        if !unsummarised.is_zero() {
+            write!(f, "\n    {unsummarised:.1?} without a summary")?;
+        }
         if let (Some(median), Some(slowest)) = (self.receipts.get(self.receipts.len() / 2), self.receipts.last()) {
             write!(f, "\n    {} receipts: median {median:.2?}, slowest {slowest:.2?}", self.receipts.len())?;
         }

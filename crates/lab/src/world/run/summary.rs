@@ -1,5 +1,7 @@
 //! Putting summaries together from the nodes' disks, and counting the trips there again.
 
+use std::time::Duration;
+
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Derived, Event, Filed, Kind, Partition, Position, Ranges, State, Summary};
 use ledgerline_query::{Attribute, Format, LIMB_BITS, PRESENT, PageKind, Service, SummaryPage};
@@ -7,9 +9,11 @@ use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::{Field, Fp};
 use ledgerline_store::Store;
 
-use super::Run;
 use super::derived::sealed_rows;
+use super::{GLANCE, Run};
+use crate::world::kernel;
 use crate::world::promises::Violation;
+use crate::world::system::now;
 
 /// A trip on the disks.
 struct Stored {
@@ -27,6 +31,19 @@ fn summarised(state: &State) -> Option<Ranges> {
 impl Run {
     pub(super) fn await_summary(&self) -> Result<(), Violation> {
         self.until("a summary was made", summarised).map(drop)
+    }
+
+    /// One that is being made again is of little use at first.
+    pub(super) fn watch_summary(&mut self, spell: Duration) {
+        let end = now() + spell;
+        while now() < end {
+            let (state, began) = (&self.nodes.council.current().state, now());
+            let counted = summarised(state).map_or(0, |batches| batches.count());
+            kernel::run_until(end.min(began + GLANCE), || false);
+            if state.partitions().take(1).any(|it| 2 * counted < it.extent.batches) {
+                self.unsummarised += now() - began;
+            }
+        }
     }
 
     /// At full size, an update that adds rows would outlast the handoff.

@@ -74,4 +74,49 @@ impl Scenario {
         scenario.at(drawn + SECOND * 3 * jobs, [Step::InheritSummary]);
         scenario
     }
+
+    /// As many things happen as to one partition in a day at the brief's intake and churn.
+    pub(super) fn summary_day(seats: usize, trips: usize, epoch: Duration, dice: &mut Dice) -> Self {
+        const DEPARTURES: usize = 26;
+        let (founding_nodes, day, drivers) = (2 * seats - 1, 6 * epoch, trips / 64);
+        let calm = Self::calm(seats, vec![HOME_LINE; founding_nodes + DEPARTURES], epoch);
+        let mut scenario = Self { founding_nodes, partition_rows: 3 * trips as u64, ..calm };
+        scenario.load(drivers, 64);
+        scenario.at(Duration::ZERO, [ASK, Step::Settle, Step::CheckSummary, Step::Phase("day")]);
+
+        // Departures are spread out, so that no more than t come within one repair.
+        let spell = day / DEPARTURES as u32;
+        let mut events = Vec::new();
+        for nth in 0..DEPARTURES {
+            let time = spell * nth as u32 + dice.up_to(spell);
+            events.extend([Step::Decimate(1), Step::Start(founding_nodes + nth)].map(|step| (time, step)));
+        }
+        let uploads = (0..trips / 3 / 12).map(|nth| Step::Contribute { driver: drivers + nth, trips: 12, repeats: 0 });
+        let withdrawals = (0..30).map(|nth| Step::Withdraw(drivers + trips + nth));
+        (0..30).for_each(|nth| scenario.steps.insert(1, (Duration::ZERO, leaver(drivers + trips + nth))));
+        events.extend(uploads.chain(withdrawals).chain([ASK; 300]).map(|step| (dice.up_to(day), step)));
+        events.sort_by_key(|event| event.0);
+        let mut last = Duration::ZERO;
+        for (time, step) in events {
+            scenario.at(Duration::ZERO, [Step::WatchSummary(time - std::mem::replace(&mut last, time)), step]);
+        }
+        scenario.at(Duration::ZERO, [Step::Phase("night"), Step::Settle]);
+        scenario
+    }
+
+    /// The lines are narrow, so that the batches take far longer to rescue than the summary.
+    pub(super) fn summary_storm(seats: usize, trips: usize) -> Self {
+        let calm = Self::calm(seats, vec![HOME_LINE; seats + seats / 3 + 1], SECOND * 360_000);
+        let mut scenario = Self { council: calm.founding_nodes, partition_rows: 3 * trips as u64, ..calm };
+        scenario.load(trips / 64, 64);
+        scenario.at(Duration::ZERO, [ASK, Step::Settle, Step::CheckSummary, Step::NarrowNodes(2000)]);
+        scenario.at(Duration::ZERO, [Step::Phase("storm"), Step::Decimate(seats / 3 + 1), ASK]);
+        scenario.at(Duration::ZERO, [Step::AwaitDraw, Step::AwaitResharing, Step::Phase("whole"), Step::Settle]);
+        scenario
+    }
+}
+
+/// One who will withdraw, and takes few trips along.
+fn leaver(driver: usize) -> Step {
+    Step::Contribute { driver, trips: 8, repeats: 0 }
 }
