@@ -181,5 +181,7 @@ features! {
         SettledHomes,
         /// Drivers' running figures are stored.
         Figures,
+        /// A large partition keeps its summary unasked, and a draw erases only what that no longer counts.
+        StandingSummaries,
     }
 }

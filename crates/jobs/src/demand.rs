@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use super::post::Post;
 use super::work::Leg;
 
-/// Tells the log of the sets that a round could read, and of the summary, unless it knows, or the partition is too small to store any.
+/// Tells the log of the sets that a round could read, unless it knows, or the partition is too small to store any.
 pub(super) async fn demand(post: Arc<Post>, leg: Arc<Leg>) {
     let node = &post.work.node;
     let rows = node.replica().current().state.partition(post.partition).map_or(0, |it| it.extent.rows);
@@ -17,10 +17,8 @@ pub(super) async fn demand(post: Arc<Post>, leg: Arc<Leg>) {
     }
     sleep(post.turn(&post.work.id.0)).await;
     let current = node.replica().current();
-    let wants_summary = node.network().summarises(rows) && leg.round.lookup().is_some_and(|it| it.is_worth_a_summary());
-    let summary = wants_summary.then_some(Kind::Summary);
     let figures = leg.round.figures().map(|figures| Kind::Figures(figures.rate));
-    let kinds = leg.round.derived_sets().iter().copied().map(Kind::Columns).chain(summary).chain(figures);
+    let kinds = leg.round.derived_sets().iter().copied().map(Kind::Columns).chain(figures);
     let demands = kinds.map(|kind| Demand { kind, made_ms: current.tip.moment.time_ms });
     let news = demands.filter(|&demand| current.state.is_news(demand));
     let submit =

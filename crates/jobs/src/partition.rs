@@ -31,7 +31,8 @@ impl Post {
                 post.sit(view, &mut *orders.lock().await, pace).await;
             }
         };
-        let is_large = self.work.node.network().summarises(self.work.version.extent.rows);
+        let archives = self.work.node.replica().current().state.partitions().any(|it| it.archive().has_begun());
+        let is_large = archives || self.work.node.network().summarises(self.work.version.extent.rows);
         let (looks_up, rates) = blocking(move || (is_large && job.reads_summary(), job.reads_figures())).await;
         let view = |current: &Snapshot| {
             let summary = self.summary(current).filter(|_| looks_up);

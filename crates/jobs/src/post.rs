@@ -27,7 +27,7 @@ use super::summary::cut_around;
 use super::work::{Leg, Work};
 use crate::{blocking, lock};
 
-/// A job that has run for so long scans. Liars may be among a summary's holders, and a rescue of it may never come.
+/// A job that has run for so long scans, if its committee has the rows. Liars may be among a summary's holders, and a rescue of it may never come.
 const SUMMARY_PATIENCE_MS: u64 = 180_000;
 
 /// How long each member leaves it to the one before it to coordinate, where turns are not left to the workers.
@@ -77,8 +77,10 @@ pub(super) struct Rows {
 impl Post {
     /// The summary that the job's rounds read in some state, if they can.
     pub(crate) fn summary(&self, current: &Snapshot) -> Option<Summary> {
-        (current.tip.moment.time_ms < self.work.began_ms.saturating_add(SUMMARY_PATIENCE_MS)).then_some(())?;
-        current.state.partition(self.partition).ok()?.summary(current.state.roster()).cloned()
+        let (partition, began_ms) = (current.state.partition(self.partition).ok()?, self.work.began_ms);
+        let can_scan = partition.unshared().is_empty() && partition.boundary_for(began_ms).batches() == 0;
+        let is_weary = current.tip.moment.time_ms >= began_ms.saturating_add(SUMMARY_PATIENCE_MS);
+        partition.summary(current.state.roster()).filter(|_| !(can_scan && is_weary)).cloned()
     }
 
     /// The same for the running figures of some rates.

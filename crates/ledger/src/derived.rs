@@ -133,7 +133,7 @@ impl Parameters {
 /// A member's word that a job has read a set of columns. Only sets that are in demand are made and kept, since each adds to every handoff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Demand {
-    /// The set, or the summary.
+    /// The set. Under rules 2 and 3 it could be the summary.
     pub kind: Kind,
     /// When, by the council's clock.
     pub made_ms: u64,
@@ -304,9 +304,16 @@ impl Partition {
                 (incoming, (is_whole && working.count() > self.committee.quorum()).then_some(&self.sitting))
             }
             (Stride::Release(tenure), None) => (&self.sitting, self.custody(tenure)),
+            (Stride::Release(tenure), _) if rules.has(Feature::StandingSummaries) => {
+                (&self.sitting, self.custody(tenure))
+            }
             _ => return false,
         };
-        let to_come = sender.map(|it| it.derived_held(it.committee.t() + 1, roster)).unwrap_or_default();
+        let mut to_come = sender.map(|it| it.derived_held(it.committee.t() + 1, roster)).unwrap_or_default();
+        if stride != Stride::Seat && self.incoming().is_some() {
+            // A committee that is being replaced fetches no others.
+            to_come = to_come.without(&self.ahead().fold(to_come.clone(), |rest, set| rest.without(&set)));
+        }
         let is_being_updated = stride == Stride::Seat && sender.is_some() && self.has_confined_summary();
         now.time_ms < self.succession.advanced_ms.saturating_add(PATIENCE_MS)
             && receiver.derived.are_awaited(now)
@@ -361,10 +368,15 @@ impl Partition {
         let has_the_rest = self.latest().unshared().below(self.succession.bulk).is_empty();
         let advances = tenure == self.latest().tenure && has_the_rest && !self.has_batches(tenure, batches);
         let taken_ms = now.time_ms.saturating_sub(self.succession.drawn_ms);
+        let is_irreplaceable = self.has_confirmed_page(batches);
         let custody = self.custody_mut(tenure)?;
         let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
         if signers.without(custody.holders_of_all(batches)).is_empty() {
             return Err(Rejection::NoNewHolder);
+        } else if is_irreplaceable
+            && !custody.holders_of_any(batches).without(signers).without(resharing.passed_over).is_empty()
+        {
+            return Err(Rejection::HolderLeftOut);
         }
         custody.hold_derived(at, now, resharing, signers)?;
         if advances {

@@ -327,6 +327,12 @@ impl Exclusions {
         erased.filter_map(|(_, removal)| removal.effective).max().unwrap_or_default()
     }
 
+    /// The same for every withdrawal that is in effect.
+    pub(crate) fn last_withdrawn(&self, range: Span) -> Position {
+        let withdrawn = self.all().filter(|(driver, it)| it.ground == Ground::Withdrawn && range.covers(driver));
+        withdrawn.filter_map(|(_, removal)| removal.effective).max().unwrap_or_default()
+    }
+
     /// The first position as of which some driver in a range has even its later uploads left out.
     pub(crate) fn first_for_good(&self, range: Span) -> Option<Position> {
         let for_good = self.all().filter(|(driver, removal)| removal.is_for_good() && range.covers(driver));
@@ -478,7 +484,8 @@ impl Exclusions {
         }
     }
 
-    /// Keeps withdrawn uploads from the committees that have just been `drawn`, which gives a driver's new tenure, if any.
+    /// Keeps withdrawn uploads from the committees that have just been `drawn`, which gives a driver's new tenure, if it has one and a
+    /// withdrawal that took effect at some position may be erased.
     ///
     /// That is put off for an open job that needs them, unless it was postponed or named its version: those could go on for months.
     /// One of those that is being opened may need its sums again. It puts the erasure off once, and its version is barred at once.
@@ -487,7 +494,7 @@ impl Exclusions {
         rules: Rules,
         open: &[Job],
         was_postponed: impl Fn(&Job) -> bool,
-        drawn: impl Fn(&PublicKey) -> Option<u64>,
+        drawn: impl Fn(&PublicKey, Position) -> Option<u64>,
     ) {
         let versions_of = |wanted: &dyn Fn(&&Job) -> bool| -> Ranges {
             open.iter().filter(wanted).filter_map(|job| Some(job.stage.version()?.position.0)).collect()
@@ -498,7 +505,8 @@ impl Exclusions {
             for index in 0..removals.len() {
                 let due = Some(&removals[index]).filter(|it| it.ground == Ground::Withdrawn && it.erased.is_none());
                 let Some(versions) = due.and_then(|it| it.held_by(removals, rules)) else { continue };
-                if let Some(tenure) = drawn(driver).filter(|_| !versions.meets(&in_use)) {
+                let tenure = removals[index].effective.and_then(|effective| drawn(driver, effective));
+                if let Some(tenure) = tenure.filter(|_| !versions.meets(&in_use)) {
                     removals[index].erased = (!versions.meets(&being_opened)).then_some(tenure);
                     self.need_erased.add(&versions);
                 }

@@ -54,7 +54,7 @@ mod tests {
                     }
                 }
                 3 => exclusions.settle(at, None, true),
-                4 => exclusions.erase(Rules::current(), &[], |_| false, |_| Some(1)),
+                4 => exclusions.erase(Rules::current(), &[], |_| false, |_, _| Some(1)),
                 _ => exclusions.revoke(now, DRIVER),
             }
         }

@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 
 use crate::{
-    Attested, Custody, Extent, Moment, Network, Partition, PartitionId, Ranges, Rejection, Roster, Seats, Statement,
+    Attested, Custody, Extent, Feature, Moment, Network, Partition, PartitionId, Ranges, Rejection, Roster, Seats,
+    Statement,
 };
 
 /// The steps of a handoff that follow its draw.
@@ -190,10 +191,7 @@ impl Partition {
                     if working.count() < self.committee.quorum() { Ranges::default() } else { bulk },
                 ))
             }
-            Stride::Release(tenure) => {
-                let old = self.outgoing().find(|custody| custody.tenure == tenure)?;
-                Some((&self.sitting, old.may_have_had(self.extent.batches)))
-            }
+            Stride::Release(_) => Some((&self.sitting, self.released_by(stride)?.may_have_had(self.extent.batches))),
         }
     }
 
@@ -204,7 +202,12 @@ impl Partition {
         let overdue = now.time_ms >= self.succession.stocked_ms.saturating_add(network.parameters().grace_ms);
         holders.among(roster.serving(committee)).count() >= committee.quorum()
             && (stride == Stride::Seat || overdue || holders.count() == committee.n())
+            && self.released_by(stride).is_none_or(|old| self.outlasts(old, holders, roster))
             && !self.awaits_derived(network.rules, stride, roster, now)
+    }
+
+    fn released_by(&self, stride: Stride) -> Option<&Custody> {
+        self.outgoing().find(|custody| stride == Stride::Release(custody.tenure))
     }
 
     /// Draw.
@@ -243,6 +246,9 @@ impl Partition {
             let released = succession.outgoing.extract_if(.., |(custody, _)| custody.tenure == tenure);
             self.handoffs += released.filter(|&(_, sat)| sat).count() as u64;
             self.settle_table(signers);
+            if network.rules.has(Feature::StandingSummaries) {
+                self.release_summaries(signers);
+            }
         } else if let Some(incoming) = succession.incoming.take() {
             succession.outgoing.push((std::mem::replace(&mut self.sitting, incoming), true));
             (succession.seated_ms, succession.stocked_ms) = (now.time_ms, now.time_ms);

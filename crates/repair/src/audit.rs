@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::{Custody, Disclaimer, Entry, Holding, Partition, Ranges, Rejection, Signed, Snapshot};
+use ledgerline_ledger::{Custody, Disclaimer, Entry, Holding, Partition, Ranges, Rejection, Signed, Snapshot, Summary};
 use ledgerline_store::{BatchId, Error};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -121,11 +121,13 @@ async fn claim(seat: &Seat, current: &Snapshot, missing: Ranges, batches: u64) -
     node.submit(&Entry::Holding(Signed::new(node.network(), &node.keys().signing, claim))).await.err()
 }
 
-/// `None` unless this member has the key table that a Release would settle, if the log takes it to.
+/// `None` unless this member has the key table that a Release would settle, and the lasting summaries, if the log takes it to.
 pub async fn read_back_unsettled(seat: &Arc<Seat>, partition: &Partition) -> Option<()> {
     let unsettled = partition.archive().table().filter(|&table| partition.archive().settled() != Some(table));
     let held = unsettled.and_then(|table| seat.held_table(table)).map(|id| id.sequence);
-    let is_sound = lacking(seat, held.into_iter().collect()).await?.is_empty();
+    let pages = Vec::from_iter(partition.lasting_summaries().map(Summary::numbers));
+    let pages = pages.iter().flat_map(Ranges::iter).filter(|&page| partition.holders_of(page).contains(seat.place));
+    let is_sound = lacking(seat, pages.chain(held).collect()).await?.is_empty();
     is_sound.then_some(()).ok_or_else(|| seat.doubt()).ok()
 }
 

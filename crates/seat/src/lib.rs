@@ -27,6 +27,7 @@ mod securing;
 pub mod stretches;
 mod summary;
 mod table;
+mod updating;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -63,8 +64,9 @@ pub use self::saved::Saved;
 pub use self::seating::Seating;
 pub use self::stretches::Stretch;
 use self::stretches::View;
-pub use self::summary::{Difference, NextPage};
+pub use self::summary::Difference;
 pub use self::table::{Decryption, KeyShares, staying_keys};
+pub use self::updating::NextPage;
 
 /// How soon a commit that failed is tried again.
 const RETRY: Duration = Duration::from_secs(1);

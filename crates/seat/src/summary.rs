@@ -2,21 +2,12 @@
 //!
 //! One rule serves jobs and updates alike: add the uploads that only the target counts, and subtract those that only the summary does.
 
-use std::collections::HashSet;
-
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Exclusions, Partition, Position, Ranges, State, Summary, SummaryDue};
+use ledgerline_ledger::{Exclusions, Position, Ranges, Summary};
 use ledgerline_sharing::Shares;
 use ledgerline_store::{BatchId, Error};
 
 use super::{Index, Saved, Seat, Selection, Shape};
-
-/// In the making of a summary, a run costs about as much as so many rows.
-const ROWS_OF_A_RUN: usize = 20;
-/// An update adds no further row group once it has the cost of so many, which bounds what waits in memory for one page.
-const MOST_ADDED: usize = 4;
-/// For that reason it starts from empty, and does not subtract more than so many.
-const MOST_SUBTRACTED: usize = 8;
 
 /// The uploads in some batches, less those that a version at some position leaves out.
 pub type Counted<'a> = (&'a Ranges, Position);
@@ -32,17 +23,6 @@ pub struct Difference {
     pub common: Selection,
     /// Whether the two may differ in retired uploads too, of which the index knows nothing.
     pub archived: bool,
-}
-
-/// The page of a summary that is to be made next.
-#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize)]
-pub struct NextPage {
-    /// The generation that it goes on from, unless that is empty.
-    pub from: Option<Summary>,
-    /// Its own, with the pages before it.
-    pub to: Summary,
-    /// The saved batches that are read from packs.
-    pub packed: Ranges,
 }
 
 impl Selection {
@@ -93,23 +73,6 @@ impl Index {
         summary != target
             || !target.is_empty() && exclusions.differ(self.range(), self.retired_until(), counts.map(|it| it.1))
     }
-
-    /// Some batches and the whole row groups that follow them, as many as one update takes. So more uploads seldom change that.
-    fn extended(&self, batches: &Ranges, partition: &Partition, group_rows: usize) -> Ranges {
-        let all = Ranges::from(0..partition.extent.batches).without(&partition.lost);
-        let (mut end, mut rows, mut cost) = (None, 0, 0);
-        for saved in all.without(batches).iter().map_while(|number| self.get(number)) {
-            rows += saved.rows();
-            cost += saved.rows() + ROWS_OF_A_RUN * saved.runs.len();
-            if rows >= group_rows {
-                (end, rows) = (Some(saved.number + 1), 0);
-                if cost >= MOST_ADDED * group_rows {
-                    break;
-                }
-            }
-        }
-        end.map_or_else(|| batches.clone(), |end| all.below(end))
-    }
 }
 
 impl Seat {
@@ -125,35 +88,5 @@ impl Seat {
     pub fn page(&self, id: BatchId) -> Result<Shares, Error> {
         let Shape { width, rows, .. } = self.shape_of_page(id.sequence);
         Ok(self.store.snapshot(&[id])?.elements()?.resized(width * rows))
-    }
-
-    /// An update begins for a new row group, for as many rows that have been excluded, or for an erasure.
-    pub fn next_page(&self, state: &State, partition: &Partition) -> Option<NextPage> {
-        let SummaryDue { from, draft, next } = state.summary_due(self.node.network(), partition)?;
-        let packed = partition.packed_for(0);
-        if let Some(draft) = draft {
-            return Some(NextPage { from: from.cloned(), to: draft.clone(), packed });
-        }
-        let (index, group_rows) = (self.index.borrow(), self.node.network().parameters().row_group_rows() as usize);
-        let (mut exclusions, mut excluded) = (from.map_or(Position(0), |from| from.exclusions), HashSet::new());
-        for (driver, effective) in state.exclusions().since(exclusions, partition.range) {
-            exclusions = exclusions.max(effective);
-            excluded.insert(driver);
-        }
-        let cost = |driver: &PublicKey| index.rows_of(driver) + ROWS_OF_A_RUN * index.uploads_of(driver).len();
-        let subtracted: usize = from.map_or(0, |_| excluded.iter().map(cost).sum());
-        let from = from.filter(|_| subtracted <= MOST_SUBTRACTED * group_rows);
-        let before = from.map(|from| from.batches.clone()).unwrap_or_default();
-        // Adding rows would outlast the handoff.
-        let batches = if partition.has_confined_summary() {
-            before.clone()
-        } else {
-            index.extended(&before, partition, group_rows)
-        };
-        let must_subtract = from.is_some() && (subtracted >= group_rows || partition.has_confined_summary());
-        let to = Summary { generation: next, batches, exclusions, pages: 0 };
-        let counted = [(&before, from.map_or(Position(0), |it| it.exclusions)), (&to.batches, to.exclusions)];
-        let is_due = (to.batches != before || must_subtract) && !index.differ_in_archive(state.exclusions(), counted);
-        is_due.then(|| NextPage { from: from.cloned(), to, packed })
     }
 }

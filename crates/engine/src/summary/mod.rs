@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use ledgerline_committee::gadget::Masks;
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{PageKind, SummaryPage};
+use ledgerline_query::SummaryPage;
 use ledgerline_sharing::{Fp, Shares};
 
 pub use self::circuit::{SummaryCircuit, SummaryRows};
@@ -68,11 +68,6 @@ impl Lookup {
     /// The pages that it reads.
     pub fn pages(&self) -> impl Iterator<Item = usize> {
         self.reads.keys().copied()
-    }
-
-    /// Whether it saves enough to have a summary made. A scan for moments takes no product a row, as a rule.
-    pub fn is_worth_a_summary(&self) -> bool {
-        self.pages().any(|page| self.pages[page].kind != PageKind::Moments)
     }
 
     /// What the summary's rows would add to the total if all were old. It takes each of [those](Self::pages) in turn.

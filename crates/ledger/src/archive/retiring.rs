@@ -61,11 +61,6 @@ impl Archive {
 }
 
 impl Partition {
-    /// Whether the summary counts every batch below some number.
-    fn is_summarised(&self, roster: &Roster, end: u64) -> bool {
-        self.summary(roster).is_some_and(|it| Ranges::from(0..end).without(&self.lost).without(&it.batches).is_empty())
-    }
-
     /// The key table that stands for its retired batches, if it has any.
     pub fn standing_table(&self) -> Option<&Table> {
         self.archive.numbered(self.retiring.table?.number())
@@ -86,9 +81,8 @@ impl Partition {
             None => {
                 (self.custodies().count() == 1 && self.decreed_after().is_none()).then_some(())?;
                 let table = self.archive.settled()?;
-                let is_ready = |it: &Catalogued| {
-                    it.scope.batches.end <= table.end() && self.is_summarised(roster, it.scope.batches.end)
-                };
+                let is_ready =
+                    |it: &Catalogued| it.scope.batches.end <= table.end() && self.is_counted(it.scope.batches.end);
                 Retirable { table, objects: &objects[..objects.partition_point(is_ready)], is_forced: false }
             }
         };

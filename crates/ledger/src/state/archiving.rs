@@ -59,6 +59,9 @@ impl State {
             while self.partitions[index].must_fall_back(&self.roster) {
                 Arc::make_mut(&mut self.partitions[index]).fall_back();
             }
+            if self.partitions[index].must_tend_summaries(&self.roster) {
+                Arc::make_mut(&mut self.partitions[index]).tend_summaries(&self.roster);
+            }
         }
     }
 

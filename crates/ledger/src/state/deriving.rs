@@ -4,7 +4,7 @@ use super::State;
 use super::apply::Filing;
 use crate::{
     Attested, Demand, Derivation, Derived, Disclaimer, Event, Feature, History, Kind, Moment, Network, Partition,
-    Ranges, Rejection, Signed,
+    Ranges, Rejection, Signed, SummaryDue,
 };
 
 impl State {
@@ -38,12 +38,24 @@ impl State {
         due
     }
 
+    /// The page of its summary that a partition's committee may make now, if it keeps one.
+    pub fn summary_due<'a>(&self, network: &Network, partition: &'a Partition) -> Option<SummaryDue<'a>> {
+        let is_wanted = self.has(Feature::StandingSummaries) || self.is_in_demand(Kind::Summary);
+        let is_large = || network.summarises(partition.extent.rows) || partition.lasting_end() > 0;
+        (is_wanted && is_large()).then(|| partition.page_due(self.rules(), &self.roster))?
+    }
+
     pub(super) fn demand(&mut self, network: &Network, now: Moment, signed: &Signed<Demand>) -> Result<(), Rejection> {
         let demand @ Demand { kind, made_ms } = signed.statement;
         self.seats_of(signed.signer).next().ok_or(Rejection::NotAMember)?;
         signed.verify(network)?;
-        if matches!(kind, Kind::Pack | Kind::Table) || (matches!(kind, Kind::Figures(_)) && !self.has(Feature::Figures))
-        {
+        let is_made_on_demand = match kind {
+            Kind::Columns(_) => true,
+            Kind::Figures(_) => self.has(Feature::Figures),
+            Kind::Summary => !self.has(Feature::StandingSummaries),
+            Kind::Pack | Kind::Table => false,
+        };
+        if !is_made_on_demand {
             return Err(Rejection::Malformed);
         } else if made_ms > now.time_ms {
             return Err(Rejection::Premature);
@@ -67,6 +79,12 @@ impl State {
         }
     }
 
+    /// Follows the switch to rules 4.
+    pub(super) fn make_summaries_stand(&mut self) {
+        self.extension.demands.remove(&Kind::Summary);
+        self.partitions.iter_mut().for_each(|it| std::sync::Arc::make_mut(it).drop_confined_summary());
+    }
+
     pub(super) fn derive(
         &mut self,
         network: &Network,
@@ -76,7 +94,10 @@ impl State {
         let (&Derivation { partition: id, tenure, batch, .. }, at) = (&attested.statement, self.next());
         let partition = self.partition(id)?;
         let signers = if let Some(update) = attested.statement.update {
-            let summary = self.with_page(network, &attested.statement, update)?;
+            let may_count = self.exclusions.last_erased(partition.range)..=self.position;
+            let due = self.summary_due(network, partition).filter(|_| may_count.contains(&update.exclusions));
+            let summary =
+                partition.with_page(due.ok_or(Rejection::Outdated)?, &self.roster, &attested.statement, update)?;
             self.partition_mut(id)?.summarise(network, (at, now), attested, summary)?
         } else if self.derived_due_from(partition, tenure).contains(&batch) {
             self.partition_mut(id)?.derive(network, at, now, attested)?

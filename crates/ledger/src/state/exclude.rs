@@ -167,14 +167,20 @@ impl State {
     pub(super) fn erase_withdrawn(&mut self, network: &Network, now: Moment, before: &[Arc<Partition>]) {
         self.settle(network, now);
         let mut exclusions = Arc::unwrap_or_clone(self.exclusions.clone());
-        let drawn = |driver: &PublicKey| {
-            let partition = self.partition_of(driver).ok()?;
+        let new_tenure = |partition: &Partition| {
             let tenure = partition.incoming()?.tenure;
             before.get(partition.id.0 as usize).is_none_or(|it| it.custody(tenure).is_none()).then_some(tenure)
         };
+        let waits = self.has(Feature::StandingSummaries);
+        for partition in self.partitions.iter_mut().filter(|it| waits && new_tenure(it).is_some()) {
+            Arc::make_mut(partition).put_off_erasure(network, &exclusions, now);
+        }
+        let drawn = |driver: &PublicKey, effective| {
+            new_tenure(self.partition_of(driver).ok().filter(|it| !waits || it.has_subtracted(effective))?)
+        };
         exclusions.erase(self.rules(), self.jobs.open(), |job| self.extension.postponed.contains_key(&job.id), drawn);
         self.exclusions = exclusions.into();
-        crate::summary::confine(&mut self.partitions, &self.exclusions);
+        crate::summary::confine(self.rules(), &mut self.partitions, &self.exclusions);
         self.recount_contributors(network);
         self.stop_barred_jobs();
         Arc::make_mut(&mut self.jobs).hasten(now, |version| self.exclusions.bars(version.position, true).is_some());

@@ -30,12 +30,15 @@ pub(crate) struct Fourth {
 impl State {
     /// Works out, at the switch, what earlier rules did not keep.
     pub(super) fn begin_rules_4(&mut self) {
+        self.make_summaries_stand();
         self.fourth.cover = Cover::after(self.widest().batches).into();
     }
 
     pub(super) fn write_fourth(&self, writer: &mut impl Write) -> io::Result<()> {
         crate::sparse::write(&self.fourth, writer)?;
         self.archiving().map_or(Ok(()), |_| self.jobs.write_readings(writer))?;
+        let mut summarised = self.partitions().filter(|it| it.summaries.has_begun());
+        summarised.try_for_each(|partition| partition.summaries.fourth.serialize(writer))?;
         let mut archiving = self.partitions().filter(|_| self.archiving().is_some());
         archiving.try_for_each(|partition| partition.archive.serialize(writer))
     }
@@ -44,6 +47,9 @@ impl State {
         self.fourth = crate::sparse::read(reader)?;
         if self.fourth.archive_after_ms.is_some() {
             Arc::make_mut(&mut self.jobs).read_readings(reader)?;
+        }
+        for partition in self.partitions.iter_mut().filter(|it| it.summaries.has_begun()) {
+            Arc::make_mut(partition).summaries.fourth = BorshDeserialize::deserialize_reader(reader)?;
         }
         for partition in self.partitions.iter_mut().filter(|_| self.fourth.archive_after_ms.is_some()) {
             Arc::make_mut(partition).archive = BorshDeserialize::deserialize_reader(reader)?;

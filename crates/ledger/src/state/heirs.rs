@@ -213,7 +213,7 @@ impl State {
             let saved = *saved.start()..=kept.min(*saved.end());
             Arc::make_mut(&mut self.exclusions).take_over((at, rules), *driver, saved, tenure);
         }
-        crate::summary::confine(&mut self.partitions, &self.exclusions);
+        crate::summary::confine(self.rules(), &mut self.partitions, &self.exclusions);
         self.recount_contributors(network);
         self.stop_barred_jobs();
         Ok(())

@@ -1,4 +1,4 @@
-//! Making the derived batches that the log says are due, one at a time and while no job runs.
+//! Making the derived batches that the log says are due, one at a time, and as far as can be while no job runs.
 //!
 //! Every member reads the same state, so all take up the same batch. Whoever coordinated its sealing gathers the signatures. Members
 //! that were left out are then [topped up](crate::repairer). Nothing of an unfinished batch outlives the process.
@@ -18,7 +18,7 @@ use ledgerline_seat::{Bid, Metadata, Saved};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_tasks::{Report, Running};
 use tokio::sync::{OnceCell, watch};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::tries::Tries;
 use super::Deriver;
@@ -30,6 +30,8 @@ use crate::{ABANDONED, blocking, custody_of, has_room_to_spare, lock};
 
 /// A batch that t+1 members are said to hold is made again only if they have failed for this long to rescue it.
 const FOR_A_RESCUE: Duration = Duration::from_secs(120);
+/// Under unbroken jobs, an update then still takes under an hour for six hours' intake.
+const COURTESY_OF_A_PAGE: Duration = Duration::from_secs(60);
 /// How long the sealing may come to nothing before it is [tried again](tries).
 const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -67,8 +69,8 @@ impl Deriver {
         }
     }
 
-    /// A key table, since it takes long and an interruption would lose its parts. Or else the first batch that is due and has a whole row group. Those that may yet be rescued come last. A summary takes far longer
-    /// than any of them, so it comes after those.
+    /// A key table, since it takes long and an interruption would lose its parts. Or else a page of the summary, which takes a tenth of
+    /// the time once it has caught up. Or else the first batch that is due and has a whole row group. Those that may yet be rescued come last.
     fn next_due(&self, current: &Snapshot) -> Option<Due> {
         let (partition, own) = custody_of(&self.seat, current)?;
         let of_a_row_group = || {
@@ -89,7 +91,7 @@ impl Deriver {
         };
         let page = || (own.tenure == partition.tenure).then(|| self.seat.next_page(&current.state, partition))?;
         let table = TableDue::next(&self.seat, current, partition).map(|it| Due::Table(it.into()));
-        table.or_else(of_a_row_group).or_else(|| page().map(Due::Page))
+        table.or_else(|| page().map(Due::Page)).or_else(of_a_row_group)
     }
 
     /// It never ends. A job ends the attempts that are under way, and the parts that are done wait in memory.
@@ -109,26 +111,30 @@ impl Deriver {
         while !has_room_to_spare(&self.seat).await {
             sleep(FIRST_PATIENCE).await;
         }
-        // Or else an analyst could keep a partition from ever getting smaller, or cost it its summary.
-        let kind = due.batch().kind;
-        let cannot_wait = |current: &Snapshot| match kind {
-            Kind::Pack | Kind::Table => true,
-            Kind::Summary => {
-                custody_of(&self.seat, current).is_some_and(|(partition, _)| partition.has_confined_summary())
-            }
-            Kind::Columns(_) | Kind::Figures(_) => false,
-        };
+        let mut courtesy = self.courtesy(&due);
         let deriving = Arc::new(Deriving::new(seat, due).await);
-        let is_idle = |current: &Snapshot| cannot_wait(current) || current.state.jobs().under_way().next().is_none();
+        let is_idle = |current: &Snapshot| current.state.jobs().under_way().next().is_none();
         loop {
-            replica.until(|current| is_idle(current).then_some(())).await;
+            let began = Instant::now();
+            _ = timeout(courtesy, replica.until(|current| is_idle(current).then_some(()))).await;
+            courtesy = courtesy.saturating_sub(began.elapsed());
             let mut workers = Vec::from_iter(deriving.parts().map(|step| self.stand_by(step)));
             tokio::select! {
                 biased;
-                () = replica.until(|current| (!is_idle(current)).then_some(())) => {}
+                () = replica.until(|current| (!is_idle(current)).then_some(())), if !courtesy.is_zero() => {}
                 () = self.work_through(&deriving, &mut workers) => {}
             }
             workers.into_iter().for_each(Running::end);
+        }
+    }
+
+    /// For how long in all it gives way to jobs. An analyst must not keep a partition from getting smaller, or from its summary.
+    fn courtesy(&self, due: &Due) -> Duration {
+        let epoch = Duration::from_millis(self.seat.node.network().parameters().epoch_ms);
+        match due {
+            Due::Page(page) if !page.adds_no_batch() => COURTESY_OF_A_PAGE.min(epoch / 64),
+            _ if matches!(due.batch().kind, Kind::Columns(_) | Kind::Figures(_)) => Duration::MAX,
+            _ => Duration::ZERO,
         }
     }
 

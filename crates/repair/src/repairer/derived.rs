@@ -1,12 +1,13 @@
 //! Getting derived batches to the members that lack them.
 //!
-//! They travel in the same repair sessions as saved batches, but in repair pipelines of their own. Those have their own floor and their own
-//! failures, and make way whenever saved batches are at stake. So a derived batch that cannot be had holds up nothing else.
+//! They travel in the same repair sessions as saved batches, but in repair pipelines of their own, with their own floor and their own
+//! failures. Those that go [ahead](ledgerline_ledger::Partition::ahead) set out with the first saved batches, under another leader, and
+//! the rest after the last. Saved batches never wait for either, so a derived batch that cannot be had holds up nothing else.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::{Derived, Ranges, Snapshot, Stride};
+use ledgerline_ledger::{Derived, Partition, Ranges, Snapshot, Stride};
 use tokio::time::sleep;
 
 use super::rate_limit::RateLimit;
@@ -30,6 +31,7 @@ impl Repairer {
             let outcome = tokio::select! {
                 biased;
                 () = replica.until(is_needless) => Err(Setback::Overtaken),
+                () = self.helm_is_wanted.notified() => Err(Setback::Overtaken),
                 outcome = self.lead_in_turn(&mut failed, failures) => outcome,
             };
             match outcome {
@@ -63,14 +65,16 @@ impl Repairer {
             let sources = Derived::numbered(batch).and_then(|it| partition.row_groups().get(it.index));
             Derived::is_pack(batch) && sources.is_some_and(|sources| sources.meets(&partition.in_doubt(roster)))
         };
-        Some(if is_free { wanted } else { wanted.iter().filter(is_last_copy).collect() }).filter(|it| !it.is_empty())
+        let ahead = Vec::from_iter(partition.ahead());
+        let cannot_wait = |batch: &u64| ahead.iter().any(|set| set.contains(*batch)) || is_last_copy(batch);
+        Some(if is_free { wanted } else { wanted.iter().filter(cannot_wait).collect() }).filter(|it| !it.is_empty())
     }
 
     /// Leads one repair pipeline, unless a fellow's comes first. After a failure it is a rescue.
     async fn lead_in_turn(&self, failed: &mut Ranges, failures: u32) -> Result<(), Setback> {
         has_room_to_spare(&self.seat).await.then_some(()).ok_or(Setback::Crowded)?;
-        // Its saved batches may need the allowance.
-        while !self.own_limit(RateLimit::can_spare) {
+        // Its saved batches may need the allowance, and its fellows have room for one repair pipeline of each leader's.
+        while !self.own_limit(RateLimit::can_spare) || self.helm.try_lock().is_err() {
             sleep(TURN).await;
         }
         let _floor = self.await_floor(|it| self.wants_derived(it)).await.ok_or(Setback::Overtaken)?;
@@ -80,17 +84,21 @@ impl Repairer {
         if wanted.without(failed).is_empty() {
             *failed = Ranges::default();
         }
-        // A load has one width, and the last set is the dearest to make again.
-        let wanted = wanted.without(failed);
-        let series = wanted.iter().last().unwrap_or(0) / Derived::SERIES;
-        let wanted = wanted.without(&(0..series * Derived::SERIES).into());
+        let wanted = first_set(custody_of(&self.seat, &current).ok_or(Setback::Overtaken)?.0, &wanted.without(failed));
         let Some(route) = self.route_by_the_log(&current, &wanted, failed, failures > 0).await else {
             failed.add(&wanted);
             return Err(Setback::Senders);
         };
-        let _helm = self.helm.lock().await;
+        let _helm = self.helm.try_lock().map_err(|_| Setback::Overtaken)?;
         self.serving.await_dock(self.seat.place).await;
         let outcome = RepairPipeline::new(self, &route, None, ATTEMPTS * (1 + failures.min(7))).run().await;
         outcome.inspect_err(|_| failed.add(&route.repair_sessions[0].batches))
     }
+}
+
+/// Those of some batches that travel next. A load is of one kind, and of the others the last is the dearest to make again.
+fn first_set(partition: &Partition, wanted: &Ranges) -> Ranges {
+    let series = wanted.iter().last().unwrap_or(0) / Derived::SERIES;
+    let set = partition.ahead().find(|set| set.meets(wanted)).unwrap_or((series * Derived::SERIES..u64::MAX).into());
+    wanted.without(&wanted.without(&set))
 }

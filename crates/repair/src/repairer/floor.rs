@@ -67,8 +67,9 @@ fn worth(elements: usize) -> Duration {
     COURTESY.mul_f64(elements as f64 / PART as f64)
 }
 
-fn occasion(seat: &Seat) -> Digest {
-    Digest::of("turn to lead", &seat.tenure.number)
+/// The two floors rank the members differently, since one member cannot lead on both.
+fn occasion(seat: &Seat, is_derived: bool) -> Digest {
+    Digest::of(if is_derived { "turn to lead for derived batches" } else { "turn to lead" }, &seat.tenure.number)
 }
 
 impl Floor {
@@ -86,8 +87,8 @@ impl Floor {
         }
     }
 
-    pub fn of(seat: &Seat) -> Self {
-        let (seats, rank) = (seat.committee.n(), |place| seat.committee.rank(place, &occasion(seat)));
+    pub fn of(seat: &Seat, is_derived: bool) -> Self {
+        let (seats, rank) = (seat.committee.n(), |place| seat.committee.rank(place, &occasion(seat, is_derived)));
         Self { juniors: (0..seats).filter(|&fellow| rank(fellow) > rank(seat.place)).collect(), ..Self::new(seats) }
     }
 
@@ -170,7 +171,8 @@ impl Repairer {
         let mut wanted = wants(&node.replica().current())?;
         loop {
             let (began, stretch) = (Instant::now(), self.canvass.timing.stretch());
-            let turn = TURN * self.turn_among(self.lacking(&wanted)?.0, &occasion(&self.seat));
+            let occasion = occasion(&self.seat, self.seat.can_remake(&wanted));
+            let turn = TURN * self.turn_among(self.lacking(&wanted)?.0, &occasion);
             let pause = if awaited.is_empty() { turn } else { (TURN + turn).mul_f64(stretch) };
             self.unless(|it| wants(it).is_none(), sleep(pause)).await?;
             let still_wanted = wants(&*node.caught_up().await)?;
@@ -193,7 +195,7 @@ impl Repairer {
     }
 
     pub(crate) fn consents(&self, caller: &PublicKey, claim: Claim) -> bool {
-        let rank = |seat| self.seat.committee.rank(seat, &occasion(&self.seat));
+        let rank = |seat| self.seat.committee.rank(seat, &occasion(&self.seat, claim.is_derived));
         self.seat.committee.seat_of(caller).is_some_and(|claimant| {
             self.floor_of(claim.is_derived).consents(claimant, rank(claimant) < rank(self.seat.place), claim.previous)
         })

@@ -158,14 +158,16 @@ impl Repairer {
             let current = self.seat.node.caught_up().await;
             self.seat.reach(&current).await;
             let Some((_, own)) = custody_of(&self.seat, &current) else { return };
-            let unmet = own.sponsored(Some(leader as u8), &plea.unmet(&index.borrow()));
+            let unmet = plea.unmet(&index.borrow());
+            let sponsor = Some(leader as u8).filter(|_| !own.can_remake(&unmet));
+            let unmet = own.sponsored(sponsor, &unmet);
             // The plea may have come of a salvage, and then it takes one to answer it.
             for _ in 0..2 {
                 if !unmet.is_empty()
                     && !plea.passed_over.without(self.canvass.idlers()).is_empty()
                     && let Some(route) = self.route(&current, &unmet, &Ranges::default(), true).await
                     && let Err(Setback::Senders) =
-                        self.lead(&route, route.receivers.without(plea.passed_over), Some(leader as u8), 0).await
+                        self.lead(&route, route.receivers.without(plea.passed_over), sponsor, 0).await
                 {
                     continue;
                 }
@@ -255,6 +257,7 @@ impl Repairer {
         let is_needless = |current: &Snapshot| {
             self.receiving(current).is_none_or(|own| needy.without(own.holders_of_all(&batches)).is_empty())
         };
+        self.helm_is_wanted.notify_waiters();
         let _helm = self.unless(is_needless, self.helm.lock()).await.ok_or(Setback::Overtaken)?;
         let _floor = self.seize_floor(&batches);
         let run = async {

@@ -52,6 +52,8 @@ pub(crate) struct Repairer {
     leading: Mutex<Leading>,
     /// Held while it leads a repair pipeline, since its fellows have room for one.
     helm: tokio::sync::Mutex<()>,
+    /// Ends one for derived batches, when the member has another to lead.
+    helm_is_wanted: tokio::sync::Notify,
     /// For saved batches, and for derived ones.
     floors: [Mutex<Floor>; 2],
     /// Wakes the member when a fellow wants a repair session led.
@@ -65,8 +67,9 @@ pub(crate) struct Repairer {
 
 impl Repairer {
     pub fn new(seat: Arc<Seat>, tasks: Arc<Tasks>, canvass: Arc<Canvass>, spill_store: Arc<SpillStore>) -> Arc<Self> {
-        let (leading, helm, pleaded, read_back, unread, awaited_top_ups) = Default::default();
-        let (serving, floors) = (Serving::new(&seat.committee), [(); 2].map(|()| Floor::of(&seat).into()));
+        let (leading, helm, helm_is_wanted, pleaded, read_back, unread, awaited_top_ups) = Default::default();
+        let (serving, floors) =
+            (Serving::new(&seat.committee), [false, true].map(|is_derived| Floor::of(&seat, is_derived).into()));
         let since = Instant::now();
         Arc::new(Self {
             seat,
@@ -77,6 +80,7 @@ impl Repairer {
             since,
             leading,
             helm,
+            helm_is_wanted,
             floors,
             pleaded,
             read_back,

@@ -55,11 +55,13 @@ impl Repairer {
         let wanted = &custody_of(&self.seat, current)?.0.retired.stored_for(wanted);
         match self.route_by_the_log(current, wanted, failed, rescue).await {
             Some(route) if !lock(&self.leading).salvages => Some(route),
+            route if self.seat.can_remake(wanted) => route,
             route => self.salvage(current, wanted).await.or(route),
         }
     }
 
-    /// Batches closest to loss go first, except that those which have `failed` must not keep the member from others.
+    /// The key table goes first, then the batches closest to loss, and of those the newest, which no summary counts. But those that
+    /// have `failed` must not keep the member from others.
     pub(super) async fn route_by_the_log(
         &self,
         current: &Snapshot,
@@ -78,8 +80,14 @@ impl Repairer {
         let mut stretches = stretches(wanted, failed, &sources);
         stretches.retain(|stretch| !receivers.without(own.holders_of(stretch.start)).is_empty());
         stretches.retain(|stretch| best_source(&sources, stretch.start).is_some());
-        stretches.sort_by_cached_key(|Range { start, .. }| {
-            (failed.contains(*start), best_source(&sources, *start).map(|source| holders(source, *start)))
+        // The senders' halves of a split store are copied from the oldest batch on.
+        let newest_first = partition.forebear().is_none();
+        if newest_first {
+            stretches.reverse();
+        }
+        stretches.sort_by_cached_key(|&Range { start, .. }| {
+            let holders = best_source(&sources, start).map(|source| holders(source, start));
+            (failed.contains(start), !Derived::is_table(start), holders, Derived::is_pack(start))
         });
         let first = stretches.first()?.start;
         let (source, senders) = best_source(&sources, first)?;
@@ -104,7 +112,15 @@ impl Repairer {
             next = Some(nonce.wrapping_add(parts as u64));
             RepairSession { nonce, ..repair_session }
         };
-        let repair_sessions = self.pack(stretches, (source, senders), rescue).into_iter().map(repair_session).collect();
+        let in_order = |stretch: Range<u64>| {
+            let batch = move |nth| if newest_first { stretch.end - 1 - nth } else { stretch.start + nth };
+            (0..stretch.end - stretch.start).map(batch)
+        };
+        let repair_sessions = self
+            .pack(stretches.into_iter().map(in_order), (source, senders), rescue)
+            .into_iter()
+            .map(repair_session)
+            .collect();
         Some(Route { repair_sessions, senders, receivers, onward: Vec::new() })
     }
 
@@ -132,11 +148,16 @@ impl Repairer {
     }
 
     /// Fills load after load, each with batches that enough senders have in common.
-    fn pack(&self, stretches: Vec<Range<u64>>, (source, present): Source<'_>, rescue: bool) -> Vec<Ranges> {
+    fn pack(
+        &self,
+        stretches: impl Iterator<Item = impl Iterator<Item = u64>>,
+        (source, present): Source<'_>,
+        rescue: bool,
+    ) -> Vec<Ranges> {
         let mut loads = Vec::<Ranges>::new();
         let (mut common, mut elements) = (Seats::default(), 0);
-        for stretch in stretches {
-            let holders = source.holders_of(stretch.start).among(present);
+        for mut stretch in stretches.map(Iterator::peekable) {
+            let holders = stretch.peek().map(|&first| source.holders_of(first)).unwrap_or_default().among(present);
             // A rescue can spare no holder, for it is not known which of them are honest.
             let suffice = |common: Seats| {
                 if rescue { common == holders } else { common.among(holders).count() >= source.committee.quorum() }

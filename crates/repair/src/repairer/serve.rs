@@ -437,7 +437,8 @@ impl Repairer {
         if !doubtful.is_empty() {
             doubtful = doubtful.among(self.tasks.detector.of(&self.seat.committee).await);
         }
-        if !doubtful.is_empty() && !self.seat.can_remake(&batches) {
+        let is_confirmed = custody_of(&self.seat, &current)?.0.has_confirmed_page(&batches);
+        if !doubtful.is_empty() && (is_confirmed || !self.seat.can_remake(&batches)) {
             let plea = Plea::new(resharing.passed_over, &batches, &self.seat.index().borrow());
             lock(&self.leading).pleas.insert(leader, plea);
             self.pleaded.notify_one();

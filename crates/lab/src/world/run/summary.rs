@@ -46,15 +46,13 @@ impl Run {
         }
     }
 
-    /// At full size, an update that adds rows would outlast the handoff.
     pub(super) fn inherit_summary(&self) -> Result<(), Violation> {
         let current = self.nodes.council.current();
-        let confined = current.state.partitions().next().filter(|partition| partition.has_confined_summary());
-        let confined = confined.and_then(|partition| current.state.summary_due(&self.nodes.network, partition)?.from);
+        let before = summarised(&current.state).filter(|_| current.state.partitions().all(|it| it.handoffs == 0));
         let inherited = |state: &State| state.partitions().all(|it| it.handoffs > 0).then(|| summarised(state));
         match self.until("the handoff ended", inherited)? {
             None => Err(Violation::Stuck("a handoff lost the summary".into())),
-            Some(batches) if confined.is_some_and(|confined| confined.batches != batches) => {
+            Some(after) if before.is_some_and(|before| before != after) => {
                 Err(Violation::Stuck("a handoff waited for rows to be added to the summary".into()))
             }
             Some(_) => Ok(()),

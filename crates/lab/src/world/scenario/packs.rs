@@ -85,14 +85,15 @@ impl Scenario {
         scenario
     }
 
-    /// A summary is made from packs alone, and a driver who withdraws is subtracted from it.
+    /// A partition whose rows are packed grows large enough for a summary, and a driver who withdraws is subtracted from it.
     pub(super) fn packed_summary() -> Self {
         let mut scenario = Self { partition_rows: 3072, ..Self::calm(4, vec![WIDE_LINE; 6], SECOND * 360_000) };
-        scenario.load(8, 120);
+        scenario.load(5, 120);
         let repair = |count| [Step::Phase("repair"), Step::Decimate(1), Step::AwaitHandoffs(count)];
         let ask = |name| [Step::Phase(name), Step::Ask(Query::CountedQuartiles), Step::Settle, Step::Phase("idle")];
         scenario.at(Duration::ZERO, [Step::IndexRows(0), Step::AwaitPacks].into_iter().chain(repair(1)));
         scenario.at(Duration::ZERO, ask("unpacked"));
+        scenario.at(Duration::ZERO, (5..8).map(|driver| Step::Contribute { driver, trips: 120, repeats: 0 }));
         scenario.at(SECOND * 90, ask("looked up").into_iter().chain([Step::Withdraw(0), Step::Settle]));
         scenario.at(SECOND * 90, ask("subtracted").into_iter().chain(repair(2)));
         scenario.at(SECOND * 150, ask("handed over"));

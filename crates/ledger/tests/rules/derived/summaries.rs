@@ -3,7 +3,8 @@
 mod guesses;
 
 use super::*;
-use crate::exclusions::{driver, switch_to_rules_3, under_rules_2, withdraw};
+use crate::exclusions::{driver, switch_to_rules_3, under, under_rules_2, withdraw};
+use crate::resolutions::resolve;
 
 const PAGES: usize = 21;
 
@@ -36,14 +37,20 @@ fn summarised() -> (Log, Position) {
     summarised_in(Log::founded_on)
 }
 
+fn summarised_under_rules_3() -> (Log, Position) {
+    summarised_in(|charter| under(Rules(3), charter))
+}
+
 fn summarised_in(found: fn(Charter) -> Log) -> (Log, Position) {
     let mut charter = charter(4, 0);
     charter.parameters.partition_rows = 4096;
     let mut log = found(charter);
     let [saved, ..] = [0, 50, 100].map(|first| log.save(first..first + 50, ALL));
-    assert!(log.state.summary_due(&log.network, log.first()).is_none());
+    let is_unasked = log.state.has(Feature::StandingSummaries);
+    assert_eq!(log.state.summary_due(&log.network, log.first()).is_some(), is_unasked);
     let demand = Demand { kind: Kind::Summary, made_ms: log.now.time_ms };
-    log.apply(&Entry::Demand(Signed::new(&log.network, &log.member(FIRST, 0), demand))).unwrap();
+    let demanded = log.apply(&Entry::Demand(Signed::new(&log.network, &log.member(FIRST, 0), demand)));
+    assert_eq!(demanded.err(), is_unasked.then_some(Rejection::Malformed));
     log.summarise(PAGES, 0..2, Position(0));
     (log, saved)
 }
@@ -67,8 +74,8 @@ fn a_generation_is_fixed_by_its_first_page_and_replaces_the_one_before_with_its_
 }
 
 #[test]
-fn a_committee_that_gets_zeros_for_an_upload_gets_only_a_summary_that_leaves_it_out() {
-    let (mut log, saved) = summarised();
+fn under_rules_3_a_committee_that_gets_zeros_for_an_upload_gets_only_a_summary_that_leaves_it_out() {
+    let (mut log, saved) = summarised_under_rules_3();
     let stale = log.summary().unwrap();
     log.summarise(3, 0..3, Position(0));
     let (begun, withdrawn) = (log.page((0..3).into(), Position(0)), withdraw(&mut log, 0, saved));
@@ -129,8 +136,8 @@ fn the_switch_to_rules_3_drops_only_the_summaries_that_may_count_such_an_upload(
 }
 
 #[test]
-fn an_erasure_does_not_wait_for_an_update_and_the_next_committee_then_starts_from_empty() {
-    let (mut log, saved) = summarised();
+fn under_rules_3_an_erasure_does_not_wait_for_an_update_and_the_next_committee_then_starts_from_empty() {
+    let (mut log, saved) = summarised_under_rules_3();
     let withdrawn = withdraw(&mut log, 0, saved);
     log.epoch(0..4);
     (0..3).for_each(|batch| log.carry_in(FIRST, 1, batch, ALL));
@@ -170,17 +177,17 @@ fn neither_half_of_a_split_goes_on_from_the_summary_of_the_whole() {
 }
 
 #[test]
-fn one_that_no_job_has_read_for_a_week_is_dropped_at_a_draw() {
-    let (mut log, _) = summarised();
+fn under_rules_3_one_that_no_job_has_read_for_a_week_is_dropped_at_a_draw() {
+    let (mut log, _) = summarised_under_rules_3();
     log.wait(Demand::LIFE_MS);
     log.epoch(0..4);
     assert_eq!((log.pages_held(), log.first().summary_generations().count()), (0, 0));
 }
 
 #[test]
-fn an_update_that_adds_rows_makes_way_for_one_that_only_subtracts_what_a_draw_erases() {
+fn under_rules_3_an_update_that_adds_rows_makes_way_for_one_that_only_subtracts_what_a_draw_erases() {
     for (end, goes_on) in [(2, true), (3, false)] {
-        let (mut log, saved) = summarised();
+        let (mut log, saved) = summarised_under_rules_3();
         let withdrawn = withdraw(&mut log, 0, saved);
         log.summarise(3, 0..end, withdrawn);
         log.epoch(0..4);
@@ -202,6 +209,89 @@ fn an_update_whose_pages_were_left_behind_is_begun_again_from_the_generation_tha
     }
     let due = log.state.summary_due(&log.network, log.first()).unwrap();
     assert_eq!((due.from, due.draft), (Some(&sound), None));
+}
+
+fn is_erased(log: &Log, leaver: u32, saved: Position) -> bool {
+    log.state.exclusions().is_erased(u64::MAX, &driver(leaver), saved)
+}
+
+impl Log {
+    /// Ends a handoff in which the next committee gets the batches and some pages.
+    fn hand_over_with_pages(&mut self, pages: Ranges) {
+        let tenures = [self.first().tenure, self.first().incoming().unwrap().tenure];
+        self.apply(&self.resharing_of(FIRST, tenures, pages, ALL)).unwrap();
+        self.hand_all_over_with(ALL);
+    }
+}
+
+#[test]
+fn a_draw_erases_only_what_the_summary_has_had_subtracted_and_jobs_keep_reading_that() {
+    let (mut log, saved) = summarised();
+    let first = withdraw(&mut log, 0, saved);
+    log.summarise(PAGES, 0..2, first);
+    let (second, kept) = (withdraw(&mut log, 1, saved), log.summary().unwrap());
+    log.epoch(0..4);
+    assert_eq!([0, 1].map(|leaver| is_erased(&log, leaver, saved)), [true, false]);
+    assert_eq!(log.summary().as_ref(), Some(&kept));
+    assert!(log.state.summary_due(&log.network, log.first()).is_none());
+
+    log.hand_over_with_pages(kept.numbers());
+    assert_eq!(log.apply(&log.page((0..3).into(), saved)), Err(Rejection::Outdated));
+    log.summarise(PAGES, 0..2, second);
+    log.epoch(0..4);
+    assert!(is_erased(&log, 1, saved) && log.summary().is_some());
+}
+
+#[test]
+fn a_summary_that_is_never_updated_puts_an_erasure_off_by_one_epoch_and_then_goes() {
+    let (mut log, saved) = summarised();
+    withdraw(&mut log, 0, saved);
+    log.epoch(0..4);
+    log.hand_over_with_pages(log.summary().unwrap().numbers());
+    assert!(!is_erased(&log, 0, saved) && log.summary().is_some());
+    log.epoch(0..4);
+    assert!(is_erased(&log, 0, saved));
+    assert_eq!((log.summary(), log.pages_held()), (None, 0));
+}
+
+#[test]
+fn release_waits_for_the_summary_though_its_committee_has_been_drawn_again() {
+    let (mut log, _) = summarised();
+    let pages = log.summary().unwrap().numbers();
+    log.epoch(0..4);
+    (0..3).for_each(|batch| log.carry_in(FIRST, 1, batch, ALL));
+    log.wait(PATIENCE_MS);
+    log.stride(Stride::Seat).unwrap();
+    let resignation = Resignation { partition: FIRST, tenure: 1 };
+    log.apply(&Entry::Resignation(Signed::new(&log.network, &log.member(FIRST, 0), resignation))).unwrap();
+    log.wait(GRACE_MS);
+    log.chime().unwrap();
+    log.registration_of(0..4, &[]);
+    assert_eq!((log.first().tenure, log.first().incoming().unwrap().tenure), (1, 2));
+    assert_eq!(log.stride(Stride::Release(0)), Err(Rejection::NotReady));
+    log.apply(&log.resharing_of(FIRST, [0, 1], pages, ALL)).unwrap();
+    log.stride(Stride::Release(0)).unwrap();
+    assert!(log.summary().is_some());
+}
+
+#[test]
+fn the_switch_to_rules_4_keeps_a_summary_for_good_unless_it_is_confined() {
+    for is_confined in [false, true] {
+        let (mut log, saved) = summarised_under_rules_3();
+        let before = log.summary();
+        if is_confined {
+            withdraw(&mut log, 0, saved);
+            log.epoch(0..4);
+        }
+        resolve(&mut log, Resolution::Upgrade { rules: Rules(4), not_before_ms: 0 }, &[0, 1, 2]).unwrap();
+        log.network = log.network.clone().under(Rules(4));
+        assert_eq!(log.first().summary_generations().count(), usize::from(!is_confined));
+        if !is_confined {
+            log.wait(Demand::LIFE_MS);
+            log.epoch(0..4);
+            assert_eq!(log.summary(), before);
+        }
+    }
 }
 
 /// A job reads the summary only in its first minutes.

@@ -1,0 +1,142 @@
+//! What the next generation of a summary counts, and which it is made from. All members work that out alike, from the state.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ledgerline_ledger::{Exclusions, Partition, Position, Ranges, State, Summary, SummaryDue};
+
+use super::{Index, Saved, Seat};
+
+/// In the making of a summary, a run costs about as much as so many rows.
+const ROWS_OF_A_RUN: usize = 20;
+/// An update adds no further row group once it has the cost of so many, which bounds what waits in memory for one page.
+const MOST_ADDED: usize = 4;
+/// Likewise for what it subtracts.
+const MOST_SUBTRACTED: usize = 8;
+
+/// The page of a summary that is to be made next.
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize)]
+pub struct NextPage {
+    /// The generation that it goes on from, unless that is empty.
+    pub from: Option<Summary>,
+    /// Its own, with the pages before it.
+    pub to: Summary,
+    /// The saved batches that are read from packs.
+    pub packed: Ranges,
+}
+
+impl NextPage {
+    /// Whether it only follows exclusions, for which an erasure may be waiting.
+    pub fn adds_no_batch(&self) -> bool {
+        self.from.as_ref().is_some_and(|from| from.batches == self.to.batches)
+    }
+}
+
+fn cost(saved: &Saved) -> usize {
+    saved.rows() + ROWS_OF_A_RUN * saved.runs.len()
+}
+
+struct Planner<'a> {
+    index: &'a Index,
+    partition: &'a Partition,
+    exclusions: &'a Exclusions,
+    group_rows: usize,
+    generation: u32,
+}
+
+impl Planner<'_> {
+    fn page(&self, from: Option<&Summary>, end: u64, exclusions: Position) -> NextPage {
+        let batches = Ranges::from(0..end).without(&self.partition.lost);
+        let to = Summary { generation: self.generation, batches, exclusions, pages: 0 };
+        NextPage { from: from.cloned(), to, packed: self.partition.packed_for(0) }
+    }
+
+    fn kept(&self, batches: Range<u64>) -> Ranges {
+        Ranges::from(batches.start.min(batches.end)..batches.end).without(&self.partition.lost)
+    }
+
+    /// `None` if any of them is retired.
+    fn cost_of(&self, batches: Range<u64>) -> Option<usize> {
+        self.kept(batches).iter().map(|number| self.index.get(number).map(cost)).sum()
+    }
+
+    /// Follows the exclusions that have taken effect since a generation, or else adds rows to it.
+    fn update(&self, from: Option<&Summary>) -> Option<NextPage> {
+        from.and_then(|from| self.subtraction(from)).or_else(|| self.addition(from))
+    }
+
+    fn subtraction(&self, from: &Summary) -> Option<NextPage> {
+        let mut costs = BTreeMap::<Position, usize>::new();
+        for (driver, effective) in self.exclusions.since(from.exclusions, self.partition.range) {
+            *costs.entry(effective).or_default() +=
+                self.index.rows_of(&driver) + ROWS_OF_A_RUN * self.index.uploads_of(&driver).len();
+        }
+        let mut total = 0;
+        let has_room = |(_, cost): &(Position, usize)| {
+            let has_room = total < MOST_SUBTRACTED * self.group_rows;
+            total += cost;
+            has_room
+        };
+        let (last, _) = costs.into_iter().take_while(has_room).last()?;
+        Some(self.page(Some(from), from.end(), last))
+    }
+
+    /// It takes whole row groups, so that more uploads seldom change it, and stops where the archive ends.
+    fn addition(&self, from: Option<&Summary>) -> Option<NextPage> {
+        let (start, lasting_end) = (from.map_or(0, Summary::end), self.partition.lasting_end());
+        let stop = self.kept(start..lasting_end).iter().last();
+        let (mut last, mut rows, mut total) = (None, 0, 0);
+        for saved in self.kept(start..self.partition.extent.batches).iter().map_while(|number| self.index.get(number)) {
+            (rows, total) = (rows + saved.rows(), total + cost(saved));
+            if rows >= self.group_rows || Some(saved.number) == stop {
+                (last, rows) = (Some(saved), 0);
+                if total >= MOST_ADDED * self.group_rows || Some(saved.number) == stop {
+                    break;
+                }
+            }
+        }
+        // As of its last batch, it leaves out the uploads that wait to replace withdrawn ones, as every version then does.
+        let before = from.map_or(Position(0), |from| from.exclusions);
+        let effective = self.exclusions.since(before, self.partition.range).map(|it| it.1);
+        let last = last?;
+        Some(self.page(from, last.number + 1, effective.fold(before.max(last.position), Position::max)))
+    }
+
+    /// The next lasting generation, where the working one has passed the archive's end. As a rule it is that one less its last rows.
+    fn lasting_update(&self, working: &Summary, lasting: Option<&Summary>) -> Option<NextPage> {
+        let end = self.partition.lasting_end();
+        (end > 0 && working.end() > end).then_some(())?;
+        // One from empty would never succeed a confirmed one.
+        let can_add = lasting.is_some() || self.partition.confirmed_summary().is_none();
+        let to_add = self.cost_of(lasting.map_or(0, Summary::end)..end).filter(|_| can_add);
+        let to_subtract = self.cost_of(end..working.end())?;
+        match to_add {
+            Some(0) if self.kept(lasting.map_or(0, Summary::end)..end).is_empty() => self.subtraction(lasting?),
+            Some(to_add) if to_subtract > to_add.min(MOST_SUBTRACTED * self.group_rows) => self.update(lasting),
+            _ => Some(self.page(Some(working), end, working.exclusions)),
+        }
+    }
+}
+
+impl Seat {
+    /// An update begins for a new row group, for an exclusion, or for a new object. The working and the lasting generation take turns.
+    pub fn next_page(&self, state: &State, partition: &Partition) -> Option<NextPage> {
+        let SummaryDue { from, draft, next: generation } = state.summary_due(self.node.network(), partition)?;
+        if let Some(draft) = draft {
+            return Some(NextPage { from: from.cloned(), to: draft.clone(), packed: partition.packed_for(0) });
+        }
+        let (index, group_rows) = (&*self.index.borrow(), self.node.network().parameters().row_group_rows() as usize);
+        let planner = Planner { index, partition, exclusions: state.exclusions(), group_rows, generation };
+        let lasting = partition.lasting_summary(state.roster());
+        let mut updates = [planner.update(from), from.and_then(|working| planner.lasting_update(working, lasting))];
+        if lasting.map(|it| it.generation) < from.map(|it| it.generation) {
+            updates.reverse();
+        }
+        let is_indexed = |NextPage { from, to, .. }: &NextPage| {
+            let none = Ranges::default();
+            let before = from.as_ref().map_or((&none, Position(0)), |from| (&from.batches, from.exclusions));
+            !index.differ_in_archive(state.exclusions(), [before, (&to.batches, to.exclusions)])
+        };
+        updates.into_iter().flatten().find(is_indexed)
+    }
+}
