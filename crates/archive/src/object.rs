@@ -19,9 +19,12 @@ pub enum ObjectError {
     /// It would be too long.
     #[error("an object has {} MiB at most", (MOST_STRIPES * STRIPE) >> 20)]
     TooLong,
-    /// It would list an upload twice, or one of a batch outside its scope.
+    /// It would list a driver's sequence number twice or out of order, or an upload of a batch outside its scope.
     #[error("an upload is listed twice, or is not of the object's batches")]
     StrayUpload,
+    /// An upload's tags or ciphertext do not fit its rows, or it has tags and no ciphertext.
+    #[error("an upload's tags or ciphertext do not fit its rows")]
+    Misshapen,
     /// The bytes are not the object that has the name, or whoever named that did not build it by the rules.
     #[error("the object does not bear out its name")]
     Malformed,
@@ -45,8 +48,11 @@ impl Object {
         let (mut stripes, mut ends, mut last) = (Vec::new(), Vec::with_capacity(listings.len()), None);
         for listing in listings {
             let order = listing.order();
-            if last.replace(order) == Some(order) || !scope.batches.contains(&listing.batch) {
+            let is_repeated = last.replace((order.1, order.3)).is_some_and(|it| it.0 == order.1 && it.1 >= order.3);
+            if is_repeated || !scope.batches.contains(&listing.batch) {
                 return Err(ObjectError::StrayUpload);
+            } else if !listing.is_well_formed() {
+                return Err(ObjectError::Misshapen);
             }
             borsh::to_writer(&mut stripes, &listing).map_err(|_| ObjectError::TooLong)?;
             if stripes.len() > MOST_STRIPES * STRIPE {

@@ -85,7 +85,25 @@ fn an_object_is_refused_if_it_is_empty_too_long_or_has_a_stray_upload() {
     assert_eq!(refusal(&[]), Some(ObjectError::Empty));
     assert_eq!(refusal(&[some[0].clone(), some[1].clone(), some[0].clone()]), Some(ObjectError::StrayUpload));
     assert_eq!(refusal(&listings([1, 2, 3])), Some(ObjectError::StrayUpload));
-    assert_eq!(refusal(&[Listing { tags: vec![0; 128 << 20], ..some[0].clone() }]), Some(ObjectError::TooLong));
+    let moved = Listing { position: Position(99), ..some[0].clone() };
+    assert_eq!(refusal(&[some[0].clone(), moved]), Some(ObjectError::StrayUpload));
+    assert_eq!(refusal(&listings([3 << 20])), Some(ObjectError::TooLong));
+}
+
+#[test]
+fn so_is_one_with_a_withdrawn_uploads_tags_or_with_lengths_that_do_not_fit() {
+    let changes: [fn(&mut Listing); 5] = [
+        |it| it.rows = None,
+        |it| _ = it.tags.pop(),
+        |it| _ = it.rows.as_mut().unwrap().ciphertext.elements.pop(),
+        |it| it.rows.as_mut().unwrap().ciphertext.elements.clear(),
+        |it| (it.upload.runs, it.tags) = Default::default(),
+    ];
+    for change in changes {
+        let mut some = listings([4]);
+        change(&mut some[0]);
+        assert_eq!(Object::new(scope(&some), some).err(), Some(ObjectError::Misshapen));
+    }
 }
 
 #[test]

@@ -42,7 +42,7 @@ fn listings(rows: impl IntoIterator<Item = usize>) -> Vec<Listing> {
             record: 20 + number as u64,
             position: Position(30 + number as u64),
             tags_nonce: coins.bytes(),
-            tags: (0..rows).flat_map(|_| coins.bytes::<16>()).collect(),
+            tags: (0..rows).flat_map(|_| coins.bytes::<16>()).filter(|_| number % 7 != 6).collect(),
             rows: (number % 7 != 6).then_some(Encrypted { key: number as u64 / 2, ciphertext }),
         }
     };
