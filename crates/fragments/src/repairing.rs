@@ -90,7 +90,7 @@ impl Round<'_> {
         let is_due = BTreeSet::from_iter(repairs.iter().map(|repair| repair.name));
         lock(self.rests).retain(|name, _| is_due.contains(name) || !census.held.contains_key(name));
         let repairs = repairs.iter().filter(|repair| !self.rests(repair));
-        let repairs = Vec::from_iter(repairs.map(|repair| self.repair(repair.name, turn(&repair.name))));
+        let repairs = Vec::from_iter(repairs.map(|repair| self.repair(repair, turn(&repair.name))));
         stream::iter(repairs).buffer_unordered(AT_ONCE).count().await;
         Some(())
     }
@@ -103,9 +103,9 @@ impl Round<'_> {
     }
 
     /// It counts the object again first, since a fellow may have got there.
-    async fn repair(&self, name: Name, turn: usize) -> Option<()> {
+    async fn repair(&self, &Repair { name, held, .. }: &Repair, turn: usize) -> Option<()> {
         (self.credit.load(Relaxed) > 0 && self.began.elapsed() < 2 * self.period).then_some(())?;
-        let archive = self.fragments.node.archive(Class::Repair);
+        let archive = self.fragments.node.archive(if held < ENOUGH_SLOTS { Class::Rescue } else { Class::Repair });
         let repair = due(&archive.held(&[name]).await, &archive.slots, |_| turn).pop()?;
         let remade = {
             let _reading = self.reading.lock().await;

@@ -101,7 +101,7 @@ impl<T: Transport> Archive<T> {
         let mut flight = Flight::new(&self.transport, AT_ONCE * header.fragment_len());
         let (mut stored, mut given_up) = (SlotSet::default(), BTreeSet::new());
         loop {
-            let room = AT_ONCE * (flight.ticks + 1) - flight.calls.len();
+            let room = window(flight.ticks) - flight.calls.len();
             for (slot, owner) in order.by_ref().filter(|(_, owner)| !given_up.contains(owner)).take(room) {
                 let sending = self.send(owner, &object.fragment(slot));
                 flight.calls.push(async move { (slot, owner, sending.await) });
@@ -135,7 +135,7 @@ impl<T: Transport> Archive<T> {
         let (mut answered, mut held) = (SlotSet::default(), vec![SlotSet::default(); names.len()]);
         let mut last_tick = None;
         while last_tick.is_none_or(|last| flight.ticks < last) {
-            let room = AT_ONCE * (flight.ticks + 1) - flight.calls.len();
+            let room = window(flight.ticks) - flight.calls.len();
             flight.calls.extend(owners.by_ref().take(room).map(|(owner, own)| self.bitmaps(owner, own, names)));
             let Some(event) = flight.next().await else { break };
             let Event::Ended(Some(bitmaps)) = event else { continue };
@@ -248,6 +248,11 @@ impl<T: Transport> Archive<T> {
         order.sort();
         order.into_iter().map(|(.., slot, owner)| (slot, owner)).collect()
     }
+}
+
+/// It grows until it has room for a quarter of the slots' being slow, and no further, since this node's own link may be the slow one.
+fn window(ticks: usize) -> usize {
+    AT_ONCE + (AT_ONCE * ticks).min(NEEDED)
 }
 
 type Shards = BTreeMap<Slot, Vec<u8>>;

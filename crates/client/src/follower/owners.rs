@@ -24,6 +24,8 @@ const LATENCY: Duration = Duration::from_secs(1);
 /// Likewise before it is given up. Only a read that fails waits for that, so reads have long.
 const PATIENCE: Duration = Duration::from_secs(15);
 const READERS_PATIENCE: Duration = Duration::from_secs(60);
+/// Links hold back classes from repair down for a while. So such a call has this much longer, as long as its bytes move.
+const HELD_BACK: Duration = Duration::from_secs(120);
 /// So many calls to one owner are under way at most, which is half of what it takes from a stranger.
 const TO_ONE: usize = 32;
 /// How long a suspect is asked last.
@@ -87,7 +89,9 @@ impl Transport for Owners {
         };
         drop(request);
         let call = self.endpoint.call_as(*peer, self.class, wire::encode(&wire::Request::from(AskOwner(bytes))));
-        let reply = timeout(patience, call).await.ok().and_then(Result::ok);
+        let longest = if self.class >= Class::Repair { patience + HELD_BACK } else { patience };
+        let reply = timeout(longest, self.endpoint.while_moving(&owner, patience, call)).await;
+        let reply = reply.ok().flatten().and_then(Result::ok);
         let reply = reply.and_then(|it| borsh::from_slice::<Vec<u8>>(&it).ok()).filter(|it| it.len() <= LONGEST);
         if reply.is_none() {
             failures.fetch_add(1, Relaxed);
